@@ -76,6 +76,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A phone's write leaves SQLite's log before its call returns](writes-leave-the-log.md)
 - [Converting a phone's store: alone, and in steps](converting-a-phones-store.md)
 - [One set of timers for loopback and for 64 kbit/s](device-links.md)
+- [One scheduler for each link](one-scheduler.md)
 - [Two phones that stayed delayed beside good custodians](two-delayed-phones.md)
 - [A phone's bad days: clocks, disks, readers, and hearing the end](a-phones-bad-days.md)
 - [Hubs: work for what changed, not for every grant](hubs.md)

@@ -401,7 +401,7 @@ def test_a_question_in_the_middle_of_a_lost_branchs_receipts_keeps_to_a_budget(n
 
 
 @pytest.mark.parametrize(
-    "is_keyed", [pytest.param(False, marks=bug("phone-81")), pytest.param(True, marks=open_bug("phone-105"))]
+    "is_keyed", [pytest.param(False, marks=bug("phone-81")), pytest.param(True, marks=bug("phone-105"))]
 )
 def test_a_question_about_a_bundle_that_may_have_two_numbers_keeps_to_a_budget(net, control, is_keyed):
     net.add("ana")

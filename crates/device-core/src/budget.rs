@@ -15,36 +15,44 @@ pub(crate) struct Budget {
     pub spent_bytes: u64,
     /// The count of spent bytes at which it ends.
     limit: Option<u64>,
-    /// Until a link has greeted: how much has been spent on other things than mail.
+    /// Until a link has greeted: how much has been spent.
     greeting_bytes: Option<u64>,
-    mail_bytes: u64,
+    /// Other links have taken much of what the smallest budget has for work.
+    pub has_had_detour: bool,
+    /// Rises with each budget that is set.
+    number: u64,
 }
 
 impl Budget {
     pub(crate) fn set(&mut self, bytes: Option<u64>) {
         self.limit = bytes.map(|bytes| self.spent_bytes.saturating_add(bytes)).filter(|it| *it < u64::MAX);
-        (self.greeting_bytes, self.mail_bytes) = (bytes.filter(|bytes| *bytes > 0).map(|_| 0), 0);
+        (self.greeting_bytes, self.number) = (bytes.filter(|bytes| *bytes > 0).map(|_| 0), self.number + 1);
+        self.has_had_detour = false;
     }
 
-    pub(crate) fn count(&mut self, frame_bytes: usize, is_mail: bool) {
+    pub(crate) fn count(&mut self, frame_bytes: usize) {
         let bytes = frame_bytes as u64 + FRAME_OVERHEAD_BYTES;
         self.traffic_bytes += frame_bytes as u64;
         self.spent_bytes += bytes;
-        match &mut self.greeting_bytes {
-            Some(greeting_bytes) if !is_mail => *greeting_bytes += bytes,
-            _ => self.mail_bytes += bytes,
-        }
+        self.greeting_bytes = self.greeting_bytes.map(|before| before + bytes);
     }
 
-    pub(crate) fn note_greeted(&mut self) {
-        if self.greeting_bytes.take().is_some() {
-            let least = self.spent_bytes - self.mail_bytes + WORK_BYTES_MIN;
+    /// Only one greeting comes on top of a small budget: that of the link which serves, and has cost this much.
+    pub(crate) fn note_greeted(&mut self, link_bytes: u64) {
+        if let Some(detour_bytes) = self.greeting_bytes.take().map(|all| all.saturating_sub(link_bytes)) {
+            let least = self.spent_bytes - detour_bytes + WORK_BYTES_MIN;
             self.limit = self.limit.map(|limit| limit.max(least));
+            self.has_had_detour = self.left() < WORK_BYTES_MIN / 2;
         }
     }
 
     pub(crate) fn is_limited(&self) -> bool {
         self.limit.is_some()
+    }
+
+    /// `None` without a limit.
+    pub(crate) fn number(&self) -> Option<u64> {
+        self.limit.map(|_| self.number)
     }
 
     /// `u64::MAX` without a limit.

@@ -624,9 +624,7 @@ impl Device {
             }
             // What a budget has left is known only once the receipts for what has come are paid.
             links.take_backlog(parts, budget.is_limited())?;
-            if links.is_synced() {
-                budget.note_greeted();
-            }
+            links.greeting_bytes().into_iter().for_each(|bytes| budget.note_greeted(bytes));
             let Parts { tx, directory, outbox, inbox, .. } = parts;
             if inbox.has_lost() && directory.is_revoked() {
                 inbox.stop_waiting(tx, directory, &[])?;
@@ -652,7 +650,7 @@ impl Device {
             {
                 return Ok(due);
             }
-            Ok(earliest(due, links.pump(parts, net, *mode == Mode::Collect, budget.left())?))
+            Ok(earliest(due, links.pump(parts, net, *mode == Mode::Collect, budget)?))
         })
     }
 
@@ -690,7 +688,7 @@ impl Node for Device {
             Ok(None) => Input::Unknown(bytes),
             Err(_) => Input::Garbage,
         };
-        self.budget.count(bytes, input.is_mail());
+        self.budget.count(bytes);
         self.inputs.push((link, now, input));
     }
 

@@ -18,6 +18,7 @@ mod parts;
 mod per_edge;
 mod records;
 mod released;
+mod scheduler;
 pub mod store;
 mod timing;
 mod transaction;

@@ -13,9 +13,8 @@ use postern_wire::pb::from_device::Kind;
 use postern_wire::{BootTime, Message, pb};
 
 use crate::budget::FRAME_OVERHEAD_BYTES;
+use crate::scheduler::Scheduler;
 
-/// What a receipt is likely to take, with its share of a frame.
-pub(crate) const RECEIPT_BYTES: u64 = 200;
 const PING_EVERY_BYTES: u64 = 8 << 10;
 /// Two chunks fill a slow link, and keep an urgent bundle waiting for no more than those two.
 const WINDOW_BYTES_MIN: u64 = 20 << 10;
@@ -50,16 +49,7 @@ pub(crate) struct Uplink {
     pub(crate) handshake: Duration,
     pub(crate) heard_at: BootTime,
     pub(crate) pinged_at: BootTime,
-    /// What the application's budget, if any, has left for this turn.
-    budget_left: Option<u64>,
-    /// The receipts that what was sent under a budget may yet bring.
-    expected_bytes: u64,
-    /// Whether the relay is to send no more mail, so that the one frame which may cross the limit can be the device's.
-    may_cross: bool,
-    /// Mail has reached the end of its credit. The relay counts it later, and may have a chunk on the way behind it.
-    has_mail_crossed: bool,
-    /// This turn had a frame that no later one of this budget will pay for.
-    is_starved: bool,
+    pub(crate) scheduler: Scheduler,
     sent_bytes: u64,
     pinged_bytes: u64,
     arrived_bytes: u64,
@@ -87,11 +77,7 @@ impl Uplink {
             handshake: Duration::ZERO,
             heard_at: now,
             pinged_at: now,
-            budget_left: None,
-            expected_bytes: 0,
-            may_cross: false,
-            has_mail_crossed: false,
-            is_starved: false,
+            scheduler: Scheduler::default(),
             sent_bytes: 0,
             pinged_bytes: 0,
             arrived_bytes: 0,
@@ -125,67 +111,15 @@ impl Uplink {
         self.early_frames += usize::from(self.is_calling);
         let frame = pb::FromDevice { kind: Some(kind) }.encode_to_vec();
         self.sent_bytes += frame.len() as u64;
-        self.set_aside(frame.len() as u64 + FRAME_OVERHEAD_BYTES);
+        self.scheduler.charge(frame.len() as u64 + FRAME_OVERHEAD_BYTES);
         self.frames.push(frame);
         if self.sent_bytes - self.pinged_bytes >= PING_EVERY_BYTES {
             self.ping();
         }
     }
 
-    /// For the start of each turn. `u64::MAX` means none.
-    pub(crate) fn set_budget(&mut self, bytes: u64) {
-        self.budget_left = (bytes < u64::MAX).then(|| bytes.saturating_sub(self.expected_bytes));
-        self.expected_bytes = self.budget_left.map_or(0, |_| self.expected_bytes);
-        (self.may_cross, self.is_starved) = (false, false);
-    }
-
     pub(crate) fn has_budget(&self) -> bool {
-        self.budget_left.is_some()
-    }
-
-    pub(crate) fn budget_left(&self) -> u64 {
-        self.budget_left.unwrap_or(u64::MAX)
-    }
-
-    pub(crate) fn is_over_budget(&self) -> bool {
-        self.budget_left == Some(0)
-    }
-
-    /// For this turn.
-    pub(crate) fn set_aside(&mut self, bytes: u64) {
-        self.budget_left = self.budget_left.map(|left| left.saturating_sub(bytes));
-    }
-
-    /// Sets the bytes for an edge's receipt aside until it has come.
-    pub(crate) fn expect_receipt(&mut self) {
-        self.expected_bytes += self.budget_left.map_or(0, |_| RECEIPT_BYTES);
-        self.set_aside(RECEIPT_BYTES);
-    }
-
-    pub(crate) fn note_receipts(&mut self, count: usize) {
-        self.expected_bytes = self.expected_bytes.saturating_sub(count as u64 * RECEIPT_BYTES);
-    }
-
-    pub(crate) fn allow_crossing(&mut self, has_mail_crossed: bool) {
-        (self.may_cross, self.has_mail_crossed) = (true, has_mail_crossed);
-    }
-
-    /// A frame crosses the limit only if the budget would otherwise have moved nothing.
-    pub(crate) fn pays_for(&mut self, bytes: u64, has_moved: bool) -> bool {
-        let has_moved = has_moved || self.has_mail_crossed;
-        let pays = bytes <= self.budget_left() || self.may_cross && !has_moved && !self.is_over_budget();
-        self.is_starved |= !pays;
-        pays
-    }
-
-    /// Whether either direction has gone past the limit.
-    pub(crate) fn has_crossed(&self) -> bool {
-        self.is_over_budget() || self.may_cross && self.has_mail_crossed
-    }
-
-    /// Whether the budget has nothing more for either direction.
-    pub(crate) fn is_spent(&self) -> bool {
-        self.may_cross && (self.is_over_budget() || self.is_starved)
+        self.scheduler.has_budget()
     }
 
     pub(crate) fn has_room(&self) -> bool {

@@ -8,8 +8,9 @@ use postern_wire::{GrantId, Header, pb};
 
 use super::{Inbox, roll_call};
 use crate::records::{self, HeldReceipt, Key};
+use crate::scheduler::{RECEIPT_BYTES, Source};
 use crate::transaction::Transaction;
-use crate::uplink::{RECEIPT_BYTES, Uplink};
+use crate::uplink::Uplink;
 use crate::{Error, Result};
 
 /// With the most skips, this many receipts still fit one frame.
@@ -30,8 +31,6 @@ pub(super) struct Unacknowledged {
     is_serving: bool,
     is_store_empty: bool,
     is_behind: bool,
-    /// Any budget pays for a link's first receipt.
-    has_signed: bool,
 }
 
 impl Unacknowledged {
@@ -95,13 +94,11 @@ impl Unacknowledged {
             } else if uplink.has_budget() {
                 let receipts =
                     self.due.len() + usize::from(!self.due.contains_key(&(header.grant, header.place.run)));
-                let is_first = !self.has_signed && receipts == 1;
-                // A budget pays for nothing that a relay which does not serve would throw away.
-                self.is_behind = !(self.is_serving
-                    && (is_first || uplink.pays_for(receipts as u64 * RECEIPT_BYTES, true)));
+                self.is_behind = !uplink.scheduler.admits(Source::Mail, receipts as u64 * RECEIPT_BYTES);
                 if self.is_behind {
                     return Ok(());
                 }
+                uplink.scheduler.note_turn(Source::Mail);
             }
             if uplink.has_budget() || self.is_serving && !self.limits.is_empty() {
                 tx.records.delete(&key(held.number, &header))?;
@@ -129,7 +126,6 @@ impl Unacknowledged {
             self.take_confirmed(tx, inbox, uplink)?;
         }
         let mut due: Vec<_> = std::mem::take(&mut self.due).into_values().collect();
-        self.has_signed |= !due.is_empty();
         // Ancestors first, so that the newest receipt is that of a tip.
         due.sort_unstable_by_key(|(header, _)| (header.grant, header.place));
         for due in due.chunks(RECEIPTS_IN_FRAME_MAX) {

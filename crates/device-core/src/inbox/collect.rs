@@ -66,6 +66,11 @@ impl Collector {
         self.unacknowledged.holds_any()
     }
 
+    /// Whether confirmed receipts wait for a budget.
+    pub(crate) fn is_behind(&self) -> bool {
+        self.unacknowledged.is_behind()
+    }
+
     /// Until it has, the relay may be sending mail.
     pub(crate) fn has_verdict(&self) -> bool {
         self.verdict.is_some()

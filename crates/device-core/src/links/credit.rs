@@ -29,7 +29,8 @@ pub(super) struct Credit {
     granted: Option<u64>,
     /// Once it is taken back: how many bytes the link had sent by then.
     recalled_at: Option<u64>,
-    pub(super) has_brought_mail: bool,
+    /// The relay has been free to send mail.
+    was_given: bool,
     /// Recent values of `received_bytes`.
     history: VecDeque<(BootTime, u64)>,
 }
@@ -47,27 +48,26 @@ impl Credit {
         self.received_bytes += (size_of::<u32>() + frame_bytes) as u64;
     }
 
-    /// What the relay may still start to send.
-    pub(super) fn outstanding(&self) -> u64 {
-        self.granted.map_or(u64::MAX, |granted| granted.saturating_sub(self.received_bytes))
+    /// What the relay may still start to send. `None` if no mail is on its way, and none will be sent.
+    pub(super) fn outstanding(&self, uplink: &Uplink) -> Option<u64> {
+        let is_open = self.was_given && self.recalled_at.is_none_or(|at| at > uplink.arrived_bytes());
+        is_open.then(|| self.granted.map_or(u64::MAX, |granted| granted.saturating_sub(self.received_bytes)))
     }
 
     /// Stops the mail. The pong comes behind the last of it.
     pub(super) fn recall(&mut self, uplink: &mut Uplink) {
-        if self.recalled_at.is_none() && self.granted != Some(0) {
+        if self.recalled_at.is_none() {
             uplink.send(Kind::Credit(0));
-            uplink.ping();
+            if self.was_given {
+                uplink.ping();
+            }
             self.recalled_at = Some(uplink.sent_bytes());
         }
     }
 
-    /// Whether no mail is on its way, and none will be sent.
-    pub(super) fn is_closed(&self, uplink: &Uplink) -> bool {
-        self.recalled_at.map_or(self.granted == Some(0), |at| at <= uplink.arrived_bytes())
-    }
-
     /// The new limit to send, if any.
     pub(super) fn renew(&mut self, now: BootTime, handshake: Duration, budget_bytes: u64) -> Option<u64> {
+        self.was_given = true;
         if self.recalled_at.take().is_some() {
             self.granted = Some(self.received_bytes);
         }

@@ -11,14 +11,14 @@ use postern_wire::{BootTime, LinkId, Message, Nonce, PublicKey, Unpacker};
 use super::approach::Way;
 use super::credit::Credit;
 use super::pulse::Pulse;
-use super::questions::QuestionsTurn;
 use super::route::Target;
-use crate::budget::GREETING_BYTES_MAX;
+use crate::budget::{Budget, GREETING_BYTES_MAX};
 use crate::directory::ShownLease;
 use crate::inbox::{Collector, Intake, Parcel};
 use crate::outbox::{self, Asker, Outbox, ReceiptWatcher, Submitter};
 use crate::parts::Parts;
 use crate::records::{self, Reminding};
+use crate::scheduler::{Demand, Source};
 use crate::timing::{backoff, earliest};
 use crate::transaction::Transaction;
 use crate::uplink::{PATIENCE_MAX, PATIENCE_MIN, Uplink};
@@ -46,8 +46,10 @@ const RIVALS_TIME: Duration = Duration::from_secs(1);
 /// A relay that owes a Welcome for longer may have no lease to show.
 const WELCOME_TIME_MAX: Duration = Duration::from_secs(5);
 
-/// What a byte of mail can cost a budget, since a short bundle's receipt is nearly as long.
-const MAIL_COST: u64 = 2;
+/// What a repeated Hello is likely to take, with its Welcome.
+const REFRESH_BYTES: u64 = 1_000;
+/// A round can show that the leader has nothing to send, and then the next in line gets one.
+const ROUNDS_MAX: usize = 8;
 
 pub(super) struct Link {
     pub id: LinkId,
@@ -66,11 +68,10 @@ pub(super) struct Link {
     pub synced: bool,
     /// It says so with a frame. A relay of an earlier release does not.
     marks_ends: bool,
-    /// The budget has nothing more for this link, and all that it paid for is answered.
-    pub has_spent: bool,
+    /// What its frames have cost a budget, but for reminders.
+    pub cost_bytes: u64,
     pub submitter: Submitter,
     watcher: ReceiptWatcher,
-    questions_turn: QuestionsTurn,
     asker: Asker,
     /// Whether, when this link was dialled, some copy rested on the word of a stale relay.
     has_to_confirm: Option<bool>,
@@ -120,10 +121,9 @@ impl Link {
             serving: false,
             synced: false,
             marks_ends: false,
-            has_spent: false,
+            cost_bytes: 0,
             submitter: Submitter::default(),
             watcher: ReceiptWatcher::default(),
-            questions_turn: QuestionsTurn::default(),
             asker: Asker::default(),
             has_to_confirm: None,
             wake_token: None,
@@ -216,11 +216,10 @@ impl Link {
         &mut self,
         parts: &mut Parts,
         collect: bool,
-        budget_bytes: u64,
+        budget: &Budget,
     ) -> Result<Option<BootTime>> {
         let now = parts.tx.now;
         self.uplink.now = now;
-        self.uplink.set_budget(budget_bytes);
         if !parts.directory.has_joined() || self.is_asking() {
             return Ok(None);
         }
@@ -236,124 +235,141 @@ impl Link {
             outbox::address_orders(&mut parts.sender(), self.greeted_after)?;
         }
         self.vouch(parts)?;
-        let mut due = self.greet(parts)?;
-        let Parts { tx, directory, outbox, inbox, .. } = parts;
-        let has_budget = self.uplink.has_budget();
+        self.uplink.scheduler.begin_turn(&mut parts.tx, budget, self.serving && self.synced)?;
         self.submitter.has_time =
-            self.lease.is_some() && !self.is_doubted() && !tx.clock.disputes(directory.anchor());
-        self.submitter.follow_budget(&mut outbox.with(tx, directory), has_budget)?;
-        if has_budget {
-            self.questions_turn.load(tx)?;
+            self.lease.is_some() && !self.is_doubted() && !parts.tx.clock.disputes(parts.directory.anchor());
+        self.submitter.begin_turn(&mut parts.sender())?;
+        if self.serving {
+            let is_trusted = !self.is_stale() && !self.is_doubted();
+            self.asker.review(&mut parts.sender(), &mut self.uplink, is_trusted)?;
         }
-        self.uplink.set_aside(self.watcher.awaited_bytes());
-        let (before, is_serving) = (self.uplink.sent_bytes(), self.serving && self.synced);
-        let has_signed_for_all = collect
-            && self.collector.get_or_insert_default().acknowledge(tx, inbox, &mut self.uplink, is_serving)?;
-        if self.uplink.sent_bytes() > before {
-            self.receipts_through = self.uplink.sent_bytes();
-        }
-        let recalls_credit = has_budget && self.has_verdict() && self.share_for_mail(tx, outbox) == 0;
-        if recalls_credit {
-            self.credit.recall(&mut self.uplink);
-        }
-        if has_signed_for_all {
-            if self.intake.resume(tx, directory, inbox, &mut self.uplink)? {
-                self.collector.iter_mut().for_each(Collector::ask_again);
-            }
-            due = earliest(due, self.intake.due(now));
-            let budget_bytes = self.share_for_mail(tx, outbox);
-            let remembered = || directory.handshake_with(self.target.key).unwrap_or_default();
-            let handshake = if self.peer.is_some() { self.uplink.link_handshake() } else { remembered() };
-            if !recalls_credit && let Some(limit) = self.credit.renew(now, handshake, budget_bytes) {
-                self.uplink.send(Kind::Credit(limit));
-            }
-            let (collector, before) = (self.collector.get_or_insert_default(), self.uplink.sent_bytes());
-            due = earliest(due, collector.pump(tx, directory, inbox, &mut self.uplink)?);
-            if self.serving && self.uplink.sent_bytes() > before {
-                self.receipts_through = self.uplink.sent_bytes();
+        let mut due = None;
+        self.plan(parts, collect);
+        for _ in 0..ROUNDS_MAX {
+            due = self.offer(parts, collect, budget)?;
+            if !self.plan(parts, collect) {
+                break;
             }
         }
+        let Parts { tx, outbox, .. } = parts;
+        due = earliest(due, self.uplink.scheduler.end_turn(tx)?);
         if std::mem::take(&mut self.flushes_next_turn) {
             self.flush_through = self.receipts_through;
-        }
-        // Live mail can follow a verdict, for as long as the relay has credit.
-        if self.collector.is_none() || self.has_verdict() && self.credit.is_closed(&self.uplink) {
-            self.uplink.allow_crossing(false);
-        } else if !self.has_verdict() && self.credit.outstanding() == 0 {
-            self.uplink.allow_crossing(self.credit.has_brought_mail);
-        } else {
-            self.uplink.set_aside(self.credit.outstanding().saturating_mul(MAIL_COST));
-        }
-        if self.serving {
-            let (is_trusted, sender) =
-                (!self.is_stale() && !self.is_doubted(), &mut outbox.with(tx, directory));
-            self.asker.review(sender, &mut self.uplink, is_trusted)?;
-            // A long outbox would leave urgent questions nothing.
-            self.asker.ask(sender, &mut self.uplink, true)?;
-        }
-        // A budget pays for nothing that a relay which does not serve would throw away.
-        if if has_budget {
-            self.synced
-        } else {
-            self.serving || directory.handshake_with(self.target.key).is_some()
-        } {
-            if let Some(token) =
-                tx.settings.wake_token.as_ref().filter(|it| self.wake_token.as_ref() != Some(it))
-            {
-                self.uplink.send(Kind::WakeToken(self.wake_token.insert(token.clone()).clone()));
-                // So that the device does not go to sleep before it has arrived.
-                self.receipts_through = self.uplink.sent_bytes();
-            }
-            // Asking for receipts can use up any budget, and leave nothing done.
-            if !has_budget || self.submitter.can_yield(&outbox.edges) {
-                due = earliest(
-                    due,
-                    self.watcher.pump(&mut outbox.with(tx, directory), &mut self.uplink, self.serving)?,
-                );
-            }
-            // A retry that crosses the budget would end the link before the checkpoint comes.
-            self.submitter.awaits_outcomes = self.watcher.awaited_bytes() > 0
-                || self.asker.has_flights()
-                || outbox.needs_checkpoint() && !self.is_stale();
-            if self.has_to_confirm.is_none() {
-                self.has_to_confirm = Some(tx.counters.unconfirmed > 0);
-            }
-            let rivals_until = self.uplink.spoke_at + 2 * self.uplink.handshake + RIVALS_TIME;
-            if self.has_to_confirm == Some(true) && !self.is_vouched_for(now) && now < rivals_until {
-                due = earliest(due, Some(rivals_until));
-            } else {
-                due = earliest(due, self.submitter.pump(&mut outbox.with(tx, directory), &mut self.uplink)?);
-            }
         }
         if !self.serving {
             return Ok(due);
         }
-        due = earliest(due, self.asker.ask(&mut outbox.with(tx, directory), &mut self.uplink, false)?);
         self.watcher.survey().into_iter().for_each(|digest| self.submitter.note_survey(digest));
-        // Questions about a body can use up the budget before the outbox has had its turn.
-        let awaits_turn = self.submitter.goes_first(&outbox.edges) && !self.uplink.has_crossed();
-        let is_spent = self.synced && (self.uplink.is_spent() && !awaits_turn || budget_bytes == 0);
-        let has_outcomes = self.has_outcomes(tx, outbox);
-        self.submitter.save_turns(&mut outbox.with(tx, directory), is_spent, has_outcomes)?;
-        if self.synced {
-            let has_questions = self.awaits_word_to_send(outbox) || !has_outcomes;
-            let (was_mail, handshake) =
-                (is_spent && self.credit.has_brought_mail, self.uplink.link_handshake());
-            due = earliest(due, self.questions_turn.advance(tx, has_questions, was_mail, handshake)?);
-        }
-        let awaits_answer = self.submitter.awaits_answer() || self.asker.has_flights();
-        self.has_spent = is_spent
-            && self.uplink.is_settled()
-            && !awaits_answer
-            && !(self.submitter.awaits_lease() && self.unanswered.is_some())
-            && self.watcher.awaited_bytes() == 0;
-        if is_spent {
+        let is_done = self.has_outcomes(tx, outbox) && self.has_submitted(outbox);
+        self.submitter.end_turn(tx, is_done)?;
+        if self.uplink.scheduler.is_spent() {
             self.flush_through = self.uplink.sent_bytes();
         }
+        Ok(earliest(due, self.keep_alive(tx)))
+    }
+
+    /// Tells the scheduler what each source has to do. Returns whether another one leads now.
+    fn plan(&mut self, Parts { tx, outbox, .. }: &Parts, collect: bool) -> bool {
+        let wants_mail = collect && !self.has_verdict() && !self.intake.is_paused();
+        let is_signing = collect && self.collector.as_ref().is_some_and(Collector::is_behind);
+        let wants_checkpoint = outbox.needs_checkpoint() && !self.is_stale();
+        let is_refreshing = self.unanswered.is_some_and(|since| tx.now - since <= WELCOME_TIME_MAX);
+        let handshake = self.uplink.link_handshake();
+        self.uplink.scheduler.plan(tx.now, handshake, |source| match source {
+            Source::Mail => Demand { has_work: wants_mail || is_signing, awaited_bytes: 0 },
+            Source::Questions => {
+                let Demand { has_work, awaited_bytes } = self.asker.demand(tx, outbox);
+                let awaited_bytes = awaited_bytes + if is_refreshing { REFRESH_BYTES } else { 0 };
+                Demand { has_work: has_work || wants_checkpoint, awaited_bytes }
+            }
+            Source::Receipts => self.watcher.demand(outbox),
+            Source::Short | Source::Long | Source::Retries => {
+                self.submitter.demand(tx.now, &outbox.edges, source)
+            }
+        })
+    }
+
+    /// One round, in which each source sends what the scheduler admits. Without a budget, this is their order on the wire.
+    fn offer(&mut self, parts: &mut Parts, collect: bool, budget: &Budget) -> Result<Option<BootTime>> {
+        self.uplink.scheduler.open_round();
+        let mut due = earliest(self.greet(parts, budget)?, self.offer_credit(parts, collect)?);
+        if self.serving {
+            self.asker.ask(&mut parts.sender(), &mut self.uplink, true)?;
+        }
+        let is_known = self.serving || parts.directory.handshake_with(self.target.key).is_some();
+        if if budget.is_limited() { self.synced } else { is_known } {
+            due = earliest(due, self.offer_outbox(parts)?);
+        }
+        if self.serving {
+            due = earliest(due, self.asker.ask(&mut parts.sender(), &mut self.uplink, false)?);
+        }
+        Ok(due)
+    }
+
+    /// Signs for mail, and asks for more.
+    fn offer_credit(&mut self, parts: &mut Parts, collect: bool) -> Result<Option<BootTime>> {
+        let Parts { tx, directory, inbox, .. } = parts;
+        let (before, is_serving) = (self.uplink.sent_bytes(), self.serving && self.synced);
+        let asks = collect
+            && self.collector.get_or_insert_default().acknowledge(tx, inbox, &mut self.uplink, is_serving)?;
+        if self.uplink.sent_bytes() > before {
+            self.receipts_through = self.uplink.sent_bytes();
+        }
+        if asks && self.intake.resume(tx, directory, inbox, &mut self.uplink)? {
+            self.collector.iter_mut().for_each(Collector::ask_again);
+        }
+        let outstanding = self.credit.outstanding(&self.uplink);
+        let bytes = match asks && !self.intake.is_paused() {
+            true => self.uplink.scheduler.credit_for_mail(outstanding.unwrap_or(0)),
+            false => 0,
+        };
+        if bytes == 0 && self.uplink.has_budget() && self.collector.is_some() {
+            self.credit.recall(&mut self.uplink);
+        } else if asks {
+            let remembered = || directory.handshake_with(self.target.key).unwrap_or_default();
+            let handshake = if self.peer.is_some() { self.uplink.link_handshake() } else { remembered() };
+            if let Some(limit) = self.credit.renew(tx.now, handshake, bytes) {
+                self.uplink.send(Kind::Credit(limit));
+            }
+        }
+        let outstanding = self.credit.outstanding(&self.uplink);
+        self.uplink.scheduler.note_credit(outstanding);
+        let Some(collector) = self.collector.as_mut().filter(|_| asks) else { return Ok(None) };
+        let before = self.uplink.sent_bytes();
+        let due = collector.pump(tx, directory, inbox, &mut self.uplink)?;
+        if self.serving && self.uplink.sent_bytes() > before {
+            self.receipts_through = self.uplink.sent_bytes();
+        }
+        Ok(earliest(due, self.intake.due(tx.now)))
+    }
+
+    fn offer_outbox(&mut self, parts: &mut Parts) -> Result<Option<BootTime>> {
+        let (now, s) = (parts.tx.now, &mut parts.sender());
+        if let Some(token) =
+            s.tx.settings.wake_token.as_ref().filter(|it| self.wake_token.as_ref() != Some(it))
+        {
+            self.uplink.send(Kind::WakeToken(self.wake_token.insert(token.clone()).clone()));
+            // So that the device does not go to sleep before it has arrived.
+            self.receipts_through = self.uplink.sent_bytes();
+        }
+        let due = self.watcher.pump(s, &mut self.uplink, self.serving)?;
+        let has_to_confirm = *self.has_to_confirm.get_or_insert(s.tx.counters.unconfirmed > 0);
+        let rivals_until = self.uplink.spoke_at + 2 * self.uplink.handshake + RIVALS_TIME;
+        if has_to_confirm && !self.is_vouched_for(now) && now < rivals_until {
+            return Ok(earliest(due, Some(rivals_until)));
+        }
+        Ok(earliest(due, self.submitter.pump(s, &mut self.uplink)?))
+    }
+
+    /// Pings when it is time, and returns when that is next.
+    fn keep_alive(&mut self, tx: &Transaction) -> Option<BootTime> {
+        let (now, mut due) = (tx.now, None);
+        // A relay that has no credit owes no mail.
+        let has_credit = self.credit.outstanding(&self.uplink).is_some();
         let awaits = self.submitter.awaits_answer()
             || !self.synced
             || self.unanswered.is_some_and(|since| now - since > WELCOME_TIME_MAX)
-            || self.collector.is_some() && self.delay() == Some(Delay::Collecting);
+            || has_credit && self.delay() == Some(Delay::Collecting);
         self.awaiting_since = awaits.then(|| self.awaiting_since.unwrap_or(now));
         if self.uplink.silent_since().is_none() {
             let ping_at = match self.awaiting_since {
@@ -370,15 +386,24 @@ impl Link {
                         + self.pulse.period(&tx.config, self.uplink.heard_at, self.uplink.lull())
                 }
             };
-            if ping_at <= now { self.uplink.ping() } else { due = earliest(due, Some(ping_at)) }
+            if ping_at <= now { self.uplink.ping() } else { due = Some(ping_at) }
         }
         // While the device only listens, the relay must hear of it too.
         let pause = tx.config.idle_ping.max(DEVICE_SILENCE_MAX / 2);
         if self.uplink.pinged_at + pause <= now {
             self.uplink.ping();
         }
-        due = earliest(due, Some(self.uplink.pinged_at + pause));
-        Ok(due)
+        earliest(due, Some(self.uplink.pinged_at + pause))
+    }
+
+    /// The budget has nothing more for this link, and all that it paid for is answered.
+    pub(super) fn has_spent(&self) -> bool {
+        let scheduler = &self.uplink.scheduler;
+        scheduler.is_spent() && !scheduler.awaits_answers() && self.synced && self.uplink.is_settled()
+    }
+
+    pub(super) fn has_submitted(&self, outbox: &Outbox) -> bool {
+        self.submitter.is_done(&outbox.edges, &self.uplink.scheduler)
     }
 
     /// Whether a short connection has nothing more to ask about what became of bundles.
@@ -387,7 +412,7 @@ impl Link {
     }
 
     pub(super) fn awaits_answers(&self, tx: &Transaction, outbox: &Outbox) -> bool {
-        self.asker.awaits_answers(tx, outbox, self.uplink.is_over_budget())
+        self.asker.awaits_answers(tx, outbox, self.uplink.scheduler.is_spent())
     }
 
     /// Whether a bundle may be waiting for a checkpoint, or for its custodians.
@@ -395,39 +420,8 @@ impl Link {
         outbox.needs_checkpoint() || self.asker.awaits_marks(outbox)
     }
 
-    /// How much mail the relay may send. Under a budget, sending gets as much.
-    fn share_for_mail(&self, tx: &Transaction, outbox: &Outbox) -> u64 {
-        let affordable = self.uplink.budget_left().div_ceil(MAIL_COST);
-        if self.intake.is_paused() || self.submitter.goes_first(&outbox.edges) {
-            0
-        } else if !self.uplink.has_budget() {
-            u64::MAX
-        } else if self.questions_turn.holds_mail_back()
-            || self.has_verdict() && self.has_outbox_work(tx, outbox)
-        {
-            0
-        } else if self.submitter.can_yield(&outbox.edges)
-            && !(outbox.is_cancelling() && self.awaits_answers(tx, outbox))
-            && !self.awaits_word_to_send(outbox)
-        {
-            affordable
-        } else {
-            self.credit.outstanding().clamp(affordable.div_ceil(2), affordable)
-        }
-    }
-
-    fn has_verdict(&self) -> bool {
+    pub(super) fn has_verdict(&self) -> bool {
         self.collector.as_ref().is_some_and(Collector::has_verdict)
-    }
-
-    /// Retries count only once the device is caught up, since they may never end.
-    fn has_outbox_work(&self, tx: &Transaction, outbox: &Outbox) -> bool {
-        let has_sent = if self.delay().is_none() {
-            self.submitter.is_done(&outbox.edges)
-        } else {
-            self.submitter.can_yield(&outbox.edges)
-        };
-        !has_sent || !self.has_outcomes(tx, outbox) || self.awaits_word_to_send(outbox)
     }
 
     pub(super) fn lacks_room(&self) -> bool {
@@ -448,7 +442,7 @@ impl Link {
     }
 
     /// A repeated Hello brings a new lease, the time and the directory.
-    fn greet(&mut self, parts: &mut Parts) -> Result<Option<BootTime>> {
+    fn greet(&mut self, parts: &mut Parts, budget: &Budget) -> Result<Option<BootTime>> {
         if self.unanswered.is_some() {
             return Ok(None);
         }
@@ -476,14 +470,20 @@ impl Link {
         // One slow answer does not say by how much the time has been set.
         let needs_time =
             self.serving && !self.is_doubted() && parts.tx.clock.disputes(parts.directory.anchor());
-        let pays_for_reminders = self.reminder_bytes_left == Some(0) && !self.uplink.is_over_budget();
+        let pays_for_reminders = self.reminder_bytes_left == Some(0) && budget.left() > 0;
         self.wants_welcome |= must_challenge || needs_lease || needs_time || pays_for_reminders;
         let has_new_order = self.synced
             && parts.outbox.latest_unaddressed().is_some_and(|number| number > self.greeted_after);
         let interval = if has_new_order { ORDER_GREETING_INTERVAL } else { REFRESH_INTERVAL };
         let due = earliest(self.refresh_at, self.greeted_at.map(|at| at + interval));
-        if !std::mem::take(&mut self.wants_welcome) && due.is_some_and(|due| due > parts.tx.now) {
-            return Ok(due);
+        if !std::mem::take(&mut self.wants_welcome) && self.has_greeted() {
+            if due.is_some_and(|due| due > parts.tx.now) {
+                return Ok(due);
+            } else if !self.uplink.scheduler.admits(Source::Questions, REFRESH_BYTES) {
+                return Ok(None);
+            }
+            self.uplink.scheduler.expect(REFRESH_BYTES);
+            self.uplink.scheduler.note_turn(Source::Questions);
         }
         self.directory_through = self.directory_through.max(parts.directory.through());
         let mut hello = parts.directory.hello(parts.tx.counters.receipts);
@@ -492,8 +492,7 @@ impl Link {
             (hello.receipt_serial, hello.reminders_from, hello.reminders_from_seq) =
                 (serial, grant.to_bytes(), seq);
         }
-        self.reminder_bytes_left =
-            self.uplink.has_budget().then(|| self.uplink.budget_left().max(GREETING_BYTES_MAX));
+        self.reminder_bytes_left = budget.is_limited().then(|| budget.left().max(GREETING_BYTES_MAX));
         hello.reminder_bytes = self.reminder_bytes_left.unwrap_or(0);
         hello.card.take_if(|_| self.serving || self.way == Way::Noise);
         // It would not fit the call. A relay that turns out to lack it is dialled again with TLS.
@@ -563,11 +562,15 @@ impl Link {
                     .iter_mut()
                     .filter(is_too_new)
                     .for_each(|it| it.set_reason(Reason::RelaysOutdated));
-                self.submitter.take_answers(&mut outbox.with(tx, directory), &answers)?;
+                self.submitter.take_answers(
+                    &mut outbox.with(tx, directory),
+                    &mut self.uplink.scheduler,
+                    &answers,
+                )?;
                 self.watcher.retry_early(&mut outbox.with(tx, directory))?;
             }
             (Frame::Receipts(receipts), _) => {
-                self.uplink.note_receipts(receipts.receipts.len());
+                self.uplink.scheduler.note_receipts(receipts.receipts.len());
                 self.watcher.take_receipts(&mut outbox.with(tx, directory), &receipts.receipts)?;
             }
             (Frame::CancelAnswer(answer), _) => {

@@ -9,7 +9,6 @@ mod credit;
 mod homing;
 mod link;
 mod pulse;
-mod questions;
 mod route;
 mod search;
 
@@ -27,9 +26,10 @@ use link::Link;
 use route::Fault;
 use search::Search;
 
-use crate::budget::Budget;
+use crate::budget::{Budget, FRAME_OVERHEAD_BYTES};
 use crate::inbox::Parcel;
 use crate::parts::Parts;
+use crate::scheduler::Source;
 use crate::timing::earliest;
 use crate::uplink::{PATIENCE_MAX, PATIENCE_MIN};
 use crate::{Delay, Event, Result, Wait};
@@ -52,12 +52,6 @@ pub(crate) enum Input {
     Unknown(usize),
     Garbage,
     Closed,
-}
-
-impl Input {
-    pub(crate) fn is_mail(&self) -> bool {
-        matches!(self, Self::Parcels(..) | Self::Frame(Frame::Download(_), _))
-    }
 }
 
 #[derive(Default)]
@@ -86,7 +80,12 @@ impl Links {
         link.uplink.hear(at);
         if let Input::Parcels(_, bytes) | Input::Frame(_, bytes) | Input::Unknown(bytes) = &input {
             link.credit.count(*bytes);
-            link.credit.has_brought_mail |= input.is_mail();
+            if !matches!(input, Input::Frame(Frame::Reminders(_), _)) {
+                link.cost_bytes += *bytes as u64 + FRAME_OVERHEAD_BYTES;
+            }
+            if matches!(input, Input::Parcels(..) | Input::Frame(Frame::Download(_), _)) {
+                link.uplink.scheduler.note_turn(Source::Mail);
+            }
             let was_uploading = matches!(input, Input::Frame(Frame::Pong(_), _)) && !link.uplink.has_room();
             if link.serving && (*bytes >= LARGE_FRAME_BYTES || was_uploading) {
                 self.silences = 0;
@@ -298,7 +297,7 @@ impl Links {
         parts: &mut Parts,
         net: &mut dyn Network,
         collect: bool,
-        budget_bytes: u64,
+        budget: &Budget,
     ) -> Result<Option<BootTime>> {
         self.backlog.end_turn();
         self.take_pieces(parts, net);
@@ -306,17 +305,13 @@ impl Links {
             self.has_backlog().then(|| parts.tx.now + BACKLOG_PAUSE).or(self.backlog.gathers_until());
         if let Some(link) = &mut self.serving {
             due = earliest(due, self.homing.pump(parts, link));
-            due = earliest(due, link.pump(parts, collect, budget_bytes)?);
+            due = earliest(due, link.pump(parts, collect, budget)?);
         }
-        let refuser =
-            self.serving.as_ref().filter(|link| link.has_spent && link.submitter.trouble().is_some());
-        let (has_unaccepted, spent_at) =
-            (!parts.outbox.edges.unaccepted().is_empty(), refuser.and_then(|link| link.peer));
-        self.search.router.follow_refusals(&mut parts.tx, has_unaccepted, spent_at)?;
+        self.follow_spending(parts, budget)?;
         let (wants_another, review_at) = self.review_serving(parts);
         due = earliest(due, review_at);
         let dial_at = match self.serving.as_deref() {
-            Some(_) if budget_bytes == 0 => None,
+            Some(_) if budget.left() == 0 => None,
             Some(serving) if !wants_another => self.homing.dial(parts, net, &mut self.search, serving),
             serving => self.search.pump(parts, net, serving),
         };
@@ -325,10 +320,28 @@ impl Links {
         let mut is_asked = self.search.links().any(|link| link.collector.is_some());
         for link in self.search.links_mut() {
             let may_ask = link.collector.is_some() || link.peer.is_some() || !is_asked;
-            due = earliest(due, link.pump(parts, collect && may_ask, budget_bytes)?);
+            due = earliest(due, link.pump(parts, collect && may_ask, budget)?);
             is_asked |= link.collector.is_some();
         }
         Ok(due)
+    }
+
+    /// A budget that some custodians have used up in vain pays for no other, so the next must begin elsewhere.
+    fn follow_spending(&mut self, parts: &mut Parts, budget: &Budget) -> Result<()> {
+        let link = self.serving.as_deref().filter(|link| link.synced);
+        let is_in_vain = |key: &PublicKey| match link.filter(|link| link.has_spent()) {
+            Some(link) if link.submitter.trouble().is_some() => link.peer == Some(*key),
+            Some(link) => budget.has_had_detour && link.peer != Some(*key),
+            None => false,
+        };
+        let custodians = parts.directory.relays().iter().filter(|it| it.custodian).map(|it| it.key);
+        let in_vain = Vec::from_iter(custodians.filter(is_in_vain));
+        let is_done = parts.outbox.edges.unaccepted().is_empty()
+            && link.is_some_and(|link| {
+                (link.collector.is_none() || link.has_verdict())
+                    && link.has_outcomes(&parts.tx, &parts.outbox)
+            });
+        self.search.router.put_last(&mut parts.tx, &in_vain, is_done)
     }
 
     /// Takes note of bytes that have come since each link's last whole frame.
@@ -388,7 +401,8 @@ impl Links {
         for link in self.serving.as_deref_mut().into_iter().chain(self.search.links_mut()) {
             let early_frames = std::mem::take(&mut link.uplink.early_frames);
             for (index, frame) in std::mem::take(&mut link.uplink.frames).into_iter().enumerate() {
-                budget.count(frame.len(), false);
+                budget.count(frame.len());
+                link.cost_bytes += frame.len() as u64 + FRAME_OVERHEAD_BYTES;
                 if index < early_frames { net.send_early(link.id, &frame) } else { net.send(link.id, &frame) }
             }
         }
@@ -400,7 +414,7 @@ impl Links {
         let is_silent = link.silent_at(self.least_patience()).is_some_and(|at| at + PATIENCE_MAX <= now);
         // What comes before the end of the greeting is kept as it comes, unless the relay is doubted.
         let is_greeting = !link.synced && link.proof_due_at().is_none_or(|at| at <= now);
-        link.has_spent || budget.is_spent() && (is_silent || is_greeting && !link.submitter.awaits_answer())
+        link.has_spent() || budget.is_spent() && (is_silent || is_greeting && !link.submitter.awaits_answer())
     }
 
     /// About bundles that have expired.
@@ -443,6 +457,11 @@ impl Links {
         self.serving.as_ref().is_some_and(|link| link.synced) && self.backlog.is_empty()
     }
 
+    /// What the serving link has cost, once it has greeted.
+    pub(crate) fn greeting_bytes(&self) -> Option<u64> {
+        self.serving.as_ref().filter(|_| self.is_synced()).map(|link| link.cost_bytes)
+    }
+
     /// Whether it is still too early to call the custodians unreachable.
     pub(crate) fn is_searching(&self) -> bool {
         self.serving.is_none() && !self.search.is_exhausted
@@ -469,7 +488,7 @@ impl Links {
     pub(crate) fn outbox_delay(&self, parts: &Parts) -> Option<Delay> {
         let Some(link) = &self.serving else { return self.delay() };
         let is_done = self.is_synced()
-            && link.submitter.is_done(&parts.outbox.edges)
+            && link.has_submitted(&parts.outbox)
             && !link.awaits_word_to_send(&parts.outbox)
             && link.has_outcomes(&parts.tx, &parts.outbox);
         (!is_done).then(|| link.trouble(parts).map_or(Delay::Collecting, Delay::Relay))

@@ -86,20 +86,14 @@ pub(super) struct Router {
 }
 
 impl Router {
-    /// A budget that a custodian's refusal has used up pays for no other, so the next must begin elsewhere.
-    /// That holds while bundles wait to be accepted.
-    pub(super) fn follow_refusals(
-        &mut self,
-        tx: &mut Transaction,
-        has_unaccepted: bool,
-        spent_at: Option<PublicKey>,
-    ) -> Result<()> {
+    /// These custodians are dialled last, also by later processes, until the device `is_done`.
+    pub(super) fn put_last(&mut self, tx: &mut Transaction, keys: &[PublicKey], is_done: bool) -> Result<()> {
         let known = match self.spent_in_vain_at.take() {
             Some(known) => known,
             None => tx.records.find(&records::spent_in_vain_at())?.unwrap_or_default(),
         };
-        let earlier = known.iter().copied().filter(|key| Some(*key) != spent_at);
-        let mut line = Vec::from_iter(earlier.chain(spent_at).filter(|_| has_unaccepted));
+        let earlier = known.iter().copied().filter(|key| !keys.contains(key));
+        let mut line = Vec::from_iter(earlier.chain(keys.iter().copied()).filter(|_| !is_done));
         line.drain(..line.len().saturating_sub(CUSTODIANS_MAX));
         if line != known {
             tx.records.put(&records::spent_in_vain_at(), &line)?;

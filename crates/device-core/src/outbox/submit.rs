@@ -1,6 +1,5 @@
 //! Submits the outbox on one link. Edges take turns, a bundle or a chunk at a time.
 
-mod ration;
 mod turns;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -17,12 +16,12 @@ use super::custody::{accept_next, accept_unconfirmed, envelope_to_submit, recall
 use super::edges::{Edges, Proof, entry_key, first_number};
 use super::{Sender, copies};
 use crate::records::{Caveat, Sending};
+use crate::scheduler::{Scheduler, Source};
 use crate::timing::backoff;
 use crate::transaction::Transaction;
 use crate::uplink::Uplink;
 use crate::{Error, Result, State, records};
-use ration::Ration;
-use turns::{Candidate, Rota, Work};
+use turns::{Candidate, Rota};
 
 const TICKETS_MAX: usize = 4_096;
 const _: () = assert!(TICKETS_MAX + RECIPIENTS_MAX <= UNANSWERED_MAX);
@@ -53,9 +52,8 @@ pub(crate) struct Submitter {
     pub is_serving: bool,
     /// Whether its relay has borne out the time by which bundles were dated.
     pub has_time: bool,
-    /// Whether its link has questions out about what became of earlier bundles, or waits for a checkpoint to decide one.
-    pub awaits_outcomes: bool,
-    ration: Option<Ration>,
+    /// A long body is being asked about or uploaded. Questions about others would use up a budget.
+    is_uploading: bool,
     rota: Rota,
 }
 
@@ -64,6 +62,7 @@ struct Ticket {
     grant: GrantId,
     seq: u64,
     bytes: u64,
+    source: Source,
 }
 
 /// One edge's progress on this link.
@@ -197,7 +196,7 @@ impl Submitter {
         for (grant, lane) in &mut self.lanes {
             if self.is_vouched_for && std::mem::take(&mut lane.has_skipped) {
                 (lane.next, lane.head) = (0, None);
-            } else if !self.is_vouched_for && self.ration.is_some() {
+            } else if !self.is_vouched_for && uplink.has_budget() {
                 self.awaits_lease |= lane.skip_unconfirmed(s, *grant)?;
             }
             // After a refusal one bundle tests the way, rather than a whole window.
@@ -213,23 +212,22 @@ impl Submitter {
         groups.retain(|_, group| !awaited.contains(&self.head(group[0]).envelope.header().bundle()));
         // Those who joined its mission late can take an order past the limit of one frame.
         groups.values_mut().for_each(|group| group.truncate(RECIPIENTS_MAX));
-        let groups =
-            self.candidates(uplink, groups.into_values().collect(), &Vec::from_iter(unproven.into_keys()));
+        let groups = self.candidates(
+            &uplink.scheduler,
+            groups.into_values().collect(),
+            &Vec::from_iter(unproven.into_keys()),
+        );
         let mut groups: Vec<_> = groups.into_iter().enumerate().collect();
         let place = |grant: &GrantId| (self.lanes[grant].last_turn, self.rota.rank(*grant));
-        groups.sort_by_key(|(_, group)| (group.work == Work::Retry, group.lanes.iter().map(place).min()));
-        if let Some(ration) = &mut self.ration {
-            let is_ready = |group: &[GrantId]| group.iter().any(|grant| self.lanes[grant].is_uploading());
-            ration.is_uploading = self.lanes.values().any(|lane| lane.probe.is_some())
-                || groups.iter().any(|(_, group)| is_ready(&group.lanes));
-        }
+        groups
+            .sort_by_key(|(_, group)| (group.source == Source::Retries, group.lanes.iter().map(place).min()));
+        let is_ready = |group: &[GrantId]| group.iter().any(|grant| self.lanes[grant].is_uploading());
+        self.is_uploading = self.lanes.values().any(|lane| lane.probe.is_some())
+            || groups.iter().any(|(_, group)| is_ready(&group.lanes));
         let turns = self.turns;
         let mut deferred = Vec::new();
-        for (age_rank, candidate @ Candidate { lanes: group, work, .. }) in &groups {
-            if self.tickets.len() >= TICKETS_MAX
-                || self.unanswered_bytes >= UNANSWERED_BYTES_MAX
-                || uplink.is_over_budget()
-            {
+        for (age_rank, candidate @ Candidate { lanes: group, source, .. }) in &groups {
+            if self.tickets.len() >= TICKETS_MAX || self.unanswered_bytes >= UNANSWERED_BYTES_MAX {
                 break;
             }
             let (lane, head) = (&self.lanes[&group[0]], self.head(group[0]));
@@ -239,7 +237,7 @@ impl Submitter {
             if others_follow && !is_urgent {
                 deferred.push(group[0]);
             } else if is_urgent || uplink.has_room() {
-                let served = self.affordable(uplink, group, *work);
+                let served = self.affordable(&mut uplink.scheduler, group, *source);
                 if !served.is_empty() {
                     self.serve(s, uplink, (&served, candidate))?;
                 }
@@ -255,7 +253,7 @@ impl Submitter {
         &mut self,
         s: &mut Sender,
         uplink: &mut Uplink,
-        (group, Candidate { lanes: waiting, work, is_first_in_line }): (&[GrantId], &Candidate),
+        (group, Candidate { lanes: waiting, source, is_first_in_line }): (&[GrantId], &Candidate),
     ) -> Result<()> {
         self.turns += 1;
         let head = self.head(group[0]);
@@ -280,26 +278,22 @@ impl Submitter {
             }
             data => data?.unwrap_or_default(),
         };
-        let (is_probe, is_retry) = (count > 0 && next.is_none(), *work == Work::Retry);
-        self.rota.note_sent(*work, self.head(group[0]).frame_bytes());
+        let (is_probe, is_retry) = (count > 0 && next.is_none(), *source == Source::Retries);
+        self.rota.note_sent(*source, self.head(group[0]).frame_bytes());
         if *is_first_in_line && (is_retry || !is_probe) {
-            self.rota.note_turn(*work);
+            uplink.scheduler.note_turn(*source);
         }
-        if let Some(ration) = &mut self.ration {
-            ration.has_moved |= !is_probe && !is_retry;
-            ration.has_retried |= !is_probe && is_retry;
-            ration.is_uploading |= is_probe;
-        }
+        self.is_uploading |= is_probe;
         for grant in group {
             let seq = self.head(*grant).envelope.header().place.seq;
             s.edges.note_submitted(*grant, seq);
             let turn = self.turns;
             if std::mem::replace(&mut self.lane(*grant).last_turn, turn) == 0 {
-                uplink.expect_receipt();
+                uplink.scheduler.expect_receipt();
             }
         }
         if count == 0 {
-            self.submit(uplink, group, data);
+            self.submit(uplink, *source, group, data);
             return Ok(());
         }
         let lanes: Vec<_> = group.iter().copied().filter(|grant| self.head(*grant).chunk == next).collect();
@@ -317,12 +311,12 @@ impl Submitter {
                     self.lane(*grant).head.iter_mut().for_each(|head| head.chunk = Some(index + 1))
                 });
             }
-            _ => self.submit(uplink, &lanes, Bytes::new()),
+            _ => self.submit(uplink, *source, &lanes, Bytes::new()),
         }
         Ok(())
     }
 
-    fn submit(&mut self, uplink: &mut Uplink, group: &[GrantId], body: Bytes) {
+    fn submit(&mut self, uplink: &mut Uplink, source: Source, group: &[GrantId], body: Bytes) {
         let mut submit =
             pb::Submit { envelopes: Vec::with_capacity(group.len()), body, ..Default::default() };
         for &grant in group {
@@ -339,7 +333,7 @@ impl Submitter {
             };
             self.unanswered_bytes += bytes;
             let (ticket, number) = (self.next_ticket(grant, head.envelope.header().place), self.last_ticket);
-            self.tickets.insert(ticket, Ticket { number, grant, seq, bytes });
+            self.tickets.insert(ticket, Ticket { number, grant, seq, bytes, source });
             submit.envelopes.push(pb::Ticketed { ticket, envelope: head.envelope.bytes().clone() });
             submit.repeat |= head.repeat;
         }
@@ -354,21 +348,25 @@ impl Submitter {
         self.last_ticket << TICKET_NAME_BITS | name >> (u64::BITS - TICKET_NAME_BITS)
     }
 
-    pub(crate) fn take_answers(&mut self, s: &mut Sender, answers: &pb::Answers) -> Result<()> {
+    pub(crate) fn take_answers(
+        &mut self,
+        s: &mut Sender,
+        scheduler: &mut Scheduler,
+        answers: &pb::Answers,
+    ) -> Result<()> {
         self.follow_runs(s)?;
         for ticket in &answers.stored {
             let is_probe =
                 |it: &Ticket| self.lanes.get(&it.grant).is_some_and(|lane| lane.probe == Some(it.seq));
             // A question about a body that the relay has whole is a submission.
             if self.tickets.get(ticket).is_some_and(is_probe) {
-                self.rota.note_turn(Work::Long);
+                scheduler.note_turn(Source::Long);
             }
             let Some((grant, seq, lane)) = self.redeem(*ticket) else { continue };
             lane.sent.insert(seq, true);
-            self.ration.iter_mut().for_each(|ration| ration.has_moved = true);
             self.accept_stored(s, grant)?;
         }
-        let (is_final, has_budget) = (self.is_vouched_for, self.ration.is_some());
+        let (is_final, has_budget) = (self.is_vouched_for, scheduler.has_budget());
         self.awaits_lease |= !is_final;
         for refusal in &answers.refused {
             let Some((grant, seq, lane)) = self.redeem(refusal.ticket) else { continue };
@@ -453,7 +451,7 @@ impl Submitter {
     }
 
     fn redeem(&mut self, ticket: u64) -> Option<(GrantId, u64, &mut Lane)> {
-        let Ticket { number, grant, seq, bytes } = self.tickets.remove(&ticket)?;
+        let Ticket { number, grant, seq, bytes, .. } = self.tickets.remove(&ticket)?;
         self.unanswered_bytes -= bytes;
         let lane = self.lanes.get_mut(&grant).filter(|lane| number > lane.void_through)?;
         lane.probe.take_if(|probe| *probe == seq);
@@ -490,8 +488,8 @@ impl Submitter {
 
     /// Whether all is accepted that any custodian would accept at present. A budget that cannot pay for a try of every
     /// closed edge goes by the calls just before it.
-    pub(crate) fn is_done(&self, edges: &Edges) -> bool {
-        let is_spent = self.ration.as_ref().is_some_and(|it| it.is_spent) && !self.awaits_answer();
+    pub(crate) fn is_done(&self, edges: &Edges, scheduler: &Scheduler) -> bool {
+        let is_spent = scheduler.is_spent() && !self.awaits_answer();
         edges.unaccepted().iter().all(|grant| match self.refusal(*grant) {
             Some(reason) => closes_edge(reason),
             None => is_spent && self.rota.was_closed_just_now(*grant),

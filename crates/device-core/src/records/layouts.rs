@@ -313,8 +313,6 @@ pub(crate) struct Lap {
 pub(crate) struct Turns {
     /// The edges on which relays refuse bundles, the latest last, each with whether it was found closed just now.
     pub turned_away: Vec<(GrantId, bool)>,
-    /// On how many links in a row short bundles, long ones and retries have been passed over.
-    pub waits: [u8; 3],
     pub at: Option<Time>,
     /// The digest of a survey that had those edges closed.
     pub survey: Option<u64>,

@@ -140,13 +140,11 @@ tables! {
     roll_call = b"{": Vec<u8>;
     /// While a list of reminders has not been taken to its end.
     reminding = b"F": Reminding;
-    turns = b"G": Turns;
-    /// Collecting has used up the last budget, and nothing was sent.
-    sends_first = b"=": bool;
-    /// The custodians whose refusals have ended budgets since the outbox was last all accepted, the latest last.
+    turns = b".": Turns;
+    /// For each of the scheduler's sources, on how many links in a row it has had work and no turn.
+    waits = b"0": Vec<u8>;
+    /// The custodians that have used up budgets in vain since the device was last done, the latest last.
     spent_in_vain_at = b"$": Vec<PublicKey>;
-    /// Collecting has used up the last budget, and the outbox still had questions.
-    asks_first = b"!": ();
     lap = b"2": Lap;
     /// By grant: how far budgets have read the receipts of an edge that has ended or is held.
     last_receipts = b"<": LastReceipts;

@@ -18,7 +18,7 @@ use crate::records::{
 use crate::{Cancelled, Error, Result, State};
 
 /// The letters of all that is read here, and of what no format after 4 has.
-const RETIRED_TABLES: &[u8] = b"wW19juEqYJ*lCR&),-[](Q5|^%?_+>";
+const RETIRED_TABLES: &[u8] = b"wW19juEqYJ*lCR&),-[](Q5|^%?_+>G=!";
 const CLOCKS_APART_MAX: Duration = Duration::from_secs(10);
 
 #[derive(Deserialize)]

@@ -7,6 +7,7 @@ mod asking;
 mod authority;
 mod bad_days;
 mod branches;
+mod budgets;
 mod contacts;
 mod corrections;
 mod custodians_word;

@@ -15,9 +15,8 @@ use crate::world::hosts::HostId;
 
 /// A frame's length, and the header and tag of its record.
 const FRAME_OVERHEAD_BYTES: u64 = 26;
-/// The library's page allows a `sync` these beyond its budget, with one chunk and news of grants.
+/// The library's page allows a `sync` this beyond its budget, with one chunk and news of grants.
 const HANDSHAKE_BYTES: u64 = 3_000;
-const HANDSHAKES_MAX: usize = 4;
 const TIMEOUT: Micros = 30 * SECOND;
 /// As long as the client waits for the relay to confirm the last receipts.
 const FLUSH_TIME_MAX: Micros = 3 * SECOND;
@@ -174,8 +173,7 @@ impl World {
             false => *unread += cost_to_receive(frame),
         }
         let (bytes, budget) = (call.bytes + *unread, *budget);
-        let handshakes = call.unread_bytes.len().min(HANDSHAKES_MAX) as u64;
-        if bytes > budget + handshakes * HANDSHAKE_BYTES + CHUNK_BYTES as u64 {
+        if bytes > budget + HANDSHAKE_BYTES + CHUNK_BYTES as u64 {
             self.fail("budget", format!("{} has used {bytes} B on a budget of {budget}", self.name(host)));
         }
     }

@@ -15,6 +15,7 @@ use super::{cancel, is_in_a_row, marks, vouching};
 use crate::Result;
 use crate::outbox::{Outbox, Sender, place_waiting};
 use crate::records::{Subject, Topic};
+use crate::scheduler::{Demand, Source};
 use crate::timing::{backoff, earliest};
 use crate::transaction::Transaction;
 use crate::uplink::Uplink;
@@ -138,7 +139,7 @@ impl Asker {
         place_waiting(s)
     }
 
-    /// Returns when to be called again. Under a budget, urgent questions come before the outbox, and leave it half.
+    /// Returns when to be called again.
     pub(crate) fn ask(
         &mut self,
         s: &mut Sender,
@@ -146,23 +147,21 @@ impl Asker {
         only_urgent: bool,
     ) -> Result<Option<BootTime>> {
         s.questions.take_news(false).into_iter().for_each(|subject| self.begin(s, subject));
-        let (left, first, mut marks) = (uplink.budget_left(), self.flights.len(), Vec::new());
-        let mut bytes: u64 = self.flights.iter().map(|it| it.subject.topic.exchange_bytes()).sum();
+        let (first, mut marks) = (self.flights.len(), Vec::new());
         while let Some(&(.., subject @ Subject { topic, .. })) = self.line.first() {
-            let share = if topic == Topic::Unanswered { 4 } else { 1 + u64::from(topic.is_urgent()) };
-            // Any budget pays for one.
-            let is_paid =
-                bytes + topic.exchange_bytes() <= left / share || self.flights.is_empty() && left > 0;
             if !s.questions.is_open(subject) {
                 self.forget(subject);
                 continue;
-            } else if self.flights.len() >= IN_FLIGHT_MAX || !is_paid || only_urgent && !topic.is_urgent() {
+            } else if self.flights.len() >= IN_FLIGHT_MAX
+                || only_urgent && !topic.is_urgent()
+                || !uplink.scheduler.admits(Source::Questions, topic.exchange_bytes())
+            {
                 break;
             }
             self.line.pop_first();
             let Some(question) = self.word(s, subject)? else { continue };
-            bytes += topic.exchange_bytes();
-            uplink.set_aside(topic.exchange_bytes() / 2);
+            uplink.scheduler.expect(topic.exchange_bytes());
+            uplink.scheduler.note_turn(Source::Questions);
             let until = s.tx.now + PATIENCE + 2 * uplink.link_handshake();
             self.flights.push(Flight { subject, sent_at: s.tx.now, until, through: 0 });
             match question {
@@ -335,9 +334,13 @@ impl Asker {
         self.refused.remove(&subject);
     }
 
-    /// Whether any question may yet be answered in time.
-    pub(crate) fn has_flights(&self) -> bool {
-        !self.flights.is_empty()
+    pub(crate) fn demand(&self, tx: &Transaction, outbox: &Outbox) -> Demand {
+        Demand {
+            has_work: !self.line.is_empty()
+                || self.awaits_answers(tx, outbox, false)
+                || self.awaits_marks(outbox),
+            awaited_bytes: self.flights.iter().map(|it| it.subject.topic.exchange_bytes()).sum(),
+        }
     }
 
     /// Whether a bundle, or the word for one, waits for a mark.
@@ -348,7 +351,7 @@ impl Asker {
 
     /// Whether a short connection has answers to wait for. No small budget pays for the rounds after which it ends, so
     /// calls in a row share them.
-    pub(crate) fn awaits_answers(&self, tx: &Transaction, outbox: &Outbox, is_over_budget: bool) -> bool {
+    pub(crate) fn awaits_answers(&self, tx: &Transaction, outbox: &Outbox, is_spent: bool) -> bool {
         let questions = &outbox.questions;
         let is_awaited = |subject: &Subject| {
             let silences = self.attempts.get(subject).map_or(0, |it| it.silences);
@@ -361,7 +364,7 @@ impl Asker {
                 }
         };
         let line = self.line.iter().take_while(|(silences, ..)| *silences < SILENCES_AWAITED);
-        let mut line = line.filter(|(_, _, silent_at, _)| !(is_over_budget && is_in_a_row(tx, *silent_at)));
+        let mut line = line.filter(|(_, _, silent_at, _)| !(is_spent && is_in_a_row(tx, *silent_at)));
         questions.has_news()
             || self.flights.iter().any(|it| is_awaited(&it.subject))
             || line.any(|it| is_awaited(&it.3))

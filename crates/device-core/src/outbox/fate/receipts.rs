@@ -9,11 +9,12 @@ use postern_wire::{BootTime, GrantId, Lane, Receipt, pb};
 
 use super::judge::take_receipt;
 use super::readings::{Round, last_receipts};
-use crate::outbox::Sender;
 use crate::outbox::custody::finish_ending;
+use crate::outbox::{Outbox, Sender};
 use crate::records::LastReceipts;
+use crate::scheduler::{Demand, RECEIPT_BYTES, Source};
 use crate::timing::{backoff, earliest};
-use crate::uplink::{RECEIPT_BYTES, Uplink};
+use crate::uplink::Uplink;
 use crate::{Result, records};
 
 /// Edges in one Watch, and in that of the first flight, so that a reconnect with nothing new stays small.
@@ -45,6 +46,8 @@ pub(crate) struct ReceiptWatcher {
     heard_at: BootTime,
     /// The digest of all the device's edges, once this round's survey is answered.
     survey: Option<u64>,
+    /// It goes with the round's first Watch, or it could take every budget.
+    owes_survey: bool,
     /// Receipts that came ahead of the answers that accept their positions.
     early: BTreeMap<GrantId, Vec<(Receipt, Bytes)>>,
 }
@@ -77,12 +80,11 @@ impl ReceiptWatcher {
             self.start_over(s.tx.now);
         }
         // They go first, since they end, and a round that is begun again and again may not.
-        let may_ask = !uplink.is_over_budget();
         if is_serving && !self.asks(|it| matches!(it, Purpose::Endings(_))) {
             self.ask_about_endings(s, uplink)?;
         }
         if let Some(wanted) = s.readings.fetching() {
-            self.fetch(s, uplink, wanted, is_serving, may_ask)?;
+            self.fetch(s, uplink, wanted, is_serving)?;
         }
         let due = if s.readings.fetching().is_none() { self.repeat(s, uplink, is_serving)? } else { None };
         Ok(earliest(due, self.lost_at()))
@@ -103,8 +105,7 @@ impl ReceiptWatcher {
                 read => endings.push((grant, read)),
             }
         }
-        // Any budget pays for a link's first request, or other work could starve these.
-        if !endings.is_empty() && (!uplink.is_over_budget() || self.last_request == 0) {
+        if !endings.is_empty() && is_admitted(uplink, CUSTODIANS) {
             let edges = Vec::from_iter(endings.iter().map(|(grant, read)| (*grant, read.after.unwrap_or(0))));
             let watch = pb::Watch { everywhere: true, ..watch(s, &edges, uplink, CUSTODIANS) };
             self.send(s, uplink, watch, Purpose::Endings(endings));
@@ -113,14 +114,7 @@ impl ReceiptWatcher {
     }
 
     /// Goes through a round without pauses, since the application waits for its outcomes.
-    fn fetch(
-        &mut self,
-        s: &mut Sender,
-        uplink: &mut Uplink,
-        wanted: u64,
-        is_serving: bool,
-        may_ask: bool,
-    ) -> Result<()> {
+    fn fetch(&mut self, s: &mut Sender, uplink: &mut Uplink, wanted: u64, is_serving: bool) -> Result<()> {
         let mut ration = if is_serving { RATION } else { FIRST_RATION * usize::from(self.rounds == 0) };
         if self.fetching.replace(wanted) != Some(wanted) {
             (self.round, self.rounds, self.survey) =
@@ -128,20 +122,23 @@ impl ReceiptWatcher {
             self.requests.retain(|_, it| matches!(it.purpose, Purpose::Endings(_)));
             // A call that can look at everything itself needs none.
             let needs_survey = self.round.is_resumed || self.round.unread.len() > affordable(uplink, 1);
-            if uplink.has_budget() && (needs_survey || !s.edges.unaccepted().is_empty()) {
-                self.send(s, uplink, pb::Watch { is_survey: true, ..Default::default() }, Purpose::Survey);
-            }
-        } else if uplink.has_budget() && self.is_in_round() {
+            self.owes_survey = uplink.has_budget() && (needs_survey || !s.edges.unaccepted().is_empty());
+        }
+        let has_questions = self.owes_survey || !self.round.unread.is_empty();
+        if uplink.has_budget() && (self.is_in_round() || has_questions && !is_admitted(uplink, 1)) {
             return Ok(());
         }
+        if std::mem::take(&mut self.owes_survey) {
+            self.send(s, uplink, pb::Watch { is_survey: true, ..Default::default() }, Purpose::Survey);
+        }
         while ration > 0
-            && may_ask
             && self.requests.len() < REQUESTS_MAX
             && let Some(&(_, after)) = self.round.unread.front()
         {
             // An edge that was cut short has the whole request, or the others' receipts would come again with each part.
             let edges = self.take_edges(if after > 0 { 1 } else { ration.min(affordable(uplink, 1)) });
-            self.send(s, uplink, watch(s, &edges, uplink, 1), Purpose::Round(edges));
+            let watch = watch(s, &edges, uplink, 1);
+            self.send(s, uplink, watch, Purpose::Round(edges));
             ration *= usize::from(is_serving && !uplink.has_budget());
         }
         if self.round.unread.is_empty() && !self.is_in_round() {
@@ -156,7 +153,9 @@ impl ReceiptWatcher {
         if !s.tx.config.track_delivery || !(is_first || is_serving) {
             return Ok(None);
         }
-        if is_first || self.due.take_if(|at| *at <= s.tx.now).is_some() {
+        let is_due = is_first || self.due.take_if(|at| *at <= s.tx.now).is_some();
+        // Nobody waits for these, so they get only what is to spare.
+        if is_due && uplink.scheduler.share(Source::Receipts) >= RECEIPT_BYTES {
             if self.round.unread.is_empty() {
                 (self.round, self.rounds) = (Round::begin(s, false)?, self.rounds + 1);
             }
@@ -170,7 +169,7 @@ impl ReceiptWatcher {
             }
         }
         let mut wait = || match self.round.unread.is_empty() {
-            true => backoff(&mut s.tx.entropy, REPEAT_MIN, REPEAT_MAX, self.rounds - 1),
+            true => backoff(&mut s.tx.entropy, REPEAT_MIN, REPEAT_MAX, self.rounds.saturating_sub(1)),
             false => REST_AFTER,
         };
         Ok(is_serving.then(|| *self.due.get_or_insert_with(|| s.tx.now + wait())))
@@ -190,7 +189,8 @@ impl ReceiptWatcher {
             Request { purpose, bytes, answers: 0, digest: 0, cuts: BTreeMap::new() },
         );
         uplink.send(Kind::Watch(pb::Watch { request: self.last_request, ..watch }));
-        uplink.set_aside(bytes.filter(|_| copies > 1).unwrap_or(0));
+        uplink.scheduler.expect(bytes.unwrap_or(0));
+        uplink.scheduler.note_turn(Source::Receipts);
     }
 
     pub(crate) fn take_watched(&mut self, s: &mut Sender, answer: &pb::Watched) -> Result<()> {
@@ -270,9 +270,11 @@ impl ReceiptWatcher {
         self.survey
     }
 
-    /// What the answers that are on their way can take of a budget.
-    pub(crate) fn awaited_bytes(&self) -> u64 {
-        self.requests.values().map(|it| it.bytes.unwrap_or(0).max(1)).sum()
+    pub(crate) fn demand(&self, outbox: &Outbox) -> Demand {
+        Demand {
+            has_work: outbox.readings.is_fetching() || !outbox.readings.endings().is_empty(),
+            awaited_bytes: self.requests.values().map(|it| it.bytes.unwrap_or(0).max(1)).sum(),
+        }
     }
 
     fn asks(&self, is_wanted: fn(&Purpose) -> bool) -> bool {
@@ -288,12 +290,17 @@ impl ReceiptWatcher {
     }
 }
 
-/// How many receipts the budget pays for, if each comes that often. Any pays for one.
-fn affordable(uplink: &Uplink, copies: u64) -> usize {
-    (uplink.budget_left() / RECEIPT_BYTES / copies).clamp(1, RATION as u64) as usize
+/// Whether it may ask for at least one receipt, if that comes this often.
+fn is_admitted(uplink: &mut Uplink, copies: u64) -> bool {
+    uplink.scheduler.admits(Source::Receipts, copies * RECEIPT_BYTES)
 }
 
-fn watch(s: &Sender, edges: &[(GrantId, u64)], uplink: &Uplink, copies: u64) -> pb::Watch {
+/// How many receipts to ask for, if each comes that often.
+fn affordable(uplink: &mut Uplink, copies: u64) -> usize {
+    (uplink.scheduler.share(Source::Receipts) / RECEIPT_BYTES / copies).clamp(1, RATION as u64) as usize
+}
+
+fn watch(s: &Sender, edges: &[(GrantId, u64)], uplink: &mut Uplink, copies: u64) -> pb::Watch {
     let receipts_max = (affordable(uplink, copies) / edges.len().max(1)).max(1) as u32;
     pb::Watch {
         grants: edges.iter().map(|(grant, _)| grant.to_bytes()).collect(),

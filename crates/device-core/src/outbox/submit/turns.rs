@@ -1,29 +1,24 @@
-//! Whose turn it is, from link to link. A budget or a timeout can end each link early, so what one link has passed over
-//! goes first on a later one, and what relays refuse gets only what the rest has left.
+//! Which edges are offered to the scheduler. A budget or a timeout can end each link early, so the refused ones are
+//! remembered from link to link, and take turns.
 
 use std::collections::BTreeMap;
 
-use postern_wire::GrantId;
+use postern_wire::limits::CHUNK_BYTES;
+use postern_wire::{BootTime, GrantId};
 
-use super::{Sender, Submitter};
+use super::{Edges, Sender, Submitter, Ticket};
 use crate::Result;
 use crate::outbox::fate::is_in_a_row;
 use crate::records::{self, Turns};
+use crate::scheduler::{Demand, RECEIPT_BYTES, RETRY_SHARE, Scheduler, Source};
 use crate::transaction::Transaction;
-use crate::uplink::Uplink;
 
-/// While others have something to send, retries take one link in five, and a fifth of a link's bytes.
-const RETRY_SHARE: u8 = 4;
-
-/// What a group of lanes at one bundle is about to send.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Work {
-    Short,
-    /// It needs a question first, and so loses every race.
-    Long,
-    /// On edges whose last word from a relay was a refusal.
-    Retry,
-}
+const SOURCES: [Source; 3] = [Source::Short, Source::Long, Source::Retries];
+/// A ticket, there and back.
+const TICKET_BYTES: u64 = 20;
+const GRANT_BYTES: u64 = 18;
+/// Asking how much of a body the relay has takes at most this part of the budget, so that the rest can upload it.
+const PROBING_SHARE: u64 = 4;
 
 #[derive(Default)]
 pub(super) struct Rota {
@@ -32,11 +27,6 @@ pub(super) struct Rota {
     /// The edges that relays refuse, each with a number that rises with every refusal.
     turned_away: BTreeMap<GrantId, Refusal>,
     refusals: usize,
-    /// For each kind of work, on how many links in a row its first in line has waited in vain.
-    waits: [u8; 3],
-    has_counted: [bool; 3],
-    /// The kind whose first in line goes before all else on this link, until it has.
-    lead: Option<Work>,
     /// The bytes that the others have earned for retries.
     allowance: u64,
     /// A sync has been called done by the recent refusals, so the next needs new ones.
@@ -56,22 +46,14 @@ struct Refusal {
 }
 
 impl Rota {
-    /// For the start of each turn.
-    pub(super) fn load(&mut self, s: &mut Sender, has_budget: bool) -> Result<()> {
+    fn load(&mut self, s: &mut Sender) -> Result<()> {
         if !std::mem::replace(&mut self.is_loaded, true) {
-            let Turns { turned_away, waits, at, survey } =
-                s.tx.records.find(&records::turns())?.unwrap_or_default();
+            let Turns { turned_away, at, survey } = s.tx.records.find(&records::turns())?.unwrap_or_default();
             let goes_on = is_in_a_row(s.tx, at);
             for (grant, is_recent) in turned_away {
                 self.turn_away(grant, is_recent && goes_on);
             }
             (self.survey, self.earlier_refusals) = (survey, self.refusals);
-            let is_due = |work: &Work| match work {
-                Work::Retry => waits[*work as usize] >= RETRY_SHARE,
-                _ => waits[*work as usize] > 0 && has_budget,
-            };
-            let due = [Work::Short, Work::Long, Work::Retry].into_iter().filter(is_due);
-            (self.waits, self.lead) = (waits, due.max_by_key(|work| waits[*work as usize]));
             // The calls in a row go on, whether or not this one gets to a retry.
             self.is_changed = self.turned_away.values().any(|refusal| refusal.is_recent);
         }
@@ -81,8 +63,7 @@ impl Rota {
         Ok(())
     }
 
-    /// For the end of each turn.
-    pub(super) fn save(&mut self, tx: &mut Transaction) -> Result<()> {
+    fn save(&mut self, tx: &mut Transaction) -> Result<()> {
         if !std::mem::take(&mut self.is_changed) {
             return Ok(());
         }
@@ -90,10 +71,7 @@ impl Rota {
         line.sort_by_key(|(_, refusal)| refusal.number);
         let line = line.into_iter().map(|(grant, it)| (*grant, it.is_recent && !self.has_ended_round));
         let at = Some(tx.clock.counted(tx.now));
-        tx.records.put(
-            &records::turns(),
-            &Turns { turned_away: line.collect(), waits: self.waits, at, survey: self.survey },
-        )
+        tx.records.put(&records::turns(), &Turns { turned_away: line.collect(), at, survey: self.survey })
     }
 
     /// 0 unless the edge is turned away. The longer ago that was, the lower.
@@ -131,32 +109,14 @@ impl Rota {
         self.is_changed |= self.turned_away.remove(&grant).is_some();
     }
 
-    pub(super) fn end_round(&mut self) {
+    fn end_round(&mut self) {
         self.is_changed |=
             !self.turned_away.is_empty() && !std::mem::replace(&mut self.has_ended_round, true);
     }
 
-    pub(super) fn owes_a_retry(&self) -> bool {
-        self.lead == Some(Work::Retry) && !self.turned_away.is_empty()
-    }
-
-    fn note_waiting(&mut self, work: Work) {
-        if !std::mem::replace(&mut self.has_counted[work as usize], true) {
-            (self.waits[work as usize], self.is_changed) =
-                (self.waits[work as usize].saturating_add(1), true);
-        }
-    }
-
-    /// For the first in line.
-    pub(super) fn note_turn(&mut self, work: Work) {
-        self.has_counted[work as usize] = true;
-        self.is_changed |= std::mem::take(&mut self.waits[work as usize]) > 0;
-        self.lead.take_if(|lead| *lead == work);
-    }
-
-    pub(super) fn note_sent(&mut self, work: Work, bytes: u64) {
-        self.allowance = match work {
-            Work::Retry => self.allowance.saturating_sub(bytes),
+    pub(super) fn note_sent(&mut self, source: Source, bytes: u64) {
+        self.allowance = match source {
+            Source::Retries => self.allowance.saturating_sub(bytes),
             _ => self.allowance + bytes / u64::from(RETRY_SHARE),
         };
     }
@@ -165,71 +125,129 @@ impl Rota {
 /// A group that may be served in this round.
 pub(super) struct Candidate {
     pub lanes: Vec<GrantId>,
-    pub work: Work,
+    pub source: Source,
     pub is_first_in_line: bool,
 }
 
 impl Submitter {
+    pub(crate) fn begin_turn(&mut self, s: &mut Sender) -> Result<()> {
+        self.rota.load(s)
+    }
+
+    /// Once a sync `is_done`, the next needs new refusals.
+    pub(crate) fn end_turn(&mut self, tx: &mut Transaction, is_done: bool) -> Result<()> {
+        if is_done {
+            self.rota.end_round();
+        }
+        self.rota.save(tx)
+    }
+
     pub(crate) fn note_survey(&mut self, digest: u64) {
         self.rota.note_survey(digest);
+    }
+
+    /// An edge whose next bundle is not loaded yet counts as short and as long.
+    pub(crate) fn demand(&self, now: BootTime, edges: &Edges, source: Source) -> Demand {
+        let is_of_source = |grant: &GrantId| self.rota.is_turned_away(*grant) == (source == Source::Retries);
+        let has_work = edges.unaccepted().iter().filter(|grant| is_of_source(grant)).any(|grant| {
+            let Some(lane) = self.lanes.get(grant) else { return true };
+            let is_long = lane.probe.map(|_| true).or(lane.head.as_ref().map(|it| it.chunks_to_upload() > 0));
+            let is_ready = lane.retry_at <= now && lane.next <= edges.get(*grant).tip.seq;
+            (is_ready || lane.probe.is_some())
+                && (source == Source::Retries || is_long.is_none_or(|it| it == (source == Source::Long)))
+        });
+        let is_awaited = |ticket: &&Ticket| ticket.source == source;
+        Demand {
+            has_work,
+            awaited_bytes: self.tickets.values().filter(is_awaited).count() as u64 * TICKET_BYTES,
+        }
     }
 
     /// Takes the groups, oldest first, and leaves out those that must wait for others. The `unproven` lanes are about
     /// to have something to send.
     pub(super) fn candidates(
-        &mut self,
-        uplink: &Uplink,
+        &self,
+        scheduler: &Scheduler,
         groups: Vec<Vec<GrantId>>,
         unproven: &[GrantId],
     ) -> Vec<Candidate> {
         let candidate =
-            |lanes: Vec<_>| Candidate { work: self.work_of(&lanes), lanes, is_first_in_line: false };
+            |lanes: Vec<_>| Candidate { source: self.source_of(&lanes), lanes, is_first_in_line: false };
         let mut all = Vec::from_iter(groups.into_iter().map(candidate));
+        // They must not hold others up, by their age or by a body that is half uploaded.
+        all.retain(|it| !scheduler.yields(it.source));
         let probing = self.lanes.iter().filter(|(_, lane)| lane.probe.is_some()).map(|(grant, _)| grant);
         let coming = Vec::from_iter(probing.chain(unproven).copied());
-        for work in [Work::Short, Work::Long, Work::Retry] {
-            let line = all.iter_mut().filter(|it| it.work == work);
-            let first = line.min_by_key(|it| {
+        for source in SOURCES {
+            let first = all.iter_mut().filter(|it| it.source == source).min_by_key(|it| {
                 let is_uploading = it.lanes.iter().any(|grant| self.lanes[grant].is_uploading());
                 (!is_uploading, it.lanes.iter().map(|grant| self.rota.rank(*grant)).min())
             });
-            if let Some(first) = first {
-                first.is_first_in_line = true;
-                if work == Work::Retry || uplink.has_budget() {
-                    self.rota.note_waiting(work);
-                }
-            }
+            first.into_iter().for_each(|first| first.is_first_in_line = true);
         }
-        if let Some(lead) = self.rota.lead {
-            if !coming.is_empty() && uplink.has_budget() {
+        if let Some(leader) = SOURCES.into_iter().find(|it| scheduler.leads(*it)) {
+            if !coming.is_empty() && scheduler.has_budget() {
                 return Vec::new();
-            } else if all.iter().any(|it| it.work == lead) {
-                all.retain(|it| it.work == lead && it.is_first_in_line);
+            } else if all.iter().any(|it| it.source == leader) {
+                all.retain(|it| it.source == leader && it.is_first_in_line);
                 return all;
-            } else if !all.is_empty() {
-                self.rota.note_turn(lead);
             }
         }
-        let others_wait = all.iter().any(|it| it.work != Work::Retry)
-            || coming.iter().any(|grant| !self.rota.is_turned_away(*grant))
-            || uplink.has_budget() && self.awaits_outcomes;
-        if others_wait {
-            let mut allowance = if uplink.has_budget() { 0 } else { self.rota.allowance };
+        let others_wait = all.iter().any(|it| it.source != Source::Retries)
+            || coming.iter().any(|grant| !self.rota.is_turned_away(*grant));
+        if others_wait && !scheduler.has_budget() {
+            let mut allowance = self.rota.allowance;
             all.retain(|it| {
-                let bytes = if it.work == Work::Retry { self.head(it.lanes[0]).frame_bytes() } else { 0 };
+                let bytes =
+                    if it.source == Source::Retries { self.head(it.lanes[0]).frame_bytes() } else { 0 };
                 allowance.checked_sub(bytes).inspect(|left| allowance = *left).is_some()
             });
         }
         all
     }
 
-    fn work_of(&self, group: &[GrantId]) -> Work {
-        if group.iter().all(|grant| self.rota.is_turned_away(*grant)) {
-            Work::Retry
-        } else if self.head(group[0]).chunks_to_upload() > 0 {
-            Work::Long
+    /// Those of the lanes at one bundle that are to be served now.
+    pub(super) fn affordable(
+        &self,
+        scheduler: &mut Scheduler,
+        group: &[GrantId],
+        source: Source,
+    ) -> Vec<GrantId> {
+        if !scheduler.has_budget() {
+            return group.into();
+        }
+        let (head, share) = (self.head(group[0]), scheduler.share(source));
+        let count = head.chunks_to_upload();
+        let mut lanes =
+            Vec::from_iter(group.iter().copied().filter(|it| count == 0 || self.head(*it).chunk.is_some()));
+        let copy_bytes = head.envelope.bytes().len() as u64 + TICKET_BYTES + RECEIPT_BYTES;
+        let (body_bytes, for_copies) = if lanes.is_empty() && !self.is_uploading {
+            lanes = group.into();
+            (0, share / PROBING_SHARE)
+        } else if lanes.is_empty() {
+            return lanes;
+        } else if lanes.iter().any(|grant| self.head(*grant).chunk.is_some_and(|next| next < count)) {
+            let is_paid = scheduler.admits(source, CHUNK_BYTES as u64 + GRANT_BYTES * group.len() as u64);
+            return if is_paid { lanes } else { Vec::new() };
+        } else if count == 0 && head.envelope.wrapped_key().is_some() {
+            let body_bytes = head.envelope.header().body_bytes.into();
+            (body_bytes, share.checked_sub(body_bytes).unwrap_or(share))
         } else {
-            Work::Short
+            (0, share)
+        };
+        lanes.sort_by_key(|grant| self.rota.rank(*grant));
+        let is_paid = scheduler.admits(source, body_bytes + copy_bytes);
+        lanes.truncate(if is_paid { (for_copies / copy_bytes).max(1) as usize } else { 0 });
+        lanes
+    }
+
+    fn source_of(&self, group: &[GrantId]) -> Source {
+        if group.iter().all(|grant| self.rota.is_turned_away(*grant)) {
+            Source::Retries
+        } else if self.head(group[0]).chunks_to_upload() > 0 {
+            Source::Long
+        } else {
+            Source::Short
         }
     }
 }

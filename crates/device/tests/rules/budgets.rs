@@ -1,0 +1,65 @@
+//! What a small budget may be passed by, and that nothing waits for ever behind it.
+
+use postern_device::{Mode, Reason};
+use postern_wire::pb;
+
+use crate::stage::*;
+
+fn is_submit(frame: &Up) -> bool {
+    matches!(frame, Up::Submit(_))
+}
+
+#[test]
+fn no_frame_passes_the_budget_while_a_question_is_out() {
+    let (authority, mut alice, _, _) = pair();
+    let regretted = alice.send("1");
+    alice.post(&authority);
+    alice.device.cancel(regretted.id, &[]).unwrap();
+    alice.send_for(&["bob"], &[7; 12_000], HOUR);
+    alice.device.set_budget(Some(5_000));
+    alice.connect(&authority, Mode::SendOnly);
+    let said = alice.drain();
+    assert!(!said.iter().any(is_submit));
+    let cancel = said.into_iter().find_map(|it| if let Up::Cancel(it) = it { Some(it) } else { None });
+    assert!(cancel.is_some());
+    alice.hear(Down::CancelAnswer(pb::CancelAnswer { cancel, never_handed: true, ..Default::default() }));
+    assert_eq!(alice.submits().len(), 1);
+}
+
+#[test]
+fn a_relay_gets_no_credit_before_it_serves() {
+    let (authority, _, mut bob, _) = pair();
+    let credits = |frames: Vec<Up>| {
+        Vec::from_iter(
+            frames.into_iter().filter_map(|it| if let Up::Credit(it) = it { Some(it) } else { None }),
+        )
+    };
+    bob.device.set_budget(Some(5_000));
+    bob.set_mode(Mode::Collect);
+    assert_eq!(credits(bob.wires.open[&bob.link].clone()), [0]);
+    bob.welcome(&authority, bob.link);
+    assert!(matches!(credits(bob.drain())[..], [0, 1..=5_000]));
+}
+
+#[test]
+fn a_budget_that_other_relays_have_used_up_is_not_passed_and_the_next_begins_where_it_was_served() {
+    let (authority, mut alice, _, _) = pair();
+    alice.post(&authority);
+    alice.send_for(&["bob"], &[7; 12_000], HOUR);
+    alice.device.set_budget(Some(1));
+    alice.set_mode(Mode::SendOnly);
+    let (reason, detail) = (Reason::Starting.into(), "as long as a Welcome".repeat(60));
+    alice.answer(Down::Dismissal(pb::Dismissal { reason, detail, ..Default::default() }));
+    alice.wait(millis(10));
+    let server = alice.open_addresses()[0].to_owned();
+    let link = *alice.wires.open.keys().next().unwrap();
+    alice.welcome(&authority, link);
+    assert!(!alice.drain().iter().any(is_submit));
+    assert!(alice.device.cut_short_by().is_some());
+
+    alice.restart();
+    alice.device.set_budget(Some(1));
+    alice.connect(&authority, Mode::SendOnly);
+    assert_eq!(alice.open_addresses(), [server]);
+    assert_eq!(alice.submits().len(), 1);
+}

@@ -1,0 +1,45 @@
+# One scheduler for each link
+
+**The problem.** What a byte budget paid for was decided by the order of calls in `Link::pump`, and by a rule of its own in each part.
+Six parts each had an exception, "any budget pays for one", and three stored notes said who was owed a turn (`sends_first`, `asks_first`, and the waits of short, long and refused bundles).
+Each had been added for one starvation, and each exception could stack on another. Once the simulator drew budgets, about one such seed in 1,000 failed:
+
+- a link lingered for a cancellation's answer behind a chunk that had crossed the limit, and paid for repeats and a Hello;
+- a rival link had credit beside the serving one, and both sent a chunk;
+- a tiny budget went on the same request in every call.
+
+The library's page had also been widened to a handshake for each of four relays.
+
+## The design
+
+`scheduler.rs` has the rules. A source asks whether a frame is admitted, with its cost and that of its answer, and says when it has had its turn.
+One stored list of waits orders six sources. The first with work leads, has a small budget to itself, and alone may cross the limit.
+Mail is a source like the others, but any credit can bring a whole chunk. So it gets none while another leads, and nobody crosses until its credit is taken back.
+Urgent orders or files would be further sources, with their place in the enum as their priority. The stored list may grow at its end.
+
+Only the greeting of the link that serves comes on top of a small budget. Other handshakes come out of the 1 KiB that is left for work.
+If they leave too little, the other custodians go last in the next call. So the page has one handshake again.
+
+| option | verdict |
+| --- | --- |
+| Patch each case: no rival's credit, no late Hello, no crossing beside a question | The first two were written. The third turned up at once, and all leave the six exceptions to stack |
+| Sources hand over built frames, and the scheduler keeps a queue | Dropped on paper. A request for receipts or a submission is sized by what is left, and building one changes the store |
+| A strict rota, one source to a budget | Dropped on paper. The page promises that sending and collecting share a budget |
+| A least budget of 32 KiB | It would be the shortest code, and break programs that follow 0.4.0's page |
+| A fixed ceiling for the crossing frame | Dropped on paper. A network whose one greeting is long would never move a chunk |
+| Others spend beside the leader of a small budget | Dropped on paper. Their answers are only estimates, and a crossing leaves no slack |
+
+Each source keeps its own cursor (the lap of receipts, the refused edges, the silent questions), since only it can read that.
+
+## Wrong first
+
+- Retries that had to wait stayed among the submitter's candidates. They held up a newer long body, by their age or as half uploaded, and nothing was refused, so the call hung.
+  1,088 seeds and all scenes passed. `budgets::every_bundle_gets_through_in_a_bounded_number_of_syncs` failed in both of its runs.
+- I expected less code. The rules take as many lines in one place as they did in many, and the device's core grew by about 100.
+
+## Cost
+
+Under a budget, mail starts one round trip later, since no relay has credit before it serves. The request still rides in the first flight, so an empty mailbox costs none.
+With less than 34 KiB left, sources go one after another until a bundle has moved, at a round trip or two each. Neither was timed.
+
+**Left.** By reading, a rival that is greeted while the serving link crosses a budget of a few hundred bytes can pass the page's bound by about as much.
