@@ -299,8 +299,8 @@ pub(crate) struct LastReceipts {
 /// How far budgets have read the receipts of all edges, which they go through in a ring.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Lap {
-    /// An edge, and the `seq` from which its receipts go on. `None` once all are read.
-    pub next: Option<(GrantId, u64)>,
+    /// An edge, and the `seq` from which its receipts go on.
+    pub next: (GrantId, u64),
     /// `None` if it takes the whole ring, and then the first edge from its start.
     pub last: Option<GrantId>,
     /// The digest of a survey from before the lap.

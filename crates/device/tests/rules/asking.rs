@@ -73,20 +73,3 @@ fn an_ended_edges_receipts_are_asked_for_though_the_others_take_every_budget() {
     alice.answer_watches();
     assert_eq!(alice.state(sent), State::Withheld);
 }
-
-#[test]
-fn a_call_that_waits_for_a_checkpoint_does_not_spend_its_budget_on_the_same_receipts_again() {
-    let (authority, mut alice, _, _) = pair();
-    alice.send("1");
-    alice.post(&authority);
-    alice.send_for(&["nobody"], b"2", HOUR);
-    let mut asks_for_receipts = || {
-        alice.restart();
-        alice.device.set_budget(Some(5_000));
-        alice.device.fetch_outcomes();
-        alice.connect(&authority, Mode::SendOnly);
-        alice.answer_watches().iter().any(|it| matches!(it, Up::Watch(it) if !it.grants.is_empty()))
-    };
-    // The first call had no survey to go by.
-    assert_eq!([(); 3].map(|()| asks_for_receipts()), [true, true, false]);
-}

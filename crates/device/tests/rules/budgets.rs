@@ -63,3 +63,18 @@ fn a_budget_that_other_relays_have_used_up_is_not_passed_and_the_next_begins_whe
     assert_eq!(alice.open_addresses(), [server]);
     assert_eq!(alice.submits().len(), 1);
 }
+
+#[test]
+fn a_call_stays_for_the_checkpoint_that_a_copy_needs_before_it_pays_for_receipts() {
+    let (authority, mut alice, _, _) = pair();
+    alice.send("1");
+    alice.post(&authority);
+    alice.send_for(&["nobody"], b"2", HOUR);
+    alice.device.set_budget(Some(1));
+    alice.device.fetch_outcomes();
+    alice.connect(&authority, Mode::SendOnly);
+    assert!(!alice.answer_watches().iter().any(|it| matches!(it, Up::Watch(_))));
+    alice.wait(millis(1_900));
+    assert!(matches!(alice.drain()[..], [Up::Hello(_)]));
+    assert_eq!(alice.device.cut_short_by(), None);
+}

@@ -8,6 +8,7 @@ use super::is_in_a_row;
 use crate::Result;
 use crate::outbox::Sender;
 use crate::records::{self, Lap, LastReceipts, Sending};
+use crate::transaction::Transaction;
 
 #[derive(Default)]
 pub(crate) struct Readings {
@@ -85,13 +86,10 @@ impl Round {
         let mut owed =
             Vec::from_iter(s.edges.all().filter(|(_, it)| is_owed(it)).map(|(grant, _)| (grant, 0)));
         let lap = if is_budgeted { s.tx.records.find(&records::lap())? } else { None };
-        let earlier_survey = lap.as_ref().and_then(|it| it.survey.filter(|_| is_in_a_row(s.tx, Some(it.at))));
-        let Some(Lap { next: Some((next, after)), last, .. }) = lap else {
+        let Some(Lap { next: (next, after), last, survey, at }) = lap else {
             let start = s.tx.entropy.below(owed.len() as u64);
             owed.rotate_left(start as usize);
-            let (unread, passed) =
-                if lap.is_some() { (VecDeque::new(), owed) } else { (owed.into(), Vec::new()) };
-            return Ok(Self { unread, passed, earlier_survey, is_budgeted, is_resumed: lap.is_some() });
+            return Ok(Self { unread: owed.into(), is_budgeted, ..Self::default() });
         };
         let distance =
             |grant: GrantId| u128::from_be_bytes(grant.0).wrapping_sub(u128::from_be_bytes(next.0));
@@ -103,23 +101,22 @@ impl Round {
             begun.1 = after;
             if last.is_none() { owed.push((next, 0)) } else { passed.push((next, 0)) }
         }
+        let earlier_survey = survey.filter(|_| is_in_a_row(s.tx, Some(at)));
         Ok(Self { unread: owed.into(), passed, earlier_survey, is_budgeted, is_resumed: true })
     }
 
     /// For when all that was asked is answered. While the survey stays the same, what earlier budgets have found holds.
-    pub(super) fn save(&mut self, s: &mut Sender, survey: Option<u64>) -> Result<()> {
+    pub(super) fn save(&mut self, tx: &mut Transaction, survey: Option<u64>) -> Result<()> {
         let passed = std::mem::take(&mut self.passed);
         if survey.is_none() || survey != self.earlier_survey {
             self.unread.extend(passed);
         }
-        // A checkpoint comes only on a link that lasts, so the next call must not spend its budget on another lap.
-        let is_needed_again = s.lines.needs_checkpoint() && s.edges.unaccepted().is_empty();
-        let (next, last) = (self.unread.front().copied(), self.unread.back().map(|(grant, _)| *grant));
-        if next.is_none() && !is_needed_again {
-            return if self.is_resumed { s.tx.records.delete(&records::lap()) } else { Ok(()) };
-        }
-        let last = last.filter(|_| last != next.map(|(grant, _)| grant) || self.unread.len() == 1);
+        let Some((&next, &(last, _))) = self.unread.front().zip(self.unread.back()) else {
+            return if self.is_resumed { tx.records.delete(&records::lap()) } else { Ok(()) };
+        };
+        let (last, at) =
+            ((last != next.0 || self.unread.len() == 1).then_some(last), tx.clock.counted(tx.now));
         self.is_resumed = true;
-        s.tx.records.put(&records::lap(), &Lap { next, last, survey, at: s.tx.clock.counted(s.tx.now) })
+        tx.records.put(&records::lap(), &Lap { next, last, survey, at })
     }
 }

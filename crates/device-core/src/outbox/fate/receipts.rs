@@ -232,7 +232,11 @@ impl ReceiptWatcher {
                 return Ok(());
             }
         }
-        if self.round.is_budgeted && !self.is_in_round() { self.round.save(s, self.survey) } else { Ok(()) }
+        if self.round.is_budgeted && !self.is_in_round() {
+            self.round.save(s.tx, self.survey)
+        } else {
+            Ok(())
+        }
     }
 
     pub(crate) fn take_receipts(&mut self, s: &mut Sender, receipts: &[Bytes]) -> Result<()> {
