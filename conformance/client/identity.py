@@ -78,6 +78,7 @@ class Identity:
             signing_key=self.signing_key.public_key().public_bytes_raw(),
             sealing_key=self.sealing_key.public_key().public_bytes_raw(),
             suite=1,
+            reads=5,
         ).SerializeToString()
         signature = self.network.sign(Ed25519PrivateKey.from_private_bytes(self.invite.secret), "enrolment", payload)
         return pb.FromDevice(join=pb.Join(enrolment=signed.Signed(payload=payload, signature=signature)))
