@@ -10,6 +10,7 @@ CI built three old releases, and nothing upgraded a network of 0.4.0, the one th
 | --- | --- | --- |
 | A custodian, a library | A first Hello with neither `version` nor `wants_ends` | 0.4.0 has no version, and is the only release that sets `wants_ends` |
 | The authority, a relay | The version in its report | 0.4.0's Hello may be the same bytes as 0.3.0's. So an old relay has a lease until its first report, once for each boot and leader |
+| A library, a relay | A serving Welcome without `marks_ends` | Such a relay could not say when a directory was whole ([truth-58](bugs/truth-58-no-grant-midway-through-a-directory.md)) |
 | A relay, a peer or the authority | A Pong without `keeps_give_ups`, a Feed without `names_earlier_phones` | 0.4.0 always sets both. The branches that they chose are gone |
 | The command, the authority | The leader's version in `status` | Asked first only for changes of permissions. Revoking and suspending by name mean the same in each release, and take one request as before |
 

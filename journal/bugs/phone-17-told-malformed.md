@@ -1,6 +1,6 @@
 # A phone that was updated before its relays was told "malformed"
 
-Since [the floor](../floor.md) such a program is refused, and the scene is gone.
+Since [the floor](../floor.md) such a program is refused, and the scene is gone. The test is now `progress::a_relay_of_an_earlier_release_is_left_and_named_as_the_cause`.
 
 **Found by** a reading of the code, and shown by an independent tester.
 

@@ -1,5 +1,7 @@
 # truth-58: a bundle was given up as `no_grant` or *withheld*, though it had a grant
 
+What was left is ended by [the floor](../floor.md): the library leaves such a relay.
+
 **Found by** the simulator, in seeds 60050343 and 60066003. Both split every list item by item.
 
 **How it showed.** A phone connected with a bundle for an edge that was granted while it was away. The grant had just been signed anew, since one end had joined a mission. The phone gave the bundle up, in the turn that brought the grant.

@@ -69,7 +69,7 @@ impl fmt::Display for Reason {
             Self::TimeUncertain => "the relay cannot tell yet whether a bundle has expired",
             Self::AuthorityUnreachable => "the relay cannot reach the authority",
             Self::Superseded => "another connection of this device is collecting",
-            Self::RelaysOutdated => "the relays must be upgraded before they can take it",
+            Self::RelaysOutdated => "the relays must be upgraded first",
             Self::UpdateNeeded => "the device's application must be updated, and its mail waits until then",
         })
     }

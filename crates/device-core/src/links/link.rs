@@ -66,8 +66,6 @@ pub(super) struct Link {
     pub serving: bool,
     /// It has sent the grants and cards that it has.
     pub synced: bool,
-    /// It says so with a frame. A relay of an earlier release does not.
-    marks_ends: bool,
     /// What its frames have cost a budget, but for reminders.
     pub cost_bytes: u64,
     pub submitter: Submitter,
@@ -120,7 +118,6 @@ impl Link {
             lease: None,
             serving: false,
             synced: false,
-            marks_ends: false,
             cost_bytes: 0,
             submitter: Submitter::default(),
             watcher: ReceiptWatcher::default(),
@@ -167,7 +164,6 @@ impl Link {
         if self.lease.is_none() {
             self.uplink.note_round_trip(parts.tx.now - asked_at);
         }
-        self.marks_ends = welcome.marks_ends;
         let shown =
             parts.directory.take_welcome(&mut parts.tx, welcome, peer, (opened_at, asked_at), self.challenge);
         // A Welcome that came unasked takes nothing from what an earlier one has shown.
@@ -505,7 +501,7 @@ impl Link {
         self.uplink.send(Kind::Hello(hello));
         self.unanswered = Some(parts.tx.now);
         if self.greeted_at.is_none() {
-            // It measures the link. A relay that marks no ends sends a short directory ahead of the pong.
+            // It measures the link.
             self.uplink.ping();
         }
         self.greeted_after = parts.tx.counters.sent;
@@ -540,12 +536,9 @@ impl Link {
                 if !update.grants.is_empty() {
                     self.submitter.retry_now();
                 }
-                self.synced &= !self.marks_ends;
+                self.synced = false;
                 self.intake.take_grants(&update.grants);
                 let is_sound = parts.take_directory(&update)?;
-                if !self.marks_ends {
-                    parts.end_directory()?;
-                }
                 self.directory_through = parts.directory.through();
                 self.papers_under = Some(parts.directory.oldest_signer());
                 return Ok(is_sound);
@@ -555,13 +548,7 @@ impl Link {
                 inbox.end_reminders(tx)?;
                 parts.end_directory()?;
             }
-            (Frame::Answers(mut answers), _) => {
-                let is_too_new = |it: &&mut pb::Refusal| !self.marks_ends && it.reason() == Reason::Malformed;
-                answers
-                    .refused
-                    .iter_mut()
-                    .filter(is_too_new)
-                    .for_each(|it| it.set_reason(Reason::RelaysOutdated));
+            (Frame::Answers(answers), _) => {
                 self.submitter.take_answers(
                     &mut outbox.with(tx, directory),
                     &mut self.uplink.scheduler,
@@ -599,9 +586,6 @@ impl Link {
             }
             (Frame::MoreHeld(more), Some(collector)) => collector.take_more_held(more),
             (Frame::Verdict(verdict), Some(collector)) => {
-                if !self.marks_ends {
-                    inbox.end_reminders(tx)?;
-                }
                 self.intake.take_verdict(&verdict);
                 collector.take_verdict(tx, directory, inbox, verdict)?
             }
@@ -609,7 +593,6 @@ impl Link {
                 // Another copy of this process has then written to the link, and may have proven positions on it.
                 let Some(arrived) = self.uplink.take_pong(pong.token) else { return Ok(false) };
                 self.submitter.take_pong(pong.token);
-                self.synced |= !self.marks_ends;
                 // An upload that advances is progress. A resubmission that goes round in circles is not.
                 if arrived >= postern_wire::limits::CHUNK_BYTES as u64 {
                     self.progress(tx.now);

@@ -114,6 +114,11 @@ impl Links {
                 let (address, peer) = (link.target.address.clone(), link.peer.unwrap_or_default());
                 self.take_directions(parts, id, (address, peer), &welcome);
             }
+            // A relay before release 0.4.0 does not say when a directory is whole, and keeps no give-ups.
+            Input::Frame(Frame::Welcome(welcome), _) if welcome.serving && !welcome.marks_ends => {
+                self.dismissal = Some(Reason::RelaysOutdated);
+                self.end(parts, id, Fault::Failed);
+            }
             Input::Frame(Frame::Welcome(welcome), _)
                 if link.way == Way::Noise
                     && !link.serving

@@ -10,7 +10,7 @@ fn a_batch_for_a_new_contact_leaves_as_its_marks_are_answered() {
     let (mut authority, mut alice, _, _) = pair();
     let carol = Phone::join(&mut authority, "carol");
     authority.grant(alice.device.id(), carol.device.id(), EPOCH);
-    (authority.marks_ends, alice.leaves_marks_to_test) = (true, true);
+    alice.leaves_marks_to_test = true;
     let outgoing = Outgoing { to: &["carol".into()], payload: b"go", valid_for: HOUR, idempotency_key: None };
     alice.device.send_all(alice.now, &[outgoing; 1_000]).unwrap();
     alice.connect(&authority, Mode::SendOnly);

@@ -342,7 +342,7 @@ fn a_backup_does_not_send_what_its_original_has_given_up() {
     for is_given_up in [true, false] {
         let (mut authority, mut alice, _, _) = pair();
         let (carol, mut marks) = (Phone::join(&mut authority, "carol"), Vec::new());
-        (authority.marks_ends, alice.leaves_marks_to_test) = (true, true);
+        alice.leaves_marks_to_test = true;
         let sent = alice.send_for(&["carol"], b"go", HOUR);
         let backup = alice.store.snapshot();
         alice.wait(MINUTE);
@@ -371,7 +371,7 @@ fn a_backup_does_not_send_what_its_original_has_given_up() {
 fn an_answer_about_marks_counts_though_another_process_has_written_meanwhile() {
     let (mut authority, mut alice, _, _) = pair();
     let carol = Phone::join(&mut authority, "carol");
-    (authority.marks_ends, alice.leaves_marks_to_test) = (true, true);
+    alice.leaves_marks_to_test = true;
     let sent = alice.send_for(&["carol"], b"go", HOUR);
     authority.grant(alice.device.id(), carol.device.id(), alice.time());
     alice.connect(&authority, Mode::SendOnly);
@@ -388,7 +388,7 @@ fn what_is_being_given_up_outlasts_a_restart_and_a_grant_and_is_unknown_past_the
     for (room, word) in [(true, State::NoGrant), (false, State::Unknown)] {
         let (mut authority, mut alice, _, _) = pair();
         let carol = Phone::join(&mut authority, "carol");
-        (authority.marks_ends, alice.leaves_marks_to_test) = (true, true);
+        alice.leaves_marks_to_test = true;
         let sent = alice.send_for(&["carol"], b"go", HOUR);
         alice.wait(MINUTE);
         alice.connect(&authority, Mode::SendOnly);
@@ -429,7 +429,7 @@ fn a_backup_gives_nothing_up_under_a_checkpoint_that_its_original_may_have_outli
 fn nothing_is_given_up_midway_through_a_directory() {
     let (mut authority, mut alice, _, _) = pair();
     let carol = Phone::join(&mut authority, "carol");
-    (authority.marks_ends, alice.leaves_marks_to_test) = (true, true);
+    alice.leaves_marks_to_test = true;
     let sent = alice.send_for(&["carol"], b"go", HOUR);
     alice.wait(MINUTE);
     alice.set_mode(Mode::SendOnly);
@@ -485,7 +485,7 @@ fn a_backup_gives_a_joiner_no_order_that_its_original_has_cancelled_but_every_ot
     let (sent, other, backup) = (order(&mut alice), order(&mut alice), alice.store.snapshot());
     alice.post(&authority);
     let mut marks = Vec::new();
-    (authority.marks_ends, alice.leaves_marks_to_test) = (true, true);
+    alice.leaves_marks_to_test = true;
     cancel(&mut alice, sent);
     alice.connect(&authority, Mode::SendOnly);
     answer(&mut alice, vouched(true));

@@ -276,7 +276,7 @@ fn whichever_process_hears_of_a_revocation_the_collector_is_told() {
     authority.change_card(bob.device.id(), |card| card.standing = pb::Standing::Revoked.into());
     bob.set_mode(Mode::SendOnly);
     bob.answer(Down::Welcome(authority.welcome("north", bob.time())));
-    bob.hear(authority.directory());
+    bob.hear_directory(&authority);
     postern_wire::Node::poll(&mut collector, &mut Wires::default(), bob.now);
     let events = Vec::from_iter(std::iter::from_fn(|| collector.next_event().unwrap()));
     assert_eq!(events.iter().filter(|event| **event == Event::Revoked).count(), 1, "{events:?}");

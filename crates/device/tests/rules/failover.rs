@@ -236,7 +236,7 @@ fn welcome_slowly(phone: &mut Phone, authority: &Authority, handshake_ms: u64) {
     phone.shake_hands();
     phone.wait(millis(handshake_ms / 4));
     phone.hear(Down::Welcome(authority.welcome("north", phone.time())));
-    phone.hear(authority.directory());
+    phone.hear_directory(authority);
     phone.answer_ping();
 }
 

@@ -114,7 +114,7 @@ impl Hub {
 
     fn hear(&mut self, units: Range<u64>, have_joined: bool, standing: pb::Standing) {
         let papers = self.papers(units, have_joined, standing);
-        self.phone.hear(papers);
+        self.phone.hear_all([papers, Down::Synced(pb::Synced {})]);
     }
 
     fn other_process(&self) -> Device {
@@ -216,7 +216,7 @@ fn an_order_is_accepted_ahead_of_a_long_directory() {
         let papers =
             (0..frames).map(|frame| hub.papers(20 * frame..20 * frame + 20, true, pb::Standing::Good));
         let mut all = Vec::from_iter(papers);
-        all.push(Down::Answers(pb::Answers { stored, refused: Vec::new() }));
+        all.extend([Down::Synced(pb::Synced {}), Down::Answers(pb::Answers { stored, refused: Vec::new() })]);
         hub.store.take_count();
         hub.phone.hear_all(all);
         let work = hub.store.take_count();

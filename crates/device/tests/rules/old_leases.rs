@@ -9,7 +9,7 @@ use crate::stage::*;
 
 fn replay(phone: &mut Phone, authority: &Authority, time: Time) {
     phone.answer(Down::Welcome(authority.welcome("north", time)));
-    phone.hear(authority.directory());
+    phone.hear_directory(authority);
     for later in 1..4 {
         phone.verdict(CAUGHT_UP);
         phone.hear(Down::Welcome(authority.welcome("north", time + millis(500 * later))));

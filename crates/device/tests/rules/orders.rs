@@ -224,6 +224,7 @@ fn an_old_edition_of_a_grant_ends_no_order_while_the_directory_lags() {
     alice.set_mode(Mode::SendOnly);
     alice.answer(Down::Welcome(authority.welcome("north", alice.time())));
     alice.hear(Down::Directory(old));
+    alice.hear(Down::Synced(pb::Synced {}));
     alice.set_mode(Mode::Offline);
     alice.set_mode(Mode::SendOnly);
     alice.answer(Down::Welcome(authority.welcome("north", alice.time())));

@@ -7,17 +7,17 @@ use postern_wire::pb;
 
 use crate::stage::*;
 
-fn greet_with_marks(phone: &mut Phone, authority: &Authority, mode: Mode) -> pb::Hello {
+fn greet(phone: &mut Phone, authority: &Authority, mode: Mode) -> pb::Hello {
     phone.set_mode(mode);
     let Up::Hello(hello) = phone.wires.open[&phone.link][0].clone() else { panic!("no Hello") };
-    phone.answer(Down::Welcome(pb::Welcome { marks_ends: true, ..authority.welcome("north", phone.time()) }));
+    phone.answer(Down::Welcome(authority.welcome("north", phone.time())));
     hello
 }
 
 #[test]
 fn a_pong_does_not_end_the_directory() {
     let (authority, mut alice, _, _) = pair();
-    assert!(greet_with_marks(&mut alice, &authority, Mode::SendOnly).wants_ends);
+    assert!(greet(&mut alice, &authority, Mode::SendOnly).wants_ends);
     for _ in 0..2 {
         alice.hear(authority.directory());
         alice.drain();
@@ -42,7 +42,7 @@ fn a_restored_phone_asks_for_the_reminders_that_a_broken_link_did_not_bring() {
     bob.restore(backup);
     let asks = |bob: &mut Phone| {
         bob.set_mode(Mode::Offline);
-        let hello = greet_with_marks(bob, &authority, Mode::Collect);
+        let hello = greet(bob, &authority, Mode::Collect);
         (hello.receipt_serial, hello.reminders_from)
     };
     asks(&mut bob);
@@ -121,13 +121,15 @@ fn an_edge_that_is_refused_does_not_take_every_budget() {
 }
 
 #[test]
-fn a_relay_of_an_earlier_release_is_named_as_what_a_bundle_waits_for() {
+fn a_relay_of_an_earlier_release_is_left_and_named_as_the_cause() {
     let (authority, mut alice, _, _) = pair();
-    alice.send("1");
-    alice.connect(&authority, Mode::SendOnly);
-    let submits = alice.submits();
-    alice.refuse(&submits[0], Reason::Malformed, 0);
-    assert_eq!(alice.device.outbox().unwrap()[0].waits_for.code(), "relays_outdated");
+    let sent = alice.send("1");
+    alice.set_mode(Mode::Collect);
+    let (link, welcome) = (alice.link, authority.welcome("north", alice.time()));
+    alice.answer(Down::Welcome(pb::Welcome { marks_ends: false, ..welcome }));
+    assert!(!alice.wires.open.contains_key(&link));
+    assert_eq!(alice.device.status().delay, Some(postern_device::Delay::Relay(Reason::RelaysOutdated)));
+    assert_eq!(alice.state(sent), postern_device::State::Queued);
 }
 
 #[test]
@@ -167,7 +169,7 @@ fn a_budget_is_not_spent_on_what_another_stale_relay_has_stored() {
         alice.device.set_budget(Some(5_000));
         alice.set_mode(Mode::SendOnly);
         alice.answer(Down::Welcome(authority.stale_welcome("north", EPOCH, alice.time())));
-        alice.hear(authority.directory());
+        alice.hear_directory(&authority);
         alice.answer_ping();
         alice.wait(millis(1_100));
         let submits = alice.submits();
@@ -195,7 +197,7 @@ fn a_budget_is_not_done_by_what_was_asked_long_ago() {
     let sync = |alice: &mut Phone, asked: &mut BTreeSet<_>| {
         alice.device.set_budget(Some(2_000));
         alice.device.fetch_outcomes();
-        greet_with_marks(alice, &authority, Mode::SendOnly);
+        greet(alice, &authority, Mode::SendOnly);
         alice.answer_challenge(&authority);
         alice.hear(Down::Synced(pb::Synced {}));
         for frame in alice.answer_watches() {

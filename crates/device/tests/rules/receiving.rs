@@ -213,7 +213,7 @@ fn a_parcel_ahead_of_the_directory_keeps_the_device_from_being_caught_up() {
         bob.verdict(CAUGHT_UP);
     }
     assert_eq!(bob.story(), ["directory_behind"]);
-    bob.hear(authority.directory());
+    bob.hear_directory(&authority);
     assert!(bob.story().is_empty(), "the parcel is still to come");
     assert!(rewinds(&bob.drain()));
     bob.hear_all(parcels);

@@ -20,7 +20,7 @@ fn open_link(alice: &mut Phone, authority: &Authority, snapshot: &MemoryStore) {
     alice.resume(snapshot, 7);
     alice.set_mode(Mode::SendOnly);
     alice.answer(Down::Welcome(authority.welcome("north", alice.time())));
-    alice.hear(authority.directory());
+    alice.hear_directory(authority);
 }
 
 fn resume_on_link(alice: &mut Phone, authority: &Authority, snapshot: &MemoryStore) -> Vec<pb::Submit> {

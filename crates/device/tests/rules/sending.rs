@@ -119,7 +119,7 @@ fn a_recipient_that_has_not_joined_holds_up_nobody_else() {
     assert_eq!(alice.device.unfinished(), None);
 
     let mut carol = Phone::redeem(&mut authority, &invite, None);
-    alice.hear(authority.directory());
+    alice.hear_directory(&authority);
     carol.connect(&authority, Mode::Collect);
     carol.hear_all(alice.submits().iter().map(parcel));
     assert_eq!(carol.story(), ["1", "2"]);
@@ -149,7 +149,7 @@ fn an_unknown_name_is_given_up_only_on_a_later_checkpoint() {
     authority.grant(alice.device.id(), carol.device.id(), EPOCH);
     alice.hear(Down::Welcome(authority.welcome("north", alice.time())));
     assert_eq!(alice.state(typo), State::Queued);
-    alice.hear(authority.directory());
+    alice.hear_directory(&authority);
     let submits = alice.submits();
     alice.stored(&submits);
     assert_eq!((alice.state(typo), alice.state(early)), (State::NoGrant, State::Accepted));
@@ -168,7 +168,7 @@ fn a_new_grant_carries_only_what_was_sent_after_it() {
     alice.set_mode(Mode::SendOnly);
     alice.answer(Down::Welcome(authority.welcome("north", alice.time())));
     alice.said();
-    alice.hear(authority.directory());
+    alice.hear_directory(&authority);
     let submits = alice.submits();
     alice.stored(&submits);
     assert_eq!(
@@ -210,6 +210,7 @@ fn a_number_from_a_lost_log_does_not_prove_that_there_is_no_grant() {
     let (mut authority, mut alice, ..) = pair();
     alice.connect(&authority, Mode::SendOnly);
     alice.hear(Down::Directory(pb::Directory { through: 1 << 40, ..Default::default() }));
+    alice.hear(Down::Synced(pb::Synced {}));
     alice.restart();
     let carol = Phone::join(&mut authority, "carol");
     authority.grant(alice.device.id(), carol.device.id(), EPOCH);

@@ -40,9 +40,6 @@ pub(crate) struct Authority {
     cards: BTreeMap<DeviceId, pb::DeviceCard>,
     grants: BTreeMap<GrantId, pb::Grant>,
     number: u64,
-    /// What its relays say in each Welcome.
-    /// Its relays are of release 0.4.0 or later.
-    pub marks_ends: bool,
 }
 
 impl Authority {
@@ -203,7 +200,7 @@ impl Authority {
             signers: vec![signer.sign(key("root").public().network(), 0, &key("root"))],
             custodians: ZONES.map(contact).into(),
             serving: true,
-            marks_ends: self.marks_ends,
+            marks_ends: true,
             time_early: time.0,
             time_late: time.0,
             ..Default::default()
@@ -473,11 +470,14 @@ impl Phone {
         let welcome = authority.welcome(&self.wires.dialled[link.0 as usize], self.time());
         self.answer(Down::Welcome(pb::Welcome { salt: link.0, ..welcome }));
         self.answer_challenge(authority);
-        self.hear(authority.directory());
-        if authority.marks_ends {
-            self.hear(Down::Synced(pb::Synced {}));
-        }
+        self.hear_directory(authority);
         self.answer_ping();
+    }
+
+    /// All of it, with its end.
+    pub(crate) fn hear_directory(&mut self, authority: &Authority) {
+        self.hear(authority.directory());
+        self.hear(Down::Synced(pb::Synced {}));
     }
 
     /// The oldest one, if there is any.

@@ -39,8 +39,8 @@ fn questions(frames: Vec<Up>) -> Vec<pb::Cancel> {
 
 #[test]
 fn an_order_comes_once_whichever_copies_send_it_and_asks_relays_for_no_note() {
-    let (mut authority, mut alice, mut bob, _) = dispatch();
-    (authority.marks_ends, alice.leaves_marks_to_test) = (true, true);
+    let (authority, mut alice, mut bob, _) = dispatch();
+    alice.leaves_marks_to_test = true;
     let standby = alice.store.snapshot();
     let ticket = prepare(&mut alice, Recipients::Mission("ridge"), b"go");
     let mut parcels = Vec::new();
@@ -191,6 +191,7 @@ fn a_copy_whose_grant_no_relay_tells_of_is_unknown() {
     alice.set_mode(Mode::SendOnly);
     alice.answer(Down::Welcome(authority.welcome("north", alice.time())));
     alice.hear(Down::Directory(pb::Directory { through: latest.through, ..earlier }));
+    alice.hear(Down::Synced(pb::Synced {}));
     assert_eq!(alice.submits(), []);
     assert_eq!(states(&mut alice, &ticket), [("carol".into(), State::Unknown)]);
 }

@@ -313,13 +313,13 @@ fn no_question_outlives_a_grant_that_a_full_disk_did_not_take() {
     alice.set_mode(Mode::SendOnly);
     alice.answer(Down::Welcome(authority.welcome("north", alice.time())));
     alice.store.leave_free(Some(0));
-    alice.hear(authority.directory());
+    alice.hear_directory(&authority);
 
     alice.store.leave_free(None);
     alice.wait(millis(1000));
     alice.link = alice.newest_link();
     alice.answer(Down::Welcome(authority.welcome("north", alice.time())));
-    alice.hear(authority.directory());
+    alice.hear_directory(&authority);
     assert_eq!(last_words(&mut alice, Default::default(), None, [sent]), [State::Withheld]);
 }
 
