@@ -101,6 +101,10 @@ impl Collector {
         uplink: &mut Uplink,
     ) -> Result<Option<BootTime>> {
         self.drop_closed_gaps(tx, directory, inbox)?;
+        // A budget may end before the verdict. A Rewind brings the reminders that a restored device lacks.
+        if uplink.has_budget() && self.rewinds == 0 && self.gaps.any(Cause::Predecessor) {
+            self.rewind_at = Some(tx.now);
+        }
         if self.rewind_at.take_if(|at| *at <= tx.now).is_some() {
             for grant in self.gaps.rewind(self.request + 1) {
                 uplink.send(Kind::Rewind(pb::Rewind { grant: grant.to_bytes() }));

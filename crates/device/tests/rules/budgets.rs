@@ -78,3 +78,15 @@ fn a_call_stays_for_the_checkpoint_that_a_copy_needs_before_it_pays_for_receipts
     assert!(matches!(alice.drain()[..], [Up::Hello(_)]));
     assert_eq!(alice.device.cut_short_by(), None);
 }
+
+#[test]
+fn a_gap_is_asked_about_though_the_budget_ends_before_the_verdict() {
+    let (authority, mut alice, mut bob, _) = pair();
+    alice.send("forgotten in a restore");
+    alice.send_for(&["bob"], &[7; 3_000], HOUR);
+    let parcels = alice.post(&authority);
+    bob.device.set_budget(Some(1));
+    bob.connect(&authority, Mode::Collect);
+    bob.hear(parcels[1].clone());
+    assert!(bob.drain().iter().any(|frame| matches!(frame, Up::Rewind(_))));
+}
