@@ -22,7 +22,7 @@ If they leave too little, the other custodians go last in the next call. So the 
 
 | option | verdict |
 | --- | --- |
-| Patch each case: no rival's credit, no late Hello, no crossing beside a question | The first two were written. The third turned up at once, and all leave the six exceptions to stack |
+| Patch each case: no rival's credit, no late Hello, no crossing beside a question | The first two were written, and a finished lap was kept for a call that waits for a checkpoint. The third turned up at once, and all leave the six exceptions to stack |
 | Sources hand over built frames, and the scheduler keeps a queue | Dropped on paper. A request for receipts or a submission is sized by what is left, and building one changes the store |
 | A strict rota, one source to a budget | Dropped on paper. The page promises that sending and collecting share a budget |
 | A least budget of 32 KiB | It would be the shortest code, and break programs that follow 0.4.0's page |
@@ -35,6 +35,8 @@ Each source keeps its own cursor (the lap of receipts, the refused edges, the si
 
 - Retries that had to wait stayed among the submitter's candidates. They held up a newer long body, by their age or as half uploaded, and nothing was refused, so the call hung.
   1,088 seeds and all scenes passed. `budgets::every_bundle_gets_through_in_a_bounded_number_of_syncs` failed in both of its runs.
+- A fair turn is not yet progress. One seed in 3,170 with a standby had a restored recipient that dropped the same parcels in every call, since it lacked a reminder and asked for that only after a verdict.
+  Under a budget a gap is now rewound at once. The reminders may come behind the link's last pong, so that can take more than one call.
 - I expected less code. The rules take as many lines in one place as they did in many, and the device's core grew by about 100.
 
 ## Cost
@@ -42,4 +44,5 @@ Each source keeps its own cursor (the lap of receipts, the refused edges, the si
 Under a budget, mail starts one round trip later, since no relay has credit before it serves. The request still rides in the first flight, so an empty mailbox costs none.
 With less than 34 KiB left, sources go one after another until a bundle has moved, at a round trip or two each. Neither was timed.
 
-**Left.** By reading, a rival that is greeted while the serving link crosses a budget of a few hundred bytes can pass the page's bound by about as much.
+**Left,** both by reading. Parcels behind a predecessor that no relay has are dropped and come again, so a budget smaller than they are is never done until that one comes or expires.
+A rival that is greeted while the serving link crosses a budget of a few hundred bytes can pass the page's bound by about as much.
