@@ -15,6 +15,8 @@ Nothing that a writer can observe of a pipe says that a line is stored. So the r
 
 So `held` and the word that replaces it are two lines, in their order. The library offers the same (`number_outcomes`, `next_numbered_events`), for any face that confirms by one number.
 
+A review found that an application on the same folder could not confirm such an outcome, since its event has no number: it came at every start. `confirm_outcomes` now erases one that is first in the inbox.
+
 A terminal and a file are as they were: the one has a person behind it, and the other is synced.
 
 **Times,** in the dev profile on a busy machine. `recv` printed 10,200 stored bundles in 0.35 to 0.60 s. A `confirm` took 35 to 51 ms beside them, most of it the start's survey of the store, so a reader should confirm batches.

@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from harness.command import need, released, wait_for
+from harness.command import MIB, need, released, wait_for
 from harness.machines import Machines
 from harness.network import side_by_side
 
@@ -52,6 +52,26 @@ def test_a_folder_is_not_converted_under_a_process_of_the_last_release(net, cont
     follower.kill()
     side_by_side(lambda n: net.send("hq", "ana", str(n)), range(12), 12)
     assert len(net.recv("ana").texts) == 12
+
+
+@bug("phone-151")
+def test_a_folder_of_the_last_release_is_converted_on_a_nearly_full_disk(net, control):
+    old, home = released("0.4.0"), net.home("hq")
+    net.mount(home, 64)
+    join_on_the_last_release(net, "hq")
+    net.import_devices(*(f"member{n},ridge" for n in range(200)))
+    net.grant_all(("hq", f"member{n}") for n in range(200))
+    net.op("mission", "set", "ridge", "--talk", "all")
+    need(wait_for(lambda: len(net.dev("hq", "contacts", program=old).records) == 200, 30), "no members")
+    for _ in range(30):
+        net.dev("hq", "send", "--mission", "ridge", "--timeout", "0s", "--", "hold", must=False, program=old)
+    before = net.dev("hq", "outbox", program=old).records
+    need(len(before) == 6000, len(before))
+    if not control:
+        fill(home)
+        os.truncate(home / "other", (home / "other").stat().st_size - MIB)
+    after = net.dev("hq", "outbox", must=False)
+    assert (after.errors, after.records) == ("", before)
 
 
 def send_until_its_commit_hangs(net):

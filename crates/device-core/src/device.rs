@@ -465,8 +465,13 @@ impl Device {
 
     /// Stops these outcomes from coming again. Any that is no outcome, or has changed since, is passed over.
     pub fn confirm_outcomes(&mut self, seen: &[Delivery]) -> Result<()> {
-        self.parts.transact(self.parts.tx.now, |Parts { tx, outbox, .. }| {
-            seen.iter().try_for_each(|each| outbox.outcomes.confirm(tx, each).map(drop))
+        self.parts.transact(self.parts.tx.now, |Parts { tx, outbox, inbox, .. }| {
+            for outcome in seen {
+                if !outbox.outcomes.confirm(tx, outcome)? {
+                    inbox.confirm_outcome(tx, outcome)?;
+                }
+            }
+            Ok(())
         })
     }
 

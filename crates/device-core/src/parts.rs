@@ -68,7 +68,7 @@ impl Parts {
         // Before the transaction, so that other processes need not wait while a long directory is read.
         parts.load().ok();
         parts.stale = true;
-        parts.transact(clocks.now, migrate)?;
+        migrate(&mut parts)?;
         parts.has_told_revoked = parts.directory.is_revoked();
         Ok(parts)
     }

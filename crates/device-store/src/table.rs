@@ -319,18 +319,21 @@ impl Table {
         Ok(self.total_bytes()?.saturating_sub(self.disk.store_bytes()?))
     }
 
-    /// Another program could take that room, and then nothing could be deleted any more.
+    /// Another program could take that room, or the log as it is written. Then nothing could be deleted any more.
     fn hold_room_to_grow(&self) -> Result<()> {
         let growth = self.growth_bytes()?;
-        if growth > UNHELD_GROWTH_BYTES_MAX {
-            // An attempt that fails may keep all that it got.
-            if self.disk.free_bytes()? < growth + MARGIN_BYTES {
-                return Err(Error::DiskFull);
-            }
-            // Where room cannot be held, the file takes it in a moment.
-            self.disk.hold_room_to_grow(self.total_bytes()?).ok();
+        let is_much = growth > UNHELD_GROWTH_BYTES_MAX;
+        // An attempt that fails may keep all that it got.
+        if is_much && self.disk.free_bytes()? < growth + MARGIN_BYTES {
+            return Err(Error::DiskFull);
+        } else if !(is_much || self.is_tight && growth > 0) {
+            return Ok(());
         }
-        Ok(())
+        match self.disk.hold_room_to_grow(self.total_bytes()?) {
+            Err(error) if error.kind() == ErrorKind::StorageFull => Err(Error::DiskFull),
+            // Where room cannot be held, the file takes it in a moment.
+            _ => Ok(()),
+        }
     }
 
     fn unused_bytes(&self) -> Result<u64> {

@@ -36,7 +36,7 @@ use crate::directory::Directory;
 use crate::per_edge::PerEdge;
 use crate::records::{self, InboxItem, Lost, Receiving};
 use crate::transaction::Transaction;
-use crate::{Error, Event, Result, Skip};
+use crate::{Delivery, Error, Event, Result, Skip};
 
 /// Each read outside a transaction takes the file's locks, which costs more than a short item.
 const READ_AHEAD_BYTES: usize = 64 << 10;
@@ -139,6 +139,19 @@ impl Inbox {
         self.forget_lost(tx, through)?;
         self.confirmed = None;
         items::erase(tx, through)
+    }
+
+    /// For one that has been given a number. The inbox is confirmed in its order, so it goes only if it is the first item.
+    pub(crate) fn confirm_outcome(&mut self, tx: &mut Transaction, seen: &Delivery) -> Result<()> {
+        let first = self.confirmed(tx)? + 1;
+        match tx.records.find(&records::inbox().number(first)) {
+            Ok(Some(InboxItem::Outcome(_, outcome))) if outcome == *seen => {
+                (self.confirmed, self.read_ahead) = Default::default();
+                items::erase(tx, first)
+            }
+            Ok(_) | Err(Error::Damaged(_)) => Ok(()),
+            Err(error) => Err(error),
+        }
     }
 
     fn confirmed(&mut self, tx: &mut Transaction) -> Result<u64> {

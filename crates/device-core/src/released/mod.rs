@@ -1,24 +1,40 @@
-//! Brings an earlier release's records up to date, in the transaction that opens the store.
+//! Brings an earlier release's records up to date, before the store is used.
 
 mod outbox;
 
-use postern_wire::BundleId;
+use outbox::Gathering;
 
 use crate::outbox::deliveries;
 use crate::parts::Parts;
 use crate::records::FORMAT;
 use crate::{Error, Event, Result, State, records};
 
+const STEP_COPIES_MAX: usize = 4_096;
+
+/// In steps that the disk has room for. A kill loses only the last, and any process can take the next.
 pub(crate) fn migrate(parts: &mut Parts) -> Result<()> {
+    let (mut gathering, mut copies) = (Gathering::default(), STEP_COPIES_MAX);
+    loop {
+        match parts.transact(parts.tx.now, |parts| step(parts, &mut gathering, copies)) {
+            Ok(true) => return Ok(()),
+            Ok(false) => copies = STEP_COPIES_MAX.min(copies + copies.div_ceil(16)),
+            Err(Error::DiskFull) if copies > 1 => copies /= 2,
+            Err(error) => return Err(error),
+        }
+    }
+}
+
+/// Returns whether all is done.
+fn step(parts: &mut Parts, gathering: &mut Gathering, copies: usize) -> Result<bool> {
     let format = parts.tx.records.find(&records::format())?.unwrap_or(1);
     if format == FORMAT {
-        return Ok(());
+        return Ok(true);
     } else if format > FORMAT {
         return Err(Error::Damaged("a later release has written the store".into()));
-    }
-    let bundles = outbox::gather(&mut parts.sender())?;
-    if format < 2 {
-        leave_format_1(parts, bundles)?;
+    } else if !gathering.go_on(&mut parts.sender(), copies)? {
+        return Ok(false);
+    } else if format < 2 {
+        leave_format_1(parts)?;
     }
     let Parts { tx, directory, inbox, .. } = parts;
     // Earlier formats kept less of each card and grant. What later ones add to a record reads as absent in theirs.
@@ -30,13 +46,15 @@ pub(crate) fn migrate(parts: &mut Parts) -> Result<()> {
         inbox.estimate_queueing(tx);
     }
     parts.outbox.look_again();
-    tx.records.put(&records::format(), &FORMAT)
+    tx.records.put(&records::format(), &FORMAT).map(|()| true)
 }
 
 /// It did not record whether a failure had been told, so each is told now.
-fn leave_format_1(Parts { tx, outbox, .. }: &mut Parts, bundles: Vec<BundleId>) -> Result<()> {
+fn leave_format_1(Parts { tx, outbox, .. }: &mut Parts) -> Result<()> {
+    let mut bundles = tx.records.all(&records::sent_bundles())?;
+    bundles.sort_by_key(|it| it.number);
     for bundle in bundles {
-        for delivery in deliveries(tx, bundle)? {
+        for delivery in deliveries(tx, bundle.id())? {
             if !matches!(delivery.state, State::Queued | State::Accepted | State::Delivered) {
                 outbox.outcomes.keep(tx, &delivery)?;
                 tx.emit(Event::Delivery(delivery));

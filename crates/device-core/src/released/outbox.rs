@@ -6,8 +6,8 @@ use std::time::Duration;
 use postern_names::name_key;
 use postern_wire::limits::VALIDITY_MAX;
 use postern_wire::{BundleId, GrantId, Hash, MissionTag, Time};
-use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use crate::added_later::added_later;
 use crate::outbox::{Sender, add_copy, joiners_mark, set_joiners};
@@ -49,6 +49,27 @@ struct Unplaced {
     recalled: Option<Recalled>,
 }
 
+/// Where a bundle's record is. They are converted in this order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Source {
+    Unfiled(BundleId),
+    Filed(u64),
+}
+
+impl Source {
+    fn key(self) -> Key<Bundle> {
+        match self {
+            Self::Unfiled(id) => Key::of(b"o").id(&id.0),
+            Self::Filed(number) => Key::of(b"B").number(number).id(b"o"),
+        }
+    }
+}
+
+/// It goes with the retired tables.
+fn last_converted() -> Key<Source> {
+    Key::of(b"_").id(b"converted")
+}
+
 /// What the tables said that were not kept by bundle.
 struct Lists {
     stages: BTreeMap<CopyId, Stage>,
@@ -60,16 +81,44 @@ struct Lists {
     rivalled_until: Option<Time>,
 }
 
-/// Returns the bundles in the order of their numbers.
-pub(super) fn gather(s: &mut Sender) -> Result<Vec<BundleId>> {
-    let (lists, mut bundles) = (read_lists(s)?, all::<Bundle>(s, b"o")?);
-    for number in s.tx.records.all(&records::bundle_numbers())? {
-        bundles.extend(readable(s.tx.records.find(&Key::<Bundle>::of(b"B").number(number).id(b"o")))?);
+/// What a process reads for its first step. No step changes it for the bundles that are left.
+#[derive(Default)]
+pub(super) struct Gathering(Option<(Lists, Vec<Source>)>);
+
+impl Gathering {
+    /// Converts the next bundles, with about that many copies. Returns whether they were the last.
+    pub(super) fn go_on(&mut self, s: &mut Sender, mut copies: usize) -> Result<bool> {
+        let last = s.tx.records.find(&last_converted())?;
+        let (lists, sources) = match &mut self.0 {
+            Some(read) => read,
+            unread => unread.insert((read_lists(s)?, read_sources(s, last)?)),
+        };
+        for source in &sources[sources.partition_point(|it| Some(*it) <= last)..] {
+            let Some(old) = readable(s.tx.records.find(&source.key()))? else { continue };
+            copies = copies.saturating_sub(old.recipients.into());
+            convert(s, lists, old)?;
+            if copies == 0 {
+                return s.tx.records.put(&last_converted(), source).map(|()| false);
+            }
+        }
+        RETIRED_TABLES.iter().try_for_each(|letter| s.tx.records.delete(&Key::<()>::of(&[*letter])))?;
+        Ok(true)
     }
-    bundles.sort_by_key(|it| it.number);
-    let ids = bundles.into_iter().map(|old| convert(s, &lists, old)).collect::<Result<_>>()?;
-    RETIRED_TABLES.iter().try_for_each(|letter| s.tx.records.delete(&Key::<()>::of(&[*letter])))?;
-    Ok(ids)
+}
+
+fn read_sources(s: &mut Sender, last: Option<Source>) -> Result<Vec<Source>> {
+    let unfiled = match last {
+        None => all::<Bundle>(s, b"o")?,
+        Some(last @ Source::Unfiled(_)) => {
+            s.tx.records.between(&last.key().id(&[0]), &Key::of(b"o"), usize::MAX)?
+        }
+        Some(Source::Filed(_)) => Vec::new(),
+    };
+    let mut sources =
+        Vec::from_iter(unfiled.iter().map(|it| Source::Unfiled(BundleId(it.body_hash.first_half()))));
+    sources.extend(s.tx.records.all(&records::bundle_numbers())?.into_iter().map(Source::Filed));
+    sources.sort();
+    Ok(sources)
 }
 
 /// A record that the disk has lost must not keep the others from opening.
@@ -81,12 +130,18 @@ fn all<T: DeserializeOwned>(s: &mut Sender, letter: &[u8]) -> Result<Vec<T>> {
     s.tx.records.all(&Key::of(letter))
 }
 
+/// Its room then serves the record that takes its place.
+fn take<T: DeserializeOwned>(s: &mut Sender, key: Key<T>) -> Result<Option<T>> {
+    let found = readable(s.tx.records.find(&key))?;
+    found.map(|it| s.tx.records.delete(&key).map(|()| it)).transpose()
+}
+
 fn of_bundle<T: DeserializeOwned>(s: &mut Sender, letter: &[u8], id: BundleId) -> Result<Option<T>> {
-    readable(s.tx.records.find(&Key::of(letter).id(&id.0)))
+    take(s, Key::of(letter).id(&id.0))
 }
 
 fn of_copy<T: DeserializeOwned>(s: &mut Sender, letter: &[u8], id: CopyId) -> Result<Option<T>> {
-    readable(s.tx.records.find(&Key::of(letter).id(&id.bundle.0).number(id.index)))
+    take(s, Key::of(letter).id(&id.bundle.0).number(id.index))
 }
 
 fn read_lists(s: &mut Sender) -> Result<Lists> {
@@ -101,9 +156,7 @@ fn read_lists(s: &mut Sender) -> Result<Lists> {
         }
     }
     for Unplaced { copy, meant_for, known_dead, was_submitted, recalled, .. } in all(s, b"w")? {
-        let is_left_behind = of_copy::<()>(s, b")", copy)?.is_some();
-        let waiting =
-            Waiting { meant_for, known_dead, was_submitted, recalled, is_left_behind, parked_until: None };
+        let waiting = Waiting { meant_for, known_dead, was_submitted, recalled, ..Waiting::default() };
         stages.insert(copy, Stage::Waiting(waiting));
     }
     for (copy, grant, run, seq, word) in all(s, b"Q")? {
@@ -124,7 +177,7 @@ fn read_lists(s: &mut Sender) -> Result<Lists> {
     })
 }
 
-fn convert(s: &mut Sender, lists: &Lists, old: Bundle) -> Result<BundleId> {
+fn convert(s: &mut Sender, lists: &Lists, old: Bundle) -> Result<()> {
     let id = BundleId(old.body_hash.first_half());
     let mission = of_bundle::<MissionTag>(s, b"W", id)?;
     let mut sent = SentBundle {
@@ -178,8 +231,13 @@ fn convert(s: &mut Sender, lists: &Lists, old: Bundle) -> Result<BundleId> {
         copy.caveat = is_in(b"Y")?.then_some(Caveat::Unconfirmed).or(is_in(b"J")?.then_some(Caveat::Lapsed));
         (copy.has_left_bare, copy.is_inherited) = (is_in(b"&")?, is_in(b"l")? || may_be_repeat);
         copy.is_unvouchable = is_in(b"*")? || may_be_repeat && Some(old.expires_at) <= lists.rivalled_until;
-        if let Some(waiting) = copy.waiting_mut().filter(|_| is_unasked) {
-            (waiting.meant_for, waiting.known_dead) = (None, None);
+        if let Some(waiting) = copy.waiting_mut() {
+            waiting.is_left_behind = of_copy::<()>(s, b")", id)?.is_some();
+            if is_unasked {
+                (waiting.meant_for, waiting.known_dead) = (None, None);
+            }
+            let line = Key::<()>::of(b"w").id(&s.tx.me.blind(&name_key(&name)).first_half());
+            s.tx.records.delete(&line.number(old.number).number(id.index))?;
         }
         add_copy(s, &sent, id, &copy)?;
         names.insert(name_key(&name).into_owned());
@@ -191,7 +249,7 @@ fn convert(s: &mut Sender, lists: &Lists, old: Bundle) -> Result<BundleId> {
     if sent.joiners == Joiners::Marking {
         set_joiners(s, sent, Joiners::Marking)?;
     }
-    Ok(id)
+    Ok(())
 }
 
 /// A repeated order kept a Bloom filter of the first attempt's recipients. Each who passes it gets a copy, which is there

@@ -3,7 +3,10 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use postern_device::{Clocks, Config, Device, Mode, SqliteStore, State, Store, ToMission, Wait};
+use bytes::Bytes;
+use postern_device::{
+    Clocks, Config, Device, Error, Mode, Result, SqliteStore, State, Store, ToMission, Wait,
+};
 use postern_wire::{BootTime, Entropy, Envelope, Time, pb};
 
 use crate::stage::*;
@@ -199,5 +202,75 @@ fn the_fourth_format_opens_with_every_copy_as_it_was_and_each_goes_on() {
     hq.answer_watches();
     for (id, index, .., end) in copies {
         assert_eq!(hq.device.deliveries(id.parse().unwrap()).unwrap()[index].state, end, "{id}");
+    }
+}
+
+/// A disk with room for so many writes in a transaction, under a process that is killed before its second commit.
+struct Cramped {
+    store: Box<dyn Store>,
+    writes: usize,
+    has_committed: bool,
+}
+
+impl Store for Cramped {
+    fn begin(&mut self) -> Result<bool> {
+        self.writes = 0;
+        self.store.begin()
+    }
+
+    fn commit(&mut self) -> Result<()> {
+        match self.writes {
+            0 => self.store.commit(),
+            10.. => Err(Error::DiskFull),
+            _ if std::mem::replace(&mut self.has_committed, true) => Err(Error::Closed),
+            _ => self.store.commit(),
+        }
+    }
+
+    fn roll_back(&mut self) {
+        self.store.roll_back();
+    }
+
+    fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>> {
+        self.store.get(key)
+    }
+
+    fn range(&mut self, from: &[u8], to: &[u8], limit: usize) -> Result<Vec<Bytes>> {
+        self.store.range(from, to, limit)
+    }
+
+    fn put(&mut self, key: &[u8], value: Vec<u8>) -> Result<()> {
+        self.writes += 1;
+        self.store.put(key, value)
+    }
+
+    fn delete(&mut self, from: &[u8], to: &[u8]) -> Result<()> {
+        self.store.delete(from, to)
+    }
+}
+
+#[test]
+fn a_conversion_with_little_room_and_a_kill_in_each_step_ends_with_the_same_records() {
+    let key = Some(&[1; 32]);
+    for (name, key) in [("device-1.db", key), ("device-2.db", None), ("device-4.db", key)] {
+        let [(whole, _), (in_steps, kills)] = [false, true].map(|is_cramped| {
+            let folder = tempfile::tempdir().unwrap();
+            let path = folder.path().join("device.db");
+            std::fs::copy(sample().with_file_name(name), &path).unwrap();
+            let open = || Box::new(SqliteStore::open(&path, key).unwrap());
+            let kills = (0..100).position(|_| {
+                let store: Box<dyn Store> = if is_cramped {
+                    Box::new(Cramped { store: open(), writes: 0, has_committed: false })
+                } else {
+                    open()
+                };
+                let now = BootTime(Duration::from_secs(212));
+                let failure =
+                    Device::open(store, Config::default(), Entropy::from_seed(1), clocks(now)).err();
+                failure.inspect(|it| assert_eq!(*it, Error::Closed, "{name}")).is_none()
+            });
+            (open().range(b"!", b"\x7f", usize::MAX).unwrap(), kills.unwrap())
+        });
+        assert!(kills > 0 && whole == in_steps, "{name}: {kills}");
     }
 }

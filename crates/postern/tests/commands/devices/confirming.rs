@@ -1,7 +1,9 @@
 //! `recv` into a pipe, whose reader confirms.
 
 use std::process::Command;
+use std::time::Duration;
 
+use postern_device::{Client, Event, Options};
 use serde_json::Value;
 
 use crate::support::{Desk, Running, eventually, payload};
@@ -60,6 +62,22 @@ fn outcomes_are_confirmed_by_the_same_numbers_while_recv_follows() {
     eventually("the outcome comes", || read_all(&desk, "a").0.len() == 2);
     let (lines, _) = read_all(&desk, "a");
     assert_eq!((&lines[1]["event"], read_all(&desk, "a").0), (&"outcome".into(), lines.clone()));
+}
+
+#[test]
+fn the_library_confirms_an_outcome_that_recv_has_numbered() {
+    let desk = Desk::with_devices(&["a", "b"]);
+    desk.send("a", "b", "order");
+    desk.collect("b");
+    eventually("the outcome comes", || read_all(&desk, "a").0.len() == 1);
+    desk.send("b", "a", "report");
+    let (lines, _) = read_all(&desk, "a");
+    let library = Client::open(&desk.path("a"), &Options::default()).unwrap();
+    library.open_inbox().unwrap();
+    let Ok(Some(Event::Delivery(outcome))) = library.next_event(Duration::ZERO) else { panic!("no outcome") };
+    library.confirm_outcomes(&[outcome]).unwrap();
+    drop(library);
+    assert_eq!(read_all(&desk, "a").0, lines[1..]);
 }
 
 #[test]
