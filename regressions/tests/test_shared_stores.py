@@ -110,3 +110,15 @@ def test_a_reader_that_comes_behind_a_commit_does_not_fail_it(net, control):
             count()
         machine.delay_syncs(0)
         assert app.stdout.readline() == b"queued\n"
+
+
+@pytest.mark.open_bug("phone-154")
+def test_a_reader_that_comes_during_a_commit_does_not_fail_it(net, control):
+    net.pair("ana", "hq")
+    with contextlib.closing(sqlite3.connect(net.home("ana") / "device.db", isolation_level=None)) as reader:
+        app, machine = send_until_its_commit_hangs(net)
+        if not control:
+            reader.executescript("BEGIN; SELECT count(*) FROM records")
+        machine.delay_syncs(0)
+        answer = app.stdout.readline()
+    assert (answer == b"queued\n") == bool(net.dev("ana", "outbox").records), answer
