@@ -14,7 +14,8 @@ The command and the console both show that count. The authority also says when t
 | Read each record, for an exact count | A disk read for each bundle, within the 250 ms that a preview waits |
 | Have relays send each bundle's time | A preview of 3,000 phones would carry millions of them |
 
-The same count mends the discard. It was refused after any release, even one that had freed nothing. Now it is refused only while a released bundle may still wait, or too few relays answer to tell.
+The same count mends the discard. It was refused after any release, even one that had freed nothing. Now it is refused only while a released bundle may still wait, or any custodian is silent.
+The first version believed two answers of 0. A reviewer saw that one may come from a relay that is refilling, or from one on 0.4.0, which knows no such count.
 
 **Cost.** A relay looks at each bundle of the edges in question, and only for a release or such a discard.
 

@@ -1,6 +1,7 @@
 //! One phone fills what it may of small disks, and an operator finds it and takes the space back.
 
 use postern_cluster::Role;
+use postern_faults::Faults;
 use serde_json::{Value, json};
 
 use crate::support::{Desk, eventually};
@@ -83,7 +84,12 @@ fn a_discard_spares_what_was_released_unless_told_not_to() {
     desk.send("a", "b", "owner");
     desk.json("revoke --device a --yes");
     desk.json("quarantine release --device a --before 1h --yes");
-    desk.run("quarantine discard --device a --dry-run").exits(0).says("1 bundle");
+    eventually("nothing stands in a discard's way", || {
+        desk.run("quarantine discard --device a --dry-run").stdout.contains("1 bundle")
+    });
+    desk.cluster().pause("relay-west-0").unwrap();
+    desk.run("quarantine discard --device a --dry-run").exits(1).says("--released-too");
+    desk.cluster().resume("relay-west-0").unwrap();
     desk.await_relay_dates();
     desk.json("quarantine release --device a --before now --yes");
     desk.run("quarantine discard --device a --yes").exits(1).says("--released-too");

@@ -127,7 +127,7 @@ impl Relay {
         let entries = queue.iter().take(if before == Time(0) { 0 } else { usize::MAX });
         let earlier = entries.filter(|(_, entry)| entry.is_valid_at(time) && entry.sent_at() < before);
         Some(pb::EdgeReport {
-            earlier: earlier.count() as u64,
+            earlier: Some(earlier.count() as u64),
             grant: grant.to_bytes(),
             bundles: counts.waiting,
             untagged: untagged().count() as u64,

@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use super::driver::Browser;
-use crate::support::Desk;
+use crate::support::{Desk, eventually};
 
 #[test]
 #[ignore = "needs chromium and chromedriver on PATH"]
@@ -167,7 +167,9 @@ fn a_release_counts_what_its_time_frees_and_asks_again_if_that_is_after_the_revo
     preview(1_577_836_800_000, "frees at most 0 bundles");
     browser.click("button.proceed.release");
     browser.shows("h1", "release 1 quarantined edgecommitted");
-    desk.run("quarantine discard --device ana --dry-run").exits(0).says("5 bundles");
+    eventually("nothing stands in a discard's way", || {
+        desk.run("quarantine discard --device ana --dry-run").stdout.contains("5 bundles")
+    });
 
     preview(lost, "frees at most 3 bundles");
     browser.click("button.proceed.release");

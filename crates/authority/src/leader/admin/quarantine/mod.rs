@@ -19,7 +19,7 @@ use super::restrict::{answer, subject};
 use super::session::call::{Call, Outcome, done};
 use super::session::check::{self, Faults};
 use super::session::custodians::{Question, await_answers, most_on, partition_of, total, waiting_on};
-use crate::state::{Change, DeviceIndex, GrantIndex, Outlook, State, measure, subjects};
+use crate::state::{Change, DeviceIndex, GrantIndex, Outlook, State, measure, relay_id, subjects};
 
 /// A grant that lasts longer gets its renewal in good time.
 const LAPSE_MARGIN: Duration = Duration::from_secs(60);
@@ -196,9 +196,16 @@ impl QuarantineOrder {
             Question::put_for(call, &grants, &pb::Inspect { received_before, ..Default::default() });
         await_answers(question, move |call, answers| {
             let state = call.state();
-            let counts = most_on(state, &grants, answers, |edge| edge.earlier);
+            let counts = most_on(state, &grants, answers, |edge| edge.earlier.unwrap_or(edge.bundles));
+            // One of two may be refilling, and its 0 must not cost a released bundle.
+            let have_all_answered = |grant: GrantIndex| {
+                state
+                    .roster
+                    .custodians(partition_of(state, grant))
+                    .all(|relay| answers.contains_key(&relay_id(relay)))
+            };
             let may_be_uncollected = |(grant, count): (&GrantIndex, &Option<u64>)| {
-                *count != Some(0) && released_before(state, *grant).is_some()
+                (*count != Some(0) || !have_all_answered(*grant)) && released_before(state, *grant).is_some()
             };
             if matches!(earlier, Earlier::AreReleased(_))
                 && grants.iter().zip(&counts).any(may_be_uncollected)
