@@ -179,6 +179,10 @@ fn why_blames_a_gap_only_if_no_custodian_can_fill_it() {
         let codes: Vec<_> = why.obstacles.iter().map(|obstacle| &obstacle.code[..]).collect();
         assert_eq!(codes, ["not_joined", "not_joined", expected]);
     }
+    rig.relays.iter_mut().for_each(|relay| (relay.edge.missing, relay.edge.held_through) = (2, 3));
+    rig.relays[0].edge = postern_wire::pb::EdgeReport { acknowledged_through: 3, ..Default::default() };
+    let why = ask!(rig, Request::Why { from: "a".into(), to: "b".into() } => Explanation);
+    assert_eq!(why.obstacles.len(), 2, "the others only lack the receipt: {:?}", why.obstacles);
 }
 
 #[test]

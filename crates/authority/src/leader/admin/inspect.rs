@@ -207,7 +207,7 @@ pub(super) fn why(call: &mut Call, from: &str, to: &str) -> Outcome {
         }
         if let Some(gap) = gap_at(&custodians) {
             obstacles.push(gap);
-        } else if custodians.iter().any(|view| view.bundles > 0 && view.blocked.is_none())
+        } else if holders(&custodians).any(|view| view.blocked.is_none())
             && !custodians.iter().any(|view| view.recipient_connected)
         {
             obstacles.push(problem("recipient_offline", "bundles wait for the recipient to connect", None));
@@ -217,10 +217,17 @@ pub(super) fn why(call: &mut Call, from: &str, to: &str) -> Outcome {
     })
 }
 
+/// Leaves out a custodian that only lacks another's receipt for all that it holds.
+fn holders(custodians: &[CustodianView]) -> impl Iterator<Item = &CustodianView> {
+    let signed_for = custodians.iter().map(|view| view.acknowledged_through).max().unwrap_or(0);
+    let lacks_receipt =
+        move |view: &CustodianView| view.acknowledged_through < signed_for && view.held_through <= signed_for;
+    custodians.iter().filter(move |view| view.bundles > 0 && !lacks_receipt(view))
+}
+
 /// Only the sender knows whether the missing bundle was ever accepted.
 fn gap_at(custodians: &[CustodianView]) -> Option<Problem> {
-    let gaps: Option<Vec<_>> =
-        custodians.iter().filter(|view| view.bundles > 0).map(|view| view.missing).collect();
+    let gaps: Option<Vec<_>> = holders(custodians).map(|view| view.missing).collect();
     let message = format!(
         "bundles wait behind number {}, which no custodian that answered has. If it is still in the sender's outbox, \
          they come after it. If it was accepted, it is lost, and they come with a notice at the recipient's next \
@@ -232,7 +239,7 @@ fn gap_at(custodians: &[CustodianView]) -> Option<Problem> {
 
 /// What only the custodians' answers show. One of them alone can be behind, and a phone then turns to another.
 fn obstacle_at(custodians: &[CustodianView], is_unexplained: bool) -> Option<Problem> {
-    let holding = || custodians.iter().filter(|view| view.bundles > 0);
+    let holding = || holders(custodians);
     let serving = holding().find(|view| view.recipient_connected);
     let blocked = match serving {
         Some(view) => view.blocked.as_ref(),
