@@ -16,7 +16,6 @@ Each file records one design decision: the problem, the options with their numbe
 - [Shares of a relay's disk, and one admission check](disk-shares.md)
 - [Keeping receipts](keeping-receipts.md)
 - [A position is proven before it leaves](proven-positions.md)
-- [Doubt is part of each answer](doubt.md)
 - [No frame buys unbounded work](bounded-work.md)
 - [Overload costs time, and never progress](overload.md)
 - [Rationing a slow disk](slow-disks.md)
@@ -25,6 +24,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A mailbox's records together, and erasing them](mailbox-layout.md)
 - [How the log writes](store-writing.md)
 - [When the log cleans](store-cleaning.md)
+- [Late disks and former disks](late-and-former-disks.md)
 
 ## Links and formats
 
@@ -36,6 +36,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Public-key work once a run](run-keys.md)
 - [Version 3 of the envelope and the receipt](version-3.md)
 - [Upgrading a live network](upgrade.md)
+- [One floor: programs talk to 0.4.0 and later](floor.md)
 
 ## The authority
 
@@ -52,6 +53,9 @@ Each file records one design decision: the problem, the options with their numbe
 - [Retired keys](retired-keys.md)
 - [Leases that most nodes sign](countersigned-leases.md)
 - [One diagnosis](diagnosis.md)
+- [The network's time never goes back](time-never-goes-back.md)
+- [A restriction that is held up: keep a brake, and no request](held-up-restrictions.md)
+- [After a blackout, wait for every relay](blackout.md)
 
 ## Operators
 
@@ -68,15 +72,16 @@ Each file records one design decision: the problem, the options with their numbe
 - [Finding a person in the audit](audit-search.md)
 - [Finding the authority's leader from an operator's command](admin-client.md)
 - [The web console](console.md)
+- [A roster's meaning is declared](declared-rosters.md)
+- [Long jobs, and what waits for them](long-jobs.md)
+- [A release's preview counts what its time frees](what-a-release-frees.md)
 
 ## The device
 
 - [The device's shape: three parts over one transaction](device-shape.md)
 - [The device's store: an ordered map that is the only truth](device-store.md)
 - [A phone's write leaves SQLite's log before its call returns](writes-leave-the-log.md)
-- [Converting a phone's store: alone, and in steps](converting-a-phones-store.md)
 - [One set of timers for loopback and for 64 kbit/s](device-links.md)
-- [One scheduler for each link](one-scheduler.md)
 - [Two phones that stayed delayed beside good custodians](two-delayed-phones.md)
 - [A phone's bad days: clocks, disks, readers, and hearing the end](a-phones-bad-days.md)
 - [Hubs: work for what changed, not for every grant](hubs.md)
@@ -84,6 +89,11 @@ Each file records one design decision: the problem, the options with their numbe
 - [What *withheld* claims](withheld.md)
 - [A standby for the dispatch server](standby.md)
 - [`recv` into a pipe confirms nothing](confirming-a-pipe.md)
+- [A repeat says what it repeats](standby-tickets.md)
+- [One state for each copy, and one asker](one-state-for-each-copy.md)
+- [One scheduler for each link](one-scheduler.md)
+- [Converting a phone's store: alone, and in steps](converting-a-phones-store.md)
+- [Doubt is part of each answer](doubt.md)
 
 ## Speed
 
@@ -101,10 +111,8 @@ Each file records one design decision: the problem, the options with their numbe
 ## Tests
 
 - [The simulator, and what it found](simulator.md)
-- [Budgets, keys and standbys in the simulator](applications-in-the-simulator.md)
 - [The model of operators' commands gains overlaps, repeats and time](model-of-overlaps.md)
 - [Recording what really happened, from a busy driver](fleet-driver.md)
-- [A release under a stale lease that was a late date](late-dates.md)
 - [Running real clusters for tests, the demo and the load driver](local-cluster.md)
 - [Making the tests dependable](dependable-tests.md)
 - [Can the tests fail?](mutations.md)
@@ -112,6 +120,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [Faults found in the releases](faults.md)
 - [The test of an empty reconnect did not wait for an empty mailbox](empty-reconnect-was-not-empty.md)
 - [A test's sender took one bundle's answer for the next one's](raw-sender-took-a-stale-answer.md)
+- [Budgets, keys and standbys in the simulator](applications-in-the-simulator.md)
+- [A release under a stale lease that was a late date](late-dates.md)
 
 ## Reviews
 
