@@ -37,7 +37,7 @@ The sender hears *unknown*, and no *lost*: a relay may have handed the bundle to
 
 A loss behind an earlier gap that has no word waits, and the device is *delayed*. To pass the later one could put the bundles between them out of order, and to pass both would skip without a word.
 
-**What is left.** Bundles that reached a relay before the lost one was accepted have no mark. They wait for the sender's next bundle, and only `why` tells. So it is with either end on 0.4.0.
+**What is left.** Bundles that reached a relay before the lost one was accepted have no mark. They wait for the sender's next bundle, and only `why` tells ([truth-141](bugs/truth-141-unmarked-bundles-wait-behind-a-loss.md)). So it is with either end on 0.4.0.
 
 ## An unsure date
 
@@ -63,5 +63,8 @@ The relay mixes a number that never repeats into the digest. That needs no new f
 ## What failed
 
 - The simulator looked for a stored header's exact bytes, and failed 34 of 2,000 seeds once a resubmission could differ by its mark. It now takes either. After that, 5,000 seeds passed.
+- A false loss (truth-160). A verdict says what the relay has written, not what the device has taken. A predecessor that came behind its successor and was refused for room left no trace among the gaps, so the verdict called it lost.
+  If room was then made while the successor was on its way again, the successor passed it. So it did a predecessor whose chunks had stopped short, which takes a faulty relay.
+  A parcel that is refused, or whose download begins, now withdraws every loss behind it. Both tests named `…_is_not_lost` gave `1 lost` before that.
 - No simulated run goes past P1's limit, so none passes a lost bundle. Both checkers call that notice a violation, which tests that it is never given falsely. Scenes and the device's rules test that it is given.
 - [truth-126](bugs/truth-126-least-counts-fall-short.md) was not traced. It did not show in those seeds.

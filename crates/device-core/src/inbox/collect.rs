@@ -145,7 +145,10 @@ impl Collector {
         self.downloading.remove(&header.grant);
         match self.handle(tx, directory, inbox, &mut parcel)? {
             Handled::Done => self.unacknowledged.note(tx, inbox, header)?,
-            Handled::Download => drop(self.downloading.insert(header.grant, parcel)),
+            Handled::Download => {
+                self.gaps.withdraw_losses_behind(&header);
+                self.downloading.insert(header.grant, parcel);
+            }
             Handled::Gap(cause) => {
                 self.gaps.note(tx, inbox, &parcel, cause)?;
                 let sender = directory.sender_key(header.grant).filter(|_| header.is_marked);
@@ -160,6 +163,7 @@ impl Collector {
 
     /// For a parcel that did not fit. Another branch's may be on their way, and must not get past it.
     pub(crate) fn postpone(&mut self, tx: &mut Transaction, inbox: &Inbox, parcel: &Parcel) -> Result<()> {
+        self.gaps.withdraw_losses_behind(parcel.envelope.header());
         if parcel.turn > 0 { self.gaps.note(tx, inbox, parcel, Cause::Room) } else { Ok(()) }
     }
 

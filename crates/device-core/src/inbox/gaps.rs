@@ -158,6 +158,15 @@ impl Gaps {
         }
     }
 
+    /// For a parcel that the relay has, and that is neither on record nor a gap. It may be what a later gap lacks.
+    pub(super) fn withdraw_losses_behind(&mut self, header: &Header) {
+        for (_, gap) in self.open.range_mut(runs_of(header.grant)) {
+            if header.place.seq < gap.first.place.seq {
+                (gap.is_owed, gap.is_lost) = (false, false);
+            }
+        }
+    }
+
     /// Whether the missing ancestors of `place` are lost, and can be passed. Those behind an earlier gap go first.
     pub(super) fn follows_loss(&self, grant: GrantId, place: Place) -> bool {
         let gap = self.open.get(&(grant, run_key(place)));

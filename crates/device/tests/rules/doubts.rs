@@ -54,6 +54,64 @@ fn nothing_is_lost_before_a_request_from_after_the_senders_word_has_been_met() {
 }
 
 #[test]
+fn a_predecessor_that_the_disk_had_no_room_for_is_not_lost() {
+    let (authority, mut alice, mut bob, _) = pair();
+    let long = "1".repeat(100_000);
+    alice.send(&long);
+    let first = alice.post_with_chunks(&authority);
+    let second = post_each(&authority, &mut alice, &["2"]);
+    bob.connect(&authority, Mode::Collect);
+    bob.hear_all(second.clone());
+    bob.verdict(CAUGHT_UP);
+    bob.wait(millis(1));
+    bob.store.leave_free(Some(50_000));
+    // The relay gets the first from another custodian only while it answers the Rewind.
+    bob.hear_all([&second[..], &first].concat());
+    bob.verdict(CAUGHT_UP);
+    bob.drain();
+    bob.hear_all(first.clone());
+    // Room is made while the second is on its way again.
+    bob.store.leave_free(None);
+    bob.wait(millis(500));
+    bob.hear_all(second.clone());
+    serve(&mut bob, &[first, second].concat());
+    let mut story = Vec::from_iter(bob.story().iter().map(|word| word.replace(&long, "1")));
+    story.retain(|word| word.starts_with(char::is_numeric));
+    assert_eq!(story, ["1", "2"]);
+}
+
+#[test]
+fn a_predecessor_whose_download_has_begun_is_not_lost() {
+    let (authority, mut alice, mut bob, _) = pair();
+    let long = "1".repeat(100_000);
+    alice.send(&long);
+    let first = alice.post_with_chunks(&authority);
+    let second = post_each(&authority, &mut alice, &["2"]);
+    bob.connect(&authority, Mode::Collect);
+    serve(&mut bob, &[&first[..2], &second].concat());
+    serve(&mut bob, &[first, second].concat());
+    let story = Vec::from_iter(bob.story().iter().map(|word| word.replace(&long, "1")));
+    assert_eq!(story, ["1", "2", "CaughtUp"]);
+}
+
+/// See `journal/bugs/truth-141-unmarked-bundles-wait-behind-a-loss.md`.
+#[test]
+#[should_panic(expected = "waits in silence")]
+fn a_bundle_that_left_before_the_lost_one_was_accepted_does_not_wait_for_another() {
+    let (authority, mut alice, mut bob, _) = pair();
+    alice.send("1");
+    let second = alice.send("2");
+    let mut parcels = alice.post(&authority).split_off(1);
+    bob.connect(&authority, Mode::Collect);
+    serve(&mut bob, &parcels);
+    // The sender has its chance to say that both were accepted.
+    parcels.extend(alice.post(&authority));
+    serve(&mut bob, &parcels);
+    assert_eq!(alice.state(second), State::Accepted);
+    assert!(bob.story().contains(&"2".to_owned()), "an accepted bundle waits in silence");
+}
+
+#[test]
 fn a_mark_that_a_relay_has_added_skips_nothing() {
     let (authority, mut alice, mut bob, _) = pair();
     alice.send("1");
