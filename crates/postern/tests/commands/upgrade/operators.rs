@@ -121,11 +121,11 @@ fn nodes_that_are_put_back_on_the_last_release_harm_nothing() {
 
     site.install(Release::Last);
     site.restart_roughly(&desk.cluster().nodes());
-    let refuses = |node: &Node| std::fs::read_to_string(&node.log).unwrap().contains(", which this release");
+    let refuses =
+        |node: &Node| std::fs::read_to_string(&node.log).unwrap().contains("version 5, which this release");
     // The last authority node has nobody to elect a leader with, so it may never apply its log.
-    eventually("the authority refuses its folders, or serves", || {
+    eventually("the authority refuses its folders", || {
         site.nodes(Role::Authority).iter().filter(|it| refuses(it)).count() >= 2
-            || desk.run("status --timeout 3s").stdout.contains("All is well")
     });
     assert!(!desk.run("--json --home cy recv --timeout 3s").stdout.contains("payload"));
     site.upgrade_stopped();

@@ -104,14 +104,14 @@ impl Site {
     }
 
     /// As a package does it where a relay and an authority node share each machine. The first zone's node takes
-    /// the lead while the others are still old.
+    /// the lead while the others are still old, and logs what they cannot read.
     pub(super) fn upgrade_by_zone(&self) {
         let cluster = self.desk.cluster();
         let in_zone = |zone| Vec::from_iter(cluster.nodes().into_iter().filter(|node| node.zone == zone));
         self.install(Release::Present);
         self.restart_roughly(&in_zone(ZONES[0]));
         // A restarted node is on the present release, so the old leader only stands still for a while.
-        eventually("the new node leads, or an old one has met an entry that it cannot read", || {
+        eventually("an old node has met an entry that it cannot read", || {
             let status = self.desk.run("--json status --timeout 3s").objects().pop().unwrap_or_default();
             if let Some(zone) = status["leader_zone"].as_str().filter(|zone| *zone != ZONES[0]) {
                 let leader = cluster.authority(zone).unwrap().name;
@@ -119,7 +119,7 @@ impl Site {
                 self.desk.run("status --timeout 3s");
                 cluster.resume(&leader).unwrap();
             }
-            status["leader_zone"] == ZONES[0] || !cluster.ended().unwrap().is_empty()
+            !cluster.ended().unwrap().is_empty()
         });
         ZONES[1..].iter().for_each(|zone| self.restart_roughly(&in_zone(zone)));
         self.await_health();
