@@ -282,7 +282,8 @@ fn a_late_order_is_marked_though_the_later_one_was_read_before_the_update() {
     let site = Site::upgraded("later-order-0.3.0");
     site.desk.list("--home backup outbox --sync");
     let events = site.desk.list("--home cy recv");
-    assert!(events.iter().all(|event| payload(event).is_none() || event["late"] == true), "{events:?}");
+    let orders = Vec::from_iter(events.iter().filter(|event| payload(event).is_some()));
+    assert!(matches!(orders[..], [order] if order["late"] == true), "{events:?}");
 }
 
 pub(super) fn queue_small_photos(site: &Site) {
