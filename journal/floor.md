@@ -54,3 +54,8 @@ A phone on 0.4.0 drops a body of a new form, so a later sender must know each re
 
 A sender on 0.4.0 may have taken a raised card and dropped the field, so its update fetches the directory once more.
 The version never falls. A standby or a backup on the older library is then behind its card, so a release that first sends a new form must still hold it back by what `Collect` says.
+
+## What a second reading found
+
+No fault in the product. The zone-by-zone and put-back tests had been eased while the log's entries kept their version, and stayed so at version 5. Both now insist again that an old node stops.
+The sample's late order could have been missing altogether, and now must come. A raise that races a restore has a test: the card stays revoked.

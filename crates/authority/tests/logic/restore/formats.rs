@@ -67,3 +67,30 @@ fn what_a_phone_reads_outlasts_a_snapshot_a_restore_and_a_wipe() {
         assert_eq!(reads(rig), [5, 5]);
     });
 }
+
+#[test]
+fn no_raise_revives_a_card_whose_revocation_a_restore_has_lost() {
+    for is_raised_first in [true, false] {
+        let mut rig = network();
+        let (ana, key) = phone(&mut rig, "ana", 0);
+        let backup = rig.backup();
+        if is_raised_first {
+            raise(&mut rig, ana, &key, 5);
+        }
+        rig.revoke(device("ana"));
+        rig.run(seconds(1));
+        let assert_revoked = |rig: &Rig| {
+            let card = &rig.relays[0].cards[&ana].1;
+            assert_eq!((card.standing(), card.reads == 5), (pb::Standing::Revoked, is_raised_first));
+        };
+        rig.take_over(Some(&backup));
+        // The restored log has the card in good standing, until it has heard from the relays.
+        for _ in 0..30 {
+            raise(&mut rig, ana, &key, 5);
+            assert_revoked(&rig);
+        }
+        rig.await_ready();
+        raise(&mut rig, ana, &key, 5);
+        assert_revoked(&rig);
+    }
+}
