@@ -143,3 +143,11 @@ The manual lacked the limit on edges, and the architecture page lacked the rule.
 - A move that begins within 1.5 s of a second death still holds up that one's vacancy for 10 s. A restart of a survivor within about 13 s of the death then leaves phones *delayed*, as the docs say.
   The cure is a second number in the checkpoint, the newest epoch that a majority has saved, which is all that pairing needs.
 - A phone at an heir gets its mailbox from both peers, 512 KiB a round trip, before any of it is sent on. 40,000 bundles would take about 5 s.
+
+## After the fixes by root cause
+
+`24e5bd0f` (0.4.0's logic) and `4258a352` ran in turn on one machine, with seed 108, and stopped after the incident. Reconnect p99 was 1,512, 880 and 687 ms before, and 23,675, 802 and 725 ms after.
+Signed leases, tickets and the new outbox changed nothing that these runs can show: the relays took 6.6 to 6.8 cores in the four quiet ones.
+
+The two slow runs are the two whose cores waited for their host, 33 s and 572 s in all, against 3 to 5. That the wait caused the collapse is an inference from one run. The driver's lag stayed at 5 ms, and the relays answered `no_second_zone` 112,000 times in place of 40,000.
+An earlier run of 0.4.0 with this workload, on another seed and host, took 6.5 s. So a quiet host hides the missing slack, and a comparison needs the wait beside each figure.
