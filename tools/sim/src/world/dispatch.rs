@@ -36,10 +36,23 @@ impl World {
         self.phone(host)?.server.as_mut()
     }
 
-    /// At each start, since an older backup may lack the setting.
+    /// At each start, since an older backup may lack the setting. A server cannot run without it, so whoever starts one
+    /// on a full disk makes room.
     pub(crate) fn turn_failover_on(&mut self, host: HostId) {
-        if self.server(host).is_some() && self.device(host).is_some_and(|it| !it.settings().failover) {
-            self.act(host, |device| device.set_failover(true).expect("the disk has room"));
+        if self.server(host).is_none() || self.device(host).is_none_or(|it| it.settings().failover) {
+            return;
+        }
+        let answer = self.act(host, |device| device.set_failover(true));
+        match (answer, self.phone(host).filter(|phone| phone.has_small_disk)) {
+            (Some(Err(Error::DiskFull)), Some(phone)) => {
+                trace::count("room made to turn failover on");
+                phone.leave_free(None);
+                self.turn_failover_on(host);
+            }
+            (Some(Err(error)), _) => {
+                self.fail("device", format!("{} cannot turn failover on: {error}", self.name(host)))
+            }
+            _ => {}
         }
     }
 
