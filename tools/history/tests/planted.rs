@@ -838,6 +838,35 @@ fn only_a_backup_can_give_a_refused_bundle_its_position_behind_a_later_one() {
     assert!(!is_in_order(overtaken()));
 }
 
+/// Its recipient had dealt with `x` in its place, by a delivery or a notice, and has forgotten that.
+fn repeat_behind_a_restore(deal_with: impl FnOnce(Story) -> Story) -> Story {
+    let story = Story::new().fault(3.0, "snapshot", "device:a").fault(3.0, "snapshot", "device:b");
+    let story = story.sent(4.0, "x", FAR).line("cancel_asked", 4.5, json!({"id": "x", "to": "b"}));
+    let late = json!({"id": "x", "device": "b", "from": "a", "digest": "x", "late": true});
+    deal_with(story)
+        .fault(6.0, "rollback", "device:b")
+        .fault(7.0, "rollback", "device:a")
+        .sent(10.0, "y", FAR)
+        .got(11.0, "y")
+        .fault(12.0, "rollback", "device:a")
+        .line("repeated", 13.0, json!({"id": "x", "to": "b"}))
+        .line("accepted", 13.1, json!({"id": "x", "to": ["b"]}))
+        .handed(14.0, "x")
+        .line("delivered", 14.0, late)
+}
+
+#[test]
+fn a_repeat_may_come_late_after_a_forgotten_delivery() {
+    repeat_behind_a_restore(|story| story.got(5.0, "x")).passes();
+}
+
+#[test]
+#[should_panic(expected = "came after the later")]
+fn a_repeat_may_come_late_after_a_forgotten_notice_in_the_open_bug_truth_151() {
+    let notice = json!({"device": "b", "from": "a", "count": 1, "reason": "cancelled", "ids": ["x"]});
+    repeat_behind_a_restore(|story| story.line("skipped", 5.0, notice)).passes();
+}
+
 #[test]
 fn a_standbys_repeat() {
     let repeated = |story: Story, at| story.line("repeated", at, json!({"id": "x", "to": "b"}));

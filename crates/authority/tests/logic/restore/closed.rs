@@ -322,3 +322,26 @@ fn a_relay_with_a_slow_answer_hears_that_the_leader_listens_and_is_not_given_up(
     nods(15, false);
     assert!(matches!(nods(10, false), (0, Some(_))));
 }
+
+/// While the log lacks the relays' key, a relay counts as heard once it has said who it is.
+#[test]
+#[should_panic(expected = "it went on without r2")]
+fn it_names_every_relay_that_it_goes_on_without_in_the_open_bug_truth_150() {
+    let mut rig = network();
+    let backup = rig.backup();
+    rig.rotate(false);
+    silence(&mut rig, &[1]);
+    rig.add_devices("m", &["late"]);
+    rig.take_over(Some(&backup));
+    rig.run(seconds(12));
+    let agreed = rig.resume(false);
+    assert!(agreed.is_resumed && agreed.unheard.contains(&"r1".into()), "{agreed:?}");
+
+    silence(&mut rig, &[2]);
+    rig.run(seconds(3));
+    rig.rotate(false);
+    rig.rotate(true);
+    rig.run(seconds(3));
+    let was_named = agreed.unheard.contains(&"r2".into());
+    assert!(was_named || !is_leased(&rig, 0), "it went on without r2, though it named only {agreed:?}");
+}
