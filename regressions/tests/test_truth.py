@@ -938,8 +938,7 @@ def test_a_lost_bundle_does_not_block_its_edge_in_silence(net, control, how):
     obstacles = [it["code"] for it in net.op("why", "hq", "ana").last["obstacles"]]
     got = net.recv("ana")
     assert (got.texts, [it["reason"] for it in got.of("skipped")]) == (["leave now"], [] if control else ["lost"])
-    # The receipt has yet to reach the other two custodians.
-    assert got.code == 0 and wait_for(lambda: not net.op("why", "hq", "ana").last["obstacles"], 10)
+    assert got.code == 0 and not net.op("why", "hq", "ana").last["obstacles"]
     assert control or (obstacles, net.outcomes("hq", lost)[-1]) == (["bundle_missing"], "unknown")
 
 
