@@ -66,6 +66,6 @@ The relay mixes a number that never repeats into the digest. That needs no new f
 - A false loss (truth-160). A verdict says what the relay has written, not what the device has taken. A predecessor that came behind its successor and was refused for room left no trace among the gaps, so the verdict called it lost.
   If room was then made while the successor was on its way again, the successor passed it. So it did a predecessor whose chunks had stopped short, which takes a faulty relay.
   A parcel that is refused, or whose download begins, now withdraws every loss behind it. Both tests named `…_is_not_lost` gave `1 lost` before that.
-- The scene asked `why` straight after `recv`, and once found `bundle_missing` still there: one custodian had the receipt, and the other two not yet. It now waits for the obstacle to go. `why` itself does not yet weigh one custodian's receipt against another's gap.
+- The scene asked `why` straight after `recv`, and once found `bundle_missing` still there: one custodian had the receipt, and the other two not yet. Making the scene wait was undone: `why` now leaves out a custodian that only lacks another's receipt.
 - No simulated run goes past P1's limit, so none passes a lost bundle. Both checkers call that notice a violation, which tests that it is never given falsely. Scenes and the device's rules test that it is given.
 - [truth-126](bugs/truth-126-least-counts-fall-short.md) was not traced. It did not show in those seeds.
