@@ -151,11 +151,13 @@ def test_the_root_key_vouches_for_nodes_whose_chain_is_lost(deploy):
 def test_the_root_key_brings_back_relays_that_know_nodes_which_the_authority_has_forgotten(deploy):
     net = deploy(partitions=16)
     net.pair("ana", "ben")
-    backup = net.backup()
+    backup, profile = net.backup(), net.admin.read_text()
     old = net.replace_node("north")
     net.nodes.kill(*net.nodes.authorities)
     net.nodes.pop("new-north")
     net.nodes["authority-north"] = old
+    # The newer file would rightly refuse the old node, whenever that wins the election.
+    net.admin.write_text(profile)
     net.nodes.wipe(*net.nodes.relays)
     net.nodes.give_up_data(*net.nodes.relays)
     for name in net.nodes.authorities:
