@@ -6,8 +6,10 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use jiff::Timestamp;
 use postern_device::{Client, SyncLimits, Time};
+use postern_message::Message;
 use postern_names::is_same_name;
 use postern_operator::{authority_time, normal_name, parse_duration, parse_lone_date};
+use postern_wire::BundleId;
 use postern_wire::limits::PAYLOAD_BYTES_MAX;
 
 use super::contacts;
@@ -35,6 +37,34 @@ pub(super) struct Draft {
     /// Send this file's bytes, or standard input's for -
     #[arg(long)]
     file: Option<PathBuf>,
+    #[command(flatten)]
+    marks: Marks,
+}
+
+/// What makes a message more than its text.
+#[derive(clap::Args, Default, PartialEq)]
+struct Marks {
+    /// Answer the bundle with this id, as `recv` prints it
+    #[arg(long, value_name = "ID")]
+    reply_to: Option<BundleId>,
+    /// Ask each recipient to acknowledge it
+    #[arg(long)]
+    ask_ack: bool,
+    /// Acknowledge the bundle with this id. It needs no text
+    #[arg(long, value_name = "ID")]
+    ack: Option<BundleId>,
+}
+
+impl Marks {
+    fn add_to(self, payload: Vec<u8>) -> Result<Vec<u8>> {
+        if self == Self::default() {
+            return Ok(payload);
+        }
+        let Self { reply_to, ask_ack, ack } = self;
+        let text = String::from_utf8(payload)
+            .map_err(|_| bad_input("--reply-to, --ask-ack and --ack need a file of text, in UTF-8"))?;
+        Ok(Message { text, reply_to, ack, ask_ack }.to_payload())
+    }
 }
 
 pub(super) struct Ready {
@@ -53,13 +83,13 @@ pub(super) struct Ready {
 impl Draft {
     /// For an order, it also asks who is in the mission now.
     pub(super) fn open(self, context: &Context) -> Result<Ready> {
-        let Self { words, mission, valid_for, valid_until, file } = self;
-        let (names, text) = words.read(file.is_some())?;
+        let Self { words, mission, valid_for, valid_until, file, marks } = self;
+        let (names, text) = words.read(file.is_some(), marks.ack.is_none())?;
         let to: Vec<_> = names.iter().map(|name| normal_name(name)).collect();
-        let payload = match &file {
+        let payload = marks.add_to(match &file {
             Some(file) => read_some(file, PAYLOAD_BYTES_MAX)?,
             None => text.iter().flat_map(|text| text.text.bytes()).collect(),
-        };
+        })?;
         let device = super::open(context)?;
         if let Some(Text { text, may_be_name: true }) = &text
             && !to.iter().any(|name| is_same_name(name, text))

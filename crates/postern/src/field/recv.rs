@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use postern_device::{Bundle, Client, Delay, Delivery, Error, Event, Skipped, State, SyncLimits, Synced};
+use postern_message::Message;
 use postern_wire::{BundleId, Time};
 use serde::Serialize;
 
@@ -65,6 +66,8 @@ enum Line<'a> {
         from: &'a str,
         seq: u64,
         payload_base64: String,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        message: Option<Message>,
         #[serde(skip_serializing_if = "Option::is_none")]
         mission: Option<&'a str>,
         #[serde(skip_serializing_if = "Option::is_none")]
@@ -289,6 +292,7 @@ fn render<'e>(event: &'e Event, options: &Options, out: Output) -> Option<(Line<
                 from,
                 seq: *seq,
                 payload_base64: BASE64_STANDARD.encode(payload),
+                message: Message::read_marked(payload),
                 mission: mission.as_deref(),
                 sent_at: sent_at.filter(|_| mission.is_some()),
                 late: bundle.late,
@@ -333,18 +337,30 @@ fn render_delay(delay: Delay) -> (Line<'static>, String) {
 }
 
 fn describe(Bundle { id, from, seq, payload, mission, sent_at, late, .. }: &Bundle, saved: bool) -> String {
-    let body = match str::from_utf8(payload) {
+    let message = Message::read(payload);
+    let body = match &message {
         // Indented, so that a payload cannot pose as a line from another sender.
-        Ok(text) => text.trim_end_matches('\n').replace('\n', "\n    "),
-        Err(_) if saved => format!("({}, saved as {id})", count(payload.len(), "byte")),
-        Err(_) => format!("(not text; in base64) {}", BASE64_STANDARD.encode(payload)),
+        Some(message) => message.text.trim_end_matches('\n').replace('\n', "\n    "),
+        None if saved => format!("({}, saved as {id})", count(payload.len(), "byte")),
+        None => format!("(not text; in base64) {}", BASE64_STANDARD.encode(payload)),
     };
     let seq =
         if *late { format!("{seq} (late: it may be older than what came before)") } else { seq.to_string() };
+    // Before the colon, where no text can pose as them.
+    let marks = message.map(|message| describe_marks(&message, *id)).unwrap_or_default();
     match mission.as_ref().zip(*sent_at) {
         Some((mission, sent_at)) => {
-            format!("{from} #{seq} to {mission}, sent {}: {body}", human::time(sent_at))
+            format!("{from} #{seq} to {mission}, sent {}{marks}: {body}", human::time(sent_at))
         }
-        None => format!("{from} #{seq}: {body}"),
+        None => format!("{from} #{seq}{marks}: {body}"),
     }
+}
+
+fn describe_marks(message: &Message, id: BundleId) -> String {
+    let marks = [
+        message.reply_to.map(|other| format!(", in reply to {other}")),
+        message.ack.map(|other| format!(", acknowledges {other}")),
+        message.ask_ack.then(|| format!(", asks for --ack {id}")),
+    ];
+    marks.into_iter().flatten().collect()
 }

@@ -19,7 +19,7 @@ pub(super) struct Text {
 
 impl Words {
     /// The names, and the text unless a file takes its place.
-    pub(super) fn read(mut self, has_file: bool) -> Result<(Vec<String>, Option<Text>)> {
+    pub(super) fn read(mut self, has_file: bool, needs_text: bool) -> Result<(Vec<String>, Option<Text>)> {
         let last_to = self.after_each_to.last_mut().filter(|words| words.len() > 1);
         let text = match (self.apart, has_file) {
             (None, true) => None,
@@ -30,6 +30,7 @@ impl Words {
             }
             (Some(text), false) => Some(Text { text, may_be_name: false }),
             (None, false) => match last_to.and_then(Vec::pop) {
+                None if !needs_text => None,
                 None => bail!(bad_input("give the text to send, after the names, or --file FILE")),
                 Some(dash) if dash == "-" => {
                     bail!(bad_input("use `--file -` to send standard input, or `-- -` to send a dash"))

@@ -9,6 +9,7 @@ mod hosts;
 mod imports;
 mod lists;
 mod local;
+mod messages;
 mod month;
 mod nodes;
 mod orders;

@@ -1,0 +1,21 @@
+use serde_json::json;
+
+use crate::support::{Desk, text};
+
+#[test]
+fn an_order_is_acknowledged_and_answered() {
+    let desk = Desk::with_devices(&["hq", "ana"]);
+    desk.run("grant add ana hq --for 1d").exits(0);
+    let order = desk.json("--home hq send --ask-ack --to ana Leave");
+    let id = text(&order["id"]);
+    let shown = desk.run("--home ana recv").exits(0).stdout;
+    assert!(shown.contains(&format!("hq #1, asks for --ack {id}: Leave")), "{shown}");
+
+    desk.run(&format!("--home ana send --to hq --ack {id}")).exits(0);
+    desk.run(&format!("--home ana send --to hq --reply-to {id} Gone")).exits(0);
+    desk.write("photo", [0xff]);
+    desk.run("--home ana send --to hq --ask-ack --file photo").exits(2).says("UTF-8");
+    let events = desk.list("--home hq recv");
+    let messages = Vec::from_iter(events.iter().filter_map(|event| event.get("message").cloned()));
+    assert_eq!(messages, [json!({"ack": id}), json!({"text": "Gone", "reply_to": id})]);
+}
