@@ -37,7 +37,21 @@ The sender hears *unknown*, and no *lost*: a relay may have handed the bundle to
 
 A loss behind an earlier gap that has no word waits, and the device is *delayed*. To pass the later one could put the bundles between them out of order, and to pass both would skip without a word.
 
-**What is left.** Bundles that reached a relay before the lost one was accepted have no mark. They wait for the sender's next bundle, and only `why` tells ([truth-141](bugs/truth-141-unmarked-bundles-wait-behind-a-loss.md)). So it is with either end on 0.4.0.
+## Bundles that left too soon for a mark
+
+They waited for the sender's next bundle ([truth-141](bugs/truth-141-unmarked-bundles-wait-behind-a-loss.md)).
+
+| option | verdict |
+| --- | --- |
+| A word after every burst | A signature and three writes on the usual path, for a loss that P1 rules out |
+| An empty, marked bundle when receipts are late | Needs no relay code. But a late receipt nearly always means an offline recipient, and the position would be counted in notices of expiry |
+| The recipient asks the sender | No edge need run that way, and both must be online together |
+| **A custodian asks** | Chosen. A sender that is owed receipts sends a `Watch` on each link and at least once a minute. A whole custodian whose first bundle lacks its predecessor answers with a question |
+
+The signed answer is a note, so it is stored and merged by code that was there. There is one for each edge, since a recipient passes gaps only in order. It goes out with each `Rewind`, which a recipient with a gap repeats anyway.
+The usual path pays one look-up for each watched edge that has mail.
+
+**What is left.** The sender has to connect, and to track deliveries. Until then the recipient is *caught up*, since nobody can tell it otherwise. Either end on 0.4.0 ignores the frames.
 
 ## An unsure date
 

@@ -3,6 +3,7 @@
 // The rules are in `clippy.toml`.
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod acceptance;
 mod budget;
 mod call;
 mod entropy;

@@ -161,6 +161,15 @@ impl Collector {
         Ok(())
     }
 
+    pub(crate) fn take_acceptance(&mut self, tx: &Transaction, directory: &Directory, word: &pb::Acceptance) {
+        if let Ok(grant) = GrantId::parse(&word.grant)
+            && let Some(place) = self.gaps.place(grant, word.run, word.seq)
+            && directory.sender_key(grant).is_some_and(|sender| word.is_signed_by(tx.me.network, &sender))
+        {
+            self.gaps.note_acceptance(grant, place);
+        }
+    }
+
     /// For a parcel that did not fit. Another branch's may be on their way, and must not get past it.
     pub(crate) fn postpone(&mut self, tx: &mut Transaction, inbox: &Inbox, parcel: &Parcel) -> Result<()> {
         self.gaps.withdraw_losses_behind(parcel.envelope.header());

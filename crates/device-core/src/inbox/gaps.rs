@@ -1,6 +1,6 @@
 //! The parcels that one link had to drop, and what can be concluded when they come again.
 //!
-//! A predecessor that no relay has may still be in its sender's outbox. It is *lost* only if a marked header says that
+//! A predecessor that no relay has may still be in its sender's outbox. It is *lost* only if its sender says that
 //! it was accepted, and a request from after that word is met without it.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -146,7 +146,7 @@ impl Gaps {
         Ok(())
     }
 
-    /// Takes the sender's word, from a parcel that was dropped, that all its ancestors were accepted.
+    /// Takes the sender's word, for a parcel that was dropped, that all its ancestors were accepted.
     pub(super) fn note_acceptance(&mut self, grant: GrantId, mut place: Place) {
         while let Some(gap) = self.open.get_mut(&(grant, run_key(place))) {
             gap.accepted_before = gap.accepted_before.max(place.seq);
@@ -156,6 +156,11 @@ impl Gaps {
                 None => return,
             }
         }
+    }
+
+    /// The position, if a parcel of its run was dropped.
+    pub(super) fn place(&self, grant: GrantId, run: u64, seq: u64) -> Option<Place> {
+        self.on_edge(grant).map(|gap| Place { seq, ..gap.first.place }).find(|place| place.run == run)
     }
 
     /// For a parcel that the relay has, and that is neither on record nor a gap. It may be what a later gap lacks.

@@ -567,6 +567,13 @@ impl Link {
             (Frame::Watched(answer), _) => {
                 self.watcher.take_watched(&mut outbox.with(tx, directory), &answer)?
             }
+            (Frame::AcceptanceWanted(asked), _) => {
+                let word = outbox::affirm(&mut outbox.with(tx, directory), asked)?;
+                word.into_iter().for_each(|word| self.uplink.send(Kind::Acceptance(word)));
+                // So that the device does not hang up before it has arrived.
+                self.receipts_through = self.uplink.sent_bytes();
+            }
+            (Frame::Acceptance(word), Some(collector)) => collector.take_acceptance(tx, directory, &word),
             (Frame::Resubmit(_), _) => {
                 self.submitter.start_over();
                 self.watcher.start_over(tx.now);

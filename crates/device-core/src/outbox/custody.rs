@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use postern_wire::{Envelope, GrantId, Time};
+use postern_wire::{Envelope, GrantId, Time, pb};
 
 use super::bundles::{forget, sent_bundle};
 use super::copies::{self, change, or_unknown, settle};
@@ -61,6 +61,14 @@ pub(super) fn accept_unconfirmed(s: &mut Sender, grant: GrantId, seq: u64) -> Re
     tracing::debug!("stored by a relay without a fresh lease");
     let id = s.tx.records.get(&entry_key(grant, seq))?.copy;
     change(s, id, |it| it.caveat = it.caveat.or((it.state == State::Queued).then_some(Caveat::Unconfirmed)))
+}
+
+/// Signs that all ancestors of the position are accepted, if they are and it still awaits its receipt.
+pub(crate) fn affirm(s: &mut Sender, asked: pb::Acceptance) -> Result<Option<pb::Acceptance>> {
+    let Ok(grant) = GrantId::parse(&asked.grant) else { return Ok(None) };
+    let is_true = asked.seq <= s.edges.get(grant).accepted + 1
+        && s.tx.records.find(&entry_key(grant, asked.seq))?.is_some_and(|entry| entry.run == asked.run);
+    Ok(is_true.then(|| asked.signed(s.tx.me.network, &s.tx.me.signing)))
 }
 
 /// A relay has refused the edge for good. What it has not accepted may yet go under a newer grant.

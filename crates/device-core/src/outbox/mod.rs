@@ -25,7 +25,7 @@ use postern_wire::{GrantId, Time};
 
 pub(crate) use bundles::{deliveries, sent};
 pub(crate) use copies::add as add_copy;
-pub(crate) use custody::{follow_edges, sweep};
+pub(crate) use custody::{affirm, follow_edges, sweep};
 use edges::Edges;
 pub(crate) use fate::{Asker, ReceiptWatcher, cancel, cancellations, joiners_mark, set_joiners};
 use fate::{Questions, Readings};

@@ -1,7 +1,7 @@
 //! What both ends hear of a bundle that relays have lost, that has no sure date, or that expires before its recipient joins.
 
 use postern_device::{Mode, Reason, State};
-use postern_wire::{DeviceId, Envelope, Header, pb};
+use postern_wire::{DeviceId, Envelope, Header, Place, pb};
 
 use crate::bad_days::power_on;
 use crate::branches::serve;
@@ -94,21 +94,41 @@ fn a_predecessor_whose_download_has_begun_is_not_lost() {
     assert_eq!(story, ["1", "2", "CaughtUp"]);
 }
 
-/// See `journal/bugs/truth-141-unmarked-bundles-wait-behind-a-loss.md`.
+/// What the sender says when a relay asks about the position of a submission, as `amend` makes it.
+fn word_on(alice: &mut Phone, submit: &pb::Submit, amend: fn(Place) -> Place) -> Option<pb::Acceptance> {
+    let header = Header::parse(&submit.envelopes[0].envelope).unwrap();
+    let (grant, Place { run, seq, .. }) = (header.grant.to_bytes(), amend(header.place));
+    alice.hear(Down::AcceptanceWanted(pb::Acceptance { grant, run, seq, ..Default::default() }));
+    alice.drain().into_iter().find_map(|it| if let Up::Acceptance(word) = it { Some(word) } else { None })
+}
+
 #[test]
-#[should_panic(expected = "waits in silence")]
 fn a_bundle_that_left_before_the_lost_one_was_accepted_does_not_wait_for_another() {
     let (authority, mut alice, mut bob, _) = pair();
-    alice.send("1");
-    let second = alice.send("2");
-    let mut parcels = alice.post(&authority).split_off(1);
+    let sent = ["1", "2"].map(|text| alice.send(text));
+    alice.connect(&authority, Mode::SendOnly);
+    let submits = alice.submits();
+    let (envelope, body) = (submits[1].envelopes[0].envelope.clone(), submits[1].body.clone());
+    let second = Down::Parcel(pb::Parcel { envelope, body, ..Default::default() });
+    alice.stored(&submits[1..]);
+    assert_eq!(word_on(&mut alice, &submits[1], |it| it), None, "the first is not accepted");
+    alice.stored(&submits[..1]);
+    assert_eq!(
+        word_on(&mut alice, &submits[1], |it| Place { run: it.run ^ 1, ..it }),
+        None,
+        "another branch"
+    );
+    let earlier = word_on(&mut alice, &submits[0], |it| it).unwrap();
+    let word = word_on(&mut alice, &submits[1], |it| it).unwrap();
+
     bob.connect(&authority, Mode::Collect);
-    serve(&mut bob, &parcels);
-    // The sender has its chance to say that both were accepted.
-    parcels.extend(alice.post(&authority));
-    serve(&mut bob, &parcels);
-    assert_eq!(alice.state(second), State::Accepted);
-    assert!(bob.story().contains(&"2".to_owned()), "an accepted bundle waits in silence");
+    for useless in [earlier.clone(), pb::Acceptance { seq: 2, ..earlier }] {
+        serve(&mut bob, &[second.clone(), Down::Acceptance(useless)]);
+    }
+    assert_eq!(bob.story(), ["CaughtUp"]);
+    alice.hear(Down::Receipts(serve(&mut bob, &[second, Down::Acceptance(word)])));
+    assert_eq!(bob.story(), ["1 lost", "2"]);
+    assert_eq!(sent.map(|sent| alice.state(sent)), [State::Unknown, State::Delivered]);
 }
 
 #[test]

@@ -182,12 +182,13 @@ impl Accepting<'_> {
     pub(crate) fn pass_to_device(&mut self, net: &mut Sockets, forwarded: pb::Forwarded) {
         let session = LinkId(forwarded.session);
         match forwarded.frame.and_then(|frame| frame.kind) {
-            Some(ToDevice::Receipts(_) | ToDevice::Watched(_))
+            Some(ToDevice::Receipts(_) | ToDevice::Watched(_) | ToDevice::AcceptanceWanted(_))
                 if net.backlog(session) > RECEIPT_BACKLOG_BYTES_MAX => {}
             Some(
                 kind @ (ToDevice::Answers(_)
                 | ToDevice::Receipts(_)
                 | ToDevice::Watched(_)
+                | ToDevice::AcceptanceWanted(_)
                 | ToDevice::CancelAnswer(_)),
             ) => self.send_to_sender(net, Route::direct(session), kind),
             _ => {}

@@ -33,7 +33,7 @@ impl<T> Split<T> {
 }
 
 impl Accepting<'_> {
-    /// Takes a Submit, an Upload, a Watch or a Cancel from a device that is connected here.
+    /// Takes a Submit, an Upload, a Watch, a Cancel or an Acceptance from a device that is connected here.
     pub(crate) fn take_from_device(
         &mut self,
         net: &mut Sockets,
@@ -84,6 +84,7 @@ impl Accepting<'_> {
             FromDevice::Upload(upload) => self.upload(net, route, sender, upload)?,
             FromDevice::Watch(watch) => self.watch(net, route, sender, watch)?,
             FromDevice::Cancel(cancel) => self.cancel(net, route, sender, cancel)?,
+            FromDevice::Acceptance(word) => self.take_acceptance(net, route, sender, word)?,
             _ => {}
         }
         Ok(())

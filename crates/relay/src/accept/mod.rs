@@ -5,12 +5,14 @@
 //! 3. `keep` stores it there, and copies it to the co-custodians, unless `third_copy` holds one back. `transit` follows long bodies.
 //! 4. `copies` is their side: they store it, and signal when it is fsynced. `vouch` rides along.
 //! 5. `quorum` counts the zones that have it, and times each one's `pace`.
-//! 6. `answers` tells the sender, and later brings it the receipt. `watch` asks for those of earlier links.
+//! 6. `answers` tells the sender, and later brings it the receipt. `watch` asks for those of earlier links,
+//!    and `gaps` for its word on a bundle that is missing.
 
 mod admit;
 mod answers;
 mod copies;
 mod forward;
+mod gaps;
 mod keep;
 mod pace;
 mod quorum;
@@ -30,6 +32,7 @@ use crate::custody::{Custody, Directory, Wanted};
 use crate::effect::Effects;
 use crate::fence::{Fence, Sockets};
 use crate::links::Peers;
+use crate::pacing::Ration;
 use crate::replicas::Replicas;
 use crate::route::{Route, ServerLink};
 use crate::view::View;
@@ -46,6 +49,7 @@ pub(crate) struct Accepts {
     quorum: Quorum,
     senders: Senders,
     ends: IdMap<GrantId, Ends>,
+    words: Ration,
 }
 
 /// Where an edge's two devices have last been seen.

@@ -40,6 +40,7 @@ impl Accepting<'_> {
             match nearest {
                 None if is_survey => digest ^= self.digest_of(grant),
                 None => {
+                    self.ask_about_gap(net, route, grant);
                     let queue = self.custody.directory().queue(grant).filter(|_| receipts_max > 0);
                     let cut = queue.and_then(|queue| queue.receipts.cut_after(after, receipts_max as usize));
                     cuts.extend(cut.map(|after| pb::Cut { grant: bytes.clone(), after }));

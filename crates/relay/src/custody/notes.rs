@@ -1,4 +1,5 @@
-//! What a mailbox's custodians are told about it: which bundles are cancelled, which its device has given up, and how and when its device is woken.
+//! What a mailbox's custodians are told about it: which bundles are cancelled, which its device has given up, which were accepted,
+//! and how and when its device is woken.
 //! Of two notes on one subject, the one that lasts longer wins.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,6 +14,8 @@ use crate::work::counted;
 pub(crate) const NOTES_A_FRAME: usize = 1_000;
 /// What a device has given up is kept like a bundle that is cancelled on this edge. So relays of release 0.3.0 pass it on.
 pub(crate) const NO_GRANT: GrantId = GrantId([0; 16]);
+/// In the note of an acceptance.
+pub(crate) const NO_BUNDLE: BundleId = BundleId([0; 16]);
 /// Release 0.4.0 noted on this edge when a bundle was first queued. Such notes are dropped, from disks and from merges.
 const ATTEMPTS: GrantId = GrantId([u8::MAX; 16]);
 const REWRITTEN_AT_ONCE: usize = 256;
@@ -25,6 +28,7 @@ enum Subject {
     WakeCall,
     WakePause,
     Cancelled(GrantId, BundleId),
+    Acceptance(GrantId),
 }
 
 impl Subject {
@@ -46,6 +50,7 @@ struct Note {
     wake_token: Box<str>,
     told_of: u64,
     is_cancellation: bool,
+    acceptance: Box<[u8]>,
     /// `None` if the disk had no room.
     at: Option<Location>,
 }
@@ -70,6 +75,7 @@ fn parse(note: &pb::Note) -> Result<(DeviceId, Subject), WireError> {
         true if note.told_of != 0 => Subject::WakeCall,
         true if note.is_pause => Subject::WakePause,
         true => Subject::WakeToken,
+        false if !note.acceptance.is_empty() => Subject::Acceptance(GrantId::parse(&note.grant)?),
         false => Subject::Cancelled(GrantId::parse(&note.grant)?, BundleId::parse(&note.bundle)?),
     };
     Ok((DeviceId::parse(&note.device)?, subject))
@@ -80,6 +86,7 @@ impl Note {
         let (grant, bundle) = match subject {
             Subject::WakeToken | Subject::WakeCall | Subject::WakePause => Default::default(),
             Subject::Cancelled(grant, bundle) => (grant.to_bytes(), bundle.to_bytes()),
+            Subject::Acceptance(grant) => (grant.to_bytes(), NO_BUNDLE.to_bytes()),
         };
         let wake_token = self.wake_token.to_string();
         pb::Note {
@@ -92,6 +99,7 @@ impl Note {
             told_of: self.told_of,
             is_cancellation: self.is_cancellation,
             is_pause: subject == Subject::WakePause,
+            acceptance: self.acceptance.to_vec().into(),
         }
     }
 
@@ -153,6 +161,7 @@ impl Notes {
             wake_token: new.wake_token[..].into(),
             told_of: new.told_of,
             is_cancellation: new.is_cancellation,
+            acceptance: new.acceptance[..].into(),
             at,
         };
         let mailbox = self.mailboxes.entry(device).or_insert_with(blank);
@@ -177,6 +186,10 @@ impl Notes {
     /// Whether its fence is at the wish of the sender's application.
     pub(crate) fn is_cancellation(&self, device: DeviceId, grant: GrantId, bundle: BundleId) -> bool {
         self.get(device, Subject::Cancelled(grant, bundle)).is_some_and(|note| note.is_cancellation)
+    }
+
+    pub(crate) fn acceptance(&self, device: DeviceId, grant: GrantId) -> Option<pb::Acceptance> {
+        pb::Acceptance::decode(&*self.get(device, Subject::Acceptance(grant))?.acceptance).ok()
     }
 
     pub(crate) fn count(&self, device: DeviceId) -> usize {

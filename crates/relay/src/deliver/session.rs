@@ -235,6 +235,7 @@ impl Delivering<'_> {
                 | FromDevice::Upload(_)
                 | FromDevice::Watch(_)
                 | FromDevice::Cancel(_)
+                | FromDevice::Acceptance(_)
                 | FromDevice::GiveUps(_)
                 | FromDevice::WakeToken(_)),
             ) => {
@@ -258,6 +259,9 @@ impl Delivering<'_> {
                 let grant = GrantId::parse(&rewind.grant)?;
                 if self.is_recipient(device, grant) {
                     self.stream_afresh(grant);
+                    if let Some(word) = self.custody.notes().acceptance(device, grant) {
+                        self.fence.tell(net, link, ToDevice::Acceptance(word));
+                    }
                     if let Some(session) = self.sessions.wake(link) {
                         session.reminders.want(grant, Wanted::default());
                         session.unsent_papers.repeat_card(self.custody.directory()[grant].terms.sender);

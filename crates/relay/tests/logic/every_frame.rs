@@ -116,6 +116,12 @@ fn hostile(kind: &FromDevice, device: u8, count: u64, entropy: &mut Entropy) -> 
             is_cancellation: count.is_multiple_of(6),
             needs_no_later_receipts: false,
         }),
+        FromDevice::Acceptance(_) => FromDevice::Acceptance(pb::Acceptance {
+            grant: edge_id(),
+            run: 100 + any(4),
+            seq: 2,
+            signature: vec![count as u8; 64].into(),
+        }),
         FromDevice::GiveUps(_) => {
             let mark = |index: u64| u128::from(64 * count + index).to_be_bytes().to_vec().into();
             let give_up = |index| pb::GiveUp { mark: mark(index), until: NEXT_DAY.0, ..Default::default() };

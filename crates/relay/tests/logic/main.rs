@@ -15,6 +15,7 @@ mod floor;
 mod forgeries;
 mod frame_sizes;
 mod full_disks;
+mod gaps;
 mod large;
 mod late_disks;
 mod lone_survivor;
