@@ -212,7 +212,10 @@ fn unsettled_phone(world: &mut World, healed_at: Micros) -> Option<String> {
 
 fn unsettled(world: &mut World, host: HostId, healed_at: Micros) -> Option<String> {
     let revoked = world.roster.is_revoked(host);
-    let lapsed = recipients(world, host, |_, edge| edge.until < world.now() + 3 * SECOND);
+    // A copy may wait for a renewal, which a revoked edge cannot have.
+    let lapsed = recipients(world, host, |index, edge| {
+        edge.until < world.now() + 3 * SECOND && !world.roster.revoked.contains(&Subject::Edge(index))
+    });
     let signing = recipients(world, host, |index, edge| {
         let is_open = edge.until > LONG / 2 && !world.roster.revoked.contains(&Subject::Edge(index));
         is_open && world.phones().contains(&edge.to)
