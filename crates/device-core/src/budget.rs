@@ -5,7 +5,12 @@ pub(crate) const FRAME_OVERHEAD_BYTES: u64 = 26;
 /// A few relays' Welcomes. A budget that ended before the greeting would never achieve anything.
 pub(crate) const GREETING_BYTES_MAX: u64 = 8 << 10;
 /// What the smallest budget has after the greeting: enough to ask how much of a body the relay has, and begin a chunk.
-const WORK_BYTES_MIN: u64 = 1 << 10;
+const WORK_BYTES: u64 = 1 << 10;
+/// The greeting and that work together pass a budget by no more than this. With the envelope that comes ahead of a
+/// chunk, it makes the 3 KB that the manual allows.
+const OVERDRAFT_BYTES_MAX: u64 = 2_400;
+/// What is left after any greeting: enough to ask for one frame.
+const WORK_BYTES_MIN: u64 = 128;
 
 #[derive(Default)]
 pub(crate) struct Budget {
@@ -39,10 +44,12 @@ impl Budget {
 
     /// Only one greeting comes on top of a small budget: that of the link which serves, and has cost this much.
     pub(crate) fn note_greeted(&mut self, link_bytes: u64) {
-        if let Some(detour_bytes) = self.greeting_bytes.take().map(|all| all.saturating_sub(link_bytes)) {
-            let least = self.spent_bytes - detour_bytes + WORK_BYTES_MIN;
-            self.limit = self.limit.map(|limit| limit.max(least));
-            self.has_had_detour = self.left() < WORK_BYTES_MIN / 2;
+        if let Some((greeting_bytes, limit)) = self.greeting_bytes.take().zip(self.limit) {
+            let spent_bytes = self.spent_bytes - greeting_bytes.saturating_sub(link_bytes);
+            let room = limit.saturating_add(OVERDRAFT_BYTES_MAX).saturating_sub(spent_bytes);
+            let work_bytes = room.clamp(WORK_BYTES_MIN, WORK_BYTES);
+            self.limit = Some(limit.max(spent_bytes + work_bytes));
+            self.has_had_detour = self.left() < work_bytes / 2;
         }
     }
 
@@ -63,5 +70,25 @@ impl Budget {
     /// Whether it pays for no further attempt to be greeted.
     pub(crate) fn is_spent(&self) -> bool {
         self.left() == 0 && self.greeting_bytes.is_none_or(|bytes| bytes >= GREETING_BYTES_MAX)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn left_after_greeting(bytes: u64) -> u64 {
+        let mut budget = Budget::default();
+        budget.set(Some(1));
+        budget.count((bytes - FRAME_OVERHEAD_BYTES) as usize);
+        budget.note_greeted(bytes);
+        budget.left()
+    }
+
+    #[test]
+    fn a_long_greeting_leaves_less_for_work_but_never_nothing() {
+        assert_eq!(left_after_greeting(700), 1024);
+        assert!(2_100 + left_after_greeting(2_100) < 2_500);
+        assert!(left_after_greeting(6_000) > 0);
     }
 }
