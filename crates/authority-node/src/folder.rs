@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use postern_authority::{Genesis, ListNumber};
-use postern_net::{Routes, create_folder, read_key, write_key, write_secret};
+use postern_net::{CertificateFiles, Routes, create_folder, read_key, write_key, write_secret};
 use postern_wire::SigningKey;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
@@ -37,6 +37,8 @@ pub(crate) struct Config {
     pub data: PathBuf,
     #[serde(default, skip_serializing_if = "Routes::is_empty")]
     pub routes: Routes,
+    /// Lets a browser that finds no relay ask the way.
+    pub wss: Option<CertificateFiles>,
 }
 
 /// `members.toml`.

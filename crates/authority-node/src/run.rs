@@ -52,6 +52,10 @@ pub fn run(dir: &Path) -> Result<(), Error> {
     timekeeping::recall(dir, &mut logic);
 
     let mut reactor = Reactor::new(&folder.key, config.routes.clone())?;
+    // Leases must not wait for a certificate, so one that is unusable only brings a warning.
+    if let Some(files) = &config.wss {
+        reactor.accept_wss(postern_net::Certificate::watch(files.under(dir), || {})?);
+    }
     let services = [Service::Raft, Service::Lease, Service::Feed, Service::Admin, Service::Device];
     let address = reactor
         .listen(config.listen, &services)

@@ -139,6 +139,7 @@ impl NewNode {
             metrics: self.metrics,
             data: "data".into(),
             routes: Default::default(),
+            wss: None,
         })
     }
 

@@ -12,6 +12,7 @@
 //!
 //! The nodes are killed when the [`Cluster`] is dropped, or this process ends in any way.
 
+mod certificate;
 mod folder;
 mod node;
 mod ports;
@@ -25,6 +26,7 @@ use std::process::ExitStatus;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use anyhow::{Context, Result};
+use postern_net::CertificateFiles;
 use postern_operator::{Client, Profile};
 use rustix::process::Signal;
 pub use toml;
@@ -50,6 +52,8 @@ pub struct Plan {
     pub partitions: Option<u32>,
     /// The loopback address of new nodes.
     pub host: Ipv4Addr,
+    /// Nodes end `wss` too, under `wss.crt` and `wss.key` in the cluster's folder. Absent ones are made, self-signed.
+    pub wss: bool,
 }
 
 impl Plan {
@@ -60,6 +64,7 @@ impl Plan {
             relays_per_zone: 1,
             partitions: None,
             host: Ipv4Addr::LOCALHOST,
+            wss: false,
         }
     }
 
@@ -77,6 +82,7 @@ pub struct Cluster {
     folder: Folder,
     program: PathBuf,
     profile: Profile,
+    wss: Option<CertificateFiles>,
 }
 
 struct State {
@@ -161,6 +167,9 @@ impl Cluster {
 
     fn spawn(&self, name: &str) -> Result<()> {
         let (node, hook) = (self.node(name)?, self.state().hook.clone());
+        if let Some(files) = self.wss.as_ref().map(toml::Value::try_from).transpose()? {
+            node.edit_config(|config| _ = config.insert("wss".into(), files))?;
+        }
         if let Some(hook) = hook {
             node.edit_config(|config| hook(&node, config))?;
         }

@@ -52,7 +52,8 @@ impl Cluster {
         let zones: Vec<_> = nodes[..plan.zones.len()].iter().map(|node| node.zone.clone()).collect();
         let profile = Profile::load(&folder.founder_file())?;
         let state = State { processes: Processes::new()?, nodes, ports, hook: None };
-        let cluster = Self { state: Mutex::new(state), folder, program, profile };
+        let wss = plan.wss.then(|| crate::certificate::provide(folder.path(), &state.nodes)).transpose()?;
+        let cluster = Self { state: Mutex::new(state), folder, program, profile, wss };
         for zone in &zones {
             for _ in cluster.relays_in(zone)..plan.relays_per_zone {
                 cluster.plan_relay(zone)?;

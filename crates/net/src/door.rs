@@ -8,6 +8,8 @@ use postern_wire::limits::{CALLERS_WAITING_MAX, LAST_HANDSHAKES, STRANGER_HANDSH
 use postern_wire::{BootTime, Knock, LinkId, Pace, Service};
 use rustls::server::Acceptor;
 
+use crate::tunnel::WSS_ALPN;
+
 /// Several times a usual ClientHello. A longer one is taken for a stranger's, unread.
 pub(crate) const CLIENT_HELLO_BYTES_MAX: usize = 4 << 10;
 
@@ -16,10 +18,12 @@ pub(crate) enum Lane {
     /// Relays without a good knock.
     Peers,
     Strangers,
+    /// The outer handshake of `wss`, which comes before any pass can be shown.
+    Tunnels,
     Last,
 }
 
-const LANES: [Lane; 3] = [Lane::Peers, Lane::Strangers, Lane::Last];
+const LANES: [Lane; 4] = [Lane::Peers, Lane::Strangers, Lane::Tunnels, Lane::Last];
 
 impl Lane {
     fn pace(self) -> Pace {
@@ -32,6 +36,8 @@ impl Lane {
 pub(crate) struct Wish {
     pub(crate) service: Option<Service>,
     pub(crate) knock: Option<Knock>,
+    /// It names HTTP, or like some WebSocket libraries no protocol at all.
+    pub(crate) is_web: bool,
 }
 
 impl Wish {
@@ -49,6 +55,7 @@ impl Wish {
         Some(Self {
             service: services.iter().copied().find(|service| names().any(|name| name == service.alpn())),
             knock: names().find_map(Knock::from_alpn),
+            is_web: hello.alpn().is_none() || names().any(|name| name == WSS_ALPN),
         })
     }
 }

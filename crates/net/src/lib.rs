@@ -17,6 +17,7 @@ mod schedule;
 mod secret;
 mod strangers;
 mod transport;
+mod tunnel;
 mod waker;
 
 pub use client::Client;
@@ -26,4 +27,5 @@ pub use reactor::{Callers, Event, Reactor};
 pub use restraint::Restraint;
 pub use secret::{create_folder, read_key, write_key, write_secret};
 pub use transport::{Identity, Transport};
+pub use tunnel::{Certificate, CertificateFiles, Proxy, Tunnel};
 pub use waker::Waker;

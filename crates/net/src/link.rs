@@ -67,6 +67,8 @@ pub(crate) struct Link {
     pub(crate) entry: Entry,
     /// The one that pays for its handshake, until that is refunded.
     pub(crate) lane: Option<Lane>,
+    /// The same for the handshake of the tunnel that it came in.
+    pub(crate) tunnel_lane: Option<Lane>,
     pub(crate) transport: Box<dyn Transport>,
     is_accepted: bool,
     /// Of an accepted link, unknown until the handshake ends.
@@ -142,6 +144,7 @@ impl Link {
             is_stranger: false,
             entry: Entry::LetIn(Class::Stranger),
             lane: None,
+            tunnel_lane: None,
             transport,
             is_accepted: false,
             service: None,
@@ -238,7 +241,11 @@ impl Link {
                 self.bytes_read += count as u64;
                 self.failure = self.decrypt_and_date(&scratch[..count], &mut opened).err();
             }
-            Err(error) if error.kind() == ErrorKind::WouldBlock => self.readable = false,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                self.readable = false;
+                // A tunnel may hold a first message that has waited at the door.
+                self.failure = self.decrypt(&[], &mut opened).err();
+            }
             Err(error) if error.kind() == ErrorKind::Interrupted => {}
             Err(error) => self.failure = Some(error),
         }
@@ -268,7 +275,8 @@ impl Link {
     }
 
     fn decrypt(&mut self, mut records: &[u8], opened: &mut Option<(Service, PublicKey)>) -> io::Result<()> {
-        while !records.is_empty() {
+        let mut has_waited = !self.transport.unsorted().is_empty();
+        while std::mem::take(&mut has_waited) || !records.is_empty() {
             let received = self.transport.receive(&mut records, &mut self.inbound);
             if !self.open {
                 if let Err(error) = received.as_ref()

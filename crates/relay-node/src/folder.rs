@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use postern_net::{Routes, create_folder, read_key, write_key, write_secret};
+use postern_net::{CertificateFiles, Routes, create_folder, read_key, write_key, write_secret};
 use postern_relay::Identity;
 use postern_wire::{Entropy, SigningKey, pb};
 use serde::{Deserialize, Serialize};
@@ -36,6 +36,8 @@ pub struct RelayConfig {
     pub allow_weak_fence: bool,
     #[serde(default, skip_serializing_if = "Routes::is_empty")]
     pub routes: Routes,
+    /// Lets in browsers, and phones on networks that pass only HTTPS.
+    pub wss: Option<CertificateFiles>,
 }
 
 impl RelayConfig {
@@ -65,6 +67,7 @@ impl Folder {
     pub(crate) fn open(dir: &Path) -> Result<Self> {
         let mut config = RelayConfig::read(dir)?;
         config.data = dir.join(config.data);
+        config.wss = config.wss.map(|files| files.under(dir));
         let key = read_key(&dir.join(KEY_FILE))?;
         let mut identity = Identity::from_invite(&read_invite(dir)?, key.public())?;
         identity.known_nodes = crate::known_nodes::read(dir)?;
@@ -108,6 +111,7 @@ pub fn init(dir: &Path, invite: &str, listen: Option<SocketAddr>, metrics: Optio
         wake_url: None,
         allow_weak_fence: false,
         routes: Routes::new(),
+        wss: None,
     }
     .write(dir)
 }

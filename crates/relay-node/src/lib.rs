@@ -27,5 +27,10 @@ pub fn run(dir: &Path, listen: Option<SocketAddr>, metrics: Option<SocketAddr>) 
     let mut folder = folder::Folder::open(dir)?;
     folder.config.listen = listen.unwrap_or(folder.config.listen);
     folder.config.metrics = metrics.unwrap_or(folder.config.metrics);
-    if supervisor::bind_to_supervisor()? { worker::run(dir, folder) } else { supervisor::run() }
+    if supervisor::bind_to_supervisor()? {
+        return worker::run(dir, folder);
+    }
+    // A worker does without, so that one which starts during a renewal still serves the other phones.
+    folder.config.wss.iter().try_for_each(postern_net::CertificateFiles::check)?;
+    supervisor::run()
 }

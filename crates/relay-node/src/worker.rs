@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use postern_monitor::Monitor;
 use postern_mounts::Site;
-use postern_net::Reactor;
+use postern_net::{Certificate, Reactor};
 use postern_relay::{Identity, Relay};
 use postern_store::{FileDisk, ThreadHooks, WitnessFile};
 use postern_wire::{BootTime, Entropy, Service, Time};
@@ -35,6 +35,9 @@ pub(crate) fn run(dir: &Path, Folder { config, key, identity }: Folder) -> Resul
     // Until the first socket is opened, a thread can take a copy of the descriptor table for itself.
     let mut reactor = Reactor::new(&key, config.routes)?;
     reactor.isolate_look_ups().context("the fence needs the system call `unshare`")?;
+    if let Some(files) = config.wss {
+        reactor.accept_wss(Certificate::watch(files, keep_clear_of_sockets)?);
+    }
     let waker = reactor.waker();
     let hooks = ThreadHooks { start: keep_clear_of_sockets, tidy: return_memory };
     let mut disk = FileDisk::open(&config.data, hooks, Arc::new(move || waker.wake()))?;

@@ -7,9 +7,9 @@ use postern_wire::{BootTime, LinkId};
 
 use super::Reactor;
 use super::opening::{new_id, watch};
-use crate::Dial;
 use crate::dial::Progress;
 use crate::link::Link;
+use crate::{Dial, Tunnel};
 
 impl Reactor {
     /// Keeps look-ups, which read files, from sharing this thread's sockets. Call it before any is open.
@@ -17,17 +17,27 @@ impl Reactor {
         self.resolver.start(postern_sys::unshare_descriptors)
     }
 
+    /// For every link that is dialled from now on.
+    pub fn dial_through(&mut self, tunnel: Tunnel) {
+        self.tunnel = tunnel;
+    }
+
     /// Like [`postern_wire::Network::dial`], under any identity.
     pub fn dial_as(&mut self, dial: Dial<'_>) -> LinkId {
         let id = new_id();
         let address = self.routes.get(dial.address).map_or(dial.address, String::as_str).to_owned();
-        match Link::dialled(&Dial { address: &address, ..dial }) {
+        let link = Link::dialled(&Dial { address: &address, ..dial }).and_then(|mut link| {
+            link.transport = self.tunnel.around(link.transport, &address)?;
+            Ok(link)
+        });
+        match link {
             Ok(link) => self.insert(id, link, BootTime::now()),
             Err(error) => {
                 self.failed.push_back((id, error));
                 return id;
             }
         }
+        let address = self.tunnel.proxy.as_ref().map_or(address, |proxy| proxy.address.clone());
         if let Ok(numeric) = address.parse() {
             self.start_connecting(id, &[numeric]);
         } else {

@@ -24,7 +24,7 @@ use crate::resolver::Resolver;
 use crate::schedule::{Class, SLICE, Schedule};
 use crate::strangers::Strangers;
 use crate::waker::Waker;
-use crate::{Identity, Restraint, Routes};
+use crate::{Certificate, Identity, Restraint, Routes, Tunnel};
 
 /// Ids that no link gets.
 const WAKER: LinkId = LinkId(0);
@@ -71,6 +71,8 @@ pub struct Reactor {
     waker: Waker,
     identity: Identity,
     routes: Routes,
+    tunnel: Tunnel,
+    certificate: Option<Certificate>,
     resolver: Resolver,
     listener: Option<Listener>,
     listener_scheduled: bool,
@@ -117,6 +119,8 @@ impl Reactor {
             waker,
             identity,
             routes,
+            tunnel: Tunnel::default(),
+            certificate: None,
             listener: None,
             listener_scheduled: false,
             callers: Callers::default(),
@@ -354,6 +358,9 @@ impl Reactor {
             link.note_heard(now);
         }
         self.visiting = Some((id, now));
+        if link.failure.is_none() && link.bytes_read > read_before && !link.transport.unsorted().is_empty() {
+            self.sort(id, judge);
+        }
         let (service, peer) = opened.filter(|_| wanted)?;
         self.finish_handshake(id);
         self.enqueue(id);

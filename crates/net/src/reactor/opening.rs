@@ -11,6 +11,7 @@ use postern_wire::limits::HANDSHAKE_TIME_MAX;
 use postern_wire::{BootTime, LinkId, Service};
 
 use super::{LISTENER, Reactor, token};
+use crate::Certificate;
 use crate::link::Entry;
 use crate::link::Link;
 use crate::listener::{Listener, Room};
@@ -27,6 +28,11 @@ impl Reactor {
             .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))?;
         self.poll.registry().register(&mut listener.socket, token(LISTENER), Interest::READABLE)?;
         self.listener.insert(listener).socket.local_addr()
+    }
+
+    /// Accepts links inside `wss` too, on the same port.
+    pub fn accept_wss(&mut self, certificate: Certificate) {
+        self.certificate = Some(certificate);
     }
 
     /// The listener queues behind the callers that it let in, so it cannot outrun their sorting.

@@ -12,6 +12,7 @@ use crate::listener::Listener;
 use crate::schedule::Class;
 use crate::transport::noise::{CALL_BYTES, CALL_MARK, OpenedCall};
 use crate::transport::{Identity, Transport, tls};
+use crate::tunnel::{Certificate, Wss};
 
 /// The node's say in it.
 pub(super) trait Judge {
@@ -29,12 +30,24 @@ impl<N: Node + ?Sized> Judge for Option<&mut N> {
     }
 }
 
-type Sorted = io::Result<(Box<dyn Transport>, Precedence, Option<Service>)>;
+/// With the lane in which the caller waits if it is a stranger.
+type Sorted = io::Result<(Box<dyn Transport>, Precedence, Option<Lane>)>;
+
+/// The caller is sorted again, by its first message inside the tunnel.
+fn sort_tunnel(certificate: &Certificate) -> Sorted {
+    Ok((Box::new(Wss::accepting(certificate)?), Precedence::Stranger, Some(Lane::Tunnels)))
+}
 
 fn sort_client_hello(listener: &Listener, wish: Wish, judge: &mut dyn Judge) -> Sorted {
     let tls = ServerConnection::new(listener.tls.clone()).map_err(io::Error::other)?;
     let precedence = wish.knock.map_or(Precedence::Stranger, |knock| judge.knock(&knock));
-    Ok((tls::boxed(tls.into()), precedence, wish.service))
+    let lane = match wish.service {
+        None | Some(Service::Device) => Some(Lane::Strangers),
+        Some(Service::Peer) => Some(Lane::Peers),
+        // An election turns many honest relays away, so the authority's services have no pace.
+        Some(_) => None,
+    };
+    Ok((tls::boxed(tls.into()), precedence, lane))
 }
 
 /// Opening a call costs less than accepting its connection did. The answer, and all that follows, is paced.
@@ -42,7 +55,7 @@ fn sort_call(identity: &Identity, call: &[u8; CALL_BYTES], judge: &mut dyn Judge
     let opened =
         OpenedCall::open(identity, call).ok_or_else(|| io::Error::other("its call does not open"))?;
     let admission = judge.call(&opened.call).ok_or_else(|| io::Error::other("its call was not admitted"))?;
-    Ok((Box::new(opened.admit(admission)), admission.precedence, Some(Service::Device)))
+    Ok((Box::new(opened.admit(admission)), admission.precedence, Some(Lane::Strangers)))
 }
 
 /// Callers that were let in for a handshake since the start, and those that wait.
@@ -58,34 +71,46 @@ impl Reactor {
         Callers { waiting: self.listener.as_ref().map_or(0, |it| it.door.waiting()), ..self.callers }
     }
 
-    /// The first message stays in the socket, for the handshake to read.
+    /// The first message stays in the socket or the tunnel, for the handshake to read.
     pub(super) fn sort(&mut self, id: LinkId, judge: &mut dyn Judge) {
         let (Some(link), Some(listener)) = (self.links.get_mut(&id), &mut self.listener) else { return };
         if link.hung_up {
             return self.fail(id, io::Error::other("it left before its handshake"));
         }
-        let bytes = link.peek(&mut self.scratch[..CLIENT_HELLO_BYTES_MAX]);
+        let in_tunnel = !link.transport.unsorted().is_empty();
+        let bytes = match link.transport.unsorted() {
+            [] => link.peek(&mut self.scratch[..CLIENT_HELLO_BYTES_MAX]),
+            bytes => &bytes[..bytes.len().min(CLIENT_HELLO_BYTES_MAX)],
+        };
+        let certificate = self.certificate.as_ref().filter(|_| !in_tunnel);
         let sorted = if bytes.first() == Some(&CALL_MARK) {
             bytes.first_chunk().map(|call| sort_call(&self.identity, call, judge))
         } else {
-            Wish::parse(bytes, &listener.services).map(|wish| sort_client_hello(listener, wish, judge))
+            Wish::parse(bytes, &listener.services).map(|wish| match certificate {
+                Some(certificate) if wish.is_web => sort_tunnel(certificate),
+                _ => sort_client_hello(listener, wish, judge),
+            })
         };
-        let (precedence, service);
-        (link.transport, precedence, service) = match sorted {
+        let (transport, precedence, lane) = match sorted {
             Some(Ok(sorted)) => sorted,
             Some(Err(error)) => return self.fail(id, error),
-            None => return link.readable = false,
+            None => return link.readable &= in_tunnel,
         };
-        let lane = match (precedence, service) {
+        if in_tunnel {
+            link.transport.carry(transport);
+            (link.tunnel_lane, link.readable) = (link.lane.take(), true);
+        } else {
+            link.transport = transport;
+        }
+        let lane = match (precedence, lane) {
             (Precedence::Known, _) => {
+                link.tunnel_lane.take().into_iter().for_each(|lane| listener.door.refund(lane));
                 self.callers.known += 1;
                 return self.begin_handshake(id, Class::Known);
             }
             (Precedence::Last, _) => Lane::Last,
-            (_, None | Some(Service::Device)) => Lane::Strangers,
-            (_, Some(Service::Peer)) => Lane::Peers,
-            // An election turns many honest relays away, so the authority's services have no pace.
-            (_, Some(_)) => {
+            (_, Some(lane)) => lane,
+            (_, None) => {
                 self.callers.unknown += 1;
                 return self.begin_handshake(id, Class::Known);
             }
@@ -108,9 +133,8 @@ impl Reactor {
     }
 
     pub(super) fn refund_handshakes(&mut self, id: LinkId, count: u32) {
-        if let Some(lane) = self.links.get_mut(&id).and_then(|link| link.lane.take())
-            && let Some(listener) = &mut self.listener
-        {
+        let (Some(link), Some(listener)) = (self.links.get_mut(&id), &mut self.listener) else { return };
+        for lane in [link.lane.take(), link.tunnel_lane.take()].into_iter().flatten() {
             (0..count).for_each(|_| listener.door.refund(lane));
         }
     }

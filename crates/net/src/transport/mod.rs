@@ -68,6 +68,14 @@ pub trait Transport: Send {
         false
     }
 
+    /// What a caller has sent inside a tunnel, and the transport that the tunnel carries has yet to receive.
+    fn unsorted(&self) -> &[u8] {
+        &[]
+    }
+
+    /// Gives a caller's tunnel the transport for what is [unsorted](Self::unsorted).
+    fn carry(&mut self, _inner: Box<dyn Transport>) {}
+
     /// Only after the handshake. The last record ends with `plain`.
     fn seal(&mut self, plain: &[u8]) -> io::Result<()>;
 

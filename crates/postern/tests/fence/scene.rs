@@ -41,7 +41,9 @@ fn gang_names(gang: usize) -> Vec<String> {
 }
 
 fn habits() -> impl Iterator<Item = (Way, Pace)> {
-    [Way::Tls, Way::Noise].into_iter().flat_map(|way| PACES.map(|pace| (way, pace)))
+    [Way::Tls, Way::Noise, Way::TlsInWss, Way::NoiseInWss]
+        .into_iter()
+        .flat_map(|way| PACES.map(|pace| (way, pace)))
 }
 
 impl Scene {
@@ -54,7 +56,8 @@ impl Scene {
     /// With nothing queued yet. `prepare` sees the cluster before it starts.
     pub(crate) fn empty(gangs: usize, prepare: impl FnOnce(&Cluster)) -> Self {
         let dir = TempDir::new().unwrap();
-        let cluster = Cluster::create(&dir.path().join("cluster"), &Plan::new(env!("CARGO_BIN_EXE_postern")));
+        let plan = Plan { wss: true, ..Plan::new(env!("CARGO_BIN_EXE_postern")) };
+        let cluster = Cluster::create(&dir.path().join("cluster"), &plan);
         let scene = Self { cluster: cluster.unwrap(), recipients: Vec::new(), dir };
         prepare(&scene.cluster);
         scene.cluster.start_all().unwrap();

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 use postern_cluster::Node;
 use postern_device::{Config, Device, SqliteStore, machine_clocks};
-use postern_net::{Dial, Identity, Transport};
+use postern_net::{Dial, Identity, Transport, Tunnel};
 use postern_wire::pb::from_device::Kind;
 use postern_wire::{Approach, Entropy, Envelope, Message, Service, Unpacker, pb};
 use socket2::{Domain, SockFilter, SockRef, Socket, Type};
@@ -43,6 +43,8 @@ pub(crate) enum Pace {
 pub(crate) enum Way {
     Tls,
     Noise,
+    TlsInWss,
+    NoiseInWss,
 }
 
 pub(crate) struct Thief {
@@ -88,14 +90,18 @@ impl Thief {
 
         let (identity, key) =
             (Identity::new(device.signing_key()), postern_net::read_key(&relay.dir().join("relay.key")));
-        let approach = if way == Way::Noise { device.call().unwrap() } else { Approach::Plain };
+        let calls = matches!(way, Way::Noise | Way::NoiseInWss);
+        let tunnel = Tunnel { wss: matches!(way, Way::TlsInWss | Way::NoiseInWss), proxy: None };
+        let approach = if calls { device.call().unwrap() } else { Approach::Plain };
         let dial = Dial::new(&identity, Service::Device, "", Some(key.unwrap().public()));
-        let (mut transport, mut plain) = (Dial { approach, ..dial }.transport().unwrap(), BytesMut::new());
-        let hello = pb::Hello::new(device.card().cloned().filter(|_| way == Way::Tls));
-        let collect = pb::Collect { pack: way == Way::Noise, ..pb::Collect::new(1) };
+        let transport =
+            tunnel.around(Dial { approach, ..dial }.transport().unwrap(), &relay.address.to_string());
+        let (mut transport, mut plain) = (transport.unwrap(), BytesMut::new());
+        let hello = pb::Hello::new(device.card().cloned().filter(|_| !calls));
+        let collect = pb::Collect { pack: calls, ..pb::Collect::new(1) };
         let request = [Kind::Hello(hello), Kind::Collect(collect)].map(frame).concat();
         // A thief who calls does not confirm, so all that it gets is in answer to its first message.
-        assert_eq!(transport.take_early(&request), way == Way::Noise);
+        assert_eq!(transport.take_early(&request), calls);
         while transport.outcome().is_none() {
             while transport.wants_write() {
                 transport.write_to(&mut socket).unwrap();
@@ -104,7 +110,7 @@ impl Thief {
             socket.read_exact(&mut byte).unwrap();
             transport.receive(&mut &byte[..], &mut plain).unwrap();
         }
-        if way == Way::Tls {
+        if !calls {
             transport.seal(&request).unwrap();
             while transport.wants_write() {
                 transport.write_to(&mut socket).unwrap();

@@ -1,5 +1,7 @@
 //! Noise links over loopback sockets, and what a dialler gives away.
 
+mod tunnels;
+
 use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::time::Duration;
@@ -60,8 +62,11 @@ impl Node for Echo {
 }
 
 /// Serves for as long as `visit` runs.
-fn serving(mut echo: Echo, visit: impl FnOnce(&str) + Send) -> Echo {
-    let mut reactor = Reactor::new(&key(1), Routes::new()).unwrap();
+fn serving(echo: Echo, visit: impl FnOnce(&str) + Send) -> Echo {
+    serving_on(Reactor::new(&key(1), Routes::new()).unwrap(), echo, visit)
+}
+
+fn serving_on(mut reactor: Reactor, mut echo: Echo, visit: impl FnOnce(&str) + Send) -> Echo {
     let address = reactor.listen(([127, 0, 0, 1], 0).into(), &[Service::Device]).unwrap().to_string();
     std::thread::scope(|scope| {
         let visitor = scope.spawn(|| visit(&address));

@@ -1,0 +1,169 @@
+//! The certificate under which a node ends `wss`. Browsers and firewalls want one; Postern's own trust is in the link.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, LazyLock, Mutex, PoisonError, Weak, mpsc};
+use std::time::Duration;
+use std::{fmt, io, thread};
+
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::crypto::aws_lc_rs::Ticketer;
+use rustls::crypto::{verify_tls12_signature, verify_tls13_signature};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::{ClientHello, NoServerSessionStorage, ResolvesServerCert};
+use rustls::sign::CertifiedKey;
+use rustls::{ClientConfig, DigitallySignedStruct, Error, ServerConfig, SignatureScheme};
+use serde::{Deserialize, Serialize};
+
+use super::wss::ALPN;
+use crate::transport::tls::PROVIDER;
+
+const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The table `[wss]` in a node's configuration. Both files are PEM, and may be the same.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CertificateFiles {
+    /// With its chain.
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+}
+
+impl CertificateFiles {
+    /// Takes relative paths to be in that folder.
+    pub fn under(&self, dir: &Path) -> Self {
+        Self { certificate: dir.join(&self.certificate), key: dir.join(&self.key) }
+    }
+
+    pub fn check(&self) -> io::Result<()> {
+        self.read().map(drop)
+    }
+
+    fn read(&self) -> io::Result<CertifiedKey> {
+        let unusable = |path: &Path, error: &dyn fmt::Display| {
+            io::Error::other(format!("cannot use {} for wss: {error}", path.display()))
+        };
+        let chain = CertificateDer::pem_file_iter(&self.certificate).and_then(Iterator::collect);
+        let chain = chain.map_err(|error| unusable(&self.certificate, &error))?;
+        let key = PrivateKeyDer::from_pem_file(&self.key).map_err(|error| unusable(&self.key, &error))?;
+        CertifiedKey::from_der(chain, key, &PROVIDER).map_err(|error| match error {
+            Error::InconsistentKeys(_) => unusable(&self.key, &"it is not the certificate's key"),
+            Error::NoCertificatesPresented => unusable(&self.certificate, &"it holds no certificate"),
+            error => unusable(&self.certificate, &error),
+        })
+    }
+}
+
+/// Follows its files for as long as it lives.
+pub struct Certificate {
+    pub(super) server: Arc<ServerConfig>,
+}
+
+impl Certificate {
+    /// Starts a thread that reads the files every second, and returns once that has run `prepare` and read them.
+    /// While they are unusable it warns, and the last good pair stays in use.
+    pub fn watch(files: CertificateFiles, prepare: fn()) -> io::Result<Self> {
+        let (latest, (ready, is_ready)) = (Arc::new(Latest::default()), mpsc::channel());
+        let watched = Arc::downgrade(&latest);
+        thread::Builder::new().name("certificate".into()).spawn(move || {
+            prepare();
+            follow(&files, &watched, || _ = ready.send(()));
+        })?;
+        is_ready.recv().map_err(io::Error::other)?;
+
+        let mut server = ServerConfig::builder_with_provider(PROVIDER.clone())
+            .with_safe_default_protocol_versions()
+            .map_err(io::Error::other)?
+            .with_no_client_auth()
+            .with_cert_resolver(latest);
+        server.alpn_protocols = vec![ALPN.into()];
+        // A ticket spares a reconnect the chain's bytes and the signature, and the node keeps nothing for it.
+        server.session_storage = Arc::new(NoServerSessionStorage {});
+        server.ticketer = Ticketer::new().map_err(io::Error::other)?;
+        server.send_tls13_tickets = 1;
+        Ok(Self { server: Arc::new(server) })
+    }
+}
+
+fn follow(files: &CertificateFiles, latest: &Weak<Latest>, has_read: impl Fn()) {
+    let mut last_complaint = None;
+    while let Some(latest) = latest.upgrade() {
+        let complaint = files.read().map(|pair| latest.set(pair)).err().map(|error| error.to_string());
+        if let Some(error) = complaint.as_ref().filter(|_| complaint != last_complaint) {
+            tracing::warn!(%error, "the certificate stays as it was");
+        }
+        last_complaint = complaint;
+        has_read();
+        thread::sleep(RELOAD_INTERVAL);
+    }
+}
+
+#[derive(Debug, Default)]
+struct Latest(Mutex<Option<Arc<CertifiedKey>>>);
+
+impl Latest {
+    fn set(&self, pair: CertifiedKey) {
+        let pair = Arc::new(pair);
+        let earlier = self.0.lock().unwrap_or_else(PoisonError::into_inner).replace(pair.clone());
+        if earlier.is_none_or(|earlier| earlier.cert != pair.cert) {
+            tracing::info!("loaded a certificate for wss");
+        }
+    }
+}
+
+impl ResolvesServerCert for Latest {
+    fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+}
+
+/// A dialler checks the node's own key, inside the tunnel. So whoever ends the tunnel sees what any router sees of
+/// a link without one, and a firewall that inspects TLS under its own certificate does no harm.
+pub(super) static ANY_CERTIFICATE: LazyLock<Arc<ClientConfig>> = LazyLock::new(|| {
+    let mut client = ClientConfig::builder_with_provider(PROVIDER.clone())
+        .with_safe_default_protocol_versions()
+        .expect("the provider has the default versions")
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(AnyCertificate))
+        .with_no_client_auth();
+    client.alpn_protocols = vec![ALPN.into()];
+    Arc::new(client)
+});
+
+#[derive(Debug)]
+struct AnyCertificate;
+
+impl ServerCertVerifier for AnyCertificate {
+    fn verify_server_cert(
+        &self,
+        _: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: &ServerName<'_>,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        Ok(ServerCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signed: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        verify_tls12_signature(message, certificate, signed, &PROVIDER.signature_verification_algorithms)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signed: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        verify_tls13_signature(message, certificate, signed, &PROVIDER.signature_verification_algorithms)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        PROVIDER.signature_verification_algorithms.supported_schemes()
+    }
+}
