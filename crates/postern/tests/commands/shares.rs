@@ -84,13 +84,17 @@ fn a_discard_spares_what_was_released_unless_told_not_to() {
     desk.send("a", "b", "owner");
     desk.json("revoke --device a --yes");
     desk.json("quarantine release --device a --before 1h --yes");
-    eventually("nothing stands in a discard's way", || {
-        desk.run("quarantine discard --device a --dry-run").stdout.contains("1 bundle")
-    });
+    let await_free_way = || {
+        let preview = || desk.run("quarantine discard --device a --dry-run");
+        eventually("nothing stands in a discard's way", || preview().stdout.contains("1 bundle"));
+        preview().exits(0);
+    };
+    await_free_way();
     desk.cluster().pause("relay-west-0").unwrap();
     desk.run("quarantine discard --device a --dry-run").exits(1).says("--released-too");
     desk.cluster().resume("relay-west-0").unwrap();
     desk.await_relay_dates();
+    await_free_way();
     desk.json("quarantine release --device a --before now --yes");
     desk.run("quarantine discard --device a --yes").exits(1).says("--released-too");
     assert_eq!(desk.json("quarantine list")["bundles"], 1);
