@@ -1,4 +1,4 @@
-# truth-151: the checker refuses a late repeat after a forgotten notice (open)
+# truth-151: the checker refuses a late repeat after a forgotten notice
 
 **Found by** the simulator: seed 410100 on `b34ce479`, as "P5 order: came after the later".
 
@@ -11,6 +11,6 @@
 
 **Who is wrong.** We think the checker. [The promises](../../docs/promises.md#restored-devices) say that what a restored recipient has forgotten may come again, marked `late` if the sender was restored too. In `checks/order.rs`, `may_come_again` allows that after a forgotten delivery or notice. `branches_go_by_time` allows it only after a delivery, and so takes step 4 for the order's first turn.
 
-We have not widened the check. If a notice is to outlast its recipient's restore, the product must change instead: custodians would have to block a bundle once its header has been handed over as cancelled.
+A second reader agreed: nobody was told *cancelled*, and the application itself asked for the repeat. `branches_go_by_time` now takes a cancellation's notice as the bundle's turn, but only if the recipient has forgotten it, the sender brought the bundle back, and it comes marked `late`.
 
-**Test.** `a_repeat_may_come_late_after_a_forgotten_notice_in_the_open_bug_truth_151`, in `tools/history/tests/planted.rs`, is expected to fail. The same history with a delivery in place of the notice passes.
+**Test.** `a_repeat_may_come_late_after_a_forgotten_notice`, in `tools/history/tests/planted.rs`. The same history without the notice still breaks P5.

@@ -861,8 +861,8 @@ fn a_repeat_may_come_late_after_a_forgotten_delivery() {
 }
 
 #[test]
-#[should_panic(expected = "came after the later")]
-fn a_repeat_may_come_late_after_a_forgotten_notice_in_the_open_bug_truth_151() {
+fn a_repeat_may_come_late_after_a_forgotten_notice() {
+    repeat_behind_a_restore(|story| story).breaks(&["P5"]);
     let notice = json!({"device": "b", "from": "a", "count": 1, "reason": "cancelled", "ids": ["x"]});
     repeat_behind_a_restore(|story| story.line("skipped", 5.0, notice)).passes();
 }

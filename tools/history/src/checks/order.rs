@@ -123,7 +123,12 @@ fn branches_go_by_time(edge: &Edge, finding: &mut Finding) {
         let Some(parcel) = edge.parcel(delivery.id).filter(|it| it.delivered_at == delivery.at) else {
             continue;
         };
-        let overtaker = youngest.filter(|it| parcel.accepted_at.saturating_add(doubt) < it.sent.at);
+        // A notice took its place, and this is the recipient's second time.
+        let has_had_turn = delivery.late
+            && edge.was_brought_back(parcel, delivery.at)
+            && edge.recipient.forgot(parcel.withdrawn_at, delivery.at);
+        let overtaker =
+            youngest.filter(|it| !has_had_turn && parcel.accepted_at.saturating_add(doubt) < it.sent.at);
         if let Some(later) =
             overtaker.filter(|later| later.is_repeat() || edge.sender.forgot(parcel.sent.at, later.sent.at))
         {
