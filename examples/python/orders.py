@@ -1,12 +1,13 @@
 """Sends an order from "base" to "scout". Arguments: an empty folder, and an invite for each of the two."""
 
 import os
+import queue
 import secrets
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 
-from postern import Cancelled, Device, Options, Outgoing, PosternError, State
+from postern import Cancelled, Device, Listener, Options, Outgoing, PosternError, State
 
 folder, base_invite, scout_invite = sys.argv[1:]
 patience = timedelta(seconds=30)
@@ -61,8 +62,28 @@ assert [event.reason for event in scout.next_events(timedelta(0)) if event.is_sk
 
 # A mission's members are those of the contacts who are in it. Neither call needs a link.
 assert [(contact.name, contact.missions) for contact in base.contacts()] == [("scout", ["example"])]
-to_all = base.send_to_mission("Example", b"stand down", timedelta(hours=1))
+to_all = base.send([], b"stand down", timedelta(hours=1), mission="Example")
 assert [copy.recipient for copy in base.wait_accepted(to_all.id, patience)] == ["scout"]
+
+
+# A service need not poll: a listener gets the events on a thread of the library's, until it is cancelled.
+class Inbox(Listener):
+    def on_events(self, events):
+        for event in events:
+            if event.is_bundle():
+                orders.put(event.payload)
+                scout.confirm(event.number)
+
+    def on_error(self, error):
+        print(error.detail, file=sys.stderr)
+
+
+orders = queue.Queue()
+listening = scout.listen(Inbox())
+scout.follow()
+assert orders.get(timeout=patience.seconds) == b"stand down"
+listening.cancel()
+
 
 # Only one may collect from a folder. Closing lets go of it, and ends the calls that wait in other threads.
 def listen(device):

@@ -19,7 +19,7 @@ use crate::store::BUSY_TIME_MAX;
 use crate::timing::earliest;
 use crate::utc::InUtc;
 use crate::{
-    Cancellation, Clocks, Config, Contact, Delay, Delivery, Error, Event, Mode, Outgoing, Pending,
+    Cancellation, Clocks, Config, Contact, Delay, Delivery, Draft, Error, Event, Expiry, Mode, Pending,
     Recipients, Result, Sent, Settings, Status, Store, Ticket, ToMission, Wait,
 };
 
@@ -237,15 +237,13 @@ impl Device {
     }
 
     /// Seals and stores a bundle. It needs no connection.
-    pub fn send(&mut self, now: BootTime, outgoing: Outgoing) -> Result<Sent> {
-        Ok(self.send_all(now, &[outgoing])?[0])
+    pub fn send<'a>(&mut self, now: BootTime, draft: impl Into<Draft<'a>>) -> Result<Sent> {
+        Ok(self.send_all(now, &[draft.into()])?[0])
     }
 
     /// Seals and stores an order. Its recipients are fixed once a relay has told who is in the mission now.
     pub fn send_to_mission(&mut self, now: BootTime, order: ToMission) -> Result<Sent> {
-        let ToMission { mission, payload, valid_for, idempotency_key } = order;
-        let to = Recipients::Mission(mission);
-        self.queue(now, |s| outbox::queue(s, to, payload, (valid_for, Basis::Validity), idempotency_key))
+        self.send(now, order)
     }
 
     /// As [`send`](Self::send), for a bundle that expires at a deadline in [authority time](Self::time).
@@ -257,7 +255,10 @@ impl Device {
         deadline: Time,
         idempotency_key: Option<&str>,
     ) -> Result<Sent> {
-        self.queue_until(now, Recipients::Names(to), payload, deadline, idempotency_key)
+        self.send(
+            now,
+            Draft { idempotency_key, ..Draft::new(Recipients::Names(to), payload, Expiry::At(deadline)) },
+        )
     }
 
     /// The same for an [order](Self::send_to_mission).
@@ -269,20 +270,8 @@ impl Device {
         deadline: Time,
         idempotency_key: Option<&str>,
     ) -> Result<Sent> {
-        self.queue_until(now, Recipients::Mission(mission), payload, deadline, idempotency_key)
-    }
-
-    fn queue_until(
-        &mut self,
-        now: BootTime,
-        to: Recipients,
-        payload: &[u8],
-        deadline: Time,
-        key: Option<&str>,
-    ) -> Result<Sent> {
-        self.queue(now, |s| {
-            outbox::queue(s, to, payload, (outbox::time_left(s.tx, deadline)?, Basis::Deadline), key)
-        })
+        let order = Draft::new(Recipients::Mission(mission), payload, Expiry::At(deadline));
+        self.send(now, Draft { idempotency_key, ..order })
     }
 
     /// Fixes a bundle's id, time and recipients, and queues nothing. It needs [failover](Settings::failover) on, and
@@ -318,17 +307,19 @@ impl Device {
     }
 
     /// All or none, in one transaction.
-    pub fn send_all(&mut self, now: BootTime, bundles: &[Outgoing]) -> Result<Vec<Sent>> {
-        let queue = |s: &mut Sender, it: &Outgoing| {
-            outbox::queue(
-                s,
-                Recipients::Names(it.to),
-                it.payload,
-                (it.valid_for, Basis::Validity),
-                it.idempotency_key,
-            )
+    pub fn send_all<'a>(
+        &mut self,
+        now: BootTime,
+        drafts: &[impl Into<Draft<'a>> + Copy],
+    ) -> Result<Vec<Sent>> {
+        let queue = |s: &mut Sender, Draft { to, payload, expiry, idempotency_key }| {
+            let validity = match expiry {
+                Expiry::After(valid_for) => (valid_for, Basis::Validity),
+                Expiry::At(deadline) => (outbox::time_left(s.tx, deadline)?, Basis::Deadline),
+            };
+            outbox::queue(s, to, payload, validity, idempotency_key)
         };
-        self.queue(now, |s| bundles.iter().map(|it| queue(s, it)).collect())
+        self.queue(now, |s| drafts.iter().map(|&draft| queue(s, draft.into())).collect())
     }
 
     fn queue<T: InUtc>(&mut self, now: BootTime, queue: impl Fn(&mut Sender) -> Result<T>) -> Result<T> {

@@ -9,6 +9,7 @@ mod change_log;
 mod clock;
 mod device;
 mod directory;
+mod draft;
 mod error;
 mod identity;
 mod inbox;
@@ -28,6 +29,7 @@ mod utc;
 mod words;
 
 pub use device::Device;
+pub use draft::{Draft, Expiry};
 pub use error::{Error, Result};
 pub use outbox::Ticket;
 pub use postern_wire::pb::Reason;

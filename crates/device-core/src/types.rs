@@ -87,7 +87,7 @@ pub struct ToMission<'a> {
     pub idempotency_key: Option<&'a str>,
 }
 
-/// Whom a [ticket](crate::Ticket) is for.
+/// Whom a bundle is for.
 #[derive(Debug, Clone, Copy)]
 pub enum Recipients<'a> {
     Names(&'a [String]),

@@ -30,3 +30,4 @@ pub use client::{Client, Options, SyncLimits, Synced};
 pub use clocks::machine_clocks;
 pub use postern_device_core::*;
 pub use postern_device_store::SqliteStore;
+pub use postern_net::{Proxy, Tunnel};

@@ -1,14 +1,19 @@
 //! The device library's [`Client`](postern_device::Client) for other languages. Every call blocks, and
 //! any thread may make it.
 
+mod handle;
+mod listening;
+mod shorthands;
 mod types;
 
 use std::collections::HashMap;
-use std::sync::{Arc, PoisonError, RwLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use postern_device as device;
 
+use handle::Handle;
+pub use listening::{Listener, Listening};
 pub use types::{
     Cancellation, Cancelled, Contact, Delivery, Event, Outgoing, Pending, PosternError, Sent, Settings,
     State, Status, Synced, Ticket,
@@ -29,27 +34,31 @@ pub struct Options {
     /// Any text that differs from each boot of the phone to the next, for where the system keeps its own from the library.
     #[uniffi(default = None)]
     pub boot_id: Option<String>,
+    /// Connects in a WebSocket, for a network that passes only HTTPS. The relays need a certificate.
+    #[uniffi(default = false)]
+    pub wss: bool,
+    /// An HTTP proxy to connect through: `http://[USER:PASSWORD@]HOST:PORT`.
+    #[uniffi(default = None)]
+    pub proxy: Option<String>,
 }
 
 /// A device that lives in a folder. Releasing the object closes it, as `close` does.
 #[derive(uniffi::Object)]
-pub struct Device {
-    client: RwLock<Option<device::Client>>,
-    /// In a forked child, a thread that is not there may hold the lock for good.
-    opener: postern_sys::Process,
-}
+pub struct Device(Arc<Handle>);
 
 impl Device {
     fn new(client: device::Client) -> Arc<Self> {
-        Arc::new(Self { client: RwLock::new(Some(client)), opener: postern_sys::Process::current() })
+        Arc::new(Self(Arc::new(Handle::new(client))))
     }
 
     fn call<T>(&self, call: impl FnOnce(&device::Client) -> device::Result<T>) -> Result<T> {
-        if self.opener.has_forked() {
-            return Err(device::Error::Forked.into());
-        }
-        let client = self.client.read().unwrap_or_else(PoisonError::into_inner);
-        Ok(call(client.as_ref().ok_or(device::Error::Closed)?)?)
+        self.0.call(call)
+    }
+}
+
+impl Drop for Device {
+    fn drop(&mut self) {
+        self.close();
     }
 }
 
@@ -72,60 +81,20 @@ impl Device {
         Ok(Self::new(device::Client::open(home.as_ref(), &convert(options)?)?))
     }
 
-    /// Returns once the bundle is on this device's disk. It needs no connection. Sending again with the
-    /// same key queues nothing, and returns the first bundle; with other content, recipients or validity it is refused.
-    #[uniffi::method(default(idempotency_key = None))]
+    /// Returns once the bundle is on this device's disk. It needs no connection. The arguments are the fields of `Outgoing`:
+    /// give `valid_for` or `deadline`, and with `mission` leave `to` empty.
+    #[uniffi::method(default(valid_for = None, idempotency_key = None, mission = None, deadline = None))]
     pub fn send(
         &self,
         to: Vec<String>,
         payload: Vec<u8>,
-        valid_for: Duration,
+        valid_for: Option<Duration>,
         idempotency_key: Option<String>,
+        mission: Option<String>,
+        deadline: Option<u64>,
     ) -> Result<Sent> {
-        let idempotency_key = idempotency_key.as_deref();
-        let bundle = device::Outgoing { to: &to, payload: &payload, valid_for, idempotency_key };
-        Ok(self.call(|client| client.send(bundle))?.into())
-    }
-
-    /// One bundle to those who are in the mission when the device next connects. It needs no connection.
-    #[uniffi::method(default(idempotency_key = None))]
-    pub fn send_to_mission(
-        &self,
-        mission: String,
-        payload: Vec<u8>,
-        valid_for: Duration,
-        idempotency_key: Option<String>,
-    ) -> Result<Sent> {
-        let idempotency_key = idempotency_key.as_deref();
-        let order = device::ToMission { mission: &mission, payload: &payload, valid_for, idempotency_key };
-        Ok(self.call(|client| client.send_to_mission(order))?.into())
-    }
-
-    /// As `send`, for a bundle that expires at a deadline: Unix milliseconds, as `time` gives them. It is refused once that
-    /// has passed.
-    #[uniffi::method(default(idempotency_key = None))]
-    pub fn send_until(
-        &self,
-        to: Vec<String>,
-        payload: Vec<u8>,
-        deadline: u64,
-        idempotency_key: Option<String>,
-    ) -> Result<Sent> {
-        let (deadline, key) = (device::Time(deadline), idempotency_key.as_deref());
-        Ok(self.call(|client| client.send_until(&to, &payload, deadline, key))?.into())
-    }
-
-    /// The same for an order.
-    #[uniffi::method(default(idempotency_key = None))]
-    pub fn send_to_mission_until(
-        &self,
-        mission: String,
-        payload: Vec<u8>,
-        deadline: u64,
-        idempotency_key: Option<String>,
-    ) -> Result<Sent> {
-        let (deadline, key) = (device::Time(deadline), idempotency_key.as_deref());
-        Ok(self.call(|client| client.send_to_mission_until(&mission, &payload, deadline, key))?.into())
+        let bundle = Outgoing { to, payload, valid_for, idempotency_key, mission, deadline };
+        Ok(self.call(|client| client.send(bundle.draft()?))?.into())
     }
 
     /// Fixes a bundle's id, time and recipients, and queues nothing. Record the ticket's text and the payload where a
@@ -159,7 +128,8 @@ impl Device {
 
     /// All or none, with one write to the disk.
     pub fn send_all(&self, bundles: Vec<Outgoing>) -> Result<Vec<Sent>> {
-        Ok(list(self.call(|client| client.send_all(&Vec::from_iter(bundles.iter().map(Into::into))))?))
+        let drafts = bundles.iter().map(Outgoing::draft).collect::<device::Result<Vec<_>>>()?;
+        Ok(list(self.call(|client| client.send_all(&drafts))?))
     }
 
     /// Connects if need be, and waits until the bundle is queued for no recipient, or the time is over.
@@ -188,23 +158,13 @@ impl Device {
     }
 
     pub fn go_offline(&self) -> Result<()> {
-        self.call(|client| {
-            client.go_offline();
-            Ok(())
-        })
+        self.0.tell(device::Client::go_offline)
     }
 
     /// Hangs up and lets go of the folder, so that another process can collect. Calls that wait in other threads,
     /// and all later ones, fail with `closed`. Closing again is harmless.
     pub fn close(&self) {
-        if self.opener.has_forked() {
-            return;
-        }
-        // A call that waits holds the lock, so it has to be ended first.
-        if let Some(client) = &*self.client.read().unwrap_or_else(PoisonError::into_inner) {
-            client.stop();
-        }
-        *self.client.write().unwrap_or_else(PoisonError::into_inner) = None;
+        self.0.close();
     }
 
     /// Makes unconfirmed bundles come as events without connecting. Collecting does that too.
@@ -215,11 +175,18 @@ impl Device {
     /// Waits for one event, and takes up to `count` that are there. Empty if the time is over.
     #[uniffi::method(default(count = 1000))]
     pub fn next_events(&self, timeout: Duration, count: u32) -> Result<Vec<Event>> {
-        Ok(self
-            .call(|client| client.next_events(count as usize, timeout))?
-            .into_iter()
-            .filter_map(Event::convert)
-            .collect())
+        self.call(|client| client.next_events(count as usize, timeout).map(Event::convert_all))
+    }
+
+    /// Waits until an event is there, and returns whether one is. It takes none.
+    pub fn wait_for_event(&self, timeout: Duration) -> Result<bool> {
+        self.call(|client| client.wait_for_event(timeout, || false))
+    }
+
+    /// Gives the listener what `next_events` would return, as it comes. It does not connect: call `follow` or `sync` too.
+    pub fn listen(&self, listener: Arc<dyn Listener>) -> Result<Arc<Listening>> {
+        self.call(device::Client::check_open)?;
+        Listening::start(self.0.clone(), listener).map(Arc::new)
     }
 
     /// Erases the inbox up to and including this number. Until then, its items come again after a restart.
@@ -266,6 +233,11 @@ impl Device {
         self.call(|client| client.check_open().map(|()| client.status().into()))
     }
 
+    /// Why the last link failed, in words for people. It is absent once a link has opened since.
+    pub fn link_failure(&self) -> Result<Option<String>> {
+        self.call(|client| Ok(client.link_failure()))
+    }
+
     pub fn settings(&self) -> Result<Settings> {
         self.call(|client| client.check_open().map(|()| client.settings()))
     }
@@ -300,9 +272,11 @@ pub fn wipe_folder(home: String) -> Result<()> {
 fn convert(options: Option<Options>) -> Result<device::Options> {
     let Some(options) = options else { return Ok(device::Options::default()) };
     let store_key = options.store_key.map(<[u8; 32]>::try_from).transpose();
+    let proxy = options.proxy.as_deref().map(str::parse).transpose().map_err(device::Error::BadInput)?;
     Ok(device::Options {
         store_key: store_key.map_err(|_| device::Error::BadInput("a store key has 32 bytes"))?,
         routes: options.routes.into_iter().collect(),
+        tunnel: device::Tunnel { wss: options.wss, proxy },
         boot_id: options.boot_id,
         ..device::Options::default()
     })

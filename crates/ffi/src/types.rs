@@ -47,14 +47,24 @@ pub struct Cancellation {
     pub answer: Cancelled,
 }
 
-/// One bundle of a batch.
+/// A bundle to send. Give `to` or `mission`, and `valid_for` or `deadline`.
 #[derive(uniffi::Record)]
 pub struct Outgoing {
+    #[uniffi(default)]
     pub to: Vec<String>,
     pub payload: Vec<u8>,
-    pub valid_for: std::time::Duration,
+    #[uniffi(default = None)]
+    pub valid_for: Option<std::time::Duration>,
+    /// Sending again with the same key queues nothing, and returns the first bundle. With other content,
+    /// recipients or validity it is refused.
     #[uniffi(default = None)]
     pub idempotency_key: Option<String>,
+    /// Makes it an order, to those who are in the mission when the device next connects.
+    #[uniffi(default = None)]
+    pub mission: Option<String>,
+    /// When it expires: Unix milliseconds, as `time` gives them. It is refused once that has passed.
+    #[uniffi(default = None)]
+    pub deadline: Option<u64>,
 }
 
 #[uniffi::remote(Record)]
@@ -174,8 +184,12 @@ pub enum Event {
 }
 
 impl Event {
+    pub(crate) fn convert_all(events: Vec<device::Event>) -> Vec<Self> {
+        events.into_iter().filter_map(Self::convert).collect()
+    }
+
     /// `None` for the events that joining consumes.
-    pub(crate) fn convert(event: device::Event) -> Option<Self> {
+    fn convert(event: device::Event) -> Option<Self> {
         Some(match event {
             device::Event::Bundle(device::Bundle {
                 number,
@@ -223,9 +237,24 @@ impl From<device::Error> for PosternError {
     }
 }
 
-impl<'a> From<&'a Outgoing> for device::Outgoing<'a> {
-    fn from(Outgoing { to, payload, valid_for, idempotency_key }: &'a Outgoing) -> Self {
-        Self { to, payload, valid_for: *valid_for, idempotency_key: idempotency_key.as_deref() }
+impl Outgoing {
+    pub(crate) fn draft(&self) -> device::Result<device::Draft<'_>> {
+        let to = match &self.mission {
+            None => device::Recipients::Names(&self.to),
+            Some(mission) if self.to.is_empty() => device::Recipients::Mission(mission),
+            Some(_) => return Err(device::Error::BadInput("give recipients or a mission, not both")),
+        };
+        let expiry = match (self.valid_for, self.deadline) {
+            (Some(valid_for), None) => device::Expiry::After(valid_for),
+            (None, Some(deadline)) => device::Expiry::At(device::Time(deadline)),
+            _ => return Err(device::Error::BadInput("give either a validity or a deadline")),
+        };
+        Ok(device::Draft {
+            to,
+            payload: &self.payload,
+            expiry,
+            idempotency_key: self.idempotency_key.as_deref(),
+        })
     }
 }
 

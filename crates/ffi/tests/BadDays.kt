@@ -1,8 +1,11 @@
 import java.io.File
 import java.time.Duration
 import java.util.concurrent.CompletableFuture
+import java.util.concurrent.LinkedBlockingQueue
+import java.util.concurrent.TimeUnit
 import uniffi.postern.Device
 import uniffi.postern.Event
+import uniffi.postern.Listener
 import uniffi.postern.PosternException
 import uniffi.postern.State
 import uniffi.postern.Synced
@@ -79,6 +82,33 @@ private fun damage(base: Device, home: String) {
     }
 }
 
+private fun listening(base: Device, home: String) {
+    Device.load(home).use { scout ->
+        val heard = LinkedBlockingQueue<String>()
+        val listener = object : Listener {
+            override fun onEvents(events: List<Event>) {
+                for (bundle in events.filterIsInstance<Event.Bundle>()) {
+                    scout.confirm(bundle.number)
+                    heard.put("${bundle.mission}: ${String(bundle.payload)}")
+                }
+            }
+
+            override fun onError(error: PosternException) = heard.put((error as PosternException.Permanent).code)
+        }
+        val listening = scout.listen(listener)
+        scout.follow()
+        base.send(emptyList(), "go".toByteArray(), mission = "example", deadline = base.time()!! + 600_000u)
+        check(heard.poll(patience.seconds, TimeUnit.SECONDS) == "example: go")
+        listening.cancel()
+        base.post(listOf("wait".toByteArray()))
+        check(scout.sync(patience) == Synced.Done)
+        scout.confirm(scout.bundles().single().number)
+        scout.listen(listener)
+        scout.close()
+        check(heard.poll(patience.seconds, TimeUnit.SECONDS) == "closed")
+    }
+}
+
 private fun closeAndWipe(home: String) {
     val released = Device.load(home).apply { close() }
     check(codeOf { released.outbox() } == "closed")
@@ -98,12 +128,13 @@ private fun closeAndWipe(home: String) {
     check(File(home).list()!!.isEmpty() && codeOf { Device.load(home) } == "not_joined")
 }
 
-/** Tests the binding on restarts, budgets, damage, closing and wiping. Argument: the folder that the example has left. */
+/** Tests the binding on restarts, budgets, listeners, damage, closing and wiping. Argument: the folder that the example has left. */
 fun main(arguments: Array<String>) {
     val home = "${arguments[0]}/scout"
     Device.load("${arguments[0]}/base").use { base ->
         confirmAfterARestart(base, home)
         budgets(base, home)
+        listening(base, home)
         damage(base, home)
     }
     closeAndWipe(home)

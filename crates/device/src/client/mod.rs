@@ -11,13 +11,13 @@ use std::sync::{Arc, MutexGuard};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use postern_net::{Reactor, Waker};
+use postern_net::{Reactor, Tunnel, Waker};
 use postern_sys::{LockFile, Process};
 use postern_wire::{BootId, BootTime, BundleId, DeviceId, Entropy, Hash, Time, pb};
 
 use crate::store::BUSY_TIME_MAX;
 use crate::{
-    Cancellation, Cancelled, Clocks, Config, Contact, Delay, Delivery, Device, Error, Event, Mode, Outgoing,
+    Cancellation, Cancelled, Clocks, Config, Contact, Delay, Delivery, Device, Draft, Error, Event, Mode,
     Pending, Recipients, Result, Sent, Settings, SqliteStore, State, Status, Store, Ticket, ToMission,
 };
 use worker::{Session, Shared};
@@ -44,6 +44,8 @@ pub struct Options {
     pub config: Config,
     /// Addresses to dial in the place of advertised ones, for tunnels.
     pub routes: BTreeMap<String, String>,
+    /// For a network that passes only HTTPS, or only what goes through its proxy.
+    pub tunnel: Tunnel,
     /// Any text that differs from each boot of the machine to the next, for where the system keeps its own from the
     /// library. Without either, each start counts as a reboot.
     pub boot_id: Option<String>,
@@ -67,6 +69,7 @@ impl Default for Options {
             store_key: None,
             config: Config { open_threads, gather_time: GATHER_TIME, ..Config::default() },
             routes: BTreeMap::new(),
+            tunnel: Tunnel::default(),
             boot_id: None,
         }
     }
@@ -159,7 +162,8 @@ impl Client {
     fn start(home: PathBuf, mut device: Device, options: &Options, patience: Duration) -> Result<Self> {
         device.set_patience(ATTEMPT_TIME_MAX);
         let (id, opener) = (device.id(), Process::current());
-        let reactor = Reactor::new(device.signing_key(), options.routes.clone())?;
+        let mut reactor = Reactor::new(device.signing_key(), options.routes.clone())?;
+        reactor.dial_through(options.tunnel.clone());
         let (waker, shared) = (reactor.waker(), Shared::new(device));
         let for_worker = shared.clone();
         let worker = std::thread::Builder::new()
@@ -169,8 +173,8 @@ impl Client {
     }
 
     /// Returns once the bundle is on this device's disk. It needs no connection.
-    pub fn send(&self, outgoing: Outgoing) -> Result<Sent> {
-        self.write(|device| device.send(BootTime::now(), outgoing))
+    pub fn send<'a>(&self, draft: impl Into<Draft<'a>> + Copy) -> Result<Sent> {
+        self.write(|device| device.send(BootTime::now(), draft))
     }
 
     /// One bundle to those who are in the mission when the device next connects. It needs no connection.
@@ -222,7 +226,7 @@ impl Client {
     }
 
     /// All or none, with one write to the disk.
-    pub fn send_all(&self, bundles: &[Outgoing]) -> Result<Vec<Sent>> {
+    pub fn send_all<'a>(&self, bundles: &[impl Into<Draft<'a>> + Copy]) -> Result<Vec<Sent>> {
         self.write(|device| device.send_all(BootTime::now(), bundles))
     }
 
@@ -314,27 +318,54 @@ impl Client {
 
     /// As [`next_events`](Self::next_events), with the number that confirms each item of the inbox.
     pub fn next_numbered_events(&self, count: usize, timeout: Duration) -> Result<Vec<(Option<u64>, Event)>> {
+        let start = BootTime::now();
+        let events =
+            self.watch(timeout, |state| Ok(Some(take_events(state, count)?).filter(|it| !it.is_empty())))?;
+        if events.is_some() {
+            let left = timeout.saturating_sub(BootTime::now() - start);
+            // A disk that is full must not keep back the items whose confirmation would make room.
+            self.attempt(left.max(LOOK_INTERVAL).min(self.patience), Device::save_shown).ok();
+        }
+        Ok(events.unwrap_or_default())
+    }
+
+    /// Returns whether an event is there, and takes none, so a caller that gives up loses nothing.
+    /// It also ends once `is_cancelled`, which it asks again after [`wake`](Self::wake).
+    pub fn wait_for_event(&self, timeout: Duration, is_cancelled: impl Fn() -> bool) -> Result<bool> {
+        let look = |state: &mut Session| {
+            Ok(if is_cancelled() { Some(false) } else { state.has_event()?.then_some(true) })
+        };
+        Ok(self.watch(timeout, look)? == Some(true))
+    }
+
+    /// Has the calls that wait in other threads look again.
+    pub fn wake(&self) {
+        self.change(|_| ()).ok();
+    }
+
+    /// Waits until `look` finds something, in what this process or another has stored.
+    fn watch<T>(
+        &self,
+        timeout: Duration,
+        look: impl Fn(&mut Session) -> Result<Option<T>>,
+    ) -> Result<Option<T>> {
         self.check_process()?;
         let start = BootTime::now();
         loop {
             let left = timeout.saturating_sub(BootTime::now() - start);
-            let events = self.shared.wait_for(left.min(LOOK_INTERVAL), |state| {
-                let mut events = take_events(&mut state.device, count)?;
-                if events.is_empty() && state.device.refresh()? {
+            let found = self.shared.wait_for(left.min(LOOK_INTERVAL), |state| {
+                let mut found = look(state)?;
+                if found.is_none() && state.device.refresh()? {
                     self.waker.wake();
-                    events = take_events(&mut state.device, count)?;
+                    found = look(state)?;
                 }
                 if state.device.wants_poll() {
                     self.waker.wake();
                 }
-                Ok(Some(events).filter(|events| !events.is_empty()))
+                Ok(found)
             })?;
-            if let Some(events) = events {
-                // A disk that is full must not keep back the items whose confirmation would make room.
-                self.attempt(left.max(LOOK_INTERVAL).min(self.patience), Device::save_shown).ok();
-                return Ok(events);
-            } else if left <= LOOK_INTERVAL {
-                return Ok(Vec::new());
+            if found.is_some() || left <= LOOK_INTERVAL {
+                return Ok(found);
             }
         }
     }
@@ -406,6 +437,11 @@ impl Client {
         })
     }
 
+    /// Why the last link failed, in words for people. It is absent once a link has opened since.
+    pub fn link_failure(&self) -> Option<String> {
+        self.lock().ok()?.link_failure.clone()
+    }
+
     pub fn settings(&self) -> Settings {
         self.look(|device| device.settings().clone()).unwrap_or_default()
     }
@@ -427,9 +463,9 @@ impl Client {
 
     /// Erases the keys, the inbox and the outbox for good, and removes the device's files. It tells nobody.
     pub fn wipe(&self) -> Result<()> {
-        self.change(|Session { syncs, device, collector_lock, .. }| {
+        self.change(|Session { syncs, device, collector_lock, next_event, .. }| {
             syncs.hang_up(device, &Err(Error::NotJoined));
-            *collector_lock = None;
+            (*collector_lock, *next_event) = (None, None);
             // The folder may belong to another device by now.
             if device.is_wiped() {
                 return Err(Error::NotJoined);
@@ -558,10 +594,10 @@ impl Drop for Client {
     }
 }
 
-fn take_events(device: &mut Device, count: usize) -> Result<Vec<(Option<u64>, Event)>> {
+fn take_events(state: &mut Session, count: usize) -> Result<Vec<(Option<u64>, Event)>> {
     let (mut events, mut bytes) = (Vec::new(), 0);
     while events.len() < count && bytes < EVENTS_PAYLOAD_BYTES_MAX {
-        match device.next_numbered_event() {
+        match state.has_event().map(|_| state.next_event.take()) {
             Ok(Some(event)) => {
                 bytes += if let (_, Event::Bundle(bundle)) = &event { bundle.payload.len() } else { 0 };
                 events.push(event);

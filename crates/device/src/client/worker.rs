@@ -37,7 +37,31 @@ pub(super) struct Session {
     pub syncs: Syncs,
     pub collector_lock: Option<LockFile>,
     pub failure: Option<Error>,
+    pub link_failure: Option<String>,
+    /// Taken from the device to see that there is one, with the number that confirms it.
+    pub next_event: Option<(Option<u64>, crate::Event)>,
     pub stop: bool,
+}
+
+impl Session {
+    pub(super) fn has_event(&mut self) -> crate::Result<bool> {
+        if self.next_event.is_none() {
+            self.next_event = self.device.next_numbered_event()?;
+        }
+        Ok(self.next_event.is_some())
+    }
+
+    fn hear(&mut self, event: Event, reactor: &mut Reactor) {
+        match &event {
+            Event::Opened { .. } => self.link_failure = None,
+            Event::Closed { error, .. } if self.link_failure != Some(error.to_string()) => {
+                tracing::info!(%error, "a link has failed");
+                self.link_failure = Some(error.to_string());
+            }
+            _ => {}
+        }
+        event.give_to(&mut self.device, reactor);
+    }
 }
 
 /// After the application has long held the state, as to queue a batch, the worker keeps it out for a while in turn.
@@ -52,8 +76,15 @@ struct Share<'a> {
 
 impl Shared {
     pub(super) fn new(device: Device) -> Arc<Self> {
-        let state =
-            Session { device, syncs: Syncs::default(), collector_lock: None, failure: None, stop: false };
+        let state = Session {
+            device,
+            syncs: Syncs::default(),
+            collector_lock: None,
+            failure: None,
+            link_failure: None,
+            next_event: None,
+            stop: false,
+        };
         Arc::new(Self { state: Mutex::new(state), turnstile: Mutex::new(()), changed: Condvar::new() })
     }
 
@@ -125,7 +156,7 @@ impl Shared {
                 });
             }
             let has_news = !events.is_empty() || waited > LONG_WAIT;
-            events.into_iter().for_each(|event| event.give_to(&mut state.device, reactor));
+            events.into_iter().for_each(|event| state.hear(event, reactor));
             due = reactor.settle(&mut state.device);
             let Session { syncs, device, .. } = &mut *state;
             // The calls that a spent budget did not concern dial again.

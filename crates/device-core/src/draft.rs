@@ -1,0 +1,43 @@
+//! What an application asks to have sent.
+
+use std::time::Duration;
+
+use postern_wire::Time;
+
+use crate::{Outgoing, Recipients, ToMission};
+
+/// A bundle to send, with every option. Start from [`Draft::new`], so that a new option breaks no program.
+/// It has no `Debug`, so that plaintext cannot reach a log.
+#[derive(Clone, Copy)]
+pub struct Draft<'a> {
+    pub to: Recipients<'a>,
+    pub payload: &'a [u8],
+    pub expiry: Expiry,
+    /// As [`Outgoing::idempotency_key`].
+    pub idempotency_key: Option<&'a str>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Expiry {
+    After(Duration),
+    /// In authority time. It is refused once that has passed, and while the device does not know the time.
+    At(Time),
+}
+
+impl<'a> Draft<'a> {
+    pub fn new(to: Recipients<'a>, payload: &'a [u8], expiry: Expiry) -> Self {
+        Self { to, payload, expiry, idempotency_key: None }
+    }
+}
+
+impl<'a> From<Outgoing<'a>> for Draft<'a> {
+    fn from(Outgoing { to, payload, valid_for, idempotency_key }: Outgoing<'a>) -> Self {
+        Self { idempotency_key, ..Self::new(Recipients::Names(to), payload, Expiry::After(valid_for)) }
+    }
+}
+
+impl<'a> From<ToMission<'a>> for Draft<'a> {
+    fn from(ToMission { mission, payload, valid_for, idempotency_key }: ToMission<'a>) -> Self {
+        Self { idempotency_key, ..Self::new(Recipients::Mission(mission), payload, Expiry::After(valid_for)) }
+    }
+}
