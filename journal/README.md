@@ -32,6 +32,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [The Noise handshake, and who learns which phone dials](noise-handshake.md)
 - [Callers that nobody has authorized](strangers.md)
 - [Passes: who gets a handshake first](tickets.md)
+- [Browsers and strict networks: the relay ends `wss` itself](wss.md)
+- [One `send`, a listener, and waits that take nothing](bindings-send-and-listen.md)
 - [Short frames](short-frames.md)
 - [Public-key work once a run](run-keys.md)
 - [Version 3 of the envelope and the receipt](version-3.md)

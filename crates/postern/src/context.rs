@@ -27,6 +27,12 @@ pub(crate) struct Context {
     /// A file with the key that encrypts the device's store, from join on: 32 bytes, or 64 hexadecimal digits
     #[arg(long, global = true, env = "POSTERN_STORE_KEY_FILE", value_name = "FILE")]
     pub(crate) store_key_file: Option<PathBuf>,
+    /// A device connects in a WebSocket, for networks that pass only HTTPS. `dev` lets such devices and browsers in
+    #[arg(long, global = true, env = "POSTERN_WSS", value_parser = clap::builder::BoolishValueParser::new())]
+    pub(crate) wss: bool,
+    /// A device connects through this HTTP proxy: http://[USER:PASSWORD@]HOST:PORT
+    #[arg(long, global = true, env = "POSTERN_PROXY", hide_env_values = true, value_name = "URL")]
+    pub(crate) proxy: Option<String>,
     /// How long to wait before exiting with 3, such as 90s or 5m [default: 30s]
     #[arg(long = "timeout", global = true, value_name = "TIME", value_parser = seconds_or_duration)]
     pub(crate) chosen_timeout: Option<Duration>,

@@ -14,10 +14,11 @@ pub(crate) mod settings;
 pub(crate) mod wipe;
 mod words;
 
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
-use postern_device::{Client, Options, State};
+use postern_device::{Client, Options, State, Tunnel};
 
 use crate::context::Context;
 use crate::exit::bad_input;
@@ -36,14 +37,25 @@ fn open(context: &Context) -> Result<Client> {
 }
 
 fn options(context: &Context) -> Result<Options> {
-    let Some(path) = &context.store_key_file else { return Ok(Options::default()) };
+    // Parsed here, since the parser of options would repeat the password in its complaint.
+    let proxy = context.proxy.as_deref().filter(|url| !url.is_empty()).map(str::parse).transpose();
+    let tunnel = Tunnel { wss: context.wss, proxy: proxy.map_err(bad_input)? };
+    // A tunnel fails for reasons that the user can mend, such as a wrong password.
+    if (tunnel.wss || tunnel.proxy.is_some()) && !context.out.json {
+        crate::nodes::start_logging();
+    }
+    let store_key = context.store_key_file.as_deref().map(read_store_key).transpose()?;
+    Ok(Options { store_key, tunnel, ..Options::default() })
+}
+
+fn read_store_key(path: &Path) -> Result<[u8; 32]> {
     if path == "-" {
         return Err(bad_input("standard input is for invites and payloads; name a file for the store key"));
     }
     let bytes = read_some(path, KEY_FILE_BYTES_MAX)?;
     let key = bytes[..].try_into().ok().or_else(|| hex::FromHex::from_hex(bytes.trim_ascii()).ok());
     let unreadable = || bad_input(format!("{} must hold 32 bytes, or 64 hexadecimal digits", path.display()));
-    Ok(Options { store_key: Some(key.ok_or_else(unreadable)?), ..Options::default() })
+    key.ok_or_else(unreadable)
 }
 
 /// Why a copy in this state does not reach its recipient, for good or at present.

@@ -19,14 +19,11 @@ pub(crate) struct Options {
     #[arg(long, value_name = "N", default_value_t = 1)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=(RELAYS_MAX / ZONES.len()) as i64))]
     relays_per_zone: u16,
-    /// Lets browsers in too, under wss.crt and wss.key in the folder. If those are absent, they are made, self-signed
-    #[arg(long)]
-    wss: bool,
 }
 
 pub(crate) fn run(options: Options, context: &Context) -> Result<()> {
     let plan = Plan::new(std::env::current_exe()?).with_relays_per_zone(options.relays_per_zone.into());
-    let plan = Plan { wss: options.wss, ..plan };
+    let plan = Plan { wss: context.wss, ..plan };
     let starting = progress("Starting the cluster", None);
     let cluster = Cluster::launch(&options.dir, &plan)?;
     let stop = super::stop_flag()?;

@@ -11,9 +11,14 @@ use std::io::IsTerminal;
 use tracing_subscriber::EnvFilter;
 
 /// Logs go to standard error, at the levels that `POSTERN_LOG` names.
-fn start_logging() {
+pub(crate) fn start_logging() {
     let filter =
         EnvFilter::try_from_env("POSTERN_LOG").unwrap_or_else(|_| EnvFilter::new("info,openraft=off"));
     let colour = std::io::stderr().is_terminal();
-    tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).with_ansi(colour).init();
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(std::io::stderr)
+        .with_ansi(colour)
+        .try_init()
+        .ok();
 }

@@ -22,6 +22,7 @@ mod shares;
 mod slow_upload;
 mod status;
 mod support;
+mod tunnels;
 mod upgrade;
 mod waking;
 mod week;
