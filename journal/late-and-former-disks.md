@@ -51,7 +51,11 @@ That needs no file, no format and no write, and so works on a full disk. Each se
 So that relay still passes, as one does whose whole folder is rolled back across a reboot. It did before: at once within a minute, and later after the 10 s that the third custodian is given. Now it is always at once.
 No cancellation rests on that ([custody-49](bugs/custody-49-witness-vouched-for-cancellations.md)), and the worst is a bundle marked `late`.
 
-[restore-152](bugs/restore-152-disk-left-behind.md) has that case.
+## What the authority knows
+
+That case was [restore-152](bugs/restore-152-disk-left-behind.md). The first checkpoint that a relay calls saved on a link now rides into the log with the next checkpoint, so no start waits for it.
+A Hello with an earlier one gets `lost_checkpoint` before any lease, and the relay does what it does when its own witness says so. Until its first lease it claims no time at which it was whole, or a peer could go by that claim first.
+Logging every saved checkpoint would also expose a copy from within the last boot, for 24 bytes a relay in every checkpoint's entry. That was not built. A boot that ends within a checkpoint of its first saved one leaves no trace either.
 
 ## Wrong guesses
 

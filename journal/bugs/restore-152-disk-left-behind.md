@@ -1,6 +1,6 @@
 # restore-152: a disk that a relay left behind at another host passes for intact
 
-Open. See [late and former disks](../late-and-former-disks.md).
+Fixed. See [late and former disks](../late-and-former-disks.md#what-the-authority-knows).
 
 A relay's folder is copied to a second host, and the relay runs there. It then returns to the first host, on the disk that it left. The disk, `disk.toml` and the mark in that host's memory all agree, so the relay takes the disk for intact.
 
@@ -11,6 +11,4 @@ No verdict, cancellation or revocation rests on it: a relay that has restarted n
 A longer absence did the same harm before. The age of the mark was no evidence, so it is not brought back.
 
 **What would end it.** Only another machine knows. The leader hears which checkpoint each relay has saved, and a Hello names the one on the disk. A lower one proves the disk old, with no list of boots.
-That needs a field in the lease's reply, and the number in the log if it is to outlast an election. It would also expose a whole folder that went back across a reboot. It is not built.
-
-Test: `witnesses::a_disk_that_was_left_behind_for_a_copy_at_another_host_is_a_loss`, in the relay's logic tests, which is expected to fail.
+That needs a field in the lease's reply, and the number in the log if it is to outlast an election. It would also expose a whole folder that went back across a reboot.

@@ -7,7 +7,8 @@ use postern_wire::limits::CHECKPOINT_INTERVAL;
 use postern_wire::merkle::{self, Tree};
 use postern_wire::pb::lease_reply::Kind;
 use postern_wire::{
-    BootId, BootTime, LinkId, Message, Network, Nonce, PublicKey, RelayId, Service, Statement, TimeBounds, pb,
+    BootId, BootTime, LinkId, Message, Network, Nonce, PublicKey, RelayId, Service, Signable, Statement,
+    TimeBounds, pb,
 };
 
 use super::countersignatures::Countersignatures;
@@ -55,6 +56,8 @@ pub(super) struct LeaseLink {
     key: PublicKey,
     saved: Versions,
     checkpoint_saved: u64,
+    /// The number of the one in its Hello.
+    checkpoint_shown: u64,
     nonce: Option<(Nonce, BootTime)>,
     /// A device waits for its next lease.
     is_hurried: bool,
@@ -79,12 +82,14 @@ impl LeaseLink {
         nonce: Option<(Nonce, BootTime)>,
     ) -> Self {
         let has_forked = !state.revocations.starts_with(hello.revocation, &hello.revocation_hash);
+        let shown = hello.checkpoint.as_ref().and_then(|signed| pb::Checkpoint::unverified(signed).ok());
         Self {
             relay,
             boot,
             key,
             saved: Versions::default(),
             checkpoint_saved: 0,
+            checkpoint_shown: shown.map_or(0, |checkpoint| checkpoint.number),
             nonce,
             is_hurried: false,
             leased: None,
@@ -152,6 +157,9 @@ pub(super) struct Leases {
     links: BTreeMap<LinkId, LeaseLink>,
     served: BTreeSet<RelayId>,
     leased: BTreeSet<RelayId>,
+    /// The first checkpoint that each has saved on its link, until that is proposed. One for each boot is enough to
+    /// expose a disk on which that boot did not run.
+    newly_saved: BTreeMap<RelayId, u64>,
     proposed: VecDeque<Round>,
     logged: Vec<(Round, pb::Checkpoint)>,
     /// When the latest logged checkpoint was proposed: this node still led then.
@@ -193,6 +201,11 @@ impl Leases {
             return turn.end(link);
         }
         self.links.extract_if(.., |_, other| same(other)).for_each(|(old, _)| turn.end(old));
+        if let Some(&saved) = turn.state.saved_checkpoints.get(&served.relay)
+            && saved > served.checkpoint_shown
+        {
+            send(turn.net, link, Kind::LostCheckpoint(saved));
+        }
         self.served.insert(served.relay);
         self.links.insert(link, served);
         (self.hurry, self.behind) = (true, true);
@@ -231,7 +244,11 @@ impl Leases {
         let epoch = if confirm.placement_epoch <= state.roster.epoch() { confirm.placement_epoch } else { 0 };
         holders.confirm(served.relay, served.boot, Versions { revocation, epoch });
         if holders.rank.is_of_reign(confirm.checkpoint_saved) {
-            served.checkpoint_saved = confirm.checkpoint_saved;
+            if std::mem::replace(&mut served.checkpoint_saved, confirm.checkpoint_saved)
+                <= served.checkpoint_shown
+            {
+                self.newly_saved.insert(served.relay, served.checkpoint_saved);
+            }
             served.saved = Versions {
                 revocation: revocation.min(confirm.revocation_saved),
                 epoch: epoch.min(confirm.placement_saved),
@@ -318,7 +335,10 @@ impl Leases {
             }
             if is_regular || !waiting.is_empty() {
                 let (tree, has_holders) = (Tree::new(leaves), !waiting.is_empty());
-                log.propose(now, vec![Change::Checkpoint { time, nonce_root: tree.root(), has_holders }]);
+                let saved = Vec::from_iter(std::mem::take(&mut self.newly_saved));
+                let mut changes = Vec::from_iter((!saved.is_empty()).then_some(Change::NoteSaved(saved)));
+                changes.push(Change::Checkpoint { time, nonce_root: tree.root(), has_holders });
+                log.propose(now, changes);
                 let countersignatures = Countersignatures::new(Statement::Nonces(tree.root()));
                 if has_holders {
                     log.ask_nodes(countersignatures.statement());

@@ -155,7 +155,7 @@ impl Reign {
     /// Returns whether the reign may go on.
     pub(super) fn note_applied(&mut self, state: &State, entry: &Entry, counted: bool) -> bool {
         entry.changes.iter().filter(|_| counted).for_each(|change| self.tending.note_applied(state, change));
-        if counted && self.log.is_own(entry) && matches!(entry.changes[..], [Change::Checkpoint { .. }]) {
+        if counted && self.log.is_own(entry) && matches!(entry.changes[..], [.., Change::Checkpoint { .. }]) {
             self.relays.leases.note_logged(state);
         }
         self.log.note_applied(entry, counted) && !self.opening.must_start_afresh(&self.log)

@@ -281,4 +281,6 @@ pub(crate) enum Change {
         key: PublicKey,
         reads: u32,
     },
+    /// These relays have each saved the checkpoint with this number. A disk with an earlier one is old.
+    NoteSaved(Vec<(RelayId, u64)>),
 }

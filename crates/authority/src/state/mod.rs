@@ -24,10 +24,10 @@ mod steps;
 mod table;
 mod touched;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use postern_admin::{AuditEntry, HeldUp, Role};
-use postern_wire::{Hash, Time, TimeBounds, pb};
+use postern_wire::{Hash, RelayId, Time, TimeBounds, pb};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use audit::backdating;
@@ -72,6 +72,8 @@ pub(crate) struct State {
     pub lead: Lead,
     /// See [`Change::Rank`].
     pub rank: u64,
+    /// See [`Change::NoteSaved`].
+    pub saved_checkpoints: BTreeMap<RelayId, u64>,
     pub keys: Keys,
     pub operators: Operators,
     pub roster: Roster,
@@ -141,6 +143,7 @@ pub(crate) struct Version4 {
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Version5 {
     versions_read: directory::VersionsRead,
+    saved_checkpoints: BTreeMap<RelayId, u64>,
 }
 
 impl Image {
@@ -194,6 +197,7 @@ impl State {
         Ok(Self {
             lead: image.lead,
             rank: image.rank,
+            saved_checkpoints: image.version_5.saved_checkpoints,
             keys,
             operators: image.operators,
             roster: image.roster,
@@ -243,7 +247,10 @@ impl State {
             }),
             clearances: self.clearances.clone(),
             restore: self.restore.clone(),
-            version_5: Version5 { versions_read: self.directory.versions_read.clone() },
+            version_5: Version5 {
+                versions_read: self.directory.versions_read.clone(),
+                saved_checkpoints: self.saved_checkpoints.clone(),
+            },
             version_4: Version4 {
                 testimony_parts: self.revocations.testimony_parts.clone(),
                 has_marked_outsiders: self.has_marked_outsiders,
@@ -333,6 +340,7 @@ impl State {
                 roster.take_effect(*epoch);
                 self.commit_revocations(*revocation, *at);
             }
+            Change::NoteSaved(saved) => self.saved_checkpoints.extend(saved.iter().copied()),
             Change::Rank(rank) => self.rank = self.rank.max(*rank),
             Change::Restrict(order) => self.restrict(order),
             Change::Testimony { revocation, relay, testimony } => {

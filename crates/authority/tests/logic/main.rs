@@ -8,6 +8,7 @@ mod directory;
 mod limited_keys;
 mod missions;
 mod model;
+mod old_disks;
 mod operators;
 mod people;
 mod permissions;

@@ -45,6 +45,7 @@ pub(crate) struct Relay {
     pub mark: Option<pb::Signed>,
     booted_by: u64,
     pub has_lost_data: bool,
+    pub is_told_of_loss: bool,
     pub peers_checkpoint: Option<pb::Signed>,
     /// Those of this boot that the authority has logged.
     clearances: Vec<pb::Clear>,
@@ -112,6 +113,7 @@ impl Relay {
             mark: None,
             booted_by: 0,
             has_lost_data: false,
+            is_told_of_loss: false,
             peers_checkpoint: None,
             clearances: Vec::new(),
             misses_leases: false,
@@ -360,6 +362,7 @@ impl Relay {
                 }
             }
             lease_reply::Kind::PassKey(_) => {}
+            lease_reply::Kind::LostCheckpoint(_) => self.is_told_of_loss = true,
             lease_reply::Kind::AskTime(_) => self.tell_time(now),
             lease_reply::Kind::Recall(recall) if recall.directory_after == 0 && self.dies_when_recalled => {
                 self.silent = true

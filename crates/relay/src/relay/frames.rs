@@ -218,6 +218,14 @@ impl Relay {
                 }
             }
             LeaseReply::AskTime(_) => self.follow().tell_time(net),
+            // After a lease, only a twin that runs at the same time can have saved more.
+            LeaseReply::LostCheckpoint(_) if self.ledger.booted_by().is_some() => {}
+            LeaseReply::LostCheckpoint(_) => {
+                let found = postern_store::Recovery { is_old: true, ..Default::default() };
+                self.custody.set_marking(false);
+                self.apply().recall_loss(found, 0);
+                self.repair().recall_milestone(found);
+            }
             LeaseReply::PassKey(key) => self.ledger.take_pass_key(&key),
             LeaseReply::Recall(asked) => {
                 let answer = self.ledger.recall(&self.custody, &asked, &self.evidence.logged_clearances());

@@ -102,6 +102,8 @@ impl Replica {
         let Self { whole, unbroken_from, paired_in, whole_at, is_old, .. } = *self;
         let vacancy = view.layout.vacancy(partition).map(|vacancy| vacancy.from);
         let is_blank = self.is_blank(view);
+        // Only the authority knows whether the relay has run on another disk since, and it says so before a lease.
+        let whole_at = if unbroken_from.is_some() { whole_at } else { Time(0) };
         Coverage { whole, unbroken_from, vacancy, paired_in, left_whole: None, whole_at, is_old, is_blank }
     }
 

@@ -98,6 +98,35 @@ fn but_not_beside_a_disk_that_has_been_seen_to_be_old_even_after_a_reboot() {
     }
 }
 
+#[test]
+fn nor_beside_a_disk_that_was_left_behind_at_another_host_before_or_after_the_leader_says_so() {
+    let mut rig = without_the_third();
+    let first_host = rig.disk(1);
+    rig.members[1].disk = first_host.snapshot();
+    rig.restart(1);
+    rig.run(200);
+    store(&mut rig, Place { seq: 2, ..run_of(1) });
+    rig.members[1].disk = first_host;
+    rig.restart(0);
+    rig.restart_process(1);
+    rig.members[1].is_cut_from_authority = true;
+    rig.run(1_500);
+    assert_eq!(ask(&mut rig, 0), (0, false));
+
+    rig.restart_process(1);
+    rig.members[1].is_cut_from_authority = true;
+    rig.run(5);
+    rig.tell_on_lease_link(1, pb::lease_reply::Kind::LostCheckpoint(u64::MAX));
+    rig.members[1].is_cut_from_authority = false;
+    rig.run(200);
+    store(&mut rig, run_of(2));
+    for _ in 0..2 {
+        rig.run(1_500);
+        assert_eq!([0, 1].map(|relay| ask(&mut rig, relay)), [(1, false); 2]);
+        restart_both_processes(&mut rig);
+    }
+}
+
 /// The phone has begun a run, more of it has come since the restart, and relay 0 has rebooted once more.
 fn go_on_with_a_run(rig: &mut Rig) {
     let phone = rig.connect(0, EDGE);

@@ -159,19 +159,3 @@ fn after_a_reboot_a_disk_is_a_loss_only_if_it_is_from_before_the_last_start() {
         assert_eq!(has_lost_data(&mut rig), is_old);
     }
 }
-
-/// journal/bugs/restore-152-disk-left-behind.md
-#[test]
-#[should_panic(expected = "passes for intact")]
-fn a_disk_that_was_left_behind_for_a_copy_at_another_host_is_a_loss() {
-    let mut rig = Rig::new();
-    rig.run(400);
-    let first_host = rig.disk(0);
-    rig.members[0].disk = first_host.snapshot();
-    rig.restart(0);
-    rig.run(400);
-    revoke(&mut rig);
-    rig.members[0].disk = first_host;
-    rig.restart_process(0);
-    assert!(has_lost_data(&mut rig), "it passes for intact");
-}
