@@ -38,7 +38,7 @@ impl Default for Config {
             clean_bytes_per_second: 64 << 20,
             clean_patience: Duration::from_secs(180),
             youth: Duration::from_secs(3),
-            gather_bytes: 40 << 20,
+            gather_bytes: 256 << 20,
             extent_bytes: 256 << 10,
             scrub_bytes_per_second: 1 << 20,
             scrub_rest: Duration::from_secs(3600),

@@ -157,7 +157,8 @@ impl Gatherer {
         let read = segment.read(span.start, span.bytes());
         self.reads += 1;
         log.submit(Lane::Read, Job::Gather(span), vec![read]);
-        self.spend(log, SEEK_BYTES.max(span.bytes()));
+        // Most of these reads come from the page cache.
+        self.spend(log, SEEK_BYTES.max(span.bytes()) / 4);
     }
 
     pub(crate) fn take_in(&mut self, log: &mut Log, span: Extent, outcome: Outcome) {

@@ -14,7 +14,7 @@ const RECOVERY_A_SECOND: f64 = 1.0 / 16.0;
 /// The commits that follow a slow one may still be behind the same writes.
 const CUT_INTERVAL: Duration = Duration::from_millis(100);
 /// A commit is slow if it takes twice the usual time, and this, and half of the round trip that its waiter has anyway.
-const SLACK: Duration = Duration::from_millis(4);
+const SLACK: Duration = Duration::from_millis(10);
 /// The usual time is the shortest, and creeps up over about this many longer commits.
 const USUAL_DRIFT: u32 = 1_024;
 
