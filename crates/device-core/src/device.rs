@@ -297,6 +297,16 @@ impl Device {
         self.parts.transact(self.parts.tx.now, contacts).map(|all| self.in_utc(all))
     }
 
+    /// The missions that it may send orders to, as of its last connection, each with whom an order would reach.
+    pub fn missions(&mut self) -> Result<Vec<(String, Vec<String>)>> {
+        self.parts.transact(self.parts.tx.now, |parts| outbox::missions(&mut parts.sender()))
+    }
+
+    /// The senders whose mail relays keep back at present. Empty without a connection.
+    pub fn held_senders(&self) -> Vec<&str> {
+        self.links.held_edges().into_iter().filter_map(|grant| self.sender_of(grant)).collect()
+    }
+
     /// The newest version of the formats that a contact's card says it reads, as of the last connection.
     #[doc(hidden)]
     pub fn version_read_by(&mut self, name: &str) -> Result<Option<u32>> {

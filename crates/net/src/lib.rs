@@ -16,9 +16,10 @@ mod restraint;
 mod schedule;
 mod secret;
 mod strangers;
-mod transport;
 mod tunnel;
 mod waker;
+
+use postern_transport as transport;
 
 pub use client::Client;
 pub use descriptors::grow_descriptor_table;

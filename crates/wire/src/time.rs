@@ -13,6 +13,7 @@ pub struct BootTime(pub Duration);
 impl BootTime {
     /// For I/O shells. Protocol logic takes the time as an argument.
     #[expect(clippy::disallowed_methods, reason = "for I/O shells")]
+    #[cfg(unix)]
     pub fn now() -> Self {
         #[cfg(any(target_os = "linux", target_os = "android"))]
         let clock = rustix::time::ClockId::Boottime;

@@ -34,7 +34,9 @@ pub(crate) use listing::{contacts, pending};
 use outcomes::Outcomes;
 pub(crate) use placing::place_waiting;
 pub use queue::Ticket;
-pub(crate) use queue::{address_orders, follow_correction, prepare, queue, queue_prepared, time_left};
+pub(crate) use queue::{
+    address_orders, follow_correction, missions, prepare, queue, queue_prepared, time_left,
+};
 pub(crate) use submit::Submitter;
 
 use crate::Result;

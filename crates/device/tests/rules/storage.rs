@@ -1,10 +1,11 @@
 use std::cell::RefCell;
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
+use postern_app_store::{Files, Vault};
 use postern_device::{Client, Config, Device, Error, Event, MemoryStore, Mode, Result, SqliteStore, Store};
 use postern_wire::{Entropy, Node};
 
@@ -14,16 +15,42 @@ const SECRET: &str = "meet at the north ford";
 
 /// Bob, on `store`, and a parcel for him.
 fn bob_on(store: impl Store + 'static) -> (Authority, Phone, Vec<Down>) {
+    bob_on_boxed(Box::new(store))
+}
+
+fn bob_on_boxed(store: Box<dyn Store>) -> (Authority, Phone, Vec<Down>) {
     let mut authority = Authority::default();
     let mut alice = Phone::join(&mut authority, "alice");
     let invite = authority.invite("bob");
-    let mut bob = Phone::redeem(&mut authority, &invite, Some(Box::new(store)));
+    let mut bob = Phone::redeem(&mut authority, &invite, Some(store));
     authority.grant(alice.device.id(), bob.device.id(), EPOCH);
     alice.send(SECRET);
     let parcels = alice.post(&authority);
     bob.connect(&authority, Mode::Collect);
     (authority, bob, parcels)
 }
+
+/// The web app's store, which is made if it is absent.
+fn vault_at(path: &Path, key: &[u8; 32]) -> Result<Vault> {
+    let open = |path| {
+        std::fs::File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
+    };
+    let files = || -> Files {
+        [path.into(), path.with_extension("1")].map(|path| Box::new(open(path).unwrap()) as _)
+    };
+    if Vault::label(files())?.is_some() {
+        Vault::open(files(), key)
+    } else {
+        Vault::create(files(), key, b"")
+    }
+}
+
+type Opener = fn(&Path, &[u8; 32]) -> Result<Box<dyn Store>>;
+
+const ENCRYPTED_STORES: [Opener; 2] = [
+    |path, key| Ok(Box::new(SqliteStore::open(path, Some(key))?)),
+    |path, key| Ok(Box::new(vault_at(path, key)?.shelf(0))),
+];
 
 fn holds(folder: &Path, text: &str) -> bool {
     folder.read_dir().unwrap().any(|file| {
@@ -48,14 +75,24 @@ fn a_confirmed_bundle_leaves_no_trace_in_the_files() {
 
 #[test]
 fn an_encrypted_store_shows_nothing_and_opens_only_with_its_key() {
+    for open in ENCRYPTED_STORES {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("db");
+        let (_, mut bob, parcels) = bob_on_boxed(open(&path, &[1; 32]).unwrap());
+        bob.hear_all(parcels);
+        assert_eq!(bob.story(), [SECRET]);
+        assert!(!holds(folder.path(), SECRET) && !holds(folder.path(), "alice"));
+        drop(bob);
+        assert_eq!(open(&path, &[2; 32]).err(), Some(Error::WrongKey));
+        assert!(open(&path, &[1; 32]).is_ok());
+    }
+}
+
+#[test]
+fn an_encrypted_store_does_not_open_without_a_key() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("db");
-    let (_, mut bob, parcels) = bob_on(SqliteStore::open(&path, Some(&[1; 32])).unwrap());
-    bob.hear_all(parcels);
-    assert_eq!(bob.story(), [SECRET]);
-    assert!(!holds(folder.path(), SECRET) && !holds(folder.path(), "alice"));
-    drop(bob);
-    assert_eq!(SqliteStore::open(&path, Some(&[2; 32])).err(), Some(Error::WrongKey));
+    drop(bob_on(SqliteStore::open(&path, Some(&[1; 32])).unwrap()));
     assert_eq!(SqliteStore::open(&path, None).err(), Some(Error::WrongKey));
     assert!(SqliteStore::open(&path, Some(&[1; 32])).is_ok());
 }
@@ -66,16 +103,21 @@ fn a_file_that_is_no_store_is_refused_and_left_alone() {
     let path = folder.path().join("db");
     std::fs::write(&path, [7; 8192]).unwrap();
     assert!(matches!(SqliteStore::open(&path, None), Err(Error::Damaged(_))));
+    assert!(matches!(vault_at(&path, &[1; 32]), Err(Error::Damaged(_))));
     assert_eq!(std::fs::read(&path).unwrap(), [7; 8192]);
 }
 
 #[test]
-fn both_stores_roll_back_and_notice_other_writers() {
+fn all_stores_roll_back_and_notice_other_writers() {
     let folder = tempfile::tempdir().unwrap();
     let sqlite = || Box::new(SqliteStore::open(&folder.path().join("db"), None).unwrap());
     let memory = MemoryStore::new();
-    let pairs: [[Box<dyn Store>; 2]; 2] =
-        [[sqlite(), sqlite()], [Box::new(memory.clone()), Box::new(memory)]];
+    let vault = vault_at(&folder.path().join("vault"), &[1; 32]).unwrap();
+    let pairs: [[Box<dyn Store>; 2]; 3] = [
+        [sqlite(), sqlite()],
+        [Box::new(vault.shelf(0)), Box::new(vault.shelf(0))],
+        [Box::new(memory.clone()), Box::new(memory)],
+    ];
     for [mut one, mut other] in pairs {
         one.begin().unwrap();
         [b"a", b"b", b"c"].iter().for_each(|key| one.put(*key, key.to_vec()).unwrap());
@@ -182,17 +224,27 @@ fn a_busy_store_erases_at_once_and_shrinks_when_it_rests_or_closes() {
     }
 }
 
-/// Two processes on each kind of store do the same at random, with transactions small and large enough for a batch.
 #[test]
 fn sqlite_answers_as_memory_does_through_batches_merges_and_restarts() {
+    answers_as_memory_does(2, |path, seed| {
+        Box::new(SqliteStore::open(path, (seed % 2 == 0).then_some(&[1; 32])).unwrap())
+    });
+}
+
+/// A browser lets one process have its files.
+#[test]
+fn the_apps_store_answers_as_memory_does_through_compactions_and_restarts() {
+    answers_as_memory_does(1, |path, _| Box::new(vault_at(path, &[1; 32]).unwrap().shelf(0)));
+}
+
+/// Processes on each kind of store do the same at random, with transactions small and large enough for a batch.
+fn answers_as_memory_does(process_count: usize, open: impl Fn(&Path, u64) -> Box<dyn Store>) {
     for seed in 0..6 {
         let (folder, memory) = (tempfile::tempdir().unwrap(), MemoryStore::new());
-        let store_key = (seed % 2 == 0).then_some(&[1; 32]);
-        let open = || -> [Box<dyn Store>; 2] {
-            let sqlite = SqliteStore::open(&folder.path().join("db"), store_key).unwrap();
-            [Box::new(sqlite), Box::new(memory.clone())]
-        };
-        let (mut processes, entropy) = ([open(), open()], RefCell::new(Entropy::from_seed(seed)));
+        let open =
+            || -> [Box<dyn Store>; 2] { [open(&folder.path().join("db"), seed), Box::new(memory.clone())] };
+        let mut processes = Vec::from_iter((0..process_count).map(|_| open()));
+        let entropy = RefCell::new(Entropy::from_seed(seed));
         let below = |bound| entropy.borrow_mut().below(bound) as usize;
         let key = || [b'a' + below(4) as u8, below(40) as u8, below(20) as u8];
         let range = || {
@@ -201,14 +253,14 @@ fn sqlite_answers_as_memory_does_through_batches_merges_and_restarts() {
             let length = lengths[below(4)];
             (from, [0, 1, 2].map(|index| from[index] + length[index]))
         };
-        let compare = |[sqlite, memory]: &mut [Box<dyn Store>; 2]| {
+        let compare = |[disk, memory]: &mut [Box<dyn Store>; 2]| {
             let (key, (from, to), limit) = (key(), range(), [1, 3, usize::MAX][below(3)]);
-            assert_eq!(sqlite.get(&key), memory.get(&key), "seed {seed}");
-            assert_eq!(sqlite.range(&from, &to, limit), memory.range(&from, &to, limit), "seed {seed}");
+            assert_eq!(disk.get(&key), memory.get(&key), "seed {seed}");
+            assert_eq!(disk.range(&from, &to, limit), memory.range(&from, &to, limit), "seed {seed}");
         };
         for _ in 0..120 {
-            let stores = &mut processes[usize::from(below(8) == 0)];
-            let [sqlite_is_stale, memory_is_stale] = stores.each_mut().map(|store| store.begin().unwrap());
+            let stores = &mut processes[usize::from(below(8) == 0) % process_count];
+            let [disk_is_stale, memory_is_stale] = stores.each_mut().map(|store| store.begin().unwrap());
             let mut has_written = false;
             for _ in 0..[0, 3, 400][below(3)] {
                 let length = if below(1500) == 0 { [9_000, 700_000][below(2)] } else { below(40) };
@@ -221,19 +273,19 @@ fn sqlite_answers_as_memory_does_through_batches_merges_and_restarts() {
                 has_written = true;
                 compare(stores);
             }
-            assert!(sqlite_is_stale || !memory_is_stale, "seed {seed}");
+            assert!(disk_is_stale || !memory_is_stale, "seed {seed}");
             match below(8) {
                 0 => stores.iter_mut().for_each(|store| store.roll_back()),
                 _ => stores.iter_mut().for_each(|store| store.commit().unwrap()),
             }
-            let stores = &mut processes[below(2)];
+            let stores = &mut processes[below(2) % process_count];
             match below(12) {
                 0 => assert!(stores[0].scrub() || stores[0].scrub()),
                 1 => *stores = open(),
                 _ => compare(stores),
             }
-            let [sqlite, memory] = stores.each_mut().map(|store| store.range(b"a", b"z", usize::MAX));
-            assert!(sqlite == memory, "seed {seed}");
+            let [disk, memory] = stores.each_mut().map(|store| store.range(b"a", b"z", usize::MAX));
+            assert!(disk == memory, "seed {seed}");
         }
     }
 }

@@ -30,6 +30,17 @@ pub(super) fn audience_of(s: &mut Sender, mission: &str) -> Result<(MissionTag, 
     if names.is_empty() { Err(NOBODY) } else { Ok((mission, names)) }
 }
 
+pub(crate) fn missions(s: &mut Sender) -> Result<Vec<(String, Vec<String>)>> {
+    let mut missions = Vec::new();
+    for name in s.tx.records.all(&records::mission_names())? {
+        let members = members(s, s.tx.me.names.mission_tag(&name))?;
+        if !members.is_empty() {
+            missions.push((name, members.into_iter().map(|(member, _)| member).collect()));
+        }
+    }
+    Ok(missions)
+}
+
 /// Those whom an order would reach now, in the order of their names.
 fn members(s: &mut Sender, mission: MissionTag) -> Result<Vec<(String, GrantId)>> {
     let mut members = Vec::new();

@@ -1,8 +1,8 @@
 //! What protects a link's bytes. Frames, the socket and the fence's count are the link's, and the same for all.
 
-pub(crate) mod noise;
+pub mod noise;
 mod primitives;
-pub(crate) mod tls;
+pub mod tls;
 
 use std::io;
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use self::noise::Noise;
 use self::primitives::LinkKey;
 
 /// The most plain bytes in one record. A record opens only once all of it has come.
-pub(crate) const RECORD_BYTES_MAX: usize = 16 << 10;
+pub const RECORD_BYTES_MAX: usize = 16 << 10;
 
 /// A key, made ready for handshakes. Cheap to clone.
 #[derive(Clone)]
@@ -32,7 +32,7 @@ impl Identity {
     }
 
     /// The side of a link that dials.
-    pub(crate) fn approach(
+    pub fn approach(
         &self,
         approach: Approach,
         service: Service,
@@ -90,6 +90,6 @@ pub trait Transport: Send {
     fn unwritten_bytes(&mut self) -> io::Result<usize>;
 }
 
-pub(crate) fn closed_by_peer() -> io::Error {
+pub fn closed_by_peer() -> io::Error {
     io::Error::new(io::ErrorKind::UnexpectedEof, "the other side closed the connection")
 }

@@ -18,13 +18,13 @@ use super::{Identity, RECORD_BYTES_MAX, Transport};
 const PROTOCOL: &str = "Noise_IKpsk2_25519_AESGCM_SHA256";
 const PSK_PLACE: u8 = 2;
 /// A call's first byte, with which no TLS record begins.
-pub(crate) const CALL_MARK: u8 = 1;
+pub const CALL_MARK: u8 = 1;
 const KEY_BYTES: usize = 32;
-pub(crate) const CALL_BYTES: usize = 1 + 2 * (KEY_BYTES + TAG_BYTES) + CALL_PAYLOAD_BYTES;
+pub const CALL_BYTES: usize = 1 + 2 * (KEY_BYTES + TAG_BYTES) + CALL_PAYLOAD_BYTES;
 const ANSWER_BYTES: usize = KEY_BYTES + TAG_BYTES;
 const LENGTH_BYTES: usize = 2;
 
-pub(crate) struct Noise {
+pub struct Noise {
     stage: Stage,
     device: DeviceId,
     peer: PublicKey,
@@ -55,8 +55,8 @@ enum Stage {
 }
 
 /// A call that waits for the node's verdict.
-pub(crate) struct OpenedCall {
-    pub(crate) call: Call,
+pub struct OpenedCall {
+    pub call: Call,
     handshake: Box<HandshakeState>,
     early: Vec<u8>,
 }
@@ -71,7 +71,7 @@ fn garbled(error: snow::Error) -> io::Error {
 
 impl OpenedCall {
     /// Takes two key agreements, or one for a caller that knows no key of this node.
-    pub(crate) fn open(identity: &Identity, message: &[u8; CALL_BYTES]) -> Option<Self> {
+    pub fn open(identity: &Identity, message: &[u8; CALL_BYTES]) -> Option<Self> {
         let mut handshake = Box::new(begin(&identity.link_key).ok()?.build_responder().ok()?);
         let (message, mut payload) = (&message[1..], [0; CALL_PAYLOAD_BYTES]);
         handshake.read_message(message, &mut payload).ok()?;
@@ -80,7 +80,7 @@ impl OpenedCall {
         Some(Self { call, handshake, early: early.to_vec() })
     }
 
-    pub(crate) fn admit(mut self, Admission { pass, is_served_at_once, .. }: Admission) -> Noise {
+    pub fn admit(mut self, Admission { pass, is_served_at_once, .. }: Admission) -> Noise {
         self.handshake.set_psk(PSK_PLACE.into(), pass.secret()).expect("the place and the length are right");
         let stage = Stage::Admitted { handshake: self.handshake, is_served_at_once };
         Noise { early: self.early, ..Noise::new(stage, self.call.device, self.call.key) }
@@ -88,7 +88,7 @@ impl OpenedCall {
 }
 
 impl Noise {
-    pub(crate) fn calling(
+    pub fn calling(
         identity: &Identity,
         relay: Option<PublicKey>,
         device: DeviceId,
@@ -107,7 +107,7 @@ impl Noise {
     }
 
     /// Stands in for a caller's transport until that is known.
-    pub(crate) fn unsorted() -> Self {
+    pub fn unsorted() -> Self {
         Self::new(Stage::Failed, DeviceId::default(), PublicKey::default())
     }
 

@@ -27,7 +27,7 @@ use super::{Identity, Transport, closed_by_peer};
 /// What precedes an Ed25519 key in its SubjectPublicKeyInfo (RFC 8410).
 const KEY_INFO_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x70, 0x03, 0x21, 0x00];
 
-pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> =
+pub static PROVIDER: LazyLock<Arc<CryptoProvider>> =
     LazyLock::new(|| Arc::new(rustls::crypto::aws_lc_rs::default_provider()));
 /// A client also makes a key for its first classical group. X25519's is part of the hybrid's, and so is free.
 /// The default would be P-384, which no server of ours picks.
@@ -80,7 +80,7 @@ impl Identity {
     }
 }
 
-pub(crate) fn boxed(mut tls: Connection) -> Box<dyn Transport> {
+pub fn boxed(mut tls: Connection) -> Box<dyn Transport> {
     tls.set_buffer_limit(None);
     Box::new(tls)
 }

@@ -1,0 +1,218 @@
+//! Keeps the two files alike. At every moment one of them holds the whole log, and ends where that does.
+
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+
+use postern_device_core::{Error, Result};
+
+use crate::Files;
+use crate::format::{HEADER_BYTES, Header};
+
+const BOTH: [usize; 2] = [0, 1];
+const HEADER: Range<u64> = 0..HEADER_BYTES;
+const COPY_STEP_BYTES: u64 = 1 << 20;
+
+pub(crate) struct Copies {
+    files: Files,
+    /// What each file has yet to get from the other.
+    lacks: [Vec<Range<u64>>; 2],
+}
+
+impl Copies {
+    pub(crate) fn new(files: Files) -> Self {
+        Self { files, lacks: Default::default() }
+    }
+
+    /// `None` if no store was ever finished here.
+    pub(crate) fn newest_header(&mut self) -> Result<Option<Header>> {
+        let (mut headers, mut is_empty) = (Vec::new(), true);
+        for file in BOTH {
+            is_empty &= self.files[file].size()? <= HEADER_BYTES;
+            let header = self.read(file, HEADER)?.map(|bytes| Header::decode(&bytes)).transpose()?;
+            headers.extend(header.flatten());
+        }
+        match headers.into_iter().max_by_key(|header| header.generation) {
+            None if !is_empty => Err(Error::damaged("neither file has a header")),
+            newest => Ok(newest),
+        }
+    }
+
+    /// `None` if the file ends before the range does.
+    pub(crate) fn read(&mut self, file: usize, range: Range<u64>) -> Result<Option<Vec<u8>>> {
+        // A damaged length must not decide how much memory is taken.
+        if range.end - range.start > COPY_STEP_BYTES && range.end > self.files[file].size()? {
+            return Ok(None);
+        }
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        match self.files[file].read_at(range.start, &mut bytes) {
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(None),
+            read => Ok(read.map(|()| Some(bytes))?),
+        }
+    }
+
+    /// What `open` makes of the bytes at `at`, from whichever file has them whole, and their count.
+    /// If the other file has different ones, the next [`mend`](Self::mend) puts that right.
+    pub(crate) fn choose<T>(
+        &mut self,
+        at: u64,
+        candidates: [Option<&[u8]>; 2],
+        open: impl Fn(&[u8]) -> Option<T>,
+    ) -> Option<(T, u64)> {
+        let (file, bytes, opened) = BOTH
+            .into_iter()
+            .find_map(|file| candidates[file].and_then(|bytes| Some((file, bytes, open(bytes)?))))?;
+        if candidates[0] != candidates[1] {
+            self.note_lack(1 - file, at..at + bytes.len() as u64);
+        }
+        Some((opened, bytes.len() as u64))
+    }
+
+    pub(crate) fn read_sound<T>(
+        &mut self,
+        range: Range<u64>,
+        open: impl Fn(&[u8]) -> Option<T>,
+    ) -> Result<Option<T>> {
+        let (first, second) = (self.read(0, range.clone())?, self.read(1, range.clone())?);
+        Ok(self.choose(range.start, [first.as_deref(), second.as_deref()], open).map(|(opened, _)| opened))
+    }
+
+    fn note_lack(&mut self, file: usize, range: Range<u64>) {
+        match self.lacks[file].last_mut() {
+            Some(last) if *last == range => {}
+            Some(last) if last.end == range.start && *last != HEADER => last.end = range.end,
+            _ => self.lacks[file].push(range),
+        }
+    }
+
+    pub(crate) fn sizes(&mut self) -> Result<[u64; 2]> {
+        Ok([self.files[0].size()?, self.files[1].size()?])
+    }
+
+    /// Makes both files hold the log, which ends at `end`, and nothing else. A header must be noted last, since
+    /// it says that its file is whole.
+    pub(crate) fn mend(&mut self, end: u64) -> Result<()> {
+        // The second first: of a write that failed there, only the first has all.
+        for file in [1, 0] {
+            if self.files[file].size()? > end {
+                self.cut(file, end)?;
+            }
+        }
+        for file in BOTH {
+            while let Some(range) = self.lacks[file].first().cloned() {
+                self.copy(range.clone(), file, range.start)?;
+                self.sync(file)?;
+                self.lacks[file].remove(0);
+            }
+        }
+        Ok(())
+    }
+
+    /// If it fails, the caller must [`mend`](Self::mend).
+    pub(crate) fn append(&mut self, at: u64, frame: &[u8], values: &[&[u8]]) -> Result<()> {
+        for file in BOTH {
+            let mut value_at = at + frame.len() as u64;
+            for value in values {
+                self.write(file, value_at, value)?;
+                value_at += value.len() as u64;
+            }
+            // So a frame that opens vouches for the values behind it.
+            if !values.is_empty() {
+                self.sync(file)?;
+            }
+            self.write(file, at, frame)?;
+            self.sync(file)?;
+        }
+        Ok(())
+    }
+
+    /// Empties a file that has nothing which the other lacks, for a new log.
+    pub(crate) fn vacate(&mut self, end: u64) -> Result<usize> {
+        let sizes = self.sizes()?;
+        let kept = BOTH.into_iter().find(|file| self.lacks[*file].is_empty() && sizes[*file] == end);
+        let vacated = 1 - kept.map_or_else(|| self.mend(end).map(|()| 0), Ok)?;
+        self.replace(vacated, end)?;
+        Ok(vacated)
+    }
+
+    /// Empties the file, and has [`mend`](Self::mend) fill it from the other.
+    pub(crate) fn replace(&mut self, file: usize, end: u64) -> Result<()> {
+        self.lacks[file] = vec![HEADER_BYTES..end, HEADER];
+        self.lacks[1 - file].clear();
+        self.cut(file, 0)
+    }
+
+    /// From the other file.
+    pub(crate) fn copy(&mut self, range: Range<u64>, file: usize, to: u64) -> Result<()> {
+        for start in range.clone().step_by(COPY_STEP_BYTES as usize) {
+            let bytes = self.read(1 - file, start..range.end.min(start + COPY_STEP_BYTES))?;
+            let bytes = bytes.ok_or_else(|| Error::damaged("a file has lost its end"))?;
+            self.write(file, to + start - range.start, &bytes)?;
+        }
+        Ok(())
+    }
+
+    /// Whether each file can grow by so much. A browser counts that against its quota at once, and may keep it for
+    /// that file, so both must be asked, and for little at first.
+    pub(crate) fn can_grow(&mut self, end: u64, bytes: u64) -> bool {
+        self.mend(end).is_ok()
+            && BOTH
+                .into_iter()
+                .all(|file| self.files[file].resize(end + bytes).is_ok() && self.cut(file, end).is_ok())
+    }
+
+    pub(crate) fn erase(&mut self) -> Result<()> {
+        let erased = BOTH.map(|file| {
+            // It may fail on a full disk, which must not keep the file from being emptied.
+            self.write(file, 0, &[0; HEADER_BYTES as usize]).and_then(|()| self.sync(file)).ok();
+            self.cut(file, 0)
+        });
+        erased.into_iter().collect()
+    }
+
+    pub(crate) fn write(&mut self, file: usize, at: u64, bytes: &[u8]) -> Result<()> {
+        self.files[file].write_at(at, bytes).map_err(failure)
+    }
+
+    pub(crate) fn sync(&mut self, file: usize) -> Result<()> {
+        self.files[file].sync().map_err(failure)
+    }
+
+    fn cut(&mut self, file: usize, size: u64) -> Result<()> {
+        self.files[file].resize(size).map_err(failure)?;
+        self.sync(file)
+    }
+}
+
+/// Reads one file from its start to its end in few calls, since a browser makes each one slow.
+#[derive(Default)]
+pub(crate) struct ReadAhead {
+    start: u64,
+    bytes: Vec<u8>,
+}
+
+impl ReadAhead {
+    const STEP_BYTES: u64 = 64 << 10;
+
+    pub(crate) fn read(
+        &mut self,
+        copies: &mut Copies,
+        (file, size): (usize, u64),
+        range: Range<u64>,
+    ) -> Result<Option<&[u8]>> {
+        if range.end > size {
+            return Ok(None);
+        } else if range.end > self.start + self.bytes.len() as u64 {
+            let end = size.min(range.end + Self::STEP_BYTES);
+            (self.start, self.bytes) =
+                (range.start, copies.read(file, range.start..end)?.unwrap_or_default());
+        }
+        Ok(self.bytes.get((range.start - self.start) as usize..(range.end - self.start) as usize))
+    }
+}
+
+fn failure(error: io::Error) -> Error {
+    match error.kind() {
+        ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Error::DiskFull,
+        _ => error.into(),
+    }
+}

@@ -1,0 +1,323 @@
+//! The conversations, on a shelf of their own beside the device's. Rows are JSON, so a later release can add fields.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use postern_app_store::Shelf;
+use postern_device_core::{Bundle, Delivery, Error, Result, Skip, Skipped, Store};
+use postern_message::Message;
+use postern_wire::{BundleId, Time};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// Of a longer text, the rest is only in its attachment.
+pub(crate) const TEXT_CHARS_MAX: usize = 10_000;
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Chat {
+    pub kind: Kind,
+    pub name: String,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Kind {
+    Mission = 0,
+    Contact = 1,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Conversation {
+    pub chat: Chat,
+    id: u64,
+    /// Entries are numbered from 1 to this.
+    pub count: u64,
+    pub read: u64,
+    /// Orders conversations by their latest entries, with no clock.
+    pub recency: u64,
+    /// The entries that wait to be acknowledged, with their senders.
+    pub asks: BTreeMap<u64, String>,
+}
+
+#[derive(Clone, PartialEq, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct Entry {
+    pub at: Time,
+    /// Absent for a notice.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub id: Option<BundleId>,
+    /// Absent for what this device has sent.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub from: Option<String>,
+    pub message: Message,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub attachment: Option<Attachment>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub notice: Option<Notice>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub late: bool,
+    /// The bundle with which this device has acknowledged it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub own_ack: Option<BundleId>,
+}
+
+/// A payload that is kept whole, since no text shows all of it.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Attachment {
+    bytes: usize,
+    extension: String,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Notice {
+    reason: String,
+    count: u64,
+    at_least: bool,
+}
+
+/// What became of a sent bundle for one recipient.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Recipient {
+    pub to: String,
+    pub state: String,
+    pub acknowledged: bool,
+}
+
+/// The tables of one conversation.
+#[derive(Clone, Copy)]
+#[repr(u8)]
+enum Table {
+    Entries = b'e',
+    Payloads = b'p',
+    Copies = b'c',
+}
+
+const CONVERSATIONS: &[u8] = b"c";
+const CONTENTS: &[u8] = b"e";
+const PLACES: &[u8] = b"i";
+const RECENCY: &[u8] = b"n";
+
+/// A conversation's id, and an entry's number.
+type Place = (u64, u64);
+
+pub(crate) struct History(pub Shelf);
+
+impl History {
+    /// Whatever writes must be called in this.
+    pub(crate) fn transact(&mut self, work: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        self.0.begin()?;
+        work(self).and_then(|()| self.0.commit()).inspect_err(|_| self.0.roll_back())
+    }
+
+    pub(crate) fn conversations(&mut self) -> Result<Vec<Conversation>> {
+        self.all(CONVERSATIONS)
+    }
+
+    pub(crate) fn conversation(&mut self, chat: &Chat) -> Result<Option<Conversation>> {
+        self.find(&chat.key())
+    }
+
+    pub(crate) fn entry(&mut self, conversation: &Conversation, number: u64) -> Result<Option<Entry>> {
+        self.entry_at((conversation.id, number))
+    }
+
+    pub(crate) fn entry_of(&mut self, id: BundleId) -> Result<Option<Entry>> {
+        self.place_of(id)?.map_or(Ok(None), |place| self.entry_at(place))
+    }
+
+    /// One that cannot be read comes as a notice, so that it hides no others.
+    fn entry_at(&mut self, place: Place) -> Result<Option<Entry>> {
+        match self.find(&numbered(Table::Entries, place)) {
+            Err(Error::Damaged(_)) => {
+                let notice = Notice { reason: Skip::Damaged.code().into(), count: 1, at_least: false };
+                Ok(Some(Entry { from: Some(String::new()), notice: Some(notice), ..Entry::default() }))
+            }
+            entry => entry,
+        }
+    }
+
+    pub(crate) fn payload(&mut self, conversation: &Conversation, number: u64) -> Result<Option<Bytes>> {
+        self.0.get(&numbered(Table::Payloads, (conversation.id, number)))
+    }
+
+    pub(crate) fn copies(&mut self, conversation: &Conversation, id: BundleId) -> Result<Vec<Recipient>> {
+        self.all(&copy_key(conversation.id, id, ""))
+    }
+
+    pub(crate) fn add_sent(&mut self, chat: &Chat, id: BundleId, message: Message, at: Time) -> Result<()> {
+        self.add(chat, &Entry { at, id: Some(id), message, ..Entry::default() }).map(drop)
+    }
+
+    pub(crate) fn add_received(&mut self, bundle: Bundle, message: Option<Message>, now: Time) -> Result<()> {
+        let Bundle { id, from, payload, mission, sent_at, late, .. } = bundle;
+        let extension = match &message {
+            None => Some(extension_of(&payload)),
+            Some(message) => (clip(&message.text, TEXT_CHARS_MAX) != message.text).then_some("txt"),
+        };
+        let mut message = message.unwrap_or_default();
+        message.text.truncate(clip(&message.text, TEXT_CHARS_MAX).len());
+        if let Some(acknowledged) = message.ack
+            && self.note_ack(acknowledged, &from)?
+            && message == (Message { ack: message.ack, ..Message::default() })
+        {
+            return Ok(());
+        }
+        let chat = mission.map_or_else(|| Chat::with(&from), |name| Chat { kind: Kind::Mission, name });
+        let attachment = extension.map(|it| Attachment { bytes: payload.len(), extension: it.into() });
+        let (at, id, from) = (sent_at.unwrap_or(now), Some(id), Some(from));
+        let place =
+            self.add(&chat, &Entry { at, id, from, message, attachment, late, ..Entry::default() })?;
+        extension.map_or(Ok(()), |_| self.0.put(&numbered(Table::Payloads, place), payload.into()))
+    }
+
+    pub(crate) fn add_notice(&mut self, skipped: Skipped, at: Time) -> Result<()> {
+        let Skipped { from, count, reason, at_least, .. } = skipped;
+        let notice = Some(Notice { reason: reason.code().into(), count, at_least });
+        self.add(&Chat::with(&from), &Entry { at, from: Some(from), notice, ..Entry::default() }).map(drop)
+    }
+
+    fn add(&mut self, chat: &Chat, entry: &Entry) -> Result<Place> {
+        let recency = self.find(RECENCY)?.unwrap_or(0u64) + 1;
+        self.put(RECENCY, &recency)?;
+        let new = || Conversation {
+            chat: chat.clone(),
+            id: recency,
+            count: 0,
+            read: 0,
+            recency,
+            asks: BTreeMap::new(),
+        };
+        let mut conversation = self.conversation(chat)?.unwrap_or_else(new);
+        let place @ (_, number) = (conversation.id, conversation.count + 1);
+        match &entry.from {
+            None if conversation.read == conversation.count => conversation.read = number,
+            Some(from) if entry.message.ask_ack => conversation.asks.extend([(number, from.clone())]),
+            _ => {}
+        }
+        (conversation.count, conversation.recency) = (number, recency);
+        self.put(&chat.key(), &conversation)?;
+        self.put(&numbered(Table::Entries, place), entry)?;
+        entry.id.map(|id| self.file_under(id, place)).transpose()?;
+        Ok(place)
+    }
+
+    /// The first stays, since whoever has had a bundle can send another with its id.
+    fn file_under(&mut self, id: BundleId, place: Place) -> Result<()> {
+        if self.place_of(id)?.is_none() { self.put(&place_key(id), &place) } else { Ok(()) }
+    }
+
+    fn place_of(&mut self, id: BundleId) -> Result<Option<Place>> {
+        self.find(&place_key(id))
+    }
+
+    pub(crate) fn note_delivery(&mut self, Delivery { id, to, state }: &Delivery) -> Result<()> {
+        let Some((conversation, _)) = self.place_of(*id)? else { return Ok(()) };
+        let key = copy_key(conversation, *id, to);
+        let known: Option<Recipient> = self.find(&key)?;
+        let acknowledged = known.as_ref().is_some_and(|copy| copy.acknowledged);
+        let copy = Recipient { to: to.clone(), state: state.code().into(), acknowledged };
+        if known.as_ref() == Some(&copy) { Ok(()) } else { self.put(&key, &copy) }
+    }
+
+    pub(crate) fn copy(&mut self, id: BundleId, to: &str) -> Result<Option<Recipient>> {
+        self.place_of(id)?.map_or(Ok(None), |(conversation, _)| self.find(&copy_key(conversation, id, to)))
+    }
+
+    /// Returns whether that bundle was sent to that name.
+    fn note_ack(&mut self, id: BundleId, from: &str) -> Result<bool> {
+        let Some(((conversation, _), copy)) = self.place_of(id)?.zip(self.copy(id, from)?) else {
+            return Ok(false);
+        };
+        self.put(&copy_key(conversation, id, from), &Recipient { acknowledged: true, ..copy }).map(|()| true)
+    }
+
+    pub(crate) fn note_own_ack(
+        &mut self,
+        mut conversation: Conversation,
+        (number, entry): (u64, Entry),
+        id: BundleId,
+    ) -> Result<()> {
+        let place = (conversation.id, number);
+        conversation.asks.remove(&number);
+        self.put(&conversation.chat.key(), &conversation)?;
+        entry.own_ack.map(|earlier| self.delete(&place_key(earlier))).transpose()?;
+        self.put(&numbered(Table::Entries, place), &Entry { own_ack: Some(id), ..entry })?;
+        self.file_under(id, place)
+    }
+
+    pub(crate) fn mark_read(&mut self, conversation: Conversation, through: u64) -> Result<()> {
+        let read = through.clamp(conversation.read, conversation.count);
+        self.put(&conversation.chat.key(), &Conversation { read, ..conversation })
+    }
+
+    pub(crate) fn forget(&mut self, conversation: &Conversation) -> Result<()> {
+        for number in 1..=conversation.count {
+            let Entry { id, own_ack, .. } = self.entry(conversation, number)?.unwrap_or_default();
+            for id in id.into_iter().chain(own_ack) {
+                if self.place_of(id)? == Some((conversation.id, number)) {
+                    self.delete(&place_key(id))?;
+                }
+            }
+        }
+        self.0.delete(&contents(conversation.id), &contents(conversation.id + 1))?;
+        self.delete(&conversation.chat.key())
+    }
+
+    fn find<T: DeserializeOwned>(&mut self, key: &[u8]) -> Result<Option<T>> {
+        self.0.get(key)?.map(|row| serde_json::from_slice(&row).map_err(Error::damaged)).transpose()
+    }
+
+    /// What follows the prefix in their keys must not begin with 0xff, as no name does.
+    fn all<T: DeserializeOwned>(&mut self, prefix: &[u8]) -> Result<Vec<T>> {
+        let rows = self.0.range(prefix, &[prefix, &[0xff]].concat(), usize::MAX)?;
+        rows.iter().map(|row| serde_json::from_slice(row).map_err(Error::damaged)).collect()
+    }
+
+    fn put(&mut self, key: &[u8], row: &impl Serialize) -> Result<()> {
+        self.0.put(key, serde_json::to_vec(row).map_err(Error::damaged)?)
+    }
+
+    fn delete(&mut self, key: &[u8]) -> Result<()> {
+        self.0.delete(key, &[key, &[0]].concat())
+    }
+}
+
+impl Chat {
+    pub(crate) fn with(name: &str) -> Self {
+        Self { kind: Kind::Contact, name: name.into() }
+    }
+
+    fn key(&self) -> Vec<u8> {
+        [CONVERSATIONS, &[self.kind as u8], self.name.as_bytes()].concat()
+    }
+}
+
+fn contents(conversation: u64) -> Vec<u8> {
+    [CONTENTS, &conversation.to_be_bytes()].concat()
+}
+
+fn numbered(table: Table, (conversation, number): Place) -> Vec<u8> {
+    [&contents(conversation)[..], &[table as u8], &number.to_be_bytes()].concat()
+}
+
+fn copy_key(conversation: u64, id: BundleId, to: &str) -> Vec<u8> {
+    [&contents(conversation)[..], &[Table::Copies as u8], &id.0, to.as_bytes()].concat()
+}
+
+fn place_key(id: BundleId) -> Vec<u8> {
+    [PLACES, &id.0].concat()
+}
+
+pub(crate) fn clip(text: &str, chars: usize) -> &str {
+    text.char_indices().nth(chars).map_or(text, |(end, _)| &text[..end])
+}
+
+/// It knows only kinds that cannot hold a script.
+fn extension_of(payload: &[u8]) -> &'static str {
+    match payload {
+        [0xff, 0xd8, 0xff, ..] => "jpg",
+        [0x89, b'P', b'N', b'G', ..] => "png",
+        [b'R', b'I', b'F', b'F', _, _, _, _, b'W', b'E', b'B', b'P', ..] => "webp",
+        _ => "bin",
+    }
+}

@@ -1,0 +1,17 @@
+//! The web app's logic: a device, its conversations, and what the page shows of them. The page is in `app/`.
+//!
+//! An [`Engine`] takes what has happened as a [`Turn`], and answers with what to do and to show. It reads no clock
+//! and opens no socket. In a browser it runs in a worker, as WebAssembly.
+
+mod engine;
+mod history;
+pub mod host;
+mod invite;
+mod lock;
+mod protocol;
+mod session;
+mod sockets;
+mod view;
+
+pub use engine::Engine;
+pub use protocol::{Outcome, Turn};

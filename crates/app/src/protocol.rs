@@ -1,0 +1,135 @@
+//! What passes between the worker and the engine. `app/src/protocol.ts` is the other side.
+//!
+//! Whatever has a `length` takes that many of the bytes that go with its turn, in order.
+
+use postern_device_core::Error;
+use postern_wire::{BundleId, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::history::Chat;
+use crate::view::View;
+
+#[derive(Deserialize)]
+pub struct Turn {
+    /// A monotonic clock, which may stand still while the phone sleeps.
+    pub(crate) now_ms: f64,
+    pub(crate) wall: Time,
+    /// How long the turn before took.
+    pub(crate) last_turn_ms: u64,
+    pub(crate) inputs: Vec<Input>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Input {
+    Connected { link: u64 },
+    Received { link: u64, length: usize },
+    Closed { link: u64 },
+    Asked { id: u64, request: Request, length: usize },
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Request {
+    /// Its bytes are a camera's picture, in RGBA. The answer is the invite in it.
+    Scan {
+        width: usize,
+    },
+    /// The secret is a passphrase, or what the passkey with that id has derived.
+    Join {
+        invite: String,
+        secret: String,
+        passkey: Option<String>,
+    },
+    Unlock {
+        secret: String,
+    },
+    Erase {},
+    Look(Focus),
+    Send {
+        chat: Chat,
+        text: String,
+        reply_to: Option<BundleId>,
+        ask_ack: bool,
+    },
+    Acknowledge {
+        chat: Chat,
+        number: u64,
+    },
+    MarkRead {
+        chat: Chat,
+        through: u64,
+    },
+    /// The answer is the payload of an entry that has an attachment.
+    Fetch {
+        chat: Chat,
+        number: u64,
+    },
+    Forget {
+        chat: Chat,
+    },
+    /// The phone's network has changed.
+    Redial {},
+    Wake {
+        token: Option<String>,
+    },
+}
+
+/// The part of everything that the page shows.
+#[derive(Default, Deserialize)]
+pub(crate) struct Focus {
+    pub search: String,
+    pub chat: Option<Chat>,
+    /// How many of its latest entries.
+    pub entries: u64,
+}
+
+#[derive(Default, Serialize)]
+pub struct Outcome {
+    pub(crate) effects: Vec<Effect>,
+    /// Only if it has changed.
+    pub(crate) view: Option<View>,
+    /// When the next turn is due, if nothing happens before.
+    pub(crate) wait_ms: u64,
+    #[serde(skip)]
+    pub bytes: Vec<u8>,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub(crate) enum Effect {
+    Dial { link: u64, url: String },
+    Transmit { link: u64, length: usize },
+    HangUp { link: u64 },
+    Answer { id: u64, refusal: Option<Refusal>, length: usize },
+}
+
+pub(crate) type Answer<T> = Result<T, Refusal>;
+
+/// Why a request failed. Each has a text in `app/texts`.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Refusal {
+    BadInvite,
+    ShortPassphrase,
+    WrongSecret,
+    AlreadyJoined,
+    Locked,
+    TooLong,
+    NobodyThere,
+    StorageFull,
+    Damaged,
+    Failed,
+}
+
+impl From<Error> for Refusal {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::WrongKey => Self::WrongSecret,
+            Error::AlreadyJoined => Self::AlreadyJoined,
+            Error::DiskFull => Self::StorageFull,
+            Error::Damaged(_) => Self::Damaged,
+            _ => Self::Failed,
+        }
+    }
+}

@@ -1,0 +1,312 @@
+//! An unlocked app: the device and its history, which change together or not at all.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use postern_app_store::Vault;
+use postern_device_core::{
+    Bundle, Clocks, Config, Delay, Device, Draft, Error, Event, Expiry, Mode, Recipients, Result, Sent,
+    Skipped, Store,
+};
+use postern_message::Message;
+use postern_wire::{BootId, BootTime, BundleId, Entropy, Time, pb};
+
+use crate::history::{Chat, Conversation, History, Kind, TEXT_CHARS_MAX};
+use crate::protocol::{Answer, Refusal};
+use crate::sockets::Sockets;
+
+const DEVICE_SHELF: u8 = 0;
+const HISTORY_SHELF: u8 = 1;
+const VALID_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
+/// If the wall clock gains more than this on the monotonic one, that one is taken to have stood still.
+const CLOCK_GAIN_MAX_MS: i64 = 2_000;
+/// A browser holds a dial back for seconds if others have failed, so a search may go on and on.
+const CONNECTING_TIME_MAX: Duration = Duration::from_secs(4);
+const BATCH_EVENTS: usize = 512;
+const BATCH_BYTES: usize = 1 << 20;
+/// Nothing tells when other programs have made room.
+const STORE_RETRY: Duration = Duration::from_secs(15);
+
+/// Both clocks, at the start of a turn.
+#[derive(Clone, Copy)]
+pub(crate) struct Moment {
+    pub now: BootTime,
+    pub wall: Time,
+}
+
+pub(crate) struct Session {
+    vault: Vault,
+    pub device: Device,
+    pub history: History,
+    at: Moment,
+    /// Stands for a stretch in which the monotonic clock has run.
+    boot: BootId,
+    least_wall_lead_ms: i64,
+    /// The device believes what the store has undone, or trusts a clock that stood still.
+    must_reopen: bool,
+    /// Why the inbox could not be moved into the history, and when to try again.
+    stalled: Option<(Error, BootTime)>,
+    seek_room_at: BootTime,
+    /// Until then it is too early to say that no relay is in reach.
+    connecting_until: BootTime,
+    pub last_up_to_date: Option<Time>,
+}
+
+impl Moment {
+    fn wall_lead_ms(self) -> i64 {
+        self.wall.0 as i64 - self.now.0.as_millis() as i64
+    }
+
+    fn clocks(self, boot: BootId) -> Clocks {
+        Clocks { now: self.now, wall: self.wall, boot: Some(boot) }
+    }
+}
+
+fn new_boot() -> BootId {
+    BootId(Entropy::from_os().bytes())
+}
+
+impl Session {
+    pub(crate) fn open(
+        vault: Vault,
+        invite: Option<&pb::Invite>,
+        sockets: &mut Sockets,
+        at: Moment,
+    ) -> Result<Self> {
+        let boot = new_boot();
+        Ok(Self {
+            device: open_device(&vault, invite, sockets, at.clocks(boot))?,
+            history: History(vault.shelf(HISTORY_SHELF)),
+            vault,
+            at,
+            boot,
+            least_wall_lead_ms: at.wall_lead_ms(),
+            must_reopen: false,
+            stalled: None,
+            seek_room_at: at.now,
+            connecting_until: at.now + CONNECTING_TIME_MAX,
+            last_up_to_date: None,
+        })
+    }
+
+    /// Must come before each use. After a sleep the device starts as after a reboot, and asks a relay for the time.
+    pub(crate) fn ready(&mut self, sockets: &mut Sockets, at: Moment) -> Result<()> {
+        self.at = at;
+        if at.wall_lead_ms() > self.least_wall_lead_ms + CLOCK_GAIN_MAX_MS {
+            (self.boot, self.least_wall_lead_ms, self.must_reopen) = (new_boot(), i64::MAX, true);
+        }
+        self.least_wall_lead_ms = self.least_wall_lead_ms.min(at.wall_lead_ms());
+        if std::mem::take(&mut self.must_reopen) {
+            self.device = open_device(&self.vault, None, sockets, at.clocks(self.boot))?;
+            self.connecting_until = at.now + CONNECTING_TIME_MAX;
+        }
+        Ok(())
+    }
+
+    /// Returns when it is next due.
+    pub(crate) fn work(&mut self, sockets: &mut Sockets) -> BootTime {
+        let now = self.at.now;
+        if self.device.status().delay == Some(Delay::DiskFull) && self.seek_room_at <= now {
+            self.seek_room_at = now + STORE_RETRY;
+            self.device.set_mode(Mode::Collect);
+        }
+        let mut due = sockets.settle(&mut self.device, now).min(now + STORE_RETRY);
+        self.stalled.take_if(|(_, retry_at)| *retry_at <= now);
+        if self.stalled.is_none() {
+            match self.take_events() {
+                Ok(false) => {}
+                Ok(true) => due = now,
+                Err(error) => (self.stalled, self.must_reopen) = (Some((error, now + STORE_RETRY)), true),
+            }
+        }
+        if self.delay().is_none() {
+            self.last_up_to_date = Some(self.time());
+        }
+        if self.is_connecting() {
+            due = due.min(self.connecting_until);
+        }
+        if self.must_reopen { now } else { due }
+    }
+
+    /// `None` once all that waited is in the history.
+    pub(crate) fn delay(&mut self) -> Option<Delay> {
+        match &self.stalled {
+            Some((Error::DiskFull, _)) => Some(Delay::DiskFull),
+            Some(_) => Some(Delay::Store),
+            None => {
+                let delay = self.device.status().delay;
+                delay.or_else(|| (self.device.unconfirmed() != Ok(0)).then_some(Delay::Collecting))
+            }
+        }
+    }
+
+    fn time(&self) -> Time {
+        self.device.time(self.at.now).unwrap_or(self.at.wall)
+    }
+
+    /// Returns whether there were any.
+    fn take_events(&mut self) -> Result<bool> {
+        let (mut events, mut through, mut bytes) = (Vec::new(), None, 0);
+        while events.len() < BATCH_EVENTS
+            && bytes < BATCH_BYTES
+            && let Some((number, event)) = self.device.next_numbered_event()?
+        {
+            bytes += if let Event::Bundle(bundle) = &event { bundle.payload.len() } else { 0 };
+            through = number.or(through);
+            events.push(event);
+        }
+        if events.is_empty() {
+            return Ok(false);
+        }
+        self.follow_link(&events);
+        let time = self.time();
+        self.change(|device, history| {
+            let mut outcomes = Vec::new();
+            for event in events {
+                match event {
+                    Event::Bundle(bundle) => {
+                        let message = Message::read(&bundle.payload);
+                        // Someone who joined the mission after the order was queued may be in no event yet.
+                        if let Some(id) = message.as_ref().and_then(|message| message.ack)
+                            && history.copy(id, &bundle.from)?.is_none()
+                        {
+                            note_recipients(device, history, id)?;
+                        }
+                        history.transact(|history| history.add_received(bundle, message, time))?;
+                    }
+                    Event::Skipped(skipped) => {
+                        history.transact(|history| history.add_notice(skipped, time))?
+                    }
+                    Event::Delivery(delivery) => {
+                        history.transact(|history| history.note_delivery(&delivery))?;
+                        outcomes.push(delivery);
+                    }
+                    _ => {}
+                }
+            }
+            through.map(|number| device.confirm(number)).transpose()?;
+            device.confirm_outcomes(&outcomes).map(|()| true)
+        })
+    }
+
+    fn follow_link(&mut self, events: &[Event]) {
+        if events.iter().any(|event| matches!(event, Event::CaughtUp | Event::Delayed(_))) {
+            self.connecting_until = self.at.now;
+        }
+        let held = self.device.held_senders();
+        let ends_a_hold = |event: &Event| match event {
+            Event::Bundle(Bundle { from, .. }) | Event::Skipped(Skipped { from, .. }) => {
+                held.contains(&&from[..])
+            }
+            _ => false,
+        };
+        // A relay says what it holds only when it is asked.
+        if events.iter().any(ends_a_hold) {
+            self.device.set_mode(Mode::Collect);
+        }
+    }
+
+    pub(crate) fn is_connecting(&self) -> bool {
+        self.at.now < self.connecting_until
+    }
+
+    fn change<T>(&mut self, work: impl FnOnce(&mut Device, &mut History) -> Result<T>) -> Result<T> {
+        self.vault
+            .at_once(|| work(&mut self.device, &mut self.history))
+            .inspect_err(|_| self.must_reopen = true)
+    }
+
+    pub(crate) fn send(&mut self, chat: &Chat, message: Message) -> Answer<()> {
+        if message.text.chars().count() > TEXT_CHARS_MAX {
+            return Err(Refusal::TooLong);
+        }
+        let (payload, time) = (message.to_payload(), self.time());
+        self.queue(chat, &payload, |history, id| history.add_sent(chat, id, message, time))
+    }
+
+    /// It goes to the entry's sender alone.
+    pub(crate) fn acknowledge(&mut self, chat: &Chat, number: u64) -> Answer<()> {
+        let conversation = self.conversation(chat)?;
+        let entry = self.history.entry(&conversation, number)?.ok_or(Refusal::Failed)?;
+        let (id, sender) = entry.id.zip(entry.from.as_deref().map(Chat::with)).ok_or(Refusal::Failed)?;
+        let payload = Message { ack: Some(id), ..Message::default() }.to_payload();
+        self.queue(&sender, &payload, |history, id| history.note_own_ack(conversation, (number, entry), id))
+    }
+
+    fn queue(
+        &mut self,
+        chat: &Chat,
+        payload: &[u8],
+        keep: impl FnOnce(&mut History, BundleId) -> Result<()>,
+    ) -> Answer<()> {
+        let can_write = match chat.kind {
+            Kind::Mission => self.device.missions()?.iter().any(|(name, _)| *name == chat.name),
+            Kind::Contact => self.device.can_reach(&chat.name),
+        };
+        if !can_write {
+            return Err(Refusal::NobodyThere);
+        }
+        let now = self.at.now;
+        Ok(self.change(|device, history| {
+            let id = send(device, now, chat, payload)?.id;
+            history.transact(|history| keep(history, id))?;
+            note_recipients(device, history, id)
+        })?)
+    }
+
+    pub(crate) fn mark_read(&mut self, chat: &Chat, through: u64) -> Answer<()> {
+        let conversation = self.conversation(chat)?;
+        Ok(self.history.transact(|history| history.mark_read(conversation, through))?)
+    }
+
+    pub(crate) fn payload(&mut self, chat: &Chat, number: u64) -> Answer<Bytes> {
+        let conversation = self.conversation(chat)?;
+        self.history.payload(&conversation, number)?.ok_or(Refusal::Failed)
+    }
+
+    pub(crate) fn forget(&mut self, chat: &Chat) -> Answer<()> {
+        let conversation = self.conversation(chat)?;
+        self.history.transact(|history| history.forget(&conversation))?;
+        (self.stalled, self.seek_room_at) = (None, self.at.now);
+        Ok(self.vault.compact()?)
+    }
+
+    fn conversation(&mut self, chat: &Chat) -> Answer<Conversation> {
+        self.history.conversation(chat)?.ok_or(Refusal::Failed)
+    }
+
+    pub(crate) fn redial(&mut self) {
+        self.device.set_mode(Mode::Offline);
+        self.device.set_mode(Mode::Collect);
+        self.connecting_until = self.at.now + CONNECTING_TIME_MAX;
+    }
+}
+
+fn open_device(
+    vault: &Vault,
+    invite: Option<&pb::Invite>,
+    sockets: &mut Sockets,
+    clocks: Clocks,
+) -> Result<Device> {
+    let store: Box<dyn Store> = Box::new(vault.shelf(DEVICE_SHELF));
+    let mut device = match invite {
+        Some(invite) => Device::create(store, invite, Config::default(), Entropy::from_os(), clocks),
+        None => Device::open(store, Config::default(), Entropy::from_os(), clocks),
+    }?;
+    sockets.begin_as(Some(device.signing_key()));
+    device.set_mode(Mode::Collect);
+    Ok(device)
+}
+
+fn send(device: &mut Device, now: BootTime, Chat { kind, name }: &Chat, payload: &[u8]) -> Result<Sent> {
+    let to = match kind {
+        Kind::Mission => Recipients::Mission(name),
+        Kind::Contact => Recipients::Names(std::slice::from_ref(name)),
+    };
+    Ok(device.send_all(now, &[Draft::new(to, payload, Expiry::After(VALID_FOR))])?[0])
+}
+
+fn note_recipients(device: &mut Device, history: &mut History, id: BundleId) -> Result<()> {
+    let deliveries = device.deliveries(id)?;
+    history.transact(|history| deliveries.iter().try_for_each(|delivery| history.note_delivery(delivery)))
+}
