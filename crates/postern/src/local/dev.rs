@@ -1,9 +1,10 @@
+use std::net::Ipv4Addr;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Result;
-use postern_cluster::{Cluster, Plan, RELAYS_MAX, ZONES};
+use postern_cluster::{Cluster, Plan, RELAYS_MAX, Role, ZONES};
 use serde_json::json;
 
 use crate::context::Context;
@@ -19,13 +20,23 @@ pub(crate) struct Options {
     #[arg(long, value_name = "N", default_value_t = 1)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=(RELAYS_MAX / ZONES.len()) as i64))]
     relays_per_zone: u16,
+    /// A new cluster's address on this machine. Off loopback, its relays have allow_weak_fence set
+    #[arg(long, value_name = "IP", default_value_t = Ipv4Addr::LOCALHOST)]
+    host: Ipv4Addr,
 }
 
 pub(crate) fn run(options: Options, context: &Context) -> Result<()> {
     let plan = Plan::new(std::env::current_exe()?).with_relays_per_zone(options.relays_per_zone.into());
-    let plan = Plan { wss: context.wss, ..plan };
+    let plan = Plan { wss: context.wss, host: options.host, ..plan };
     let starting = progress("Starting the cluster", None);
-    let cluster = Cluster::launch(&options.dir, &plan)?;
+    let cluster = Cluster::create(&options.dir, &plan)?;
+    cluster.configure(|node, config| {
+        // A trial with a phone should not take root. A relay that can have the full fence still makes it.
+        if node.role == Role::Relay && !node.address.ip().is_loopback() {
+            config.insert("allow_weak_fence".into(), true.into());
+        }
+    });
+    cluster.start_all()?;
     let stop = super::stop_flag()?;
     drop(starting);
 

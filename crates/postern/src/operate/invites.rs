@@ -23,14 +23,36 @@ pub(crate) struct Display {
     /// Also draw the invite as a QR code, on standard error
     #[arg(long)]
     qr: bool,
+    /// Give the invite as a link to the web app at this address
+    #[arg(long, value_name = "URL", value_parser = app_address)]
+    app: Option<String>,
+}
+
+fn app_address(text: &str) -> Result<String> {
+    let is_odd = |c: char| c == '#' || c.is_whitespace();
+    let is_sound =
+        text.strip_prefix("https://").is_some_and(|rest| !rest.is_empty() && !rest.contains(is_odd));
+    ensure!(is_sound, "it must begin with https://, and have no # or space");
+    Ok(text.into())
+}
+
+#[derive(Serialize)]
+struct Linked<'a, T> {
+    #[serde(flatten)]
+    value: T,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    link: Option<&'a str>,
 }
 
 impl Display {
     /// For people the invite stands alone on standard output, so that it can be passed to `join`.
     pub(super) fn show(&self, invite: &DeviceInvite, value: &impl Serialize, out: Output) -> Result<()> {
-        out.result(value, &invite.invite)?;
+        // A browser keeps what follows the # from every server.
+        let link = self.app.as_ref().map(|app| format!("{app}#{}", invite.invite));
+        let text = link.as_ref().unwrap_or(&invite.invite);
+        out.result(&Linked { value, link: link.as_deref() }, text)?;
         if self.qr {
-            let code = QrCode::with_error_correction_level(&invite.invite, EcLevel::L)?;
+            let code = QrCode::with_error_correction_level(text, EcLevel::L)?;
             // Black on white, whatever the terminal's colours are.
             for line in code.render::<Dense1x2>().build().lines() {
                 writeln!(std::io::stderr(), "\x1b[30;107m{line}\x1b[0m")?;
