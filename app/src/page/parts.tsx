@@ -1,0 +1,162 @@
+// Small pieces that several screens use.
+
+import type { ComponentChildren } from "preact";
+import { useId, useLayoutEffect, useRef, useState } from "preact/hooks";
+import type { Link } from "../protocol";
+import { LANGUAGES, translator } from "../texts";
+import { ask, Refusal } from "./engine";
+import { restart } from "./invite";
+import { dropSubscription } from "./push";
+import { fate } from "./upkeep";
+import { language, setLanguage, t, tell, timeOrDateOf } from "./words";
+
+const RING = "M12 3a9 9 0 1 0 0 18 9 9 0 0 0 0-18";
+const ICONS = {
+  back: "M19 12H5m7-7-7 7 7 7",
+  send: "M4 4l17 8-17 8 3-8zm3 8h7",
+  reply: "M10 5l-6 6 6 6m-6-6h10a6 6 0 0 1 6 6v2",
+  close: "M6 6l12 12M18 6L6 18",
+  menu: "M4 6h16M4 12h16M4 18h16",
+  info: `${RING}M12 11v6m0-9.5v.01`,
+  flag: "M5 21V4h13l-3 4.5 3 4.5H5",
+  mission: "M9 4a3.5 3.5 0 1 0 0 7 3.5 3.5 0 0 0 0-7M2 20a7 6 0 0 1 14 0M16 4.5a3.5 3.5 0 0 1 0 6m3 4.5a7 6 0 0 1 3 5",
+  waiting: `${RING}M12 7v5l3 2`,
+  sent: "M5 13l4 4L19 7",
+  delivered: "M2 13l4 4L16 7m-4 10L22 7",
+  acknowledged: `${RING}M8 12l3 3 5-6`,
+  unsure: `${RING}M9.5 9.5a2.5 2.5 0 1 1 3.5 2.3q-1 .5-1 1.5m0 3.5v.01`,
+  failed: "M12 3L2 21h20zm0 7v4m0 3.5v.01",
+};
+
+export function Icon({ name }: { name: keyof typeof ICONS }) {
+  return (
+    <svg class={`icon icon-${name}`} viewBox="0 0 24 24" aria-hidden="true">
+      <path d={ICONS[name]} />
+    </svg>
+  );
+}
+
+export function IconButton(props: { icon: keyof typeof ICONS; label: string; onClick: () => void }) {
+  return (
+    <button type="button" class="round" aria-label={props.label} title={props.label} onClick={props.onClick}>
+      <Icon name={props.icon} />
+    </button>
+  );
+}
+
+/** Runs one action at a time, so that a double tap sends once, and words its failure. */
+export function useAction() {
+  const isRunning = useRef(false);
+  const [isBusy, setBusy] = useState(false);
+  const [refusal, setRefusal] = useState("");
+  const run = (action: () => Promise<unknown>) => {
+    if (isRunning.current) return;
+    setBusy((isRunning.current = true));
+    setRefusal("");
+    action()
+      .catch((error) => setRefusal(error instanceof Refusal ? error.message : "other"))
+      .finally(() => setBusy((isRunning.current = false)));
+  };
+  return { run, isBusy, problem: refusal && <Problem>{tell("refusal", refusal)}</Problem> };
+}
+
+export function Problem({ children }: { children: ComponentChildren }) {
+  return (
+    <p class="problem" role="alert">
+      <Icon name="failed" />
+      {children}
+    </p>
+  );
+}
+
+/** Takes the focus as it appears, so that keyboards and screen readers go on from there. */
+export function useFocus<T extends HTMLElement>() {
+  const element = useRef<T>(null);
+  useLayoutEffect(() => element.current?.focus(), []);
+  return element;
+}
+
+export function Dialog(props: { title: string; onClose: () => void; children: ComponentChildren }) {
+  const [dialog, id] = [useRef<HTMLDialogElement>(null), useId()];
+  useLayoutEffect(() => dialog.current?.showModal(), []);
+  return (
+    <dialog ref={dialog} aria-labelledby={id} onClose={props.onClose}>
+      <div class="line">
+        <h2 id={id}>{props.title}</h2>
+        <IconButton icon="close" label={t("close")} onClick={() => dialog.current?.close()} />
+      </div>
+      {props.children}
+    </dialog>
+  );
+}
+
+/** A button for what cannot be undone, which asks first. */
+export function Irreversible(props: {
+  label: string;
+  warning: string;
+  confirm: string;
+  action: () => Promise<unknown>;
+}) {
+  const [isAsking, setAsking] = useState(false);
+  const { run, problem } = useAction();
+  return (
+    <>
+      <button type="button" class="quiet" onClick={() => setAsking(true)}>
+        {props.label}
+      </button>
+      {isAsking && (
+        <Dialog title={props.label} onClose={() => setAsking(false)}>
+          <p>{props.warning}</p>
+          {problem}
+          <button type="button" class="danger" onClick={() => run(() => props.action().then(() => setAsking(false)))}>
+            {props.confirm}
+          </button>
+        </Dialog>
+      )}
+    </>
+  );
+}
+
+export async function erase(): Promise<void> {
+  await ask({ erase: {} });
+  fate.set("");
+  await dropSubscription();
+  restart();
+}
+
+export function Erase({ label }: { label: string }) {
+  return <Irreversible label={label} warning={t("erase.warning")} confirm={t("erase.confirm")} action={erase} />;
+}
+
+export function LanguageChoice() {
+  const choose = (tag: string) => {
+    setLanguage(tag);
+    restart();
+  };
+  return (
+    <select aria-label={t("language.label")} value={language} onChange={(event) => choose(event.currentTarget.value)}>
+      {LANGUAGES.map((tag) => (
+        <option key={tag} value={tag} lang={tag}>
+          {translator(tag)("language.name")}
+        </option>
+      ))}
+    </select>
+  );
+}
+
+export function LinkState({ link, unsent = 0 }: { link: Link; unsent?: number }) {
+  const isPassing = ["connecting", "collecting"].includes(link.state);
+  const mood = link.state === "up_to_date" ? "sent" : isPassing ? "waiting" : "failed";
+  const since = !isPassing && link.last_up_to_date;
+  return (
+    <div class={`link link-${mood}`} role="status">
+      <Icon name={mood} />
+      <p>
+        <strong>{tell("link", link.state)}</strong>
+        {link.detail && <code> {link.detail}</code>}
+        {since ? ` ${t("link.since", { time: timeOrDateOf(since) })}` : ""}
+        {mood === "failed" && unsent > 0 && ` ${t("link.unsent", { count: unsent })}`}
+      </p>
+    </div>
+  );
+}

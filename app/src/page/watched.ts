@@ -1,0 +1,23 @@
+import { useLayoutEffect, useState } from "preact/hooks";
+
+/** A value from outside the page's components, which they follow. */
+export class Watched<T> {
+  private watchers = new Set<(value: T) => void>();
+
+  constructor(public value: T) {}
+
+  set(value: T): void {
+    this.value = value;
+    this.watchers.forEach((watcher) => watcher(value));
+  }
+
+  use(): T {
+    const [value, setValue] = useState(this.value);
+    useLayoutEffect(() => {
+      this.watchers.add(setValue);
+      setValue(this.value);
+      return () => void this.watchers.delete(setValue);
+    }, []);
+    return value;
+  }
+}

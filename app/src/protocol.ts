@@ -1,0 +1,123 @@
+// What passes between the page, the worker and the engine. `protocol.rs` and `view.rs` in `crates/app` explain it.
+
+export interface Chat {
+  kind: "mission" | "contact";
+  name: string;
+}
+
+export type Request =
+  | { scan: { width: number } }
+  | { join: { invite: string; secret: string; passkey: string | null } }
+  | { unlock: { secret: string } }
+  | { erase: object }
+  | { look: { search: string; chat: Chat | null; entries: number } }
+  | { send: { chat: Chat; text: string; reply_to?: string; ask_ack: boolean } }
+  | { acknowledge: { chat: Chat; number: number } }
+  | { mark_read: { chat: Chat; through: number } }
+  | { fetch: { chat: Chat; number: number } }
+  | { forget: { chat: Chat } }
+  | { redial: object }
+  | { wake: { token: string | null } };
+
+export type View =
+  | { screen: "welcome" }
+  | { screen: "locked"; passkey: string | null }
+  | { screen: "joining"; link: Link; is_refused: boolean }
+  | ({ screen: "home" } & Home)
+  | { screen: "revoked" }
+  | { screen: "failed"; why: string };
+
+export interface Home {
+  name: string;
+  link: Link;
+  unsent: number;
+  unread: number;
+  is_woken: boolean;
+  chats: Row[];
+  has_more_chats: boolean;
+  open: Open | null;
+}
+
+export interface Link {
+  state: string;
+  detail: string | null;
+  last_up_to_date: number | null;
+}
+
+export interface Row {
+  chat: Chat;
+  unread: number;
+  wants_ack: boolean;
+  is_held: boolean;
+  last: Entry | null;
+  tone: Tone | null;
+}
+
+export interface Open {
+  chat: Chat;
+  reach: number;
+  members: string[];
+  is_held: boolean;
+  count: number;
+  read: number;
+  entries: Shown[];
+}
+
+export interface Shown {
+  number: number;
+  entry: Entry;
+  quote: Entry | null;
+  fates: Fate[];
+  can_ack: boolean;
+}
+
+export interface Entry {
+  at: number;
+  id?: string;
+  from?: string;
+  message: { text?: string; reply_to?: string; ack?: string; ask_ack?: true };
+  attachment?: Attachment;
+  notice?: { reason: string; count: number; at_least: boolean };
+  late?: true;
+}
+
+export interface Attachment {
+  bytes: number;
+  extension: string;
+}
+
+export interface Fate {
+  tone: Tone;
+  state: string;
+  names: string[];
+}
+
+export type Tone = "failed" | "unsure" | "waiting" | "sent" | "delivered" | "acknowledged";
+
+export type Bytes = Uint8Array<ArrayBuffer>;
+
+export interface ToWorker {
+  id: number;
+  request: Request;
+  bytes: Bytes;
+}
+
+export type FromWorker = { view: View } | { id: number; refusal: string | null; bytes: Bytes };
+
+export type Input =
+  | { connected: { link: number } }
+  | { received: { link: number; length: number } }
+  | { closed: { link: number } }
+  | { asked: { id: number; request: Request; length: number } };
+
+export type Effect =
+  | { kind: "dial"; link: number; url: string }
+  | { kind: "transmit"; link: number; length: number }
+  | { kind: "hang_up"; link: number }
+  | { kind: "answer"; id: number; refusal: string | null; length: number };
+
+export interface Outcome {
+  effects: Effect[];
+  view: View | null;
+  wait_ms: number;
+}

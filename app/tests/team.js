@@ -1,0 +1,79 @@
+// One test's share of a cluster: a mission, its desk on the command line, a server of the app, and phones.
+
+import assert from "node:assert/strict";
+import { serveApp } from "../tools/local.js";
+import { Phone } from "./phone.js";
+
+export class Team {
+  phones = [];
+
+  /** Every name ends in `suffix`, which keeps teams apart. */
+  static async start(cluster, suffix, [mission, desk] = ["ridge", "hq"]) {
+    const team = Object.assign(new Team(), { cluster, suffix, mission: mission + suffix, hq: desk + suffix });
+    team.site = await serveApp("127.0.0.1", cluster.tls);
+    // A passkey needs a name.
+    team.site.url = team.site.url.replace("127.0.0.1", "localhost");
+    await team.desk("join", (await team.invite(desk)).invite);
+    await team.admin("mission", "set", team.mission, "--talk", "all");
+    return team;
+  }
+
+  async admin(...words) {
+    const { stdout } = await this.cluster.run("--json", "--timeout", "60s", ...words);
+    return stdout
+      .split("\n")
+      .filter(Boolean)
+      .map((line) => JSON.parse(line));
+  }
+
+  desk(...words) {
+    return this.admin("--home", this.hq, ...words);
+  }
+
+  /** The bundles that have come for the desk since it last asked. */
+  async mail() {
+    const bundles = (await this.desk("recv")).filter(({ event }) => event === "bundle");
+    return bundles.map((bundle) => ({ ...bundle, text: String(Buffer.from(bundle.payload_base64, "base64")) }));
+  }
+
+  async invite(name) {
+    return (
+      await this.admin("device", "add", name + this.suffix, "--mission", this.mission, "--app", this.site.url)
+    )[0];
+  }
+
+  /** It has not started yet. */
+  phone(name, options) {
+    const phone = new Phone(
+      `${this.cluster.dir}/browser-${name}${this.suffix}`,
+      this.site,
+      this.cluster.tls.cert,
+      options,
+    );
+    this.phones.push(Object.assign(phone, { name: name + this.suffix }));
+    return phone;
+  }
+
+  /** A phone that has joined. It and the desk know of each other. */
+  async member(name, options) {
+    const phone = await this.phone(name, options).start((await this.invite(name)).link);
+    await phone.join();
+    await phone.sees(this.hq);
+    await phone.sees("Up to date.");
+    await this.awaitContact(this.hq, phone.name);
+    return phone;
+  }
+
+  async awaitContact(home, name) {
+    while (!(await this.admin("--home", home, "contacts")).some((it) => it.name === name && it.joined));
+  }
+
+  async stop() {
+    await Promise.all(this.phones.map((phone) => phone.close()));
+    this.site.stop();
+    assert.deepEqual(
+      this.phones.flatMap((phone) => phone.errors),
+      [],
+    );
+  }
+}
