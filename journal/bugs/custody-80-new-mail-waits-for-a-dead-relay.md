@@ -14,7 +14,13 @@
 **Tried.** We let the two go on once the third has been silent for 10 s, whatever their disks, and kept only the check for cancellations. Two scripted tests in `two_survivors.rs` then failed:
 beside an old or an empty disk, a new run went out though an earlier branch might be with the dead relay. The promise of order allows that only for a loss that no relay can notice, so we took it back.
 
-**Not tried.** In a move no disk has lost anything, but none can show that. A newcomer has no note that it was ever whole, so it looks like an empty disk. A former custodian knows only in memory that it left whole.
-Each would need a record on its disk that the witness covers, a field in its answer to a merge, and a rule in `coverage.rs` that the model has explored.
+**The move is mended.** No disk has lost anything there, but none could show that. Now the zone *seems intact* if both of its disks say so:
 
-**Tests.** `test_new_mail_comes_beside_a_dead_relay_and_one_that_has_lost_data` and `test_new_mail_comes_after_a_death_and_a_restart_during_a_move`, expected to fail.
+- The newcomer's has a milestone from before the move. An empty disk has none, since a relay writes one only while all its partitions are whole. A new relay writes its first with its first lease, while it has no partition.
+- The former custodian's milestone lists the partitions that it has left whole, or seeming intact. The list is written in the turn that saves the placement. Earlier releases ignore it.
+
+We had expected to need a rule that the model explores. But that is only for a rule that makes a copy whole, and no note on a disk may do that: after a restore of the authority a relay can leave one tenure twice, and an old disk would show the first time.
+So the notes feed only the rule for two restarted survivors, on which no verdict rests. The phone gets its mail after 10 s of the third's silence, and still hears *delayed*.
+To infer the list from the milestone's epoch fails when a zone has two former custodians, or once the former one has written a later milestone.
+
+**Tests.** `test_new_mail_comes_after_a_death_and_a_restart_during_a_move`, and those in `coverage.rs`. `test_new_mail_comes_beside_a_dead_relay_and_one_that_has_lost_data` is expected to fail.

@@ -144,7 +144,7 @@ def test_new_mail_comes_beside_a_dead_relay_and_one_that_has_lost_data(net, cont
 
 
 @heavy
-@open_bug("custody-80")
+@bug("custody-80")
 @pytest.mark.parametrize("restarted", ["north-0", "north-1"], ids=["former", "newcomer"])
 def test_new_mail_comes_after_a_death_and_a_restart_during_a_move(deploy, control, restarted):
     net = deploy(partitions=1)

@@ -28,6 +28,10 @@ pub(crate) struct Coverage {
     pub(crate) is_old: bool,
     /// Its relay has lost its disk, or started without it, and this copy has not been whole since.
     pub(crate) is_blank: bool,
+    /// Like `unbroken_from`, but by its disk's word, which a rollback that nobody has noticed would make false.
+    pub(crate) seems_unbroken_from: Option<u64>,
+    /// Like `left_whole`, with the same doubt.
+    pub(crate) seems_left_whole: Option<u64>,
 }
 
 impl Coverage {
@@ -46,6 +50,8 @@ impl Coverage {
             whole_at,
             is_old,
             is_blank,
+            seems_unbroken_from,
+            seems_left_whole,
             ..
         } = *end;
         Self {
@@ -57,6 +63,8 @@ impl Coverage {
             whole_at: Time(whole_at),
             is_old,
             is_blank,
+            seems_unbroken_from,
+            seems_left_whole,
         }
     }
 
@@ -70,6 +78,8 @@ impl Coverage {
             whole_at: Time(whole_at),
             is_old,
             is_blank,
+            seems_unbroken_from,
+            seems_left_whole,
         } = self;
         pb::MergeEnd {
             whole,
@@ -80,6 +90,8 @@ impl Coverage {
             whole_at,
             is_old,
             is_blank,
+            seems_unbroken_from,
+            seems_left_whole,
             ..Default::default()
         }
     }
@@ -136,21 +148,23 @@ impl Heard<'_> {
         times.sort_unstable();
         // A custodian that is written off is not waited for, but neither has it told of any cancellation.
         let custodians = self.layout.custodians(self.partition).iter();
-        let heard = custodians.filter(|custodian| self.coverage(custodian.relay).is_some()).count();
+        let heard = custodians.clone().filter(|custodian| self.coverage(custodian.relay).is_some()).count();
         // Nor has an empty disk, such as its successor's. So two must have been whole, or one be so now.
         // A witness is not enough: its relay may have run on another host since.
-        let has_no_old_disk_alone = times.iter().filter(|time| **time > Time(0)).count() >= ZONES_NEEDED
-            || self.covered().next().is_some();
+        let was_whole = |it: &&Custodian| whole_at(it) > Time(0) || self.seems_intact_with_predecessor(it);
+        let has_no_old_disk_alone =
+            custodians.filter(was_whole).count() >= ZONES_NEEDED || self.covered().next().is_some();
         let has_cancellations = heard >= ZONES_NEEDED && has_no_old_disk_alone && self.unheard().count() <= 1;
         times.into_iter().nth_back(ZONES_NEEDED - 1).filter(|_| has_cancellations)
     }
 
-    /// Whether two custodians have answered of which neither is known to have lost anything. They have every accepted
+    /// Whether two zones have answered of which neither is known to have lost anything. They have every accepted
     /// bundle, unless one was rebooted on an old disk.
     pub(crate) fn has_two_that_seem_intact(&self) -> bool {
         let seems_intact = |custodian: &&Custodian| {
             self.covered().any(|covered| covered == *custodian)
                 || self.coverage(custodian.relay).is_some_and(Coverage::seems_intact)
+                || self.seems_intact_with_predecessor(custodian)
         };
         self.layout.custodians(self.partition).iter().filter(seems_intact).count() >= ZONES_NEEDED
     }
@@ -188,11 +202,25 @@ impl Heard<'_> {
 
     /// The custodian has all that counted it, and the one before it has the rest.
     fn has_predecessor(&self, custodian: &Custodian, unbroken_from: u64) -> bool {
-        let zone = |relay| self.layout.members.get(relay).map(|member| &member.zone);
         unbroken_from < custodian.since
-            && self.all().any(|(relay, coverage)| {
-                coverage.left_whole == Some(custodian.follows) && zone(relay) == zone(&custodian.relay)
-            })
+            && self.in_zone_of(custodian).any(|it| it.left_whole == Some(custodian.follows))
+    }
+
+    /// The same by their disks' word, as after either has restarted during the move.
+    fn seems_intact_with_predecessor(&self, custodian: &Custodian) -> bool {
+        let has_later_ones = |it: Coverage| {
+            it.unbroken_from.into_iter().chain(it.seems_unbroken_from).any(|from| from < custodian.since)
+        };
+        self.coverage(custodian.relay).is_some_and(has_later_ones)
+            && self
+                .in_zone_of(custodian)
+                .any(|it| it.left_whole.or(it.seems_left_whole) == Some(custodian.follows))
+    }
+
+    fn in_zone_of(&self, custodian: &Custodian) -> impl Iterator<Item = &Coverage> {
+        let zone = |relay| self.layout.members.get(&relay).map(|member| &member.zone);
+        let own = zone(custodian.relay);
+        self.all().filter(move |(relay, _)| zone(*relay) == own).map(|(_, coverage)| coverage)
     }
 
     /// A survivor has all from before the vacancy's end, and the custodian has all that counted it afterwards.
@@ -203,5 +231,52 @@ impl Heard<'_> {
                 && custodian.since <= end
                 && self.all().any(|(_, coverage)| coverage.paired_in == Some(vacancy.from))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Relay 3 has replaced relay 0 in epoch 5, and relay 2 is dead. Whether relay 1 may release new mail.
+    fn goes_on(own: Coverage, former: Coverage, newcomer: Coverage) -> bool {
+        let card = |relay: u8| pb::RelayCard {
+            relay: RelayId([relay; 16]).to_bytes(),
+            zone: (relay % 3).to_string(),
+            key: postern_wire::SigningKey::from_seed([relay; 32]).public().to_bytes(),
+            ..Default::default()
+        };
+        let custody = pb::Custody {
+            custodians: vec![3, 1, 2],
+            since: vec![5, 1, 1],
+            follows: vec![1],
+            former: vec![0],
+            ..Default::default()
+        };
+        let relays = (0..4).map(card).collect();
+        let placement = pb::Placement { epoch: 5, relays, partitions: vec![custody], ..Default::default() };
+        let heard = Heard {
+            layout: &Layout::parse(placement).unwrap(),
+            partition: 0,
+            own: (RelayId([1; 16]), own),
+            answers: &[(RelayId([0; 16]), former), (RelayId([3; 16]), newcomer)],
+        };
+        assert!(!heard.is_conclusive(), "no verdict may rest on a disk's word");
+        heard.has_two_that_seem_intact() && heard.complete_before().is_some()
+    }
+
+    #[test]
+    fn a_zone_in_a_move_seems_intact_only_if_both_of_its_disks_do() {
+        let empty = Coverage { unbroken_from: Some(5), ..Coverage::default() };
+        let former = Coverage { seems_left_whole: Some(1), ..Coverage::default() };
+        let newcomer = Coverage { seems_unbroken_from: Some(4), ..empty };
+        for own in [Coverage { whole: true, ..empty }, Coverage { whole_at: Time(9), ..empty }] {
+            assert!(goes_on(own, former, newcomer));
+            assert!(!goes_on(own, former, empty));
+            assert!(!goes_on(own, former, Coverage { seems_unbroken_from: Some(5), ..empty }));
+            assert!(!goes_on(own, Coverage::default(), newcomer));
+            assert!(!goes_on(own, Coverage { seems_left_whole: Some(0), ..former }, newcomer));
+        }
+        assert!(!goes_on(empty, former, newcomer));
     }
 }

@@ -95,6 +95,7 @@ impl Repairing<'_> {
         if self.replicas.take_up(self.view) {
             self.merges.wake();
         }
+        self.note_partitions_left();
         let sources = self.replicas.iter().flat_map(|(partition, _)| self.view.sources(partition));
         self.peers.set_co_custodians(&sources.collect());
         // One that has lost the authority can ask the way only of a peer that dials it.
@@ -106,6 +107,8 @@ impl Repairing<'_> {
         if self.replicas.lease_taken(self.view) {
             self.merges.wake();
         }
+        // A new relay may get its first partition before its next tick.
+        self.note_milestone();
     }
 
     pub(crate) fn distrust_copy(&mut self, partition: Partition) {

@@ -47,6 +47,8 @@ pub(crate) struct Replica {
     whole: bool,
     /// The epoch that was named by its first lease since the boot, or since it was last `damaged_at`.
     unbroken_from: Option<u64>,
+    /// See [`Coverage::seems_unbroken_from`].
+    seems_unbroken_from: Option<u64>,
     damaged_at: Option<BootTime>,
     /// See [`Coverage::whole_at`]. It is read at the boot.
     whole_at: Time,
@@ -99,12 +101,22 @@ impl Replica {
     }
 
     fn coverage(&self, view: View, partition: Partition) -> Coverage {
-        let Self { whole, unbroken_from, paired_in, whole_at, is_old, .. } = *self;
+        let Self { whole, unbroken_from, paired_in, whole_at, is_old, seems_unbroken_from, .. } = *self;
         let vacancy = view.layout.vacancy(partition).map(|vacancy| vacancy.from);
         let is_blank = self.is_blank(view);
         // Only the authority knows whether the relay has run on another disk since, and it says so before a lease.
         let whole_at = if unbroken_from.is_some() { whole_at } else { Time(0) };
-        Coverage { whole, unbroken_from, vacancy, paired_in, left_whole: None, whole_at, is_old, is_blank }
+        Coverage {
+            whole,
+            unbroken_from,
+            vacancy,
+            paired_in,
+            whole_at,
+            is_old,
+            is_blank,
+            seems_unbroken_from,
+            ..Coverage::default()
+        }
     }
 
     /// See [`Coverage::is_blank`].
@@ -174,11 +186,27 @@ impl Replica {
     }
 }
 
+/// A copy that was whole, or seemed intact, when this relay became a former custodian.
+struct Left {
+    since: u64,
+    generation: u64,
+    /// It was whole, and in this boot.
+    is_sure: bool,
+}
+
+impl Left {
+    fn coverage(&self) -> (Coverage, u64) {
+        let (left_whole, seems_left_whole) = (self.is_sure.then_some(self.since), Some(self.since));
+        (Coverage { left_whole, seems_left_whole, ..Coverage::default() }, self.generation)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Replicas {
     own: BTreeMap<Partition, Replica>,
-    /// The `since` and the generation of each replica that was whole when this relay became a former custodian.
-    left_whole: BTreeMap<Partition, (u64, u64)>,
+    left: BTreeMap<Partition, Left>,
+    /// The epoch of the milestone that the boot found, unless the disk is known to have lost something since.
+    seems_unbroken_from: Option<u64>,
     /// As of the last lease.
     effective_epoch: u64,
     generations: u64,
@@ -198,10 +226,13 @@ impl Replicas {
 
     /// What this relay can say for its copy, and a number that changes if that may have stopped being true.
     pub(crate) fn coverage(&self, view: View, partition: Partition) -> Option<(Coverage, u64)> {
-        let left =
-            |&(since, generation)| (Coverage { left_whole: Some(since), ..Coverage::default() }, generation);
         let kept = self.get(partition).map(|replica| (replica.coverage(view, partition), replica.generation));
-        kept.or(self.left_whole.get(&partition).map(left))
+        kept.or(self.left.get(&partition).map(Left::coverage))
+    }
+
+    /// The partitions that it has handed on intact and is still a former custodian of, each with its `since`.
+    pub(crate) fn left(&self) -> impl Iterator<Item = (Partition, u64)> {
+        self.left.iter().map(|(partition, left)| (*partition, left.since))
     }
 
     /// The partitions that no custodian is left to refill.
@@ -264,19 +295,24 @@ impl Replicas {
     /// Brings the replicas into line with the placement. Returns whether any must merge afresh.
     pub(crate) fn take_up(&mut self, view: View) -> bool {
         let (own, generations) = (view.own, self.generations);
-        let (layout, Replicas { own: replicas, left_whole, .. }) = (view.layout, &mut *self);
+        let (layout, Replicas { own: replicas, left, .. }) = (view.layout, &mut *self);
         let lost = replicas.extract_if(.., |partition, replica| {
             layout.custodian(*partition, own).is_none_or(|custodian| custodian.since != replica.since)
         });
-        let whole = lost.filter(|(_, replica)| replica.whole);
-        left_whole.extend(whole.map(|(partition, replica)| (partition, (replica.since, replica.generation))));
-        left_whole.retain(|partition, _| layout.former(*partition).contains(&own));
+        for (partition, replica) in lost {
+            if replica.whole || replica.whole_at > Time(0) && !replica.is_old {
+                let Replica { since, generation, whole: is_sure, .. } = replica;
+                left.insert(partition, Left { since, generation, is_sure });
+            }
+        }
+        left.retain(|partition, _| layout.former(*partition).contains(&own));
         for partition in view.layout.partitions() {
             let Some(custodian) = view.layout.custodian(partition, own) else { continue };
-            let replica = self
-                .own
-                .entry(partition)
-                .or_insert_with(|| Replica { since: custodian.since, ..Replica::default() });
+            let replica = self.own.entry(partition).or_insert_with(|| Replica {
+                since: custodian.since,
+                seems_unbroken_from: self.seems_unbroken_from,
+                ..Replica::default()
+            });
             replica.note_lease(view);
             replica
                 .due
@@ -297,6 +333,23 @@ impl Replicas {
             .values_mut()
             .filter(|replica| replica.since <= epoch)
             .for_each(|replica| (replica.whole_at, replica.is_old) = (at, is_old));
+    }
+
+    /// At the boot, on a disk that is not known to have lost anything since that epoch. `left` is as [`Self::left`] gave it.
+    pub(crate) fn recall_moves(&mut self, view: View, epoch: u64, left: &[(Partition, u64)]) {
+        self.seems_unbroken_from = Some(epoch);
+        self.own.values_mut().for_each(|replica| replica.seems_unbroken_from = Some(epoch));
+        let left = left.iter().filter(|(partition, _)| view.layout.former(*partition).contains(&view.own));
+        self.left = left
+            .map(|&(partition, since)| (partition, Left { since, generation: 0, is_sure: false }))
+            .collect();
+    }
+
+    /// Before the first lease: the disk has turned out to be an old one.
+    pub(crate) fn forget_moves(&mut self) {
+        self.seems_unbroken_from = None;
+        self.own.values_mut().for_each(|replica| replica.seems_unbroken_from = None);
+        self.left.clear();
     }
 
     /// Returns whether an epoch has taken effect.
@@ -325,8 +378,10 @@ impl Replicas {
         if let Some(replica) = self.get_mut(partition) {
             (replica.whole, replica.unbroken_from, replica.paired_in) = (false, None, None);
             (replica.damaged_at, replica.whole_at) = (Some(view.now), Time(0));
+            replica.seems_unbroken_from = None;
         }
-        self.left_whole.remove(&partition);
+        self.seems_unbroken_from = None;
+        self.left.remove(&partition);
         self.start_merges_afresh(view, partition);
     }
 
