@@ -176,7 +176,7 @@ def paths_to_only(net, relay):
     return paths
 
 
-@open_bug("custody-81")
+@bug("custody-81")
 def test_a_text_does_not_wait_for_anothers_large_bundle_on_slow_links_between_zones(deploy, control):
     """The text's sender reaches only the relay that has the large bundle. Control: that bundle is small."""
     net = deploy(partitions=4)

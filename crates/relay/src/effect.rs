@@ -8,7 +8,7 @@ use postern_wire::{
 };
 
 use crate::coverage::Coverage;
-use crate::custody::Wanted;
+use crate::custody::{BodyKey, Wanted};
 use crate::layout::Layout;
 use crate::route::{Route, ServerLink};
 
@@ -18,6 +18,8 @@ pub(crate) type Effects = VecDeque<Effect>;
 pub(crate) enum Effect {
     /// A bundle is new in its queue.
     BundleKept(GrantId, Place),
+    /// A first custodian has brought more of a long body.
+    ChunkCopied(BodyKey),
     /// A peer knows that bundles of the edge were sent earlier than they seemed.
     Reordered(GrantId),
     /// A new run for this recipient need not wait any longer.

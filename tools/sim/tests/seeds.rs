@@ -57,6 +57,11 @@ fn a_slow_disk_costs_others_under_a_second_while_third_copies_are_held_back() {
 }
 
 #[test]
+fn large_bundles_on_thin_links_hold_up_no_others_and_cross_twice() {
+    assert_eq!(play_twelve(Scene::ThinLinks), [""; 0]);
+}
+
+#[test]
 fn a_slow_link_under_that_load_breaks_nothing_else() {
     let mut failures = play_twelve(Scene::BusySlowMiddleLink);
     failures.retain(|it| !it.contains("accept took"));

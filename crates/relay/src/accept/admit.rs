@@ -18,6 +18,7 @@ use postern_wire::pb::{self, Reason};
 use postern_wire::{DeviceId, Envelope, GrantId, Partition, Place, TimeBounds};
 
 use super::Accepting;
+use super::transit::is_bulk;
 use crate::custody::Objection;
 use crate::custody::{BodyKey, Budget, Claim, Edge, Queue, RECORD_OVERHEAD_BYTES};
 use crate::fence::Sockets;
@@ -56,7 +57,7 @@ impl Accepting<'_> {
             }
             reason => reason,
         })?;
-        self.second_zone(net, partition)?;
+        self.second_zone(net, partition, matches!(write, Write::Envelope(it) if is_bulk(it)))?;
         self.check_disks(partition)?;
         Ok(partition)
     }
@@ -71,11 +72,11 @@ impl Accepting<'_> {
     }
 
     /// Whether a second copy can be had.
-    fn second_zone(&self, net: &Sockets, partition: Partition) -> Result<(), Reason> {
+    fn second_zone(&self, net: &Sockets, partition: Partition, for_bulk: bool) -> Result<(), Reason> {
         let mut reason = Reason::NoSecondZone;
         for co_custodian in self.view.co_custodians(partition) {
             if self.peers.is_healthy(co_custodian, self.view.now) {
-                if !self.peers.is_congested(net, co_custodian) {
+                if self.peers.has_room(net, co_custodian, for_bulk) {
                     return Ok(());
                 }
                 reason = Reason::Busy;

@@ -87,12 +87,29 @@ impl Accepting<'_> {
     }
 
     /// If the chunk is not kept, its envelope is refused, and a merge brings both.
-    pub(crate) fn take_chunk_copy(&mut self, chunk: &pb::ChunkCopy) -> Result<(), WireError> {
-        let key = body_key(chunk)?;
+    pub(crate) fn take_chunk_copy(
+        &mut self,
+        net: &mut Sockets,
+        caller: Caller,
+        chunk: pb::ChunkCopy,
+    ) -> Result<(), WireError> {
+        let key = body_key(&chunk)?;
         self.custody.mail_mut().make_way(self.view.now, key, chunk.index);
         if self.admits_chunk_copy(key) {
-            self.custody.mail_mut().keep_chunk(self.view.now, chunk)?;
+            let index =
+                self.custody.mail().bodies().find(&key).map_or(0, |(_, body)| body.chunks.len() as u32);
+            if chunk.index == index {
+                self.custody.mail_mut().keep_chunk(self.view.now, &chunk)?;
+                self.effects.push_back(Effect::ChunkCopied(key));
+            } else {
+                reply(
+                    net,
+                    caller.link,
+                    Reply::ChunkWanted(pb::ChunkCopy { index, data: Default::default(), ..chunk }),
+                );
+            }
         }
+        reply(net, caller.link, Reply::Taken(true));
         Ok(())
     }
 

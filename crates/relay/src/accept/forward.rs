@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use postern_wire::limits::RECIPIENTS_MAX;
 use postern_wire::pb::from_device::Kind as FromDevice;
-use postern_wire::pb::peer_request::Kind as Request;
 use postern_wire::pb::{self, Reason};
 use postern_wire::{DeviceId, Envelope, GrantId, Lane, LinkId, RelayId, WireError};
 
@@ -133,14 +132,8 @@ impl Accepting<'_> {
         sender: DeviceId,
         kind: FromDevice,
     ) {
-        if let Some(link) = self.peers.link(relay) {
-            self.accepts.forwarded.entry(relay).or_default().insert(route.session);
-            let frame = Some(pb::FromDevice { kind: Some(kind) });
-            link.ask(
-                net,
-                Request::Forward(pb::Forward { session: route.session.0, sender: sender.to_bytes(), frame }),
-            );
-        }
+        self.accepts.forwarded.entry(relay).or_default().insert(route.session);
+        self.send_forward(net, relay, route, sender, kind);
     }
 
     fn submit(&mut self, net: &mut Sockets, route: Route, sender: DeviceId, mut submit: pb::Submit) {

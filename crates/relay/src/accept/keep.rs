@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use postern_wire::pb::peer_request::Kind as Request;
 use postern_wire::pb::{self, Reason};
 use postern_wire::{BundleId, DeviceId, Envelope, GrantId, Header, Partition, RelayId, WireError};
 
@@ -166,31 +165,20 @@ impl Accepting<'_> {
         for Batch { peer, pass_on, envelopes } in batches {
             let on_one_line = envelopes.iter().all(|(envelope, _)| self.can_vouch_for(envelope.header()));
             let opens_run = envelopes.iter().any(|(envelope, _)| self.doubts(envelope.header()));
-            let acceptances = envelopes.iter().map(|(_, acceptance)| *acceptance);
-            let Some(link) = self.peers.link_for_copies(net, peer) else {
-                acceptances.flatten().for_each(|number| {
-                    self.accepts.quorum.count_copy(number, false, &mut self.accepts.senders)
-                });
-                continue;
-            };
-            self.accepts.quorum.await_signals(peer, acceptances);
-            let envelopes = envelopes.into_iter().map(|(envelope, _)| envelope.bytes().clone()).collect();
             let Arrival { body, shared, received_at, repeat, from_member } = *arrival;
-            link.ask(
-                net,
-                Request::Copy(pb::Copy {
-                    envelopes,
-                    body: body.clone(),
-                    received_at: received_at.late.0,
-                    received_after: received_at.early.0,
-                    repeat,
-                    pass_on,
-                    shared,
-                    on_one_line,
-                    opens_run,
-                    from_member,
-                }),
-            );
+            let copy = pb::Copy {
+                envelopes: envelopes.iter().map(|(envelope, _)| envelope.bytes().clone()).collect(),
+                body: body.clone(),
+                received_at: received_at.late.0,
+                received_after: received_at.early.0,
+                repeat,
+                pass_on,
+                shared,
+                on_one_line,
+                opens_run,
+                from_member,
+            };
+            self.send_copy(net, peer, copy, &envelopes);
         }
     }
 
@@ -212,22 +200,14 @@ impl Accepting<'_> {
             return Ok(());
         }
         self.custody.mail_mut().write_chunk(self.view.now, key, upload.index, &upload.data);
+        if self.custody.mail().bodies().chunk(&key, upload.index).is_none() {
+            return Ok(());
+        }
         let mut co_custodians: Vec<_> =
             partitions.iter().flat_map(|partition| self.view.co_custodians(*partition)).collect();
         co_custodians.sort_unstable();
         co_custodians.dedup();
-        let chunk = pb::ChunkCopy {
-            sender: sender.to_bytes(),
-            bundle: upload.bundle.clone(),
-            index: upload.index,
-            data: upload.data.clone(),
-        };
-        for co_custodian in co_custodians {
-            if let Some(link) = self.peers.link_for_copies(net, co_custodian) {
-                link.ask(net, Request::Chunk(chunk.clone()));
-                self.accepts.transits.entry(co_custodian).or_default().note_sent(route, self.view.now);
-            }
-        }
+        co_custodians.into_iter().for_each(|peer| self.send_chunk(net, peer, route, key, upload.index));
         Ok(())
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! 1. `forward` takes it to a custodian of the recipient.
 //! 2. `admit` says whether it may go to the disk.
-//! 3. `keep` stores it there, and copies it to the co-custodians, unless `third_copy` holds one back. `transit` follows long bodies.
+//! 3. `keep` stores it there, and copies it to the co-custodians, unless `third_copy` holds one back. `transit` paces long bodies.
 //! 4. `copies` is their side: they store it, and signal when it is fsynced. `vouch` rides along.
 //! 5. `quorum` counts the zones that have it, and times each one's `pace`.
 //! 6. `answers` tells the sender, and later brings it the receipt. `watch` asks for those of earlier links,
@@ -27,7 +27,6 @@ use self::answers::Senders;
 use self::copies::Signals;
 use self::quorum::Quorum;
 use self::third_copy::ThirdCopies;
-use self::transit::Transit;
 use crate::custody::{Custody, Directory, Wanted};
 use crate::effect::Effects;
 use crate::fence::{Fence, Sockets};
@@ -42,7 +41,6 @@ pub(crate) struct Accepts {
     /// For each peer, the sessions whose frames its link has carried.
     forwarded: IdMap<RelayId, IdSet<LinkId>>,
     third_copies: ThirdCopies,
-    transits: IdMap<RelayId, Transit>,
     signals: IdMap<ServerLink, Signals>,
     /// Those of them with copies that have had no signal. A turn looks at no others.
     owed_signals: Vec<ServerLink>,
@@ -106,7 +104,6 @@ impl Accepts {
 impl Accepting<'_> {
     pub(crate) fn peer_lost(&mut self, net: &mut Sockets, peer: RelayId) {
         self.accepts.quorum.give_up_on(peer, &mut self.accepts.senders);
-        self.accepts.transits.remove(&peer);
         self.ask_to_resubmit(net, peer);
     }
 }

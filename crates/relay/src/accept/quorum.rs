@@ -1,6 +1,6 @@
 //! Counts the zones that have fsynced each envelope, and answers its sender once two have or cannot.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use postern_store::SyncPoint;
@@ -33,6 +33,8 @@ impl Acceptance {
 struct Copied {
     /// For each that has no signal yet, the acceptance that it counts towards.
     unsignalled: VecDeque<Option<u64>>,
+    /// The acceptances whose copies wait in the link's bulk. Envelopes are numbered as they leave.
+    unsent: BTreeSet<u64>,
     signalled: u64,
     pace: Pace,
     /// The count of failed copies when `unsignalled` was last searched for their acceptances.
@@ -44,6 +46,8 @@ pub(super) struct Quorum {
     /// Numbered from `first`. `None` once answered.
     open: VecDeque<Option<Acceptance>>,
     first: u64,
+    /// Those of them that are not.
+    under_way: usize,
     own_copies: Unsynced<u64>,
     own_counted: u64,
     own_pace: Pace,
@@ -59,7 +63,7 @@ impl Quorum {
     }
 
     pub(super) fn under_way(&self) -> usize {
-        self.open.len()
+        self.under_way
     }
 
     pub(super) fn is_open(&mut self, number: u64) -> bool {
@@ -74,6 +78,7 @@ impl Quorum {
     pub(super) fn begin(&mut self, route: Route, ticket: u64, awaited: u8, senders: &mut Senders) {
         let number = self.next_number();
         self.failed_copies += u64::from(awaited <= ZONES_NEEDED as u8);
+        self.under_way += 1;
         self.open.push_back(Some(Acceptance { route, ticket, fsynced: 0, awaited }));
         self.answer_if_decided(number, senders);
     }
@@ -84,6 +89,21 @@ impl Quorum {
 
     pub(super) fn await_signals(&mut self, peer: RelayId, acceptances: impl Iterator<Item = Option<u64>>) {
         self.copied.entry(peer).or_default().unsignalled.extend(acceptances);
+    }
+
+    /// For copies that wait in the link's bulk. Returns the way to their sender.
+    pub(super) fn await_turn(
+        &mut self,
+        peer: RelayId,
+        mut acceptances: impl Iterator<Item = u64> + Clone,
+    ) -> Option<Route> {
+        self.copied.entry(peer).or_default().unsent.extend(acceptances.clone());
+        acceptances.find_map(|number| Some(self.acceptance(number)?.as_ref()?.route))
+    }
+
+    pub(super) fn had_turn(&mut self, peer: RelayId, acceptances: Vec<Option<u64>>) {
+        let Copied { unsent, unsignalled, .. } = self.copied.entry(peer).or_default();
+        unsignalled.extend(acceptances.into_iter().map(|it| it.filter(|number| unsent.remove(number))));
     }
 
     pub(super) fn count_own_copies(&mut self, durable: SyncPoint, senders: &mut Senders) {
@@ -134,8 +154,12 @@ impl Quorum {
 
     /// The link has ended, so no signal will come.
     pub(super) fn give_up_on(&mut self, peer: RelayId, senders: &mut Senders) {
-        let unsignalled = self.copied.remove(&peer).unwrap_or_default().unsignalled;
-        unsignalled.into_iter().flatten().for_each(|number| self.count_copy(number, false, senders));
+        let Copied { unsignalled, unsent, .. } = self.copied.remove(&peer).unwrap_or_default();
+        unsignalled
+            .into_iter()
+            .flatten()
+            .chain(unsent)
+            .for_each(|number| self.count_copy(number, false, senders));
     }
 
     /// Refuses what hangs on a silent peer because the other has refused its copy or has no link, as just after a move.
@@ -144,12 +168,12 @@ impl Quorum {
         let Self { copied, open, first, failed_copies, .. } = self;
         let Some(copied) = copied.get_mut(&peer).filter(|it| it.searched_at < *failed_copies) else { return };
         copied.searched_at = *failed_copies;
-        let is_short = |number: &mut u64| {
+        let is_short = |number: &u64| {
             let acceptance = number.checked_sub(*first).and_then(|index| open.get(index as usize)?.as_ref());
             acceptance.is_some_and(Acceptance::has_no_copy_to_spare)
         };
-        let short =
-            Vec::from_iter(copied.unsignalled.iter_mut().filter_map(|number| number.take_if(is_short)));
+        let sent = copied.unsignalled.iter_mut().filter_map(|number| number.take_if(|it| is_short(it)));
+        let short = Vec::from_iter(sent.chain(copied.unsent.extract_if(.., is_short)));
         short.into_iter().for_each(|number| self.count_copy(number, false, senders));
     }
 
@@ -168,6 +192,7 @@ impl Quorum {
             open.fsynced >= ZONES_NEEDED as u8 || open.fsynced + open.awaited < ZONES_NEEDED as u8
         };
         let Some(decided) = self.acceptance(number).and_then(|it| it.take_if(is_decided)) else { return };
+        self.under_way -= 1;
         if decided.fsynced >= ZONES_NEEDED as u8 {
             self.stored += 1;
             senders.confirm(decided.route, decided.ticket);

@@ -1,54 +1,148 @@
-//! Chunks on their way to a peer. On a slow link a long body takes seconds, with its envelope and any ping behind it.
-//! So the peer answers each chunk, and the sender is told that its upload advances. Otherwise this relay would give
-//! the peer up, and the sender would upload the body again to another custodian.
+//! Which of a bundle's frames go to a peer at once, and which wait their turn as [bulk](crate::links::Bulk).
 
-use std::collections::BTreeMap;
-use std::time::Duration;
-
-use postern_wire::{BootTime, RelayId};
+use bytes::Bytes;
+use postern_wire::limits::CHUNKS_MAX;
+use postern_wire::pb::from_device::Kind as FromDevice;
+use postern_wire::pb::peer_request::Kind as Request;
+use postern_wire::{DeviceId, Envelope, RelayId, WireError, chunk_count, pb};
 
 use super::Accepting;
+use crate::custody::{BodyKey, body_key};
+use crate::fence::Sockets;
+use crate::links::{Frame, Lane, Origin};
 use crate::route::Route;
 
-/// Well within a sender's patience.
-const NEWS_INTERVAL: Duration = Duration::from_millis(250);
-/// A peer that has stalled answers no chunk.
-const UPLOADS_MAX: usize = 1_024;
+/// A longer body is bulk.
+const PROMPT_BODY_BYTES_MAX: usize = 4 << 10;
 
-/// Of the present link to one peer.
-#[derive(Default)]
-pub(super) struct Transit {
-    sent: u64,
-    arrived: u64,
-    uploads: BTreeMap<Route, Upload>,
+pub(super) fn is_bulk(envelope: &Envelope) -> bool {
+    envelope.header().body_bytes as usize > PROMPT_BODY_BYTES_MAX && envelope.wrapped_key().is_some()
 }
 
-struct Upload {
-    /// As counted by `sent`.
-    last_chunk: u64,
-    tell_at: BootTime,
-}
-
-impl Transit {
-    pub(super) fn note_sent(&mut self, route: Route, now: BootTime) {
-        self.sent += 1;
-        let upload =
-            self.uploads.entry(route).or_insert(Upload { last_chunk: 0, tell_at: now + NEWS_INTERVAL });
-        upload.last_chunk = self.sent;
-        if self.uploads.len() > UPLOADS_MAX {
-            self.uploads.pop_first();
-        }
-    }
+/// The one place that picks a lane for what a device sends.
+fn origin(sender: DeviceId, route: Option<Route>) -> Origin {
+    Origin { sender, lane: Lane::Ordinary, route }
 }
 
 impl Accepting<'_> {
-    pub(crate) fn chunk_arrived_at(&mut self, peer: RelayId) {
-        let Some(Transit { arrived, uploads, .. }) = self.accepts.transits.get_mut(&peer) else { return };
-        *arrived += 1;
-        uploads.retain(|_, upload| upload.last_chunk > *arrived);
-        for (route, upload) in uploads.iter_mut().filter(|(_, upload)| upload.tell_at <= self.view.now) {
-            upload.tell_at = self.view.now + NEWS_INTERVAL;
-            self.accepts.senders.reassure(*route);
+    /// `envelopes` are those of the copy, each with the acceptance that it counts towards.
+    pub(super) fn send_copy(
+        &mut self,
+        net: &mut Sockets,
+        peer: RelayId,
+        copy: pb::Copy,
+        envelopes: &[(Envelope, Option<u64>)],
+    ) {
+        let (quorum, acceptances) = (&mut self.accepts.quorum, envelopes.iter().map(|(_, number)| *number));
+        let bulky = envelopes.iter().find(|(envelope, _)| is_bulk(envelope)).and_then(|(envelope, _)| {
+            let header = envelope.header();
+            let key = (self.custody.directory().edge(header.grant)?.terms.sender, header.bundle());
+            Some((key, chunk_count(header.body_bytes) == 1))
+        });
+        let Some(link) = self.peers.link_with_room(net, peer, bulky.is_some()) else {
+            return acceptances
+                .flatten()
+                .for_each(|it| quorum.count_copy(it, false, &mut self.accepts.senders));
+        };
+        let request = Request::Copy(copy);
+        let waits = |(key, is_inline): &(BodyKey, bool)| {
+            if *is_inline { link.answers_marks() } else { link.bulk.has_chunks_of(key) }
+        };
+        let Some((key, is_inline)) = bulky.filter(waits) else {
+            quorum.await_signals(peer, acceptances);
+            return link.ask(net, request);
+        };
+        let route = quorum.await_turn(peer, acceptances.clone().flatten());
+        let frame = Frame { request, acceptances: acceptances.collect() };
+        if is_inline {
+            link.bulk.push_frame(self.view.now, origin(key.0, route), frame);
+        } else {
+            link.bulk.push_behind(&key, frame);
         }
+        self.send_bulk(net, peer);
+    }
+
+    pub(super) fn send_chunk(
+        &mut self,
+        net: &mut Sockets,
+        peer: RelayId,
+        route: Route,
+        key: BodyKey,
+        index: u32,
+    ) {
+        if let Some(link) = self.peers.ready(peer) {
+            link.bulk.push_chunk(self.view.now, origin(key.0, Some(route)), key, index);
+            self.send_bulk(net, peer);
+        }
+    }
+
+    /// Inside a zone there is no thin link to spare, and a forwarder can keep bulk only in its memory.
+    pub(super) fn send_forward(
+        &mut self,
+        net: &mut Sockets,
+        peer: RelayId,
+        route: Route,
+        sender: DeviceId,
+        kind: FromDevice,
+    ) {
+        let Some(link) = self.peers.link(peer) else { return };
+        let waits = !link.is_in_zone()
+            && link.answers_marks()
+            && match &kind {
+                // One without a body must stay behind its chunks.
+                FromDevice::Submit(submit) => !(1..=PROMPT_BODY_BYTES_MAX).contains(&submit.body.len()),
+                other => matches!(other, FromDevice::Upload(_)),
+            };
+        if waits && link.bulk.is_full() {
+            if let FromDevice::Submit(submit) = &kind {
+                self.accepts.senders.refuse_as_busy(route, submit);
+            }
+            return;
+        }
+        let frame = Some(pb::FromDevice { kind: Some(kind) });
+        let request =
+            Request::Forward(pb::Forward { session: route.session.0, sender: sender.to_bytes(), frame });
+        if waits {
+            link.bulk.push_frame(self.view.now, origin(sender, Some(route)), request.into());
+            self.send_bulk(net, peer);
+        } else {
+            link.ask(net, request);
+        }
+    }
+
+    fn send_bulk(&mut self, net: &mut Sockets, peer: RelayId) {
+        if let Some(link) = self.peers.link(peer) {
+            let acceptances = link.send_bulk(net, self.view.now, self.custody, peer);
+            self.accepts.quorum.had_turn(peer, acceptances);
+        }
+    }
+
+    pub(crate) fn bulk_arrived_at(&mut self, net: &mut Sockets, peer: RelayId) {
+        let waiting = self.peers.link(peer).map(|link| link.bulk.note_answer(self.view.now));
+        waiting.into_iter().flatten().for_each(|route| self.accepts.senders.reassure(route));
+        self.send_bulk(net, peer);
+    }
+
+    /// The answer to the chunk follows, and sends what this has made due.
+    pub(crate) fn take_chunk_wanted(
+        &mut self,
+        peer: RelayId,
+        wanted: &pb::ChunkCopy,
+    ) -> Result<(), WireError> {
+        if let Some(link) = self.peers.link(peer) {
+            link.bulk.go_on_from(body_key(wanted)?, wanted.index.min(CHUNKS_MAX as u32));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn chunk_read(
+        &mut self,
+        net: &mut Sockets,
+        peer: RelayId,
+        token: u64,
+        record: &Option<Bytes>,
+    ) {
+        self.peers.link(peer).into_iter().for_each(|link| link.bulk.record_arrived(token, record));
+        self.send_bulk(net, peer);
     }
 }

@@ -1,6 +1,7 @@
 //! Connections to other servers: who is on them, and whether they are alive. `peers` has those to relays, and
-//! `lease` and `feed` the two to the authority.
+//! `lease` and `feed` the two to the authority. `bulk` holds large bodies back, as far as a link's `window` asks.
 
+mod bulk;
 mod challenges;
 mod feed;
 mod followed;
@@ -9,6 +10,9 @@ mod hearsay;
 mod lease;
 mod peers;
 mod trust;
+mod window;
 
+pub(crate) use self::bulk::{Bulk, Frame, Lane, Origin};
 pub(crate) use self::lease::{Following, Uplink};
 pub(crate) use self::peers::{Caller, Peers, reply};
+pub(crate) use self::window::Window;

@@ -7,6 +7,7 @@ use postern_wire::pb::peer_request::Kind as Request;
 use postern_wire::pb::{self, Reason};
 use postern_wire::{BootTime, Hash, IdMap, IdSet, LinkId, Partition, PublicKey, RelayId, Release};
 
+use super::Bulk;
 use crate::custody::{Custody, SignedKind};
 use crate::effect::{Effect, Effects};
 use crate::fence::Sockets;
@@ -31,6 +32,8 @@ const REDIAL_DELAY_MIN: Duration = Duration::from_millis(50);
 const REDIAL_DELAY_MAX: Duration = Duration::from_secs(1);
 /// Beyond this, copies are skipped and left to a later merge.
 const BACKLOG_BYTES_MAX: usize = 24 << 20;
+/// No distance explains such a round trip.
+const CLOGGED_FROM: Duration = Duration::from_secs(1);
 
 /// A relay that this one dials.
 #[derive(Default)]
@@ -68,6 +71,9 @@ pub(crate) struct Outbound {
     is_blank: bool,
     usage: Option<pb::Usage>,
     has_skipped: bool,
+    is_in_zone: bool,
+    answers_marks: bool,
+    pub(crate) bulk: Bulk,
 }
 
 impl Outbound {
@@ -80,6 +86,35 @@ impl Outbound {
     pub(crate) fn ask(&mut self, net: &mut Sockets, request: Request) {
         self.is_in_use = true;
         net.send(self.socket, &pb::PeerRequest { kind: Some(request) });
+    }
+
+    /// Sends the bulk that there is room for, and returns the acceptances of its envelopes.
+    pub(crate) fn send_bulk(
+        &mut self,
+        net: &mut Sockets,
+        now: BootTime,
+        custody: &mut Custody,
+        peer: RelayId,
+    ) -> Vec<Option<u64>> {
+        let mut acceptances = Vec::new();
+        for frame in self.bulk.take_due(now, custody, peer) {
+            self.ask(net, frame.request);
+            acceptances.extend(frame.acceptances);
+        }
+        acceptances
+    }
+
+    pub(crate) fn is_in_zone(&self) -> bool {
+        self.is_in_zone
+    }
+
+    /// If not, only chunks can be paced.
+    pub(crate) fn answers_marks(&self) -> bool {
+        self.answers_marks
+    }
+
+    fn has_room(&self, net: &Sockets, for_bulk: bool) -> bool {
+        !(self.is_congested(net) || for_bulk && self.bulk.is_full())
     }
 
     pub(crate) fn is_congested(&self, net: &Sockets) -> bool {
@@ -158,8 +193,28 @@ impl Peers {
         self.outbound(relay).is_some_and(|link| link.is_ready)
     }
 
-    pub(crate) fn is_congested(&self, net: &Sockets, relay: RelayId) -> bool {
-        self.outbound(relay).is_some_and(|link| link.is_congested(net))
+    pub(crate) fn has_room(&self, net: &Sockets, relay: RelayId, for_bulk: bool) -> bool {
+        self.outbound(relay).is_some_and(|link| link.has_room(net, for_bulk))
+    }
+
+    /// `answering` gives the rate of repair on a link that a peer has dialled, if that link is full.
+    pub(crate) fn thin_links(
+        &self,
+        now: BootTime,
+        answering: impl Fn(ServerLink) -> Option<u64>,
+    ) -> Vec<pb::ThinLink> {
+        let thin_link = |peer: &RelayId| {
+            let callers = self.inbound.values().map(|it| it.caller).filter(|caller| caller.relay == *peer);
+            let copying = self.outbound(*peer).and_then(|link| link.bulk.window.rate_if_full(now));
+            let bytes_per_second = callers.filter_map(|caller| answering(caller.link)).chain(copying).sum();
+            let lag = self.lag(*peer).unwrap_or_default();
+            (bytes_per_second > 0 || lag >= CLOGGED_FROM).then(|| pb::ThinLink {
+                peer: peer.to_bytes(),
+                bytes_per_second,
+                round_trip_ms: lag.as_millis() as u64,
+            })
+        };
+        self.all.keys().filter_map(thin_link).collect()
     }
 
     fn outbound(&self, relay: RelayId) -> Option<&Outbound> {
@@ -168,10 +223,20 @@ impl Peers {
 
     /// If there is none, the peer is later told to merge.
     pub(crate) fn link_for_copies(&mut self, net: &Sockets, peer: RelayId) -> Option<&mut Outbound> {
+        self.link_with_room(net, peer, false)
+    }
+
+    /// Like [`Self::link_for_copies`], for a copy that may be bulk.
+    pub(crate) fn link_with_room(
+        &mut self,
+        net: &Sockets,
+        peer: RelayId,
+        of_bulk: bool,
+    ) -> Option<&mut Outbound> {
         let link = self.ready(peer)?;
-        let is_congested = link.is_congested(net);
-        link.has_skipped |= is_congested;
-        (!is_congested).then_some(link)
+        let has_room = link.has_room(net, of_bulk);
+        link.has_skipped |= !has_room;
+        has_room.then_some(link)
     }
 
     /// Sends a request that may be lost.
@@ -201,12 +266,12 @@ impl Peers {
         view.co_custodians(partition).any(|co_custodian| !self.is_healthy(co_custodian, view.now))
     }
 
-    /// Who held how much of the peer's disk at its last pong.
     /// Whether it has answered, and is not known to have lost its disk.
     pub(crate) fn has_its_disk(&self, relay: RelayId) -> bool {
         self.outbound(relay).is_some_and(|link| link.is_ready && !link.is_blank)
     }
 
+    /// Who held how much of the peer's disk at its last pong.
     pub(crate) fn usage(&self, relay: RelayId) -> Option<&pb::Usage> {
         self.outbound(relay)?.usage.as_ref()
     }
@@ -298,6 +363,9 @@ impl Peers {
                 is_blank: false,
                 usage: None,
                 has_skipped: true,
+                is_in_zone,
+                answers_marks: false,
+                bulk: Bulk::default(),
             });
             link.ping(net, view.now, self.shown.as_ref());
         }
@@ -428,6 +496,7 @@ impl Peers {
             refusing: view.accepting(custody).err().unwrap_or(Reason::Unspecified).into(),
             usage: Some(custody.mail().usage_by_sender()),
             keeps_give_ups: true,
+            answers_marks: true,
             is_blank: view.is_blank,
         };
         reply(net, link, Reply::Pong(pong));
@@ -466,7 +535,8 @@ impl Peers {
         let known = if link.is_ready { link.round_trip } else { ROUND_TRIP_GUESS };
         link.round_trip = (now - link.pinged_at).min(known + known / 4 + Duration::from_millis(1));
         link.is_refusing = pong.refusing() != Reason::Unspecified;
-        link.is_blank = pong.is_blank;
+        link.bulk.window.note_ping(now, link.pings[0]);
+        (link.is_blank, link.answers_marks) = (pong.is_blank, pong.answers_marks);
         link.is_full = pong.refusing() == Reason::DiskFull;
         link.placement_epoch = link.placement_epoch.max(pong.placement_epoch);
         (link.usage, link.awaits_pong) = (pong.usage, false);

@@ -21,6 +21,7 @@ impl Relay {
                 self.wake().bundle_kept(grant);
                 self.merges.bundle_kept(self.now);
             }
+            Effect::ChunkCopied(key) => self.repair().chunk_copied(net, key),
             Effect::Reordered(grant) => self.deliver().reorder(grant),
             Effect::RunVouchedFor(device) => self.sessions.unblock(device),
             Effect::CaughtUp(device) => self.wake().caught_up(device),

@@ -112,10 +112,9 @@ impl Relay {
             PeerRequest::Shown(shown) => self.take_shown(net, shown)?,
             PeerRequest::Forward(forward) => self.forwarded(net, caller, forward)?,
             PeerRequest::Copy(copy) => self.accept().take_copy(net, caller, copy)?,
-            PeerRequest::Chunk(chunk) => {
-                self.accept().take_chunk_copy(&chunk)?;
-                reply(net, caller.link, PeerReply::ChunkTaken(true));
-            }
+            PeerRequest::Chunk(chunk) => self.accept().take_chunk_copy(net, caller, chunk)?,
+            PeerRequest::Mark(_) => reply(net, caller.link, PeerReply::Taken(true)),
+            PeerRequest::MarkSeen(_) => self.repair().mark_seen(net, caller.link),
             PeerRequest::Receipts(copies) => self.deliver().take_receipt_copies(caller.relay, copies)?,
             PeerRequest::Summary(summary) => self.repair().take_summary(net, caller, summary)?,
             PeerRequest::Enough(_) => self.repair().cut_answers_short(net, caller.link),
@@ -167,9 +166,10 @@ impl Relay {
         match reply {
             PeerReply::Pong(pong) => self.peers.take_pong(self.now, peer, pong, &mut self.effects),
             PeerReply::Signal(signal) => self.accept().take_signal(peer, &signal)?,
-            PeerReply::ChunkTaken(_) => {
-                self.accept().chunk_arrived_at(peer);
-                self.repair().chunk_arrived_at(peer);
+            PeerReply::Taken(_) => self.accept().bulk_arrived_at(net, peer),
+            PeerReply::ChunkWanted(wanted) => self.accept().take_chunk_wanted(peer, &wanted)?,
+            PeerReply::Mark(_) => {
+                self.peers.link(peer).into_iter().for_each(|link| link.ask(net, PeerRequest::MarkSeen(true)))
             }
             PeerReply::Forwarded(forwarded) => self.accept().pass_to_device(net, forwarded),
             PeerReply::Merged(merged) => self.repair().take_merged(net, peer, merged)?,

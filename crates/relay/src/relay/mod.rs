@@ -216,6 +216,7 @@ impl Relay {
         match reader {
             Reader::Session(link) | Reader::Drain(link) => self.sessions.record_arrived(link, token, record),
             Reader::Merges(link) => self.repair().merge_record_arrived(net, link, token, record),
+            Reader::Copies(peer) => self.accept().chunk_read(net, peer, token, record),
             Reader::Sender(route) => self.accept().owed_receipt_arrived(net, route, token, record),
             Reader::Testimony => self.evidence.testifier().record_arrived(&mut self.custody, token, record),
             Reader::Redating => self.redating.arrived(&mut self.custody.mail_mut(), token, record),

@@ -50,6 +50,7 @@ impl Relay {
             sync_wait_ms: sync_wait.max(read_wait).as_millis() as u64,
             withdrawn: self.is_withdrawn,
             partitions_blank: self.replicas.count_blank(view),
+            thin_links: self.peers.thin_links(now, |link| self.merges.rate_if_full(link, now)),
             stranded: self.sessions.devices_stranded(now) as u64,
             saturated: longest_wait >= SATURATED_AFTER,
             signer_saved: self.uplink.signer_saved(durable),

@@ -13,10 +13,11 @@ use postern_wire::{
 };
 
 use super::Repairing;
+use super::bodies::Bodiless;
 use super::schedule::FULL_DISK_RETRY_DELAY;
 use super::schedule::RETRY_DELAY;
 use crate::coverage::Coverage;
-use crate::custody::{Acknowledged, Arrival, Kept, RECENT_RUNS, SignedKind, body_key};
+use crate::custody::{Acknowledged, Arrival, BodyKey, Kept, NotKept, RECENT_RUNS, SignedKind, body_key};
 use crate::effect::{Effect, MailboxCheck};
 use crate::fence::Sockets;
 use crate::work::{self, Slice};
@@ -26,8 +27,6 @@ const SUMMARY_FRAME_BYTES: usize = 256 << 10;
 const LISTING_GROWTH: usize = 32;
 /// A peer whose disk hangs ends its links long before this. One of an earlier release does not.
 const ANSWER_PATIENCE: Duration = Duration::from_secs(30);
-/// For a summary that may still wait behind this relay's own chunks, on a slow link.
-const BACKLOG_PATIENCE: Duration = Duration::from_secs(300);
 
 #[derive(Debug, Clone, Copy)]
 pub(super) enum Purpose {
@@ -51,6 +50,7 @@ pub(super) struct Merge {
     pub(super) effective_epoch: u64,
     /// Something that the peer sent could not be kept.
     is_spoiled: bool,
+    bodiless: Bodiless,
     /// The edges of which more than the recent receipts are listed, and how many.
     listed: IdMap<GrantId, usize>,
 }
@@ -112,6 +112,7 @@ impl Repairing<'_> {
                 stirred_at: self.view.now,
                 effective_epoch: self.view.effective_epoch(),
                 is_spoiled: false,
+                bodiless: Bodiless::default(),
                 listed: IdMap::default(),
             },
         )
@@ -183,9 +184,20 @@ impl Repairing<'_> {
         // The peer sends all pages of a logbook that is left out, which does no harm.
         let logbooks = FrameBudget::split(NODE_FRAME_BYTES_MAX / 4, logbooks).next().unwrap_or_default();
         let is_filling = !more && !is_whole && matches!(purpose, Purpose::Partition { .. });
-        let held_bodies = if is_filling { self.merges.bodies.names(self.custody) } else { Vec::new() };
+        let mut held_bodies = if is_filling { self.merges.bodies.names(self.custody) } else { Vec::new() };
+        held_bodies.extend(self.merges.arriving.names().take_while(|_| !more));
         let Unsent { merge, epoch, .. } = unsent;
-        let summary = pb::Summary { merge, partition, mailbox, edges, more, epoch, logbooks, held_bodies };
+        let summary = pb::Summary {
+            merge,
+            partition,
+            mailbox,
+            edges,
+            more,
+            epoch,
+            logbooks,
+            held_bodies,
+            answers_marks: true,
+        };
         link.ask(net, Request::Summary(summary));
         self.merges.unsent.extend(more.then_some(unsent));
         Some(())
@@ -203,15 +215,13 @@ impl Repairing<'_> {
         if matches!(merged.kind, Some(Part::Copy(_) | Part::Chunk(_) | Part::Receipts(_))) {
             self.merges.moved_at.insert(merge.line(), self.view.now);
         }
-        // What a peer holds may have been accepted, so any space at all will do.
-        let has_room =
-            self.custody.store().room() != Room::Full && self.replicas.get(merge.partition).is_some();
+        let has_room = self.has_room_for(merge.partition);
         let is_bulk = matches!(merge.purpose, Purpose::Partition { .. })
             && matches!(merged.kind, Some(Part::Copy(_) | Part::Chunk(_)));
         let bulk_bytes = is_bulk.then(|| merged.encoded_len());
         let is_kept = match merged.kind {
             Some(Part::End(end)) => {
-                self.end_merge(net, merged.merge, end);
+                self.take_end(net, merged.merge, end);
                 true
             }
             Some(Part::Directory(mut signed_records)) => {
@@ -230,7 +240,7 @@ impl Repairing<'_> {
                 has_room && self.custody.mail_mut().keep_chunk(self.view.now, &chunk).map(|()| true)?
             }
             Some(Part::Copy(copy)) => {
-                let is_kept = has_room && self.keep_merged(&copy)?;
+                let is_kept = has_room && self.keep_merged(&copy, Some(merged.merge))?;
                 // The log is written in order, so every accept would wait behind all that merges bring.
                 if self.custody.store().is_backed_up() {
                     self.peers.tell(net, peer, Request::Enough(pb::Resubmit {}));
@@ -304,10 +314,12 @@ impl Repairing<'_> {
         }
     }
 
-    fn keep_merged(&mut self, copy: &pb::Copy) -> Result<bool, WireError> {
+    /// Returns whether all is kept, or left for the `open` merge to keep once its body is here.
+    fn keep_merged(&mut self, copy: &pb::Copy, open: Option<u64>) -> Result<bool, WireError> {
         for bytes in &copy.envelopes {
             let envelope = Envelope::parse(bytes.clone())?;
             let edge = self.custody.directory().edge(envelope.header().grant);
+            let sender = edge.map(|edge| edge.terms.sender);
             if edge.is_none_or(|edge| self.view.gate.ended(&edge.terms).is_none()) {
                 let arrival = Arrival { repeat: true, ..Arrival::of_copy(copy) };
                 if self.custody.mail_mut().take_earlier_arrival(envelope.header(), arrival.received_at) {
@@ -324,6 +336,14 @@ impl Repairing<'_> {
                             Duration::ZERO,
                         ));
                     }
+                    Err(NotKept::BodyMissing { .. }) => {
+                        let merge = open.and_then(|id| self.merges.asked.get_mut(&id));
+                        let Some((merge, sender)) = merge.zip(sender) else { return Ok(false) };
+                        let header = envelope.header();
+                        let alone =
+                            pb::Copy { envelopes: vec![bytes.clone()], body: Default::default(), ..*copy };
+                        merge.bodiless.push((sender, header.bundle()), header.body_bytes, alone);
+                    }
                     Err(_) => return Ok(false),
                 }
             }
@@ -331,8 +351,44 @@ impl Repairing<'_> {
         Ok(true)
     }
 
-    fn end_merge(&mut self, net: &mut Sockets, id: u64, end: pb::MergeEnd) {
-        let Some(mut merge) = self.merges.asked.remove(&id) else { return };
+    fn take_end(&mut self, net: &mut Sockets, id: u64, end: pb::MergeEnd) {
+        let Some(merge) = self.merges.asked.remove(&id) else { return };
+        if merge.bodiless.is_empty() || merge.is_spoiled || !(end.complete || end.more) {
+            self.end_merge(net, merge, end);
+        } else {
+            self.merges.awaiting_bodies.push((merge, end));
+            self.end_merges_that_await_bodies(net);
+        }
+    }
+
+    pub(crate) fn chunk_copied(&mut self, net: &mut Sockets, key: BodyKey) {
+        self.merges.arriving.note(key, self.view.now);
+        // By the next tick, a receipt may have freed the body again.
+        if self.merges.awaiting_bodies.iter().any(|(merge, _)| merge.bodiless.has_all_of(self.custody, &key))
+        {
+            self.end_merges_that_await_bodies(net);
+        }
+    }
+
+    /// If a body has stopped coming, the peer is asked again, and then sends it.
+    pub(super) fn end_merges_that_await_bodies(&mut self, net: &mut Sockets) {
+        let is_over = |(merge, _): &mut (Merge, _)| !merge.bodiless.are_arriving(self.custody, self.view.now);
+        for (mut merge, end) in Vec::from_iter(self.merges.awaiting_bodies.extract_if(.., is_over)) {
+            let (has_room, mut is_kept) = (self.has_room_for(merge.partition), true);
+            for copy in merge.bodiless.take() {
+                is_kept &= has_room && self.keep_merged(&copy, None).unwrap_or(false);
+            }
+            let end = if is_kept { end } else { pb::MergeEnd { complete: false, more: true, ..end } };
+            self.end_merge(net, merge, end);
+        }
+    }
+
+    /// What a peer holds may have been accepted, so any space at all will do.
+    fn has_room_for(&self, partition: Partition) -> bool {
+        self.custody.store().room() != Room::Full && self.replicas.get(partition).is_some()
+    }
+
+    fn end_merge(&mut self, net: &mut Sockets, mut merge: Merge, end: pb::MergeEnd) {
         if let Some(replica) = self.replicas.get_mut(merge.partition) {
             replica.note_peers_revocation(end.revocation);
         }
@@ -344,7 +400,6 @@ impl Repairing<'_> {
         }
         match merge.purpose {
             Purpose::Partition { .. } if has_more && end.unsure.is_empty() => {
-                self.measure_link(&merge);
                 self.retry_merge(&merge, Duration::ZERO)
             }
             _ if has_more
@@ -379,14 +434,8 @@ impl Repairing<'_> {
     /// A partition has one merge at a time, so a peer that answers only pings would keep the others from being asked.
     pub(super) fn leave_mute_peers(&mut self, net: &mut Sockets) {
         let is_long_ago = |at: &BootTime| self.view.now - *at >= ANSWER_PATIENCE;
-        let may_be_behind_chunks = |merge: &Merge| {
-            self.view.now - merge.stirred_at < BACKLOG_PATIENCE
-                && !self.merges.chunk_taken_at.get(&merge.peer).is_none_or(is_long_ago)
-        };
         let is_stalled = |merge: &&Merge| {
-            is_long_ago(&merge.stirred_at)
-                && !may_be_behind_chunks(merge)
-                && self.merges.moved_at.get(&merge.line()).is_none_or(is_long_ago)
+            is_long_ago(&merge.stirred_at) && self.merges.moved_at.get(&merge.line()).is_none_or(is_long_ago)
         };
         if let Some(peer) = self.merges.asked.values().find(is_stalled).map(|merge| merge.peer) {
             tracing::warn!(?peer, "a peer leaves a merge unanswered");
@@ -394,15 +443,12 @@ impl Repairing<'_> {
         }
     }
 
-    pub(crate) fn chunk_arrived_at(&mut self, peer: RelayId) {
-        self.merges.chunk_taken_at.insert(peer, self.view.now);
-    }
-
     pub(super) fn abandon_merges_from(&mut self, peer: RelayId) {
         self.merges.moved_at.retain(|line, _| line.peer != peer);
-        self.merges.chunk_taken_at.remove(&peer);
         self.merges.forged.remove(&peer);
-        let abandoned: Vec<_> = self.merges.asked.extract_if(.., |_, merge| merge.peer == peer).collect();
-        abandoned.into_iter().for_each(|(_, merge)| self.conclude_merge(merge, None));
+        let asked = self.merges.asked.extract_if(.., |_, merge| merge.peer == peer).map(|(_, merge)| merge);
+        let answered = self.merges.awaiting_bodies.extract_if(.., |(merge, _)| merge.peer == peer);
+        let abandoned = Vec::from_iter(asked.chain(answered.map(|(merge, _)| merge)));
+        abandoned.into_iter().for_each(|merge| self.conclude_merge(merge, None));
     }
 }

@@ -11,7 +11,7 @@ mod serve;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use postern_wire::GrantId;
-use postern_wire::{BootTime, DeviceId, Entropy, IdMap, Partition, RelayId};
+use postern_wire::{BootTime, DeviceId, Entropy, IdMap, Partition, RelayId, pb};
 
 use self::hand_off::HandOff;
 use self::merge::{Line, Merge, Unsent};
@@ -32,7 +32,8 @@ pub(crate) struct Merges {
     unsent: VecDeque<Unsent>,
     /// When each line of answers last brought a record.
     moved_at: BTreeMap<Line, BootTime>,
-    chunk_taken_at: BTreeMap<RelayId, BootTime>,
+    /// Merges that are answered in full, but for bodies that come another way.
+    awaiting_bodies: Vec<(Merge, pb::MergeEnd)>,
     /// The mailboxes that are being compared with each peer, and the latest check that waits for that to end.
     comparing: BTreeMap<(RelayId, DeviceId), Option<MailboxCheck>>,
     /// The forged receipts that each peer holds, as pairs of run and sequence number. Summaries to that peer list them,
@@ -46,6 +47,7 @@ pub(crate) struct Merges {
     questions: VecDeque<Question>,
     hand_off: HandOff,
     bodies: bodies::MergedBodies,
+    arriving: bodies::ArrivingBodies,
     milestones: milestones::Milestones,
     /// Bundles, since the boot.
     repaired: u64,
@@ -71,6 +73,11 @@ impl Merges {
         self.repaired
     }
 
+    /// See [`crate::links::Window::rate_if_full`].
+    pub(crate) fn rate_if_full(&self, link: ServerLink, now: BootTime) -> Option<u64> {
+        self.serving.get(&link)?.window.as_ref()?.rate_if_full(now)
+    }
+
     pub(crate) fn caller_left(&mut self, link: ServerLink) {
         self.serving.remove(&link);
         self.questions.retain(|question| question.link != link);
@@ -81,6 +88,8 @@ impl Repairing<'_> {
     pub(crate) fn tick(&mut self, net: &mut Sockets) {
         self.merges.wake();
         self.leave_mute_peers(net);
+        self.merges.arriving.forget_ended(self.custody, self.view.now);
+        self.end_merges_that_await_bodies(net);
         self.ask_for_receipts_if_full(net);
         self.hand_off(net);
         self.note_milestone();

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use postern_store::Room;
-use postern_wire::IdMap;
 use postern_wire::pb::Reason;
 use postern_wire::pb::peer_request::Kind as Request;
 use postern_wire::{BootTime, Partition, RelayId};
@@ -15,8 +14,7 @@ use crate::fence::Sockets;
 use crate::replicas::{Due, Replica};
 use crate::unsynced::Unsynced;
 
-/// Partitions at a time, in each lane. Each answer is short, so this bounds what repair can put in front of live
-/// traffic.
+/// Partitions at a time, in each lane.
 const PARTITION_MERGES_MAX: usize = 12;
 /// A move, unlike a repair, is in no hurry: it brings one answer at a time, and this much a second at most.
 const MOVE_BYTES_PER_SECOND: u32 = 16 << 20;
@@ -30,10 +28,6 @@ const UNWHOLE_INTERVAL: Duration = Duration::from_secs(2);
 /// Finds the third copies that every other rule has missed.
 const ROUTINE_INTERVAL: Duration = Duration::from_secs(120);
 const FULL_DISK_INTERVAL: Duration = Duration::from_secs(20);
-/// Signals and comparisons wait behind the answers that are on a link. So on a slow one, no more copies fill at a
-/// time than it carries in this span. That is forgotten once no answer has been cut short for a while.
-const QUEUE_TIME_MAX: Duration = Duration::from_millis(500);
-const WIDTH_MEMORY: Duration = Duration::from_secs(5);
 /// Each try brings bundles that there is no room for.
 pub(super) const FULL_DISK_RETRY_DELAY: Duration = Duration::from_secs(5);
 
@@ -63,8 +57,6 @@ pub(super) struct Schedule {
     /// The count of accepted bundles, and when it last rose.
     traffic: (u64, BootTime),
     ask_for_receipts_at: Option<BootTime>,
-    /// How many copies may fill from each peer at a time, and when that was measured.
-    widths: IdMap<RelayId, (usize, BootTime)>,
 }
 
 impl Schedule {
@@ -121,10 +113,6 @@ impl Repairing<'_> {
             is_idle || !self.is_moving_in(*partition) || std::mem::take(&mut may_move)
         });
         for (_, partition, index) in startable {
-            let filling = self.replicas.get(partition).filter(|replica| !replica.is_whole());
-            if filling.is_some_and(|replica| self.is_link_filled(replica.due[index].peer)) {
-                continue;
-            }
             let Some(replica) = self.replicas.get_mut(partition) else { continue };
             let lane = &mut self.merges.schedule.running[Lane::of(replica) as usize];
             if lane.len() == PARTITION_MERGES_MAX {
@@ -135,27 +123,6 @@ impl Repairing<'_> {
                 (*replica.running.insert(replica.due.swap_remove(index)), replica.generation);
             self.ask_to_merge(net, due.peer, partition, Purpose::Partition { generation });
         }
-    }
-
-    fn filling_from(&self, peer: RelayId) -> usize {
-        let running = self.merges.schedule.running[Lane::Filling as usize].iter();
-        running
-            .filter_map(|partition| self.replicas.get(*partition)?.running)
-            .filter(|due| due.peer == peer)
-            .count()
-    }
-
-    fn is_link_filled(&self, peer: RelayId) -> bool {
-        let width =
-            self.merges.schedule.widths.get(&peer).filter(|(_, at)| self.view.now - *at < WIDTH_MEMORY);
-        width.is_some_and(|(width, _)| self.filling_from(peer) >= *width)
-    }
-
-    /// For a merge whose answer was as long as one can be.
-    pub(super) fn measure_link(&mut self, merge: &Merge) {
-        let each = (self.view.now - merge.began) / self.filling_from(merge.peer).max(1) as u32;
-        let width = QUEUE_TIME_MAX.as_micros() / each.as_micros().max(1);
-        self.merges.schedule.widths.insert(merge.peer, ((width as usize).max(1), self.view.now));
     }
 
     pub(super) fn ask_for_receipts_if_full(&mut self, net: &mut Sockets) {

@@ -7,7 +7,9 @@ use postern_store::Urgency;
 use postern_wire::FrameBudget;
 use postern_wire::pb::merged::Kind as Part;
 use postern_wire::pb::peer_reply::Kind as Reply;
-use postern_wire::{DeviceId, GrantId, IdMap, IdSet, Message, Partition, Place, WireError, pb};
+use postern_wire::{
+    BootTime, DeviceId, GrantId, IdMap, IdSet, Message, Partition, Place, RelayId, WireError, pb,
+};
 
 use super::Repairing;
 use super::bodies::name_of;
@@ -17,7 +19,7 @@ use crate::custody::{
     TIMES_A_FRAME, chunk_data, receipt_data, run_key,
 };
 use crate::fence::Sockets;
-use crate::links::{Caller, reply};
+use crate::links::{Bulk, Caller, Window, reply};
 use crate::route::ServerLink;
 use crate::work::{self, Slice};
 
@@ -26,8 +28,10 @@ const ANSWER_BYTES: usize = 512 << 10;
 /// A large summary earns a longer answer, or most of a repair would be spent on summaries.
 const ANSWER_BYTES_PER_SUMMARY_BYTE: usize = 16;
 const RECEIPT_BYTES_USUAL: usize = 128;
-/// What may be read or queued ahead on one link. Signals wait behind it.
-const WINDOW_BYTES: usize = 256 << 10;
+/// A longer answer is bulk: it is paced, and shorter ones pass it.
+const SHORT_ANSWER_BYTES_MAX: usize = 8 << 10;
+/// What may be read or queued ahead on one link.
+const AHEAD_BYTES: usize = 256 << 10;
 /// A mailbox of which no more is missing is read ahead of drains and repair.
 const PROMPT_ITEMS_MAX: usize = 64;
 /// The edges that one answer asks to hear more of.
@@ -64,11 +68,43 @@ struct Answer {
 pub(super) struct Serving {
     /// Summaries of which more frames are to come.
     partial: BTreeMap<u64, Theirs>,
-    /// Mailboxes, for which a device is waiting, come before partitions.
-    mailboxes: VecDeque<Answer>,
-    partitions: VecDeque<Answer>,
+    /// For mailboxes, and for partitions. A device is waiting for the first, whose reads go ahead.
+    short: [VecDeque<Answer>; 2],
+    /// Likewise. The two take turns at the window.
+    long: [VecDeque<Answer>; 2],
+    first_at_window: usize,
+    /// Absent if the asker answers no marks.
+    pub(super) window: Option<Window>,
     /// A slice ended while the link had room for more, and the next turn goes on.
     is_cut_short: bool,
+}
+
+impl Serving {
+    fn lines(&mut self) -> impl Iterator<Item = &mut VecDeque<Answer>> {
+        self.short.iter_mut().chain(&mut self.long)
+    }
+}
+
+/// Where an answer goes, and how much of it may go now.
+struct Outlet<'a> {
+    link: ServerLink,
+    now: BootTime,
+    slice: Slice,
+    window: Option<&'a mut Window>,
+}
+
+impl Outlet<'_> {
+    fn room(&mut self, net: &Sockets) -> usize {
+        let paced = self.window.as_mut().map_or(usize::MAX, |window| window.room(self.now));
+        AHEAD_BYTES.saturating_sub(net.backlog(self.link.id())).min(paced)
+    }
+
+    fn mark(&mut self, net: &mut Sockets, bytes: usize) {
+        if let Some(window) = self.window.as_mut().filter(|_| bytes > 0) {
+            window.note_sent(self.now, bytes);
+            reply(net, self.link, Reply::Mark(true));
+        }
+    }
 }
 
 /// The edges of a summary's frames, and how long those were.
@@ -81,6 +117,7 @@ struct Theirs {
 /// A whole summary, and as much of its answer as is planned.
 pub(super) struct Question {
     pub(super) link: ServerLink,
+    asker: RelayId,
     /// The last frame, without its edges.
     summary: pb::Summary,
     theirs: Theirs,
@@ -103,6 +140,9 @@ impl Repairing<'_> {
         mut summary: pb::Summary,
     ) -> Result<(), WireError> {
         let serving = self.merges.serving.entry(link).or_default();
+        if summary.answers_marks {
+            serving.window.get_or_insert_default();
+        }
         let mut theirs = serving.partial.remove(&summary.merge).unwrap_or_default();
         theirs.bytes += summary.encoded_len();
         for edge in work::counted(std::mem::take(&mut summary.edges).into_iter()) {
@@ -128,7 +168,8 @@ impl Repairing<'_> {
         let coverage = self.replicas.coverage(self.view, partition).filter(|_| is_for_custodian);
         let room = ANSWER_BYTES.max(theirs.bytes * ANSWER_BYTES_PER_SUMMARY_BYTE);
         let plan = Plan { room, their_bodies: summary.held_bodies.drain(..).collect(), ..Plan::default() };
-        let question = Question { link, summary, theirs, coverage, unplanned: grants.into_iter(), plan };
+        let question =
+            Question { link, asker, summary, theirs, coverage, unplanned: grants.into_iter(), plan };
         self.plan_some(net, question, Slice::begin());
         Ok(())
     }
@@ -161,6 +202,7 @@ impl Repairing<'_> {
                     edge,
                     theirs.as_ref(),
                     self.view.gate.ended(&edge.terms).is_some(),
+                    self.peers.link(question.asker).map(|link| &mut link.bulk),
                 );
             }
             if slice.is_over() {
@@ -168,12 +210,13 @@ impl Repairing<'_> {
             }
         }
         let (link, is_for_partition) = (question.link, question.summary.mailbox.is_empty());
+        let is_long = question.plan.bytes > SHORT_ANSWER_BYTES_MAX;
         let mut answer = self.begin_answer(net, question);
         if answer.items.is_empty() {
             self.end_answer(net, link, &mut answer);
         } else if let Some(serving) = self.merges.serving.get_mut(&link) {
-            let Serving { mailboxes, partitions, .. } = serving;
-            if is_for_partition { partitions } else { mailboxes }.push_back(answer);
+            let lines = if is_long { &mut serving.long } else { &mut serving.short };
+            lines[usize::from(is_for_partition)].push_back(answer);
             self.serve_merges(net, link);
         }
     }
@@ -252,8 +295,8 @@ impl Repairing<'_> {
     }
 
     pub(crate) fn cut_answers_short(&mut self, net: &mut Sockets, link: ServerLink) {
-        let Some(Serving { mailboxes, partitions, .. }) = self.merges.serving.get_mut(&link) else { return };
-        for answer in Vec::from_iter(mailboxes.drain(..).chain(partitions.drain(..))) {
+        let Some(serving) = self.merges.serving.get_mut(&link) else { return };
+        for answer in Vec::from_iter(serving.lines().flat_map(|line| line.drain(..))) {
             self.end_answer(net, link, &mut Answer { more: true, ..answer });
         }
     }
@@ -266,25 +309,38 @@ impl Repairing<'_> {
         record: &Option<Bytes>,
     ) {
         let Some(serving) = self.merges.serving.get_mut(&link) else { return };
-        let Serving { mailboxes, partitions, .. } = serving;
-        mailboxes
-            .front_mut()
-            .into_iter()
-            .chain(partitions.front_mut())
+        serving
+            .lines()
+            .filter_map(VecDeque::front_mut)
             .for_each(|answer| answer.reading.arrived(token, record));
         self.serve_merges(net, link);
+    }
+
+    pub(crate) fn mark_seen(&mut self, net: &mut Sockets, link: ServerLink) {
+        if let Some(Serving { window: Some(window), first_at_window, .. }) =
+            self.merges.serving.get_mut(&link)
+        {
+            window.note_answer(self.view.now);
+            *first_at_window ^= usize::from(window.room(self.view.now) > 0);
+            self.serve_merges(net, link);
+        }
     }
 
     pub(crate) fn serve_merges(&mut self, net: &mut Sockets, link: ServerLink) {
         let mut finished = Vec::new();
         let Some(serving) = self.merges.serving.get_mut(&link).filter(|it| !it.is_cut_short) else { return };
         let slice = Slice::begin();
-        for lane in [&mut serving.mailboxes, &mut serving.partitions] {
+        let mut serve = |line: &mut VecDeque<Answer>, window: Option<&mut Window>| {
+            let mut outlet = Outlet { link, now: self.view.now, slice, window };
             while let Some(answer) =
-                lane.pop_front_if(|answer| answer.advance(net, link, self.custody, slice))
+                line.pop_front_if(|answer| answer.advance(net, &mut outlet, self.custody))
             {
                 finished.push(answer);
             }
+        };
+        serving.short.iter_mut().for_each(|line| serve(line, None));
+        for line in [serving.first_at_window, 1 - serving.first_at_window] {
+            serve(&mut serving.long[line], serving.window.as_mut());
         }
         serving.is_cut_short = slice.is_over();
         finished.iter_mut().for_each(|answer| self.end_answer(net, link, answer));
@@ -293,11 +349,14 @@ impl Repairing<'_> {
 
 impl Answer {
     /// Sends what the link has room for. Returns whether all is sent.
-    fn advance(&mut self, net: &mut Sockets, link: ServerLink, custody: &mut Custody, slice: Slice) -> bool {
+    fn advance(&mut self, net: &mut Sockets, outlet: &mut Outlet, custody: &mut Custody) -> bool {
+        let Outlet { link, slice, .. } = *outlet;
         loop {
+            let unsent = self.reading.bytes();
             self.send_what_is_read(net, link);
+            outlet.mark(net, unsent - self.reading.bytes());
             let count = self.items.len();
-            while self.reading.bytes() + net.backlog(link.id()) < WINDOW_BYTES
+            while self.reading.bytes() < outlet.room(net)
                 && !slice.is_over()
                 && let Some(item) = self.items.pop_front()
             {
@@ -387,6 +446,8 @@ impl Answer {
 #[derive(Default)]
 struct Plan {
     room: usize,
+    /// Of its receipts and bundles.
+    bytes: usize,
     more: bool,
     directory: pb::Directory,
     carded: IdSet<DeviceId>,
@@ -402,7 +463,15 @@ struct Plan {
 }
 
 impl Plan {
-    fn add(&mut self, custody: &Custody, edge: &Edge, theirs: Option<&pb::EdgeSummary>, has_ended: bool) {
+    /// `copies` are on their way to the asker.
+    fn add(
+        &mut self,
+        custody: &Custody,
+        edge: &Edge,
+        theirs: Option<&pb::EdgeSummary>,
+        has_ended: bool,
+        mut copies: Option<&mut Bulk>,
+    ) {
         let Some(queue) = &edge.queue else { return };
         let (nothing, count, grant) = (pb::EdgeSummary::default(), self.items.len(), edge.terms.grant);
         let summary = theirs.unwrap_or(&nothing);
@@ -417,11 +486,14 @@ impl Plan {
             }
             self.items.push_back(Item::Receipt(grant, run));
             self.room = self.room.saturating_sub(RECEIPT_BYTES_USUAL);
+            self.bytes += RECEIPT_BYTES_USUAL;
         }
         for (place, entry) in queue.missing_from(summary).filter(|_| !has_ended) {
             let long_body = entry.body().filter(|body| {
+                let key = custody.mail().bodies().get(*body).key;
                 custody.mail().small_body(&entry).is_none()
-                    && !self.their_bodies.contains(&name_of(custody.mail().bodies().get(*body).key))
+                    && !copies.as_mut().is_some_and(|copies| copies.hurry(key))
+                    && !self.their_bodies.contains(&name_of(key))
             });
             // Envelopes that share a long body travel with it, or it would be sent again for each.
             if self.room == 0 && long_body.is_none_or(|body| !self.bodies.contains(&body)) {
@@ -438,6 +510,7 @@ impl Plan {
             }
             self.items.push_back(Item::Bundle(grant, place));
             self.room = self.room.saturating_sub(bytes as usize);
+            self.bytes += bytes as usize;
         }
         for (start, count) in queue.unchecked_in(summary) {
             self.times.extend((0..count).step_by(TIMES_A_FRAME as usize).map(|done| {

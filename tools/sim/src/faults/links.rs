@@ -2,6 +2,7 @@ use super::{any_nodes, any_relay, fault_span, undo_after};
 use crate::clock::{MS, Micros, SECOND};
 use crate::world::World;
 use crate::world::hosts::{AUTHORITIES, HostId};
+use crate::world::orders::LONG;
 
 /// Some nodes against the rest. Phones reach both sides.
 pub(super) fn partition(world: &mut World) -> bool {
@@ -34,6 +35,20 @@ pub(super) fn delay(world: &mut World) -> bool {
         if world.dice.percent(50) { world.dice.spread(50 * MS..3 * SECOND) } else { fault_span(world) };
     let (paths, span) = (any_paths(world), fault_span(world));
     slow(world, paths, extra.min(14 * SECOND), span);
+    true
+}
+
+/// The bodies take some seconds on each link, so other faults find them under way.
+pub(super) fn thin(world: &mut World) -> bool {
+    let (rate, span) = (world.dice.spread(50_000..200_000), fault_span(world));
+    tracing::info!("LIMIT to {rate} bytes a second between zones, for {span} µs");
+    world.net.paths.limit_between_zones(rate);
+    undo_after(world, span, |world| world.net.paths.limit_between_zones(0));
+    for _ in 0..world.dice.within(1..4) {
+        let Some((edge, to)) = world.any_recipients() else { break };
+        let bytes = if world.dice.percent(30) { 10_000 } else { world.dice.within(20_000..2 * rate) };
+        world.send_bytes(edge.from, &to, LONG, bytes as usize);
+    }
     true
 }
 

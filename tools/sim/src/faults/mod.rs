@@ -41,6 +41,7 @@ pub(crate) const ALL: &[Fault] = &[
     Fault("partial or one-way cut", links::cut_paths),
     Fault("cut from the authority", links::cut_from_authority),
     Fault("delay", links::delay),
+    Fault("large bodies on thin links", links::thin),
     Fault("link reset", links::reset),
     Fault("link lost in silence", links::lose_silently),
     Fault("calls replayed", calls::replay),

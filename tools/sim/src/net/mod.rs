@@ -321,7 +321,11 @@ impl Internet {
                 self.woken.push(from);
             }
             self.sockets[peer].unread_bytes += frame.len();
-            let at = self.arrival(id, peer) + sending;
+            let queueing = match self.sockets[id].service {
+                Service::Device | Service::Admin => 0,
+                _ => self.paths.enqueue(from, to, self.now, frame.len()),
+            };
+            let at = self.arrival(id, peer) + sending + queueing;
             self.sockets[id].arriving = at - sending..at;
             self.carry(peer, at, Incoming::Frame(frame));
         }

@@ -1,7 +1,7 @@
 //! Which host reaches which, and how soon.
 
 use super::hosts::{HostId, ZONES};
-use crate::clock::{MS, Micros};
+use crate::clock::{MS, Micros, SECOND};
 use crate::dice::Dice;
 
 #[derive(Clone, Copy, Default)]
@@ -14,6 +14,11 @@ struct Path {
 pub(crate) struct Paths {
     zone_delays: [[Micros; ZONES.len()]; ZONES.len()],
     jitter: Micros,
+    /// Of each way between two zones. 0 is unlimited.
+    bytes_a_second: u64,
+    /// When each way's router will have passed on all that it has. It drops nothing.
+    queued_until: [[Micros; ZONES.len()]; ZONES.len()],
+    pub(crate) carried_between_zones: u64,
     zones: Vec<usize>,
     paths: Vec<Vec<Path>>,
 }
@@ -26,7 +31,16 @@ impl Paths {
                 |to| if from == to { dice.within(50..500) } else { dice.within(far / 3..far) },
             )
         });
-        Self { zone_delays, jitter: dice.spread(20..20 * MS), zones: Vec::new(), paths: Vec::new() }
+        let (bytes_a_second, queued_until, zones, paths) = Default::default();
+        Self {
+            zone_delays,
+            jitter: dice.spread(20..20 * MS),
+            bytes_a_second,
+            queued_until,
+            carried_between_zones: 0,
+            zones,
+            paths,
+        }
     }
 
     pub(crate) fn set_round_trips(&mut self, between_zones: [[Micros; ZONES.len()]; ZONES.len()]) {
@@ -53,6 +67,20 @@ impl Paths {
     pub(crate) fn delay(&self, from: HostId, to: HostId, dice: &mut Dice) -> Micros {
         let usual = self.zone_delays[self.zones[from]][self.zones[to]];
         usual + dice.within(0..self.jitter) + self.paths[from][to].extra_delay
+    }
+
+    pub(crate) fn limit_between_zones(&mut self, bytes_a_second: u64) {
+        self.bytes_a_second = bytes_a_second;
+    }
+
+    /// Gives a node's frame to the router, and returns how long it stays there.
+    pub(super) fn enqueue(&mut self, from: HostId, to: HostId, now: Micros, bytes: usize) -> Micros {
+        let (from, to) = (self.zones[from], self.zones[to]);
+        let sending = (bytes as u64 * SECOND).checked_div(self.bytes_a_second).filter(|_| from != to);
+        self.carried_between_zones += if from == to { 0 } else { bytes as u64 };
+        let until = &mut self.queued_until[from][to];
+        *until = now.max(*until) + sending.unwrap_or(0);
+        *until - now
     }
 
     pub(crate) fn cut(&mut self, from: HostId, to: HostId) {

@@ -114,6 +114,29 @@ pub(super) fn silent_death(world: &mut World) -> Option<()> {
     end(world, &phones)
 }
 
+/// The 4 MB are in one bundle, or in many.
+pub(super) fn thin_links(world: &mut World) -> Option<()> {
+    const BYTES: u64 = 4_000_000;
+    let (relays_a_zone, count) = (world.dice.one_of([1, 3]), world.dice.one_of([1, 1, 20, 250]));
+    let phones = begin(world, relays_a_zone)?;
+    world.net.paths.limit_between_zones(10_000_000 / 8);
+    let ((senders, others), since) = (phones.split_at(ZONES.len()), world.now());
+    let carried = world.net.paths.carried_between_zones;
+    for (&sender, &to) in senders.iter().zip(&phones[1..]) {
+        (0..count).for_each(|_| world.send_bytes(sender, &[to], LONG, (BYTES / count) as usize));
+    }
+    traffic(world, others, 10 * SECOND)?;
+    world.run_for(2 * SECOND).then_some(())?;
+    time_bundles(world, since, others, Stage::Accepted, SECOND)?;
+    time_bundles(world, since, others, Stage::Delivered, SECOND)?;
+    time_bundles(world, since, senders, Stage::Accepted, 10 * SECOND)?;
+    let percent = 100 * (world.net.paths.carried_between_zones - carried) / (BYTES * senders.len() as u64);
+    if percent > 210 {
+        world.fail("wasteful", format!("the links between zones have carried {percent}% of the bodies"));
+    }
+    end(world, &phones)
+}
+
 #[derive(Clone, Copy)]
 pub(super) enum Load {
     Quiet,

@@ -40,6 +40,8 @@ pub enum Scene {
     BusySlowMiddleDisk,
     /// The slow link, under that load
     BusySlowMiddleLink,
+    /// Three phones each send 4 MB, with 10 Mbit/s between the zones
+    ThinLinks,
     /// A phone leaves its mission while a new grant for its revoked edge is under way
     OvertakenGrant,
 }
@@ -59,6 +61,7 @@ impl Scene {
             Self::BusySlowMiddleDisk => failover::slow_middle_disk(world, failover::Load::Busy),
             Self::SlowMiddleLink => failover::slow_middle_link(world, failover::Load::Quiet),
             Self::BusySlowMiddleLink => failover::slow_middle_link(world, failover::Load::Busy),
+            Self::ThinLinks => failover::thin_links(world),
             Self::OvertakenGrant => overtaken_grant(world),
         }?;
         world.observer.record(Event::Settled { at: unix(world.now()), timed_out: false });

@@ -44,6 +44,12 @@ impl World {
         self.send_with_id(host, to, validity);
     }
 
+    pub(crate) fn send_bytes(&mut self, host: HostId, to: &[HostId], validity: Micros, bytes: usize) {
+        let mut draft = self.draft(self.named(to), validity);
+        draft.payload.resize(bytes, b'.');
+        self.queue(host, &draft);
+    }
+
     pub(crate) fn send_with_id(&mut self, host: HostId, to: &[HostId], validity: Micros) -> Option<BundleId> {
         let draft = self.draft(self.named(to), validity);
         self.queue(host, &draft).map(|sent| sent.id)

@@ -6,6 +6,7 @@
 mod conditions;
 mod devices;
 pub(super) mod disks;
+mod links;
 mod missions;
 mod naming;
 mod network;

@@ -9,7 +9,7 @@ use super::conditions::Conditions;
 use super::disks;
 use super::naming::{names, some, subject};
 use super::survey::Survey;
-use super::{View, silence};
+use super::{View, links, silence};
 use crate::leader::wording::{argument, count, problem};
 use crate::state::Relay;
 
@@ -64,6 +64,7 @@ pub(super) fn problems(view: View, survey: &Survey, conditions: &Conditions) -> 
     }
     problems.extend(unplaced(view));
     problems.extend(saturated(view));
+    problems.extend(links::thin(view));
     problems.extend(stranded(view));
     problems.extend(wakes_failing(view));
     let cuts: Vec<_> = conditions.other_cuts().collect();

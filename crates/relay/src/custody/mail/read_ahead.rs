@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use postern_store::{Location, Urgency};
-use postern_wire::{IdMap, LinkId};
+use postern_wire::{IdMap, LinkId, RelayId};
 
 use super::MailWriter;
 use crate::route::{Route, ServerLink};
@@ -17,6 +17,8 @@ pub(crate) enum Reader {
     /// A session, for its backlog.
     Drain(LinkId),
     Merges(ServerLink),
+    /// For the chunks that a peer has yet to get.
+    Copies(RelayId),
     /// For the receipts that a sender is owed.
     Sender(Route),
     Expiry,
@@ -27,7 +29,7 @@ pub(crate) enum Reader {
 impl Reader {
     fn urgency(self) -> Urgency {
         match self {
-            Self::Session(_) | Self::Sender(_) => Urgency::Prompt,
+            Self::Session(_) | Self::Sender(_) | Self::Copies(_) => Urgency::Prompt,
             Self::Drain(_) => Urgency::Drain,
             Self::Merges(_) | Self::Expiry | Self::Redating | Self::Testimony => Urgency::Background,
         }

@@ -1,0 +1,285 @@
+//! The bulk that waits for one link's [`Window`]. All other frames pass it.
+//!
+//! Each sender has a line in each [`Lane`], and the lines take turns. So nobody waits for another's backlog, and a
+//! sender gains a bounded share by its choice of lane. A long body waits on the disk, and is read as its turns come.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use postern_wire::pb::peer_request::Kind as Request;
+use postern_wire::{BootTime, DeviceId, RelayId, pb};
+
+use super::window::Window;
+use crate::custody::{BodyKey, Custody, ReadAhead, Reader, chunk_data};
+use crate::route::Route;
+
+/// Of frames that wait in memory. It is what one device may have unanswered.
+const FRAME_BYTES_MAX: usize = 32 << 20;
+const READ_AHEAD_BYTES: usize = 1 << 20;
+/// Well within a sender's patience.
+const NEWS_INTERVAL: Duration = Duration::from_millis(250);
+
+/// How soon bulk is wanted. It is this relay's own choice, so a new lane needs nothing of the peer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Lane {
+    Hurried,
+    Ordinary,
+}
+
+impl Lane {
+    fn pieces_a_turn(self) -> u32 {
+        match self {
+            Self::Hurried => 4,
+            Self::Ordinary => 1,
+        }
+    }
+}
+
+/// Whose bulk it is.
+#[derive(Clone, Copy)]
+pub(crate) struct Origin {
+    pub(crate) sender: DeviceId,
+    pub(crate) lane: Lane,
+    /// Where the sender waits for an answer, if it does.
+    pub(crate) route: Option<Route>,
+}
+
+pub(crate) struct Frame {
+    pub(crate) request: Request,
+    /// For each envelope of a copy, the acceptance that it counts towards.
+    pub(crate) acceptances: Vec<Option<u64>>,
+}
+
+impl From<Request> for Frame {
+    fn from(request: Request) -> Self {
+        Self { request, acceptances: Vec::new() }
+    }
+}
+
+enum Load {
+    Body(BodyKey),
+    Frame { frame: Box<Frame>, route: Option<Route>, since: BootTime },
+}
+
+struct Body {
+    origin: Origin,
+    since: BootTime,
+    /// The chunks from `first` to `next` are being read, or have gone. Those up to `end` are to follow.
+    first: u32,
+    next: u32,
+    end: u32,
+    being_read: u32,
+    is_in_line: bool,
+    sent_at: BootTime,
+    envelopes: Vec<Frame>,
+}
+
+impl Body {
+    fn has_gone(&self) -> bool {
+        self.next >= self.end && self.being_read == 0
+    }
+}
+
+#[derive(Default)]
+struct Lines {
+    all: BTreeMap<(DeviceId, Lane), VecDeque<Load>>,
+    rota: VecDeque<(DeviceId, Lane)>,
+    /// Of the first in the rota.
+    pieces_taken: u32,
+}
+
+impl Lines {
+    fn push(&mut self, Origin { sender, lane, .. }: Origin, load: Load) {
+        let line = self.all.entry((sender, lane)).or_default();
+        self.rota.extend(line.is_empty().then_some((sender, lane)));
+        line.push_back(load);
+    }
+
+    /// The load whose turn it is. A body keeps its place if it `has_more` than one piece.
+    fn take_turn(&mut self, has_more: impl Fn(&BodyKey) -> bool) -> Option<Load> {
+        let name @ (_, lane) = *self.rota.front()?;
+        let line = self.all.get_mut(&name)?;
+        let load = match line.front()? {
+            Load::Body(key) if has_more(key) => Load::Body(*key),
+            _ => line.pop_front()?,
+        };
+        self.pieces_taken += 1;
+        if line.is_empty() {
+            self.all.remove(&name);
+            self.rota.pop_front();
+            self.pieces_taken = 0;
+        } else if self.pieces_taken >= lane.pieces_a_turn() {
+            self.rota.rotate_left(1);
+            self.pieces_taken = 0;
+        }
+        Some(load)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Bulk {
+    pub(super) window: Window,
+    lines: Lines,
+    /// Each stays until the peer has answered its last chunk.
+    bodies: BTreeMap<BodyKey, Body>,
+    reading: ReadAhead<(BodyKey, u32)>,
+    frame_bytes: usize,
+    news_at: BootTime,
+}
+
+impl Bulk {
+    pub(crate) fn is_full(&self) -> bool {
+        self.frame_bytes > FRAME_BYTES_MAX
+    }
+
+    pub(crate) fn push_frame(&mut self, now: BootTime, origin: Origin, frame: Frame) {
+        self.frame_bytes += frame.request.encoded_len();
+        self.lines.push(origin, Load::Frame { frame: Box::new(frame), route: origin.route, since: now });
+    }
+
+    /// The chunk must be in this relay's store.
+    pub(crate) fn push_chunk(&mut self, now: BootTime, origin: Origin, key: BodyKey, index: u32) {
+        let body = self.bodies.entry(key).or_insert_with(|| Body {
+            origin,
+            since: now,
+            first: index,
+            next: index,
+            end: index,
+            being_read: 0,
+            is_in_line: false,
+            sent_at: now,
+            envelopes: Vec::new(),
+        });
+        // An upload that has begun again.
+        if index < body.end {
+            (body.first, body.next) = (body.first.min(index), body.next.min(index));
+        }
+        (body.origin.route, body.end) = (origin.route, body.end.max(index + 1));
+        self.line_up(key);
+    }
+
+    fn line_up(&mut self, key: BodyKey) {
+        if let Some(body) = self.bodies.get_mut(&key).filter(|body| !body.is_in_line) {
+            body.is_in_line = true;
+            self.lines.push(body.origin, Load::Body(key));
+        }
+    }
+
+    pub(crate) fn has_chunks_of(&self, key: &BodyKey) -> bool {
+        self.bodies.get(key).is_some_and(|body| !body.has_gone())
+    }
+
+    /// For a body that it [has chunks of](Self::has_chunks_of).
+    pub(crate) fn push_behind(&mut self, key: &BodyKey, envelopes: Frame) {
+        self.frame_bytes += envelopes.request.encoded_len();
+        self.bodies.get_mut(key).expect("the caller has asked").envelopes.push(envelopes);
+    }
+
+    /// Returns whether the body is on its way. Somebody at the far end waits for it.
+    pub(crate) fn hurry(&mut self, key: BodyKey) -> bool {
+        let Some(body) = self.bodies.get_mut(&key).filter(|body| is_on_its_way(body, &self.window)) else {
+            return false;
+        };
+        if std::mem::replace(&mut body.origin.lane, Lane::Hurried) != Lane::Hurried && body.is_in_line {
+            self.lines.push(body.origin, Load::Body(key));
+        }
+        true
+    }
+
+    /// The peer has had more of the body from elsewhere, or lacks what came before this relay's part.
+    pub(crate) fn go_on_from(&mut self, key: BodyKey, wanted: u32) {
+        if let Some(body) = self.bodies.get_mut(&key).filter(|it| !(it.first..=it.next).contains(&wanted)) {
+            (body.first, body.next) = (body.first.min(wanted), wanted);
+            self.line_up(key);
+        }
+    }
+
+    pub(crate) fn record_arrived(&mut self, token: u64, record: &Option<Bytes>) {
+        self.reading.arrived(token, record);
+    }
+
+    /// The peer has answered a piece. Returns the senders that are due to hear that their bundles advance, or they
+    /// would upload them again to another custodian.
+    pub(crate) fn note_answer(&mut self, now: BootTime) -> Vec<Route> {
+        self.window.note_answer(now);
+        let is_due = now >= self.news_at;
+        if is_due || self.lines.rota.is_empty() && self.window.awaits_since().is_none() {
+            self.bodies.retain(|_, body| body.is_in_line || is_on_its_way(body, &self.window));
+        }
+        if !is_due {
+            return Vec::new();
+        }
+        self.news_at = now + NEWS_INTERVAL;
+        let frames = self.lines.all.values().flatten().filter_map(|load| match load {
+            Load::Frame { route, since, .. } => Some((*route, *since)),
+            Load::Body(_) => None,
+        });
+        let waiting = self.bodies.values().map(|body| (body.origin.route, body.since)).chain(frames);
+        waiting.filter_map(|(route, since)| route.filter(|_| now - since >= NEWS_INTERVAL)).collect()
+    }
+
+    /// What the window has room for. The caller must send it at once, and in this order.
+    pub(super) fn take_due(&mut self, now: BootTime, custody: &mut Custody, peer: RelayId) -> Vec<Frame> {
+        let mut due = Vec::new();
+        loop {
+            self.take_what_is_read(now, &mut due);
+            if self.reading.bytes() >= self.window.room(now).min(READ_AHEAD_BYTES) {
+                return due;
+            }
+            match self.lines.take_turn(|key| self.bodies.get(key).is_some_and(|it| it.next + 1 < it.end)) {
+                Some(Load::Body(key)) => {
+                    self.read_next_chunk(custody, peer, key);
+                    self.take_envelopes(&key, &mut due);
+                }
+                Some(Load::Frame { frame, .. }) => {
+                    let bytes = frame.request.encoded_len();
+                    self.frame_bytes -= bytes;
+                    self.window.note_sent(now, bytes);
+                    due.extend([*frame, Request::Mark(true).into()]);
+                }
+                None => return due,
+            }
+        }
+    }
+
+    fn read_next_chunk(&mut self, custody: &mut Custody, peer: RelayId, key: BodyKey) {
+        let Some(body) = self.bodies.get_mut(&key) else { return };
+        match custody.mail().bodies().chunk(&key, body.next).filter(|_| body.next < body.end) {
+            Some(at) => {
+                self.reading.push(&mut custody.mail_mut(), Reader::Copies(peer), (key, body.next), at, None);
+                body.next += 1;
+                body.being_read += 1;
+            }
+            // It has been delivered, or has expired or been revoked.
+            None => body.end = body.end.min(body.next),
+        }
+        body.is_in_line = body.next < body.end;
+    }
+
+    /// Without a chunk that cannot be read, the peer refuses the envelope, and the sender submits it again.
+    fn take_what_is_read(&mut self, now: BootTime, due: &mut Vec<Frame>) {
+        while let Some(((key @ (sender, bundle), index), records)) = self.reading.pop() {
+            if let Some((record, _)) = records {
+                let (sender, bundle, data) = (sender.to_bytes(), bundle.to_bytes(), chunk_data(&record));
+                self.window.note_sent(now, data.len());
+                due.push(Request::Chunk(pb::ChunkCopy { sender, bundle, index, data }).into());
+            }
+            if let Some(body) = self.bodies.get_mut(&key) {
+                (body.being_read, body.sent_at) = (body.being_read - 1, now);
+            }
+            self.take_envelopes(&key, due);
+        }
+    }
+
+    fn take_envelopes(&mut self, key: &BodyKey, due: &mut Vec<Frame>) {
+        if let Some(body) = self.bodies.get_mut(key).filter(|body| body.has_gone()) {
+            self.frame_bytes -= body.envelopes.iter().map(|frame| frame.request.encoded_len()).sum::<usize>();
+            due.append(&mut body.envelopes);
+        }
+    }
+}
+
+fn is_on_its_way(body: &Body, window: &Window) -> bool {
+    !body.has_gone() || window.awaits_since().is_some_and(|oldest| oldest <= body.sent_at)
+}
