@@ -102,11 +102,8 @@ impl Accepting<'_> {
                 self.custody.mail_mut().keep_chunk(self.view.now, &chunk)?;
                 self.effects.push_back(Effect::ChunkCopied(key));
             } else {
-                reply(
-                    net,
-                    caller.link,
-                    Reply::ChunkWanted(pb::ChunkCopy { index, data: Default::default(), ..chunk }),
-                );
+                let got = Some(pb::ChunkCopy { data: Default::default(), ..chunk });
+                reply(net, caller.link, Reply::ChunkWanted(pb::ChunkWanted { got, index }));
             }
         }
         reply(net, caller.link, Reply::Taken(true));

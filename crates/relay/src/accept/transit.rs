@@ -127,10 +127,10 @@ impl Accepting<'_> {
     pub(crate) fn take_chunk_wanted(
         &mut self,
         peer: RelayId,
-        wanted: &pb::ChunkCopy,
+        wanted: &pb::ChunkWanted,
     ) -> Result<(), WireError> {
-        if let Some(link) = self.peers.link(peer) {
-            link.bulk.go_on_from(body_key(wanted)?, wanted.index.min(CHUNKS_MAX as u32));
+        if let Some((link, got)) = self.peers.link(peer).zip(wanted.got.as_ref()) {
+            link.bulk.go_on_from(body_key(got)?, got.index, wanted.index.min(CHUNKS_MAX as u32));
         }
         Ok(())
     }

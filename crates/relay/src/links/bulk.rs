@@ -65,10 +65,10 @@ enum Load {
 struct Body {
     origin: Origin,
     since: BootTime,
-    /// The chunks from `first` to `next` are being read, or have gone. Those up to `end` are to follow.
-    first: u32,
+    /// The chunks from here up to `end` are yet to be read.
     next: u32,
     end: u32,
+    went_back_to: Option<u32>,
     being_read: u32,
     is_in_line: bool,
     sent_at: BootTime,
@@ -143,7 +143,7 @@ impl Bulk {
         let body = self.bodies.entry(key).or_insert_with(|| Body {
             origin,
             since: now,
-            first: index,
+            went_back_to: None,
             next: index,
             end: index,
             being_read: 0,
@@ -153,7 +153,7 @@ impl Bulk {
         });
         // An upload that has begun again.
         if index < body.end {
-            (body.first, body.next) = (body.first.min(index), body.next.min(index));
+            body.next = body.next.min(index);
         }
         (body.origin.route, body.end) = (origin.route, body.end.max(index + 1));
         self.line_up(key);
@@ -187,12 +187,15 @@ impl Bulk {
         true
     }
 
-    /// The peer has had more of the body from elsewhere, or lacks what came before this relay's part.
-    pub(crate) fn go_on_from(&mut self, key: BodyKey, wanted: u32) {
-        if let Some(body) = self.bodies.get_mut(&key).filter(|it| !(it.first..=it.next).contains(&wanted)) {
-            (body.first, body.next) = (body.first.min(wanted), wanted);
-            self.line_up(key);
+    /// The peer has had more of the body from elsewhere, or has missed a chunk. It says so of each one that it `got`
+    /// in vain, so the body goes back to a chunk only once.
+    pub(crate) fn go_on_from(&mut self, key: BodyKey, got: u32, wanted: u32) {
+        let Some(body) = self.bodies.get_mut(&key) else { return };
+        if wanted < got && body.went_back_to < Some(wanted) {
+            (body.next, body.went_back_to) = (wanted, Some(wanted));
         }
+        body.next = body.next.max(wanted);
+        self.line_up(key);
     }
 
     pub(crate) fn record_arrived(&mut self, token: u64, record: &Option<Bytes>) {

@@ -118,6 +118,7 @@ pub(super) fn silent_death(world: &mut World) -> Option<()> {
 pub(super) fn thin_links(world: &mut World) -> Option<()> {
     const BYTES: u64 = 4_000_000;
     let (relays_a_zone, count) = (world.dice.one_of([1, 3]), world.dice.one_of([1, 1, 20, 250]));
+    world.mix.has_tiny_stores = false;
     let phones = begin(world, relays_a_zone)?;
     world.net.paths.limit_between_zones(10_000_000 / 8);
     let ((senders, others), since) = (phones.split_at(ZONES.len()), world.now());
@@ -180,6 +181,7 @@ fn begin(world: &mut World, relays_a_zone: usize) -> Option<Vec<HostId>> {
         long_bodies: 0,
         disk_delay: 500,
         scheduling_delay: 200,
+        has_tiny_stores: world.mix.has_tiny_stores,
         ..mix
     };
     world.net.paths.set_round_trips(ROUND_TRIPS_MS.map(|row| row.map(|ms| ms * MS)));

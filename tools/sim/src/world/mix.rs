@@ -17,6 +17,8 @@ pub(crate) struct Mix {
     pub(crate) drifts: bool,
     /// Whether relays bring each mailbox's records together.
     pub(crate) gathers: bool,
+    /// A tiny store goes through all its work in a few bundles, but turns an upload of megabytes away.
+    pub(crate) has_tiny_stores: bool,
     /// The longest that one disk operation takes, and that a process waits for a core.
     pub(crate) disk_delay: Micros,
     pub(crate) scheduling_delay: Micros,
@@ -51,6 +53,7 @@ impl Mix {
             edges: dice.within(2..2 * phones as u64 + 1) as usize,
             drifts: dice.percent(60),
             gathers: true,
+            has_tiny_stores: true,
             disk_delay: dice.spread(100..30 * MS),
             scheduling_delay: dice.spread(20..10 * MS),
             length,

@@ -103,8 +103,8 @@ impl World {
     pub(super) fn start_relay(&mut self, host: HostId) {
         let (key, now) = (self.hosts[host].key.public(), self.hosts[host].clock.monotonic(self.now()));
         let entropy = self.dice.entropy();
-        let store =
-            if self.mix.gathers { Config::tiny() } else { Config { extent_bytes: 0, ..Config::tiny() } };
+        let store = if self.mix.has_tiny_stores { Config::tiny() } else { Config::default() };
+        let store = if self.mix.gathers { store } else { Config { extent_bytes: 0, ..store } };
         let relay = self.relay(host);
         let identity = Identity::from_invite(&relay.invite, key).expect("the authority gave a sound invite");
         let (disk, timer) = (Box::new(relay.disk.clone()), Box::new(relay.timer.clone()));
