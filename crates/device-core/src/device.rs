@@ -152,7 +152,7 @@ impl Device {
     pub fn set_wake_token(&mut self, token: Option<&str>) -> Result<()> {
         if token.is_some_and(|token| !is_wake_token(token)) {
             return Err(Error::BadInput(
-                "a wake token has 1 to 256 of the characters A-Z, a-z, 0-9, - and _",
+                "a wake token has 1 to 1,536 of the characters A-Z, a-z, 0-9, - and _",
             ));
         }
         self.change_settings(|settings| settings.wake_token = Some(token.unwrap_or_default().into()))

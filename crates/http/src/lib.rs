@@ -1,7 +1,9 @@
-//! The HTTP server of the metrics port and the console. As on a node's own port, every caller is a stranger
+//! The HTTP server of the metrics port, the console and the push bridge. As on a node's own port, every caller is a stranger
 //! until a handler calls [`trust`], and strangers share one deadline and one budget.
 //!
 //! A connection carries one request. A route that reads a stranger's body must bound it.
+
+mod client;
 
 use std::collections::VecDeque;
 use std::io;
@@ -19,6 +21,8 @@ use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
+
+pub use crate::client::{agent, root_certificates};
 
 /// The oldest gives way. It is well below the descriptors that a node keeps from its own callers.
 const STRANGERS_MAX: usize = 128;

@@ -53,6 +53,9 @@ enum Command {
     /// Run and manage relays
     #[command(subcommand)]
     Relay(nodes::relay::Command),
+    /// Wake phones by Web Push or UnifiedPush
+    #[command(subcommand)]
+    PushBridge(nodes::push_bridge::Command),
 
     /// Show the leader, the relays, and whatever needs mending
     Status,
@@ -128,6 +131,7 @@ fn run(command: Command, context: &Context) -> Result<()> {
         Command::Init(options) => nodes::init::run(options, context),
         Command::Authority(command) => nodes::authority::run(command, context),
         Command::Relay(command) => nodes::relay::run(command, context),
+        Command::PushBridge(command) => nodes::push_bridge::run(command, context),
         Command::Status => operate::status::run(context),
         Command::Device(command) => operate::device::run(command, context),
         Command::Mission(command) => operate::mission::run(command, context),

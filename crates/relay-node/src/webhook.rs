@@ -3,18 +3,16 @@
 //! Each caller is a thread that makes one call at a time. The relay is asked for a call only when one is free, so
 //! none waits here while the gate changes its mind, and a slow endpoint holds up nothing but other calls.
 
-use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use postern_relay::{Relay, WAKE_CALL_TIME_MAX, WakeCall, WakeFailure};
 use postern_wire::BootTime;
 use postern_wire::limits::is_wake_token;
 use serde::{Deserialize, Serialize};
 use ureq::Agent;
 use ureq::http::{HeaderMap, StatusCode, Uri, header};
-use ureq::tls::{Certificate, RootCerts, TlsConfig};
 
 const PLACEHOLDER: &str = "{token}";
 const CALLERS: usize = 16;
@@ -66,13 +64,18 @@ impl Webhook {
         prepare: fn(),
         wake: impl Fn() + Clone + Send + 'static,
     ) -> Result<Self> {
-        let (roots, (report, outcomes)) = (roots(url)?, mpsc::channel());
+        let (roots, (report, outcomes)) =
+            (postern_http::root_certificates(url.0.starts_with("https:"))?, mpsc::channel());
         let mut callers = Vec::new();
         for index in 0..CALLERS {
             let ((caller, calls), (ready, is_ready)) = (mpsc::channel::<WakeCall>(), mpsc::channel());
             // An agent's sockets are in its thread's own descriptor table, so none is shared.
-            let (agent, url, report, wake) =
-                (agent(roots.clone()), url.clone(), report.clone(), wake.clone());
+            let (agent, url, report, wake) = (
+                postern_http::agent(roots.clone(), WAKE_CALL_TIME_MAX),
+                url.clone(),
+                report.clone(),
+                wake.clone(),
+            );
             std::thread::Builder::new().name("webhook".into()).spawn(move || {
                 prepare();
                 ready.send(()).ok();
@@ -109,32 +112,6 @@ impl Webhook {
             self.callers[caller].send(call).ok();
         }
     }
-}
-
-fn roots(url: &WakeUrl) -> Result<RootCerts> {
-    let found =
-        if url.0.starts_with("https:") { rustls_native_certs::load_native_certs().certs } else { Vec::new() };
-    ensure!(
-        !found.is_empty() || url.0.starts_with("http:"),
-        "wake_url needs root certificates: install ca-certificates, or set SSL_CERT_FILE"
-    );
-    Ok(found.iter().map(|root| Certificate::from_der(root).to_owned()).into())
-}
-
-fn agent(roots: RootCerts) -> Agent {
-    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-    Agent::config_builder()
-        .tls_config(
-            TlsConfig::builder().root_certs(roots).unversioned_rustls_crypto_provider(provider).build(),
-        )
-        .timeout_global(Some(WAKE_CALL_TIME_MAX))
-        .proxy(None)
-        .max_redirects(0)
-        .http_status_as_error(false)
-        .user_agent("")
-        .accept("")
-        .build()
-        .into()
 }
 
 fn call(agent: &Agent, url: &WakeUrl, token: &str) -> Result<(), (WakeFailure, String)> {

@@ -117,7 +117,8 @@ pub const EDGE_CANCELLED_MAX: u64 = 1_000;
 /// How many bundles that a device has given up its custodians remember.
 pub const GIVE_UPS_MAX: usize = 4_000;
 pub const GIVE_UPS_A_FRAME_MAX: usize = 64;
-pub const WAKE_TOKEN_BYTES_MAX: usize = 256;
+/// Room for a push subscription whose endpoint has the 1,000 bytes that UnifiedPush allows.
+pub const WAKE_TOKEN_BYTES_MAX: usize = 1_536;
 
 /// A token goes into a URL, so it has none of the characters that mean anything there.
 pub fn is_wake_token(token: &str) -> bool {

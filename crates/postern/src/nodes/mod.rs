@@ -3,6 +3,7 @@
 pub(crate) mod authority;
 mod certifier;
 pub(crate) mod init;
+pub(crate) mod push_bridge;
 pub(crate) mod relay;
 mod write_off;
 

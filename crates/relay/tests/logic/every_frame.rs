@@ -127,7 +127,9 @@ fn hostile(kind: &FromDevice, device: u8, count: u64, entropy: &mut Entropy) -> 
             let give_up = |index| pb::GiveUp { mark: mark(index), until: NEXT_DAY.0, ..Default::default() };
             FromDevice::GiveUps(pb::GiveUps { give_ups: (0..64).map(give_up).collect() })
         }
-        FromDevice::WakeToken(_) => FromDevice::WakeToken(["a", "b"][count as usize % 2].repeat(256)),
+        FromDevice::WakeToken(_) => FromDevice::WakeToken(
+            ["a", "b"][count as usize % 2].repeat(postern_wire::limits::WAKE_TOKEN_BYTES_MAX),
+        ),
     }
 }
 

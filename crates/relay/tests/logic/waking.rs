@@ -65,7 +65,14 @@ fn a_stale_relay_calls_nobody_and_a_revocation_ends_the_retries() {
 
 #[test]
 fn a_token_that_could_steer_the_call_is_not_kept() {
-    for token in ["../admin", "a?b", "a%2Fb", "a\r\nb", "@host", &"a".repeat(257)] {
+    for token in [
+        "../admin",
+        "a?b",
+        "a%2Fb",
+        "a\r\nb",
+        "@host",
+        &"a".repeat(postern_wire::limits::WAKE_TOKEN_BYTES_MAX + 1),
+    ] {
         let mut rig = with_token(token);
         send(&mut rig, 0, 1);
         assert!(callers(&mut rig, 3, &[0]).is_empty(), "{token}");
