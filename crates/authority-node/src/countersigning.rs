@@ -4,39 +4,23 @@
 //! confirmed a checkpoint's entry has signed its nonces already, and a lease waits for nothing more.
 
 use bytes::Bytes;
-use postern_authority::{Authority, Contact};
+use postern_authority::Authority;
 use postern_net::Reactor;
-use postern_wire::{NetworkId, PublicKey, SigningKey, Statement, pb};
+use postern_wire::{PublicKey, SigningKey, Statement};
 use tokio::sync::oneshot::{self, error::TryRecvError};
 
-use crate::folder::Folder;
 use crate::raft_links::{Lane, Links};
 use crate::roster::Roster;
 use crate::rpc::{countersignature_in, countersigning_request};
 
-pub(crate) struct Countersigner {
-    pub key: SigningKey,
-    pub network: NetworkId,
-}
-
-impl Countersigner {
-    pub(crate) fn of(folder: &Folder) -> Self {
-        Self { key: folder.key.clone(), network: folder.genesis.root.network() }
-    }
-
-    pub(crate) fn sign(&self, statement: Statement, roster: &Roster) -> Option<pb::Countersignature> {
-        statement.countersign(&self.key, self.network, Contact::digest(&roster.voters))
-    }
-}
-
 pub(crate) struct Countersigning {
-    own: Countersigner,
+    pub key: SigningKey,
     asked: Vec<(Statement, PublicKey, oneshot::Receiver<Bytes>)>,
 }
 
 impl Countersigning {
-    pub(crate) fn new(own: Countersigner) -> Self {
-        Self { own, asked: Vec::new() }
+    pub(crate) fn new(key: SigningKey) -> Self {
+        Self { key, asked: Vec::new() }
     }
 
     /// Call it before the logic's proposals are passed on.
@@ -49,13 +33,15 @@ impl Countersigning {
     ) {
         for statement in logic.take_statements() {
             let request = countersigning_request(statement);
-            for peer in roster.voters.iter().filter(|peer| peer.key != self.own.key.public()) {
+            for peer in roster.voters.iter().filter(|peer| peer.key != self.key.public()) {
                 let (reply, answer) = oneshot::channel();
                 links.call(reactor, peer.clone(), Lane::Log, &request, reply);
                 self.asked.push((statement, peer.key, answer));
             }
             reactor.flush();
-            self.own.sign(statement, roster).inspect(|by| logic.hear_countersignature(statement, by));
+            logic
+                .countersign(statement, &self.key, &roster.voters)
+                .inspect(|by| logic.hear_countersignature(statement, by));
         }
     }
 

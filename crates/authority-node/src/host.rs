@@ -8,11 +8,11 @@ use std::time::Duration;
 use postern_admin::NodeRequest;
 use postern_authority::{Authority, Command, NodeList};
 use postern_net::{Reactor, Waker};
-use postern_wire::{BootTime, LinkId};
+use postern_wire::{BootTime, LinkId, SigningKey, Statement, pb};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::audience::Audience;
-use crate::countersigning::{Countersigner, Countersigning};
+use crate::countersigning::Countersigning;
 use crate::inquiry::Inquiry;
 use crate::raft_links::{Caller, Links};
 use crate::roster::Roster;
@@ -57,7 +57,7 @@ impl Host {
         reactor: Reactor,
         logic: Authority,
         roster: Roster,
-        own: Countersigner,
+        key: SigningKey,
     ) -> (Self, Handle, Outputs) {
         let (task_sender, tasks) = std_mpsc::channel();
         let (proposal_sender, proposals) = mpsc::unbounded_channel();
@@ -71,7 +71,7 @@ impl Host {
             links: Links::new(caller_sender),
             audience: Audience::default(),
             inquiry: Inquiry::new(roster, list_sender),
-            countersigning: Countersigning::new(own),
+            countersigning: Countersigning::new(key),
             watched: BTreeMap::new(),
             tasks,
             proposals: proposal_sender,
@@ -115,6 +115,10 @@ impl Host {
                 self.pass_on();
             }
         }
+    }
+
+    pub(crate) fn countersign(&self, statement: Statement) -> Option<pb::Countersignature> {
+        self.logic.countersign(statement, &self.countersigning.key, &self.inquiry.roster.voters)
     }
 
     /// A closed channel means that the process is ending, and loses nothing that was promised.

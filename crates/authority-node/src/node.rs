@@ -11,7 +11,6 @@ use postern_wire::{BootTime, PublicKey};
 use tokio::sync::watch;
 use tokio::task::block_in_place;
 
-use crate::countersigning::Countersigner;
 use crate::error::Error;
 use crate::folder::{Folder, was_in_use, write_in_use, write_roster};
 use crate::histories::{Holding, Standing};
@@ -32,7 +31,6 @@ pub(crate) fn read_metrics<T>(raft: &Raft, read: impl FnOnce(&openraft::RaftMetr
 
 pub(crate) struct Node {
     pub key: PublicKey,
-    pub countersigner: Countersigner,
     pub host: Handle,
     pub started: BootTime,
     pub log: LogStore,
@@ -70,7 +68,6 @@ impl Node {
     ) -> Self {
         let node = Self {
             key: folder.key.public(),
-            countersigner: Countersigner::of(folder),
             host,
             log,
             snapshots,

@@ -14,7 +14,6 @@ use postern_wire::{Entropy, Service};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
-use crate::countersigning::Countersigner;
 use crate::error::{Error, about};
 use crate::folder::Folder;
 use crate::host::{Host, Outputs};
@@ -48,7 +47,7 @@ pub fn run(dir: &Path) -> Result<(), Error> {
     }
     let reach = log.commands_after(snapshots.last_id()).iter().try_fold(logic.reach(), Reach::after);
     let reach = reach.map_err(|error| io::Error::other(format!("in a log entry: {error}")))?;
-    notes::recall(dir, &mut logic)?;
+    notes::recall(dir, &data, &mut logic)?;
     timekeeping::recall(dir, &mut logic);
 
     let mut reactor = Reactor::new(&folder.key, config.routes.clone())?;
@@ -63,8 +62,7 @@ pub fn run(dir: &Path) -> Result<(), Error> {
     let monitor = health::open(config.metrics)?;
     tracing::info!(%address, %key, "authority node started");
 
-    let (host, handle, outputs) =
-        Host::new(reactor, logic, folder.roster.clone(), Countersigner::of(&folder));
+    let (host, handle, outputs) = Host::new(reactor, logic, folder.roster.clone(), folder.key.clone());
     let node = Arc::new(Node::new(&folder, handle, log, snapshots, damage, backup, reach));
     let (host_ended, host_outcome) = oneshot::channel();
     thread::Builder::new().name("authority".into()).spawn(|| host_ended.send(host.run()))?;

@@ -31,8 +31,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use postern_admin::{NodeRequest, Reply};
 use postern_wire::{
-    BootTime, Entropy, KeyRing, KnownNodes, LinkId, Network, Node, PublicKey, Service, Signable, Statement,
-    Time, pb,
+    BootTime, Entropy, Floor, KeyRing, KnownNodes, LinkId, Network, Node, PublicKey, Service, Signable,
+    SigningKey, Statement, Time, pb,
 };
 
 pub use clock::KeptTime;
@@ -65,6 +65,7 @@ pub struct Authority {
     is_founded_on_chain: bool,
     past: Past,
     oldest_signer: u32,
+    floor: Floor,
     /// With its epoch.
     noted_placement: (u64, pb::Signed),
     leader: Option<Box<Leader>>,
@@ -89,6 +90,7 @@ impl Authority {
             is_founded_on_chain: genesis.signer.names_nodes(),
             past: Past::Unknown,
             oldest_signer: 0,
+            floor: Floor::default(),
             noted_placement: Default::default(),
             leader: None,
             leader_elsewhere: None,
@@ -112,6 +114,33 @@ impl Authority {
         self.leader.as_mut().map(|leader| leader.take_statements()).unwrap_or_default()
     }
 
+    /// With this node's own key, and only for the leader that it follows. `nodes` are the voters as it knows them.
+    pub fn countersign(
+        &self,
+        statement: Statement,
+        key: &SigningKey,
+        nodes: &[Contact],
+    ) -> Option<pb::Countersignature> {
+        statement.countersign(key, self.state.keys.ring().network(), Contact::digest(nodes), self.floor)
+    }
+
+    /// A shell keeps this apart from the log, which a leader can replace with any other.
+    pub fn floor(&self) -> Floor {
+        self.floor
+    }
+
+    /// What [`Self::floor`] was before the node's start.
+    pub fn note_floor(&mut self, floor: Floor) {
+        self.floor = floor;
+        self.raise_floor();
+    }
+
+    fn raise_floor(&mut self) {
+        if self.state.meets(self.floor) {
+            self.floor = self.floor.max(self.state.floor());
+        }
+    }
+
     pub fn hear_countersignature(&mut self, statement: Statement, by: &pb::Countersignature) {
         self.leader.iter_mut().for_each(|leader| leader.hear_countersignature(&self.state, statement, by));
     }
@@ -120,6 +149,7 @@ impl Authority {
     pub fn apply(&mut self, now: BootTime, command: &Command) -> Result<(), FormatError> {
         let entry = command.decode()?;
         let counted = self.state.apply(&entry, command.version());
+        self.raise_floor();
         if self.past == Past::New && self.state.roster.placed.is_some() {
             self.past = Past::Unknown;
         }
@@ -265,8 +295,9 @@ impl Authority {
         let noted = pb::Placement::unverified(&self.noted_placement.1).unwrap_or_default();
         let is_on_chain = noted.is_countersigned || self.is_founded_on_chain;
         let digest = Contact::digest(self.members.as_deref().unwrap_or(&self.first_nodes));
-        let known = is_on_chain.then_some(KnownNodes { signer: own.signer.max(1), digest });
-        KnownNodes::after(known, ring, signer, placement).is_ok()
+        let known =
+            is_on_chain.then_some(KnownNodes { signer: own.signer.max(1), digest, ..KnownNodes::default() });
+        KnownNodes::after(known.as_ref(), ring, signer, placement).is_ok()
     }
 
     /// The nodes that a relay's placement names, if a key in force has signed it, the list follows from this node's own,
@@ -348,6 +379,7 @@ impl Authority {
         let leader = self.leader_elsewhere.take();
         self.following(leader);
         self.state = *restored.0;
+        self.raise_floor();
     }
 
     pub fn metrics(&self, now: BootTime) -> Metrics {

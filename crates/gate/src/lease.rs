@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use postern_wire::limits::{CLOCK_DRIFT_PERCENT, EXIT_TIME_MAX, LEASE_AGE_MAX, LEASE_FENCE_AGE};
 use postern_wire::{
-    BootId, BootTime, Entropy, Hash, KeyRing, NetworkId, Nonce, PublicKey, Reading, Statement, Time,
-    TimeBounds, WireError, merkle, pb,
+    BootId, BootTime, Entropy, Floor, Hash, KeyRing, KnownNodes, NetworkId, Nonce, PublicKey, Reading,
+    Statement, Time, TimeBounds, WireError, digest_of_nodes, merkle, pb,
 };
 
-use crate::EXPIRY_MARGIN;
+use crate::{EXPIRY_MARGIN, RevocationList};
 
 /// Nothing is taken for over sooner than this. It covers the margin, the widest checkpoint and a nonce's wait.
 pub const EARLY_END_MAX: Duration = Duration::from_secs(4);
@@ -21,7 +21,9 @@ pub enum LeaseError {
     Unproven(#[from] WireError),
     #[error("it answers another nonce")]
     OtherNonce,
-    #[error("most of the authority's nodes have not signed it")]
+    #[error(
+        "most of the authority's nodes have not signed it, or they know of a revocation that this relay lacks"
+    )]
     TooFewNodes,
     #[error("it is older than what this relay has seen")]
     GoesBack,
@@ -102,10 +104,20 @@ impl Lease {
         &self.checkpoint
     }
 
-    pub fn is_signed_by_most(&self, nodes: &[pb::Contact], network: NetworkId) -> bool {
-        Hash::parse(&self.checkpoint.nonce_root).is_ok_and(|root| {
-            Statement::Nonces(root).is_signed_by_most(nodes, &self.countersignatures, network)
-        })
+    /// Whether most of the known nodes have signed it, and the `list` has every revocation that they know as committed.
+    pub fn is_backed_by_most(
+        &self,
+        (known, nodes): (&KnownNodes, &[pb::Contact]),
+        list: &RevocationList,
+        network: NetworkId,
+    ) -> bool {
+        let signer = self.proof.checkpoint.as_ref().map_or(0, |signed| signed.signer);
+        let is_met = |floor: Floor| floor.is_met(signer, |number, hash| list.hash_at(number) == Some(hash));
+        let counted = Vec::from_iter(self.countersignatures.iter().filter(|by| is_met(by.floor())).cloned());
+        known.digest == digest_of_nodes(nodes)
+            && known.floors.iter().copied().all(is_met)
+            && Hash::parse(&self.checkpoint.nonce_root)
+                .is_ok_and(|root| Statement::Nonces(root).is_signed_by_most(nodes, &counted, network))
     }
 
     pub fn age(&self, now: BootTime) -> Duration {

@@ -118,7 +118,7 @@ impl RevocationList {
         Ok(Some(kept as u64))
     }
 
-    fn hash_at(&self, number: u64) -> Option<Hash> {
+    pub(crate) fn hash_at(&self, number: u64) -> Option<Hash> {
         match number.checked_sub(1) {
             None => Some(Hash::default()),
             Some(index) => self.entries.get(index as usize).map(|entry| entry.hash),

@@ -83,9 +83,10 @@ impl DiskWatch {
         }
     }
 
-    pub(crate) fn keep_nodes(&mut self, nodes: KnownNodes) {
-        if self.last_nodes.replace(nodes) != Some(nodes) {
-            _ = self.notes.send(Note::Nodes(nodes));
+    pub(crate) fn keep_nodes(&mut self, nodes: &KnownNodes) {
+        if self.last_nodes.as_ref() != Some(nodes) {
+            self.last_nodes = Some(nodes.clone());
+            _ = self.notes.send(Note::Nodes(nodes.clone()));
         }
     }
 }
@@ -108,6 +109,6 @@ fn watch(dir: &Path, data: &Path, mount: Mount, notes: &mpsc::Receiver<Note>) ->
             outcome => outcome.is_ok(),
         };
         disk.take_if(|note| is_written(write_note(dir, *note)));
-        nodes.take_if(|note| is_written(known_nodes::write(dir, *note)));
+        nodes.take_if(|note| is_written(known_nodes::write(dir, note)));
     }
 }

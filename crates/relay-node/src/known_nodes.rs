@@ -19,7 +19,7 @@ pub(crate) fn read(dir: &Path) -> Result<Option<KnownNodes>> {
     read().with_context(|| format!("cannot read {}", path.display()))
 }
 
-pub(crate) fn write(dir: &Path, known: KnownNodes) -> io::Result<()> {
-    let text = toml::to_string(&known).map_err(io::Error::other)?;
+pub(crate) fn write(dir: &Path, known: &KnownNodes) -> io::Result<()> {
+    let text = toml::to_string(known).map_err(io::Error::other)?;
     postern_net::write_secret(&dir.join(FILE), format!("{HEADING}\n{text}").as_bytes())
 }

@@ -53,7 +53,7 @@ pub use ids::{
 pub use keys::{PublicKey, SigningKey};
 pub use lineage::Lineage;
 pub use link::{LinkId, Network, Node, Service};
-pub use nodes::{KnownNodes, Statement, UnprovenNodes, are_most, digest_of_nodes};
+pub use nodes::{Floor, KnownNodes, Statement, UnprovenNodes, are_most, digest_of_nodes};
 pub use pace::Pace;
 pub use pack::{Packer, Unpacker};
 pub use pass::{DialNonce, Knock, Pass, PassCheck, PassKey};

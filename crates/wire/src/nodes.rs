@@ -1,7 +1,9 @@
-//! What takes the own keys of most authority nodes: a lease, and a new list of nodes.
+//! What takes the own keys of most authority nodes: a lease, a placement, and a new list of nodes.
 //!
 //! Every node and every backup has the signing key, so that alone must not make a relay fresh. A node's own key is
 //! nowhere else, and the others stop signing for a node once it is replaced.
+//!
+//! A node signs for whoever leads, and that may be a seized node. So each signature also covers the signer's own [`Floor`].
 
 use std::collections::BTreeSet;
 
@@ -19,6 +21,33 @@ pub fn digest_of_nodes(nodes: &[pb::Contact]) -> Hash {
     Hash::of(&[b"postern/1/nodes", &Vec::from_iter(encoded).concat()])
 }
 
+/// The revocations that one node knows to be committed. Its signature counts only for a list that begins with them.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Floor {
+    /// The signing key that was in use.
+    pub signer: u32,
+    pub revocation: u64,
+    /// The list's running hash after that one.
+    pub hash: Hash,
+}
+
+impl Floor {
+    /// By a list under that signing key. `starts_with` takes a length and a running hash.
+    ///
+    /// A restore can lose a committed revocation along with every relay that had it. Only the root key may say that the
+    /// network goes on regardless, and it does so by making a new signing key.
+    pub fn is_met(self, signer: u32, starts_with: impl FnOnce(u64, Hash) -> bool) -> bool {
+        signer > self.signer || self.revocation == 0 || starts_with(self.revocation, self.hash)
+    }
+}
+
+impl pb::Countersignature {
+    pub fn floor(&self) -> Floor {
+        let hash = Hash::parse(&self.revocation_hash).unwrap_or_default();
+        Floor { signer: self.signer, revocation: self.revocation, hash }
+    }
+}
+
 /// What a leader asks the nodes to sign.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Statement {
@@ -26,26 +55,40 @@ pub enum Statement {
     Nonces(Hash),
     /// One list of nodes has followed another.
     Succession { from: Hash, to: Hash },
+    /// The node that the signer follows has made the placement with these bytes, which names these nodes.
+    Placement { body: Hash, nodes: Hash },
 }
 
 impl Statement {
+    /// `body` is the encoded placement, without its countersignatures.
+    pub fn of_placement(body: &[u8], nodes: &[pb::Contact]) -> Self {
+        Self::Placement { body: Hash::of(&[body]), nodes: digest_of_nodes(nodes) }
+    }
+
     /// Only for the node that this one follows. `own_list` is the digest of the nodes as the signer knows them.
     pub fn countersign(
         self,
         key: &SigningKey,
         network: NetworkId,
         own_list: Hash,
+        floor: Floor,
     ) -> Option<pb::Countersignature> {
-        if matches!(self, Self::Succession { to, .. } if to != own_list) {
+        if matches!(self, Self::Succession { to: nodes, .. } | Self::Placement { nodes, .. } if nodes != own_list)
+        {
             return None;
         }
-        let signature = Bytes::copy_from_slice(&key.sign_as(KIND, network, &[&self.content()]));
-        Some(pb::Countersignature { key: key.public().to_bytes(), signature })
+        Some(pb::Countersignature {
+            key: key.public().to_bytes(),
+            signature: Bytes::copy_from_slice(&key.sign_as(KIND, network, &[&self.content(floor)])),
+            signer: floor.signer,
+            revocation: floor.revocation,
+            revocation_hash: floor.hash.to_bytes(),
+        })
     }
 
     pub fn is_signed(self, by: &pb::Countersignature, network: NetworkId) -> bool {
         PublicKey::parse(&by.key)
-            .is_ok_and(|key| key.verifies_as(KIND, network, &[&self.content()], &by.signature))
+            .is_ok_and(|key| key.verifies_as(KIND, network, &[&self.content(by.floor())], &by.signature))
     }
 
     pub fn is_signed_by_most(
@@ -59,11 +102,27 @@ impl Statement {
         })
     }
 
-    fn content(self) -> Vec<u8> {
-        match self {
+    fn content(self, floor: Floor) -> Vec<u8> {
+        let statement = match self {
             Self::Nonces(root) => [&[0][..], &root.0].concat(),
             Self::Succession { from, to } => [&[1][..], &from.0, &to.0].concat(),
-        }
+            Self::Placement { body, nodes } => [&[2][..], &body.0, &nodes.0].concat(),
+        };
+        [&statement[..], &floor.signer.to_be_bytes(), &floor.revocation.to_be_bytes(), &floor.hash.0].concat()
+    }
+}
+
+impl pb::Placement {
+    /// Whether most of the nodes that it names have signed the `payload` that it was decoded from. [`KnownNodes`] says
+    /// whether those are the true nodes, and whether one of release 0.4.0 will do, which none has signed.
+    pub(crate) fn is_signed_by_its_nodes(&self, payload: &[u8], network: NetworkId) -> bool {
+        // The bytes are taken as they came, since decoding drops a later release's fields.
+        let end = Self { countersignatures: self.countersignatures.clone(), ..Self::default() };
+        !self.is_countersigned
+            || payload.strip_suffix(&end.encode_to_vec()[..]).is_some_and(|body| {
+                let statement = Statement::of_placement(body, &self.authorities);
+                statement.is_signed_by_most(&self.authorities, &self.countersignatures, network)
+            })
     }
 }
 
@@ -83,11 +142,13 @@ impl pb::Succession {
 }
 
 /// The list of nodes that someone believes.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KnownNodes {
     /// The cards up to this epoch have had their say.
     pub signer: u32,
     pub digest: Hash,
+    /// Of those that signed the way to this list. A seized leader can have nodes of its own voted in, and these bind them.
+    pub floors: BTreeSet<Floor>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -100,7 +161,11 @@ pub struct UnprovenNodes;
 impl KnownNodes {
     /// For a placement that was believed before it was stored. Release 0.4.0's say nothing.
     pub fn of(signer: u32, placement: &pb::Placement) -> Option<Self> {
-        placement.is_countersigned.then(|| Self { signer, digest: digest_of_nodes(&placement.authorities) })
+        placement.is_countersigned.then(|| Self {
+            signer,
+            digest: digest_of_nodes(&placement.authorities),
+            floors: BTreeSet::new(),
+        })
     }
 
     /// What is known after a placement under that signing key. Its list must follow from the known one, or from
@@ -109,7 +174,7 @@ impl KnownNodes {
     /// A network that began before release 0.5.0 has no such beginning. Whoever knows no list takes the first on the
     /// signing key's word, as that release took everything, and never goes back.
     pub fn after(
-        known: Option<Self>,
+        known: Option<&Self>,
         keys: &KeyRing,
         signer: u32,
         placement: &pb::Placement,
@@ -118,9 +183,11 @@ impl KnownNodes {
             Some(known) => keys.nodes_named_last(known.signer.saturating_add(1), signer),
             None => keys.nodes_named_last(1, u32::MAX),
         };
+        let mut floors = BTreeSet::new();
         if reached.is_empty() {
             let Some(known) = known else { return Ok(Self::of(signer, placement)) };
             reached.push(known.digest);
+            floors.clone_from(&known.floors);
         }
         let new = Self::of(signer.max(known.map_or(0, |it| it.signer)), placement).ok_or(UnprovenNodes)?;
         let ends =
@@ -129,10 +196,19 @@ impl KnownNodes {
         while !reached.contains(&new.digest) {
             let next = steps.iter().find(|((from, to), _)| reached.contains(from) && !reached.contains(to));
             // Stopping at the first bad one bounds the signature checks that a forger can cause.
-            let ((_, to), _) =
+            let ((_, to), step) =
                 next.filter(|(_, step)| step.is_signed(keys.network())).ok_or(UnprovenNodes)?;
             reached.push(*to);
+            floors.extend(step.signatures.iter().map(pb::Countersignature::floor));
         }
-        Ok(Some(new))
+        Ok(Some(Self { floors, ..new }))
+    }
+
+    /// For a restored log, which may be of another history than a relay's placement. So a chain from the root key's
+    /// last word before that placement will also do.
+    pub fn may_follow(known: Option<&Self>, keys: &KeyRing, signer: u32, placement: &pb::Placement) -> bool {
+        let is_before_chain = known.is_none() && keys.nodes_named_last(1, signer).is_empty();
+        let follows = |known: &Self| Self::after(Some(known), keys, signer, placement).is_ok();
+        is_before_chain || known.is_some_and(follows) || follows(&Self::default())
     }
 }

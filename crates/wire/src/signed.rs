@@ -32,7 +32,16 @@ pub trait Signable: Message + Default {
         if !key.verifies(&signing_input(Self::KIND, network, &[&signed.payload]), &signed.signature) {
             return Err(WireError::BadSignature(Self::KIND));
         }
-        Self::unverified(signed)
+        let message = Self::unverified(signed)?;
+        message
+            .is_seconded(&signed.payload, network)
+            .then_some(message)
+            .ok_or(WireError::BadSignature(Self::KIND))
+    }
+
+    /// Whether it has the further signatures that its kind needs.
+    fn is_seconded(&self, _payload: &[u8], _: NetworkId) -> bool {
+        true
     }
 
     /// For what came from a trusted node, or was verified before it was stored.
@@ -55,13 +64,20 @@ signable!(
     Grant = "grant",
     Revocation = "revocation",
     Checkpoint = "checkpoint",
-    Placement = "placement",
     Bulletin = "bulletin",
     Directions = "directions",
     Mark = "mark",
     Formats = "formats",
     Enrolment = "enrolment"
 );
+
+impl Signable for pb::Placement {
+    const KIND: &'static str = "placement";
+
+    fn is_seconded(&self, payload: &[u8], network: NetworkId) -> bool {
+        self.is_signed_by_its_nodes(payload, network)
+    }
+}
 
 /// The pinned root key, the authority's signing keys that it has certified, and which of those are retired.
 ///

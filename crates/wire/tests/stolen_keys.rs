@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use postern_wire::{
-    Hash, KeyRing, KnownNodes, NetworkId, Signable, SigningKey, Statement, digest_of_nodes, pb,
+    Floor, Hash, KeyRing, KnownNodes, NetworkId, Signable, SigningKey, Statement, digest_of_nodes, pb,
 };
 
 /// Keys are named by numbers. The first nodes have those from 0, and the thief makes his own from here.
@@ -37,7 +37,10 @@ fn digest(list: &[u8]) -> Hash {
 
 /// Each signs twice, which must count once.
 fn signatures(statement: Statement, by: &[u8], their_list: Hash) -> Vec<pb::Countersignature> {
-    by.iter().chain(by).filter_map(|name| statement.countersign(&key(*name), network(), their_list)).collect()
+    by.iter()
+        .chain(by)
+        .filter_map(|name| statement.countersign(&key(*name), network(), their_list, Floor::default()))
+        .collect()
 }
 
 fn step(from: &[u8], to: &[u8], by: &[u8]) -> pb::Succession {
@@ -93,13 +96,18 @@ impl World {
     }
 
     fn known(&self) -> Option<KnownNodes> {
-        self.relay.map(|(list, signer)| KnownNodes { signer, digest: digest(&self.lists[list].0) })
+        self.relay.map(|(list, signer)| KnownNodes {
+            signer,
+            digest: digest(&self.lists[list].0),
+            ..Default::default()
+        })
     }
 
     fn hearing_the_leader(&self) -> Option<Self> {
         let (ring, epoch) = (self.ring(0..self.cards.len()), self.cards.len() as u32);
-        let known = KnownNodes::after(self.known(), &ring, epoch, &placement(self.present(), self.chain()))
-            .ok()??;
+        let known =
+            KnownNodes::after(self.known().as_ref(), &ring, epoch, &placement(self.present(), self.chain()))
+                .ok()??;
         Some(Self {
             relay: Some((self.lists.len() - 1, known.signer)),
             relays_cards: self.cards.len(),
@@ -146,7 +154,7 @@ impl World {
             // He must show his key's card, and may hold back any other that the relay lacks.
             let ring = self.ring((0..self.relays_cards).chain([signer - 1]));
             let takes = |placement: &pb::Placement| {
-                KnownNodes::after(self.known(), &ring, signer as u32, placement).is_ok()
+                KnownNodes::after(self.known().as_ref(), &ring, signer as u32, placement).is_ok()
             };
             let forged = true_lists()
                 .map(|from| placement(&own, [self.chain(), vec![step(from, &own, &keys)]].concat()));
@@ -216,5 +224,7 @@ fn a_relay_follows_the_true_nodes_at_once_or_after_a_rotation() {
 #[test]
 fn a_node_signs_for_no_other_list_than_its_own() {
     let statement = Statement::Succession { from: digest(&[0, 1, 2]), to: digest(&[0, 1, THIEFS_OWN]) };
-    assert!(statement.countersign(&key(1), network(), digest(&[0, 1, 2])).is_none());
+    assert!(statement.countersign(&key(1), network(), digest(&[0, 1, 2]), Floor::default()).is_none());
+    let statement = Statement::of_placement(b"", &contacts(&[0, 1, THIEFS_OWN]));
+    assert!(statement.countersign(&key(1), network(), digest(&[0, 1, 2]), Floor::default()).is_none());
 }

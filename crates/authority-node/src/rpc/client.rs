@@ -15,7 +15,7 @@ use openraft::raft::{
 };
 use openraft::vote::RaftTerm;
 use postern_authority::Contact;
-use postern_wire::{PublicKey, Statement, pb};
+use postern_wire::{Message, PublicKey, Statement, pb};
 use tokio::sync::oneshot;
 use tokio::task::block_in_place;
 
@@ -44,8 +44,8 @@ pub(crate) fn countersigning_request(statement: Statement) -> Vec<u8> {
 }
 
 pub(crate) fn countersignature_in(frame: &[u8], peer: PublicKey) -> Option<pb::Countersignature> {
-    let Ok(Response::Countersigned(signature)) = postcard::from_bytes(frame) else { return None };
-    Some(pb::Countersignature { key: peer.to_bytes(), signature })
+    let Ok(Response::Countersigned(encoded)) = postcard::from_bytes(frame) else { return None };
+    pb::Countersignature::decode(encoded).ok().filter(|by| by.key == peer.0[..])
 }
 
 /// Sends the request now, whenever the future is first polled.

@@ -41,11 +41,15 @@ pub(super) enum Response {
     Voted(VoteResponse<Types>),
     TakingOver(TransferLeaderResponse<Types>),
     Appended(Option<LogId>),
-    Conflict { at: LogId, hint: Option<Vec<LogId>> },
+    Conflict {
+        at: LogId,
+        hint: Option<Vec<LogId>>,
+    },
     HigherVote(Vote),
     Received,
     Installed(Vote),
     Unavailable(String),
+    /// An encoded `Countersignature`.
     Countersigned(Bytes),
 }
 

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use openraft::raft::{AppendEntriesRequest, AppendError};
-use postern_wire::{BootTime, Network, Statement, Time, pb};
+use postern_wire::{BootTime, Message, Network, Statement, Time, pb};
 use tokio::task::block_in_place;
 
 use super::messages::{ProbeAnswer, Request, Response, encode};
@@ -51,7 +51,7 @@ impl Session<'_> {
                 Response::TakingOver(raft.handle_transfer_leader(request).await.map_err(io::Error::other)?)
             }
             Request::Countersign(statement) => {
-                Response::Countersigned(self.countersign(statement)?.signature)
+                Response::Countersigned(self.countersign(statement).await?.encode_to_vec().into())
             }
             Request::Append(request) => self.append(request).await?,
             Request::SnapshotRecord { number, body } => {
@@ -101,11 +101,11 @@ impl Session<'_> {
         })
     }
 
-    fn countersign(&self, statement: Statement) -> io::Result<pb::Countersignature> {
+    async fn countersign(&self, statement: Statement) -> io::Result<pb::Countersignature> {
         if self.node.log.position().vote.is_none_or(|vote| vote.leader_id.node_id != self.caller) {
             return Err(io::Error::other("the node follows another leader"));
         }
-        let signed = self.node.countersigner.sign(statement, &self.node.roster());
+        let signed = self.node.host.ask(move |host| host.countersign(statement)).await?;
         signed.ok_or_else(|| io::Error::other("the node knows other nodes than those"))
     }
 

@@ -11,7 +11,6 @@ use postern_wire::{Entropy, SigningKey};
 use tempfile::TempDir;
 
 use super::*;
-use crate::countersigning::Countersigner;
 use crate::host::Host;
 use crate::types::{Entry, LogId, Peer, Proposal, Term, Types, Vote};
 
@@ -27,12 +26,8 @@ fn start(data: &Path) -> (LogStore, Machine, u64) {
     let (root, mut entropy) = (root(), Entropy::from_seed(1));
     let genesis = Genesis::new(&root, "first", root.public(), Vec::new(), &mut entropy);
     let logic = Authority::new(&genesis, root.public(), entropy).unwrap();
-    let (host, handle, _) = Host::new(
-        Reactor::new(&root, Default::default()).unwrap(),
-        logic,
-        Default::default(),
-        Countersigner { network: root.public().network(), key: root.clone() },
-    );
+    let (host, handle, _) =
+        Host::new(Reactor::new(&root, Default::default()).unwrap(), logic, Default::default(), root.clone());
     std::thread::spawn(|| host.run());
     let opened = open(data, root.public()).unwrap();
     (opened.log, Machine::new(handle, opened.snapshots), opened.damage.files())

@@ -21,6 +21,7 @@ impl Countersignatures {
     pub(super) fn hear(&mut self, state: &State, statement: Statement, by: &pb::Countersignature) {
         if statement == self.statement
             && self.signatures.iter().all(|known| known.key != by.key)
+            && state.meets(by.floor())
             && statement.is_signed(by, state.keys.ring().network())
         {
             self.signatures.push(by.clone());

@@ -1,12 +1,14 @@
 //! Holds the leader's parts, and gives each its turn. Operators' requests may look at the parts, but change only the
 //! log, the tending of rules, and what has a method here.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use postern_names::Looks;
-use postern_wire::{BootTime, Entropy, GrantId, LinkId, PublicKey, RelayId, Statement, Time, TimeBounds, pb};
+use postern_wire::{
+    BootTime, Entropy, Floor, GrantId, LinkId, PublicKey, RelayId, Statement, Time, TimeBounds, pb,
+};
 
 use super::chores::Chores;
 use super::lanes::Lanes;
@@ -26,6 +28,8 @@ pub(crate) struct Reign {
     pub(super) lanes: Lanes,
     /// The revocations of the replacements whose commit no operator has been told of.
     pub(super) unreported_replacements: BTreeSet<u64>,
+    /// What each node last signed with, by its key.
+    pub(super) floors: BTreeMap<Bytes, Floor>,
     timekeeping: Timekeeping,
     opening: Opening,
     relays: Relays,
@@ -46,6 +50,7 @@ impl Reign {
             tending: Tending::default(),
             lanes: Lanes::default(),
             unreported_replacements: BTreeSet::new(),
+            floors: BTreeMap::new(),
             timekeeping: Timekeeping::default(),
             opening: Opening::new(now),
             relays: Relays::new(state, now),
@@ -168,7 +173,8 @@ impl Reign {
         by: &pb::Countersignature,
     ) {
         self.relays.leases.hear_countersignature(state, statement, by);
-        self.relays.tracker.succession.hear(state, statement, by);
+        self.relays.tracker.hear_countersignature(state, statement, by);
+        self.floors.insert(by.key.clone(), by.floor());
     }
 
     pub(super) fn lease_frame(&mut self, turn: &mut Turn, link: LinkId, key: PublicKey, frame: Bytes) {

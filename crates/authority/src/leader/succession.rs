@@ -46,7 +46,9 @@ impl Succession {
         let signer = state.roster.placed.as_ref().map_or(0, |placed| placed.signed.0.signer);
         let knowers = [signer, 0].map(|signer| placed.and_then(|placed| KnownNodes::of(signer, placed)));
         let is_proven = |next: &pb::Placement| {
-            knowers.iter().all(|known| KnownNodes::after(*known, ring, state.keys.epoch(), next).is_ok())
+            knowers
+                .iter()
+                .all(|known| KnownNodes::after(known.as_ref(), ring, state.keys.epoch(), next).is_ok())
         };
         if !is_proven(next) {
             let from = match placed {

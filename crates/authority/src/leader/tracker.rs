@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use postern_placement::{Situation, Traffic, Unplaced, plan};
 use postern_wire::limits::LEASE_WAIT_OUT;
-use postern_wire::{BootTime, RelayId, Time, pb};
+use postern_wire::{BootTime, Message, RelayId, Statement, Time, pb};
 
+use super::countersignatures::Countersignatures;
 use super::leases::Leases;
 use super::proposer::{Proposer, Ticket};
 use super::runs::Runs;
@@ -22,6 +23,16 @@ const UP_WITHIN: Duration = Duration::from_secs(4);
 /// A longer gap between plans means that the leader itself was away.
 const OWN_ABSENCE: Duration = Duration::from_secs(2);
 
+/// A plan that the nodes have not signed by then is made anew.
+const SIGNING_TIME_MAX: Duration = Duration::from_secs(6);
+
+/// A placement that waits for the nodes' signatures. They become part of it, so whatever passes it on has them.
+struct Draft {
+    placement: pb::Placement,
+    countersignatures: Countersignatures,
+    planned_at: BootTime,
+}
+
 pub(super) struct RelayTracker {
     heard: BTreeMap<RelayId, BootTime>,
     /// When each relay was last found to have been silent for as long as a lease lasts.
@@ -34,6 +45,7 @@ pub(super) struct RelayTracker {
     /// Silence counts from here at the earliest, so that the authority's outage counts against no relay.
     since: BootTime,
     planned_at: BootTime,
+    draft: Option<Draft>,
     proposed: Ticket,
     /// The placement epoch, the number of relays that could be placed, and when each last changed.
     epoch: (u64, BootTime),
@@ -54,6 +66,7 @@ impl RelayTracker {
             traffic: Traffic::default(),
             since: now,
             planned_at: now,
+            draft: None,
             proposed: Ticket::default(),
             epoch: (0, now),
             placeable: (0, now),
@@ -70,6 +83,7 @@ impl RelayTracker {
     pub(super) fn hear_hello(&mut self, relay: RelayId, hello: &pb::RelayHello, now: BootTime) {
         if self.reports.get(&relay).is_some_and(|(report, _)| report.boot != hello.boot) {
             self.reports.remove(&relay);
+            self.draft = None;
         }
         self.had_lease.insert(relay, hello.booted_by > 0);
         self.hear(relay, now);
@@ -111,7 +125,34 @@ impl RelayTracker {
         self.heard.get(&relay).is_some_and(|heard| now - *heard < UP_WITHIN)
     }
 
+    pub(super) fn hear_countersignature(
+        &mut self,
+        state: &State,
+        statement: Statement,
+        by: &pb::Countersignature,
+    ) {
+        self.succession.hear(state, statement, by);
+        self.draft.iter_mut().for_each(|draft| draft.countersignatures.hear(state, statement, by));
+    }
+
+    fn propose_if_signed(&mut self, turn: &Turn, log: &mut Proposer) {
+        self.draft
+            .take_if(|it| turn.now - it.planned_at >= SIGNING_TIME_MAX || turn.unlogged_members().is_some());
+        let signatures =
+            self.draft.as_ref().and_then(|it| it.countersignatures.of_most(&it.placement.authorities));
+        if let Some(countersignatures) = signatures
+            && let Some(Draft { placement, .. }) = self.draft.take()
+        {
+            let next = pb::Placement { countersignatures, ..placement };
+            tracing::info!(epoch = next.epoch, relays = next.relays.len(), "new placement");
+            let audit = audit(turn, "planner", "place", describe(turn.state, &next), None);
+            self.proposed =
+                log.propose(turn.now, vec![Change::Place(Proto(turn.state.keys.sign(&next))), audit]);
+        }
+    }
+
     pub(super) fn place(&mut self, turn: &mut Turn, log: &mut Proposer, leases: &Leases, time: Time) {
+        self.propose_if_signed(turn, log);
         let (state, now) = (turn.state, turn.now);
         let interval = if state.roster.placed.is_some() { PLAN_INTERVAL } else { FIRST_PLAN_INTERVAL };
         if now < self.planned_at + interval {
@@ -127,16 +168,21 @@ impl RelayTracker {
             self.since = now;
             self.unplaced.clear();
         } else if log.is_applied(self.proposed)
+            && self.draft.is_none()
             && turn.unlogged_members().is_none()
             && let Some(mut next) = self.plan(state, leases, now, time)
             && self.succession.prove(turn, log, &mut next)
         {
             number_by_time(&mut next, time);
             state.roster.hand_down_witnesses(&mut next);
-            tracing::info!(epoch = next.epoch, relays = next.relays.len(), "new placement");
-            let audit = audit(turn, "planner", "place", describe(state, &next), None);
-            self.proposed = log.propose(now, vec![Change::Place(Proto(state.keys.sign(&next))), audit]);
+            let statement = Statement::of_placement(&next.encode_to_vec(), &next.authorities);
+            self.draft = Some(Draft {
+                placement: next,
+                countersignatures: Countersignatures::new(statement),
+                planned_at: now,
+            });
         }
+        self.draft.iter().for_each(|draft| log.ask_nodes(draft.countersignatures.statement()));
     }
 
     fn plan(&mut self, state: &State, leases: &Leases, now: BootTime, time: Time) -> Option<pb::Placement> {

@@ -27,7 +27,7 @@ mod touched;
 use std::collections::{BTreeMap, BTreeSet};
 
 use postern_admin::{AuditEntry, HeldUp, Role};
-use postern_wire::{Hash, RelayId, Time, TimeBounds, pb};
+use postern_wire::{Floor, Hash, RelayId, Time, TimeBounds, pb};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use audit::backdating;
@@ -302,6 +302,16 @@ impl State {
             let operator = self.operators.name(self.operators.by_key(mark.key)?).to_owned();
             Some(HeldUp { id: mark.id, operator, what: mark.cutoff().words })
         })
+    }
+
+    pub(crate) fn floor(&self) -> Floor {
+        let revocation = self.revocations.committed();
+        let hash = self.revocations.get(revocation).map(|last| last.hash).unwrap_or_default();
+        Floor { signer: self.keys.epoch(), revocation, hash }
+    }
+
+    pub(crate) fn meets(&self, floor: Floor) -> bool {
+        floor.is_met(self.keys.epoch(), |number, hash| self.revocations.starts_with(number, &hash.0))
     }
 
     /// Means something only straight after a [`Change::Checkpoint`].

@@ -272,8 +272,8 @@ impl Rig {
 
     fn countersign(&mut self) {
         for statement in self.authority.take_statements() {
-            let (network, nodes) = (self.root.public().network(), Contact::digest(&self.nodes));
-            for by in self.node_keys.iter().filter_map(|key| statement.countersign(key, network, nodes)) {
+            let sign = |key| self.authority.countersign(statement, key, &self.nodes);
+            for by in Vec::from_iter(self.node_keys.iter().filter_map(sign)) {
                 self.authority.hear_countersignature(statement, &by);
             }
         }

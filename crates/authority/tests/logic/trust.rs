@@ -48,13 +48,15 @@ impl Leak {
         paper.sign(self.rig.root.public().network(), 2, &self.key)
     }
 
-    /// Gives the relay a newer placement that names it, a resumption of `b`, and a grant from `b`.
+    /// Gives the relay a newer placement that names it, a resumption of `b`, and a grant from `b`. The nodes'
+    /// own keys sign the placement too, so that only the retirement can keep it out.
     fn plant(&mut self, mut relay: Relay) -> Relay {
         let (a, b) = (self.rig.show("a").device.id, self.rig.show("b").device.id);
         let mut placement = relay.placement.clone().unwrap().1;
         placement.epoch += 1 << 40;
         (placement.relays[0].relay, placement.relays[0].key) =
             (relay.id.to_bytes(), relay.key.public().to_bytes());
+        countersign(&self.rig, &mut placement, &self.rig.node_keys);
         relay.placement = Some((self.forge(&placement), placement));
         let resume = pb::Measure {
             kind: pb::MeasureKind::ResumeDevice.into(),
@@ -546,24 +548,83 @@ fn a_log_that_first_hears_relays_which_missed_a_retirement_needs_no_second_resto
     assert!(problems.iter().all(|it| !it.message.contains("once more")), "it asks for another restore");
 }
 
+/// They sign it.
+fn name_own_nodes(rig: &mut Rig, placement: &mut pb::Placement) {
+    let keys = [(); 3].map(|()| SigningKey::generate(&mut rig.entropy));
+    placement.authorities.iter_mut().zip(&keys).for_each(|(node, key)| node.key = key.public().to_bytes());
+    placement.epoch += 1;
+    countersign(rig, placement, &keys);
+}
+
+fn countersign(rig: &Rig, placement: &mut pb::Placement, keys: &[SigningKey]) {
+    placement.countersignatures.clear();
+    let statement = Statement::of_placement(&placement.encode_to_vec(), &placement.authorities);
+    let (network, nodes) = (rig.root.public().network(), digest_of_nodes(&placement.authorities));
+    placement.countersignatures =
+        keys.iter().filter_map(|key| statement.countersign(key, network, nodes, Floor::default())).collect();
+}
+
+#[test]
+fn a_restore_takes_no_forged_placement_from_a_seized_relay() {
+    let forgeries: [fn(&mut Rig, &mut pb::Placement); 3] =
+        [|_, _| {}, |_, placement| placement.is_countersigned = false, name_own_nodes];
+    for forge in forgeries {
+        let mut leak = Leak::new();
+        let mut placement = leak.rig.relays[0].placement.clone().unwrap().1;
+        let epoch = placement.epoch;
+        placement.epoch += 1 << 40;
+        forge(&mut leak.rig, &mut placement);
+        leak.rig.relays[0].placement = Some((leak.forge(&placement), placement));
+        leak.rig.take_over(Some(&leak.backup));
+        leak.rig.run(seconds(5));
+        assert!(!leak.rig.authority.is_closed());
+        assert_eq!(leak.rig.authority.reach().placement_epoch, epoch, "the forged placement is adopted");
+    }
+}
+
+#[test]
+fn a_leader_that_replaces_a_nodes_log_does_not_lower_its_floor_but_the_root_key_can() {
+    let mut rig = Rig::new(1);
+    rig.add_devices("m", &["a", "b", "c"]);
+    let (log, relays) = (rig.backup(), rig.relays.clone());
+    let number = rig.revoke(device("a"));
+    rig.await_commit(number);
+    let floor = rig.authority.floor();
+    assert_eq!(floor.revocation, number);
+
+    rig.relays = relays;
+    rig.relays.iter_mut().for_each(Relay::restart);
+    rig.authority.restore(postern_authority::Snapshot::read(&log[..]).unwrap());
+    rig.authority.leading(rig.now, 2);
+    rig.run(seconds(5));
+    for name in ["b", "c"] {
+        rig.revoke(device(name));
+    }
+    rig.run(seconds(15));
+    let is_fresh = |rig: &Rig| rig.relays[0].leased_at.is_some_and(|at| rig.now - at < seconds(1));
+    assert!(rig.authority.floor() == floor && !is_fresh(&rig), "it backs a log without the revocation");
+    assert!(rig.status().problems.iter().any(|it| it.code == "revocation_lost"));
+
+    rig.rotate(false);
+    rig.await_ready();
+    assert!(is_fresh(&rig));
+}
+
 #[test]
 fn a_seized_relay_and_a_key_in_force_cannot_name_the_nodes() {
     let mut leak = Leak::new();
     let seized = leak.rig.relays[0].clone();
     let mut placement = seized.placement.unwrap().1;
-    placement.epoch += 1;
     let list = |leak: &Leak, placement: &pb::Placement| {
         let shown = pb::Recalled { placement: Some(leak.forge(placement)), ..Default::default() };
         leak.rig.authority.node_list_in(seized.key.public(), &shown, Default::default())
     };
     assert!(list(&leak, &placement).is_some());
-    placement.authorities.iter_mut().for_each(|node| node.key = leak.rig.new_key().to_bytes());
+    name_own_nodes(&mut leak.rig, &mut placement);
     assert!(list(&leak, &placement).is_none(), "the forged list is believed");
 }
 
-/// Expected to fail: see `journal/bugs/restore-163-replacement-hidden.md`.
 #[test]
-#[should_panic(expected = "the replacement is hidden")]
 fn a_seized_relay_and_a_key_in_force_cannot_hide_a_replacement_from_an_old_folder() {
     let mut leak = Leak::new();
     let mut earlier = leak.rig.relays[0].placement.clone().unwrap().1;

@@ -119,12 +119,11 @@ impl Applying<'_> {
         }
         if let Some(signed) = self.custody.signed_records().newest(SignedKind::Placement) {
             let placement = pb::Placement::unverified(&signed)?;
-            self.ledger.known_nodes = match self.ledger.known_nodes {
+            self.ledger.known_nodes = match self.ledger.known_nodes() {
                 None => KnownNodes::of(signed.signer, &placement),
                 // Either may be the older one.
-                noted => {
-                    KnownNodes::after(noted, &self.ledger.keys, signed.signer, &placement).unwrap_or(noted)
-                }
+                noted => KnownNodes::after(noted, &self.ledger.keys, signed.signer, &placement)
+                    .unwrap_or(noted.cloned()),
             };
             self.ledger.layout = Layout::parse(placement)?;
         }
@@ -241,7 +240,7 @@ impl Applying<'_> {
             return Ok(());
         }
         let known_nodes =
-            KnownNodes::after(self.ledger.known_nodes, &self.ledger.keys, signed.signer, &placement)
+            KnownNodes::after(self.ledger.known_nodes(), &self.ledger.keys, signed.signer, &placement)
                 .inspect_err(|error| tracing::warn!(%error, "refusing a placement"))
                 .map_err(|_| WireError::BadSignature("list of nodes"))?;
         tracing::info!(epoch = placement.epoch, "new placement");

@@ -6,9 +6,7 @@ mod recall;
 
 use postern_gate::{Gate, Lease};
 use postern_store::SyncPoint;
-use postern_wire::{
-    BootId, BootTime, GrantId, KeyRing, KnownNodes, PassKey, RelayId, Time, digest_of_nodes, pb,
-};
+use postern_wire::{BootId, BootTime, GrantId, KeyRing, KnownNodes, PassKey, RelayId, Time, pb};
 
 use crate::identity::Identity;
 use crate::layout::Layout;
@@ -77,7 +75,7 @@ impl Ledger {
             keys: KeyRing::new(identity.root),
             gate: Gate::default(),
             layout: Layout::default(),
-            known_nodes: identity.known_nodes,
+            known_nodes: identity.known_nodes.clone(),
             bulletin: pb::Bulletin::default(),
             pass_key: None,
             checkpoint: None,
@@ -118,15 +116,15 @@ impl Ledger {
         self.checkpoint.as_ref().map(|(_, signed)| signed)
     }
 
-    pub(crate) fn known_nodes(&self) -> Option<KnownNodes> {
-        self.known_nodes
+    pub(crate) fn known_nodes(&self) -> Option<&KnownNodes> {
+        self.known_nodes.as_ref()
     }
 
     /// A relay without a placement has nothing to release, and its lease is looked at again with the first.
     fn is_backed_by_nodes(&self, lease: &Lease) -> bool {
         let nodes = &self.layout.authorities;
-        self.known_nodes.filter(|_| self.layout.epoch > 0).is_none_or(|known| {
-            known.digest == digest_of_nodes(nodes) && lease.is_signed_by_most(nodes, self.keys.network())
+        self.known_nodes().filter(|_| self.layout.epoch > 0).is_none_or(|known| {
+            lease.is_backed_by_most((known, nodes), &self.gate.revocations, self.keys.network())
         })
     }
 

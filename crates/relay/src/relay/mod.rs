@@ -142,7 +142,7 @@ impl Relay {
     }
 
     /// The authority nodes that it believes. A shell keeps this apart from the disk, for the next boot's [`Identity`].
-    pub fn known_nodes(&self) -> Option<KnownNodes> {
+    pub fn known_nodes(&self) -> Option<&KnownNodes> {
         self.ledger.known_nodes()
     }
 

@@ -2,8 +2,8 @@
 
 use postern_wire::pb::lease_reply::Kind as Reply;
 use postern_wire::{
-    BootId, DeviceId, GrantId, Hash, MissionTag, Nonce, RelayId, Signable, SigningKey, Statement,
-    digest_of_nodes, merkle, pb,
+    BootId, DeviceId, Floor, GrantId, Hash, Message, MissionTag, Nonce, RelayId, Signable, SigningKey,
+    Statement, digest_of_nodes, merkle, pb,
 };
 
 pub(crate) const SENDER: u8 = 10;
@@ -18,6 +18,8 @@ const ROOT: u8 = 20;
 const SIGNER: u8 = 21;
 const NEXT_SIGNER: u8 = 22;
 const NODES: [u8; 3] = [30, 31, 32];
+/// A thief's own nodes come after it.
+const SEIZED: u8 = 32;
 
 pub(crate) fn key(of: u8) -> SigningKey {
     SigningKey::from_seed([of; 32])
@@ -99,17 +101,21 @@ pub(crate) struct Authority {
     pub written_off: Vec<u32>,
     /// Like the first.
     pub further_partitions: usize,
-    /// How many of the three nodes do not sign its leases.
+    /// How many of the three nodes do not sign for it.
     pub missing_nodes: usize,
+    /// Its placement is the true one, which they have all signed.
+    pub replays_placement: bool,
     /// Its placement names these nodes in place of the true ones, and they sign.
     pub own_nodes: Option<[u8; 3]>,
+    /// Two of the true nodes have signed the step to its own.
+    pub is_voted_in: bool,
     /// No node signs, and its placement does not ask for that.
     pub is_of_0_4_0: bool,
     /// It sends no placement, and its checkpoints name none.
     pub hides_placement: bool,
     /// Its placement has the epoch that a relay without one is at.
     pub has_epoch_zero: bool,
-    /// The leader tells relays of no revocation, though the nodes that sign for it have logged some.
+    /// The leader tells relays of no revocation, though all nodes but it and its own know some as committed.
     pub hides_revocations: bool,
 }
 
@@ -200,12 +206,25 @@ impl Authority {
         let authorities = Vec::from(nodes.map(contact));
         let (nonce_root, list) =
             (merkle::leaf(key(relay).public(), boot, nonce), digest_of_nodes(&authorities));
-        let countersign = |node: &u8| {
-            Statement::Nonces(nonce_root).countersign(&key(*node), root().public().network(), list)
+        let revocation = self.revocations.len() - self.pending as usize;
+        let hash = self.revocations[..revocation].last().map(|signed| Hash::of(&[&signed.payload]));
+        let floor = Floor { signer: 1, revocation: revocation as u64, hash: hash.unwrap_or_default() };
+        let countersign = |statement: Statement, nodes: &[u8]| {
+            let by = |node: &u8| {
+                let floor = if self.hides_revocations && *node >= SEIZED { Floor::default() } else { floor };
+                statement.countersign(&key(*node), root().public().network(), list, floor)
+            };
+            Vec::from_iter(nodes.iter().filter(|_| !self.is_of_0_4_0).filter_map(by))
         };
-        let signing = nodes[self.missing_nodes..].iter().filter(|_| !self.is_of_0_4_0);
+        let signing = &nodes[self.missing_nodes..];
+        let step = self.is_voted_in.then(|| {
+            let from = Vec::from(NODES.map(contact));
+            let statement = Statement::Succession { from: digest_of_nodes(&from), to: list };
+            pb::Succession { from, to: list.to_bytes(), signatures: countersign(statement, &NODES[1..]) }
+        });
         let mut placement = pb::Placement {
             authorities,
+            successions: step.into_iter().collect(),
             is_countersigned: !self.is_of_0_4_0,
             epoch: if self.has_epoch_zero { 0 } else { epoch + self.outbids_by },
             relays: (0..RELAYS).map(member).collect(),
@@ -220,6 +239,9 @@ impl Authority {
         };
         placement.partitions.resize(1 + self.further_partitions, placement.partitions[0].clone());
         placement.partitions.extend(self.elsewhere.map(|_| pb::Custody::default()));
+        let statement = Statement::of_placement(&placement.encode_to_vec(), &placement.authorities);
+        placement.countersignatures =
+            countersign(statement, if self.replays_placement { &nodes } else { signing });
         let checkpoint = pb::Checkpoint {
             rank: 0,
             pending: self.pending,
@@ -244,7 +266,7 @@ impl Authority {
             checkpoint: Some(sign(checkpoint)),
             boot: boot.to_bytes(),
             nonce: nonce.to_bytes(),
-            countersignatures: signing.filter_map(countersign).collect(),
+            countersignatures: countersign(Statement::Nonces(nonce_root), signing),
             ..Default::default()
         };
         let papers = [

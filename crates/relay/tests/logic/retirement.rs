@@ -82,7 +82,7 @@ fn releases_under(rig: &mut Rig, thief: impl Fn() -> Authority) -> bool {
 
 /// All that a thief can try with the signing key and one node's key.
 const THIEVES: [fn() -> Authority; 3] = [
-    || Authority { missing_nodes: 2, ..Default::default() },
+    || Authority { missing_nodes: 2, replays_placement: true, ..Default::default() },
     || Authority { own_nodes: Some([32, 40, 41]), outbids_by: 1 << 40, ..Default::default() },
     || Authority { is_of_0_4_0: true, outbids_by: 1 << 40, ..Default::default() },
 ];
@@ -122,7 +122,12 @@ fn a_lease_from_before_the_first_placement_does_not_outlast_it() {
     rig.members[0].disk = MemoryDisk::new(9);
     rig.restart(0);
     for hides_placement in [true, false] {
-        rig.members[0].impostor = Some(Authority { hides_placement, missing_nodes: 3, ..Default::default() });
+        rig.members[0].impostor = Some(Authority {
+            hides_placement,
+            missing_nodes: 3,
+            replays_placement: true,
+            ..Default::default()
+        });
         rig.run(200);
     }
     assert!(!has_parcel(&collected(&mut rig, 0)), "released under a lease that no node has signed");
@@ -139,6 +144,7 @@ fn a_placement_of_epoch_zero_does_not_pass_for_none() {
         retires_before: 2,
         has_epoch_zero: true,
         missing_nodes: 3,
+        replays_placement: true,
         ..Default::default()
     };
     rig.members.iter_mut().for_each(|member| member.impostor = Some(thief()));
@@ -163,9 +169,7 @@ fn a_relay_follows_an_authority_of_0_4_0_only_until_that_is_upgraded() {
     }
 }
 
-/// Expected to fail: see `journal/bugs/restore-161-seized-member-leads.md`.
 #[test]
-#[should_panic(expected = "released on a revoked edge")]
 fn a_seized_node_that_leads_cannot_hide_a_revocation_that_the_others_have() {
     let leader = || {
         let mut leader = Authority { hides_revocations: true, ..Default::default() };
@@ -175,9 +179,24 @@ fn a_seized_node_that_leads_cannot_hide_a_revocation_that_the_others_have() {
     assert!(!releases_under(&mut with_a_bundle(), leader), "released on a revoked edge");
 }
 
-/// Expected to fail: see `journal/bugs/restore-162-key-in-force-forges-papers.md`.
 #[test]
-#[should_panic(expected = "the forged placement is believed")]
+fn nodes_that_a_seized_leader_has_voted_in_cannot_hide_an_earlier_revocation() {
+    let usurper = |is_voted_in, hides_revocations| {
+        let (own_nodes, elsewhere) = (Some([32, 40, 41]), Some(2 - u64::from(is_voted_in)));
+        let mut leader =
+            Authority { own_nodes, elsewhere, is_voted_in, hides_revocations, ..Default::default() };
+        leader.revoke_edge(99);
+        leader
+    };
+    let mut rig = with_a_bundle();
+    rig.has_folders = true;
+    assert!(!releases_under(&mut rig, || usurper(true, true)), "released without the revocation");
+    rig.restart(0);
+    assert!(!releases_under(&mut rig, || usurper(false, true)), "the floor went with the chain");
+    assert!(releases_under(&mut rig, || usurper(false, false)));
+}
+
+#[test]
 fn a_placement_that_only_a_stolen_key_in_force_has_signed_is_refused() {
     let mut rig = with_a_bundle();
     rig.members[0].impostor = Some(Authority { missing_nodes: 3, ..outbidding() });

@@ -323,7 +323,7 @@ impl Rig {
         }
         let disk = self.members[relay].disk.clone();
         disk.kill();
-        let known_nodes = self.members[relay].relay.known_nodes().filter(|_| self.has_folders);
+        let known_nodes = self.members[relay].relay.known_nodes().filter(|_| self.has_folders).cloned();
         self.members[relay] = Member::boot(relay as u8, disk, store, self.steps, known_nodes);
     }
 

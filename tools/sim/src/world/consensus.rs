@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use postern_authority::{Authority, Command, Contact, Genesis, Snapshot};
+use postern_authority::{Authority, Command, Genesis, Snapshot};
 
 use crate::clock::{MS, Micros, SECOND};
 use crate::net::Presence;
@@ -120,16 +120,15 @@ impl World {
     /// Those that it reaches now sign, so an entry that commits only later may find too few signatures.
     fn countersign(&mut self, host: HostId) {
         for statement in self.authority(host).map(Authority::take_statements).unwrap_or_default() {
-            let (network, nodes) =
-                (self.genesis().root.network(), Contact::digest(&self.genesis().authorities));
-            let signers =
-                self.partners(host).filter(|_| self.consensus.leader == Some(host)).take(1).chain([host]);
-            for by in Vec::from_iter(
-                signers.filter_map(|it| statement.countersign(&self.hosts[it].key, network, nodes)),
-            ) {
-                self.authority(host)
-                    .into_iter()
-                    .for_each(|logic| logic.hear_countersignature(statement, &by));
+            let nodes = self.genesis().authorities.clone();
+            let followers = self.partners(host).filter(|_| self.consensus.leader == Some(host));
+            for signer in Vec::from_iter(followers.take(1).chain([host])) {
+                let key = self.hosts[signer].key.clone();
+                let signed =
+                    self.authority(signer).and_then(|logic| logic.countersign(statement, &key, &nodes));
+                if let Some((by, logic)) = signed.zip(self.authority(host)) {
+                    logic.hear_countersignature(statement, &by);
+                }
             }
         }
     }

@@ -29,6 +29,7 @@ pub(super) fn leading_problems(view: View) -> Vec<Problem> {
         let mend = "postern authority rotate-key --root-key FILE".to_owned();
         problems.push(problem("nodes_unproven", message, mend));
     }
+    problems.extend(lost_revocation(view));
     if view.past == Past::Unknown && roster.placed.is_none() {
         // No command is offered: only the operator knows which of the two cases this is.
         problems.push(problem("unfounded", UNFOUNDED, None));
@@ -41,6 +42,25 @@ pub(super) fn leading_problems(view: View) -> Vec<Problem> {
         ));
     }
     problems
+}
+
+/// Relays count no signature whose floor the log does not meet.
+fn lost_revocation(view: View) -> Option<Problem> {
+    let roster = &view.state.roster;
+    let steps = roster.placement().into_iter().flat_map(|placed| &placed.successions);
+    let earlier =
+        steps.flat_map(|step| &step.signatures).map(|by| ("an earlier list of nodes".to_owned(), by.floor()));
+    let present = roster.authorities.iter().filter_map(|node| {
+        Some((format!("the authority node in {}", node.zone), *view.reign.floors.get(&node.key.0[..])?))
+    });
+    let (who, floor) = earlier.chain(present).find(|(_, floor)| !view.state.meets(*floor))?;
+    let message = format!(
+        "{who} vouches for a committed revocation {} that the leader's log lacks, and backs no lease without it; if \
+         it was lost with all relays that had it, repeat it and have the root key say that the network goes on",
+        floor.revocation
+    );
+    let mend = "postern authority rotate-key --root-key FILE".to_owned();
+    view.reign.opening().is_open().then(|| problem("revocation_lost", message, mend))
 }
 
 /// What mostly follows from the nodes' troubles. `may_be_up` holds for relays that a new leader still expects.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use postern_wire::limits::LEASE_WAIT_OUT;
 use postern_wire::pb::lease_reply::Kind as ReplyKind;
 use postern_wire::pb::lease_request::Kind;
-use postern_wire::{BootId, BootTime, LinkId, Message, Nonce, PublicKey, RelayId, Service, pb};
+use postern_wire::{BootId, BootTime, KnownNodes, LinkId, Message, Nonce, PublicKey, RelayId, Service, pb};
 
 use super::Opening;
 use super::evidence::{self, checkpoint_in};
@@ -238,7 +238,12 @@ impl Admitting<'_> {
             let placement =
                 ring.open::<pb::Placement>(&signed).ok().filter(|it| it.epoch > state.roster.epoch())?;
             let is_named = placement.relays.iter().any(|card| card.key == applicant.key.0[..]);
-            (is_known || is_named).then_some((placement.epoch, signed))
+            let logged = state.roster.placed.as_ref().zip(state.roster.placement());
+            let nodes =
+                logged.and_then(|(placed, placement)| KnownNodes::of(placed.signed.0.signer, placement));
+            ((is_known || is_named)
+                && KnownNodes::may_follow(nodes.as_ref(), &ring, signed.signer, &placement))
+            .then_some((placement.epoch, signed))
         });
         turn.wake_at(turn.now);
         if state.restore.is_closed {
