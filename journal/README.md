@@ -53,7 +53,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [What the closed restore had left](ranks-and-outages.md)
 - [Orders under a joining that a restore loses](lost-joinings.md)
 - [Retired keys](retired-keys.md)
-- [Leases that most nodes sign](countersigned-leases.md)
+- [Leases that most nodes sign](countersigned-leases.md), and [what each vouches for besides](floors.md)
 - [One diagnosis](diagnosis.md)
 - [The network's time never goes back](time-never-goes-back.md)
 - [A restriction that is held up: keep a brake, and no request](held-up-restrictions.md)

@@ -53,6 +53,8 @@ No code went, as [was foreseen](closed-restore.md#not-built-checkpoints-that-nee
 
 ## What it does not do
 
+[Floors and signed placements](floors.md) came next, for these three.
+
 - Raft trusts its members. A seized node that is still one can lead, and the others then sign for it ([restore-161](bugs/restore-161-seized-member-leads.md)). A node in doubt also takes a list from any peer in its own.
 - Only the nonces and the list are countersigned. A key in force still forges grants, revocations and placements ([restore-162](bugs/restore-162-key-in-force-forges-papers.md)). Signing each placement would stop a forged custodian, but relays take placements from peers and from restored logs too.
 - A forged placement with a true but old list and a huge epoch still outbids a later one, for nodes that start from old folders ([restore-163](bugs/restore-163-replacement-hidden.md)). Ordering lists by the chain would end that, but a chain may have cycles, and the nodes compare numbers everywhere.
