@@ -17,12 +17,13 @@ pub(crate) struct Figures {
     pub warnings: Vec<String>,
 }
 
-/// All but `sent` and `setbacks` count by recipient.
+/// All but `sent`, `handshakes` and `setbacks` count by recipient.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct PhaseFigures {
     pub sent: u64,
     pub addressed: u64,
     pub restarts: u64,
+    pub handshakes: u64,
     pub accepted: u64,
     pub refused: BTreeMap<String, u64>,
     pub setbacks: BTreeMap<String, u64>,
@@ -73,6 +74,7 @@ impl Figures {
             let own = self.phase(index);
             own.sent += other.sent;
             own.restarts += other.restarts;
+            own.handshakes += other.handshakes;
             own.addressed += other.addressed;
             own.accepted += other.accepted;
             own.delivered += other.delivered;

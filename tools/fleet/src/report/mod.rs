@@ -63,6 +63,7 @@ pub struct PhaseReport {
     pub sent: u64,
     pub accepted: u64,
     pub restarts: u64,
+    pub handshakes: u64,
     pub refused: BTreeMap<String, u64>,
     /// What relays said that made the library try again, by kind.
     pub setbacks: BTreeMap<String, u64>,

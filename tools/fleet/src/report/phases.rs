@@ -55,6 +55,7 @@ pub(crate) fn phase_reports(
             sent: own.sent,
             accepted: own.accepted,
             restarts: own.restarts,
+            handshakes: own.handshakes,
             unanswered: own.addressed.saturating_sub(own.accepted + own.refused.values().sum::<u64>()),
             refused: own.refused,
             setbacks: own.setbacks,

@@ -126,6 +126,10 @@ impl Phone {
         let link = event.link();
         let for_device = match &event {
             Event::Frame { frame, at, .. } => self.tap(link, frame, *at, world),
+            Event::Opened { .. } if self.hostile.is_none() => {
+                world.observer.phase_of(clock::now()).handshakes += 1;
+                true
+            }
             _ => true,
         };
         let mut air = Air { radio: &mut self.radio, links: &mut world.links };
