@@ -1,4 +1,6 @@
-# custody-71: a disk that suddenly turns slow is taken for hung (open)
+# custody-71: a disk that suddenly turns slow is taken for hung
+
+Ended by [timing a read from when it became the oldest](../busy-threads.md#a-slow-disk-is-not-a-hung-one).
 
 **Found by** a reviewer of the fix for custody-60, which has caused it.
 
@@ -6,6 +8,4 @@
 
 **Cause.** The relay goes by its oldest read, which waits in a window that grew while the disk was fast.
 
-**No fix has been tried.** The reviewer's, to withdraw only if no read at all has finished for 10 s, was dropped on paper: a dead volume still answers from the page cache, and custody-60 would be back. A read's time should count from when a thread takes it up.
-
-**Test.** The heavy scene `test_a_disk_that_turns_slow_is_not_taken_for_hung` is expected to fail. It rests on timing: the reviewer's version showed the bug in 2 of 2 runs, and this one did not in its only run.
+**Tests.** `a_long_line_is_no_stall_but_one_read_that_others_pass_is`, and the heavy scene `test_a_disk_that_turns_slow_is_not_taken_for_hung`. That rests on timing: the reviewer's version showed the bug in 2 of 2 runs, and this one did not in its only run.

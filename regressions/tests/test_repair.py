@@ -187,7 +187,7 @@ def test_nor_on_slower_links_once_routine_merges_have_begun(deploy, control):
 
 
 @pytest.mark.heavy
-@pytest.mark.open_bug("custody-71")
+@bug("custody-71")
 def test_a_disk_that_turns_slow_is_not_taken_for_hung(deploy, control):
     net = deploy(partitions=8)
     relays, phones = list(net.nodes.relays), [f"p{n}" for n in range(24)]

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use postern_wire::BootTime;
 
 pub use self::prefetch::Prefetch;
-use self::queue::Queue;
+use self::queue::{Oldest, Queue};
 use self::span::{Wanted, join_neighbours};
 use crate::Location;
 use crate::disk::{Lane, Outcome};
@@ -42,6 +42,8 @@ pub struct ReadLoad {
     pub unfinished: usize,
     /// How long the disk has had the oldest.
     pub delay: Duration,
+    /// How long that has been the oldest. Before then, it may only have waited for a thread.
+    pub stall: Duration,
     /// Reads, since the store was opened.
     pub started: u64,
     /// Finished since then, in small reads. A large one counts as several.
@@ -57,12 +59,13 @@ pub(crate) struct Reads {
     cancelled: u64,
     /// When drains began to read with no lull, and when they last did.
     draining: Option<(BootTime, BootTime)>,
+    oldest: Oldest,
 }
 
 impl Default for Reads {
     fn default() -> Self {
-        let (wanted, cancelled, draining) = Default::default();
-        Self { wanted, queues: WINDOW_READS_MIN.map(Queue::new), cancelled, draining }
+        let (wanted, cancelled, draining, oldest) = Default::default();
+        Self { wanted, queues: WINDOW_READS_MIN.map(Queue::new), cancelled, draining, oldest }
     }
 }
 
@@ -119,6 +122,7 @@ impl Reads {
         ReadLoad {
             unfinished: queues.clone().map(|queue| queue.waiting() + queue.running()).sum(),
             delay: queues.clone().map(|queue| queue.delay(log.now)).max().unwrap_or_default(),
+            stall: self.oldest.stall(),
             work_done: queues.clone().map(Queue::work_done).sum(),
             started: queues.map(Queue::started).sum(),
             cancelled: self.cancelled,
@@ -139,6 +143,7 @@ impl Reads {
     pub(crate) fn adapt(&mut self, log: &mut Log) {
         self.queues.iter_mut().for_each(|queue| queue.adapt(log.now));
         self.submit_all(log);
+        self.oldest.follow(&self.queues, log.now);
     }
 
     fn submit_queue(&mut self, log: &mut Log, urgency: Urgency) {

@@ -237,7 +237,7 @@ impl Relay {
     /// alone, and would stay for as long as pings are answered. So to phones and peers a relay that cannot read is
     /// down, which they all know how to handle. It keeps its links to the authority, to say why.
     fn withdraw_while_disk_hangs(&mut self, net: &mut Sockets) {
-        let hangs = self.read_load().delay >= READ_HANGS_AFTER;
+        let hangs = self.read_load().stall >= READ_HANGS_AFTER;
         match (std::mem::replace(&mut self.is_withdrawn, hangs), hangs) {
             (false, true) => {
                 tracing::warn!("the disk does not finish a read; phones and peers are turned away");

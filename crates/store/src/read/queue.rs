@@ -101,3 +101,50 @@ impl Queue {
         self.waiting.retain_mut(keep);
     }
 }
+
+/// The read that the disk has had for longest, in all queues.
+#[derive(Default)]
+pub(super) struct Oldest {
+    /// Its start, its queue and its number.
+    read: Option<(BootTime, usize, u64)>,
+    since: BootTime,
+    seen_at: BootTime,
+}
+
+impl Oldest {
+    pub(super) fn follow(&mut self, queues: &[Queue], now: BootTime) {
+        let first = |(index, queue): (usize, &Queue)| {
+            queue.running.first_key_value().map(|(number, (start, ..))| (*start, index, *number))
+        };
+        let read = queues.iter().enumerate().filter_map(first).min();
+        let since = if read.is_some() && read == self.read { self.since } else { now };
+        *self = Self { read, since, seen_at: now };
+    }
+
+    pub(super) fn stall(&self) -> Duration {
+        self.seen_at - self.since
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The disk finishes one of a hundred reads each second, from the `first` on.
+    fn stall_after_a_minute(first: u64) -> u64 {
+        let (mut queues, mut oldest) = ([Queue::new(200)], Oldest::default());
+        for number in 1..=100 {
+            queues[0].running.insert(number, (BootTime::default(), 0, Span(Vec::new())));
+        }
+        for second in 0..=60 {
+            queues[0].finish(first + second);
+            oldest.follow(&queues, BootTime(Duration::from_secs(second)));
+        }
+        oldest.stall().as_secs()
+    }
+
+    #[test]
+    fn a_long_line_is_no_stall_but_one_read_that_others_pass_is() {
+        assert_eq!([1, 2].map(stall_after_a_minute), [0, 60]);
+    }
+}
