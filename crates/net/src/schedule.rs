@@ -39,7 +39,8 @@ impl Class {
 /// Round robin within each class. A link has at most one visit a turn.
 #[derive(Default)]
 pub(crate) struct Schedule {
-    queues: [VecDeque<LinkId>; CLASSES],
+    /// Each with the start of the first turn in which it could have been visited.
+    queues: [VecDeque<(LinkId, Option<BootTime>)>; CLASSES],
     visits_left: [usize; CLASSES],
     slice_ends: [Option<BootTime>; CLASSES],
     /// When the last link was given out.
@@ -48,14 +49,23 @@ pub(crate) struct Schedule {
 
 impl Schedule {
     pub(crate) fn push(&mut self, class: Class, link: LinkId) {
-        self.queues[class as usize].push_back(link);
+        self.queues[class as usize].push_back((link, None));
     }
 
     pub(crate) fn is_empty(&self) -> bool {
         self.queues.iter().all(VecDeque::is_empty)
     }
 
-    pub(crate) fn begin_turn(&mut self) {
+    /// Since when the first in line has waited.
+    pub(crate) fn oldest(&self, class: Class) -> Option<BootTime> {
+        self.queues[class as usize].front()?.1
+    }
+
+    pub(crate) fn begin_turn(&mut self, now: BootTime) {
+        for queue in &mut self.queues {
+            let newcomers = queue.iter_mut().rev().take_while(|(_, since)| since.is_none());
+            newcomers.for_each(|(_, since)| *since = Some(now));
+        }
         self.visits_left = self.queues.each_ref().map(VecDeque::len);
         self.slice_ends = [None; CLASSES];
     }
@@ -66,7 +76,7 @@ impl Schedule {
         })?;
         self.visits_left[class] -= 1;
         self.visit_began = now;
-        self.queues[class].pop_front()
+        Some(self.queues[class].pop_front()?.0)
     }
 
     /// Whether the present visit has taken a whole slice by itself. To cut a shorter one would send an honest
@@ -88,13 +98,14 @@ mod tests {
         for turn in 0..3 {
             schedule.push(Class::Node, LinkId(5_000));
             schedule.push(Class::Lease, LinkId(6_000));
-            schedule.begin_turn();
+            schedule.begin_turn(now);
             let mut served = Vec::new();
             while let Some(LinkId(link)) = schedule.next(now) {
                 served.push(link);
                 now = now + SLICE / 2;
             }
             assert_eq!(served, [6_000, 5_000, 2 * turn, 2 * turn + 1]);
+            assert_eq!(schedule.oldest(Class::Public), Some(BootTime::default()));
         }
     }
 }

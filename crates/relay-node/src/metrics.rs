@@ -61,6 +61,11 @@ pub(crate) fn snapshot(
         .gauge("disk_bytes", "Disk space in use", report.disk_bytes as f64)
         .gauge("disk_full", "Whether new bundles are refused for lack of space", report.disk_full.into())
         .gauge("devices_connected", "Devices that are connected", report.devices_connected as f64)
+        .gauge(
+            "overload_seconds",
+            "How long frames wait while the processor is behind",
+            report.overload_ms as f64 / 1e3,
+        )
         .gauge("connections", "Connections of every kind", links as f64)
         .gauge(
             "callers_waiting",

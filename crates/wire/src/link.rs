@@ -1,5 +1,7 @@
 //! The seam between protocol logic and I/O. Real sockets and the simulator both stand behind it.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 
 use crate::limits::{
@@ -109,6 +111,16 @@ pub trait Network {
     /// At least as many bytes as may yet leave this host: the backlog and the kernel's queue.
     /// It costs a system call.
     fn unconfirmed(&self, link: LinkId) -> usize;
+
+    /// About how long what arrives now waits until the node gets it, because the node is busy.
+    fn delay(&self, _now: BootTime) -> Duration {
+        Duration::ZERO
+    }
+
+    /// Whether bytes have come that wait for their turn to be read.
+    fn has_unread(&self, _link: LinkId) -> bool {
+        false
+    }
 
     /// Says that a caller has proved its right to this service. Until then it is a stranger: it is served last,
     /// shares one budget with all others, has a device's frame limit, and is dropped after `HANDSHAKE_TIME_MAX`.

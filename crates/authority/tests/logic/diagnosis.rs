@@ -160,6 +160,16 @@ fn all_is_not_well_while_mail_waits_for_papers_that_a_relay_lacks() {
 }
 
 #[test]
+fn all_is_not_well_while_a_relay_is_overloaded() {
+    let mut rig = Rig::new(1);
+    live_on_with(&mut rig, 5, &pb::RelayReport { overload_ms: 1_500, ..Default::default() });
+    assert!(
+        advice(&mut rig)
+            .contains("the processor cannot keep up, so senders are slowed and answers take 1.5 s")
+    );
+}
+
+#[test]
 fn why_finds_an_obstacle_in_custodians_that_block_the_mail_or_do_not_answer() {
     let mut rig = Rig::new(1);
     rig.add_devices("m", &["a", "b"]);

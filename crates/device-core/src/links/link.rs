@@ -26,6 +26,9 @@ use crate::{Delay, Result};
 
 /// A relay that answers pings and nothing else for this long, on top of the link's own delays, is left.
 const STALL_MIN: Duration = Duration::from_millis(500);
+/// For a relay that has said within the last few seconds that it is behind. It repeats that each second.
+const PATIENCE_WHILE_BEHIND: Duration = Duration::from_millis(2_500);
+const BEHIND_BELIEVED: Duration = Duration::from_secs(5);
 const DEAD_AFTER_MIN: Duration = Duration::from_secs(10);
 const DEAD_AFTER_MAX: Duration = Duration::from_secs(60);
 /// How often a lasting link asks for the time again.
@@ -97,6 +100,7 @@ pub(super) struct Link {
     pub wants_welcome: bool,
     /// When something last came that the device was waiting for, or it began to wait.
     awaiting_since: Option<BootTime>,
+    behind_until: BootTime,
     /// The count of sent bytes whose arrival is to be confirmed.
     flush_through: u64,
     receipts_through: u64,
@@ -138,6 +142,7 @@ impl Link {
             refreshes: 0,
             wants_welcome: false,
             awaiting_since: None,
+            behind_until: BootTime::default(),
             flush_through: 0,
             receipts_through: 0,
             flushes_next_turn: false,
@@ -375,11 +380,12 @@ impl Link {
                     let pause = PATIENCE_MIN / 2
                         + 2 * self.uplink.link_handshake()
                         + (self.uplink.heard_at - since) / 2;
-                    since.max(self.uplink.heard_at) + pause.min(tx.config.idle_ping)
+                    since.max(self.uplink.heard_at)
+                        + pause.max(self.patience_asked()).min(tx.config.idle_ping)
                 }
                 None => {
-                    self.uplink.heard_at
-                        + self.pulse.period(&tx.config, self.uplink.heard_at, self.uplink.lull())
+                    let period = self.pulse.period(&tx.config, self.uplink.heard_at, self.uplink.lull());
+                    self.uplink.heard_at + period.max(self.patience_asked())
                 }
             };
             if ping_at <= now { self.uplink.ping() } else { due = Some(ping_at) }
@@ -549,6 +555,9 @@ impl Link {
                 parts.end_directory()?;
             }
             (Frame::Answers(answers), _) => {
+                if answers.is_behind {
+                    self.behind_until = tx.now + BEHIND_BELIEVED;
+                }
                 self.submitter.take_answers(
                     &mut outbox.with(tx, directory),
                     &mut self.uplink.scheduler,
@@ -647,6 +656,32 @@ impl Link {
 
     /// What the relay has said that another custodian might not.
     pub(super) fn trouble(&self, parts: &Parts) -> Option<Reason> {
+        self.trouble_beside_refusals(parts).or_else(|| self.submitter.trouble())
+    }
+
+    /// Whether its trouble is worth another link. Relays that are all behind take each other for silent now and then.
+    pub(super) fn is_worth_leaving(&self, parts: &Parts) -> bool {
+        let refusal =
+            || self.submitter.trouble().filter(|_| !self.submitter.is_troubled_everywhere(parts.tx.now));
+        self.trouble_beside_refusals(parts).or_else(refusal).is_some_and(|reason| {
+            !(self.is_behind(parts.tx.now) && matches!(reason, Reason::Busy | Reason::NoSecondZone))
+        })
+    }
+
+    fn is_behind(&self, at: BootTime) -> bool {
+        at < self.behind_until
+    }
+
+    /// The least that the relay has asked for.
+    pub(super) fn patience_asked(&self) -> Duration {
+        if self.is_behind(self.uplink.silent_since().unwrap_or(self.uplink.now)) {
+            PATIENCE_WHILE_BEHIND
+        } else {
+            Duration::ZERO
+        }
+    }
+
+    fn trouble_beside_refusals(&self, parts: &Parts) -> Option<Reason> {
         let lacks_checkpoint = self.is_stale()
             && (parts.outbox.needs_checkpoint()
                 || parts.outbox.is_cancelling()
@@ -666,7 +701,7 @@ impl Link {
                 Some(Reason::DirectoryBehind)
             }
             _ if self.asker.is_in_vain() => Some(Reason::NoSecondZone),
-            _ => self.submitter.trouble(),
+            _ => None,
         }
     }
 

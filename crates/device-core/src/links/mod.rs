@@ -377,7 +377,7 @@ impl Links {
         let overdue_at =
             link.proof_due_at().or(earliest(link.silent_at(at_least), link.stalled_at(at_least)));
         let is_overdue = overdue_at.is_some_and(|at| at <= now);
-        let wants_another = is_overdue || link.trouble(parts).is_some();
+        let wants_another = is_overdue || link.is_worth_leaving(parts);
         if !wants_another && !link.is_awaiting() && link.uplink.has_room() {
             self.search.router.forgive();
             self.silences = 0;
@@ -387,7 +387,8 @@ impl Links {
 
     /// If every link falls silent before it has carried anything, the device may be judging them too soon.
     fn least_patience(&self) -> Duration {
-        PATIENCE_MIN * (1 << self.silences.min(SILENCES_MAX))
+        let asked = self.serving.as_ref().map_or(Duration::ZERO, |link| link.patience_asked());
+        asked.max(PATIENCE_MIN * (1 << self.silences.min(SILENCES_MAX)))
     }
 
     fn end(&mut self, parts: &mut Parts, id: LinkId, fault: Fault) {

@@ -35,6 +35,10 @@ const URGENT_BYTES_MAX: u32 = 2 << 10;
 const DEFERRALS_MAX: u8 = 16;
 const RETRY_MIN: Duration = Duration::from_millis(50);
 const RETRY_MAX: Duration = Duration::from_secs(4);
+/// A relay that is cut off in one direction only can be wrong that no other would do better.
+const EVERYWHERE_BELIEVED: Duration = Duration::from_secs(15);
+/// They make the first pause about a second.
+const EVERYWHERE_STRIKES: u32 = 5;
 const RETRY_HELD: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
@@ -82,6 +86,8 @@ struct Lane {
     /// A position, and the chunk from which the relay wants its body.
     resume: Option<(u64, u32)>,
     refusal: Option<Reason>,
+    /// Since when the relay has said that any custodian would refuse.
+    refused_everywhere_at: Option<BootTime>,
     is_testing: bool,
     strikes: u32,
     retry_at: BootTime,
@@ -376,6 +382,8 @@ impl Submitter {
             }
             let is_next = s.edges.unaccepted().contains(&grant) && seq == s.edges.get(grant).accepted + 1;
             let earlier = lane.refusal;
+            let since = earlier.and(lane.refused_everywhere_at).unwrap_or(s.tx.now);
+            lane.refused_everywhere_at = refusal.is_everywhere.then_some(since);
             match refusal.reason() {
                 Reason::PositionTaken if is_next => {
                     s.edges.move_to_new_run(s.tx, s.directory, grant, seq)?;
@@ -403,6 +411,11 @@ impl Submitter {
                 reason if has_budget && closes_edge(reason) => {
                     (lane.refusal, lane.retry_at) = (Some(reason), s.tx.now + RETRY_MAX)
                 }
+                // The relay says when that is over.
+                reason if refusal.is_everywhere => {
+                    lane.strikes = lane.strikes.max(EVERYWHERE_STRIKES);
+                    lane.pause(s.tx, reason)
+                }
                 // Even a final refusal of a position is retried, or the edge would have a gap for good.
                 // Once the bundle has expired, its header takes its place.
                 reason => lane.pause(s.tx, reason),
@@ -410,6 +423,10 @@ impl Submitter {
             if let Some(reason) = self.refusal(grant).filter(|reason| Some(*reason) != earlier) {
                 self.rota.turn_away(grant, closes_edge(reason));
             }
+        }
+        if answers.retry_now {
+            let waiting = self.lanes.values_mut().filter(|lane| lane.refusal == Some(Reason::NoSecondZone));
+            waiting.for_each(|lane| (lane.retry_at, lane.strikes) = Default::default());
         }
         Ok(())
     }
@@ -484,6 +501,13 @@ impl Submitter {
     /// A reason to try another custodian.
     pub(crate) fn trouble(&self) -> Option<Reason> {
         self.lanes.values().filter_map(|lane| lane.refusal).find(|reason| reason.concerns_relay())
+    }
+
+    /// Whether each such reason is one that the others would give too.
+    pub(crate) fn is_troubled_everywhere(&self, now: BootTime) -> bool {
+        let mut troubled =
+            self.lanes.values().filter(|lane| lane.refusal.is_some_and(Reason::concerns_relay));
+        troubled.all(|lane| lane.refused_everywhere_at.is_some_and(|since| now - since < EVERYWHERE_BELIEVED))
     }
 
     /// Whether all is accepted that any custodian would accept at present. A budget that cannot pay for a try of every

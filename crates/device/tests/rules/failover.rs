@@ -709,3 +709,42 @@ fn a_sender_asks_again_for_a_grant_that_came_without_its_recipients_card() {
         assert!(matches!(&alice.said()[0], Up::Hello(hello) if hello.directory == asks_from));
     }
 }
+
+#[test]
+fn a_relay_that_says_it_is_behind_gets_seconds_and_no_more() {
+    for is_behind in [false, true] {
+        let (authority, mut alice, _, _) = pair();
+        alice.connect(&authority, Mode::SendOnly);
+        alice.hear(Down::Answers(pb::Answers { is_behind, ..Default::default() }));
+        alice.send("1");
+        alice.send("2");
+        alice.wait(millis(2_000));
+        assert_eq!(alice.open_addresses() == ["north"], is_behind);
+        alice.wait(millis(1_000));
+        assert_ne!(alice.open_addresses(), ["north"]);
+    }
+}
+
+#[test]
+fn a_refusal_that_any_custodian_would_give_is_waited_out_and_retried_when_the_relay_says() {
+    let (authority, mut alice, _, _) = pair();
+    alice.connect(&authority, Mode::SendOnly);
+    alice.send("1");
+    let refuse_for = |alice: &mut Phone, steps| {
+        for _ in 0..steps {
+            alice.wait(millis(50));
+            for submit in alice.submits() {
+                let (ticket, reason) = (submit.envelopes[0].ticket, Reason::NoSecondZone.into());
+                let refused = vec![pb::Refusal { ticket, reason, next_chunk: 0, is_everywhere: true }];
+                alice.hear(Down::Answers(pb::Answers { refused, ..Default::default() }));
+            }
+        }
+    };
+    refuse_for(&mut alice, 200);
+    assert_eq!(alice.open_addresses(), ["north"]);
+    assert_eq!(alice.submits(), []);
+    alice.hear(Down::Answers(pb::Answers { retry_now: true, ..Default::default() }));
+    assert!(alice.wires.open[&alice.link].iter().any(|frame| matches!(frame, Up::Submit(_))));
+    refuse_for(&mut alice, 200);
+    assert_ne!(alice.open_addresses(), ["north"], "the relay may be wrong");
+}

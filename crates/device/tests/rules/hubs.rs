@@ -216,7 +216,10 @@ fn an_order_is_accepted_ahead_of_a_long_directory() {
         let papers =
             (0..frames).map(|frame| hub.papers(20 * frame..20 * frame + 20, true, pb::Standing::Good));
         let mut all = Vec::from_iter(papers);
-        all.extend([Down::Synced(pb::Synced {}), Down::Answers(pb::Answers { stored, refused: Vec::new() })]);
+        all.extend([
+            Down::Synced(pb::Synced {}),
+            Down::Answers(pb::Answers { stored, ..Default::default() }),
+        ]);
         hub.store.take_count();
         hub.phone.hear_all(all);
         let work = hub.store.take_count();

@@ -576,13 +576,17 @@ impl Phone {
     pub(crate) fn stored(&mut self, submits: &[pb::Submit]) {
         let stored =
             submits.iter().flat_map(|submit| &submit.envelopes).map(|ticketed| ticketed.ticket).collect();
-        self.hear(Down::Answers(pb::Answers { stored, refused: Vec::new() }));
+        self.hear(Down::Answers(pb::Answers { stored, ..Default::default() }));
     }
 
     pub(crate) fn refuse(&mut self, submit: &pb::Submit, reason: pb::Reason, next_chunk: u32) {
-        let refused =
-            vec![pb::Refusal { ticket: submit.envelopes[0].ticket, reason: reason.into(), next_chunk }];
-        self.hear(Down::Answers(pb::Answers { stored: Vec::new(), refused }));
+        let refused = vec![pb::Refusal {
+            ticket: submit.envelopes[0].ticket,
+            reason: reason.into(),
+            next_chunk,
+            is_everywhere: false,
+        }];
+        self.hear(Down::Answers(pb::Answers { refused, ..Default::default() }));
     }
 
     /// Answers the latest Collect, and returns what the device said before.

@@ -92,6 +92,7 @@ pub struct Reactor {
     /// Links of devices and strangers whose visit was cut short, and when the rest of their frames were read.
     interrupted: IdMap<LinkId, BootTime>,
     turn_began: BootTime,
+    last_turn: Duration,
     dirty: Vec<LinkId>,
     dirty_devices: VecDeque<LinkId>,
     connected: VecDeque<LinkId>,
@@ -135,6 +136,7 @@ impl Reactor {
             visiting: None,
             interrupted: IdMap::default(),
             turn_began: BootTime::now(),
+            last_turn: Duration::ZERO,
             dirty: Vec::new(),
             dirty_devices: VecDeque::new(),
             connected: VecDeque::new(),
@@ -163,7 +165,9 @@ impl Reactor {
     pub fn wait(&mut self, until: BootTime) -> io::Result<()> {
         self.drop_excess_strangers();
         self.flush();
-        self.let_callers_in(BootTime::now());
+        let now = BootTime::now();
+        self.last_turn = now - self.turn_began;
+        self.let_callers_in(now);
         let idle = self.schedule.is_empty()
             && self.visiting.is_none()
             && self.dirty.is_empty()
@@ -179,7 +183,7 @@ impl Reactor {
             .chain(self.writes_due.first());
         let until = timers.fold(until, |until, &(at, _)| until.min(at));
         let until = self.listener.as_ref().and_then(|it| it.door.next_at()).map_or(until, |at| until.min(at));
-        let timeout = if idle { (until - BootTime::now()).min(WAIT_MAX) } else { Duration::ZERO };
+        let timeout = if idle { (until - now).min(WAIT_MAX) } else { Duration::ZERO };
         let mut readiness =
             self.readiness.take().unwrap_or_else(|| Events::with_capacity(READINESS_EVENTS_MAX));
         match self.poll.poll(&mut readiness, Some(timeout)) {
@@ -191,7 +195,7 @@ impl Reactor {
         self.expire(now);
         self.start_due_attempts(now);
         self.resume_due_writes(now);
-        self.schedule.begin_turn();
+        self.schedule.begin_turn(now);
         self.turn_began = now;
         Ok(())
     }

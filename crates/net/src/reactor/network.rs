@@ -8,6 +8,7 @@ use postern_wire::{Approach, BootTime, DeviceId, LinkId, Network, Node, PublicKe
 use super::{Event, Reactor};
 use crate::Dial;
 use crate::link::Ending;
+use crate::schedule::Class;
 
 /// How long a closed link has to send its last frames and see the peer hang up.
 const CLOSE_TIME_MAX: Duration = Duration::from_secs(3);
@@ -116,6 +117,14 @@ impl Network for Reactor {
 
     fn unconfirmed(&self, link: LinkId) -> usize {
         self.links.get(&link).map_or(0, |link| link.unconfirmed())
+    }
+
+    fn delay(&self, now: BootTime) -> Duration {
+        self.last_turn.max(now - self.schedule.oldest(Class::Public).unwrap_or(self.turn_began))
+    }
+
+    fn has_unread(&self, link: LinkId) -> bool {
+        self.links.get(&link).is_some_and(|link| link.scheduled)
     }
 
     fn trust(&mut self, id: LinkId) {

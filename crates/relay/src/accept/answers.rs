@@ -72,11 +72,18 @@ impl Senders {
     }
 
     pub(super) fn refuse(&mut self, route: Route, ticket: u64, reason: Reason, next_chunk: u32) {
-        self.answers.entry(route).or_default().refused.push(pb::Refusal {
-            ticket,
-            reason: reason.into(),
-            next_chunk,
-        });
+        self.give_refusal(
+            route,
+            pb::Refusal { ticket, reason: reason.into(), next_chunk, is_everywhere: false },
+        );
+    }
+
+    pub(super) fn give_refusal(&mut self, route: Route, refusal: pb::Refusal) {
+        self.answers.entry(route).or_default().refused.push(refusal);
+    }
+
+    pub(super) fn invite_retry(&mut self, route: Route) {
+        self.answers.entry(route).or_default().retry_now = true;
     }
 
     /// What `route` is owed goes in this turn, and so ahead of a *stored*, which awaits a peer.

@@ -72,7 +72,7 @@ impl Accepting<'_> {
                     if self.is_hopeless(key, envelope.header().body_bytes) {
                         self.custody.mail_mut().abandon_body(&key);
                     }
-                    self.accepts.senders.refuse(route, *ticket, reason, 0);
+                    self.turn_away(route, *ticket, envelope.header().grant, reason);
                     continue;
                 }
             };

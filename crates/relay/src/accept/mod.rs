@@ -1,7 +1,7 @@
 //! A bundle's way in, from its sender's frame to the answer:
 //!
 //! 1. `forward` takes it to a custodian of the recipient.
-//! 2. `admit` says whether it may go to the disk.
+//! 2. `admit` says whether it may go to the disk, and `outages` calls back those who found no second zone.
 //! 3. `keep` stores it there, and copies it to the co-custodians, unless `third_copy` holds one back. `transit` paces long bodies.
 //! 4. `copies` is their side: they store it, and signal when it is fsynced. `vouch` rides along.
 //! 5. `quorum` counts the zones that have it, and times each one's `pace`.
@@ -14,6 +14,7 @@ mod copies;
 mod forward;
 mod gaps;
 mod keep;
+mod outages;
 mod pace;
 mod quorum;
 mod third_copy;
@@ -25,6 +26,7 @@ use postern_wire::{GrantId, IdMap, IdSet, LinkId, RelayId};
 
 use self::answers::Senders;
 use self::copies::Signals;
+use self::outages::Outages;
 use self::quorum::Quorum;
 use self::third_copy::ThirdCopies;
 use crate::custody::{Custody, Directory, Wanted};
@@ -48,6 +50,7 @@ pub(crate) struct Accepts {
     senders: Senders,
     ends: IdMap<GrantId, Ends>,
     words: Ration,
+    outages: Outages,
 }
 
 /// Where an edge's two devices have last been seen.

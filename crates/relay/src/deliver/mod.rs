@@ -3,7 +3,7 @@
 //! 1. `session` takes the device's frames, `greeting` finds out who it is, and `serving` gives it its turns.
 //! 2. `directory_sync` and `reminders` bring its grants and its own receipts up to date.
 //! 3. `stream` reads its mailbox in `order`, and hands each bundle to the fence with a permit.
-//!    If the disk is behind, a long mailbox waits in `line`, and `load` tells the device so.
+//!    If the disk is behind, a long mailbox waits in `line`, and `load` tells the device so. If the thread is, `overload` does.
 //!    `cutoffs` keeps bundles that are about to expire from ending each of the device's links.
 //! 4. `caught_up` says when nothing is missing, by `comparing` the mailbox with the co-custodians.
 //! 5. `receipts` frees what it has acknowledged, and tells the co-custodians.
@@ -17,6 +17,7 @@ mod greeting;
 mod line;
 mod load;
 mod order;
+mod overload;
 mod receipts;
 mod reminders;
 mod rotation;
@@ -35,6 +36,7 @@ use self::cutoffs::Cutoffs;
 use self::forgetful::Forgetful;
 use self::line::Line;
 use self::load::Load;
+use self::overload::Overload;
 use self::receipts::ReceiptCopy;
 use self::session::Session;
 use self::stranded::Stranded;
@@ -61,6 +63,7 @@ pub(crate) struct Sessions {
     idle_receipts: Ration,
     line: Line,
     load: Load,
+    overload: Overload,
     /// For each peer, and whether it should pass them on. Nobody waits for them, so they go once a tick.
     receipt_copies: BTreeMap<(RelayId, bool), Vec<ReceiptCopy>>,
     rounds: u64,

@@ -98,6 +98,7 @@ impl Delivering<'_> {
 
     pub(crate) fn tick_sessions(&mut self, net: &mut Sockets) {
         self.sessions.end_rests(net, self.view.now);
+        self.sessions.overload.measure(self.view.now, net.delay(self.view.now));
         self.follow_time(net);
         if self.sessions.unreviewed.is_empty() {
             self.sessions.unreviewed.extend(self.sessions.all.keys());
@@ -108,6 +109,9 @@ impl Delivering<'_> {
         for link in
             work::counted(self.sessions.unreviewed.split_off(left.saturating_sub(REVIEWS_A_TICK)).into_iter())
         {
+            if self.sessions.is_behind(self.view.now) {
+                self.tell_to_stay(net, link);
+            }
             self.review_load(net, link);
             self.review(net, link, &troubled);
         }

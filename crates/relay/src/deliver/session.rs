@@ -33,6 +33,7 @@ pub(super) struct Session {
 
     opened_at: BootTime,
     pub(super) heard_at: BootTime,
+    pub(super) tell_to_stay_at: BootTime,
     /// The signing key epoch and the bulletin that the device has.
     pub(super) has_seen: (u32, u64),
     /// The digest of the custodians that it has, or 0.
@@ -78,6 +79,7 @@ impl Sessions {
 
             opened_at: now,
             heard_at: now,
+            tell_to_stay_at: now,
             has_seen: (0, 0),
             has_custodians: 0,
             directory_through: 0,

@@ -31,7 +31,7 @@ use crate::work;
 const WINDOW_BYTES_MIN: usize = CHUNK_BYTES;
 const WINDOW_BYTES_FIRST: usize = 64 << 10;
 const WINDOW_BYTES_MAX: usize = 256 << 10;
-/// A link that takes a whole window within this time gets a larger one.
+/// A link that takes a whole window within this time, the relay's own turns aside, gets a larger one.
 const QUICK_DRAIN: Duration = Duration::from_millis(20);
 const BLOCKED_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// A mailbox within both of these is read ahead of every drain.
@@ -364,7 +364,8 @@ impl Stream {
 
     fn pump(&mut self, context: &mut Context) {
         if let Some(filled_at) = self.filled_at.take_if(|_| context.net.backlog(context.link) == 0) {
-            let is_quick = context.view.now - filled_at < QUICK_DRAIN;
+            let is_quick =
+                context.view.now - filled_at < QUICK_DRAIN + 2 * context.net.delay(context.view.now);
             self.window = if is_quick { (self.window * 2).min(WINDOW_BYTES_MAX) } else { WINDOW_BYTES_MIN };
         }
         // An edge that is blocked takes none of the window.

@@ -1,6 +1,7 @@
 //! The network as the relay's parts see it. Outside this folder it can write only to a [`ServerLink`].
 
 use std::cell::RefCell;
+use std::time::Duration;
 
 use postern_wire::{Approach, BootTime, DeviceId, Knock, LinkId, Message, Network, PublicKey, Service};
 
@@ -51,6 +52,14 @@ impl<'a> Sockets<'a> {
 
     pub(crate) fn backlog(&self, link: LinkId) -> usize {
         self.0.backlog(link)
+    }
+
+    pub(crate) fn delay(&self, now: BootTime) -> Duration {
+        self.0.delay(now)
+    }
+
+    pub(crate) fn has_unread(&self, link: LinkId) -> bool {
+        self.0.has_unread(link)
     }
 
     pub(crate) fn trust(&mut self, link: LinkId) {

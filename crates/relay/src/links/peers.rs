@@ -67,6 +67,7 @@ pub(crate) struct Outbound {
     pings: [Duration; 2],
     placement_epoch: u64,
     is_refusing: bool,
+    has_slack: bool,
     is_full: bool,
     is_blank: bool,
     usage: Option<pb::Usage>,
@@ -276,6 +277,13 @@ impl Peers {
         self.outbound(relay)?.usage.as_ref()
     }
 
+    /// A pong waits behind copies, so a peer that is late with one may have less slack than it last said.
+    pub(crate) fn has_slack(&self, relay: RelayId, now: BootTime) -> bool {
+        let is_late =
+            |link: &Outbound| link.awaits_pong && now - link.pinged_at >= link.round_trip + SURPRISE;
+        self.outbound(relay).is_some_and(|link| link.has_slack && !is_late(link))
+    }
+
     pub(crate) fn is_full(&self, relay: RelayId) -> bool {
         self.outbound(relay).is_some_and(|link| link.is_full)
     }
@@ -359,6 +367,7 @@ impl Peers {
                 pings: [ROUND_TRIP_GUESS; 2],
                 placement_epoch: 0,
                 is_refusing: false,
+                has_slack: false,
                 is_full: false,
                 is_blank: false,
                 usage: None,
@@ -476,6 +485,7 @@ impl Peers {
         custody: &Custody,
         link: ServerLink,
         ping: pb::Ping,
+        has_slack: bool,
     ) {
         let oldest_signer = view.keys.oldest_signer();
         let is_behind = |inbound: &mut Inbound| {
@@ -492,6 +502,7 @@ impl Peers {
         }
         let pong = pb::Pong {
             token: ping.token,
+            has_slack,
             placement_epoch: view.layout.epoch,
             refusing: view.accepting(custody).err().unwrap_or(Reason::Unspecified).into(),
             usage: Some(custody.mail().usage_by_sender()),
@@ -539,7 +550,7 @@ impl Peers {
         (link.is_blank, link.answers_marks) = (pong.is_blank, pong.answers_marks);
         link.is_full = pong.refusing() == Reason::DiskFull;
         link.placement_epoch = link.placement_epoch.max(pong.placement_epoch);
-        (link.usage, link.awaits_pong) = (pong.usage, false);
+        (link.usage, link.has_slack, link.awaits_pong) = (pong.usage, pong.has_slack, false);
         if !std::mem::replace(&mut link.is_ready, true) {
             self.last_ready_at = now;
             effects.push_back(Effect::PeerReady);

@@ -100,7 +100,15 @@ impl Relay {
         let Some(request) = request.kind else { return Ok(()) };
         match request {
             PeerRequest::Ping(ping) => {
-                self.peers.take_ping(net, self.ledger.view(self.now), &self.custody, caller.link, ping);
+                let has_slack = self.releasing(self.now).is_ok() && !self.sessions.is_behind(self.now);
+                self.peers.take_ping(
+                    net,
+                    self.ledger.view(self.now),
+                    &self.custody,
+                    caller.link,
+                    ping,
+                    has_slack,
+                );
                 self.uplink.guidance.ask(net, self.ledger.view(self.now), caller.link);
             }
             PeerRequest::Guidance(told) => {

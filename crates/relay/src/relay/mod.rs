@@ -259,6 +259,7 @@ impl Relay {
         self.peers.tick(net, self.ledger.view(self.now), &mut self.effects);
         self.apply().fencing().fence_expiring(net);
         self.pass_on_effects(net);
+        self.accept().end_outages();
         self.accept().send_owed_receipts(net);
         self.sessions.send_receipt_copies(net, &mut self.peers);
         self.deliver().tick_sessions(net);

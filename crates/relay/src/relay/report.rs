@@ -53,6 +53,7 @@ impl Relay {
             thin_links: self.peers.thin_links(now, |link| self.merges.rate_if_full(link, now)),
             stranded: self.sessions.devices_stranded(now) as u64,
             saturated: longest_wait >= SATURATED_AFTER,
+            overload_ms: self.sessions.overload().unwrap_or_default().as_millis() as u64,
             signer_saved: self.uplink.signer_saved(durable),
             oldest_signer_saved: self.ledger.oldest_signer_saved(durable),
             boot: view.boot.to_bytes(),

@@ -87,3 +87,23 @@ fn does_not_order_branches() {
     (rig.unreached, rig.grants_clearances) = (Some(0), true);
     assert_eq!(verdicts(&ask(&mut rig).1), [pb::Reason::NoSecondZone]);
 }
+
+#[test]
+fn a_refused_sender_hears_whether_to_try_elsewhere_and_is_called_back_once() {
+    for (mut rig, is_everywhere) in [(paired(), true), (Rig::new(), false)] {
+        let sender = rig.connect(0, SENDER);
+        let answers = |rig: &mut Rig| {
+            rig.run(STEPS_TO_ANSWER);
+            let answer = |it| if let ToDevice::Answers(it) = it { Some(it) } else { None };
+            Vec::from_iter(rig.told(sender).into_iter().filter_map(answer))
+        };
+        rig.unreached = Some(0);
+        assert_eq!(answers(&mut rig), []);
+        rig.submit(sender, &[envelope(EDGE, place(2), BODY, NEXT_DAY)], BODY);
+        let reason = pb::Reason::NoSecondZone.into();
+        let refused = vec![pb::Refusal { ticket: 2, reason, next_chunk: 0, is_everywhere }];
+        assert_eq!(answers(&mut rig), [pb::Answers { refused, ..Default::default() }]);
+        rig.unreached = None;
+        assert_eq!(answers(&mut rig), [pb::Answers { retry_now: true, ..Default::default() }]);
+    }
+}

@@ -21,6 +21,7 @@ mod late_disks;
 mod lone_survivor;
 mod merges;
 mod missions;
+mod overload;
 mod packing;
 mod receipts;
 mod replaced;

@@ -27,6 +27,7 @@ struct Links {
     ended: Vec<LinkId>,
     paused: BTreeSet<LinkId>,
     heard_at: Option<BootTime>,
+    delay: Duration,
     longest_frame: usize,
     /// For a distant device's link, the bytes written in each of the last steps, which are still on this host.
     in_flight: BTreeMap<LinkId, VecDeque<usize>>,
@@ -59,6 +60,9 @@ impl Network for Links {
     }
     fn heard_at(&self, _: LinkId) -> Option<BootTime> {
         self.heard_at
+    }
+    fn delay(&self, _: BootTime) -> Duration {
+        self.delay
     }
     fn trust(&mut self, _: LinkId) {}
     fn pause(&mut self, link: LinkId) {
@@ -426,6 +430,10 @@ impl Rig {
     /// Bytes that end no frame have just come on each of the relay's links.
     pub(crate) fn trickle(&mut self, relay: usize) {
         self.members[relay].links.heard_at = Some(self.now());
+    }
+
+    pub(crate) fn set_delay(&mut self, relay: usize, delay: Duration) {
+        self.members[relay].links.delay = delay;
     }
 
     pub(crate) fn is_connected(&self, Device(relay, link): Device) -> bool {

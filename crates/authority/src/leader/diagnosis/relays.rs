@@ -62,6 +62,7 @@ pub(super) fn problems(view: View, survey: &Survey, conditions: &Conditions) -> 
             Condition::Unheard | Condition::OutOfService => {}
         }
     }
+    problems.extend(overloaded(view));
     problems.extend(unplaced(view));
     problems.extend(saturated(view));
     problems.extend(links::thin(view));
@@ -125,6 +126,20 @@ fn saturated(view: View) -> Option<Problem> {
         subject(view, &ids)
     );
     Some(problem("relay_saturated", message, None))
+}
+
+fn overloaded(view: View) -> Option<Problem> {
+    let report =
+        |id: &RelayId| Some((*id, view.reign.relays().tracker.recent_report(*id, view.now)?.overload_ms));
+    let (ids, waits): (Vec<_>, Vec<_>) =
+        view.state.roster.relays.keys().filter_map(report).filter(|(_, wait)| *wait > 0).unzip();
+    let seconds = waits.into_iter().max()? as f64 / 1e3;
+    let message = format!(
+        "{}: the processor cannot keep up, so senders are slowed and answers take {seconds:.1} s or more; a restart \
+         will not help, so if this lasts, give each relay a core of its own or add a relay to the zone",
+        subject(view, &ids)
+    );
+    Some(problem("relay_overloaded", message, None))
 }
 
 fn data_missing(view: View) -> Option<Problem> {

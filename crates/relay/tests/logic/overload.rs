@@ -1,0 +1,50 @@
+//! Relays whose threads are behind, as the event loop tells them.
+
+use std::time::Duration;
+
+use postern_wire::pb::from_device::Kind as FromDevice;
+use postern_wire::pb::to_device::Kind as ToDevice;
+
+use crate::authority::SENDER;
+use crate::rig::{Device, Rig};
+
+const LATE: Duration = Duration::from_millis(700);
+
+/// In three seconds, after two in which the relays learn of each other's state.
+fn times_told_to_stay(rig: &mut Rig, phone: Device) -> usize {
+    rig.run(200);
+    rig.told(phone);
+    for _ in 0..6 {
+        rig.send(phone, FromDevice::Ping(Default::default()));
+        rig.run(50);
+    }
+    rig.told(phone).iter().filter(|it| matches!(it, ToDevice::Answers(it) if it.is_behind)).count()
+}
+
+#[test]
+fn phones_are_told_to_stay_only_where_no_other_custodian_would_serve_them_sooner() {
+    let mut rig = Rig::new();
+    let phone = rig.connect(0, SENDER);
+    rig.set_delay(0, LATE);
+    rig.set_delay(1, LATE);
+    assert_eq!(times_told_to_stay(&mut rig, phone), 0);
+    rig.set_delay(2, LATE);
+    assert_eq!(times_told_to_stay(&mut rig, phone), 3);
+    rig.run(100);
+    rig.told(phone);
+    rig.run(300);
+    assert_eq!(rig.told(phone), [], "an idle phone's radio is left alone");
+    rig.unreached = Some(0);
+    rig.run(600);
+    assert_eq!(times_told_to_stay(&mut rig, phone), 0);
+}
+
+#[test]
+fn only_a_delay_that_lasts_is_reported() {
+    let mut rig = Rig::new();
+    for (delay, steps, reported) in [(LATE, 100, 0), (LATE, 2_000, 700), (Duration::ZERO, 300, 0)] {
+        rig.set_delay(0, delay);
+        rig.run(steps);
+        assert_eq!(rig.report(0).overload_ms, reported);
+    }
+}
