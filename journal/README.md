@@ -95,6 +95,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [One state for each copy, and one asker](one-state-for-each-copy.md)
 - [One scheduler for each link](one-scheduler.md)
 - [Converting a phone's store: alone, and in steps](converting-a-phones-store.md)
+- [The web app: one log twice, and a clock that sleeps](web-app.md)
 - [Doubt is part of each answer](doubt.md)
 
 ## Speed

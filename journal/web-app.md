@@ -42,3 +42,4 @@ A bundle that is queued between two such reboots counts its validity from the la
 - **With 20 open orders to 990 members, a send took up to 0.9 s, and bundles left late.** The view was made every 100 ms and took longer than that, so every turn made one. It now waits three times its own cost.
 - **On a phone, an open conversation hid an order in another.** A screenshot showed that. A line above the conversation now tells of it.
 - **After room was made, a full phone could still get nothing.** `room` did not count what the open transaction had added, so the device took a batch that could not fit. One browser run in three showed it.
+- **With no byte free, a revoked phone did not wipe itself.** The device rolls back what it cannot store, a revocation too. The log now holds a reserve of 256 KiB as a row, gives it up at the first refusal, and keeps the last of it from bundles.

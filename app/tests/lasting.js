@@ -22,6 +22,17 @@ function unlockAtOnce(passphrase) {
   }).observe(document, { childList: true, subtree: true });
 }
 
+/** It takes a restart, since a file that is open may have been granted more than it uses. */
+async function restartOnFullDisk(phone) {
+  await phone.context.close();
+  await phone.start(`${phone.site.url}icon.svg`);
+  const origin = new URL(phone.site.url).origin;
+  const { usage } = await phone.devTools("Storage.getUsageAndQuota", { origin });
+  await phone.devTools("Storage.overrideQuotaForOrigin", { origin, quotaSize: usage });
+  await phone.page.goto(phone.site.url);
+  await phone.unlock();
+}
+
 export default {
   async "10,000 messages are all there after a start"(team, context) {
     const ana = await team.member("ana");
@@ -110,14 +121,7 @@ export default {
     const file = () => Buffer.concat([Buffer.from([0xff, 0]), randomBytes(900_000)]);
     for (let count = 0; count < 6; count++) await sendFile(team, ana, file());
     await ana.page.getByRole("img", { name: "Unread: 6" }).waitFor();
-    // A file that is open may have been granted more than it uses.
-    await ana.context.close();
-    await ana.start(`${team.site.url}icon.svg`);
-    const origin = new URL(team.site.url).origin;
-    const { usage } = await ana.devTools("Storage.getUsageAndQuota", { origin });
-    await ana.devTools("Storage.overrideQuotaForOrigin", { origin, quotaSize: usage });
-    await ana.page.goto(team.site.url);
-    await ana.unlock();
+    await restartOnFullDisk(ana);
 
     const texts = Array.from({ length: 12 }, (_, index) => `Part ${index}.`);
     for (const text of texts) await sendFile(team, ana, text.padEnd(700_000));
@@ -135,6 +139,29 @@ export default {
       await ana.text("Up to date.").or(ana.text("storage is full")).waitFor();
     }
     assert.deepEqual(read, texts);
+  },
+
+  async "a disk with no byte free keeps her draft, and does not stop the wipe"(team) {
+    const ana = await team.member("ana");
+    await installed(ana);
+    await ana.open(team.hq);
+    await ana.write("Deleting this compacts the store");
+    await ana.sees("Sent, not yet delivered");
+    for (const name of ["About this conversation", "Delete this conversation", "Delete"]) await ana.tap(name);
+    await ana.page.getByRole("navigation").waitFor();
+    await restartOnFullDisk(ana);
+    await ana.open(team.hq);
+    await ana.sees("Up to date.");
+    let text;
+    for (let count = 0; !(await ana.page.getByRole("alert").count()); count++) {
+      assert(count < 100, "the disk is not full");
+      await ana.write((text = `${count}`.padEnd(10_000, ".")));
+    }
+    await ana.sees("Not done: this phone's storage is full.");
+    assert.equal(await ana.page.getByRole("textbox").inputValue(), text);
+    await team.admin("revoke", "--device", ana.name, "--yes");
+    await ana.sees("This phone was removed");
+    assert.deepEqual(await ana.files(), ["", ""]);
   },
 
   async "one tab has it at a time"(team) {

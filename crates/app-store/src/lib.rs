@@ -129,7 +129,7 @@ impl Store for Shelf {
     /// Deleted values stay, encrypted, until they are half of the log.
     fn scrub(&mut self) -> bool {
         let mut log = lock(&self.log);
-        !log.is_worth_compacting() || log.compact().is_ok()
+        log.tend_reserve().is_ok() && (!log.is_worth_compacting() || log.compact().is_ok())
     }
 }
 

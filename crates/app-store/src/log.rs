@@ -19,6 +19,12 @@ const GARBAGE_BYTES_MIN: u64 = 256 << 10;
 /// The powers of two of the free bytes that are tried for. With the last, any bundle fits.
 const FREE_POWERS_TRIED: RangeInclusive<u32> = 14..=27;
 
+/// A row that only holds space. Every key on a shelf is longer.
+const RESERVE_KEY: Bytes = Bytes::new();
+const RESERVE_BYTES: usize = 256 << 10;
+/// Of the reserve, no bundle gets this much.
+const LAST_BYTES: u64 = 48 << 10;
+
 #[derive(Clone)]
 enum Value {
     Short(Bytes),
@@ -228,6 +234,18 @@ impl Log {
         Ok(())
     }
 
+    /// Gives the reserve up once the disk is full, and takes it again when there is room. A device believes only
+    /// what it has stored, so without it a full phone would not hear that it is revoked. Only between transactions.
+    pub(crate) fn tend_reserve(&mut self) -> Result<()> {
+        match (self.is_tight, self.rows.contains_key(&RESERVE_KEY)) {
+            _ if self.group.is_some() => return Ok(()),
+            (true, true) => self.delete(RESERVE_KEY..Bytes::from_static(&[0])),
+            (false, false) => self.put(RESERVE_KEY, vec![0; RESERVE_BYTES])?,
+            _ => return Ok(()),
+        }
+        self.commit().inspect_err(|_| self.roll_back())
+    }
+
     pub(crate) fn is_worth_compacting(&self) -> bool {
         self.group.is_none() && self.end > 2 * self.live_bytes + GARBAGE_BYTES_MIN
     }
@@ -295,7 +313,7 @@ impl Log {
             // The two files may have been offered the same space.
             self.end.max(self.live_bytes + freed - added) + free / 2
         });
-        self.live_bytes_max.insert(most).saturating_sub(self.live_bytes)
+        self.live_bytes_max.insert(most).saturating_sub(self.live_bytes + LAST_BYTES)
     }
 }
 

@@ -237,7 +237,7 @@ fn a_log_that_is_scrubbed_stays_near_the_size_of_its_rows() {
     let mut store = vault.shelf(0);
     for seed in 0..1_000 {
         play(&mut store, seed).unwrap();
-        assert!(store.scrub() && disk.used() < 1 << 20);
+        assert!(store.scrub() && disk.used() < 2 << 20);
     }
 }
 
@@ -291,4 +291,24 @@ fn a_transaction_that_keeps_within_the_room_fits() {
     assert_eq!(transact(&mut vault.shelf(0), fill), Err(Error::DiskFull));
     assert_eq!(transact(&mut vault.shelf(0), fill), Ok(()));
     assert!(all(&mut vault.shelf(0)).len() > 5);
+}
+
+#[test]
+fn a_full_disk_still_takes_what_is_no_bundle() {
+    let (disk, vault) = Disk::with_vault();
+    assert!(vault.shelf(0).scrub());
+    disk.leave_free(0);
+    let put = |store: &mut dyn Store, key| transact(store, |store| store.put(&[key], vec![0; 10_000]));
+    assert_eq!(put(&mut vault.shelf(0), 0), Err(Error::DiskFull));
+    assert!(vault.shelf(0).scrub());
+    put(&mut vault.shelf(0), 200).unwrap();
+
+    // A new start must not hand the reserve out either.
+    let mut store = disk.open().unwrap().shelf(0);
+    store.scrub();
+    let mut keys = 0..;
+    while store.room().unwrap() > 10_000 {
+        put(&mut store, keys.next().unwrap()).unwrap();
+    }
+    keys.take(4).for_each(|key| put(&mut store, key).unwrap());
 }
