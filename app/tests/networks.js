@@ -6,7 +6,7 @@ import fs from "node:fs";
 import http from "node:http";
 import path from "node:path";
 
-const ENDPOINT = `https://push.example.org/${"x".repeat(60)}`;
+const ENDPOINT = `https://push.example.org/${"x".repeat(400)}`;
 
 /** Runs in the page. A browser subscribes at its maker's service, which no test may need. */
 function standInForPushService(endpoint) {

@@ -73,7 +73,7 @@ export function EntryView({ chat, shown, onReply }: { chat: Chat; shown: Shown; 
       )}
       {asks && !isOwn && !shown.can_ack && <p class="fate">{t("chat.cannot_write", { name: isolated(from) })}</p>}
       {isOwn && fates.map((fate) => <FateView key={fate.state} fate={fate} namesThem={chat.kind === "mission"} />)}
-      {isOwn && onReply && fates.every((fate) => fate.tone === "failed") && (
+      {isOwn && onReply && fates.every((fate) => ["failed", "unsure"].includes(fate.tone)) && (
         <button onClick={() => run(() => ask({ send: again }))}>{t("entry.again")}</button>
       )}
       {problem}

@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 
 /// Of a longer text, the rest is only in its attachment.
 pub(crate) const TEXT_CHARS_MAX: usize = 10_000;
+/// Each new entry writes the list of them again. Older ones can still be acknowledged where they stand.
+const ASKS_MAX: usize = 100;
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Chat {
@@ -35,7 +37,7 @@ pub(crate) struct Conversation {
     pub read: u64,
     /// Orders conversations by their latest entries, with no clock.
     pub recency: u64,
-    /// The entries that wait to be acknowledged, with their senders.
+    /// The latest entries that wait to be acknowledged, with their senders.
     pub asks: BTreeMap<u64, String>,
 }
 
@@ -193,6 +195,9 @@ impl History {
             None if conversation.read == conversation.count => conversation.read = number,
             Some(from) if entry.message.ask_ack => conversation.asks.extend([(number, from.clone())]),
             _ => {}
+        }
+        if conversation.asks.len() > ASKS_MAX {
+            conversation.asks.pop_first();
         }
         (conversation.count, conversation.recency) = (number, recency);
         self.put(&chat.key(), &conversation)?;
