@@ -58,6 +58,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The network's time never goes back](time-never-goes-back.md)
 - [A restriction that is held up: keep a brake, and no request](held-up-restrictions.md)
 - [After a blackout, wait for every relay](blackout.md)
+- [A restore goes on only without relays that it does not need](needed-relays.md)
 
 ## Operators
 

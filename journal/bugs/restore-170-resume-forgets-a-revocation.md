@@ -1,4 +1,6 @@
-# restore-170: `authority resume` can forget a committed revocation (open)
+# restore-170: `authority resume` can forget a committed revocation
+
+Fixed: [a restore goes on only without relays that it does not need](../needed-relays.md).
 
 **Found by** simulator seed 771020545 at `b34ce479`, one of 22,000, once the simulator could roll relays back beside a restore. Whether 0.4.0 has it too was not tried.
 

@@ -1,4 +1,6 @@
-# truth-150: `authority resume` goes on without a relay that it did not name (open)
+# truth-150: `authority resume` goes on without a relay that it did not name
+
+Fixed: [a restore goes on only without relays that it does not need](../needed-relays.md).
 
 **Found by** the simulator: seed 306712 on `b34ce479`.
 

@@ -213,6 +213,7 @@ def test_restoring_one_node_does_not_roll_the_others_back(small, control):
 def test_no_relay_keeps_a_void_placement_after_resume(deploy, control):
     net, lone = deploy(per_zone=2), "north-0"
     rest, authorities = [name for name in net.nodes.relays if name != lone], net.nodes.authorities
+    paths = route_to_authority(net, *rest)
     net.add("hq", mission="hq", zone="west")
     invites = net.import_devices(
         *(f"phone {n},area {n},{ZONES[n % 3]}" for n in range(1024)), head="device,mission,zone"
@@ -229,13 +230,16 @@ def test_no_relay_keeps_a_void_placement_after_resume(deploy, control):
     net.nodes.snapshot(*authorities)
     net.add("later")
     time.sleep(7)
-    net.nodes.kill(*rest)
+    for path in paths:
+        path.cut()
     net.op("relay", "drain", "south-1", "--timeout", "3s", must=False)
     time.sleep(1)
     net.nodes.stop(lone)
     net.nodes.kill(*authorities)
     net.nodes.put_back(*authorities)
-    net.nodes.start(*authorities, *rest)
+    for path in paths:
+        path.mend()
+    net.nodes.start(*authorities)
     time.sleep(7)
     if not control:
         net.op("authority", "resume", "--yes", "--root-key", net.root_key)

@@ -49,7 +49,8 @@ pub struct Resumption {
     /// Set if too few of the relays that it knew are left to vouch for a later placement: that one's relays, by address.
     /// Going on then only takes that placement, so ask again.
     pub unvouched: Vec<String>,
-    /// Those whose devices and grants since the backup may be with unheard relays only.
+    /// Those whose devices and grants since the backup may be with unheard relays only. Since release 0.5.0 there are
+    /// none: the authority refuses to go on.
     pub partitions_at_risk: usize,
     /// Whether it has been told to go on.
     pub is_resumed: bool,

@@ -46,6 +46,7 @@ pub(crate) struct Relay {
     booted_by: u64,
     pub has_lost_data: bool,
     pub is_told_of_loss: bool,
+    pub is_unfed: bool,
     pub peers_checkpoint: Option<pb::Signed>,
     /// Those of this boot that the authority has logged.
     clearances: Vec<pb::Clear>,
@@ -114,6 +115,7 @@ impl Relay {
             booted_by: 0,
             has_lost_data: false,
             is_told_of_loss: false,
+            is_unfed: false,
             peers_checkpoint: None,
             clearances: Vec::new(),
             misses_leases: false,
@@ -219,6 +221,7 @@ impl Relay {
             followed: self.cursors.values().copied().max().unwrap_or(0),
             mark: self.mark.clone(),
             booted_by: self.booted_by,
+            is_unfed: self.is_unfed,
             signer: self.ring.complete_through(),
             oldest_signer: self.ring.oldest_signer(),
             placement_signature: self.placement.clone().unwrap_or_default().0.signature,

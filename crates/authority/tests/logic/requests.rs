@@ -117,6 +117,15 @@ impl Rig {
         }
     }
 
+    /// For a relay that no other key may write off.
+    pub(crate) fn write_off_as_root(&mut self, name: &str) -> Result<Response, Error> {
+        let write_off = WriteOff { relays: vec![name.into()], preview: true, ..Default::default() };
+        let preview = ask!(self, Request::WriteOff(write_off.clone()) => WrittenOff);
+        assert!(preview.needs_root && preview.lacks_reports);
+        let root_order = Some(Attested::by_root(&preview.order, &self.root));
+        self.ask(Request::WriteOff(WriteOff { root_order, preview: false, ..write_off }))
+    }
+
     pub(crate) fn resume(&mut self, preview: bool) -> Resumption {
         let stands = self.resume_with(None);
         if preview { stands } else { self.resume_with(Some(stands)) }

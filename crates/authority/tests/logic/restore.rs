@@ -11,6 +11,7 @@ mod founding;
 mod holds;
 mod joinings;
 mod members;
+mod needed;
 mod savers;
 
 use postern_admin::*;

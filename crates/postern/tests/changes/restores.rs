@@ -2,10 +2,12 @@
 
 use std::process::Command;
 
+use postern_admin::Status;
 use postern_cluster::{Cluster, ZONES};
 
 use crate::scene::{POSTERN, await_status, is_at_rest};
 use crate::support::*;
+use crate::wiring::Wiring;
 
 fn restore(cluster: &Cluster, backup: &str) {
     authorities(cluster).iter().for_each(|node| cluster.kill(&node.name).unwrap());
@@ -30,12 +32,17 @@ fn revoking_a_mission_after_a_restore_misses_no_device() {
 #[test]
 fn a_grant_that_one_relay_has_is_pending_and_granting_it_again_makes_no_second() {
     let (cluster, _dir) = idle_cluster();
+    let wiring = Wiring::install_where(&cluster, |from, to| (from.role != to.role).then(Default::default));
     for name in ["ana", "ben"] {
         postern(&cluster, &format!("device add {name} --mission flood"));
     }
     postern(&cluster, "authority backup backup");
-    let [lone, others @ ..] = ZONES.map(|zone| cluster.relay(zone, 0).unwrap().name);
-    others.iter().for_each(|relay| cluster.kill(relay).unwrap());
+    let [lone, others @ ..] = ZONES.map(|zone| cluster.relay(zone, 0).unwrap());
+    let (lone, nodes) = (lone.name, authorities(&cluster));
+    let cut_others =
+        |cut| others.iter().for_each(|relay| nodes.iter().for_each(|it| wiring.set_cut(relay, it, cut)));
+    await_status(&cluster, "service", is_at_rest);
+    cut_others(true);
     let grant = "grant add ana ben --for 1d";
     let mut impatient = Command::new(POSTERN);
     impatient.env("POSTERN_ADMIN", cluster.admin_file()).args(grant.split(' ')).args(["--timeout", "6s"]);
@@ -46,7 +53,7 @@ fn a_grant_that_one_relay_has_is_pending_and_granting_it_again_makes_no_second()
 
     cluster.pause(&lone).unwrap();
     restore(&cluster, "backup");
-    others.iter().for_each(|relay| cluster.start(relay).unwrap());
+    cut_others(false);
     assert!(grants().is_empty());
     let resumed = postern(&cluster, "authority resume --root-key root.key --yes").remove(0);
     assert_eq!((&resumed["state"], &resumed["without"][0]), (&"open".into(), &lone.as_str().into()));
@@ -94,6 +101,24 @@ fn a_restore_while_a_relay_is_down_says_so_first_and_lets_no_thief_collect() {
     let stolen = command(&cluster, "--home thief recv").output().unwrap();
     assert!(stolen.status.code() == Some(1) && !String::from_utf8_lossy(&stolen.stdout).contains("payload"));
     assert_eq!(await_status(&cluster, "service", is_at_rest).signer, 1);
+}
+
+#[test]
+fn no_resume_goes_on_without_a_relay_if_another_has_restarted() {
+    let (cluster, _dir) = idle_cluster();
+    postern(&cluster, "authority backup backup");
+    let [_, restarted, last] = ZONES.map(|zone| cluster.relay(zone, 0).unwrap().name);
+    [&restarted, &last].iter().for_each(|relay| cluster.kill(relay).unwrap());
+    restore(&cluster, "backup");
+    cluster.start(&restarted).unwrap();
+
+    let is_explained =
+        |it: &Status| it.problems.first().is_some_and(|it| it.message.contains("kept running"));
+    let advice = await_status(&cluster, "advice", is_explained).problems.remove(0).mend;
+    assert_eq!(advice, Some(format!("postern relay write-off {last} --root-key FILE")));
+    assert_eq!(exit_code(&cluster, "authority resume --root-key root.key --yes"), Some(1));
+    cluster.start(&last).unwrap();
+    await_status(&cluster, "service", is_at_rest);
 }
 
 #[test]

@@ -159,6 +159,7 @@ impl Following<'_> {
             && self.replicas.iter().all(|(_, replica)| replica.directory_through() >= directory.through)
         {
             self.uplink.feed.reached = Some((directory.through, news.mark));
+            self.uplink.was_fed = true;
         }
         self.await_directory_saved();
         Ok(())

@@ -40,6 +40,8 @@ const REFUSED_DELAY: Duration = Duration::from_secs(1);
 pub(crate) struct Uplink {
     pub(super) lease: Option<LeaseLink>,
     pub(super) feed: Feed,
+    /// Whether any feed of this boot has been complete.
+    pub(super) was_fed: bool,
     pub(super) trust: Trust,
     pub(crate) challenges: Challenges,
     pub(crate) guidance: Guidance,
@@ -355,6 +357,7 @@ impl Following<'_> {
             placement_epoch: self.view.layout.epoch,
             directory: self.custody.directory().highest_number,
             followed: Followed::highest(self.custody),
+            is_unfed: !self.uplink.was_fed,
             mark: self.custody.signed_records().newest(SignedKind::Followed),
             booted_by: self.ledger.booted_by().unwrap_or_default().0,
             signer: self.view.keys.complete_through(),

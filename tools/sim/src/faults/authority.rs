@@ -1,10 +1,10 @@
 mod aftermath;
 
 pub(crate) use aftermath::watch_openings;
-use postern_admin::{Action, Request, Response};
+use postern_admin::{Action, Request, Response, SkippedSigner};
 use postern_device::Mode;
 use postern_history::Event;
-use postern_wire::SigningKey;
+use postern_wire::{Entropy, Hash, SigningKey};
 
 use super::{
     any_relay, disks, fault_span, links, permissions, processes, strike_after, undo_after, undo_later,
@@ -182,7 +182,7 @@ pub(super) fn rotate_signer(world: &mut World) -> bool {
     world.demand(Request::Status, |world, response| {
         let Response::Status(status) = response else { unreachable!("{response:?} answered a status") };
         let retire_older = world.dice.percent(60) && may_void_invites(world);
-        rotate(world, status.signer + 1, retire_older, |_, _| {});
+        rotate(world, status.signer + 1, retire_older);
     });
     true
 }
@@ -199,7 +199,7 @@ pub(super) fn restore_around_retirement(world: &mut World) -> bool {
         if is_rotating(world) || !may_void_invites(world) {
             return;
         }
-        rotate(world, status.signer + 1, true, |_, _| {});
+        rotate(world, status.signer + 1, true);
         let (told, delay) = (any_relay(world), world.dice.spread(MS..3 * SECOND));
         strike_after(world, delay, move |world| {
             let others: Vec<_> = world.relays().into_iter().filter(|relay| *relay != told).collect();
@@ -234,11 +234,34 @@ fn is_rotating(world: &mut World) -> bool {
     world.trouble.is_resuming || world.open_requests().any(|it| matches!(it, Request::RotateSigner { .. }))
 }
 
-/// `then` hears whether it was done.
-fn rotate(world: &mut World, epoch: u32, retire_older: bool, then: impl FnOnce(&mut World, bool) + 'static) {
-    let key = SigningKey::from_seed(world.dice.bytes());
+fn rotate(world: &mut World, epoch: u32, retire_older: bool) {
+    let (key, nodes) = certify(world, epoch);
+    world.ask(Request::rotate_signer(&world.roster.root, epoch, &key, retire_older, nodes), |_, _| {});
+}
+
+/// As the commands do it: one key retires all that the authority or the `.epoch` file knows of, and a second follows.
+/// `then` runs once the first is answered.
+fn retire_all(world: &mut World, newest_key: u32, then: impl FnOnce(&mut World) + 'static) {
+    let (epoch, mut entropy) = (
+        newest_key.max(world.roster.certified) + 1,
+        Entropy::from_seed(u64::from_le_bytes(world.dice.bytes())),
+    );
+    let skipped =
+        (newest_key + 1..epoch).map(|it| SkippedSigner::certify(&world.roster.root, it, &mut entropy));
+    let (skipped, (key, nodes)) = (skipped.collect(), certify(world, epoch));
+    let request = Request::begin_retirement(&world.roster.root, epoch, &key, skipped, nodes);
+    world.ask(request, move |world, answer| {
+        if answer.is_ok() {
+            rotate(world, epoch + 1, true);
+        }
+        then(world);
+    });
+}
+
+/// A new key of that epoch, and the nodes that its card names.
+fn certify(world: &mut World, epoch: u32) -> (SigningKey, Option<Hash>) {
+    world.roster.certified = world.roster.certified.max(epoch);
     let nodes =
         world.consensus.genesis.as_ref().map(|it| postern_authority::Contact::digest(&it.authorities));
-    let request = Request::rotate_signer(&world.roster.root, epoch, &key, retire_older, nodes);
-    world.ask(request, |world, answer| then(world, answer.is_ok()));
+    (SigningKey::from_seed(world.dice.bytes()), nodes)
 }

@@ -24,6 +24,9 @@ use crate::world::World;
 use crate::world::hosts::{HostId, Role, ZONES};
 use crate::{frames, trace};
 
+/// The run under which the device library numbers the bundles that it has [`passed_over`].
+const PASSED_OVER_RUN: u64 = u64::MAX;
+
 /// Every payload starts with it.
 pub(crate) const MARKER: &[u8] = b"PLAINTEXT";
 /// Looking at the disks is slow, so only this share of the answers is checked.
@@ -45,7 +48,7 @@ pub(crate) struct Observer {
     pub(crate) checkpoints: Vec<(Micros, pb::Checkpoint)>,
     /// The directory number that each relay has last said that it follows.
     pub(crate) followed: IdMap<HostId, u64>,
-    /// The edge, run and sequence number of each bundle that a device has submitted, and a relay handed over.
+    /// The edge, run and sequence number of each bundle that a device has submitted or passed over, and a relay handed over.
     pub(crate) submitted_places: BTreeSet<(GrantId, u64, u64)>,
     pub(crate) handed_places: BTreeSet<(GrantId, u64, u64)>,
     /// By edge, run and sequence number: the first bundle that was submitted there.
@@ -168,6 +171,7 @@ impl World {
                             let header = Header::parse(&envelope).expect("a device submits sound envelopes");
                             let place = (header.grant, header.place.run, header.place.seq);
                             observer.submitted_places.insert(place);
+                            observer.submitted_places.extend(passed_over(&header));
                             if *observer.lineages.entry(place).or_insert(header.lineage()) != header.lineage()
                             {
                                 observer
@@ -345,4 +349,10 @@ fn keeps(disk: &MemoryDisk, wanted: &[u8]) -> bool {
         copy.lose_power();
         contains(&copy, wanted)
     }
+}
+
+/// Bundles that expired before their recipient had joined get only a number. The edge's first header stands for them.
+fn passed_over(header: &Header) -> impl Iterator<Item = (GrantId, u64, u64)> {
+    let end = if header.place.parent == PASSED_OVER_RUN { header.place.first } else { 1 };
+    (1..end).map(|seq| (header.grant, PASSED_OVER_RUN, seq))
 }

@@ -36,6 +36,8 @@ pub(crate) struct Edge {
 
 pub(crate) struct Roster {
     pub(crate) root: SigningKey,
+    /// The highest epoch that the root key has certified, which the commands note in its `.epoch` file.
+    pub(crate) certified: u32,
     pub(crate) edges: Vec<Edge>,
     /// These two hold from the asking on.
     pub(crate) revoked: BTreeSet<Subject>,
@@ -48,7 +50,7 @@ pub(crate) struct Roster {
 impl Roster {
     pub(crate) fn new(root: SigningKey) -> Self {
         let (edges, revoked, suspended, busy) = Default::default();
-        Self { root, edges, revoked, suspended, busy, ever_revoked: BTreeSet::new() }
+        Self { root, certified: 1, edges, revoked, suspended, busy, ever_revoked: BTreeSet::new() }
     }
 
     pub(crate) fn is_revoked(&self, device: HostId) -> bool {

@@ -1,6 +1,7 @@
 //! What keeps the authority from giving leases, in words: a restore, a blackout, or the brake.
 
 use postern_admin::Problem;
+use postern_wire::RelayId;
 
 use super::{View, naming};
 use crate::leader::opening::{MISLED, lacks_key};
@@ -55,10 +56,8 @@ fn write_off(relays: &[String]) -> String {
 pub(in crate::leader) fn explain(view: View) -> (String, Option<String>) {
     let (state, wait) = (view.state, view.reign.opening().wait(view.state));
     let resume = "postern authority resume --root-key FILE".to_owned();
-    let unheard = unheard(view);
-    let mut names = unheard.iter().take(NAMED_MAX).map(|name| argument(name)).collect::<Vec<_>>().join(", ");
-    names.extend((unheard.len() > NAMED_MAX).then(|| format!(" and {} more", unheard.len() - NAMED_MAX)));
-    let heard = format!("it has heard {} ({names})", count(unheard.len(), "more relay"));
+    let (unheard, needed) = (unheard(view), sorted_names(view, wait.needed()));
+    let heard = format!("it has heard {} ({})", count(unheard.len(), "more relay"), listed(&unheard));
     let them = if unheard.len() == 1 { "it" } else { "them" };
     let (until, mend) = if state.restore.is_misled {
         return (MISLED.to_owned(), Some("postern authority restore BACKUP --dir FOLDER".to_owned()));
@@ -82,8 +81,15 @@ pub(in crate::leader) fn explain(view: View) -> (String, Option<String>) {
         (heard, None)
     } else if wait.unheard().into_iter().any(|relay| view.reign.opening().is_sending(relay)) {
         (format!("{heard}; answers are still coming in"), None)
-    } else if has_majority(view) || !wait.unvouched().is_empty() {
+    } else if may_go_on(view) || !wait.unvouched().is_empty() {
         (format!("{heard}; start {them}, or go on without {them}"), Some(resume))
+    } else if has_majority(view) {
+        let until = format!(
+            "{heard}; start {}, and write off only what is lost for good: too few of the others have kept running to \
+             show that they have every revocation, device and grant",
+            listed(&needed)
+        );
+        (until, Some(write_off(&needed)))
     } else {
         (
             format!("{heard}; start {them}, and write off only what is lost for good"),
@@ -93,7 +99,12 @@ pub(in crate::leader) fn explain(view: View) -> (String, Option<String>) {
     (format!("the authority was restored, and nothing is delivered until {until}"), mend)
 }
 
-pub(in crate::leader) fn has_majority(view: View) -> bool {
+/// Whether the root key can have it go on without the unheard relays.
+pub(in crate::leader) fn may_go_on(view: View) -> bool {
+    has_majority(view) && view.reign.opening().wait(view.state).needed().is_empty()
+}
+
+fn has_majority(view: View) -> bool {
     view.reign
         .opening()
         .wait(view.state)
@@ -101,8 +112,17 @@ pub(in crate::leader) fn has_majority(view: View) -> bool {
 }
 
 pub(in crate::leader) fn unheard(view: View) -> Vec<String> {
-    let unheard = view.reign.opening().wait(view.state).unheard();
-    let mut names: Vec<_> = unheard.into_iter().map(|relay| view.state.roster.name(relay)).collect();
+    sorted_names(view, view.reign.opening().wait(view.state).unheard())
+}
+
+fn sorted_names(view: View, relays: impl IntoIterator<Item = RelayId>) -> Vec<String> {
+    let mut names: Vec<_> = relays.into_iter().map(|relay| view.state.roster.name(relay)).collect();
     names.sort();
     names
+}
+
+fn listed(names: &[String]) -> String {
+    let mut list = names.iter().take(NAMED_MAX).map(|name| argument(name)).collect::<Vec<_>>().join(", ");
+    list.extend((names.len() > NAMED_MAX).then(|| format!(" and {} more", names.len() - NAMED_MAX)));
+    list
 }

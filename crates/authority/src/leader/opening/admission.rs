@@ -287,7 +287,7 @@ impl Admitting<'_> {
         if applicant.sent_signers == 0 && state.restore.is_closed {
             turn.net.trust(link);
             let has_checkpoint = self.opening.hearing.note_checkpoint(state, &applicant.hello);
-            self.opening.restoring.introduce(applicant.relay, &applicant.hello, has_checkpoint);
+            self.opening.restoring.introduce(state, applicant.relay, &applicant.hello, has_checkpoint);
             turn.wake_at(turn.now);
         }
         if applicant.sent_signers < ring.signer_count()

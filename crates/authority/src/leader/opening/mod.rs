@@ -266,7 +266,12 @@ impl Wait<'_> {
     }
 
     pub(super) fn unheard(self) -> Vec<RelayId> {
-        self.restoring.unheard(self.state, self.hearing)
+        self.restoring.unheard(self.state)
+    }
+
+    /// Those of them that only a write-off under the root key gives up.
+    pub(super) fn needed(self) -> BTreeSet<RelayId> {
+        self.restoring.needed(self.state)
     }
 
     pub(super) fn has_past(self) -> bool {
@@ -283,11 +288,7 @@ impl Wait<'_> {
 
     /// Whether the relays that have been heard had every confirmed device between them.
     pub(super) fn has_heard_of_every_name(self) -> bool {
-        self.restoring.has_keys() && self.partitions_at_risk() == 0
-    }
-
-    pub(super) fn partitions_at_risk(self) -> usize {
-        self.restoring.partitions_at_risk(self.state, self.hearing)
+        self.restoring.has_keys() && self.needed().is_empty()
     }
 
     /// Whether the root key has ordered it to go on without some relays.

@@ -9,6 +9,7 @@
 //! 3. It takes the rest as it comes.
 //! 4. It opens once every relay has answered, and the log has the newest key's secret. If the root key says to go on
 //!    without some relays, it opens under a key that retires the older ones, so that what they hold is void.
+//!    It never goes on without one that is *needed*: the others must show that they have all that was confirmed.
 //!
 //! `tests/restores` tries every order of events in a model of these rules.
 
@@ -80,8 +81,9 @@ pub(super) struct Restoring {
     is_order_settled: bool,
     adopted_lists: Vec<Proven>,
     papers: Papers,
-    /// The relays that have had the directory under a key in force, and those that have run since the log's end.
-    fed: BTreeSet<RelayId>,
+    /// The relays that have answered in the present step, and whether each [is sure](is_sure).
+    answered: BTreeMap<RelayId, bool>,
+    /// The relays that have run since the log's end.
     unbroken: BTreeSet<RelayId>,
     adopted: Ticket,
     is_leaving: bool,
@@ -104,7 +106,7 @@ impl Restoring {
             is_order_settled: false,
             adopted_lists: Vec::new(),
             papers: Papers::default(),
-            fed: BTreeSet::new(),
+            answered: BTreeMap::new(),
             unbroken: BTreeSet::new(),
             adopted: Ticket::default(),
             is_leaving: false,
@@ -139,9 +141,18 @@ impl Restoring {
         self.waits_since + RELAYS_EXPECTED
     }
 
-    pub(super) fn introduce(&mut self, relay: RelayId, hello: &pb::RelayHello, has_checkpoint: bool) {
+    pub(super) fn introduce(
+        &mut self,
+        state: &State,
+        relay: RelayId,
+        hello: &pb::RelayHello,
+        has_checkpoint: bool,
+    ) {
         self.has_past |= has_checkpoint || hello.placement_epoch > 0;
         *self.introduced.entry(relay).or_default() |= has_checkpoint && !hello.has_lost_data;
+        if !self.has_keys {
+            *self.answered.entry(relay).or_default() |= is_sure(state, hello);
+        }
     }
 
     /// Takes a placement whose signature has been checked.
@@ -166,7 +177,7 @@ impl Restoring {
         let ring = state.keys.ring();
         let mark = hello.mark.as_ref().and_then(|mark| ring.open::<pb::Mark>(mark).ok());
         let seen = checkpoint_in(hello, ring).unwrap_or_default();
-        self.fed.extend((hello.followed > 0 && seen.number > 0).then_some(relay));
+        *self.answered.entry(relay).or_default() |= is_sure(state, hello);
         self.unbroken.extend((1..=state.lead.time.late.0).contains(&hello.booted_by).then_some(relay));
         let signer = hello.checkpoint.as_ref().filter(|_| seen.number > 0).map_or(0, |signed| signed.signer);
         let pb::Recalled { revocations, bulletin, directory, clearances, .. } = answer;
@@ -218,6 +229,7 @@ impl Restoring {
                 && state.roster.short_of_hearing(&self.introduced) == 0
                 && (!is_retirement_open || has_all || hearing.resumed_at_key(state).is_some());
             if self.has_keys {
+                self.answered.clear();
                 turn.wake_at(turn.now);
             }
         }
@@ -395,16 +407,29 @@ impl Restoring {
     }
 
     /// The relays that the present step waits for.
-    pub(super) fn unheard(&self, state: &State, hearing: &Hearing) -> Vec<RelayId> {
-        let roster = &state.roster;
-        let has_spoken = |relay| {
-            if self.has_keys { hearing.has_heard(relay) } else { self.introduced.contains_key(&relay) }
-        };
-        let is_short = roster.short_of_hearing(&self.introduced) > 0;
-        let witnesses = roster.relays.keys().copied().filter(|relay| is_short && roster.is_witness(*relay));
-        let unheard: BTreeSet<_> =
-            roster.in_service().chain(witnesses).filter(|relay| !has_spoken(*relay)).collect();
+    pub(super) fn unheard(&self, state: &State) -> Vec<RelayId> {
+        let mut unheard = self.needed(state);
+        unheard.extend(state.roster.in_service().filter(|relay| !self.answered.contains_key(relay)));
         unheard.into_iter().collect()
+    }
+
+    /// The unheard relays that may be the last to have something that was confirmed.
+    ///
+    /// Most witnesses have saved a revocation, so half of them must be sure. Any two of a partition's keepers may be
+    /// the ones that have saved a card or a grant, so all but one must be.
+    pub(super) fn needed(&self, state: &State) -> BTreeSet<RelayId> {
+        let (roster, mut needed) = (&state.roster, BTreeSet::new());
+        if roster.short_of_hearing(&self.answered) > 0 {
+            needed = roster.witnesses();
+        }
+        for partition in 0..state.directory.partitions() {
+            let keepers = || roster.keepers(partition).map(relay_id);
+            if keepers().filter(|relay| self.answered.get(relay) != Some(&true)).count() > 1 {
+                needed.extend(keepers().filter(|relay| roster.refusal(*relay).is_none()));
+            }
+        }
+        needed.retain(|relay| !self.answered.contains_key(relay));
+        needed
     }
 
     /// The relays of an offered placement that too few known ones are left to vouch for.
@@ -421,26 +446,12 @@ impl Restoring {
             && state.roster.short_of_hearing(&self.introduced) == 0
     }
 
-    /// Any two of its keepers may be the ones that have a confirmed change, so at most one may be without a voice.
-    pub(super) fn partitions_at_risk(&self, state: &State, hearing: &Hearing) -> usize {
-        let unheard = self.unheard(state, hearing);
-        let is_at_risk = |partition: &Partition| {
-            let keepers = || state.roster.keepers(*partition).map(relay_id);
-            let is_mute = |relay: &RelayId| match self.has_keys {
-                true => !self.fed.contains(relay),
-                false => self.introduced.get(relay) != Some(&true),
-            };
-            keepers().any(|relay| unheard.contains(&relay)) && keepers().filter(is_mute).count() > 1
-        };
-        (0..state.directory.partitions()).filter(is_at_risk).count()
-    }
-
     /// Whether only work that the leader does by itself is left.
     pub(super) fn needs_nobody(&self, state: &State, hearing: &Hearing) -> bool {
         let (keys, restore) = (&state.keys, &state.restore);
         let has_heard = match hearing.resumed_at_key(state) {
-            Some(key) => keys.outgoing_before() > key,
-            None => self.unheard(state, hearing).is_empty(),
+            Some(key) => keys.outgoing_before() > key && self.needed(state).is_empty(),
+            None => self.unheard(state).is_empty(),
         };
         self.has_past && has_heard && !lacks_key(state) && !restore.is_misled
     }
@@ -490,6 +501,15 @@ impl Restoring {
         };
         (0..state.directory.partitions()).filter(is_spared).collect()
     }
+}
+
+/// Whether the relay has all that it ever saved. It cannot tell whether it has booted on an old disk, so this boot
+/// must have had the revocations and the directory from an open log, under a key in force.
+fn is_sure(state: &State, hello: &pb::RelayHello) -> bool {
+    hello.booted_by > 0
+        && hello.followed > 0
+        && !hello.is_unfed
+        && checkpoint_in(hello, state.keys.ring()).is_ok()
 }
 
 /// For a revocation that the latest list lacks. If it was made under a lower rank, or before that list's checkpoint, then it was never

@@ -364,7 +364,10 @@ fn no_lease_overtakes_a_mark_that_is_on_its_way_into_the_log() {
 fn going_on_without_a_relay_leaves_the_brake_on() {
     let mut rig = network();
     let (backup, operator) = (old_backup(&mut rig), rig.operator);
-    restore(&mut rig, &backup, SILENT[1]);
+    silence(&mut rig, SILENT[1]);
+    rig.take_over(Some(&backup));
+    rig.relays.iter_mut().for_each(|relay| relay.leased_at = None);
+    rig.run(seconds(5));
     hold_up(&mut rig, operator, &[mission()]);
     let early = rig.ask(Request::ResumeDeliveries { agreed: Vec::new() }).unwrap_err();
     assert_eq!(early.kind, ErrorKind::Unavailable);

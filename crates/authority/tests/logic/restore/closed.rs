@@ -81,20 +81,17 @@ fn the_root_key_goes_on_without_a_relay_whose_return_then_closes_nothing() {
 }
 
 #[test]
-fn going_on_says_how_much_is_at_risk_and_needs_most_relays() {
+fn going_on_needs_two_custodians_of_each_partition_and_most_relays() {
     let mut rig = Rig::new(4);
     let backup = rig.backup();
     rig.run(seconds(1));
     let own: Vec<_> = (0..12).filter(|relay| rig.relays[*relay].partitions().contains(&0)).collect();
-    silence(&mut rig, &own[..2]);
-    rig.take_over(Some(&backup));
-    assert!(rig.resume(true).partitions_at_risk > 0);
-    silence(&mut rig, &[0, 1, 2, 3, 4, 5]);
-    rig.take_over(Some(&backup));
-    let refusal = rig
-        .ask_as(rig.root.public(), Request::ResumeAuthority { agreed: Some(Resumption::default()) })
-        .unwrap_err();
-    assert_eq!(refusal.kind, ErrorKind::Refused);
+    for silent in [&own[..2], &[0, 1, 2, 3, 4, 5]] {
+        silence(&mut rig, silent);
+        rig.take_over(Some(&backup));
+        let refusal = rig.ask_as(rig.root.public(), Request::ResumeAuthority { agreed: None }).unwrap_err();
+        assert_eq!(refusal.kind, ErrorKind::Refused);
+    }
 }
 
 #[test]
@@ -321,27 +318,4 @@ fn a_relay_with_a_slow_answer_hears_that_the_leader_listens_and_is_not_given_up(
     assert!(matches!(nods(10, true), (5.., None)));
     nods(15, false);
     assert!(matches!(nods(10, false), (0, Some(_))));
-}
-
-/// While the log lacks the relays' key, a relay counts as heard once it has said who it is.
-#[test]
-#[should_panic(expected = "it went on without r2")]
-fn it_names_every_relay_that_it_goes_on_without_in_the_open_bug_truth_150() {
-    let mut rig = network();
-    let backup = rig.backup();
-    rig.rotate(false);
-    silence(&mut rig, &[1]);
-    rig.add_devices("m", &["late"]);
-    rig.take_over(Some(&backup));
-    rig.run(seconds(12));
-    let agreed = rig.resume(false);
-    assert!(agreed.is_resumed && agreed.unheard.contains(&"r1".into()), "{agreed:?}");
-
-    silence(&mut rig, &[2]);
-    rig.run(seconds(3));
-    rig.rotate(false);
-    rig.rotate(true);
-    rig.run(seconds(3));
-    let was_named = agreed.unheard.contains(&"r2".into());
-    assert!(was_named || !is_leased(&rig, 0), "it went on without r2, though it named only {agreed:?}");
 }

@@ -231,6 +231,7 @@ fn a_relay_that_is_revoked_during_a_restore_is_in_every_relays_bulletin() {
     rig.take_over(Some(&marked));
     rig.ask(Request::RevokeRelay { name: "r4".into(), reason: String::new() }).unwrap();
     silence(&mut rig, &[4, 5]);
+    rig.write_off_as_root("r5").unwrap();
     rig.run(seconds(5));
     assert!(rig.relays[..4].iter().all(|relay| relay.bulletin.revoked_relay_keys.len() == 2));
 }
@@ -285,6 +286,7 @@ fn what_a_retired_key_committed_waits_for_the_relay_that_vouches_for_it() {
 fn a_committed_revocation_outlives_the_relay_that_vouches_for_its_retired_key() {
     let mut rig = lose_the_relay_that_vouches_for_a_retired_key(true);
     rig.run(seconds(15));
+    assert!(rig.write_off_as_root("r2").unwrap_err().message.contains("pending"), "the log lacks a key");
     rig.follow_advice();
     assert_eq!(
         ["a", "b"].map(|name| rig.show(name).device.state),
@@ -317,4 +319,21 @@ fn a_list_that_vouches_late_brings_a_committed_resumption_back() {
         ["a", "b"].map(|name| rig.show(name).device.state),
         [DeviceState::Invited, DeviceState::Revoked]
     );
+}
+
+#[test]
+fn a_list_that_damage_has_cut_short_voids_no_committed_resumption() {
+    let mut rig = network();
+    restrict(&mut rig, Action::Suspend, "a");
+    let backup = rig.backup();
+    restrict(&mut rig, Action::Resume, "a");
+    rig.await_commit(2);
+    silence(&mut rig, &[1, 2]);
+    rig.run(seconds(3));
+    rig.relays[0].revocations.truncate(1);
+    rig.relays.iter_mut().for_each(Relay::restart);
+    silence(&mut rig, &[]);
+    rig.take_over(Some(&backup));
+    rig.await_ready();
+    assert_eq!(rig.show("a").device.state, DeviceState::Invited);
 }

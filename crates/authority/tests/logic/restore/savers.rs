@@ -1,9 +1,9 @@
 //! The log is rolled back, and so is `r1`, one of the two relays that saved a revocation. `r0` has missed it.
 
-use postern_admin::{Attested, DeviceState, Extent, Request, Response, WriteOff};
+use postern_admin::{DeviceState, Extent};
 
 use super::confirmed::silence;
-use crate::requests::{ask, device};
+use crate::requests::device;
 use crate::rig::{Rig, seconds};
 
 /// The leader has yet to hear anyone, and `r2` is silent.
@@ -110,11 +110,7 @@ fn a_power_cut_from_which_one_relay_does_not_return_ends_with_its_write_off() {
     assert_eq!((&*status.problems[0].code, status.diagnosis.delivering), ("blackout", Extent::No));
     assert_eq!(status.problems[0].mend.as_deref(), Some("postern relay write-off r2 --root-key FILE"));
 
-    let write_off = WriteOff { relays: vec!["r2".into()], preview: true, ..Default::default() };
-    let preview = ask!(rig, Request::WriteOff(write_off.clone()) => WrittenOff);
-    assert!(preview.needs_root && preview.lacks_reports);
-    let root_order = Some(Attested::by_root(&preview.order, &rig.root));
-    ask!(rig, Request::WriteOff(WriteOff { root_order, preview: false, ..write_off }) => WrittenOff);
+    rig.write_off_as_root("r2").unwrap();
     assert_leased_soon(rig);
 }
 

@@ -21,7 +21,7 @@ pub(super) fn keep_watch(world: &mut World) {
                 super::restore_once_more(world);
             } else if is_advised("rotate-key") && !is_rotating(world) {
                 trace::count("restored authority was given a new key");
-                super::rotate(world, status.signer + 1, false, |_, _| {});
+                super::rotate(world, status.signer + 1, false);
             } else if is_advised("resume") && !world.trouble.is_resuming {
                 resume(world, status.signer);
             }
@@ -86,12 +86,12 @@ fn is_rotating(world: &mut World) -> bool {
     world.open_requests().any(|it| matches!(it, Request::RotateSigner { retire_older: false, .. }))
 }
 
-/// As the command does it. The operator says yes only to what loses no grant and no invite, and otherwise waits.
+/// As the command does it. The operator says yes only to what loses no invite, and otherwise waits.
 fn resume(world: &mut World, newest_key: u32) {
     world.trouble.is_resuming = true;
     world.ask_as_root(Request::ResumeAuthority { agreed: None }, move |world, answer| {
         let Ok(Response::Resumption(stands)) = answer else { return world.trouble.is_resuming = false };
-        let is_harmless = stands.partitions_at_risk == 0 && super::may_void_invites(world);
+        let is_harmless = super::may_void_invites(world);
         let is_needed = stands.is_resumed || !stands.unvouched.is_empty();
         if !stands.is_closed || !(is_needed || is_harmless && world.dice.percent(60)) {
             return world.trouble.is_resuming = false;
@@ -101,12 +101,7 @@ fn resume(world: &mut World, newest_key: u32) {
                 return world.trouble.is_resuming = false;
             }
             trace::count("restored authority resumed without a relay");
-            super::rotate(world, newest_key + 1, false, move |world, is_done| {
-                if is_done {
-                    super::rotate(world, newest_key + 2, true, |_, _| {});
-                }
-                world.trouble.is_resuming = false;
-            });
+            super::retire_all(world, newest_key, |world| world.trouble.is_resuming = false);
         });
     });
 }

@@ -75,6 +75,7 @@ fn assess(call: &Call, ids: &BTreeSet<RelayId>) -> WrittenOff {
     let mut outcome = WrittenOff {
         order: WitnessWriteOff { relays: ids.iter().copied().collect() },
         needs_root: !call.reign.opening().is_informed()
+            || (state.restore.is_closed && !call.reign.opening().wait(state).needed().is_disjoint(ids))
             || state.roster.short_of_majority(|id| can_witness(id) && tracker.is_up(id, now)) > 0,
         bundles: ids
             .iter()

@@ -8,7 +8,7 @@ use postern_admin::{
 use super::call::{Call, Outcome, done};
 use super::{brake, check};
 use crate::genesis::Past;
-use crate::leader::diagnosis::restoring::{explain, has_majority, unheard};
+use crate::leader::diagnosis::restoring::{explain, may_go_on, unheard};
 use crate::leader::opening::UNFOUNDED;
 use crate::leader::reign::Reign;
 use crate::leader::turn::Turn;
@@ -115,10 +115,11 @@ pub(crate) fn check_request(call: &Call, request: &Request) -> Result<(), Error>
         Request::Restrict(restrict) => is_by_name(call.state(), call.reign, restrict),
         // The log may lack clearances.
         _ if is_report(request) => false,
+        // A new key may retire the one under which a needed relay has its papers, or be the twin of that one.
+        Request::RotateSigner { .. } => call.reign.opening().wait(call.state()).needed().is_empty(),
         Request::WriteOff(_)
         | Request::RevokeRelay { .. }
         | Request::RevokeOperator { .. }
-        | Request::RotateSigner { .. }
         | Request::ResumeAuthority { .. }
         | Request::Found
         | Request::ConfirmClocks { .. }
@@ -218,11 +219,11 @@ pub(crate) fn resume(call: &mut Call, agreed: Option<Resumption>) -> Outcome {
         is_closed: true,
         unheard: unheard(call.view()),
         unvouched: wait.unvouched().into_iter().map(|card| card.address).collect(),
-        partitions_at_risk: wait.partitions_at_risk(),
+        partitions_at_risk: 0,
         is_resumed: wait.is_resumed(),
     };
     let has_placement = !call.turn.has_lost_placement();
-    let may_go_on = !stands.unvouched.is_empty() || (has_placement && has_majority(call.view()));
+    let may_go_on = !stands.unvouched.is_empty() || (has_placement && may_go_on(call.view()));
     if state.restore.is_misled || !may_go_on {
         return Err(check::refused(explain(call.view()).0));
     } else if !agreed.is_some_and(|agreed| covers(&agreed, &stands)) {
@@ -242,7 +243,6 @@ pub(crate) fn resume(call: &mut Call, agreed: Option<Resumption>) -> Outcome {
 /// Whether the operator has agreed to all that is at stake now. A request may be repeated or come late: a yes to
 /// "are these relays yours?" must not then count as a yes to going on without some of them.
 fn covers(agreed: &Resumption, stands: &Resumption) -> bool {
-    let is_no_worse = stands.unheard.iter().all(|relay| agreed.unheard.contains(relay))
-        && stands.partitions_at_risk <= agreed.partitions_at_risk;
+    let is_no_worse = stands.unheard.iter().all(|relay| agreed.unheard.contains(relay));
     agreed.unvouched == stands.unvouched && (is_no_worse || !stands.unvouched.is_empty())
 }
