@@ -34,7 +34,7 @@ use crate::state::{Change, Revocation, State, closes, commit_card_id, describe, 
 const PLACEMENT_DOUBT: Duration = Duration::from_secs(2);
 
 /// How late a checkpoint is. The fields are in the order in which they count.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Lateness {
     signer: u32,
     rank: u64,
@@ -328,8 +328,12 @@ impl Restoring {
             let leavings = evidence::leavings_behind_cards(state, &ring, &list.hello, &list.revocations);
             doubted.push((list.by.clone(), leavings));
             let checkpoint = checkpoint_in(&list.hello, &ring).unwrap_or_default();
+            // Damage can cut a list short of its checkpoint. What it then lacks may well be committed.
+            let is_whole = list.revocations.len() as u64 >= checkpoint.revocation;
             let revocations = evidence::proven_revocations(&ring, &[&checkpoint, &newest], list.revocations);
-            Proven { checkpoint: list.checkpoint, time: checkpoint.time_early, by: list.by, revocations }
+            let (checkpoint, time) =
+                if is_whole { (list.checkpoint, checkpoint.time_early) } else { Default::default() };
+            Proven { checkpoint, time, by: list.by, revocations }
         };
         let own: Vec<_> = (1..).map_while(|number| state.revocations.get(number)).collect();
         let (own_rank, own_time) = match is_in_order {
