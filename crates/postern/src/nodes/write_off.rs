@@ -51,7 +51,7 @@ pub(super) fn run(Options { relays, root_key, caution }: Options, context: &Cont
     context.out.note(stakes);
     if preview.needs_root {
         let root = root.context(if preview.lacks_reports {
-            "the authority waits for relays that may alone have a confirmed change: start them, or pass --root-key FILE if they are dead"
+            "the authority has yet to hear most relays, or one that may alone have a confirmed change: start them, or pass --root-key FILE if they are dead"
         } else {
             "most relays are dead, so this needs the root key: pass --root-key FILE"
         })?;

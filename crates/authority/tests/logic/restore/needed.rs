@@ -21,10 +21,11 @@ fn restored_behind_a_revocation() -> Rig {
     let number = rig.revoke(device("b"));
     rig.await_commit(number);
     rig.relays[1] = old_relay;
-    rig.relays[1].restart();
+    rig.relays[..2].iter_mut().for_each(|relay| relay.restart());
     silence(&mut rig, &[2]);
     rig.take_over(Some(&backup));
     rig.run(seconds(12));
+    assert_eq!(rig.status().revocation, 0);
     rig
 }
 
