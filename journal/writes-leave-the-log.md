@@ -34,8 +34,6 @@ The second sync finds nothing to write, and could be skipped by tracking writes 
 
 **What remains.** A kill while the log is being moved into the file, and damage to that log before the next start, can leave part of one commit. The start's survey then mends the pages, but cannot tell which records are of that commit.
 
-A reader that begins between the wait and the commit, and stays for 10 s, keeps the write out of the file. The call then says that it may or may not last, and it does last. Holding the read locks through the commit would end that, but a frozen writer would then block readers.
-
 **What a review found.** Three calls failed needlessly, the first two with their bundle queued.
 
 | id | when | cause |
@@ -47,3 +45,17 @@ A reader that begins between the wait and the commit, and stays for 10 s, keeps 
 240 `send` commands, 12 at once beside a follower and a third of them killed at random, lost and doubled nothing, and none that was left alone failed.
 
 **A wrong guess.** The wait for readers first failed as *busy*. The core takes that to mean that no work was done, and would have gone on without the frames that the transaction had consumed. It is a failure of the store instead, after which the link starts over.
+
+## A reader that comes during the commit
+
+It reads the file's old pages, and so keeps the committed write in the log. After 10 s the call failed, though the write lasted (phone-154).
+
+| option | why not, or why |
+| --- | --- |
+| Succeed | It confirms a write that one bad bit of the log loses |
+| Hold the read locks through the commit | A frozen writer blocks readers. And a process that freezes while it moves the log for us still causes the same answer |
+| Undo the write | SQLite cannot drop a committed log while anyone reads, and other readers may have seen it |
+| Answer *not finished*, with the id | Every call that writes, in every binding, gets a third outcome that applications would seldom meet and never test |
+| **Wait** | Chosen. No other write can begin meanwhile in any case, so giving up freed the application for nothing but reading |
+
+The price is that this one wait ignores the call's timeout. A kill during it is like a kill in any commit. The scene's reader used to stay until the answer came, and now leaves after 16 s.

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import select
 import sqlite3
 import time
 
@@ -112,7 +113,7 @@ def test_a_reader_that_comes_behind_a_commit_does_not_fail_it(net, control):
         assert app.stdout.readline() == b"queued\n"
 
 
-@pytest.mark.open_bug("phone-154")
+@bug("phone-154")
 def test_a_reader_that_comes_during_a_commit_does_not_fail_it(net, control):
     net.pair("ana", "hq")
     with contextlib.closing(sqlite3.connect(net.home("ana") / "device.db", isolation_level=None)) as reader:
@@ -120,5 +121,7 @@ def test_a_reader_that_comes_during_a_commit_does_not_fail_it(net, control):
         if not control:
             reader.executescript("BEGIN; SELECT count(*) FROM records")
         machine.delay_syncs(0)
-        answer = app.stdout.readline()
-    assert (answer == b"queued\n") == bool(net.dev("ana", "outbox").records), answer
+        # The reader outstays the 10 s after which a call that has changed nothing gives up.
+        select.select([app.stdout], [], [], 16)
+    assert app.stdout.readline() == b"queued\n"
+    assert len(net.dev("ana", "outbox").records) == 1

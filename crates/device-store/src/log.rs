@@ -61,8 +61,10 @@ impl Log {
 
     /// For after a commit. A log that others keep from being erased has that one transaction alone, which damage can
     /// only drop whole, and the file has it too.
+    ///
+    /// It outwaits any other process. The write cannot be taken back and is not safe yet, so neither answer would be true.
     pub(super) fn end(&self, connection: &mut Connection) -> Result<()> {
-        self.move_until(Moved::Copied, connection, BUSY_TIME_MAX)
+        self.move_until(Moved::Copied, connection, Duration::MAX)
     }
 
     pub(super) fn empty(&self, connection: &mut Connection, patience: Duration) -> Result<()> {
