@@ -1,6 +1,7 @@
 //! The relay as a process. A supervisor keeps one worker running, since the worker has the kernel kill it
 //! when it cannot fence in time.
 
+mod checker;
 mod dead_man;
 mod disk_watch;
 mod folder;

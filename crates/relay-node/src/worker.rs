@@ -1,5 +1,5 @@
-//! The process that is the relay: one thread with the logic and every socket, and disk threads that share
-//! none of them.
+//! The process that is the relay: one thread with the logic and every socket, and threads for the disk and for
+//! public-key work that share none of them.
 
 use std::io::ErrorKind;
 use std::net::{SocketAddr, TcpListener};
@@ -11,12 +11,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use postern_monitor::Monitor;
 use postern_mounts::Site;
-use postern_net::{Certificate, Reactor};
+use postern_net::{Certificate, Helpers, Reactor};
 use postern_relay::{Identity, Relay};
 use postern_store::{FileDisk, ThreadHooks, WitnessFile};
 use postern_wire::{BootTime, Entropy, Service, Time};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
+use crate::checker::ThreadedChecker;
 use crate::dead_man::{Deadline, FreezerWatch};
 use crate::disk_watch::{self, DiskWatch};
 use crate::folder::Folder;
@@ -28,6 +29,8 @@ const PORT_WAIT: Duration = Duration::from_secs(30);
 const PORT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// How long a relay that stops waits for the leader to take its lease back, and for its disk.
 const HAND_BACK_TIME_MAX: Duration = Duration::from_secs(1);
+/// They keep up with all the handshakes that one serving thread can use.
+const HELPERS_MAX: usize = 3;
 
 /// Runs until SIGTERM or SIGINT.
 pub(crate) fn run(dir: &Path, Folder { config, key, identity }: Folder) -> Result<()> {
@@ -44,6 +47,8 @@ pub(crate) fn run(dir: &Path, Folder { config, key, identity }: Folder) -> Resul
     let note = disk_watch::read_note(dir)?;
     note.iter().for_each(|note| disk.set_opening(note.mark));
     let disk_watch = DiskWatch::start(dir.into(), config.data, mount, keep_clear_of_sockets)?;
+    let spare_cores = std::thread::available_parallelism()?.get() - 1;
+    let helpers = Helpers::start(spare_cores.clamp(1, HELPERS_MAX), keep_clear_of_sockets, &reactor.waker())?;
 
     let waker = reactor.waker();
     let webhook =
@@ -74,6 +79,7 @@ pub(crate) fn run(dir: &Path, Folder { config, key, identity }: Folder) -> Resul
         Box::new(disk),
         store,
         Box::new(deadline),
+        Box::new(ThreadedChecker { errands: helpers.errands(), key }),
         Entropy::from_os(),
         BootTime::now(),
     )?;

@@ -10,6 +10,7 @@
 //! | `evidence` | What makes a revocation's report true, and a sender's *cancelled* |
 //! | `wake` | When to tell a sleeping phone that mail waits |
 //! | `callers` | Whose call is answered, and whose handshake goes ahead of strangers' |
+//! | `proofs` | Whether the receipts that a peer brings are their recipient's |
 //! | `links` | Connections to peers and to the authority |
 //! | `replicas` | Whether this relay's copy of each partition is whole, by the rules in `coverage` |
 //! | `ledger` | What the authority has signed |
@@ -37,6 +38,7 @@ mod layout;
 mod ledger;
 mod links;
 mod pacing;
+mod proofs;
 mod relay;
 mod repair;
 mod replicas;
@@ -49,6 +51,7 @@ mod work;
 pub use fence::DeadMan;
 pub use identity::Identity;
 pub use ledger::DiskNote;
+pub use proofs::{Check, Checked, Checker};
 pub use relay::Relay;
 pub use wake::{WAKE_CALL_TIME_MAX, WakeCall, WakeFailure};
 pub use work::steps_taken;

@@ -1,11 +1,12 @@
 //! A broker's three nodes, seen from outside: each is some process groups on two cores.
 
 use std::fs;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use anyhow::Result;
 use rustix::process::{Pid, Signal, kill_process_group};
-use rustix::thread::{CpuSet, sched_setaffinity};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 pub(crate) const NODES: usize = 3;
 const CORES_PER_NODE: usize = 2;
@@ -19,9 +20,12 @@ pub(crate) struct Usage {
     pub(crate) bytes_written: u64,
 }
 
+/// Counted among those that the process was started with.
 fn cores(range: std::ops::Range<usize>) -> CpuSet {
-    let mut set = CpuSet::new();
-    range.for_each(|core| set.set(core));
+    static ALLOWED: LazyLock<CpuSet> =
+        LazyLock::new(|| sched_getaffinity(None).expect("a thread can ask for its own cores"));
+    let (mut set, allowed) = (CpuSet::new(), (0..CpuSet::MAX_CPU).filter(|core| ALLOWED.is_set(*core)));
+    allowed.skip(range.start).take(range.len()).for_each(|core| set.set(core));
     set
 }
 

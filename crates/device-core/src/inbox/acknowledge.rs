@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use postern_wire::pb::from_device::Kind;
-use postern_wire::{GrantId, Header, pb};
+use postern_wire::{GrantId, Header, PublicKey, pb};
 
 use super::{Inbox, roll_call};
 use crate::records::{self, HeldReceipt, Key};
@@ -120,17 +120,24 @@ impl Unacknowledged {
         inbox: &mut Inbox,
         uplink: &mut Uplink,
         is_serving: bool,
+        other_custodians: impl Iterator<Item = PublicKey>,
     ) -> Result<()> {
         self.is_serving = is_serving;
         if self.holds_any() {
             self.take_confirmed(tx, inbox, uplink)?;
         }
+        if self.due.is_empty() {
+            return Ok(());
+        }
+        // Tags only save relays work, so a byte budget does not pay for them.
+        let keys = inbox.tag_keys.with(tx, other_custodians.filter(|_| !uplink.has_budget()));
         let mut due: Vec<_> = std::mem::take(&mut self.due).into_values().collect();
         // Ancestors first, so that the newest receipt is that of a tip.
         due.sort_unstable_by_key(|(header, _)| (header.grant, header.place));
         for due in due.chunks(RECEIPTS_IN_FRAME_MAX) {
             let receipts = due.iter().map(|(header, serial)| inbox.sign_receipt(tx, header, *serial));
-            uplink.send(Kind::Acknowledge(pb::Receipts { receipts: receipts.collect::<Result<_>>()? }));
+            let receipts = receipts.collect::<Result<_>>()?;
+            uplink.send(Kind::Acknowledge(pb::Acknowledgement::tagged(receipts, keys.iter().copied())));
         }
         Ok(())
     }

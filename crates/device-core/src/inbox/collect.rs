@@ -7,7 +7,7 @@ use bytes::Bytes;
 use postern_wire::limits::{BODY_BYTES_MAX, CHECKPOINT_WIDTH_MAX};
 use postern_wire::pb::from_device::Kind;
 use postern_wire::pb::{self, Reason};
-use postern_wire::{BootTime, GrantId, Header, Lane, Receipt};
+use postern_wire::{BootTime, GrantId, Header, Lane, PublicKey, Receipt};
 
 use super::Inbox;
 use super::acknowledge::Unacknowledged;
@@ -87,8 +87,9 @@ impl Collector {
         inbox: &mut Inbox,
         uplink: &mut Uplink,
         is_serving: bool,
+        other_custodians: impl Iterator<Item = PublicKey>,
     ) -> Result<bool> {
-        self.unacknowledged.send(tx, inbox, uplink, is_serving)?;
+        self.unacknowledged.send(tx, inbox, uplink, is_serving, other_custodians)?;
         Ok(!self.unacknowledged.is_behind())
     }
 

@@ -15,6 +15,7 @@ mod repeats;
 mod roll_call;
 mod runs;
 mod seen;
+mod tag_keys;
 mod tally;
 mod unproven;
 mod version1;
@@ -55,6 +56,7 @@ pub(crate) struct Inbox {
     confirmed: Option<u64>,
     /// The items that have been lost and are not confirmed, by number.
     lost: BTreeMap<u64, Lost>,
+    tag_keys: tag_keys::TagKeys,
 }
 
 pub(crate) enum Next {

@@ -311,8 +311,16 @@ impl Link {
     fn offer_credit(&mut self, parts: &mut Parts, collect: bool) -> Result<Option<BootTime>> {
         let Parts { tx, directory, inbox, .. } = parts;
         let (before, is_serving) = (self.uplink.sent_bytes(), self.serving && self.synced);
+        let custodians = directory.relays().iter().filter(|it| it.custodian).map(|it| it.key);
+        let others = custodians.filter(|key| Some(*key) != self.peer.or(self.target.key));
         let asks = collect
-            && self.collector.get_or_insert_default().acknowledge(tx, inbox, &mut self.uplink, is_serving)?;
+            && self.collector.get_or_insert_default().acknowledge(
+                tx,
+                inbox,
+                &mut self.uplink,
+                is_serving,
+                others,
+            )?;
         if self.uplink.sent_bytes() > before {
             self.receipts_through = self.uplink.sent_bytes();
         }

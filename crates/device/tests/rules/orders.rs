@@ -130,7 +130,7 @@ fn a_refused_orders_position_is_filled_once_the_grant_agrees() {
     bob.verdict(CAUGHT_UP).into_iter().for_each(|frame| {
         if let Up::Acknowledge(receipts) = frame {
             alice.connect(&authority, Mode::SendOnly);
-            alice.hear(Down::Receipts(receipts));
+            alice.hear(Down::Receipts(pb::Receipts { receipts: receipts.receipts }));
         }
     });
     assert_eq!(bob.story(), ["1 not_member", "plain", "CaughtUp"]);

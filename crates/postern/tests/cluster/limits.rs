@@ -163,7 +163,7 @@ fn garbage_on_any_port_costs_only_its_connection() {
                     request: u64::MAX,
                     partials: vec![pb::Partial { bundle, chunks: index }],
                 }),
-                3 => Request::Acknowledge(pb::Receipts { receipts: vec![junk] }),
+                3 => Request::Acknowledge(pb::Acknowledgement::untagged(vec![junk])),
                 4 => Request::Rewind(pb::Rewind { grant }),
                 5 => Request::Watch(pb::Watch { grants: vec![grant], ..Default::default() }),
                 _ => Request::Join(pb::Join {

@@ -14,7 +14,7 @@ use crate::work::counted;
 pub(crate) const NOTES_A_FRAME: usize = 1_000;
 /// What a device has given up is kept like a bundle that is cancelled on this edge. So relays of release 0.3.0 pass it on.
 pub(crate) const NO_GRANT: GrantId = GrantId([0; 16]);
-/// In the note of an acceptance.
+/// In a note about a whole edge.
 pub(crate) const NO_BUNDLE: BundleId = BundleId([0; 16]);
 /// Release 0.4.0 noted on this edge when a bundle was first queued. Such notes are dropped, from disks and from merges.
 const ATTEMPTS: GrantId = GrantId([u8::MAX; 16]);
@@ -29,6 +29,7 @@ enum Subject {
     WakePause,
     Cancelled(GrantId, BundleId),
     Acceptance(GrantId),
+    FalseReceipt(GrantId),
 }
 
 impl Subject {
@@ -75,10 +76,25 @@ fn parse(note: &pb::Note) -> Result<(DeviceId, Subject), WireError> {
         true if note.told_of != 0 => Subject::WakeCall,
         true if note.is_pause => Subject::WakePause,
         true => Subject::WakeToken,
+        false if note.is_false_receipt => Subject::FalseReceipt(GrantId::parse(&note.grant)?),
         false if !note.acceptance.is_empty() => Subject::Acceptance(GrantId::parse(&note.grant)?),
         false => Subject::Cancelled(GrantId::parse(&note.grant)?, BundleId::parse(&note.bundle)?),
     };
     Ok((DeviceId::parse(&note.device)?, subject))
+}
+
+/// It lasts for good, as an edge's last receipts do.
+pub(crate) fn false_receipt_note(device: DeviceId, partition: Partition, grant: GrantId) -> pb::Note {
+    let (device, grant, bundle) = (device.to_bytes(), grant.to_bytes(), NO_BUNDLE.to_bytes());
+    pb::Note {
+        device,
+        partition,
+        grant,
+        bundle,
+        until: u64::MAX,
+        is_false_receipt: true,
+        ..Default::default()
+    }
 }
 
 impl Note {
@@ -86,7 +102,9 @@ impl Note {
         let (grant, bundle) = match subject {
             Subject::WakeToken | Subject::WakeCall | Subject::WakePause => Default::default(),
             Subject::Cancelled(grant, bundle) => (grant.to_bytes(), bundle.to_bytes()),
-            Subject::Acceptance(grant) => (grant.to_bytes(), NO_BUNDLE.to_bytes()),
+            Subject::Acceptance(grant) | Subject::FalseReceipt(grant) => {
+                (grant.to_bytes(), NO_BUNDLE.to_bytes())
+            }
         };
         let wake_token = self.wake_token.to_string();
         pb::Note {
@@ -99,6 +117,7 @@ impl Note {
             told_of: self.told_of,
             is_cancellation: self.is_cancellation,
             is_pause: subject == Subject::WakePause,
+            is_false_receipt: matches!(subject, Subject::FalseReceipt(_)),
             acceptance: self.acceptance.to_vec().into(),
         }
     }
@@ -190,6 +209,10 @@ impl Notes {
 
     pub(crate) fn acceptance(&self, device: DeviceId, grant: GrantId) -> Option<pb::Acceptance> {
         pb::Acceptance::decode(&*self.get(device, Subject::Acceptance(grant))?.acceptance).ok()
+    }
+
+    pub(crate) fn has_had_false_receipt(&self, device: DeviceId, grant: GrantId) -> bool {
+        self.get(device, Subject::FalseReceipt(grant)).is_some()
     }
 
     pub(crate) fn count(&self, device: DeviceId) -> usize {

@@ -37,7 +37,6 @@ use self::forgetful::Forgetful;
 use self::line::Line;
 use self::load::Load;
 use self::overload::Overload;
-use self::receipts::ReceiptCopy;
 use self::session::Session;
 use self::stranded::Stranded;
 use crate::custody::Custody;
@@ -46,6 +45,7 @@ use crate::evidence::Evidence;
 use crate::fence::{Fence, Sockets};
 use crate::links::Peers;
 use crate::pacing::{Allowances, Debts, Ration};
+use crate::proofs::Proofs;
 use crate::replicas::Replicas;
 use crate::view::View;
 
@@ -65,7 +65,7 @@ pub(crate) struct Sessions {
     load: Load,
     overload: Overload,
     /// For each peer, and whether it should pass them on. Nobody waits for them, so they go once a tick.
-    receipt_copies: BTreeMap<(RelayId, bool), Vec<ReceiptCopy>>,
+    receipt_copies: BTreeMap<(RelayId, bool), Vec<pb::Acknowledgement>>,
     rounds: u64,
     forgetful: Forgetful,
     stranded: Stranded,
@@ -80,6 +80,7 @@ pub(crate) struct Sessions {
 
 pub(crate) struct Delivering<'a> {
     pub(crate) sessions: &'a mut Sessions,
+    pub(crate) proofs: &'a mut Proofs,
     pub(crate) view: View<'a>,
     pub(crate) replicas: &'a Replicas,
     pub(crate) custody: &'a mut Custody,

@@ -246,9 +246,8 @@ impl Delivering<'_> {
             (Stage::Served { device, .. }, FromDevice::Collect(collect)) => {
                 self.collect(net, link, device, collect)?
             }
-            (Stage::Served { device, .. }, FromDevice::Acknowledge(receipts)) => {
-                let key = session.key;
-                self.acknowledge((device, key), &receipts)?
+            (Stage::Served { device, .. }, FromDevice::Acknowledge(batch)) => {
+                self.acknowledge(device, batch)?
             }
             (Stage::Served { device, .. }, FromDevice::Forgot(forgot)) => {
                 self.sessions.forgetful.note(device, link, forgot.takeover, self.view.now)

@@ -388,7 +388,9 @@ impl Draft {
                 let handed = sources.handed.on(mailbox.device, *grant);
                 let (evidence, begun) =
                     receipts.describe(queue(*grant), &scope, handed, sources.handed.numbers(*grant));
-                edges.push(pb::EdgeEvidence { grant: grant.to_bytes(), ..evidence });
+                let may_lack_branches = evidence.may_lack_branches
+                    || custody.notes().has_had_false_receipt(mailbox.device, *grant);
+                edges.push(pb::EdgeEvidence { grant: grant.to_bytes(), may_lack_branches, ..evidence });
                 *tally = Some(begun);
             }
             return HANDOVER_COST * seen;
@@ -465,6 +467,7 @@ impl Draft {
         for mailbox in &mut self.evidence.mailboxes {
             let is_blank = |edge: &pb::EdgeEvidence| {
                 edge.highest + edge.later == 0
+                    && !edge.may_lack_branches
                     && edge.early.is_empty()
                     && edge.handed.is_empty()
                     && edge.named.is_empty()

@@ -27,6 +27,7 @@ use crate::fence::{DeadMan, Fence, Sockets};
 use crate::identity::Identity;
 use crate::ledger::{DiskNote, Ledger};
 use crate::links::{Peers, Uplink};
+use crate::proofs::{Checker, Origin, Proofs};
 use crate::repair::Merges;
 use crate::replicas::Replicas;
 use crate::route::ServerLink;
@@ -58,6 +59,7 @@ pub struct Relay {
     callers: Callers,
     sessions: Sessions,
     merges: Merges,
+    proofs: Proofs,
     replicas: Replicas,
     evidence: Evidence,
     wakes: Wakes,
@@ -77,6 +79,7 @@ impl Relay {
         disk: Box<dyn Disk>,
         store: Config,
         dead_man: Box<dyn DeadMan>,
+        checker: Box<dyn Checker>,
         mut entropy: Entropy,
         now: BootTime,
     ) -> Result<Self, OpenError> {
@@ -89,6 +92,7 @@ impl Relay {
         }
         let mut relay = Self {
             ledger: Ledger::new(&identity, BootId(entropy.bytes())),
+            proofs: Proofs::new(checker, identity.root.network()),
             identity,
             entropy,
             now,
@@ -221,6 +225,18 @@ impl Relay {
             Reader::Testimony => self.evidence.testifier().record_arrived(&mut self.custody, token, record),
             Reader::Redating => self.redating.arrived(&mut self.custody.mail_mut(), token, record),
             Reader::Expiry => self.expiry.arrived(&mut self.custody.mail_mut(), token, record),
+        }
+    }
+
+    fn take_checked_receipts(&mut self, net: &mut Sockets) {
+        while let Some(checked) = self.proofs.next_done(self.now) {
+            match checked.origin {
+                Origin::Copies { peer, pass_on } => {
+                    self.deliver().keep_copies(peer, pass_on, checked.genuine)
+                }
+                Origin::Merge { id, .. } => self.repair().take_checked(net, id, checked),
+            }
+            self.pass_on_effects(net);
         }
     }
 
@@ -426,6 +442,7 @@ impl Node for Relay {
             return now + TICK;
         }
         self.write_off_some(net);
+        self.take_checked_receipts(net);
         if now >= self.next_tick {
             self.tick(net);
         }

@@ -30,6 +30,7 @@ impl Relay {
     pub(super) fn deliver(&mut self) -> Delivering<'_> {
         Delivering {
             sessions: &mut self.sessions,
+            proofs: &mut self.proofs,
             view: self.ledger.view(self.now),
             replicas: &self.replicas,
             custody: &mut self.custody,
@@ -44,6 +45,7 @@ impl Relay {
     pub(super) fn repair(&mut self) -> Repairing<'_> {
         Repairing {
             merges: &mut self.merges,
+            proofs: &mut self.proofs,
             replicas: &mut self.replicas,
             view: self.ledger.view(self.now),
             custody: &mut self.custody,

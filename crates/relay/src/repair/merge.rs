@@ -17,9 +17,12 @@ use super::bodies::Bodiless;
 use super::schedule::FULL_DISK_RETRY_DELAY;
 use super::schedule::RETRY_DELAY;
 use crate::coverage::Coverage;
-use crate::custody::{Acknowledged, Arrival, BodyKey, Kept, NotKept, RECENT_RUNS, SignedKind, body_key};
+use crate::custody::{
+    Arrival, BodyKey, Kept, NotKept, RECENT_RUNS, SignedKind, Unkept, body_key, false_receipt_note,
+};
 use crate::effect::{Effect, MailboxCheck};
 use crate::fence::Sockets;
+use crate::proofs::{Checked, Origin};
 use crate::work::{self, Slice};
 
 const SUMMARY_FRAME_BYTES: usize = 256 << 10;
@@ -53,6 +56,9 @@ pub(super) struct Merge {
     bodiless: Bodiless,
     /// The edges of which more than the recent receipts are listed, and how many.
     listed: IdMap<GrantId, usize>,
+    /// How many checks of its receipts are under way, and the answer's end if that waits for them.
+    checks: usize,
+    end: Option<pb::MergeEnd>,
 }
 
 /// A peer answers for mailboxes one after another, and likewise for partitions.
@@ -114,6 +120,8 @@ impl Repairing<'_> {
                 is_spoiled: false,
                 bodiless: Bodiless::default(),
                 listed: IdMap::default(),
+                checks: 0,
+                end: None,
             },
         )
     }
@@ -169,7 +177,7 @@ impl Repairing<'_> {
             let forged = self.merges.forged.get(&peer).and_then(|edges| edges.get(&grant));
             let blank = || forged.map(|_| pb::EdgeSummary { grant: grant.to_bytes(), ..Default::default() });
             if let Some(mut edge) = edge.summary(wants_no_bundles, listed, is_whole).or_else(blank) {
-                edge.acknowledged.extend(forged.into_iter().flatten());
+                edge.acknowledged.extend(forged.into_iter().flatten().flat_map(|(run, seq)| [run, seq]));
                 bytes += edge.encoded_len();
                 edges.push(edge);
             }
@@ -230,9 +238,7 @@ impl Repairing<'_> {
                 self.effects.push_back(Effect::DirectoryChanged(devices));
                 true
             }
-            Some(Part::Receipts(copies)) => {
-                self.keep_receipts(peer, merge.partition, &copies).map(|()| true)?
-            }
+            Some(Part::Receipts(copies)) => self.check_receipts(merged.merge, copies)?,
             Some(Part::Chunk(chunk)) => {
                 if chunk.index == 0 {
                     self.merges.bodies.note(body_key(&chunk)?);
@@ -276,35 +282,47 @@ impl Repairing<'_> {
         Ok(())
     }
 
-    fn keep_receipts(
-        &mut self,
-        peer: RelayId,
-        partition: Partition,
-        copies: &pb::ReceiptCopies,
-    ) -> Result<(), WireError> {
-        for bytes in &copies.receipts {
-            let receipt = Receipt::parse(bytes)?;
-            match self.custody.mail_mut().acknowledge(
-                (&receipt, bytes),
-                (self.view.keys.network(), None),
-                |partition| self.replicas.get(partition).is_some(),
-            ) {
-                Acknowledged::New { recipient, .. } => {
-                    self.effects.push_back(Effect::receipt_kept(&receipt, recipient, None))
-                }
-                Acknowledged::UnknownGrant => self.replicas.fall_behind(self.view, peer, Some(partition)),
-                Acknowledged::Forged => {
-                    let unwanted =
-                        self.merges.forged.entry(peer).or_default().entry(receipt.grant).or_default();
-                    unwanted.extend([receipt.place.run, receipt.place.seq]);
-                }
-                Acknowledged::UnknownKey(recipient) => {
+    /// Returns whether the checker had room for them.
+    fn check_receipts(&mut self, id: u64, copies: pb::ReceiptCopies) -> Result<bool, WireError> {
+        let Some(merge) = self.merges.asked.get_mut(&id) else { return Ok(false) };
+        let (&mut Merge { peer, partition, purpose, .. }, mut claims) = (&mut *merge, Vec::new());
+        for bytes in copies.receipts {
+            let is_own = |partition| self.replicas.get(partition).is_some();
+            match self.custody.mail_mut().signer_of(&Receipt::parse(&bytes)?, is_own) {
+                Ok(key) => claims.push((key, pb::Acknowledgement::untagged(vec![bytes]))),
+                Err(Unkept::UnknownGrant) => self.replicas.fall_behind(self.view, peer, Some(partition)),
+                Err(Unkept::UnknownKey(recipient)) => {
                     self.merges.unverified.entry(recipient).or_default().insert((peer, partition));
                 }
-                Acknowledged::NotNeeded => {}
+                Err(Unkept::NotNeeded) => {}
             }
         }
-        Ok(())
+        let origin = Origin::Merge { id, is_urgent: matches!(purpose, Purpose::Mailbox(_)) };
+        Ok(self.proofs.check(origin, claims, self.view.now).inspect(|begun| merge.checks += begun).is_some())
+    }
+
+    /// If the merge has ended with its link, the next one brings the receipts again.
+    pub(crate) fn take_checked(&mut self, net: &mut Sockets, id: u64, checked: Checked) {
+        let Some(merge) = self.merges.asked.get_mut(&id) else { return };
+        (merge.checks, merge.stirred_at) = (merge.checks - 1, self.view.now);
+        let (peer, end) = (merge.peer, merge.end.take());
+        let is_own = |partition| self.replicas.get(partition).is_some();
+        for bytes in checked.genuine.iter().flat_map(|batch| &batch.receipts) {
+            if let Ok(receipt) = Receipt::parse(bytes)
+                && let Some((_, recipient)) = self.custody.mail_mut().acknowledge(&receipt, bytes, is_own)
+            {
+                self.effects.push_back(Effect::receipt_kept(&receipt, recipient, None));
+            }
+        }
+        for Receipt { grant, place, .. } in checked.unproven.iter().flat_map(|bytes| Receipt::parse(bytes)) {
+            let unwanted = self.merges.forged.entry(peer).or_default().entry(grant).or_default();
+            unwanted.entry(place.run).and_modify(|seq| *seq = place.seq.max(*seq)).or_insert(place.seq);
+            // The peer may have it from the phone itself, and it may be all that is left of bundles that were read.
+            let edge = self.custody.directory().edge(grant).filter(|edge| is_own(edge.partition));
+            let note = edge.map(|edge| false_receipt_note(edge.terms.recipient, edge.partition, grant));
+            note.into_iter().for_each(|note| _ = self.custody.keep_note(&note));
+        }
+        end.into_iter().for_each(|end| self.take_end(net, id, end));
     }
 
     /// Fetches the device's receipts that came before its card.
@@ -352,6 +370,10 @@ impl Repairing<'_> {
     }
 
     fn take_end(&mut self, net: &mut Sockets, id: u64, end: pb::MergeEnd) {
+        if let Some(merge) = self.merges.asked.get_mut(&id).filter(|merge| merge.checks > 0) {
+            merge.end = Some(end);
+            return;
+        }
         let Some(merge) = self.merges.asked.remove(&id) else { return };
         if merge.bodiless.is_empty() || merge.is_spoiled || !(end.complete || end.more) {
             self.end_merge(net, merge, end);

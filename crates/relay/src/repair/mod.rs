@@ -21,6 +21,7 @@ use crate::custody::Custody;
 use crate::effect::{Effects, MailboxCheck};
 use crate::fence::Sockets;
 use crate::links::Peers;
+use crate::proofs::Proofs;
 use crate::replicas::Replicas;
 use crate::route::ServerLink;
 use crate::view::View;
@@ -36,9 +37,9 @@ pub(crate) struct Merges {
     awaiting_bodies: Vec<(Merge, pb::MergeEnd)>,
     /// The mailboxes that are being compared with each peer, and the latest check that waits for that to end.
     comparing: BTreeMap<(RelayId, DeviceId), Option<MailboxCheck>>,
-    /// The forged receipts that each peer holds, as pairs of run and sequence number. Summaries to that peer list them,
+    /// The receipts with false signatures that each peer holds, as each run's highest. Summaries to that peer list them,
     /// or it would send them in every answer, and enough of them would keep a merge from ending.
-    forged: BTreeMap<RelayId, IdMap<GrantId, Vec<u64>>>,
+    forged: BTreeMap<RelayId, IdMap<GrantId, BTreeMap<u64, u64>>>,
     /// Who has receipts of each device whose key is not known here. To ask again is of no use until its card comes.
     unverified: IdMap<DeviceId, BTreeSet<(RelayId, Partition)>>,
     schedule: Schedule,
@@ -56,6 +57,7 @@ pub(crate) struct Merges {
 pub(crate) struct Repairing<'a> {
     pub(crate) merges: &'a mut Merges,
     pub(crate) replicas: &'a mut Replicas,
+    pub(crate) proofs: &'a mut Proofs,
     pub(crate) view: View<'a>,
     pub(crate) custody: &'a mut Custody,
     pub(crate) peers: &'a mut Peers,

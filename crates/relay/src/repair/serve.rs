@@ -415,7 +415,7 @@ impl Answer {
                 (Read::Receipt, Some(Part::Receipts(copies))) => copies.receipts.push(receipt_data(&record)),
                 (Read::Receipt, _) => parts.push(Part::Receipts(pb::ReceiptCopies {
                     receipts: vec![receipt_data(&record)],
-                    pass_on: false,
+                    ..Default::default()
                 })),
                 (Read::Chunk((sender, bundle), index), _) => parts.push(Part::Chunk(pb::ChunkCopy {
                     sender: sender.to_bytes(),

@@ -275,7 +275,7 @@ fn receipts_for_one_senders_endless_runs_do_not_fill_the_disk() {
         runs.clone().for_each(|run| rig.submit(sender, &[envelope(EDGE, run, b"a", NEXT_DAY)], b"a"));
         rig.run(10);
         let receipts = runs.map(|run| receipt(EDGE, run)).collect();
-        rig.send(recipient, FromDevice::Acknowledge(pb::Receipts { receipts }));
+        rig.send(recipient, FromDevice::Acknowledge(pb::Acknowledgement::untagged(receipts)));
         rig.run(10);
         if rig.told(sender).iter().any(is_refusal) {
             break;
@@ -380,7 +380,10 @@ fn a_relay_that_is_stopped_first_saves_the_chunks_that_have_just_come() {
 fn a_body_that_comes_after_its_receipt_does_not_stay_as_an_upload() {
     let mut rig = rig_with_disks(10 * DISK_BYTES);
     let (sender, recipient) = (rig.connect(0, SENDER), rig.connect(0, EDGE));
-    rig.send(recipient, FromDevice::Acknowledge(pb::Receipts { receipts: vec![receipt(EDGE, place(1))] }));
+    rig.send(
+        recipient,
+        FromDevice::Acknowledge(pb::Acknowledgement::untagged(vec![receipt(EDGE, place(1))])),
+    );
     rig.run(50);
     assert_eq!(send(&mut rig, sender, EDGE, 1, VIDEO_BYTES), Ok(()));
     rig.run(4_000);

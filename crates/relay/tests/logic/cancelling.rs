@@ -331,7 +331,7 @@ fn a_receipt_that_skips_a_bundle_is_checked_against_all_handovers_however_late_t
     let recipient = rig.connect(2, EDGE);
     rig.send(
         recipient,
-        FromDevice::Acknowledge(pb::Receipts { receipts: vec![signed_receipt(EDGE, &receipt)] }),
+        FromDevice::Acknowledge(pb::Acknowledgement::untagged(vec![signed_receipt(EDGE, &receipt)])),
     );
     rig.run(600);
     rig.start.0 += 5 * 3_600_000;
@@ -388,7 +388,7 @@ fn a_position_whose_notice_was_taken_leaves_room_for_its_fence() {
     let recipient = rig.connect(0, EDGE);
     rig.send(
         recipient,
-        FromDevice::Acknowledge(pb::Receipts { receipts: vec![signed_receipt(EDGE, &receipt)] }),
+        FromDevice::Acknowledge(pb::Acknowledgement::untagged(vec![signed_receipt(EDGE, &receipt)])),
     );
     rig.run(600);
     assert_eq!(answer_to(&mut rig, SENDER, request(&order)), Some(true));

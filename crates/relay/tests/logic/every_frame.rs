@@ -90,9 +90,11 @@ fn hostile(kind: &FromDevice, device: u8, count: u64, entropy: &mut Entropy) -> 
         FromDevice::Collect(_) => collect(count),
         FromDevice::Acknowledge(_) => {
             let edge = if any(100) == 0 { BYSTANDER } else { EDGE };
-            FromDevice::Acknowledge(pb::Receipts {
-                receipts: vec![idle_receipt(edge, any(RECEIPTS), 1 + count)],
-            })
+            FromDevice::Acknowledge(pb::Acknowledgement::untagged(vec![idle_receipt(
+                edge,
+                any(RECEIPTS),
+                1 + count,
+            )]))
         }
         FromDevice::Rewind(_) => FromDevice::Rewind(pb::Rewind { grant: edge_id() }),
         FromDevice::Watch(_) => FromDevice::Watch(pb::Watch {
@@ -157,7 +159,7 @@ fn with_large_mailbox() -> Rig {
         rig.run(3);
     }
     let (recipient, receipts) = (rig.connect(0, EDGE), (0..RECEIPTS).map(|run| idle_receipt(EDGE, run, 0)));
-    rig.send(recipient, FromDevice::Acknowledge(pb::Receipts { receipts: receipts.collect() }));
+    rig.send(recipient, FromDevice::Acknowledge(pb::Acknowledgement::untagged(receipts.collect())));
     rig.hang_up(recipient);
     rig.run(100);
     assert!((0..3).all(|relay| rig.report(relay).bundles == places.len() as u64));

@@ -129,7 +129,7 @@ fn an_edge_keeps_the_receipt_of_every_run() {
     let newest = Receipt { serial: 30, ..Receipt::parse(&receipt(EDGE, place(1))).unwrap() };
     rig.send(
         recipient,
-        FromDevice::Acknowledge(pb::Receipts { receipts: vec![signed_receipt(EDGE, &newest)] }),
+        FromDevice::Acknowledge(pb::Acknowledgement::untagged(vec![signed_receipt(EDGE, &newest)])),
     );
     rig.send(recipient, FromDevice::Rewind(pb::Rewind { grant: vec![EDGE; 16].into() }));
     rig.run(1);

@@ -1,11 +1,13 @@
-//! Only a receipt that the recipient has signed frees a copy.
+//! Only its recipient's link, tag or signature frees a copy.
 
 use postern_store::{Config, MemoryDisk, Store};
 use postern_wire::pb::from_device::Kind as FromDevice;
-use postern_wire::{GrantId, Place, Receipt, pb};
+use postern_wire::{GrantId, Place, Receipt, TagKey, pb};
 
-use crate::authority::{POSER, RECIPIENTS, SENDER};
-use crate::rig::{NEXT_DAY, Rig, collect, envelope, is_caught_up, place, signed_receipt};
+use crate::authority::{POSER, RECIPIENTS, SENDER, key, root};
+use crate::rig::{
+    NEXT_DAY, Rig, acknowledge, collect, envelope, is_caught_up, place, receipt, signed_receipt,
+};
 
 const EDGE: u8 = RECIPIENTS[0];
 
@@ -27,23 +29,112 @@ fn bundles(rig: &Rig) -> [u64; 3] {
     [0, 1, 2].map(|relay| rig.report(relay).bundles)
 }
 
-#[test]
-fn a_peers_made_up_receipt_frees_nothing() {
-    let mut rig = with_a_bundle();
-    let copies = pb::ReceiptCopies { receipts: vec![forged(place(9))], pass_on: true };
+fn tagged(device: u8, relays: &[u8], receipts: Vec<bytes::Bytes>) -> pb::Acknowledgement {
+    let with = |relay: &u8| TagKey::at_device(root().public().network(), &key(device), key(*relay).public());
+    pb::Acknowledgement::tagged(receipts, relays.iter().filter_map(with))
+}
+
+fn public_key_operations(rig: &Rig) -> [u64; 3] {
+    [0, 1, 2].map(|relay| rig.members[relay].checks.state.borrow().public_key_operations)
+}
+
+/// The last relay is seized, and gives the batch to the first.
+fn plant(rig: &mut Rig, pb::Acknowledgement { receipts, tags }: pb::Acknowledgement, tagged_count: u32) {
+    let spans = vec![pb::TaggedSpan { receipts: tagged_count, tags }];
+    let copies = pb::ReceiptCopies { receipts, pass_on: true, spans };
     rig.ask_as_peer(2, 0, pb::peer_request::Kind::Receipts(copies));
     rig.run(50);
+}
+
+#[test]
+fn a_peers_made_up_receipt_frees_nothing_under_any_tag_that_it_can_get() {
+    let (mut rig, accomplice, lie) = (with_a_bundle(), RECIPIENTS[1], forged(place(9)));
+    let overheard = tagged(EDGE, &[0, 1], vec![receipt(EDGE, Place { run: 77, ..place(1) })]);
+    let accomplices = receipt(accomplice, place(1));
+    // The second time, the relay has the keys already.
+    for _ in 0..2 {
+        plant(&mut rig, pb::Acknowledgement::untagged(vec![lie.clone()]), 0);
+        plant(&mut rig, tagged(EDGE, &[2], vec![lie.clone()]), 1);
+        plant(&mut rig, tagged(accomplice, &[0, 1], vec![lie.clone()]), 1);
+        for tagged_count in [1, 2, u32::MAX] {
+            plant(
+                &mut rig,
+                tagged(accomplice, &[0, 1], vec![accomplices.clone(), lie.clone()]),
+                tagged_count,
+            );
+            let receipts = vec![overheard.receipts[0].clone(), lie.clone()];
+            plant(&mut rig, pb::Acknowledgement { receipts, ..overheard.clone() }, tagged_count);
+        }
+    }
     assert_eq!(bundles(&rig), [1; 3]);
 }
 
-/// Its own relay would free a copy that the others keep.
 #[test]
-fn nor_does_one_that_the_phone_has_not_signed() {
+fn tagged_receipts_take_one_key_agreement_and_others_a_check_each_but_not_at_the_phones_relay() {
+    for (tagged_for, operations) in [(&[1, 2][..], [0, 1, 1]), (&[1], [0, 1, 20]), (&[], [0, 10, 10])] {
+        let mut rig = with_a_bundle();
+        let (sender, phone) = (rig.connect(0, SENDER), rig.connect(0, EDGE));
+        for seq in 1..=10 {
+            rig.submit(sender, &[envelope(EDGE, place(seq), b"order", NEXT_DAY)], b"order");
+            rig.run(10);
+            rig.send(
+                phone,
+                FromDevice::Acknowledge(tagged(EDGE, tagged_for, vec![receipt(EDGE, place(seq))])),
+            );
+            rig.run(10);
+        }
+        assert_eq!((bundles(&rig), public_key_operations(&rig)), ([0; 3], operations));
+    }
+}
+
+#[test]
+fn a_phones_false_signature_frees_its_mail_only_where_its_link_or_a_tag_vouches() {
+    let mut rig = with_a_bundle();
+    let [phone, other] = RECIPIENTS.map(|device| rig.connect(0, device));
+    rig.send(other, FromDevice::Acknowledge(tagged(RECIPIENTS[1], &[1, 2], vec![forged(place(1))])));
+    rig.run(50);
+    assert_eq!(bundles(&rig), [1; 3]);
+    rig.send(phone, FromDevice::Acknowledge(tagged(EDGE, &[1], vec![forged(place(1))])));
+    rig.run(50);
+    rig.restart(2);
+    rig.run(200);
+    assert!(rig.is_whole(2) && bundles(&rig) == [0, 0, 1]);
+}
+
+#[test]
+fn a_report_says_at_least_once_a_phones_false_receipt_has_gone_with_the_last_disk_that_had_it() {
+    for (signed, collected, is_in_doubt) in [(receipt(EDGE, place(1)), 1, false), (forged(place(1)), 0, true)]
+    {
+        let mut rig = with_a_bundle();
+        let phone = rig.connect(0, EDGE);
+        rig.send(phone, FromDevice::Acknowledge(tagged(EDGE, &[1, 2], vec![signed])));
+        rig.run(50);
+        for relay in 0..3 {
+            rig.wipe(relay);
+            rig.run(300);
+            assert!(rig.is_whole(relay));
+        }
+        rig.authority.revoke_edge(EDGE);
+        rig.run(50);
+        for member in &rig.members {
+            let edge = &member.testimony.clone().unwrap().evidence.unwrap().mailboxes[0].edges[0];
+            assert_eq!((edge.settled.unwrap().collected, edge.may_lack_branches), (collected, is_in_doubt));
+        }
+    }
+}
+
+#[test]
+fn a_merge_ends_only_once_its_receipts_are_checked() {
     let mut rig = with_a_bundle();
     let phone = rig.connect(0, EDGE);
-    rig.send(phone, FromDevice::Acknowledge(pb::Receipts { receipts: vec![forged(place(1))] }));
+    rig.send(phone, acknowledge(EDGE, place(1)));
     rig.run(50);
-    assert!(bundles(&rig) == [1; 3] && !rig.is_connected(phone));
+    rig.wipe(2);
+    for is_stalled in [true, false] {
+        rig.members[2].checks.state.borrow_mut().is_stalled = is_stalled;
+        rig.run(300);
+        assert_eq!(rig.is_whole(2), !is_stalled);
+    }
 }
 
 #[test]

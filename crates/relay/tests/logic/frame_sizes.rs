@@ -69,7 +69,7 @@ fn a_phone_cannot_swell_a_testimony_with_skips() {
     let phone = rig.connect(0, EDGE);
     for runs in Vec::from_iter(0..RUNS).chunks(100) {
         let receipts = runs.iter().map(|run| receipt(*run)).collect();
-        rig.send(phone, FromDevice::Acknowledge(pb::Receipts { receipts }));
+        rig.send(phone, FromDevice::Acknowledge(pb::Acknowledgement::untagged(receipts)));
         rig.run(10);
     }
     rig.authority.revoke_edge(EDGE);

@@ -126,7 +126,7 @@ fn one_frame_of_many_receipts_frees_no_more_at_once_and_a_restart_forgets_none()
     let mut rig = with_long_run();
     let phone = rig.connect(0, EDGE);
     let receipts = (1..=1_000).map(|part| receipt(EDGE, place(part * BUNDLES / 1_000))).collect();
-    rig.send(phone, FromDevice::Acknowledge(pb::Receipts { receipts }));
+    rig.send(phone, FromDevice::Acknowledge(pb::Acknowledgement::untagged(receipts)));
     rig.run(8);
     rig.restart(0);
     rig.run(100);
@@ -199,7 +199,7 @@ fn testimony_reads_the_receipts_of_many_runs_in_many_steps_while_more_come() {
         rig.submit(sender, &Vec::from_iter(places.map(|place| order(EDGE, place))), b"order");
         rig.run(3);
         let receipts = part.iter().map(|run| receipt(EDGE, of_run(*run, u64::from(run % 1_000 != 1))));
-        rig.send(phone, FromDevice::Acknowledge(pb::Receipts { receipts: receipts.collect() }));
+        rig.send(phone, FromDevice::Acknowledge(pb::Acknowledgement::untagged(receipts.collect())));
         rig.run(2);
     }
     rig.hang_up(sender);
@@ -259,7 +259,7 @@ fn a_hello_looks_at_many_edges_in_many_steps_and_misses_no_grant_or_receipt() {
     let mut rig = with_hub(1);
     let (phone, place) = (rig.connect(0, EDGE), Place { first: 1, run: 1, seq: 1, parent: 0 });
     let receipts = [0, HUB_EDGES - 1].map(|number| hub_receipt(hub_edge(number), place)).to_vec();
-    rig.send(phone, FromDevice::Acknowledge(pb::Receipts { receipts: receipts.clone() }));
+    rig.send(phone, FromDevice::Acknowledge(pb::Acknowledgement::untagged(receipts.clone())));
     rig.hang_up(phone);
     rig.run(10);
     rig.steps_at_once = 0;
@@ -300,7 +300,7 @@ fn nor_a_dispatch_server_that_collects_on_every_edge_and_then_syncs_each_second(
     let sign = |rig: &mut Rig, news: &[Header]| {
         for part in news.chunks(256) {
             let receipts = part.iter().map(|header| hub_receipt(header.grant, header.place)).collect();
-            rig.send(server, FromDevice::Acknowledge(pb::Receipts { receipts }));
+            rig.send(server, FromDevice::Acknowledge(pb::Acknowledgement::untagged(receipts)));
         }
     };
     assert_eq!(drain(&mut rig, server, sign).len() as u64, HUB_EDGES);

@@ -111,7 +111,7 @@ fn and_bring_a_receipt_that_came_before_its_grant() {
         ..Receipt::default()
     };
     let receipts = pb::Receipts { receipts: vec![signed_receipt(EDGE, &receipt)] };
-    rig.send(recipient, FromDevice::Acknowledge(receipts.clone()));
+    rig.send(recipient, FromDevice::Acknowledge(pb::Acknowledgement::untagged(receipts.receipts.clone())));
     rig.run(300);
 
     rig.feed(2);

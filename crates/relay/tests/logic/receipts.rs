@@ -37,7 +37,7 @@ fn sign_for(rig: &mut Rig, relay: usize, seqs: Range<u64>, expires_at: Time) {
         signed_receipt(EDGE, &Receipt { expires_at: Some(expires_at), ..plain })
     };
     let recipient = rig.connect(relay, EDGE);
-    rig.send(recipient, FromDevice::Acknowledge(pb::Receipts { receipts: seqs.map(sign).collect() }));
+    rig.send(recipient, FromDevice::Acknowledge(pb::Acknowledgement::untagged(seqs.map(sign).collect())));
     rig.run(20);
 }
 
@@ -102,7 +102,7 @@ fn receipts_stay_for_the_report_where_a_restored_sender_has_used_a_number_twice(
     let plain = Receipt::parse(&receipt(EDGE, signed_for)).unwrap();
     let receipts = vec![signed_receipt(EDGE, &Receipt { expires_at: Some(START + HOUR), ..plain })];
     let recipient = rig.connect(0, EDGE);
-    rig.send(recipient, FromDevice::Acknowledge(pb::Receipts { receipts }));
+    rig.send(recipient, FromDevice::Acknowledge(pb::Acknowledgement::untagged(receipts)));
     rig.run(20);
     rig.start = START + 4 * HOUR;
     rig.run(300);
@@ -125,7 +125,7 @@ fn a_report_counts_every_branch_or_says_that_it_may_lack_some() {
             let recipient = rig.connect(0, EDGE);
             rig.send(
                 recipient,
-                FromDevice::Acknowledge(pb::Receipts { receipts: part.iter().map(sign).collect() }),
+                FromDevice::Acknowledge(pb::Acknowledgement::untagged(part.iter().map(sign).collect())),
             );
             rig.run(20);
         }
@@ -181,7 +181,7 @@ fn a_report_counts_numbers_that_were_used_again_after_their_receipts_had_gone() 
             let plain = Receipt::parse(&receipt(EDGE, place)).unwrap();
             let receipt = Receipt { serial: 20 + seq, expires_at: Some(expires_at), ..plain };
             let receipts = vec![signed_receipt(EDGE, &receipt)];
-            rig.send(recipient, FromDevice::Acknowledge(pb::Receipts { receipts }));
+            rig.send(recipient, FromDevice::Acknowledge(pb::Acknowledgement::untagged(receipts)));
         }
         rig.run(20);
         // The new branch's receipts expire too.

@@ -1,11 +1,13 @@
 //! The relays, and the links between them. A frame takes one step to arrive.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::take;
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use postern_relay::{DeadMan, Identity, Relay, steps_taken};
+use postern_relay::{Check, Checked, Checker, DeadMan, Identity, Relay, steps_taken};
 use postern_store::{Config, MemoryDisk};
 use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::lease_request::Kind as LeaseRequest;
@@ -114,9 +116,36 @@ pub(crate) struct Member {
     pub followed: u64,
     pub testimony_parts: Vec<pb::TestimonyPart>,
     pub raises: Vec<pb::Raise>,
+    pub checks: Checks,
     ends: BTreeMap<LinkId, End>,
     links: Links,
     waiting: Option<(LinkId, Nonce)>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Checks {
+    relay: u8,
+    pub state: Rc<RefCell<ChecksState>>,
+}
+
+#[derive(Default)]
+pub(crate) struct ChecksState {
+    pub is_stalled: bool,
+    pub public_key_operations: u64,
+    waiting: VecDeque<Check>,
+}
+
+impl Checker for Checks {
+    fn begin(&mut self, check: Check, _: BootTime) {
+        self.state.borrow_mut().waiting.push_back(check);
+    }
+
+    fn next_done(&mut self, _: BootTime) -> Option<Checked> {
+        let state = &mut *self.state.borrow_mut();
+        let checked = state.waiting.pop_front_if(|_| !state.is_stalled)?.run(&key(self.relay));
+        state.public_key_operations += checked.public_key_operations;
+        Some(checked)
+    }
 }
 
 impl Member {
@@ -134,13 +163,23 @@ impl Member {
         // Both ends know a link by one id, so each boot of each relay has a range of its own.
         let unique = steps << 8 | u64::from(relay);
         let (entropy, now) = (Entropy::from_seed(unique), BootTime(STEP * steps as u32));
-        let relay =
-            Relay::open(identity, Box::new(disk.clone()), store, Box::new(NoTimer), entropy, now).unwrap();
+        let checks = Checks { relay, state: Rc::default() };
+        let relay = Relay::open(
+            identity,
+            Box::new(disk.clone()),
+            store,
+            Box::new(NoTimer),
+            Box::new(checks.clone()),
+            entropy,
+            now,
+        )
+        .unwrap();
         assert_eq!(relay.failure(), None);
         let links = Links { last: unique << 24, ..Links::default() };
         Self {
             relay,
             disk,
+            checks,
             hello: None,
             is_cut_from_authority: false,
             impostor: None,
@@ -693,7 +732,7 @@ pub(crate) fn signed_receipt(edge: u8, receipt: &Receipt) -> Bytes {
 }
 
 pub(crate) fn acknowledge(edge: u8, place: Place) -> FromDevice {
-    FromDevice::Acknowledge(pb::Receipts { receipts: vec![receipt(edge, place)] })
+    FromDevice::Acknowledge(pb::Acknowledgement::untagged(vec![receipt(edge, place)]))
 }
 
 pub(crate) fn collect(request: u64) -> FromDevice {

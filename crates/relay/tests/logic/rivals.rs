@@ -38,7 +38,7 @@ fn sign_for(rig: &mut Rig, relay: usize, header: Header) {
     let plain = Receipt::parse(&receipt(EDGE, header.place)).unwrap();
     let receipts = vec![signed_receipt(EDGE, &Receipt { lineage: header.lineage(), ..plain })];
     let recipient = rig.connect(relay, EDGE);
-    rig.send(recipient, FromDevice::Acknowledge(pb::Receipts { receipts }));
+    rig.send(recipient, FromDevice::Acknowledge(pb::Acknowledgement::untagged(receipts)));
 }
 
 #[test]

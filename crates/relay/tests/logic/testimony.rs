@@ -294,7 +294,7 @@ fn each_branchs_own_receipt_says_what_had_expired() {
         ..Receipt::default()
     };
     let receipts = vec![signed_receipt(EDGE, &receipt)];
-    rig.send(recipient, pb::from_device::Kind::Acknowledge(pb::Receipts { receipts }));
+    rig.send(recipient, pb::from_device::Kind::Acknowledge(pb::Acknowledgement::untagged(receipts)));
     rig.send(recipient, acknowledge(EDGE, place(2)));
     rig.run(50);
     let [evidence, ..] = revoke(&mut rig);
@@ -340,7 +340,7 @@ fn no_receipt_makes_a_relay_forget_which_numbers_it_handed_over() {
         ..Receipt::default()
     };
     let receipts = vec![signed_receipt(EDGE, &receipt)];
-    rig.send(recipient, pb::from_device::Kind::Acknowledge(pb::Receipts { receipts }));
+    rig.send(recipient, pb::from_device::Kind::Acknowledge(pb::Acknowledgement::untagged(receipts)));
     rig.run(6 * STEPS_A_SECOND);
     let ranges = |all: &[pb::Stretch]| Vec::from_iter(all.iter().map(|it| (it.from, it.to)));
     let said = revoke(&mut rig).map(|evidence| {

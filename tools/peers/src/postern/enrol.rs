@@ -14,7 +14,7 @@ use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::to_device::Kind as ToDevice;
 use postern_wire::{
     BootTime, DeviceId, Entropy, GrantId, LinkId, Message, Network, NetworkId, PublicKey, SUITE, Service,
-    Signable, SigningKey, pb,
+    Signable, SigningKey, TagKey, pb,
 };
 use rayon::prelude::*;
 
@@ -32,7 +32,7 @@ pub(super) struct Member {
     card: pb::Signed,
     directory_through: u64,
     /// By zone.
-    custodians: Vec<String>,
+    custodians: Vec<pb::Contact>,
 }
 
 pub(super) struct Sender {
@@ -45,6 +45,8 @@ pub(super) struct Mailbox {
     pub(super) sealing_key: SealingKey,
     /// From each of its senders.
     pub(super) grants: [GrantId; SENDERS_PER_GROUP],
+    /// With each custodian, by zone.
+    pub(super) tag_keys: Vec<TagKey>,
 }
 
 pub(super) struct Fleet {
@@ -117,6 +119,7 @@ impl Fleet {
             .par_iter_mut()
             .enumerate()
             .try_for_each(|(index, mailbox)| mailbox.learn_grants(relay_of(index), &sender_ids))?;
+        mailboxes.par_iter_mut().for_each(|mailbox| mailbox.agree_on_tag_keys(network));
         Ok(Self { network, senders, mailboxes })
     }
 }
@@ -131,7 +134,7 @@ impl Member {
         let link = reactor.dial_as(Dial::new(
             &self.identity,
             Service::Device,
-            &self.custodians[zone % ZONES.len()],
+            &self.custodians[zone % ZONES.len()].address,
             None,
         ));
         reactor.send(link, &self.hello(receipt_serial));
@@ -162,10 +165,9 @@ impl Member {
             match pb::ToDevice::decode(client.receive()?)?.kind {
                 Some(ToDevice::Welcome(mut welcome)) => {
                     welcome.custodians.sort_by(|one, other| one.zone.cmp(&other.zone));
-                    self.custodians =
-                        welcome.custodians.into_iter().map(|custodian| custodian.address).collect();
+                    self.custodians = welcome.custodians;
                     if !welcome.serving {
-                        return self.sync(&self.custodians[0].clone());
+                        return self.sync(&self.custodians[0].address.clone());
                     }
                 }
                 Some(ToDevice::Directory(directory)) => {
@@ -201,12 +203,19 @@ impl Mailbox {
                         member: Member::new(key, card),
                         sealing_key,
                         grants: Default::default(),
+                        tag_keys: Vec::new(),
                     });
                 }
                 Some(ToDevice::Dismissal(dismissal)) => bail!("joining: {}", dismissal.reason()),
                 _ => {}
             }
         }
+    }
+
+    fn agree_on_tag_keys(&mut self, network: NetworkId) {
+        let relays = self.member.custodians.iter().flat_map(|custodian| PublicKey::parse(&custodian.key));
+        self.tag_keys =
+            relays.filter_map(|relay| TagKey::at_device(network, &self.member.key, relay)).collect();
     }
 
     fn learn_grants(&mut self, relay: &str, senders: &[DeviceId]) -> Result<()> {

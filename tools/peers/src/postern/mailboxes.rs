@@ -20,7 +20,7 @@ use crate::round::{Round, SENDERS_PER_GROUP, Tally, senders_of};
 struct Collector {
     mailbox: usize,
     dialled: Instant,
-    /// Which relay it uses, counted round.
+    /// Which relay it dials next, counted round.
     zone: usize,
     /// For each sender: the last position taken, and whether a receipt for it is due.
     edges: [(Place, bool); SENDERS_PER_GROUP],
@@ -69,7 +69,9 @@ impl Collector {
             }
         }
         if !receipts.is_empty() {
-            reactor.send(link, &frame(FromDevice::Acknowledge(pb::Receipts { receipts })));
+            let others = [0, 1].map(|later| own.tag_keys[(self.zone + later) % own.tag_keys.len()]);
+            reactor
+                .send(link, &frame(FromDevice::Acknowledge(pb::Acknowledgement::tagged(receipts, others))));
         }
     }
 }

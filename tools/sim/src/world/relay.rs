@@ -1,10 +1,11 @@
 //! What surrounds a relay's logic: its disk, its dead-man timer and its supervisor.
 
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
-use postern_relay::{DeadMan, Identity, Relay};
+use postern_relay::{Check, Checked, Checker, DeadMan, Identity, Relay};
 use postern_store::{Config, MemoryDisk};
-use postern_wire::{BootTime, SigningKey, pb};
+use postern_wire::{BootTime, Entropy, SigningKey, pb};
 
 use super::hosts::{HostId, Role};
 use crate::clock::{MS, Micros, SECOND};
@@ -49,6 +50,26 @@ impl DeadMan for Timer {
 
     fn disarm(&mut self) {
         *self.deadline() = None;
+    }
+}
+
+/// Helper threads that are sometimes far behind, so that checks overtake each other.
+struct Helpers {
+    key: SigningKey,
+    entropy: Entropy,
+    checks: Vec<(BootTime, Check)>,
+}
+
+impl Checker for Helpers {
+    fn begin(&mut self, check: Check, now: BootTime) {
+        let [luck, lag_ms] = self.entropy.bytes();
+        let lag = Duration::from_millis(if luck < 64 { lag_ms.into() } else { 0 });
+        self.checks.push((now + lag, check));
+    }
+
+    fn next_done(&mut self, now: BootTime) -> Option<Checked> {
+        let index = self.checks.iter().position(|(due, _)| *due <= now)?;
+        Some(self.checks.remove(index).1.run(&self.key))
     }
 }
 
@@ -103,12 +124,15 @@ impl World {
     pub(super) fn start_relay(&mut self, host: HostId) {
         let (key, now) = (self.hosts[host].key.public(), self.hosts[host].clock.monotonic(self.now()));
         let entropy = self.dice.entropy();
+        let luck = Entropy::from_seed(u64::from(key.any_partition(u32::MAX)) ^ now.0.as_micros() as u64);
+        let helpers =
+            Box::new(Helpers { key: self.hosts[host].key.clone(), entropy: luck, checks: Vec::new() });
         let store = if self.mix.has_tiny_stores { Config::tiny() } else { Config::default() };
         let store = if self.mix.gathers { store } else { Config { extent_bytes: 0, ..store } };
         let relay = self.relay(host);
         let identity = Identity::from_invite(&relay.invite, key).expect("the authority gave a sound invite");
         let (disk, timer) = (Box::new(relay.disk.clone()), Box::new(relay.timer.clone()));
-        match Relay::open(identity, disk, store, timer, entropy, now) {
+        match Relay::open(identity, disk, store, timer, helpers, entropy, now) {
             Ok(logic) => {
                 relay.logic = Some(logic);
                 self.read_relays_wall_clock(host);

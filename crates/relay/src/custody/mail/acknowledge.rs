@@ -4,24 +4,17 @@ use postern_store::{Location, Room};
 use postern_wire::limits::{
     EDGE_RECEIPTS_ASSURED, RECEIPT_VALIDITY_MAX, RECIPIENT_RECEIPTS_MAX, VALIDITY_CLOCK_SLACK,
 };
-use postern_wire::{DeviceId, GrantId, Lane, Partition, Receipt, Time};
-use postern_wire::{NetworkId, PublicKey};
+use postern_wire::{DeviceId, GrantId, Lane, Partition, PublicKey, Receipt, Time};
 
 use super::receipts::{Receipts, run_key};
 use super::{MailWriter, record};
 
-pub(crate) enum Acknowledged {
-    New {
-        partition: Partition,
-        recipient: DeviceId,
-    },
+pub(crate) enum Unkept {
     /// Covered by one that is here, or for another relay's partition.
     NotNeeded,
     UnknownGrant,
     /// Its recipient's card has yet to come, or is under a retired key.
     UnknownKey(DeviceId),
-    /// Its recipient has not signed it.
-    Forged,
 }
 
 impl MailWriter<'_> {
@@ -49,36 +42,35 @@ impl MailWriter<'_> {
         queue.is_none_or(|queue| !queue.holds_up_to(&receipt.place) && !queue.is_acknowledged(&receipt.place))
     }
 
-    /// Stores a receipt and frees what it names, if its partition `is_own` and its recipient has signed it. `key` is
-    /// the recipient's, if the receipt has come on that one's own link.
-    pub(crate) fn acknowledge(
-        &mut self,
-        (receipt, bytes): (&Receipt, &[u8]),
-        (network, key): (NetworkId, Option<PublicKey>),
+    /// The key that has to vouch for a peer's receipt, if that is news and its partition `is_own`.
+    pub(crate) fn signer_of(
+        &self,
+        receipt: &Receipt,
         is_own: impl FnOnce(Partition) -> bool,
-    ) -> Acknowledged {
+    ) -> Result<PublicKey, Unkept> {
         let directory = &self.mail.directory;
-        let Some(edge) = directory.edge(receipt.grant) else { return Acknowledged::UnknownGrant };
+        let edge = directory.edge(receipt.grant).ok_or(Unkept::UnknownGrant)?;
         if !is_own(edge.partition) || edge.queue.as_ref().is_some_and(|it| it.is_acknowledged(&receipt.place))
         {
-            return Acknowledged::NotNeeded;
+            return Err(Unkept::NotNeeded);
         }
-        match key.or_else(|| directory.card(edge.terms.recipient)?.key) {
-            None => Acknowledged::UnknownKey(edge.terms.recipient),
-            Some(key) if Receipt::verify(bytes, network, &key).is_err() => Acknowledged::Forged,
-            Some(_) => self.keep_receipt(receipt, bytes),
-        }
+        let recipient = edge.terms.recipient;
+        directory.card(recipient).and_then(|card| card.key).ok_or(Unkept::UnknownKey(recipient))
     }
 
-    fn keep_receipt(&mut self, receipt: &Receipt, bytes: &[u8]) -> Acknowledged {
-        let Some(mut open) = self.open_edge(receipt.grant) else { return Acknowledged::UnknownGrant };
-        let (partition, recipient) = (open.edge.partition, open.edge.terms.recipient);
-        if let Some(freed) = open.take_receipt(receipt, bytes, |store| record::append_receipt(store, bytes)) {
-            freed.into_iter().for_each(|place| self.free_through(receipt.grant, place));
-            Acknowledged::New { partition, recipient }
-        } else {
-            Acknowledged::NotNeeded
-        }
+    /// Stores a receipt that is known to be its recipient's, and frees what it names. Returns its partition and that
+    /// recipient, if it was news and the partition `is_own`.
+    pub(crate) fn acknowledge(
+        &mut self,
+        receipt: &Receipt,
+        bytes: &[u8],
+        is_own: impl FnOnce(Partition) -> bool,
+    ) -> Option<(Partition, DeviceId)> {
+        let mut open = self.open_edge(receipt.grant).filter(|open| is_own(open.edge.partition))?;
+        let owner = (open.edge.partition, open.edge.terms.recipient);
+        let freed = open.take_receipt(receipt, bytes, |store| record::append_receipt(store, bytes))?;
+        freed.into_iter().for_each(|place| self.free_through(receipt.grant, place));
+        Some(owner)
     }
 
     /// Frees the records that `change` gives up. Returns how many those are.
@@ -135,7 +127,7 @@ mod tests {
     }
 
     fn is_news(writer: &mut MailWriter, receipt: &Receipt) -> bool {
-        matches!(writer.keep_receipt(receipt, &[0]), Acknowledged::New { .. })
+        writer.acknowledge(receipt, &[0], |_| true).is_some()
     }
 
     #[test]

@@ -33,7 +33,7 @@ use postern_wire::{
 
 use super::record::{self, BodyKey, Form};
 use crate::work;
-pub(crate) use acknowledge::Acknowledged;
+pub(crate) use acknowledge::Unkept;
 pub(crate) use allowance::{Budget, Claim, Objection};
 use bodies::Bodies;
 pub(crate) use dates::{Redating, TIMES_A_FRAME};
