@@ -7,7 +7,8 @@ use std::{fmt, io, thread};
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::aws_lc_rs::Ticketer;
-use rustls::crypto::{verify_tls12_signature, verify_tls13_signature};
+use rustls::crypto::aws_lc_rs::kx_group::{SECP256R1, SECP384R1, X25519};
+use rustls::crypto::{CryptoProvider, verify_tls12_signature, verify_tls13_signature};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{ClientHello, NoServerSessionStorage, ResolvesServerCert};
@@ -120,7 +121,10 @@ impl ResolvesServerCert for Latest {
 /// A dialler checks the node's own key, inside the tunnel. So whoever ends the tunnel sees what any router sees of
 /// a link without one, and a firewall that inspects TLS under its own certificate does no harm.
 pub(super) static ANY_CERTIFICATE: LazyLock<Arc<ClientConfig>> = LazyLock::new(|| {
-    let mut client = ClientConfig::builder_with_provider(PROVIDER.clone())
+    // Since it hides nothing, a post-quantum key would be 2 KB for no gain.
+    let provider =
+        CryptoProvider { kx_groups: vec![X25519, SECP256R1, SECP384R1], ..CryptoProvider::clone(&PROVIDER) };
+    let mut client = ClientConfig::builder_with_provider(provider.into())
         .with_safe_default_protocol_versions()
         .expect("the provider has the default versions")
         .dangerous()

@@ -176,3 +176,25 @@ fn a_renewed_certificate_is_taken_up_and_a_broken_one_is_not() {
         assert!(https(address, &second).is_ok());
     });
 }
+
+/// The fence counts on it, to tell from the bytes in a socket which bundles may still be kept back.
+#[test]
+fn no_more_than_one_records_bytes_open_at_once() {
+    serving_wss(|address, _, _| {
+        let link = call(&Identity::new(&key(2)), address, 1, pass(0)).transport().unwrap();
+        let (mut wss, mut socket) = (WSS.around(link, address).unwrap(), connect(address));
+        let (frame, mut plain) = ([&200_000u32.to_be_bytes()[..], &[7; 200_000]].concat(), BytesMut::new());
+        let mut unsent = Some(&frame);
+        while plain.len() < frame.len() {
+            unsent
+                .take_if(|_| wss.outcome().is_some())
+                .into_iter()
+                .for_each(|frame| wss.seal(frame).unwrap());
+            socket.write_all(&written(&mut *wss)).unwrap();
+            let (mut byte, before) = ([0], plain.len());
+            socket.read_exact(&mut byte).unwrap();
+            wss.receive(&mut &byte[..], &mut plain).unwrap();
+            assert!(plain.len() - before <= 16 << 10, "{}", plain.len() - before);
+        }
+    });
+}
