@@ -24,8 +24,10 @@ Rust has no named arguments, and a new field would break every `Outgoing { .. }`
 | Python calls `next_events` in slices | A handler's exception comes just as a slice returns, with whatever that slice took |
 | **`wait_for_event`, which takes nothing** | Chosen. The core cannot peek, so the client keeps one event aside, under the lock that all readers share |
 
-Python's main thread calls it in slices of 0.1 s. `sync`, `wait_accepted`, `cancel` and `join` keep their results in the store, so those do run in another thread.
+Python's main thread calls it in slices of 0.1 s. `sync`, `cancel` and `join` cannot be sliced, but keep their results in the store, so those do run in another thread.
+At first `wait_accepted` did too. On a busy machine that took 2.9 to 3.7 ms a call in place of 0.11 to 0.16, so it is sliced.
 The listener waits the same way, and is woken to see that it is cancelled. An exception in it ends the listening, for the same reason as above.
 Letting go of its handle does not cancel it, since in Kotlin that would happen whenever the collector ran.
+5,000 bundles of 1 KB reach a Python listener in 0.12 to 0.16 s, and `next_events` in 0.16 to 0.20 s (three runs, unoptimized build).
 
 The generator marks records as dataclasses and declares no fields, so the wheel now has a small module of its own that gives them a `repr`. `Options` shows neither the store key nor the proxy.
