@@ -21,6 +21,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Rationing a slow disk](slow-disks.md)
 - [Going round a slow relay, and leaving a silent one sooner](slow-relays.md)
 - [Waking phones](waking.md)
+- [The push bridge stores nothing](push-bridge.md)
 - [A mailbox's records together, and erasing them](mailbox-layout.md)
 - [How the log writes](store-writing.md)
 - [When the log cleans](store-cleaning.md)
