@@ -227,6 +227,29 @@ fn a_cancellation_that_blocks_nothing_says_so_and_can_be_asked_for_again() {
     }
 }
 
+/// A custodian that has not heard of the revocation can still hand the bundle over.
+#[test]
+fn an_edges_end_that_is_not_committed_answers_no_cancellation() {
+    let (mut authority, mut alice, _, grant) = pair();
+    let sent = alice.send("1");
+    alice.post(&authority);
+    authority.revoke(grant);
+    alice.connect(&authority, Mode::SendOnly);
+    for _ in 0..20 {
+        for frame in alice.drain() {
+            if let Up::Watch(pb::Watch { request: request @ 1.., .. }) = frame {
+                alice.hear(Down::Watched(pb::Watched { request, answers: 1, ..Default::default() }));
+            }
+        }
+        alice.wait(millis(500));
+    }
+    assert_eq!((alice.state(sent), cancel(&mut alice, sent)), (State::Unknown, Cancelled::Pending));
+    alice.set_mode(Mode::Offline);
+    alice.connect(&authority, Mode::SendOnly);
+    while !answer(&mut alice, vouched(false)).is_empty() {}
+    assert_eq!(answer_of(&mut alice, sent), Cancelled::Maybe);
+}
+
 /// An operator may yet release it from quarantine.
 #[test]
 fn a_revoked_sender_is_told_that_it_cancels_nothing() {

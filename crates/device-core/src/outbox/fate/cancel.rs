@@ -34,8 +34,8 @@ fn chosen(s: &mut Sender, bundle: BundleId, to: &[String]) -> Result<(Vec<(CopyI
 
 /// Whether a relay could yet hand the copy over, unless it is blocked.
 fn may_come(s: &Sender, sent: &SentBundle, copy: &SentCopy) -> bool {
-    // An operator can release what a revoked device has sent.
-    let has_way = || s.directory.is_revoked() || s.live_grant_to(&copy.name).is_some();
+    // An edge that has ended counts: that may not be committed, and an operator can release what a revoked device has sent.
+    let has_way = || s.directory.is_revoked() || s.edges.grant_to(s.directory, &copy.name).is_some();
     copy.is_open()
         || matches!(copy.state, State::Unknown | State::InDoubt)
             && has_way()
