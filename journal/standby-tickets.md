@@ -44,3 +44,16 @@ server's reports, which relays keep. What 0.4.0 stored of keyed bundles stays in
 Two takeovers looked like a clone, since each standby says `forgot`, and the authority counted those. Exempting devices with failover would have hidden a real copy. A store now numbers
 its takeovers. A copy of the last standby gives the next number, and a copy that does not descend from it repeats one. Only a process's first lapse is a takeover, so a running server that is
 overtaken twice still raises the alarm. A server of one-shot commands whose thief never says `forgot` does not.
+
+## Behind another copy's undated bundle
+
+The simulator found a repeat unmarked behind a newer bundle, once in some 60,000 seeds. One standby had queued that bundle between two reboots, so its header had only the earliest time. A second standby sent the repeat, and knew nothing of it.
+
+| design | verdict |
+| --- | --- |
+| The first standby leaves a mark when it gives the repeat up | It may die before it has tried the repeat |
+| An undated bundle signs its latest time | A backup that holds it would send it again as the newest |
+| The recipient marks a repeat that is older than its own receipt of the undated bundle | After a night offline, it would mark the second standby's new orders too |
+| **The same, but by the bundle's turn,** which is its arrival at the relays | Built. The time of receipt counts only if the relay had no second branch yet |
+
+A repeat that was prepared between the queueing and that time is marked though it is newer. Nothing in the bytes tells those two cases apart.

@@ -250,7 +250,10 @@ impl Collector {
             _ if is_for_leaving => inbox.skip(tx, directory, &header, Skip::NotMember)?,
             _ if is_shrunk && parcel.is_cancelled => inbox.skip(tx, directory, &header, Skip::Cancelled)?,
             _ if is_shrunk => inbox.skip(tx, directory, &header, Skip::Abandoned)?,
-            Opened::Payload(id, payload) => inbox.deliver(tx, directory, &header, id, payload)?,
+            Opened::Payload(id, payload) => {
+                inbox.deliver(tx, directory, &header, id, payload)?;
+                inbox.note_if_undated(tx, &header, parcel.turn);
+            }
             Opened::HeaderOnly if header.body_bytes as usize <= BODY_BYTES_MAX => {
                 return Ok(Handled::Download);
             }

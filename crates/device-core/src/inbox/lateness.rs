@@ -15,7 +15,7 @@ use crate::directory::Directory;
 use crate::records::{Lateness, Receiving};
 use crate::transaction::Transaction;
 
-/// Each of these is called before the edge moves.
+/// Unless it says otherwise, each of these is called before the edge moves.
 impl Inbox {
     pub(super) fn is_late(&self, header: &Header) -> bool {
         header.queued_after < elsewhere(self.receiving.get(header.grant), header)
@@ -23,8 +23,17 @@ impl Inbox {
 
     /// For a bundle that may be a repeat. One that was queued in its turn has a close time, or none well before the last.
     pub(super) fn is_out_of_line(&self, header: &Header) -> bool {
-        header.queued_at().is_none()
-            && header.queued_after + QUEUED_AT_ERROR < self.receiving.get(header.grant).lateness.newest
+        let receiving = self.receiving.get(header.grant);
+        header.queued_at().is_none() && header.queued_after + QUEUED_AT_ERROR < receiving.lateness.newest
+            || header.queued_after < undated_elsewhere(receiving, header)
+    }
+
+    /// For a bundle that has been delivered. A relay that has several branches gives an undated one's arrival as its turn.
+    pub(super) fn note_if_undated(&mut self, tx: &Transaction, header: &Header, turn: u64) {
+        if header.may_outlast_expiry() {
+            let newest = &mut self.receiving.get_mut(header.grant).undated.newest;
+            *newest = if turn > 0 { Time(turn) } else { tx.clock.counted(tx.now) }.max(*newest);
+        }
     }
 
     pub(super) fn has_branched(&self, grant: GrantId) -> bool {
@@ -33,6 +42,7 @@ impl Inbox {
 
     pub(super) fn note_queueing(&mut self, header: &Header) {
         let receiving = self.receiving.get_mut(header.grant);
+        receiving.undated.elsewhere = undated_elsewhere(receiving, header);
         let elsewhere = elsewhere(receiving, header);
         let newest = receiving.lateness.newest.max(header.queued_after);
         receiving.lateness = Lateness { newest, elsewhere, ..receiving.lateness };
@@ -62,6 +72,12 @@ impl Inbox {
     pub(super) fn note_forgetting(&mut self, tx: &Transaction, grant: GrantId) {
         self.receiving.get_mut(grant).lateness.forgotten_by = tx.clock.counted(tx.now);
     }
+}
+
+/// A sender holds a repeat back from behind its own undated bundle, but knows of no other copy's.
+fn undated_elsewhere(receiving: &Receiving, header: &Header) -> Time {
+    let is_other_branch = leaves_line(receiving, header.place) && header.place.first <= receiving.highest;
+    if is_other_branch { receiving.undated.newest } else { receiving.undated.elsewhere }
 }
 
 /// By when the newest bundle was queued that the device has had on a branch other than the header's.

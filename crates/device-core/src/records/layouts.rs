@@ -178,6 +178,16 @@ pub(crate) struct Receiving {
     pub lineage: Option<Lineage>,
     #[serde(deserialize_with = "added_later")]
     pub lateness: Lateness,
+    #[serde(deserialize_with = "added_later")]
+    pub undated: Undated,
+}
+
+/// By when the bundles were queued that their sender could not date. Their headers have only the earliest time.
+#[derive(Default, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Undated {
+    pub newest: Time,
+    /// Of those on another branch than the current one.
+    pub elsewhere: Time,
 }
 
 /// Times of queueing, which tell whether a bundle of a restored sender comes behind a later one.

@@ -276,3 +276,46 @@ fn a_repeat_does_not_follow_a_bundle_that_may_be_newer_and_cannot_show_it() {
     });
     assert_eq!(outcome, (vec![(b"stay".to_vec(), false)], State::Unknown));
 }
+
+/// The copy that sent it is gone, so only the recipient can tell, by when it reached the relays.
+#[test]
+fn a_repeat_is_late_behind_another_copys_undated_bundle_unless_it_was_prepared_after_that_had_left() {
+    for (is_prepared_first, has_turns) in [(true, true), (true, false), (false, true)] {
+        let (authority, mut alice, mut bob, _) = dispatch();
+        let (standby, to) = (alice.store.snapshot(), ["bob".to_owned()]);
+        let prepare_two = |alice: &mut Phone| [(); 2].map(|()| prepare(alice, Recipients::Names(&to), b"go"));
+        alice.wait(MINUTE);
+        let first = prepare_two(&mut alice);
+        alice.wait(MINUTE);
+        let (booted_after, wall) = (alice.time() - EPOCH, alice.time());
+        alice.store = standby.snapshot();
+        crate::bad_days::power_on(&mut alice, booted_after, wall, 2);
+        alice.send("stay");
+        crate::bad_days::power_on(&mut alice, booted_after, wall, 3);
+        let post = |alice: &mut Phone| {
+            let turn = if has_turns { alice.time().0 } else { 0 };
+            let ranked = move |it| {
+                if let Down::Parcel(it) = it { Down::Parcel(pb::Parcel { turn, ..it }) } else { it }
+            };
+            Vec::from_iter(alice.post(&authority).into_iter().map(ranked))
+        };
+        let mut parcels = post(&mut alice);
+        alice.wait(MINUTE);
+        alice.store = standby;
+        let (booted_after, wall) = (alice.time() - EPOCH, alice.time());
+        crate::bad_days::power_on(&mut alice, booted_after, wall, 4);
+        alice.post(&authority);
+        for ticket in if is_prepared_first { first } else { prepare_two(&mut alice) } {
+            send(&mut alice, &ticket, b"go");
+        }
+        parcels.extend(post(&mut alice));
+        bob.wait(10 * MINUTE);
+        bob.connect(&authority, Mode::Collect);
+        bob.hear_all(parcels);
+        let marks = bob
+            .events()
+            .into_iter()
+            .filter_map(|it| if let Event::Bundle(it) = it { Some(it.late) } else { None });
+        assert_eq!(Vec::from_iter(marks), [false, is_prepared_first, is_prepared_first]);
+    }
+}
