@@ -83,3 +83,9 @@ The relay mixes a number that never repeats into the digest. That needs no new f
 - The scene asked `why` straight after `recv`, and once found `bundle_missing` still there: one custodian had the receipt, and the other two not yet. Making the scene wait was undone: `why` now leaves out a custodian that only lacks another's receipt.
 - No simulated run goes past P1's limit, so none passes a lost bundle. Both checkers call that notice a violation, which tests that it is never given falsely. Scenes and the device's rules test that it is given.
 - [truth-126](bugs/truth-126-least-counts-fall-short.md) was not traced. It did not show in those seeds.
+
+## A purge is no loss
+
+The simulator found a false `lost`. Two custodians had applied a revocation and purged an edge. The third was cut from the authority, and had never got the edge's first two bundles. Its comparison was conclusive, so the recipient passed them as lost and took the rest, just before the commit.
+
+A verdict now says `may_be_purged` while a peer is ahead in revocations, and no loss is concluded from it. We did not make such a comparison inconclusive: in an incident, relays are a few milliseconds apart in revocations all the time, and every reconnect would wait.

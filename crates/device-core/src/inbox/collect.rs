@@ -347,7 +347,9 @@ impl Collector {
             return Ok(());
         }
         self.drop_closed_gaps(tx, directory, inbox)?;
-        if self.gaps.weigh_verdict(tx, directory, inbox, self.request, &self.held_edges().collect())? {
+        let held = BTreeSet::from_iter(self.held_edges());
+        let may_be_withheld = |grant: &GrantId| verdict.may_be_purged || held.contains(grant);
+        if self.gaps.weigh_verdict(tx, directory, inbox, self.request, may_be_withheld)? {
             (self.verdict, self.rewind_at) = (None, Some(tx.now));
         }
         Ok(())

@@ -242,15 +242,15 @@ impl Gaps {
         self.open.keys().map(|(grant, _)| *grant).collect()
     }
 
-    /// Takes a caught-up verdict, and returns whether another Rewind has to come before it counts. On the `held` edges,
-    /// relays may be keeping back what is missing.
+    /// Takes a caught-up verdict, and returns whether another Rewind has to come before it counts. On some edges,
+    /// relays may be keeping back what is missing, or have purged it.
     pub(super) fn weigh_verdict(
         &mut self,
         tx: &mut Transaction,
         directory: &Directory,
         inbox: &Inbox,
         request: u64,
-        held: &BTreeSet<GrantId>,
+        may_be_withheld: impl Fn(&GrantId) -> bool,
     ) -> Result<bool> {
         // From here on, a relay may have let a header of another branch stand for it.
         let may_have_expired_by = tx.clock.latest(tx.now) + CHECKPOINT_WIDTH_MAX;
@@ -264,7 +264,8 @@ impl Gaps {
                 Some(again) => {
                     try_again |= !gap.confirmed && again.cause == Cause::Body;
                     gap.confirmed = true;
-                    gap.is_lost = gap.is_owed && !held.contains(grant) && again.horizon > may_have_expired_by;
+                    gap.is_lost =
+                        gap.is_owed && !may_be_withheld(grant) && again.horizon > may_have_expired_by;
                 }
             }
             try_again |= !gap.confirmed;

@@ -46,11 +46,33 @@ fn nothing_is_lost_before_a_request_from_after_the_senders_word_has_been_met() {
         bob.hear(parcels[1].clone());
         bob.drain();
         let held = vec![pb::Held { grant: grant.to_bytes(), count: 1, reason: Reason::Quarantined.into() }];
-        bob.hear(Down::Verdict(pb::Verdict { request: bob.request, delayed: 0, held }));
+        bob.hear(Down::Verdict(pb::Verdict { request: bob.request, held, ..Default::default() }));
     }
     bob.story();
     bob.hear_all(parcels);
     assert_eq!(bob.story(), ["1", "2"]);
+}
+
+#[test]
+fn what_a_revocation_may_have_purged_elsewhere_is_not_lost() {
+    let (authority, mut alice, mut bob, _) = pair();
+    let parcels = post_each(&authority, &mut alice, &["1", "2"]);
+    bob.connect(&authority, Mode::Collect);
+    for may_be_purged in [true, false] {
+        for _ in 0..5 {
+            bob.hear(parcels[1].clone());
+            bob.drain();
+            bob.hear(Down::Verdict(pb::Verdict {
+                request: bob.request,
+                may_be_purged,
+                ..Default::default()
+            }));
+            bob.drain();
+            bob.wait(millis(if may_be_purged { 0 } else { 400 }));
+            bob.drain();
+        }
+        assert_eq!(bob.story().contains(&"1 lost".to_owned()), !may_be_purged);
+    }
 }
 
 #[test]

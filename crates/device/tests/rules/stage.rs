@@ -595,7 +595,7 @@ impl Phone {
         self.hear(Down::Verdict(pb::Verdict {
             request: self.request,
             delayed: delayed.into(),
-            held: Vec::new(),
+            ..Default::default()
         }));
         frames
     }

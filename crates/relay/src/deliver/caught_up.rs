@@ -116,8 +116,11 @@ impl Delivering<'_> {
             let Some(session) = self.sessions.all.get_mut(&other) else { continue };
             session.stream = None;
             if let Some(request) = session.request.take() {
-                let verdict =
-                    pb::Verdict { request: request.id, delayed: Reason::Superseded.into(), held: Vec::new() };
+                let verdict = pb::Verdict {
+                    request: request.id,
+                    delayed: Reason::Superseded.into(),
+                    ..Default::default()
+                };
                 self.fence.tell(net, other, ToDevice::Verdict(verdict));
             }
         }
@@ -235,11 +238,11 @@ impl Delivering<'_> {
             let mut parts = FrameBudget::split(net.frame_budget(), held);
             let held = parts.next().unwrap_or_default();
             parts.for_each(|held| self.fence.tell(net, link, ToDevice::MoreHeld(pb::MoreHeld { held })));
-            self.fence.tell(
-                net,
-                link,
-                ToDevice::Verdict(pb::Verdict { request: request.id, delayed: reason.into(), held }),
-            );
+            let revocation = self.view.gate.revocations.number();
+            let may_be_purged =
+                self.replicas.get(partition).is_some_and(|it| it.peers_revocation() > revocation);
+            let verdict = pb::Verdict { request: request.id, delayed: reason.into(), held, may_be_purged };
+            self.fence.tell(net, link, ToDevice::Verdict(verdict));
         }
         // Another custodian would begin that wait anew, so a device that took it for a stall might never see its end.
         if std::mem::take(&mut request.awaits_checkpoint)

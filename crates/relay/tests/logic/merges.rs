@@ -42,6 +42,21 @@ fn with_a_peer_that_has_not_heard_of_a_revocation() {
 }
 
 #[test]
+fn a_verdict_says_that_peers_may_have_purged_what_this_relay_lacks() {
+    let mut rig = filled();
+    rig.members[2].is_cut_from_authority = true;
+    rig.authority.revoke_edge(EDGE);
+    rig.run(50);
+    for (relay, may_be_purged) in [(0, false), (2, true)] {
+        let recipient = rig.connect(relay, RECIPIENTS[1]);
+        rig.send(recipient, collect(1));
+        rig.run(50);
+        let expected = pb::Verdict { request: 1, may_be_purged, ..Default::default() };
+        assert_eq!(rig.told(recipient).last(), Some(&ToDevice::Verdict(expected)));
+    }
+}
+
+#[test]
 fn with_a_peer_that_lacks_the_receipts_of_many_runs() {
     let mut rig = filled();
     let before_the_receipt = rig.members[2].disk.snapshot();
