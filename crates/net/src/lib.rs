@@ -8,6 +8,7 @@ mod descriptors;
 mod dial;
 mod door;
 mod failures;
+mod handshakes;
 mod helpers;
 mod link;
 mod listener;

@@ -8,11 +8,12 @@ use std::time::Duration;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use mio::net::TcpStream;
 use postern_wire::limits::DEVICE_FRAME_BYTES_MAX;
-use postern_wire::{BootTime, PublicKey, Service};
+use postern_wire::{BootTime, LinkId, PublicKey, Service};
 use socket2::{SockRef, TcpKeepalive};
 
 use crate::dial::{Arrivals, Attempts, BeginArrivals, Dial};
 use crate::door::Lane;
+use crate::handshakes::{Errand, Handshakes, Received};
 use crate::restraint::Unqueued;
 use crate::schedule::Class;
 use crate::transport::noise::Noise;
@@ -70,6 +71,7 @@ pub(crate) struct Link {
     /// The same for the handshake of the tunnel that it came in.
     pub(crate) tunnel_lane: Option<Lane>,
     pub(crate) transport: Box<dyn Transport>,
+    pub(crate) errand: Option<Errand>,
     is_accepted: bool,
     /// Of an accepted link, unknown until the handshake ends.
     pub(crate) service: Option<Service>,
@@ -146,6 +148,7 @@ impl Link {
             lane: None,
             tunnel_lane: None,
             transport,
+            errand: None,
             is_accepted: false,
             service: None,
             expected_key: None,
@@ -205,7 +208,11 @@ impl Link {
     pub(crate) fn wants_read(&self) -> bool {
         let throttled = self.is_one_of_many() && self.backlog() > DEVICE_BACKLOG_BYTES_MAX;
         let waits = matches!(self.entry, Entry::Waiting) && !self.hung_up;
-        self.readable && !self.paused && !throttled && !waits
+        match self.errand {
+            None => self.readable && !self.paused && !throttled && !waits,
+            Some(Errand::Away) => false,
+            Some(Errand::Opened(_) | Errand::Received(_)) => true,
+        }
     }
 
     pub(crate) fn class(&self) -> Class {
@@ -223,7 +230,12 @@ impl Link {
     }
 
     /// Reads once and decrypts. Returns the outcome of a handshake that this finishes.
-    pub(crate) fn read(&mut self, scratch: &mut [u8]) -> Option<(Service, PublicKey)> {
+    pub(crate) fn read(
+        &mut self,
+        id: LinkId,
+        scratch: &mut [u8],
+        handshakes: Option<&mut Handshakes>,
+    ) -> Option<(Service, PublicKey)> {
         let share = if self.is_one_of_many() { DEVICE_READ_BYTES_MAX } else { self.read_bytes_max };
         let scratch = &mut scratch[..share];
         let mut opened = None;
@@ -232,6 +244,7 @@ impl Link {
             Some(arrivals) => arrivals.read(socket.as_fd(), scratch),
             None => socket.read(scratch),
         };
+        let mut records = None;
         match outcome {
             Ok(0) => self.failure = Some(closed_by_peer()),
             Ok(count) => {
@@ -239,20 +252,40 @@ impl Link {
                 // call that would only say so.
                 self.readable = count == scratch.len() || self.hung_up;
                 self.bytes_read += count as u64;
-                self.failure = self.decrypt_and_date(&scratch[..count], &mut opened).err();
+                records = Some(&scratch[..count]);
             }
             Err(error) if error.kind() == ErrorKind::WouldBlock => {
                 self.readable = false;
                 // A tunnel may hold a first message that has waited at the door.
-                self.failure = self.decrypt(&[], &mut opened).err();
+                records = (!self.transport.unsorted().is_empty()).then_some(&[]);
             }
             Err(error) if error.kind() == ErrorKind::Interrupted => {}
             Err(error) => self.failure = Some(error),
+        }
+        match (records, handshakes.filter(|_| self.is_accepted && !self.open)) {
+            (Some(records), Some(handshakes)) => {
+                let transport = std::mem::replace(&mut self.transport, Box::new(Noise::unsorted()));
+                let records = records.to_vec();
+                self.errand = Some(handshakes.begin(id, move || Errand::receive(transport, &records)));
+            }
+            (Some(records), None) => self.failure = self.decrypt_and_date(records, &mut opened).err(),
+            (None, _) => {}
         }
         if !self.open && !self.is_accepted && self.transport.caller().is_some() {
             let refused =
                 |error| io::Error::new(ErrorKind::InvalidData, format!("the call was refused: {error}"));
             self.failure = self.failure.take().map(refused);
+        }
+        opened
+    }
+
+    /// Ends the [read](Self::read) that a helper has worked on.
+    pub(crate) fn finish_read(&mut self, received: Received) -> Option<(Service, PublicKey)> {
+        let mut opened = None;
+        (self.transport, self.inbound) = (received.transport, received.plain);
+        self.failure = self.note_received(received.outcome, &mut opened).err();
+        if self.failure.is_none() && !received.sealed.is_empty() {
+            self.failure = self.decrypt(&received.sealed, &mut opened).err();
         }
         opened
     }
@@ -278,23 +311,31 @@ impl Link {
         let mut has_waited = !self.transport.unsorted().is_empty();
         while std::mem::take(&mut has_waited) || !records.is_empty() {
             let received = self.transport.receive(&mut records, &mut self.inbound);
-            if !self.open {
-                if let Err(error) = received.as_ref()
-                    && error.kind() != ErrorKind::UnexpectedEof
-                {
-                    self.inbound.clear();
-                    // An alert tells a caller why. A dialler sends none, since its key may be queued before it.
-                    if self.is_accepted {
-                        let _ = self.write_sealed();
-                    }
-                } else if let Some(outcome) = self.transport.outcome() {
-                    let outcome = outcome.and_then(|outcome| self.finish_handshake(outcome));
-                    *opened = Some(outcome.inspect_err(|_| self.inbound.clear())?);
-                }
-            }
-            received?;
+            self.note_received(received, opened)?;
         }
         Ok(())
+    }
+
+    fn note_received(
+        &mut self,
+        received: io::Result<()>,
+        opened: &mut Option<(Service, PublicKey)>,
+    ) -> io::Result<()> {
+        if !self.open {
+            if let Err(error) = received.as_ref()
+                && error.kind() != ErrorKind::UnexpectedEof
+            {
+                self.inbound.clear();
+                // An alert tells a caller why. A dialler sends none, since its key may be queued before it.
+                if self.is_accepted {
+                    let _ = self.write_sealed();
+                }
+            } else if let Some(outcome) = self.transport.outcome() {
+                let outcome = outcome.and_then(|outcome| self.finish_handshake(outcome));
+                *opened = Some(outcome.inspect_err(|_| self.inbound.clear())?);
+            }
+        }
+        received
     }
 
     fn finish_handshake(

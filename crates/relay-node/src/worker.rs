@@ -49,6 +49,7 @@ pub(crate) fn run(dir: &Path, Folder { config, key, identity }: Folder) -> Resul
     let disk_watch = DiskWatch::start(dir.into(), config.data, mount, keep_clear_of_sockets)?;
     let spare_cores = std::thread::available_parallelism()?.get() - 1;
     let helpers = Helpers::start(spare_cores.clamp(1, HELPERS_MAX), keep_clear_of_sockets, &reactor.waker())?;
+    reactor.shake_hands_on(&helpers);
 
     let waker = reactor.waker();
     let webhook =

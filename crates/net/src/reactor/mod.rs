@@ -18,6 +18,7 @@ pub use self::sorting::Callers;
 use self::sorting::Judge;
 use crate::descriptors::raise_descriptor_limit;
 use crate::failures::DialFailures;
+use crate::handshakes::{Errand, Handshakes};
 use crate::link::{Ending, Entry, Link, READ_BYTES_MAX};
 use crate::listener::Listener;
 use crate::resolver::Resolver;
@@ -77,6 +78,7 @@ pub struct Reactor {
     listener: Option<Listener>,
     listener_scheduled: bool,
     callers: Callers,
+    handshakes: Option<Handshakes>,
     links: IdMap<LinkId, Box<Link>>,
     deadlines: BTreeSet<(BootTime, LinkId)>,
     /// When a link that is connecting tries its next address.
@@ -125,6 +127,7 @@ impl Reactor {
             listener: None,
             listener_scheduled: false,
             callers: Callers::default(),
+            handshakes: None,
             links: IdMap::default(),
             deadlines: BTreeSet::new(),
             attempts_due: BTreeSet::new(),
@@ -310,7 +313,10 @@ impl Reactor {
 
     fn note_readiness(&mut self, event: &mio::event::Event) {
         match LinkId(event.token().0 as u64) {
-            WAKER => self.take_look_ups(),
+            WAKER => {
+                self.take_look_ups();
+                self.take_errands();
+            }
             LISTENER => self.schedule_listener(),
             id => {
                 self.continue_connecting(id);
@@ -347,12 +353,25 @@ impl Reactor {
         if !link.wants_read() {
             return None;
         }
-        if !matches!(link.entry, Entry::LetIn(_)) {
-            self.sort(id, judge);
-            return None;
-        }
-        let read_before = link.bytes_read;
-        let opened = link.read(&mut self.scratch);
+        let (read_before, was_away) = (link.bytes_read, link.errand.is_some());
+        let opened = match link.errand.take() {
+            Some(Errand::Received(received)) => link.finish_read(*received),
+            Some(Errand::Opened(call)) => {
+                self.sort_opened_call(id, call, judge);
+                // Its answer need not wait for yet another turn.
+                let link = self.links.get_mut(&id).filter(|link| matches!(link.entry, Entry::LetIn(_)))?;
+                link.read(id, &mut self.scratch, self.handshakes.as_mut());
+                self.visiting = Some((id, BootTime::now()));
+                return None;
+            }
+            _ if matches!(link.entry, Entry::LetIn(_)) => {
+                link.read(id, &mut self.scratch, self.handshakes.as_mut())
+            }
+            _ => {
+                self.sort(id, judge);
+                return None;
+            }
+        };
         if link.is_stranger {
             // Twice, since a buffer grows by doubling.
             self.strangers.charge(id, 2 * (link.bytes_read - read_before) as usize);
@@ -362,7 +381,8 @@ impl Reactor {
             link.note_heard(now);
         }
         self.visiting = Some((id, now));
-        if link.failure.is_none() && link.bytes_read > read_before && !link.transport.unsorted().is_empty() {
+        let has_news = was_away || link.bytes_read > read_before;
+        if link.failure.is_none() && has_news && !link.transport.unsorted().is_empty() {
             self.sort(id, judge);
         }
         let (service, peer) = opened.filter(|_| wanted)?;

@@ -11,11 +11,12 @@ use postern_wire::limits::HANDSHAKE_TIME_MAX;
 use postern_wire::{BootTime, LinkId, Service};
 
 use super::{LISTENER, Reactor, token};
-use crate::Certificate;
+use crate::handshakes::Handshakes;
 use crate::link::Entry;
 use crate::link::Link;
 use crate::listener::{Listener, Room};
 use crate::schedule::Class;
+use crate::{Certificate, Helpers};
 
 const ACCEPTS_A_VISIT: usize = 256;
 /// The pause before accepting again, when there was no room or no descriptor.
@@ -33,6 +34,18 @@ impl Reactor {
     /// Accepts links inside `wss` too, on the same port.
     pub fn accept_wss(&mut self, certificate: Certificate) {
         self.certificate = Some(certificate);
+    }
+
+    /// Without helpers, callers' handshakes run on this thread, as those of dialled links always do.
+    pub fn shake_hands_on(&mut self, helpers: &Helpers) {
+        self.handshakes = Some(Handshakes::new(helpers));
+    }
+
+    pub(super) fn take_errands(&mut self) {
+        while let Some((id, errand)) = self.handshakes.as_mut().and_then(Handshakes::next_done) {
+            self.links.entry(id).and_modify(|link| link.errand = Some(errand));
+            self.enqueue(id);
+        }
     }
 
     /// The listener queues behind the callers that it let in, so it cannot outrun their sorting.
@@ -63,6 +76,9 @@ impl Reactor {
 
     fn accept_one(&mut self, now: BootTime) -> io::Result<()> {
         let listener = self.listener.as_mut().ok_or(ErrorKind::WouldBlock)?;
+        if self.handshakes.as_ref().is_some_and(Handshakes::are_behind) {
+            return Err(ErrorKind::ResourceBusy.into());
+        }
         let is_silent = |id| {
             self.links.get(&id).is_some_and(|link| matches!(link.entry, Entry::Unsorted) && !link.readable)
         };

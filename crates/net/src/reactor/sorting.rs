@@ -7,11 +7,12 @@ use rustls::ServerConnection;
 
 use super::Reactor;
 use crate::door::{CLIENT_HELLO_BYTES_MAX, Lane, Wish};
+use crate::handshakes::Errand;
 use crate::link::Entry;
 use crate::listener::Listener;
 use crate::schedule::Class;
-use crate::transport::noise::{CALL_BYTES, CALL_MARK, OpenedCall};
-use crate::transport::{Identity, Transport, tls};
+use crate::transport::noise::{CALL_MARK, OpenedCall};
+use crate::transport::{Transport, tls};
 use crate::tunnel::{Certificate, Wss};
 
 /// The node's say in it.
@@ -51,9 +52,8 @@ fn sort_client_hello(listener: &Listener, wish: Wish, judge: &mut dyn Judge) -> 
 }
 
 /// Opening a call costs less than accepting its connection did. The answer, and all that follows, is paced.
-fn sort_call(identity: &Identity, call: &[u8; CALL_BYTES], judge: &mut dyn Judge) -> Sorted {
-    let opened =
-        OpenedCall::open(identity, call).ok_or_else(|| io::Error::other("its call does not open"))?;
+fn sort_call(opened: Option<Box<OpenedCall>>, judge: &mut dyn Judge) -> Sorted {
+    let opened = opened.ok_or_else(|| io::Error::other("its call does not open"))?;
     let admission = judge.call(&opened.call).ok_or_else(|| io::Error::other("its call was not admitted"))?;
     Ok((Box::new(opened.admit(admission)), admission.precedence, Some(Lane::Strangers)))
 }
@@ -83,18 +83,40 @@ impl Reactor {
             bytes => &bytes[..bytes.len().min(CLIENT_HELLO_BYTES_MAX)],
         };
         let certificate = self.certificate.as_ref().filter(|_| !in_tunnel);
-        let sorted = if bytes.first() == Some(&CALL_MARK) {
-            bytes.first_chunk().map(|call| sort_call(&self.identity, call, judge))
-        } else {
-            Wish::parse(bytes, &listener.services).map(|wish| match certificate {
+        let is_call = bytes.first() == Some(&CALL_MARK);
+        if is_call && let Some(&call) = bytes.first_chunk() {
+            let identity = self.identity.clone();
+            let open = move || OpenedCall::open(&identity, &call).map(Box::new);
+            match &mut self.handshakes {
+                Some(handshakes) => link.errand = Some(handshakes.begin(id, move || Errand::Opened(open()))),
+                None => self.sort_opened_call(id, open(), judge),
+            }
+        } else if !is_call && let Some(wish) = Wish::parse(bytes, &listener.services) {
+            let sorted = match certificate {
                 Some(certificate) if wish.is_web => sort_tunnel(certificate),
                 _ => sort_client_hello(listener, wish, judge),
-            })
-        };
+            };
+            self.line_up(id, sorted);
+        } else {
+            link.readable &= in_tunnel;
+        }
+    }
+
+    pub(super) fn sort_opened_call(
+        &mut self,
+        id: LinkId,
+        call: Option<Box<OpenedCall>>,
+        judge: &mut dyn Judge,
+    ) {
+        self.line_up(id, sort_call(call, judge));
+    }
+
+    fn line_up(&mut self, id: LinkId, sorted: Sorted) {
+        let (Some(link), Some(listener)) = (self.links.get_mut(&id), &mut self.listener) else { return };
+        let in_tunnel = !link.transport.unsorted().is_empty();
         let (transport, precedence, lane) = match sorted {
-            Some(Ok(sorted)) => sorted,
-            Some(Err(error)) => return self.fail(id, error),
-            None => return link.readable &= in_tunnel,
+            Ok(sorted) => sorted,
+            Err(error) => return self.fail(id, error),
         };
         if in_tunnel {
             link.transport.carry(transport);

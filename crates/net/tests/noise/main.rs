@@ -67,6 +67,7 @@ fn serving(echo: Echo, visit: impl FnOnce(&str) + Send) -> Echo {
 }
 
 fn serving_on(mut reactor: Reactor, mut echo: Echo, visit: impl FnOnce(&str) + Send) -> Echo {
+    reactor.shake_hands_on(&postern_net::Helpers::start(2, || (), &reactor.waker()).unwrap());
     let address = reactor.listen(([127, 0, 0, 1], 0).into(), &[Service::Device]).unwrap().to_string();
     std::thread::scope(|scope| {
         let visitor = scope.spawn(|| visit(&address));
