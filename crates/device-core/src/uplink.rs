@@ -131,6 +131,14 @@ impl Uplink {
     }
 
     pub(crate) fn ping_with(&mut self, token: u64) {
+        self.send_ping(pb::Ping { token, beat_ms: 0 });
+    }
+
+    pub(crate) fn ping_for_beats(&mut self, period: Duration) {
+        self.send_ping(pb::Ping { token: self.sent_bytes, beat_ms: period.as_millis() as u32 });
+    }
+
+    fn send_ping(&mut self, ping @ pb::Ping { token, .. }: pb::Ping) {
         (self.pinged_bytes, self.pinged_at, self.wants_second_opinion) = (self.sent_bytes, self.now, false);
         self.is_calling &= self.pings.is_empty();
         self.early_frames += usize::from(self.is_calling);
@@ -140,7 +148,7 @@ impl Uplink {
             sent_at: self.now,
             is_early: self.is_calling,
         });
-        self.frames.push(pb::FromDevice { kind: Some(Kind::Ping(pb::Ping { token })) }.encode_to_vec());
+        self.frames.push(pb::FromDevice { kind: Some(Kind::Ping(ping)) }.encode_to_vec());
     }
 
     /// Returns how many more bytes are known to have arrived, or `None` if no ping of this process had the token.

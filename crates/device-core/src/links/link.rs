@@ -381,6 +381,7 @@ impl Link {
             || has_credit && self.delay() == Some(Delay::Collecting);
         self.awaiting_since = awaits.then(|| self.awaiting_since.unwrap_or(now));
         if self.uplink.silent_since().is_none() {
+            let mut beat = Duration::ZERO;
             let ping_at = match self.awaiting_since {
                 _ if !self.is_flushed() || self.uplink.wants_second_opinion() => now,
                 // Ever more rarely, so that pings do not add to an overload.
@@ -393,10 +394,13 @@ impl Link {
                 }
                 None => {
                     let period = self.pulse.period(&tx.config, self.uplink.heard_at, self.uplink.lull());
-                    self.uplink.heard_at + period.max(self.patience_asked())
+                    if period < tx.config.idle_ping && !self.uplink.has_budget() && !self.is_behind(now) {
+                        beat = Pulse::beat_for(period);
+                    }
+                    self.uplink.heard_at + self.pulse.silence(period).max(self.patience_asked())
                 }
             };
-            if ping_at <= now { self.uplink.ping() } else { due = Some(ping_at) }
+            if ping_at <= now { self.uplink.ping_for_beats(beat) } else { due = Some(ping_at) }
         }
         // While the device only listens, the relay must hear of it too.
         let pause = tx.config.idle_ping.max(DEVICE_SILENCE_MAX / 2);
@@ -542,7 +546,10 @@ impl Link {
     pub(super) fn take_frame(&mut self, parts: &mut Parts, frame: Frame) -> Result<bool> {
         self.vouch(parts)?;
         let Parts { tx, directory, outbox, inbox, .. } = parts;
-        if !matches!(frame, Frame::Pong(_) | Frame::Receipts(_) | Frame::Watched(_) | Frame::Resubmit(_)) {
+        if !matches!(
+            frame,
+            Frame::Pong(_) | Frame::Beat(_) | Frame::Receipts(_) | Frame::Watched(_) | Frame::Resubmit(_)
+        ) {
             self.progress(tx.now);
         }
         match (frame, &mut self.collector) {
@@ -617,6 +624,7 @@ impl Link {
                 // Another copy of this process has then written to the link, and may have proven positions on it.
                 let Some(arrived) = self.uplink.take_pong(pong.token) else { return Ok(false) };
                 self.submitter.take_pong(pong.token);
+                self.pulse.take_pong(pong);
                 // An upload that advances is progress. A resubmission that goes round in circles is not.
                 if arrived >= postern_wire::limits::CHUNK_BYTES as u64 {
                     self.progress(tx.now);

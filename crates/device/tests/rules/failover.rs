@@ -748,3 +748,25 @@ fn a_refusal_that_any_custodian_would_give_is_waited_out_and_retried_when_the_re
     refuse_for(&mut alice, 200);
     assert_ne!(alice.open_addresses(), ["north"], "the relay may be wrong");
 }
+
+#[test]
+fn beats_stand_for_pings_until_they_stop() {
+    let (authority, mut alice, mut bob, _) = pair();
+    (0..12).for_each(|_| _ = alice.send("order"));
+    bob.connect(&authority, Mode::Collect);
+    bob.verdict(CAUGHT_UP);
+    for parcel in alice.post(&authority) {
+        bob.hear(parcel);
+        for _ in 0..20 {
+            bob.wait(millis(50));
+            bob.drain();
+        }
+    }
+    for _ in 0..4 {
+        bob.hear(Down::Beat(true));
+        bob.wait(millis(360));
+        assert_eq!(bob.said(), []);
+    }
+    bob.wait(millis(600));
+    assert_ne!(bob.open_addresses(), ["north"]);
+}

@@ -8,6 +8,7 @@
 //! 4. `caught_up` says when nothing is missing, by `comparing` the mailbox with the co-custodians.
 //! 5. `receipts` frees what it has acknowledged, and tells the co-custodians.
 
+mod beats;
 mod caught_up;
 mod comparing;
 mod cutoffs;

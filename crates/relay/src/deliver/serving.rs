@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use postern_wire::limits::{DEVICE_SILENCE_MAX, HANDSHAKE_TIME_MAX};
+use postern_wire::pb::to_device::Kind as ToDevice;
 use postern_wire::{BootTime, DeviceId, IdSet, LinkId, Partition, Reading};
 
 use super::stream::Stream;
@@ -148,6 +149,9 @@ impl Delivering<'_> {
             return self.reset(net, link);
         }
         let Some((device, partition)) = session.served() else { return };
+        if session.beats.are_ordered() && session.beats.take_due(self.view.now, self.fence.written(link)) {
+            self.fence.tell(net, link, ToDevice::Beat(true));
+        }
         let has_trouble =
             troubled.contains(&partition) || self.view.gate.revocations.is_device_suspended(device);
         let is_waiting = session.request.as_ref().is_some_and(|request| has_trouble || !request.is_met());

@@ -1,11 +1,14 @@
 //! One device's connection, and the dispatch of its frames.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::to_device::Kind as ToDevice;
 use postern_wire::pb::{self, Reason};
 use postern_wire::{BootTime, DeviceId, GrantId, LinkId, Partition, PublicKey, WireError};
 
+use super::beats::Beats;
 use super::caught_up::Request;
 use super::directory_sync::UnsentPapers;
 use super::stream::Stream;
@@ -34,6 +37,7 @@ pub(super) struct Session {
     opened_at: BootTime,
     pub(super) heard_at: BootTime,
     pub(super) tell_to_stay_at: BootTime,
+    pub(super) beats: Beats,
     /// The signing key epoch and the bulletin that the device has.
     pub(super) has_seen: (u32, u64),
     /// The digest of the custodians that it has, or 0.
@@ -80,6 +84,7 @@ impl Sessions {
             opened_at: now,
             heard_at: now,
             tell_to_stay_at: now,
+            beats: Beats::default(),
             has_seen: (0, 0),
             has_custodians: 0,
             directory_through: 0,
@@ -214,7 +219,12 @@ impl Delivering<'_> {
         }
 
         match (session.stage, kind) {
-            (_, FromDevice::Ping(ping)) => self.fence.tell(net, link, ToDevice::Pong(ping)),
+            (_, FromDevice::Ping(ping)) => {
+                if ping.beat_ms > 0 {
+                    session.beats = Beats::every(Duration::from_millis(ping.beat_ms.into()));
+                }
+                self.fence.tell(net, link, ToDevice::Pong(ping))
+            }
             (Stage::New, FromDevice::Hello(hello)) => _ = self.take_hello(net, link, hello),
             (Stage::Served { .. }, FromDevice::Hello(hello)) => {
                 session.repeated_hello = Some(Box::new(hello));

@@ -59,6 +59,10 @@ impl Fence {
         self.outlets.get(&link).map_or(0, Outlet::credit_left)
     }
 
+    pub(crate) fn written(&self, link: LinkId) -> u64 {
+        self.outlets.get(&link).map_or(0, Outlet::written)
+    }
+
     /// How many bytes have been written to the link, and how many of those have left this host.
     pub(crate) fn progress(&self, net: &Sockets, link: LinkId) -> (u64, u64) {
         self.outlets.get(&link).map_or((0, 0), |outlet| (outlet.written(), outlet.left(net)))

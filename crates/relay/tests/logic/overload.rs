@@ -1,7 +1,8 @@
-//! Relays whose threads are behind, as the event loop tells them.
+//! Relays whose threads are behind, as the event loop tells them, and what spares them work.
 
 use std::time::Duration;
 
+use postern_wire::pb;
 use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::to_device::Kind as ToDevice;
 
@@ -47,4 +48,17 @@ fn only_a_delay_that_lasts_is_reported() {
         rig.run(steps);
         assert_eq!(rig.report(0).overload_ms, reported);
     }
+}
+
+#[test]
+fn a_ping_orders_a_dozen_beats_which_only_fill_silences() {
+    let mut rig = Rig::new();
+    let phone = rig.connect(0, SENDER);
+    for beat_ms in [1, 0, 0, 0, 0] {
+        rig.send(phone, FromDevice::Ping(pb::Ping { token: 0, beat_ms }));
+        rig.run(20);
+    }
+    assert!(!rig.told(phone).contains(&ToDevice::Beat(true)));
+    rig.run(1_000);
+    assert_eq!(rig.told(phone), vec![ToDevice::Beat(true); 12]);
 }
