@@ -94,6 +94,7 @@ pub struct Reactor {
     /// Links of devices and strangers whose visit was cut short, and when the rest of their frames were read.
     interrupted: IdMap<LinkId, BootTime>,
     turn_began: BootTime,
+    /// Its length, less the wait that followed.
     last_turn: Duration,
     dirty: Vec<LinkId>,
     dirty_devices: VecDeque<LinkId>,
@@ -168,9 +169,8 @@ impl Reactor {
     pub fn wait(&mut self, until: BootTime) -> io::Result<()> {
         self.drop_excess_strangers();
         self.flush();
-        let now = BootTime::now();
-        self.last_turn = now - self.turn_began;
-        self.let_callers_in(now);
+        let turn_ended = BootTime::now();
+        self.let_callers_in(turn_ended);
         let idle = self.schedule.is_empty()
             && self.visiting.is_none()
             && self.dirty.is_empty()
@@ -186,7 +186,7 @@ impl Reactor {
             .chain(self.writes_due.first());
         let until = timers.fold(until, |until, &(at, _)| until.min(at));
         let until = self.listener.as_ref().and_then(|it| it.door.next_at()).map_or(until, |at| until.min(at));
-        let timeout = if idle { (until - now).min(WAIT_MAX) } else { Duration::ZERO };
+        let timeout = if idle { (until - turn_ended).min(WAIT_MAX) } else { Duration::ZERO };
         let mut readiness =
             self.readiness.take().unwrap_or_else(|| Events::with_capacity(READINESS_EVENTS_MAX));
         match self.poll.poll(&mut readiness, Some(timeout)) {
@@ -199,6 +199,7 @@ impl Reactor {
         self.start_due_attempts(now);
         self.resume_due_writes(now);
         self.schedule.begin_turn(now);
+        self.last_turn = (turn_ended - self.turn_began).saturating_sub(now - turn_ended);
         self.turn_began = now;
         Ok(())
     }

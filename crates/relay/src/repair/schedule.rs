@@ -16,6 +16,10 @@ use crate::unsynced::Unsynced;
 
 /// Partitions at a time, in each lane.
 const PARTITION_MERGES_MAX: usize = 12;
+/// While frames wait this long for the thread, fewer start: twelve would take half of it from the phones. Pairing is
+/// exempt, since until then a second failure delays phones for as long as the first lasts.
+const BUSY_FROM: Duration = Duration::from_millis(3);
+const BUSY_PARTITION_MERGES_MAX: usize = 1;
 /// A move, unlike a repair, is in no hurry: it brings one answer at a time, and this much a second at most.
 const MOVE_BYTES_PER_SECOND: u32 = 16 << 20;
 /// A relay that has accepted nothing for this long has no traffic that a move could hold up.
@@ -112,10 +116,13 @@ impl Repairing<'_> {
         startable.retain(|(_, partition, _)| {
             is_idle || !self.is_moving_in(*partition) || std::mem::take(&mut may_move)
         });
-        for (_, partition, index) in startable {
+        let is_busy = net.delay(self.view.now) >= BUSY_FROM;
+        for ((can_wait, ..), partition, index) in startable {
             let Some(replica) = self.replicas.get_mut(partition) else { continue };
             let lane = &mut self.merges.schedule.running[Lane::of(replica) as usize];
-            if lane.len() == PARTITION_MERGES_MAX {
+            if lane.len()
+                >= if is_busy && can_wait { BUSY_PARTITION_MERGES_MAX } else { PARTITION_MERGES_MAX }
+            {
                 continue;
             }
             lane.push(partition);
