@@ -1,4 +1,6 @@
-# custody-39: a relay's slow link holds others' sends up for over a second (open)
+# custody-39: a relay's slow link holds others' sends up for over a second
+
+Ended by [asking senders for what was forwarded there](../busy-threads.md#a-custodian-that-turns-slow).
 
 **Found by** the simulator, when the scenes `slow-middle-disk` and `slow-middle-link` went back into the tests.
 
@@ -10,6 +12,4 @@ Now they run as they first did, and again under that load, all at 1 s and with n
 **Likely cause,** from the code and the times, and not traced. The late accepts are near 1.05 or 1.27 s, about two of the slow round trips. A relay that is no custodian forwards to the one in its own zone until two pings have shown
 that one to be slow, and what it has forwarded by then pays for the way there and for the copy's way on.
 
-**Not fixed.** A forwarder keeps nothing, so it cannot send a bundle a second way. Keeping them is work on speed, at a cost in memory, and was not tried.
-
-**Tests.** `a_slow_link_costs_others_under_a_second_in_the_open_bug_custody_39` holds 96 seeds to the bound, and is expected to fail. The one beside it fails on anything but lateness.
+**Test.** `a_slow_link_under_that_load_costs_others_under_a_second`.

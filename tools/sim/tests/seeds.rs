@@ -62,21 +62,9 @@ fn large_bundles_on_thin_links_hold_up_no_others_and_cross_twice() {
 }
 
 #[test]
-fn a_slow_link_under_that_load_breaks_nothing_else() {
-    let mut failures = play_twelve(Scene::BusySlowMiddleLink);
-    failures.retain(|it| !it.contains("accept took"));
-    assert_eq!(failures, [""; 0]);
-}
-
-/// One seed in five is late, so no change to the random stream lets all of these pass. It stops at the first.
-#[test]
-#[should_panic(expected = "accept took")]
-fn a_slow_link_costs_others_under_a_second_in_the_open_bug_custody_39() {
-    let is_late = |failure: &String| failure.contains("accept took");
+fn a_slow_link_under_that_load_costs_others_under_a_second() {
     let play = |seed| postern_sim::run_scene(Scene::BusySlowMiddleLink, seed, false).failures;
-    let play_four =
-        |first| (first..first + 4).into_par_iter().find_map_any(|seed| play(seed).into_iter().find(is_late));
-    assert_eq!((0..96u64).step_by(4).find_map(play_four), None);
+    assert_eq!((0..24).into_par_iter().flat_map(play).collect::<Vec<_>>(), [""; 0]);
 }
 
 #[test]

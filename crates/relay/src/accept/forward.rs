@@ -19,6 +19,11 @@ const ZONE_BIAS: Duration = Duration::from_millis(50);
 /// Stands for the lag of a custodian in another zone that has no link yet.
 const LAG_ABROAD: Duration = Duration::from_millis(150);
 
+/// What has been forwarded to a custodian that has turned out to lag by this much is asked for again, to go another way.
+const SLOW_FROM: Duration = Duration::from_millis(200);
+/// Senders submit all that is unanswered, so a lag that comes and goes must not make them do that often.
+const RECALL_INTERVAL: Duration = Duration::from_secs(30);
+
 /// Items by the relay that they go to. `None` is this one.
 pub(super) struct Split<T>(pub(super) Vec<(Option<RelayId>, Vec<T>)>);
 
@@ -109,14 +114,23 @@ impl Accepting<'_> {
             return Err(Reason::NotCustodian);
         }
         let zone_of = |relay: RelayId| self.view.layout.members.get(&relay).map(|member| &member.zone);
-        let candidates = self.view.co_custodians(partition).filter(|relay| {
-            self.view.counts(partition, *relay) && self.peers.is_worth_trying(*relay, self.view.now)
-        });
+        let candidates = || {
+            self.view.co_custodians(partition).filter(|relay| {
+                self.view.counts(partition, *relay) && self.peers.is_worth_trying(*relay, self.view.now)
+            })
+        };
         let lag = |relay: &RelayId| match self.peers.lag(*relay) {
             lag if zone_of(*relay) == zone_of(self.view.own) => lag.unwrap_or_default(),
             lag => lag.unwrap_or(LAG_ABROAD) + ZONE_BIAS,
         };
-        let relay = candidates.min_by_key(lag).ok_or(Reason::NoSecondZone)?;
+        let relay = candidates().min_by_key(lag).ok_or(Reason::NoSecondZone)?;
+        if let Some(slow) = candidates().find(|it| *it != relay && zone_of(*it) == zone_of(self.view.own))
+            && lag(&slow) >= SLOW_FROM + 2 * net.delay(self.view.now)
+            && self.view.now >= self.accepts.may_recall_at
+        {
+            self.accepts.may_recall_at = self.view.now + RECALL_INTERVAL;
+            self.ask_to_resubmit(net, slow);
+        }
         match self.peers.reach(net, self.view, relay) {
             Some(link) if link.is_congested(net) => Err(Reason::Busy),
             Some(_) => Ok(Some(relay)),

@@ -22,7 +22,7 @@ mod transit;
 mod vouch;
 mod watch;
 
-use postern_wire::{GrantId, IdMap, IdSet, LinkId, RelayId};
+use postern_wire::{BootTime, GrantId, IdMap, IdSet, LinkId, RelayId};
 
 use self::answers::Senders;
 use self::copies::Signals;
@@ -42,6 +42,7 @@ use crate::view::View;
 pub(crate) struct Accepts {
     /// For each peer, the sessions whose frames its link has carried.
     forwarded: IdMap<RelayId, IdSet<LinkId>>,
+    may_recall_at: BootTime,
     third_copies: ThirdCopies,
     signals: IdMap<ServerLink, Signals>,
     /// Those of them with copies that have had no signal. A turn looks at no others.
