@@ -25,8 +25,8 @@ const PACE_BYTES_MIN: u64 = 4 << 20;
 const DEAD_ONE_IN: u64 = 4;
 /// On a full disk, it is swept at once from here.
 const FULL_DEAD_ONE_IN: u64 = 20;
-/// With so little live, a segment is cheap to sweep, and is not kept for what gathering may yet take out.
-const LEFTOVER_THOUSANDTHS: u64 = 50;
+/// With so little live, a segment is cheap to sweep, and is not kept for what sorting may yet take out.
+const LEFTOVER_THOUSANDTHS: u64 = 125;
 /// A small store need not take its time.
 const SWEEPS_A_PATIENCE_MIN: u32 = 36;
 const LIVE_TRAFFIC_AGE: Duration = Duration::from_secs(20);
@@ -55,9 +55,8 @@ struct SegmentPass {
     intact: u64,
 }
 
-/// What gathering has left behind does not count: it will soon take more, and a sweep costs three moves for one.
 fn is_worth_patience(segment: &Segment) -> bool {
-    segment.dead_bytes.saturating_sub(segment.gathered_bytes) * DEAD_ONE_IN > segment.file_bytes
+    segment.dead_bytes * DEAD_ONE_IN > segment.file_bytes
 }
 
 fn live_thousandths(segment: &Segment) -> u64 {
@@ -111,9 +110,9 @@ impl Cleaner {
         let can_wait = |each: &Segment| {
             !(each.damaged || each.is_condemned) && now - each.first_append > LIVE_TRAFFIC_AGE
         };
-        let is_left_to_gathering = |each: &Segment| {
-            now < each.gathering_until
-                && live_thousandths(each) > LEFTOVER_THOUSANDTHS
+        let is_left_to_sorting = |each: &Segment| {
+            now < each.sorting_until
+                && (each.is_being_sorted || live_thousandths(each) > LEFTOVER_THOUSANDTHS)
                 && !(full || each.damaged || each.is_condemned)
         };
         let makes_room = |segment: &Segment| segment.dead_bytes * FULL_DEAD_ONE_IN >= segment.file_bytes;
@@ -123,7 +122,7 @@ impl Cleaner {
                 && now >= segment.rests_until
                 && (now >= segment.young_until || full && makes_room(segment))
                 && !(is_giving_way && can_wait(segment))
-                && !is_left_to_gathering(segment)
+                && !is_left_to_sorting(segment)
                 && (has_spare || segment.live_bytes <= active_free)
         });
         let urgent = candidates

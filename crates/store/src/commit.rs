@@ -157,11 +157,6 @@ impl Writer {
                 || now >= *self.lazy_until.get_or_insert(now + LAZY_TIME_MAX))
     }
 
-    /// How long the commit that is under way has taken, if somebody waits for it.
-    pub(crate) fn awaited_for(&self, now: BootTime) -> Option<Duration> {
-        (self.awaited > self.durable).then(|| now - self.started_at)
-    }
-
     pub(crate) fn committed(&mut self, log: &mut Log, space: &mut Space, outcome: Outcome) {
         self.committing = false;
         space.note_commit(log, &outcome);
@@ -185,7 +180,9 @@ impl Writer {
         self.durable = batch.sync_point;
         log.tail.settle(log.config.recent_bytes);
         if seals {
+            let sorting_until = now + log.sorting_time;
             let segment = log.segment(id);
+            segment.sorting_until = sorting_until;
             segment.phase = Phase::Sealed;
             segment.file_bytes = segment.file_bytes.max(end);
             segment.young_until = now + YOUTH;

@@ -12,16 +12,16 @@ pub struct Config {
     pub unsynced_bytes_max: usize,
     /// How much of the newest durable data stays in memory.
     pub recent_bytes: usize,
-    /// The highest pace of gathering, and of cleaning on top of what appending calls for.
+    /// The highest pace of sorting, and of cleaning on top of what appending calls for.
     pub clean_bytes_per_second: u64,
     /// How long a segment that is still mostly live may keep its dead records.
     pub clean_patience: Duration,
-    /// A record that has lived this long is likely to stay, and is gathered with its group.
+    /// A record that has lived this long is likely to stay, and is sorted into a run.
     pub youth: Duration,
-    /// What gathering holds in memory, give or take a segment.
-    pub gather_bytes: u64,
-    /// Records that lie together in this much are not gathered further.
-    pub extent_bytes: u64,
+    /// What sorting holds in memory. With less than a segment, nothing is sorted.
+    pub sort_bytes: u64,
+    /// Less than this stays in the journal.
+    pub run_bytes_min: u64,
     pub scrub_bytes_per_second: u64,
     /// The pause between two scrubs of the whole store.
     pub scrub_rest: Duration,
@@ -38,8 +38,8 @@ impl Default for Config {
             clean_bytes_per_second: 64 << 20,
             clean_patience: Duration::from_secs(180),
             youth: Duration::from_secs(3),
-            gather_bytes: 256 << 20,
-            extent_bytes: 256 << 10,
+            sort_bytes: 256 << 20,
+            run_bytes_min: 256 << 10,
             scrub_bytes_per_second: 1 << 20,
             scrub_rest: Duration::from_secs(3600),
         }
@@ -47,7 +47,7 @@ impl Default for Config {
 }
 
 impl Config {
-    /// Sizes and times at which a few seconds of simulation roll, gather, clean, recycle and scrub segments.
+    /// Sizes and times at which a few seconds of simulation roll, sort, clean, recycle and scrub segments.
     pub fn tiny() -> Self {
         Self {
             segment_bytes: 32 << 10,
@@ -55,8 +55,8 @@ impl Config {
             recent_bytes: 4 << 10,
             clean_patience: Duration::from_secs(10),
             youth: Duration::from_millis(200),
-            gather_bytes: 64 << 10,
-            extent_bytes: 16 << 10,
+            sort_bytes: 64 << 10,
+            run_bytes_min: 512,
             scrub_bytes_per_second: 64 << 10,
             scrub_rest: Duration::from_secs(5),
             ..Self::default()

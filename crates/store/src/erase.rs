@@ -40,6 +40,10 @@ impl Eraser {
         self.starts_at = Some(self.starts_at.map_or(at, |planned| planned.min(at)));
     }
 
+    pub(crate) fn is_planned(&self) -> bool {
+        self.starts_at.is_some()
+    }
+
     pub(crate) fn tend(&mut self, log: &mut Log, space: &mut Space, writer: &mut Writer) {
         if self.starts_at.take_if(|at| log.now >= *at).is_some() {
             self.condemn(log, space);
@@ -50,6 +54,7 @@ impl Eraser {
     }
 
     fn condemn(&mut self, log: &mut Log, space: &mut Space) {
+        log.erasures += 1;
         let subjects = std::mem::take(&mut self.subjects);
         for segment in log.segments.values_mut() {
             segment.is_condemned |= segment.holds_purged
@@ -61,7 +66,7 @@ impl Eraser {
 
     /// Only a sealed segment can be swept or wiped, and a quiet store would not seal one for an hour.
     fn end_dangerous_segment(&mut self, log: &mut Log, space: &mut Space, writer: &mut Writer) {
-        let mut unsealed = log.segments.range(log.tail.segment()..);
+        let mut unsealed = log.segments.range(log.tail.segment()..SegmentId::FIRST_OF_RUNS);
         if log.now >= self.next_roll
             && unsealed.any(|(_, segment)| segment.is_dangerous())
             && space.ready_segments(log) > 0

@@ -9,7 +9,7 @@ pub enum OpenError {
     Folder { path: PathBuf, source: io::Error },
     #[error("the data folder {0} is in use by another process")]
     InUse(PathBuf),
-    #[error("the data folder has format {0}, and this version of Postern reads only format {VERSION}")]
+    #[error("the data folder has format {0}, and this version of Postern reads only formats up to {VERSION}")]
     Format(u32),
     #[error("cannot list the data folder: {0}")]
     List(io::Error),

@@ -70,9 +70,3 @@ pub(crate) fn extents(records: impl Iterator<Item = Location>, reach: Reach) -> 
     pieces.dedup_by(|next, kept| kept.absorb(next, reach));
     pieces
 }
-
-/// `extents` are in the order of the log.
-pub(crate) fn covers(extents: &[Extent], at: Location) -> bool {
-    let after = extents.partition_point(|extent| extent.place() <= at.place());
-    extents[..after].last().is_some_and(|extent| extent.segment == at.segment && at.end() <= extent.end)
-}

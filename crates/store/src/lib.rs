@@ -12,12 +12,12 @@ mod erase;
 mod error;
 mod extent;
 mod format;
-mod gather;
 mod log;
 mod read;
 mod recover;
 mod rush;
 mod segment;
+mod sort;
 mod space;
 mod store;
 mod tail;
@@ -27,15 +27,16 @@ mod witness;
 pub use config::Config;
 pub use disk::{
     Completion, Disk, FileDisk, JobError, Lane, MemoryDisk, Op, Outcome, ThreadHooks, Volume, WitnessFile,
+    Work,
 };
 pub use error::OpenError;
 pub use format::location::{Location, SegmentId, SyncPoint};
 pub use format::name::FileName;
-pub use gather::{GroupId, Groups};
 pub use log::Event;
 pub use read::{Prefetch, ReadLoad, Urgency};
 pub use recover::Recovery;
 pub use segment::Subject;
+pub use sort::{Abridge, Contents, Copied};
 pub use space::Room;
 pub use store::Store;
 pub use witness::Mark;

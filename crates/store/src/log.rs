@@ -7,12 +7,11 @@ use bytes::Bytes;
 use postern_wire::BootTime;
 
 use crate::disk::{Completion, Disk, JobError, Lane, Op, Outcome, Volume};
-use crate::extent::Extent;
 use crate::rush::Rush;
 use crate::segment::{Segment, Spare};
 use crate::tail::Tail;
 use crate::witness::Line;
-use crate::{Config, Location, Mark, SegmentId};
+use crate::{Config, Copied, Location, Mark, SegmentId};
 
 /// How often the store looks for background work, when no completed job prompts it.
 const CHORE_INTERVAL: Duration = Duration::from_millis(40);
@@ -25,9 +24,11 @@ const MOVED_AHEAD_BYTES_MAX: usize = 512 << 10;
 pub enum Event {
     /// `record` is `None` if it is damaged or unreadable.
     Read { token: u64, record: Option<Bytes> },
-    /// Intact records, live or not, that are being cleaned or gathered. Append what is still needed, in
+    /// Intact records, live or not, that are being cleaned. Append what is still needed, in
     /// this order, and free its old location. The records may share one large buffer: copy what you keep.
     Sweep(Vec<(Location, Bytes)>),
+    /// Sorting has copied these records. For each, at once give up the original or [decline](crate::Store::decline_copy) the copy.
+    Copied(Vec<Copied>),
     /// Follows the segment's last sweep. What is still located there is lost: free it.
     Damaged(SegmentId),
     /// Nothing more will become durable until the store is opened again.
@@ -45,10 +46,11 @@ pub(crate) enum Job {
         queue: usize,
         number: u64,
     },
-    Gather(Extent),
+    Sort,
     WriteIndex {
         segment: SegmentId,
         draft: u64,
+        stub_bytes: Option<u64>,
     },
     MakeSpare(u64),
     Retire {
@@ -72,6 +74,10 @@ pub(crate) struct Log {
     pub now: BootTime,
     /// See [`crate::Store::set_round_trip`].
     pub round_trip: Duration,
+    /// How long a segment may be left to sorting. Zero while nothing can be sorted.
+    pub sorting_time: Duration,
+    /// How many have begun.
+    pub erasures: u64,
     disk: Box<dyn Disk>,
     line: Option<Line>,
     jobs: BTreeMap<u64, Job>,
@@ -92,7 +98,7 @@ impl Log {
         line: Option<Line>,
     ) -> Self {
         // An old segment never takes another record: what a crash tore off its end must stay dead.
-        let first = SegmentId(segments.keys().next_back().map_or(0, |last| last.0 + 1));
+        let first = segments.keys().rfind(|id| !id.is_of_run()).map_or(SegmentId(0), |last| last.next());
         Self {
             config,
             line,
@@ -100,6 +106,8 @@ impl Log {
             tail: Tail::new(first),
             now: BootTime::default(),
             round_trip: Duration::ZERO,
+            sorting_time: Duration::ZERO,
+            erasures: 0,
             disk,
             jobs: BTreeMap::new(),
             last_job: 0,
@@ -121,7 +129,12 @@ impl Log {
 
     /// The number after the active segment's. That segment may exist already.
     pub(crate) fn upcoming(&self) -> SegmentId {
-        SegmentId(self.tail.segment().0 + 1)
+        self.tail.segment().next()
+    }
+
+    /// The files of all runs.
+    pub(crate) fn runs(&self) -> impl DoubleEndedIterator<Item = &Segment> {
+        self.segments.range(SegmentId::FIRST_OF_RUNS..).map(|(_, file)| file)
     }
 
     pub(crate) fn is_behind(&self) -> bool {
@@ -209,7 +222,7 @@ impl Log {
     fn end_job(&mut self, Completion { job, outcome }: Completion) -> (Job, Outcome) {
         self.rush.finish(job);
         let job = self.jobs.remove(&job).expect("a job completes once");
-        if !matches!(job, Job::Commit | Job::Read { .. } | Job::Gather(_)) {
+        if !matches!(job, Job::Commit | Job::Read { .. } | Job::Sort) {
             self.hasten_chores();
         }
         (job, outcome)

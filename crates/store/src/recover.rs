@@ -27,7 +27,7 @@ pub struct Recovery {
     pub records: u64,
     /// Files found damaged, cut off or missing. Damage inside an indexed segment shows only when it is read.
     pub damaged: u64,
-    /// The last place where that damage may have taken records. A bad index takes none.
+    /// The last place in the journal where that damage may have taken records. A bad index takes none.
     pub last_gap: Option<Location>,
     /// Segments whose last write a crash left incomplete.
     pub torn: u64,
@@ -41,7 +41,7 @@ pub struct Recovery {
 /// The folder's files, with their lengths.
 #[derive(Default)]
 struct Listing {
-    versioned: bool,
+    version: Option<u32>,
     logs: BTreeMap<Stem, u64>,
     indexes: BTreeMap<Stem, u64>,
     spares: BTreeSet<u64>,
@@ -53,7 +53,9 @@ impl Listing {
         let mut listing = Self::default();
         for (file, bytes) in disk.list().map_err(OpenError::List)? {
             match Name::parse(&file) {
-                Some(Name::Format(VERSION)) => listing.versioned = true,
+                Some(Name::Format(version @ 1..=VERSION)) => {
+                    listing.version = listing.version.max(Some(version))
+                }
                 Some(Name::Format(other)) => return Err(OpenError::Format(other)),
                 Some(Name::Log(stem)) => _ = listing.logs.insert(stem, bytes),
                 Some(Name::Index(stem)) => _ = listing.indexes.insert(stem, bytes),
@@ -107,7 +109,7 @@ pub(crate) fn recover(
     let is_reached = |mark: Mark, records| {
         mark.records == records && segments.get(&mark.segment).is_some_and(|it| it.stem.salt == mark.salt)
     };
-    let last = segments.values().rfind(|segment| segment.records > 0);
+    let last = segments.values().rfind(|segment| segment.records > 0 && !segment.stem.id.is_of_run());
     let is_passed = |mark: Mark| {
         mark != Mark::LOSS
             && !segments.contains_key(&mark.segment)
@@ -161,7 +163,7 @@ impl Opener<'_> {
     fn report_gap(&mut self, stem: Stem, offset: u32, problem: &str) {
         self.report(Name::Log(stem), problem);
         let gap = Location { segment: stem.id, offset, bytes: 0 };
-        self.recovery.last_gap = self.recovery.last_gap.max(Some(gap));
+        self.recovery.last_gap = self.recovery.last_gap.max((!stem.id.is_of_run()).then_some(gap));
     }
 
     fn tidy(&mut self, listing: &Listing) -> Result<(), JobError> {
@@ -170,8 +172,11 @@ impl Opener<'_> {
             self.report_gap(stem, SEGMENT_END, "it is missing");
             ops.push(Op::Shred { file: Name::Index(stem).file() });
         }
-        if !listing.versioned {
-            ops.push(Op::Create { file: Name::Format(VERSION).file(), bytes: 0, prewrite: false });
+        let to = Name::Format(VERSION).file();
+        match listing.version {
+            Some(VERSION) => {}
+            Some(earlier) => ops.push(Op::Rename { file: Name::Format(earlier).file(), to }),
+            None => ops.push(Op::Create { file: to, bytes: 0, prewrite: false }),
         }
         ops.push(Op::SyncFolder);
         self.run(ops).map(drop)
@@ -190,6 +195,7 @@ impl Opener<'_> {
             // Even an empty index is a file to remove with its segment.
             segment.index_bytes = listing.indexes.get(&segment.stem).map_or(0, |&bytes| bytes.max(1));
         }
+        found.sort_by_key(|segment| !segment.stem.id.is_of_run());
         let mut reads = VecDeque::new();
         for at in 0..found.len() {
             for ahead in found[at..].iter().take(READ_AHEAD).skip(reads.len()) {
@@ -199,10 +205,14 @@ impl Opener<'_> {
             }
             let (segment, read) = (&mut found[at], reads.pop_front().expect("each segment has its read"));
             match Index::read(&self.finish(read)?, segment.stem) {
+                Some(stub) if stub.is_stub => self.scan(segment, stub.last().map(|(at, _)| at.end()))?,
                 Some(index) => self.follow_index(segment, index),
-                None => self.scan(segment)?,
+                None => self.scan(segment, None)?,
             }
-            segment.residue = Residue::Dangerous;
+            // A run's file was written to its end.
+            if !segment.stem.id.is_of_run() {
+                segment.residue = Residue::Dangerous;
+            }
             self.recovery.records += segment.records;
         }
         Ok(found.into_iter().map(|segment| (segment.stem.id, segment)).collect())
@@ -220,18 +230,24 @@ impl Opener<'_> {
         }
         if let Some(rebuilt) = rebuilt {
             self.report_gap(segment.stem, SEGMENT_END, "its end is cut off");
+            // No wipe of its end would reach what is left of a run's last record.
+            segment.is_condemned |= segment.stem.id.is_of_run();
             segment.unwritten_index = Some(rebuilt.finish(segment.stem, file_bytes));
         }
     }
 
-    fn scan(&mut self, segment: &mut Segment) -> Result<(), JobError> {
-        if segment.index_bytes > 0 {
+    /// `end` is where its records end, if a stub says so.
+    fn scan(&mut self, segment: &mut Segment, end: Option<u64>) -> Result<(), JobError> {
+        if segment.index_bytes > 0 && end.is_none() {
             self.report(Name::Index(segment.stem), "it fails its checksum");
         }
         // After a failed sync the cache can hold what the medium does not, so only the medium is believed.
         let file = segment.file.clone();
         let read = segment.read(0, segment.file_bytes);
-        let data = self.run(vec![Op::Sync { file: file.clone() }, Op::Uncache { file }, read])?;
+        let data = match end {
+            Some(_) => self.run(vec![read])?,
+            None => self.run(vec![Op::Sync { file: file.clone() }, Op::Uncache { file }, read])?,
+        };
 
         let mut index = Builder::default();
         let (mut position, mut settled, mut holes) = (0, 0, Vec::new());
@@ -251,9 +267,15 @@ impl Opener<'_> {
             }
         }
         segment.unwritten_index = Some(index.finish(segment.stem, segment.file_bytes));
+        let is_padded = || data[segment.end as usize..].iter().all(|byte| *byte == 0);
+        if end.is_some_and(|end| segment.end < end) || segment.stem.id.is_of_run() && !is_padded() {
+            holes.push(segment.end as usize);
+            segment.is_condemned = true;
+        }
 
-        // The last crash cannot have torn a segment that had an index.
-        let is_damage = |hole: &&usize| **hole < settled || segment.index_bytes > 0;
+        // The last crash cannot have torn a run, or a segment that had an index.
+        let is_damage =
+            |hole: &&usize| **hole < settled || segment.index_bytes > 0 || segment.stem.id.is_of_run();
         if segment.file_bytes < segment.stem.capacity.into() {
             self.report_gap(segment.stem, SEGMENT_END, "its end is cut off");
         } else if let Some(&hole) = holes.iter().rfind(is_damage) {

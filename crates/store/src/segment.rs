@@ -59,10 +59,9 @@ pub(crate) struct Segment {
     pub unwritten_index: Option<Bytes>,
     pub index_at: BootTime,
     pub records: u64,
+    pub last_record: Option<Location>,
     pub live_bytes: u64,
     pub dead_bytes: u64,
-    /// About so many of `dead_bytes` were gathered into other segments.
-    pub gathered_bytes: u64,
     /// Whose secrets are among the dead.
     pub buried: Vec<Subject>,
     pub holds_purged: bool,
@@ -82,8 +81,10 @@ pub(crate) struct Segment {
     pub rests_until: BootTime,
     /// Until then more of it is likely to die, so only a full disk has it swept.
     pub young_until: BootTime,
-    /// Until then gathering is likely to take more of it, which a sweep would move once more.
-    pub gathering_until: BootTime,
+    /// Until then sorting is likely to empty it, which would waste a sweep or an index.
+    pub sorting_until: BootTime,
+    /// The present pass has read from it.
+    pub is_being_sorted: bool,
 }
 
 impl Segment {
@@ -98,9 +99,9 @@ impl Segment {
             unwritten_index: None,
             index_at: BootTime::default(),
             records: 0,
+            last_record: None,
             live_bytes: 0,
             dead_bytes: 0,
-            gathered_bytes: 0,
             buried: Vec::new(),
             holds_purged: false,
             superseded_at: SyncPoint::default(),
@@ -113,7 +114,8 @@ impl Segment {
             worthwhile_since: None,
             rests_until: BootTime::default(),
             young_until: BootTime::default(),
-            gathering_until: BootTime::default(),
+            sorting_until: BootTime::default(),
+            is_being_sorted: false,
         }
     }
 
@@ -121,6 +123,7 @@ impl Segment {
         // A gap that is more than a stamp was a record, and nobody can tell whose.
         self.is_condemned |= u64::from(at.offset) > self.end + HEADER_BYTES as u64;
         self.records += 1;
+        self.last_record = Some(at);
         self.live_bytes += at.framed_bytes();
         self.end = self.end.max(at.end());
     }

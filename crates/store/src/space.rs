@@ -7,7 +7,8 @@ use std::time::Duration;
 use postern_wire::BootTime;
 
 use crate::disk::{JobError, Lane, Op, Outcome};
-use crate::format::name::{Name, Stem};
+use crate::format::index;
+use crate::format::name::{FileName, Name, Stem};
 use crate::log::{Job, Log, RETRY_PAUSE};
 use crate::segment::{Phase, Residue, Segment, Spare};
 use crate::{SegmentId, SyncPoint};
@@ -21,6 +22,9 @@ const HURRY_RECYCLED: i64 = 12;
 const HOARDING: Duration = Duration::from_secs(20);
 /// So are they after a segment has filled, since the next is likely to fill too.
 const YOUTHS_OF_HOARDING: u32 = 6;
+/// Files are kept for runs until the next pass is overdue. Then they go one by one, since each is wiped.
+const YOUTHS_OF_KEEPING: u32 = 15;
+const RETURNED_A_YOUTH: u32 = 3;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Room {
@@ -36,7 +40,7 @@ pub enum Room {
 pub(crate) struct Activity {
     pub appended: SyncPoint,
     pub durable: SyncPoint,
-    /// Drains or gathering need the disk.
+    /// Drains or sorting need the disk.
     pub is_disk_needed: bool,
 }
 
@@ -61,6 +65,10 @@ pub(crate) struct Space {
     index_retry_at: BootTime,
     hurried_until: BootTime,
     hoarding_until: BootTime,
+    /// Further files that are kept for runs, since a pass empties as many as it has filled, but only at its end.
+    kept_for_runs: i64,
+    /// When that is one fewer.
+    keeping_until: BootTime,
 }
 
 impl Space {
@@ -138,10 +146,50 @@ impl Space {
     }
 
     fn surplus_max(&self, log: &Log) -> i64 {
-        if self.is_hurried(log) || log.now < self.hoarding_until { HURRY_RECYCLED } else { 0 }
+        self.kept_for_runs
+            + if self.is_hurried(log) || log.now < self.hoarding_until { HURRY_RECYCLED } else { 0 }
+    }
+
+    /// The spares that the journal can do without.
+    fn idle_spares(&self, log: &Log) -> u64 {
+        (self.ready_segments(log) - i64::from(log.config.reserve_segments + 1)).max(0) as u64
+    }
+
+    /// How much the store can grow.
+    fn unused_bytes(&self, log: &Log) -> u64 {
+        self.capacity(log).1.saturating_sub(self.disk_bytes(log))
+    }
+
+    /// What runs can take.
+    pub(crate) fn free_bytes(&self, log: &Log) -> u64 {
+        self.unused_bytes(log).saturating_add(self.idle_spares(log) * u64::from(log.config.segment_bytes))
+    }
+
+    /// The name under which a run's file is written, and whether that is a spare's. `None` if the journal needs the room.
+    pub(crate) fn file_for_run(&mut self, log: &mut Log, stem: Stem) -> Option<(FileName, bool)> {
+        let config = &log.config;
+        let kept_max = 2 * config.sort_bytes / u64::from(config.segment_bytes);
+        let is_full_size = stem.capacity == config.segment_bytes;
+        if is_full_size {
+            self.kept_for_runs = (self.kept_for_runs + 1).min(kept_max as i64);
+            self.keeping_until = log.now + YOUTHS_OF_KEEPING * config.youth;
+        }
+        if is_full_size
+            && self.idle_spares(log) > 0
+            && let Some(spare) = self.take_spare()
+        {
+            return Some((Name::Spare(spare.number).file(), true));
+        }
+        let leaves_room =
+            self.unused_bytes(log) >= u64::from(stem.capacity) + 2 * u64::from(log.config.segment_bytes);
+        leaves_room.then(|| (Name::Draft(log.random()).file(), false))
     }
 
     pub(crate) fn tend(&mut self, log: &mut Log, activity: Activity) {
+        if self.kept_for_runs > 0 && log.now >= self.keeping_until && !activity.is_disk_needed {
+            self.kept_for_runs = (self.kept_for_runs - 1).min(self.surplus(log).max(0));
+            self.keeping_until = log.now + log.config.youth / RETURNED_A_YOUTH;
+        }
         self.retire_and_index(log, activity);
         // The last spare stays one, as it can still be traded for room for an overlong record.
         if self.unbound.len() + 1 < self.spares.len() && !log.segments.contains_key(&log.upcoming()) {
@@ -173,6 +221,7 @@ impl Space {
                     segment.unwritten_index = None
                 }
                 Phase::Sealed if now < segment.index_at => {}
+                Phase::Sealed if now < segment.sorting_until && segment.index_bytes > 0 => {}
                 Phase::Sealed if may_index && segment.unwritten_index.is_some() => unindexed.push(id),
                 _ => {}
             }
@@ -341,24 +390,37 @@ impl Space {
     fn write_index(&mut self, log: &mut Log, id: SegmentId) {
         let draft = log.random();
         let file = Name::Draft(draft).file();
-        let segment = log.segment(id);
+        let (now, segment) = (log.now, log.segment(id));
         segment.pins += 1;
-        let data = segment.unwritten_index.clone().unwrap_or_default();
+        let is_stub = now < segment.sorting_until;
+        let stub = is_stub.then(|| index::stub(segment.stem, segment.file_bytes, segment.last_record));
+        let stub_bytes = stub.as_ref().map(|stub| stub.len() as u64);
+        let data = stub.or(segment.unwritten_index.clone()).unwrap_or_default();
         let ops = vec![
             Op::Create { file: file.clone(), bytes: 0, prewrite: false },
             Op::Write { file: file.clone(), offset: 0, data },
             Op::Sync { file: file.clone() },
             Op::Rename { file, to: segment.index_file() },
         ];
-        log.submit(Lane::Bulk, Job::WriteIndex { segment: id, draft }, ops);
+        log.submit(Lane::Bulk, Job::WriteIndex { segment: id, draft, stub_bytes }, ops);
     }
 
     /// An index only speeds up opening, so a failure is no reason to stop.
-    pub(crate) fn index_written(&mut self, log: &mut Log, id: SegmentId, draft: u64, outcome: Outcome) {
+    pub(crate) fn index_written(
+        &mut self,
+        log: &mut Log,
+        id: SegmentId,
+        draft: u64,
+        stub_bytes: Option<u64>,
+        outcome: Outcome,
+    ) {
         let segment = log.segment(id);
         segment.pins -= 1;
         match outcome {
-            Ok(_) => segment.index_bytes = segment.unwritten_index.take().map_or(0, |data| data.len() as u64),
+            Ok(_) => {
+                let whole = || segment.unwritten_index.take().map_or(0, |data| data.len() as u64);
+                segment.index_bytes = stub_bytes.unwrap_or_else(whole);
+            }
             Err(error) => {
                 tracing::warn!(%error, "an index stays unwritten for now");
                 self.index_retry_at = log.now + 10 * RETRY_PAUSE;

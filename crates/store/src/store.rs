@@ -13,11 +13,11 @@ use crate::commit::Writer;
 use crate::disk::{Disk, Outcome};
 use crate::erase::Eraser;
 use crate::error::OpenError;
-use crate::gather::{Gatherer, Groups};
 use crate::log::{Event, Job, Log};
 use crate::read::{Prefetch, ReadLoad, Reads, Urgency};
 use crate::recover::{Found, Recovery, recover};
 use crate::segment::Subject;
+use crate::sort::{Contents, Sorter};
 use crate::space::{Activity, Room, Space};
 use crate::witness::Marking;
 use crate::{Config, Location, Mark, SegmentId, SyncPoint, thin};
@@ -29,14 +29,15 @@ pub struct Store {
     writer: Writer,
     eraser: Eraser,
     cleaner: Cleaner,
-    gatherer: Gatherer,
+    sorter: Sorter,
     marking: Marking,
     first_segment: SegmentId,
     opening_mark: Option<Mark>,
 }
 
 impl Store {
-    /// Shows `visit` the label of every intact record, in the order of appending. All of them are durable,
+    /// Shows `visit` the label of every intact record: first the runs', then the journal's in the order of appending.
+    /// All of them are durable,
     /// and count as live until freed. Damage leaves holes in that order, and so can a power loss among
     /// the records that were not durable yet.
     pub fn open(
@@ -48,7 +49,7 @@ impl Store {
         let (mut log, mut space) = (Log::new(disk, config, segments, line), Space::new(spares));
         let first = log.tail.segment();
         space.add_segment(&mut log, first);
-        let (reads, eraser, cleaner, gatherer) = Default::default();
+        let ((reads, eraser, cleaner), sorter) = (Default::default(), Sorter::new(&log));
         let (writer, marking) = (Writer::after(mark), Marking::new(recovery.is_old));
         let mut store = Self {
             log,
@@ -57,7 +58,7 @@ impl Store {
             writer,
             eraser,
             cleaner,
-            gatherer,
+            sorter,
             marking,
             first_segment: first,
             opening_mark: None,
@@ -104,7 +105,7 @@ impl Store {
 
     /// When it wants a turn although no wake comes, if that may be sooner than usual. Ask after [`Self::commit`].
     pub fn due(&self) -> Option<BootTime> {
-        self.gatherer.due().into_iter().chain(self.writer.due()).min()
+        self.sorter.due().into_iter().chain(self.writer.due()).min()
     }
 
     /// Whether a wake will follow.
@@ -282,40 +283,47 @@ impl Store {
         thin::take_thin_segments(&mut self.log, &self.space, records_min)
     }
 
-    /// Does a little gathering. Call it in every turn, before [`Store::poll`], which may then bring a sweep.
-    pub fn gather(&mut self, now: BootTime, index: &impl Groups) {
+    /// Does a little sorting. Call it in every turn, before [`Store::poll`].
+    pub fn sort(&mut self, now: BootTime, contents: &mut impl Contents) {
         self.log.now = now;
-        let moved_before = self.gatherer.moved_bytes();
-        self.gatherer.step(&mut self.log, &self.space, &self.reads, index);
-        self.cleaner.keep_up_with(self.gatherer.moved_bytes() - moved_before);
+        self.sorter.step(&mut self.log, &mut self.space, &self.reads, self.writer.mark(), contents);
     }
 
-    /// Since the store was opened.
-    pub fn gathered_bytes(&self) -> u64 {
-        self.gatherer.moved_bytes()
+    /// Gives up a copy whose original was freed while it was being made, under `secret` if at all.
+    pub fn decline_copy(&mut self, at: Location, secret: Option<Subject>) {
+        match secret {
+            Some(subject) => self.give_up_secret(at, subject),
+            None => self.log.free(at).holds_purged |= self.eraser.is_planned(),
+        }
+    }
+
+    /// Written to runs since the store was opened.
+    pub fn sorted_bytes(&self) -> u64 {
+        self.sorter.written_bytes()
     }
 
     fn tend_files(&mut self) {
         let activity = Activity {
             appended: self.writer.appended(),
             durable: self.writer.durable(),
-            is_disk_needed: self.reads.is_giving_way(&self.log) || self.gatherer.is_at_work(),
+            is_disk_needed: self.reads.is_giving_way(&self.log) || self.sorter.is_at_work(),
         };
         self.space.tend(&mut self.log, activity);
     }
 
     fn complete(&mut self, job: Job, outcome: Outcome) {
-        let Self { log, space, reads, writer, eraser, cleaner, gatherer, .. } = self;
+        let Self { log, space, reads, writer, eraser, cleaner, sorter, .. } = self;
         match job {
             Job::Commit => {
-                writer.awaited_for(log.now).into_iter().for_each(|took| gatherer.note_commit(log, took));
                 writer.committed(log, space, outcome);
                 self.follow_with_mark();
             }
             Job::Read { queue, number } => reads.answer(log, queue, number, outcome),
-            Job::Gather(span) => gatherer.take_in(log, span, outcome),
+            Job::Sort => sorter.job_done(log, space, outcome),
             Job::Bind { segment, spare } => space.bound(log, segment, spare, outcome),
-            Job::WriteIndex { segment, draft } => space.index_written(log, segment, draft, outcome),
+            Job::WriteIndex { segment, draft, stub_bytes } => {
+                space.index_written(log, segment, draft, stub_bytes, outcome)
+            }
             Job::MakeSpare(spare) => space.spare_made(log, spare, outcome),
             Job::Retire { segment, spare } => space.retired(log, segment, spare, outcome),
             Job::Shred(segment) => space.shredded(log, segment, outcome),

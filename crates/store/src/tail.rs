@@ -90,7 +90,7 @@ impl Tail {
     }
 
     pub(crate) fn get(&self, at: Location) -> Option<&[u8]> {
-        let start = (at.segment, at.offset);
+        let start = Some((at.segment, at.offset)).filter(|_| !at.segment.is_of_run())?;
         let (offset, data) = if start >= (self.segment, self.offset) {
             (self.offset, &self.open[..])
         } else {

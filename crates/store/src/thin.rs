@@ -21,6 +21,8 @@ pub(crate) fn take_thin_segments(log: &mut Log, space: &Space, records_min: u64)
     let (now, mut room) = (log.now, u64::from(log.config.segment_bytes));
     let is_thin = |segment: &&mut Segment| {
         segment.phase == Phase::Sealed
+            && !segment.stem.id.is_of_run()
+            && !segment.is_being_sorted
             && !segment.was_thin
             && segment.live_bytes > 0
             && segment.live_bytes * LIVE_SHARE_MAX < segment.file_bytes

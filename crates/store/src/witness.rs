@@ -11,8 +11,8 @@ use bytes::{Buf, BufMut};
 use crate::log::Log;
 use crate::{Location, SegmentId, SyncPoint};
 
-/// A store's unbroken history. A store that is empty or found to be old begins a new one.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+/// A store's unbroken history. A store that is empty or found to be old begins a new one. So does each run.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Line(u64);
 
 impl Line {

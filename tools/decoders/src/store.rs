@@ -76,7 +76,7 @@ pub(crate) mod folder {
                     assert!(read.is_none_or(|read| read == record(token as u8)));
                 }
                 Event::Sweep(swept) => assert!(swept.iter().all(|(_, swept)| *swept == record(swept[0]))),
-                Event::Damaged(_) => {}
+                Event::Damaged(_) | Event::Copied(_) => {}
                 Event::Failed(error) => panic!("{error}"),
             }
         }

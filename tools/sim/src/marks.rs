@@ -60,7 +60,8 @@ const QUICK: &[&str] = &[
     "sim: sync done",
     "sim: sync out of bytes",
     "sim: whole authority wiped",
-    "store: gathering",
+    "store: merging runs",
+    "store: sorting",
     "store: the disk is full",
 ];
 const LONG: &[&str] = &[

@@ -209,6 +209,7 @@ impl Relay {
                     Some((reader, _)) => self.record_arrived(net, reader, token, &record),
                     None => {}
                 },
+                Event::Copied(copies) => self.custody.mail_mut().take_copies(&copies),
                 Event::Sweep(records) => self.custody.sweep(&records),
                 Event::Damaged(segment) => self.damage.note_segment(segment),
                 Event::Failed(why) => self.failure = Some(why),
@@ -436,7 +437,7 @@ impl Node for Relay {
         self.now = now;
         self.apply().fencing().fence_if_stale(net);
         self.pass_on_effects(net);
-        self.custody.mail_mut().gather(now);
+        self.custody.mail_mut().sort(now);
         self.take_store_events(net);
         if self.failure.is_some() {
             return now + TICK;

@@ -23,8 +23,8 @@ const MANY_EDGES: u64 = 110_000;
 /// Three slices. Each job here takes more than that in all.
 const STEPS_AT_ONCE_MAX: u64 = 100_000;
 
-/// Gathering has a bound of its own, and would blur the counts.
-fn without_gathering() -> Rig {
+/// Sorting has a bound of its own, and would blur the counts.
+fn without_sorting() -> Rig {
     Rig::cold(MemoryDisk::new(0), Config { youth: Duration::from_secs(3_600), ..Config::default() })
 }
 
@@ -50,7 +50,7 @@ fn fill(mut rig: Rig, envelopes: impl Iterator<Item = Envelope>) -> Rig {
 }
 
 fn with_long_run() -> Rig {
-    fill(without_gathering(), (1..=BUNDLES).map(|seq| order(EDGE, place(seq))))
+    fill(without_sorting(), (1..=BUNDLES).map(|seq| order(EDGE, place(seq))))
 }
 
 pub(crate) fn hub_edge(number: u64) -> GrantId {
@@ -63,7 +63,7 @@ fn with_hub(runs: u64) -> Rig {
 }
 
 pub(crate) fn with_edges(edges: u64, runs: u64) -> Rig {
-    let mut rig = without_gathering();
+    let mut rig = without_sorting();
     let grant = |number| {
         let [sender, recipient] = [SENDER, EDGE].map(|end| DeviceId([end; 16]).to_bytes());
         let grant = hub_edge(number).to_bytes();
@@ -137,7 +137,7 @@ fn one_frame_of_many_receipts_frees_no_more_at_once_and_a_restart_forgets_none()
 #[test]
 fn a_run_of_many_gaps_between_other_runs_is_freed_without_moving_those_for_each() {
     let spans = |run| (1..=5_000).map(move |half| order(EDGE, Place { run, ..place(2 * half) }));
-    let mut rig = fill(without_gathering(), (6..=8).flat_map(spans));
+    let mut rig = fill(without_sorting(), (6..=8).flat_map(spans));
     let phone = rig.connect(0, EDGE);
     rig.send(phone, acknowledge(EDGE, place(10_000)));
     rig.run(100);
@@ -152,7 +152,7 @@ fn one_expired_header_takes_the_place_of_a_long_run_in_many_steps() {
         let expires_at = Time(NEXT_DAY.0 - u64::from(seq < BUNDLES));
         envelope(EDGE, place(seq), b"order", expires_at)
     };
-    let mut rig = fill(without_gathering(), (1..=BUNDLES).map(bundle));
+    let mut rig = fill(without_sorting(), (1..=BUNDLES).map(bundle));
     rig.start = NEXT_DAY;
     for _ in 0..1_000 {
         rig.run(if (0..3).all(|relay| rig.report(relay).bundles == 1) { 0 } else { 10 });
@@ -187,7 +187,7 @@ fn testimony_reads_the_receipts_of_many_runs_in_many_steps_while_more_come() {
     const RUNS: u64 = 120_000;
     let of_run =
         |run: u64, later: u64| Place { first: 2 * run - 1, run, seq: 2 * run - 1 + later, parent: run - 1 };
-    let mut rig = without_gathering();
+    let mut rig = without_sorting();
     rig.run(200);
     let (sender, phone) = (rig.connect(0, SENDER), rig.connect(0, EDGE));
     // Every 1,000th run keeps its second bundle waiting.
@@ -343,7 +343,7 @@ fn nor_one_that_sends_on_every_edge_and_watches_them_all() {
 }
 
 #[test]
-fn gathering_only_the_start_of_a_mailbox_loses_none_of_it() {
+fn sorting_only_the_start_of_a_mailbox_loses_none_of_it() {
     const BUNDLES: u64 = 80_000;
     // Another mailbox's bundles cut it into small extents.
     let others = |seq: u64| (seq.is_multiple_of(100)).then(|| seq / 10 - 9..=seq / 10).into_iter().flatten();
@@ -407,7 +407,7 @@ fn a_held_edge_is_counted_in_many_steps_while_some_of_it_has_expired() {
         let header = *envelope(EDGE, place(seq), b"order", expiry(seq)).header();
         signed(Header { horizon: expiry(1), ..header })
     };
-    let mut rig = fill(without_gathering(), (1..=BUNDLES + 1).map(bundle));
+    let mut rig = fill(without_sorting(), (1..=BUNDLES + 1).map(bundle));
     rig.authority.order(pb::MeasureKind::SuspendDevice, SENDER);
     rig.start = NEXT_DAY;
     rig.run(60);

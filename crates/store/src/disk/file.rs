@@ -20,12 +20,13 @@ use super::lanes::{JobQueue, Next};
 use super::{Completion, Disk, FileName, JobError, Lane, Op, Outcome, Volume, WitnessFile};
 use crate::{Mark, OpenError};
 
-const THREADS: [(Lane, &str, usize); 5] = [
+const THREADS: [(Lane, &str, usize); 6] = [
     (Lane::Commit, "store-commit", 1),
     (Lane::Prepare, "store-prepare", 1),
     (Lane::PromptRead, "store-prompt", 4),
     (Lane::Read, "store-read", 8),
     (Lane::Bulk, "store-bulk", 2),
+    (Lane::Sort, "store-sort", 1),
 ];
 const BLOCK_BYTES: usize = 4096;
 /// A commit waits behind no more of a wipe than this.
@@ -184,7 +185,7 @@ impl Shared {
                 },
                 Ok,
             );
-            if outcome.as_ref().is_ok_and(|data| !data.is_empty()) {
+            if lane == Lane::Sort || outcome.as_ref().is_ok_and(|data| !data.is_empty()) {
                 tidy_at.get_or_insert_with(|| Instant::now() + TIDY_DELAY);
             }
             unannounced += usize::from(done.send(Completion { job, outcome }).is_ok());
@@ -320,6 +321,7 @@ impl Runner<'_> {
                 return self.apply(&Op::Remove { file: file.clone() });
             }
             Op::SyncFolder => File::open(self.folder)?.sync_all()?,
+            Op::Work(work) => work.run(),
         }
         Ok(Bytes::new())
     }

@@ -14,6 +14,7 @@ mod volatile;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "not logic")]
 mod witness_file;
 
+use std::cell::Cell;
 use std::io;
 
 use bytes::Bytes;
@@ -25,7 +26,6 @@ pub use witness_file::WitnessFile;
 use crate::Mark;
 use crate::format::name::FileName;
 
-#[derive(Debug, Clone)]
 pub enum Op {
     /// Makes a file that reads as `bytes` zeros and has its space set aside, or leaves none.
     /// `prewrite` spends bandwidth now to make later syncs cheaper.
@@ -72,6 +72,20 @@ pub enum Op {
     },
     /// Makes all names durable.
     SyncFolder,
+    Work(Work),
+}
+
+/// A computation that would take the store's owner too long. It touches no file.
+pub struct Work(Cell<Option<Box<dyn FnOnce() + Send>>>);
+
+impl Work {
+    pub(crate) fn new(work: impl FnOnce() + Send + 'static) -> Self {
+        Self(Cell::new(Some(Box::new(work))))
+    }
+
+    fn run(&self) {
+        self.0.take().into_iter().for_each(|work| work());
+    }
 }
 
 /// A job never waits for one in another lane. Jobs complete in any order.
@@ -84,6 +98,7 @@ pub enum Lane {
     PromptRead,
     Read,
     Bulk,
+    Sort,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -105,6 +120,7 @@ impl JobError {
             Op::Wipe { file, .. } => format!("wipe {file}"),
             Op::Remove { file } | Op::Shred { file } => format!("remove {file}"),
             Op::SyncFolder => "sync the folder".into(),
+            Op::Work(_) => "compute".into(),
         };
         Self { action, syncing: matches!(op, Op::Sync { .. } | Op::SyncFolder), source }
     }

@@ -89,6 +89,7 @@ impl Folder {
                 self.remove(file);
             }
             Op::SyncFolder => self.unsynced.clear(),
+            Op::Work(work) => work.run(),
         }
         Ok(Bytes::new())
     }

@@ -1,51 +1,81 @@
-//! An index lists a sealed segment's records, so that opening need not read the segment. Each entry is
-//! three little-endian `u32` (offset, length, label length) and the label. Two `u64` follow the last:
-//! the length of the segment's file, and the CRC-64 of all before it, xor the salt.
+//! An index lists a sealed segment's records, so that opening need not read the segment. Each entry is three varints
+//! (the gap since the last record, length, label length) and the label. Two little-endian `u64` follow the last: the
+//! length of the segment's file with the flags below, and the CRC-64 of all before it, xor the salt.
 
 use bytes::{Buf, BufMut, Bytes};
+use prost::{decode_length_delimiter, encode_length_delimiter};
 
 use super::name::Stem;
 use crate::Location;
 
+/// Format 1 lacks it, and has three little-endian `u32` for the varints, of which the first is the offset.
+const HAS_VARINTS: u64 = 1 << 63;
+/// It has only the last record's entry, with no label. That exposes a segment that is missing or has lost its end.
+const IS_STUB: u64 = 1 << 62;
+
 #[derive(Default)]
-pub(crate) struct Builder(Vec<u8>);
+pub(crate) struct Builder {
+    data: Vec<u8>,
+    end: u64,
+}
 
 impl Builder {
     /// The label is the first `label_bytes` of `parts`.
     pub(crate) fn push(&mut self, at: Location, mut label_bytes: usize, parts: &[&[u8]]) {
-        for field in [at.offset, at.bytes, label_bytes as u32] {
-            self.0.put_u32_le(field);
+        let gap = u64::from(at.offset) - std::mem::replace(&mut self.end, at.end());
+        for field in [gap as usize, at.bytes as usize, label_bytes] {
+            encode_length_delimiter(field, &mut self.data).expect("a vector grows");
         }
         for part in parts {
             let part = &part[..part.len().min(label_bytes)];
-            self.0.put_slice(part);
+            self.data.put_slice(part);
             label_bytes -= part.len();
         }
     }
 
     pub(crate) fn finish(mut self, stem: Stem, file_bytes: u64) -> Bytes {
-        self.0.put_u64_le(file_bytes);
-        self.0.put_u64_le(crc_fast::crc64_nvme(&self.0) ^ stem.salt);
-        self.0.into()
+        self.data.put_u64_le(file_bytes | HAS_VARINTS);
+        self.data.put_u64_le(crc_fast::crc64_nvme(&self.data) ^ stem.salt);
+        self.data.into()
     }
+}
+
+pub(crate) fn stub(stem: Stem, file_bytes: u64, last: Option<Location>) -> Bytes {
+    let mut index = Builder::default();
+    last.into_iter().for_each(|at| index.push(at, 0, &[]));
+    index.finish(stem, file_bytes | IS_STUB)
 }
 
 /// Yields each record's location and label.
 pub(crate) struct Index<'a> {
     pub file_bytes: u64,
+    pub is_stub: bool,
+    has_varints: bool,
     stem: Stem,
     entries: &'a [u8],
+    end: u64,
 }
 
 impl<'a> Index<'a> {
     pub(crate) fn read(data: &'a [u8], stem: Stem) -> Option<Self> {
         let (checked, checksum) = data.split_last_chunk()?;
-        let (entries, file_bytes) = checked.split_last_chunk()?;
+        let (entries, flagged) = checked.split_last_chunk()?;
+        let flagged = u64::from_le_bytes(*flagged);
         (crc_fast::crc64_nvme(checked) ^ stem.salt == u64::from_le_bytes(*checksum)).then_some(Self {
-            file_bytes: u64::from_le_bytes(*file_bytes),
+            file_bytes: flagged & !(HAS_VARINTS | IS_STUB),
+            is_stub: flagged & IS_STUB != 0,
+            has_varints: flagged & HAS_VARINTS != 0,
             stem,
             entries,
+            end: 0,
         })
+    }
+
+    fn field(&mut self) -> Option<u32> {
+        match self.has_varints {
+            true => decode_length_delimiter(&mut self.entries).ok()?.try_into().ok(),
+            false => self.entries.try_get_u32_le().ok(),
+        }
     }
 }
 
@@ -53,9 +83,10 @@ impl<'a> Iterator for Index<'a> {
     type Item = (Location, &'a [u8]);
 
     fn next(&mut self) -> Option<Self::Item> {
-        let mut field = || self.entries.try_get_u32_le().ok();
-        let at = Location { segment: self.stem.id, offset: field()?, bytes: field()? };
-        let label_bytes = field()? as usize;
+        let offset = u64::from(self.field()?) + if self.has_varints { self.end } else { 0 };
+        let at = Location { segment: self.stem.id, offset: offset.try_into().ok()?, bytes: self.field()? };
+        let label_bytes = self.field()? as usize;
+        self.end = at.end();
         Some((at, self.entries.split_off(..label_bytes)?))
     }
 }

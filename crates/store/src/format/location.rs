@@ -1,11 +1,28 @@
 use crate::format::record::HEADER_BYTES;
 
-/// Segments are numbered in the order of writing.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+/// The journal's segments are numbered in the order of writing, and so are the files of runs.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SegmentId(pub(crate) u32);
 
-/// Where a record lies. Later records compare greater.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+impl SegmentId {
+    pub(crate) const FIRST_OF_RUNS: Self = Self(3_000_000_000);
+
+    /// Either kind must have numbers left for the files to come.
+    pub(crate) fn parse(text: &str) -> Option<Self> {
+        text.parse().ok().filter(|it| matches!(it, ..2_500_000_000 | 3_000_000_000..3_800_000_000)).map(Self)
+    }
+
+    pub fn is_of_run(self) -> bool {
+        self >= Self::FIRST_OF_RUNS
+    }
+
+    pub(crate) fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
+/// Where a record lies. In the journal, later records compare greater.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Location {
     pub(crate) segment: SegmentId,
     pub(crate) offset: u32,

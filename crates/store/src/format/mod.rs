@@ -5,5 +5,5 @@ pub(crate) mod location;
 pub(crate) mod name;
 pub(crate) mod record;
 
-/// The store refuses a folder of any other version.
-pub(crate) const VERSION: u32 = 1;
+/// The store refuses a folder of a later version. Format 1 had no runs, and other indexes.
+pub(crate) const VERSION: u32 = 2;

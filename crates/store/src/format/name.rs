@@ -9,7 +9,7 @@ pub type FileName = Arc<str>;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Stem {
     pub id: SegmentId,
-    /// Secret and random, though segments of one line share its upper half. It seeds the checks, so that
+    /// Secret and random, though the files of one line or run share its upper half. It seeds the checks, so that
     /// neither what a recycled file held before nor bytes chosen by a user can pass for a record.
     pub salt: u64,
     /// The length of the file before its first record, which exposes a cut-off end.
@@ -46,8 +46,7 @@ impl Name {
         let stem = || {
             let mut fields = base.split('-');
             Some(Stem {
-                // The upper half of the numbers is left for the segments to come.
-                id: SegmentId(fields.next()?.parse::<i32>().ok()?.cast_unsigned()),
+                id: SegmentId::parse(fields.next()?)?,
                 salt: hex(fields.next()?)?,
                 capacity: fields.next()?.parse().ok()?,
             })

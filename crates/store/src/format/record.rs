@@ -70,7 +70,13 @@ impl Header {
 
 /// The record at the start of `data`, if it is intact.
 pub(crate) fn read(data: &[u8], salt: u64, offset: u32) -> Option<&[u8]> {
-    Header::read(data, salt, offset)?.body(data)
+    read_labelled(data, salt, offset).map(|(_, record)| record)
+}
+
+/// Like [`read`], with the length of its label.
+pub(crate) fn read_labelled(data: &[u8], salt: u64, offset: u32) -> Option<(u32, &[u8])> {
+    let header = Header::read(data, salt, offset)?;
+    Some((header.label_bytes, header.body(data)?))
 }
 
 pub(crate) struct Frame {

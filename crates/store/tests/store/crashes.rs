@@ -49,7 +49,7 @@ fn crash_repeatedly(seed: u64) -> (u64, u64, String) {
     let (mut safe, mut next_key, mut moved, mut torn) = (BTreeSet::new(), 0, 0, 0);
     for _ in 0..8 {
         let mut owner = Owner::on(&disk);
-        owner.gathers = seed % 2 == 1;
+        owner.sorts = seed % 2 == 1;
         assert_eq!(owner.recovery.damaged, 0, "seed {seed}: a crash is no damage");
         let missing: Vec<_> = safe.iter().filter(|key| !owner.held.contains_key(key)).collect();
         assert!(missing.is_empty(), "seed {seed}: durable records {missing:?} are gone");

@@ -6,14 +6,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use postern_store::{Config, FileDisk, Subject, ThreadHooks};
+use postern_store::{Config, FileDisk, ThreadHooks};
 use tempfile::TempDir;
 
-use crate::owner::{LABEL_BYTES, Owner, contents};
+use crate::owner::{LABEL_BYTES, Owner, STOLEN, contents, subject};
 
 const RECORD_BYTES: usize = 500;
-const STOLEN: Subject = Subject(1);
-const OTHER: Subject = Subject(2);
 
 struct Site {
     folder: TempDir,
@@ -89,10 +87,6 @@ impl Site {
         self.pass(Duration::from_secs(1));
         assert_eq!((self.owner().lost.len(), self.owner().recovery.damaged), (0, 0));
     }
-}
-
-fn subject(key: u64) -> Subject {
-    if key % 50 == 7 { STOLEN } else { OTHER }
 }
 
 /// Leaves stolen records in removed files, in spares, behind ends, among living records and in the open segment.

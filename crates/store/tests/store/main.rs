@@ -4,7 +4,7 @@ mod crashes;
 mod damage;
 mod erasure;
 mod files;
-mod gathering;
 mod owner;
 mod rush;
+mod sorting;
 mod space;

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use postern_store::{
-    Config, Disk, Event, GroupId, Groups, Location, MemoryDisk, Recovery, Room, Store, SyncPoint, Urgency,
+    Abridge, Config, Contents, Copied, Disk, Event, Location, MemoryDisk, Recovery, Room, Store, Subject,
+    SyncPoint, Urgency,
 };
 use postern_wire::BootTime;
 
@@ -20,25 +21,42 @@ pub(crate) fn contents(key: u64, bytes: usize) -> Vec<u8> {
     key.to_le_bytes().into_iter().chain(filler).collect()
 }
 
+pub(crate) const STOLEN: Subject = Subject(1);
+
+pub(crate) fn subject(key: u64) -> Subject {
+    if key % 50 == 7 { STOLEN } else { Subject(2) }
+}
+
 fn key_of(record: &[u8]) -> u64 {
     u64::from_le_bytes(*record.first_chunk().unwrap())
 }
 
-struct Index<'a>(&'a BTreeMap<u64, Location>, &'a Cell<u64>);
+/// With the group and the key that the walk has come to.
+struct Index<'a>(&'a BTreeMap<u64, Location>, &'a mut (u64, u64), &'a Cell<u64>);
 
-impl Groups for Index<'_> {
-    fn all(&self) -> Vec<GroupId> {
-        (0..GROUPS as u8).map(|group| GroupId { is_shared: false, name: [group; _] }).collect()
+impl Contents for Index<'_> {
+    const ABRIDGE: Abridge = |_, label, out| out.extend(label);
+
+    fn rewind(&mut self) {
+        *self.1 = (0, 0);
     }
 
-    fn records(&self, GroupId { name: [group, ..], .. }: GroupId) -> impl Iterator<Item = Location> {
-        let own = self.0.iter().filter(move |(key, _)| *key % GROUPS == u64::from(group));
-        own.map(|(_, at)| *at).inspect(|_| self.1.update(|looks| looks + 1))
+    fn walk(&mut self, mut take: impl FnMut(Location) -> bool) -> bool {
+        let (group, from) = *self.1;
+        for (key, at) in self.0.range(from..).filter(|(key, _)| *key % GROUPS == group) {
+            self.2.update(|looks| looks + 1);
+            if take(*at) {
+                *self.1 = (group, key + 1);
+                return false;
+            }
+        }
+        *self.1 = (group + 1, 0);
+        group + 1 >= GROUPS
     }
 }
 
 pub(crate) struct Owner {
-    pub gathers: bool,
+    pub sorts: bool,
     pub store: Store,
     pub recovery: Recovery,
     pub held: BTreeMap<u64, Location>,
@@ -46,8 +64,9 @@ pub(crate) struct Owner {
     pub lost: BTreeSet<u64>,
     pub damage_events: u64,
     pub moved_bytes: u64,
-    /// At records in the index, by gathering.
+    /// At records in the index, by sorting.
     pub looks: Cell<u64>,
+    walked: (u64, u64),
     pub failure: Option<String>,
     pub reads: BTreeMap<u64, usize>,
     pub now: BootTime,
@@ -58,7 +77,8 @@ impl Owner {
         let (mut held, mut superseded, mut last) = (BTreeMap::new(), Vec::new(), None);
         let (mut store, recovery) = Store::open(Box::new(disk), config.clone(), |at, label| {
             assert_eq!(label.len(), LABEL_BYTES);
-            assert!(last.replace(at) < Some(at), "records come in the order of appending");
+            let rank = (!at.segment().is_of_run(), at);
+            assert!(last.replace(rank) < Some(rank), "runs come first, and then the order of appending");
             superseded.extend(held.insert(key_of(label), at));
         })
         .unwrap();
@@ -66,7 +86,7 @@ impl Owner {
         let (lost, reads) = Default::default();
         let now = BootTime(Duration::from_secs(1000));
         let mut owner = Self {
-            gathers: false,
+            sorts: false,
             store,
             recovery,
             held,
@@ -74,6 +94,7 @@ impl Owner {
             damage_events: 0,
             moved_bytes: 0,
             looks: Cell::new(0),
+            walked: (0, 0),
             failure: None,
             reads,
             now,
@@ -138,8 +159,8 @@ impl Owner {
     }
 
     pub(crate) fn turn(&mut self) {
-        if self.gathers {
-            self.store.gather(self.now, &Index(&self.held, &self.looks));
+        if self.sorts {
+            self.store.sort(self.now, &mut Index(&self.held, &mut self.walked, &self.looks));
         }
         while let Some(event) = self.store.poll(self.now) {
             match event {
@@ -151,6 +172,7 @@ impl Owner {
                     }
                 }
                 Event::Sweep(records) => records.iter().for_each(|(at, record)| self.keep(*at, record)),
+                Event::Copied(copies) => copies.iter().for_each(|copy| self.take_copy(copy)),
                 Event::Damaged(segment) => {
                     self.damage_events += 1;
                     for (key, at) in self.held.extract_if(.., |_, at| at.segment() == segment) {
@@ -164,12 +186,20 @@ impl Owner {
         self.store.commit();
     }
 
+    fn take_copy(&mut self, copy: &Copied) {
+        let key = key_of(&copy.label);
+        match self.held.get_mut(&key).filter(|at| **at == copy.from) {
+            Some(at) => self.store.give_up_secret(std::mem::replace(at, copy.to), subject(key)),
+            None => self.store.decline_copy(copy.to, Some(subject(key))),
+        }
+    }
+
     fn keep(&mut self, at: Location, record: &[u8]) {
         let key = key_of(record);
         assert_eq!(record, contents(key, at.bytes() as usize));
         if self.held.get(&key) == Some(&at) {
             self.held.insert(key, self.store.append(LABEL_BYTES, &[record]));
-            self.store.free(at);
+            self.store.free_secret(at, subject(key));
             self.moved_bytes += record.len() as u64;
         }
     }

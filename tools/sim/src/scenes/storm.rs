@@ -25,9 +25,9 @@ struct Cast {
 
 pub(crate) fn play(world: &mut World) -> Option<()> {
     let mix = Mix::draw(&mut world.dice, crate::faults::ALL);
-    // A gathered backlog would not overload the disk.
+    // A sorted backlog would not overload the disk.
     world.mix =
-        Mix { relays: [1; 3], gathers: false, long_bodies: 0, disk_delay: 200, scheduling_delay: 200, ..mix };
+        Mix { relays: [1; 3], sorts: false, long_bodies: 0, disk_delay: 200, scheduling_delay: 200, ..mix };
     found(world);
     await_cluster(world)?;
     let cast = enrol(world)?;

@@ -16,7 +16,7 @@ pub(crate) struct Mix {
     pub(crate) edges: usize,
     pub(crate) drifts: bool,
     /// Whether relays bring each mailbox's records together.
-    pub(crate) gathers: bool,
+    pub(crate) sorts: bool,
     /// A tiny store goes through all its work in a few bundles, but turns an upload of megabytes away.
     pub(crate) has_tiny_stores: bool,
     /// The longest that one disk operation takes, and that a process waits for a core.
@@ -52,7 +52,7 @@ impl Mix {
             phones,
             edges: dice.within(2..2 * phones as u64 + 1) as usize,
             drifts: dice.percent(60),
-            gathers: true,
+            sorts: true,
             has_tiny_stores: true,
             disk_delay: dice.spread(100..30 * MS),
             scheduling_delay: dice.spread(20..10 * MS),

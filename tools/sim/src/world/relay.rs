@@ -128,7 +128,7 @@ impl World {
         let helpers =
             Box::new(Helpers { key: self.hosts[host].key.clone(), entropy: luck, checks: Vec::new() });
         let store = if self.mix.has_tiny_stores { Config::tiny() } else { Config::default() };
-        let store = if self.mix.gathers { store } else { Config { extent_bytes: 0, ..store } };
+        let store = if self.mix.sorts { store } else { Config { sort_bytes: 0, ..store } };
         let relay = self.relay(host);
         let identity = Identity::from_invite(&relay.invite, key).expect("the authority gave a sound invite");
         let (disk, timer) = (Box::new(relay.disk.clone()), Box::new(relay.timer.clone()));

@@ -1,7 +1,7 @@
 //! Bodies that are kept apart from their envelopes: those with several chunks or several recipients.
 
 use std::collections::BTreeMap;
-use std::ops::Bound::{Excluded, Unbounded};
+use std::ops::Bound::{Excluded, Included};
 use std::time::Duration;
 
 use postern_store::{Location, Store};
@@ -10,6 +10,7 @@ use postern_wire::limits::{
 };
 use postern_wire::{BootTime, BundleId, DeviceId, IdMap, Partition};
 use slab::Slab;
+use smallvec::SmallVec;
 
 use super::Free;
 use super::record::{self, BodyKey};
@@ -21,20 +22,21 @@ const UNCLAIMED_TIME_MAX: Duration = Duration::from_secs(30);
 
 pub(crate) struct Body {
     pub(crate) key: BodyKey,
-    pub(crate) chunks: Vec<Location>,
+    pub(crate) chunks: SmallVec<[Location; 1]>,
     pub(crate) bytes: u32,
-    envelopes: u32,
+    /// How many envelopes of each partition name it, in the order of the partitions.
+    claims: SmallVec<[(Partition, u32); 2]>,
 }
 
 impl Body {
     /// An envelope names it, and so it is complete.
     pub(crate) fn is_claimed(&self) -> bool {
-        self.envelopes > 0
+        !self.claims.is_empty()
     }
 
     /// Only the last chunk of a body is short.
     pub(crate) fn can_grow(&self) -> bool {
-        self.envelopes == 0
+        !self.is_claimed()
             && self.chunks.len() < CHUNKS_MAX
             && self.bytes as usize == self.chunks.len() * CHUNK_BYTES
     }
@@ -67,8 +69,6 @@ pub(crate) struct Bodies {
     by_key: BTreeMap<BodyKey, usize>,
     loose: BTreeMap<usize, Wait>,
     loose_chunks: IdMap<DeviceId, usize>,
-    /// How many envelopes of each partition name each body.
-    claims: BTreeMap<(usize, Partition), u32>,
     /// What the partitions' totals count more than once, since several of them name one body.
     repeated_bytes: u64,
     pub(super) accounts: Accounts,
@@ -83,19 +83,14 @@ impl Bodies {
         &self.all[index]
     }
 
-    pub(super) fn senders(&self) -> impl Iterator<Item = DeviceId> {
-        let next = |sender: &DeviceId| {
-            let later = self.by_key.range((Excluded((*sender, BundleId([u8::MAX; _]))), Unbounded));
-            later.map(|((sender, _), _)| *sender).next()
-        };
-        std::iter::successors(self.by_key.keys().next().map(|(sender, _)| *sender), next)
-    }
-
-    /// The records of a sender's bodies that have one chunk and are not loose.
-    pub(super) fn small_of(&self, sender: DeviceId) -> impl Iterator<Item = Location> {
-        let own = self.by_key.range((sender, BundleId([0; _]))..=(sender, BundleId([u8::MAX; _])));
-        let bodies = own.map(|(_, index)| &self.all[*index]);
-        bodies.filter(|body| body.envelopes > 0 && body.chunks.len() == 1).map(|body| body.chunks[0])
+    pub(super) fn of_sender_after(
+        &self,
+        sender: DeviceId,
+        last: Option<BundleId>,
+    ) -> impl Iterator<Item = &Body> {
+        let start = last.map_or(Included((sender, BundleId([0; _]))), |last| Excluded((sender, last)));
+        let own = self.by_key.range((start, Included((sender, BundleId([u8::MAX; _])))));
+        counted(own).map(|(_, index)| &self.all[*index])
     }
 
     pub(crate) fn chunk(&self, key: &BodyKey, chunk: u32) -> Option<Location> {
@@ -167,7 +162,7 @@ impl Bodies {
     }
 
     fn attach(&mut self, key: BodyKey, at: Location, wait: Wait) {
-        let empty = || Body { key, chunks: Vec::with_capacity(1), bytes: 0, envelopes: 0 };
+        let empty = || Body { key, chunks: SmallVec::new(), bytes: 0, claims: SmallVec::new() };
         let index = *self.by_key.entry(key).or_insert_with(|| self.all.insert(empty()));
         self.accounts.charge(key.0, at);
         self.all[index].chunks.push(at);
@@ -189,13 +184,21 @@ impl Bodies {
 
     /// Counts one more envelope that names the body. Returns the bytes by which that makes the partition larger.
     pub(super) fn claim(&mut self, index: usize, partition: Partition) -> u64 {
-        self.unloose(index);
-        let (body, claims) = (&mut self.all[index], self.claims.entry((index, partition)).or_default());
-        let added = if *claims == 0 { u64::from(body.bytes) } else { 0 };
-        self.repeated_bytes += if body.envelopes > 0 { added } else { 0 };
-        *claims += 1;
-        body.envelopes += 1;
-        added
+        if !self.all[index].is_claimed() {
+            self.unloose(index);
+        }
+        let body = &mut self.all[index];
+        match body.claims.binary_search_by_key(&partition, |(partition, _)| *partition) {
+            Ok(known) => {
+                body.claims[known].1 += 1;
+                0
+            }
+            Err(place) => {
+                self.repeated_bytes += if body.is_claimed() { u64::from(body.bytes) } else { 0 };
+                body.claims.insert(place, (partition, 1));
+                body.bytes.into()
+            }
+        }
     }
 
     /// Returns the bytes by which that makes the partition smaller.
@@ -206,16 +209,16 @@ impl Bodies {
         index: usize,
         partition: Partition,
     ) -> u64 {
-        let claims = self.claims.get_mut(&(index, partition)).expect("a release follows a claim");
         let body = &mut self.all[index];
-        *claims -= 1;
-        body.envelopes -= 1;
-        if *claims > 0 {
+        let known = body.claims.binary_search_by_key(&partition, |(partition, _)| *partition);
+        let known = known.expect("a release follows a claim");
+        body.claims[known].1 -= 1;
+        if body.claims[known].1 > 0 {
             return 0;
         }
-        self.claims.remove(&(index, partition));
+        body.claims.remove(known);
         let bytes = u64::from(body.bytes);
-        if body.envelopes == 0 {
+        if !body.is_claimed() {
             self.discard(store, free, index);
         } else {
             self.repeated_bytes -= bytes;

@@ -219,12 +219,6 @@ impl Directory {
         copy(self.devices.get(&device).map_or(&[], |device| &device.outgoing))
     }
 
-    /// The incoming edges on which something waits.
-    pub(crate) fn waiting_for(&self, device: DeviceId) -> impl Iterator<Item = (GrantId, &Queue)> {
-        let queues = self.incoming(device).iter().filter_map(|grant| Some((*grant, self.queue(*grant)?)));
-        queues.filter(|(_, queue)| queue.bundles > 0)
-    }
-
     pub(crate) fn edges_of(&self, device: DeviceId) -> impl Iterator<Item = &Edge> {
         let grants = self
             .devices

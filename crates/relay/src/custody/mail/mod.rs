@@ -1,5 +1,6 @@
 //! The bundles and receipts that a relay holds, indexed by the grants and cards that they belong to.
 
+mod abridged;
 mod acknowledge;
 mod allowance;
 mod bodies;
@@ -7,7 +8,6 @@ mod dates;
 mod directory;
 mod expiry;
 mod freeing;
-mod groups;
 mod letting_go;
 mod open_edge;
 mod queue;
@@ -18,6 +18,7 @@ mod receipt_feed;
 mod receipts;
 mod recovery;
 mod rivals;
+mod sorting;
 mod sweep;
 mod usage;
 mod write_off;
@@ -58,6 +59,7 @@ pub(crate) struct Mail {
     usage: Usage,
     reads: Reads,
     freeing: Freeing,
+    walk: sorting::Walk,
     /// The bundles that wait for [`Redating`].
     dated_back: BTreeSet<(GrantId, Place)>,
 }

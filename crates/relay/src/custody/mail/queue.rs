@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
+use bytes::{Buf, BufMut};
 use postern_store::Location;
 use postern_wire::{ENVELOPE_VERSION, GrantId, Header, Place, Time, TimeBounds, pb};
 use smallvec::{SmallVec, smallvec};
@@ -66,6 +67,21 @@ impl Entry {
     pub(super) fn sending_time(header: &Header, received_at: TimeBounds) -> Time {
         let waited = header.queued_at().filter(|queued_at| received_at.early - *queued_at > PROMPT_ARRIVAL);
         waited.unwrap_or(received_at.early)
+    }
+
+    /// For a run's index: the flags' byte, the three times, and the fingerprint. Stores keep it so.
+    pub(super) fn write(&self, to: &mut Vec<u8>) {
+        to.put_u8((self.packed & FLAGS).to_be_bytes()[0]);
+        [self.expires_s, self.queued_s, self.sent_apart].into_iter().for_each(|time| to.put_u32(time));
+        to.put_slice(&self.fingerprint.0);
+    }
+
+    pub(super) fn read(at: Location, from: &mut &[u8]) -> Option<Self> {
+        let mut from = from.split_off(..17)?;
+        let packed = u32::from_be_bytes([from.get_u8(), 0, 0, 0]) & FLAGS;
+        let [expires_s, queued_s, sent_apart, fingerprint] = std::array::from_fn(|_| from.get_u32());
+        let fingerprint = Fingerprint(fingerprint.to_be_bytes());
+        Some(Self { at, expires_s, queued_s, sent_apart, packed, fingerprint })
     }
 
     pub(crate) fn with_body(self, body: Option<usize>) -> Self {
@@ -189,7 +205,7 @@ impl Span {
         self.may_have_repeats |= entry.may_have_come_before();
         // Doubling would waste up to half of a relay's memory.
         if self.entries.len() == self.entries.capacity() {
-            self.entries.reserve_exact(self.entries.len() / 4 + 2);
+            self.entries.reserve_exact(self.entries.len() / 8 + 2);
         }
         self.entries.push_back(entry);
     }
@@ -432,6 +448,30 @@ impl Queue {
             || self.may_have_forked && (self.spans.len() > FEW_SPANS || self.may_have_branches());
     }
 
+    /// Inserts consecutive entries, the first at `start`. Does nothing, and says so, unless that is behind all that is held.
+    pub(super) fn append(&mut self, start: Place, entries: &[Entry]) -> bool {
+        let Some((first, rest)) = entries.split_first().filter(|_| self.first_from(&start).is_none()) else {
+            return false;
+        };
+        self.insert(start, *first);
+        let span = self.spans.back_mut().expect("an entry was just inserted");
+        if span.entries.capacity() < span.entries.len() + rest.len() {
+            span.entries.reserve_exact(rest.len().max(span.entries.len() / 8));
+        }
+        for entry in rest {
+            self.expiry_due = self.expiry_due.min(entry.expires_by());
+            self.next_expiry_due = self.next_expiry_due.min(entry.expires_by());
+            self.latest_sent_at = self.latest_sent_at.max(entry.sent_at());
+            span.push(*entry);
+        }
+        true
+    }
+
+    /// For a change that leaves their times alone.
+    pub(super) fn entries_mut(&mut self) -> impl Iterator<Item = &mut Entry> {
+        self.spans.iter_mut().flat_map(|span| &mut span.entries)
+    }
+
     /// Removes what a receipt for `place` names: its run, up to there. Removes only the first `count` of those.
     pub(crate) fn remove_through(&mut self, place: Place, mut count: u64, removed: &mut dyn FnMut(Entry)) {
         let first = self.span_from(&Place { seq: 0, ..place });
@@ -531,6 +571,8 @@ impl Queue {
 
     fn insert_span(&mut self, index: usize, span: Span) {
         work::count(index.min(self.spans.len() - index) / SPANS_MOVED_A_STEP);
+        // Nearly every queue has one span, and would be given room for four.
+        self.spans.reserve_exact(usize::from(self.spans.is_empty()));
         self.spans.insert(index, span);
     }
 

@@ -11,7 +11,7 @@ use super::receipts::run_key;
 
 /// Enough of a lineage to tell an accident. Senders check all of it, in receipts.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub(super) struct Fingerprint([u8; 4]);
+pub(super) struct Fingerprint(pub(super) [u8; 4]);
 
 impl From<Lineage> for Fingerprint {
     fn from(Lineage([a, b, c, d, ..]): Lineage) -> Self {

@@ -40,7 +40,7 @@ impl MailWriter<'_> {
 
 impl Mail {
     /// Where the index keeps the location of the record with this label.
-    fn pointer_to(&mut self, label: &Label) -> Option<&mut Location> {
+    pub(super) fn pointer_to(&mut self, label: &Label) -> Option<&mut Location> {
         let edges = &mut self.directory.edges;
         match label {
             Label::Envelope { header, .. } => {

@@ -62,6 +62,10 @@ impl Accounts {
         self.add(sender, cost(at));
     }
 
+    pub(super) fn charge_all(&mut self, sender: DeviceId, records: u64, bytes: u64) {
+        self.add(sender, bytes + records * RECORD_OVERHEAD_BYTES);
+    }
+
     pub(super) fn refund(&mut self, sender: DeviceId, at: Location) {
         self.subtract(sender, cost(at));
     }

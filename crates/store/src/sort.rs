@@ -1,0 +1,284 @@
+//! Copies what waits in the journal into *runs*, where records that are read together lie side by side, and merges runs.
+//!
+//! Either is one *pass*: a walk through the owner's index picks the records, a batch at a time. A disk thread reads them
+//! in the order of the disk, and lays them out in the order of the walk. Each file of a run gets its name only when it
+//! is whole and durable, and only then is the owner told. So a crash can do no more than leave some records twice.
+//!
+//! This file drives and paces a pass, `choice` chooses it, and `batch` is the disk thread's part.
+
+mod batch;
+mod choice;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use postern_wire::BootTime;
+
+use self::batch::{Batch, RunFile};
+use self::choice::{Chooser, Source};
+use crate::disk::{Lane, Op, Outcome};
+use crate::extent::Extent;
+use crate::format::name::{FileName, Name};
+use crate::log::{Event, Job, Log};
+use crate::read::Reads;
+use crate::segment::{Phase, Segment};
+use crate::space::{Room, Space};
+use crate::witness::Line;
+use crate::{Location, Mark, SegmentId};
+
+/// A commit waits behind no more of a run than this.
+const STEP_BYTES: usize = 1 << 20;
+const WALK_PAUSE: Duration = Duration::from_millis(1);
+const GIVING_WAY_PAUSE: Duration = Duration::from_millis(50);
+/// After each job it rests as long as the job took, which leaves others half of any disk. A job that takes longer than
+/// this shows a crowded disk, and the rest grows to at most so many times the job.
+const CROWDED: Duration = Duration::from_millis(20);
+const RESTS_A_JOB_MAX: f64 = 4.0;
+const REST_MAX: Duration = Duration::from_secs(1);
+
+/// Appends what a run's index has in place of a label. It is also given the label before that in the same file, or
+/// nothing. [`crate::Store::open`] shows a file's abridged labels in order and without holes, or else its whole ones.
+pub type Abridge = fn(previous: &[u8], label: &[u8], out: &mut Vec<u8>);
+
+/// The owner's index of the records that belong in runs.
+pub trait Contents {
+    const ABRIDGE: Abridge;
+
+    fn rewind(&mut self);
+
+    /// Offers some more live records, in the order in which they should lie, until `take` says that it has enough.
+    /// Returns whether the walk is over.
+    fn walk(&mut self, take: impl FnMut(Location) -> bool) -> bool;
+}
+
+/// A durable copy of a record that was live a moment ago.
+#[derive(Debug)]
+pub struct Copied {
+    pub from: Location,
+    pub to: Location,
+    pub label: Bytes,
+}
+
+pub(crate) struct Sorter {
+    chooser: Chooser,
+    pass: Option<Pass>,
+    next_file: SegmentId,
+    next_step: BootTime,
+    /// Of the job that is under way. There is never more than one.
+    started_at: Option<BootTime>,
+    written_bytes: u64,
+}
+
+struct Pass {
+    source: Source,
+    /// The files of one run share it.
+    line: Line,
+    batch_bytes: u64,
+    /// As when it began. After another erasure, a batch may hold what that has erased.
+    erasures: u64,
+    is_walked: bool,
+    has_written: bool,
+    batch: Batch,
+    /// Takes in the last read, ahead of the next job.
+    intake: Option<Op>,
+    stage: Stage,
+}
+
+enum Stage {
+    Picking {
+        records: Vec<Location>,
+        bytes: u64,
+    },
+    /// With the read that is under way.
+    Reading(Option<Extent>),
+    LayingOut,
+    Writing {
+        run: RunFile,
+        draft: FileName,
+        is_created: bool,
+        written: usize,
+    },
+}
+
+impl Stage {
+    const PICKING: Self = Self::Picking { records: Vec::new(), bytes: 0 };
+}
+
+impl Sorter {
+    pub(crate) fn new(log: &Log) -> Self {
+        let next_file = log.runs().next_back().map_or(SegmentId::FIRST_OF_RUNS, |last| last.stem.id.next());
+        let (chooser, pass, next_step, started_at, written_bytes) = Default::default();
+        Self { chooser, pass, next_file, next_step, started_at, written_bytes }
+    }
+
+    pub(crate) fn is_at_work(&self) -> bool {
+        self.pass.is_some()
+    }
+
+    pub(crate) fn due(&self) -> Option<BootTime> {
+        (self.pass.is_some() && self.started_at.is_none()).then_some(self.next_step)
+    }
+
+    pub(crate) fn written_bytes(&self) -> u64 {
+        self.written_bytes
+    }
+
+    /// `durable` is the end of the last commit.
+    pub(crate) fn step<C: Contents>(
+        &mut self,
+        log: &mut Log,
+        space: &mut Space,
+        reads: &Reads,
+        durable: Option<Mark>,
+        contents: &mut C,
+    ) {
+        self.chooser.follow_journal(log, durable);
+        if self.started_at.is_some() || log.now < self.next_step {
+            return;
+        }
+        let Some(pass) = &self.pass else { return self.begin(log, space, contents) };
+        let is_amid_file = matches!(pass.stage, Stage::Writing { .. });
+        if !is_amid_file && (space.room(log) == Room::Full || pass.erasures != log.erasures) {
+            self.end(log, false);
+        } else if !is_amid_file && (space.room(log) == Room::Busy || reads.is_giving_way(log)) {
+            self.next_step = log.now + GIVING_WAY_PAUSE;
+        } else {
+            self.advance(log, contents);
+        }
+    }
+
+    fn begin(&mut self, log: &mut Log, space: &Space, contents: &mut impl Contents) {
+        let Some((source, batch_bytes)) = self.chooser.choose(log, space) else { return };
+        contents.rewind();
+        self.pass = Some(Pass {
+            source,
+            line: Line::of(log.random()),
+            batch_bytes,
+            erasures: log.erasures,
+            is_walked: false,
+            has_written: false,
+            batch: Batch::default(),
+            intake: None,
+            stage: Stage::PICKING,
+        });
+    }
+
+    fn end(&mut self, log: &mut Log, is_done: bool) {
+        let Some(pass) = self.pass.take() else { return };
+        self.chooser.note_end(log, &pass.source, is_done);
+        log.submit(Lane::Sort, Job::Discard, vec![pass.batch.begin(Vec::new())]);
+    }
+
+    fn advance<C: Contents>(&mut self, log: &mut Log, contents: &mut C) {
+        let Some(pass) = &mut self.pass else { return };
+        let mut ops = Vec::from_iter(pass.intake.take());
+        match &mut pass.stage {
+            Stage::Picking { .. } if pass.is_walked => return self.end(log, true),
+            Stage::Picking { records, bytes } => {
+                pass.is_walked = contents.walk(|at| {
+                    if pass.source.has(at) {
+                        records.push(at);
+                        *bytes += at.framed_bytes();
+                    }
+                    *bytes >= pass.batch_bytes
+                });
+                if pass.is_walked && !pass.has_written && *bytes < log.config.run_bytes_min {
+                    return self.end(log, true);
+                } else if !pass.is_walked && *bytes < pass.batch_bytes {
+                    return self.next_step = log.now + WALK_PAUSE;
+                }
+                tracing::debug!("sorting");
+                ops.push(pass.batch.begin(std::mem::take(records)));
+                (pass.stage, pass.has_written) = (Stage::Reading(None), true);
+            }
+            Stage::Reading(_) | Stage::LayingOut => {
+                let is_live =
+                    |span: &Extent| log.segments.get(&span.segment).is_some_and(|it| it.live_bytes > 0);
+                if let Some(span) = std::iter::from_fn(|| pass.batch.next_read()).find(is_live) {
+                    let sorting_until = log.now + log.sorting_time;
+                    let segment = log.segment(span.segment);
+                    (segment.pins, segment.sorting_until) = (segment.pins + 1, sorting_until);
+                    segment.is_being_sorted = true;
+                    ops.push(segment.read(span.start, span.bytes()));
+                    pass.stage = Stage::Reading(Some(span));
+                } else {
+                    let (id, salt) = (self.next_file, pass.line.salt(log.random()));
+                    ops.push(pass.batch.lay_out(id, salt, log.config.segment_bytes, C::ABRIDGE));
+                    pass.stage = Stage::LayingOut;
+                }
+            }
+            Stage::Writing { run, draft, is_created, written } => {
+                let (file, bytes) = (|| draft.clone(), run.data.len());
+                if !std::mem::replace(is_created, true) {
+                    ops.push(Op::Create { file: file(), bytes: bytes as u64, prewrite: false });
+                }
+                let (offset, data) =
+                    (*written as u64, run.data.slice(*written..bytes.min(*written + STEP_BYTES)));
+                let seconds = data.len() as f64 / log.config.clean_bytes_per_second.max(1) as f64;
+                (*written, self.next_step) =
+                    (*written + data.len(), log.now + Duration::from_secs_f64(seconds));
+                ops.extend([Op::Write { file: file(), offset, data }, Op::Sync { file: file() }]);
+                if *written == bytes {
+                    ops.extend([Op::Rename { file: file(), to: Name::Log(run.stem).file() }, Op::SyncFolder]);
+                }
+            }
+        }
+        self.started_at = Some(log.now);
+        log.submit(Lane::Sort, Job::Sort, ops);
+    }
+
+    pub(crate) fn job_done(&mut self, log: &mut Log, space: &mut Space, outcome: Outcome) {
+        let took = log.now - self.started_at.take().expect("a job completes once");
+        let rest = took.mul_f64(took.div_duration_f64(CROWDED).clamp(1.0, RESTS_A_JOB_MAX));
+        self.next_step = self.next_step.max(log.now + rest.min(REST_MAX));
+        let pass = self.pass.as_mut().expect("a pass outlasts its jobs");
+        if let Stage::Reading(Some(span)) = pass.stage {
+            log.segment(span.segment).pins -= 1;
+        }
+        match (std::mem::replace(&mut pass.stage, Stage::LayingOut), outcome) {
+            (Stage::Writing { run, draft, .. }, Err(error)) if error.lacks_space() => {
+                log.segments.remove(&run.stem.id);
+                log.submit(Lane::Bulk, Job::Discard, vec![Op::Shred { file: draft }]);
+                self.end(log, false);
+            }
+            (Stage::Writing { .. }, Err(error)) => {
+                log.fail(&error);
+                self.end(log, false);
+            }
+            (Stage::Reading(Some(span)), Err(error)) if error.is_missing() => log.note_damage(span.segment),
+            // Such as a lack of descriptors, which says nothing about the records.
+            (_, Err(error)) => {
+                tracing::error!(%error);
+                self.end(log, false);
+            }
+            (Stage::Reading(Some(span)), Ok(data)) => {
+                pass.intake = Some(pass.batch.take_in(span, log.segment(span.segment).stem.salt, data));
+            }
+            (Stage::LayingOut, Ok(_)) => {
+                let (damaged, run) = pass.batch.take_results();
+                for id in damaged {
+                    if log.segments.contains_key(&id) {
+                        log.note_damage(id);
+                    }
+                }
+                let Some(run) = run else { return pass.stage = Stage::PICKING };
+                let Some((draft, is_created)) = space.file_for_run(log, run.stem) else {
+                    return self.end(log, false);
+                };
+                self.next_file = run.stem.id.next();
+                log.segments.insert(run.stem.id, Segment::new(run.stem, Phase::Open, run.data.len() as u64));
+                pass.stage = Stage::Writing { run, draft, is_created, written: 0 };
+            }
+            (Stage::Writing { run, written, .. }, Ok(_)) if written == run.data.len() => {
+                let segment = log.segment(run.stem.id);
+                run.copies.iter().for_each(|copy| segment.add(copy.to));
+                (segment.phase, segment.unwritten_index) = (Phase::Sealed, Some(run.index));
+                self.written_bytes += segment.live_bytes;
+                log.segment(run.stem.id).is_condemned = pass.erasures != log.erasures;
+                log.emit(Event::Copied(run.copies));
+                log.hasten_chores();
+            }
+            (stage, Ok(_)) => pass.stage = stage,
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! Records on their way through memory. All that takes time here is an [`Op`], for a disk thread.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use bytes::{Bytes, BytesMut};
+
+use super::{Abridge, Copied, STEP_BYTES};
+use crate::disk::{Op, Work};
+use crate::extent::{Extent, Reach, extents};
+use crate::format::index;
+use crate::format::name::Stem;
+use crate::format::record::{self, HEADER_BYTES};
+use crate::{Location, SegmentId};
+
+const REACH: Reach = Reach { gap_bytes: 32 << 10, bytes: STEP_BYTES as u64 };
+/// One search for extents takes no more.
+const RECORDS_AT_ONCE: usize = 1 << 16;
+
+pub(super) struct RunFile {
+    pub stem: Stem,
+    pub data: Bytes,
+    pub index: Bytes,
+    pub copies: Vec<Copied>,
+}
+
+/// The store looks at it only between jobs, so nobody waits for the lock.
+#[derive(Default)]
+pub(super) struct Batch(Arc<Mutex<State>>);
+
+struct Slot {
+    from: Location,
+    /// In the batch's data.
+    start: usize,
+    /// `None` unless it has been read and is intact. Any other record stays where it is.
+    label_bytes: Option<u32>,
+}
+
+#[derive(Default)]
+struct State {
+    /// In the order of the run, and their indexes in the order of the disk.
+    slots: Vec<Slot>,
+    on_disk: Vec<(Location, u32)>,
+    data: Vec<u8>,
+    unread: VecDeque<Extent>,
+    laid_out: usize,
+    damaged: BTreeSet<SegmentId>,
+    file: Option<RunFile>,
+}
+
+impl Batch {
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().expect("nothing panics under this lock")
+    }
+
+    fn op(&self, work: impl FnOnce(&mut State) + Send + 'static) -> Op {
+        let batch = Self(self.0.clone());
+        Op::Work(Work::new(move || work(&mut batch.state())))
+    }
+
+    /// Frees the last batch's memory, and plans the reads of these records.
+    pub(super) fn begin(&self, records: Vec<Location>) -> Op {
+        self.op(move |state| {
+            *state = State::default();
+            state.plan(&records);
+        })
+    }
+
+    pub(super) fn next_read(&self) -> Option<Extent> {
+        self.state().unread.pop_front()
+    }
+
+    pub(super) fn take_in(&self, span: Extent, salt: u64, data: Bytes) -> Op {
+        self.op(move |state| state.take_in(span, salt, &data))
+    }
+
+    pub(super) fn lay_out(&self, id: SegmentId, salt: u64, capacity: u32, abridge: Abridge) -> Op {
+        self.op(move |state| state.file = state.lay_out(Stem { id, salt, capacity }, abridge))
+    }
+
+    /// The segments that were found damaged, and the next file unless all are out.
+    pub(super) fn take_results(&self) -> (BTreeSet<SegmentId>, Option<RunFile>) {
+        let mut state = self.state();
+        (std::mem::take(&mut state.damaged), state.file.take())
+    }
+}
+
+impl State {
+    fn plan(&mut self, records: &[Location]) {
+        let mut end = 0;
+        self.slots.extend(records.iter().map(|&from| {
+            end += from.bytes as usize;
+            Slot { from, start: end - from.bytes as usize, label_bytes: None }
+        }));
+        self.data = vec![0; end];
+        self.on_disk = records.iter().copied().zip(0..).collect();
+        self.on_disk.sort_unstable_by_key(|(at, _)| at.place());
+        let spans = |some: &[(Location, u32)]| extents(some.iter().map(|(at, _)| *at), REACH);
+        self.unread = self.on_disk.chunks(RECORDS_AT_ONCE).flat_map(spans).collect();
+    }
+
+    fn take_in(&mut self, span: Extent, salt: u64, data: &[u8]) {
+        let first = self.on_disk.partition_point(|(at, _)| at.place() < span.place());
+        let inside = self.on_disk[first..].iter().take_while(|(at, _)| at.place() < (span.segment, span.end));
+        for &(at, index) in inside {
+            let slot = &mut self.slots[index as usize];
+            let frame = data.get((u64::from(at.offset) - span.start) as usize..).unwrap_or_default();
+            match record::read_labelled(frame, salt, at.offset) {
+                Some((label_bytes, record)) if record.len() == at.bytes as usize => {
+                    self.data[slot.start..][..record.len()].copy_from_slice(record);
+                    slot.label_bytes = Some(label_bytes);
+                }
+                _ => _ = self.damaged.insert(at.segment),
+            }
+        }
+    }
+
+    /// A file that is nearly full is padded to the size of a spare. Any other is as long as its records.
+    fn lay_out(&mut self, mut stem: Stem, abridge: Abridge) -> Option<RunFile> {
+        let capacity = stem.capacity as usize;
+        let (mut data, mut index) = (BytesMut::with_capacity(capacity), index::Builder::default());
+        let (mut placed, mut previous, mut abridged) = (Vec::new(), &[][..], Vec::new());
+        while let Some(&Slot { from, start, label_bytes }) = self.slots.get(self.laid_out)
+            && (data.is_empty() || data.len() + from.framed_bytes() as usize <= capacity)
+        {
+            self.laid_out += 1;
+            let Some(label_bytes) = label_bytes else { continue };
+            let record = &self.data[start..][..from.bytes as usize];
+            let to = Location { segment: stem.id, offset: data.len() as u32, ..from };
+            record::write(&mut data, stem.salt, to.offset, to.offset, label_bytes, &[record]);
+            let label = &record[..label_bytes as usize];
+            abridged.clear();
+            abridge(std::mem::replace(&mut previous, label), label, &mut abridged);
+            index.push(to, abridged.len(), &[&abridged]);
+            placed.push((from, to, label.len()));
+        }
+        placed.first()?;
+        if data.len() >= capacity - capacity / 32 {
+            data.resize(data.len().max(capacity), 0);
+        }
+        stem.capacity = data.len() as u32;
+        let data = data.freeze();
+        let copied = |(from, to, label_bytes): (Location, Location, usize)| {
+            let start = to.offset as usize + HEADER_BYTES;
+            Copied { from, to, label: data.slice(start..start + label_bytes) }
+        };
+        let copies = placed.into_iter().map(copied).collect();
+        Some(RunFile { stem, index: index.finish(stem, stem.capacity.into()), copies, data })
+    }
+}
