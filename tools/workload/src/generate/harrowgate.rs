@@ -94,9 +94,9 @@ fn incident<'a>(
     rng: &mut StdRng,
 ) -> Script<'a> {
     let mut script = Script::default();
-    // The dead relay's partitions have just gone to others of its zone.
+    // The last relay of the zone is dead, and its partitions have just gone to these.
     for index in 1..=(relays_per_zone / 2).min(3) {
-        let relay = format!("relay:west:{index}");
+        let relay = format!("relay:west:{}", index % (relays_per_zone - 1));
         let again = relay.clone();
         script.at(REVOCATION_AT - 2_000, move |work| work.fault(CutAuthority, &relay));
         script.at(50_000, move |work| work.fault(Heal, &again));

@@ -55,8 +55,8 @@ pub fn generate(recipe: Recipe, dir: &Path, size: Size, seed: u64) -> Result<Wor
         (Recipe::Smoke | Recipe::Chaos, Some(_)) => {
             return Err(WorkloadError::Size("smoke and chaos have a fixed number of relays"));
         }
-        (Recipe::Harrowgate, Some(..3)) => {
-            return Err(WorkloadError::Size("the faults of harrowgate need at least 3 relays a zone"));
+        (Recipe::Harrowgate, Some(..2)) => {
+            return Err(WorkloadError::Size("the faults of harrowgate need at least 2 relays a zone"));
         }
         (_, Some(0 | 1_001..)) => return Err(WorkloadError::Size("a zone must have 1 to 1,000 relays")),
         _ => {}
