@@ -13,6 +13,7 @@ use crate::commit::Writer;
 use crate::disk::{Lane, Op, Outcome};
 use crate::format::record::HEADER_BYTES;
 use crate::log::{Job, Log};
+use crate::read::Reads;
 use crate::segment::{Phase, Residue, Subject};
 use crate::space::Space;
 
@@ -44,12 +45,12 @@ impl Eraser {
         self.starts_at.is_some()
     }
 
-    pub(crate) fn tend(&mut self, log: &mut Log, space: &mut Space, writer: &mut Writer) {
+    pub(crate) fn tend(&mut self, log: &mut Log, space: &mut Space, writer: &mut Writer, reads: &Reads) {
         if self.starts_at.take_if(|at| log.now >= *at).is_some() {
             self.condemn(log, space);
         }
         self.end_dangerous_segment(log, space, writer);
-        space.wipe_spare(log);
+        space.wipe_spare(log, reads.is_giving_way(log));
         self.wipe_end(log);
     }
 

@@ -1,6 +1,9 @@
 //! Opening a folder in whatever state it was left.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use postern_wire::BootTime;
 
 use crate::disk::{Disk, JobError, Lane, Op, Outcome};
 use crate::error::OpenError;
@@ -267,6 +270,10 @@ impl Opener<'_> {
             }
         }
         segment.unwritten_index = Some(index.finish(segment.stem, segment.file_bytes));
+        if end.is_some() {
+            // Opening, in which the time stands at zero, need not wait for that index.
+            segment.index_at = BootTime(Duration::from_nanos(1));
+        }
         let is_padded = || data[segment.end as usize..].iter().all(|byte| *byte == 0);
         if end.is_some_and(|end| segment.end < end) || segment.stem.id.is_of_run() && !is_padded() {
             holes.push(segment.end as usize);

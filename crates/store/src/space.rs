@@ -75,7 +75,9 @@ impl Space {
     /// Nobody knows what the `spares` of an earlier run hold.
     pub(crate) fn new(spares: impl IntoIterator<Item = u64>) -> Self {
         let spares = spares.into_iter().map(|number| Spare { number, residue: Residue::Dangerous });
-        Self { spares: spares.collect(), ..Self::default() }
+        let spares = Vec::from_iter(spares);
+        // Opening must not wait until those that are too many have been wiped.
+        Self { kept_for_runs: spares.len() as i64, spares, ..Self::default() }
     }
 
     fn spare_count(&self) -> usize {
@@ -450,7 +452,12 @@ impl Space {
         self.spares.iter_mut().for_each(|spare| spare.residue.presume_dangerous());
     }
 
-    pub(crate) fn wipe_spare(&mut self, log: &mut Log) {
+    /// While it `is_giving_way`, it only keeps the journal supplied.
+    pub(crate) fn wipe_spare(&mut self, log: &mut Log, is_giving_way: bool) {
+        let harmless = self.spares.iter().filter(|spare| spare.residue != Residue::Dangerous).count();
+        if is_giving_way && harmless > log.config.reserve_segments as usize {
+            return;
+        }
         let dangerous = self.spares.iter().position(|spare| spare.residue == Residue::Dangerous);
         if let Some(index) = dangerous.filter(|_| !self.is_wiping) {
             let spare = self.spares.remove(index);

@@ -92,7 +92,7 @@ impl Store {
             } else if self.log.start_chores() {
                 self.follow_with_mark();
                 self.writer.tend(&mut self.log, &mut self.space);
-                self.eraser.tend(&mut self.log, &mut self.space, &mut self.writer);
+                self.eraser.tend(&mut self.log, &mut self.space, &mut self.writer, &self.reads);
                 self.tend_files();
                 self.cleaner.choose_pass(&mut self.log, &self.space, &self.reads);
             } else if self.log.has_failed() || !self.cleaner.advance_pass(&mut self.log, &self.space) {

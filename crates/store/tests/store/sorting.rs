@@ -289,3 +289,19 @@ fn a_file_that_is_missing_or_has_lost_its_end_shows_at_the_next_start() {
         assert!((1..=if harm == 0 { 16 } else { 1 }).contains(&lost), "{is_run}, {harm}: {lost}");
     }
 }
+
+#[test]
+fn the_files_that_sorting_has_emptied_hold_up_no_start_and_then_come_back() {
+    let (disk, config) = (MemoryDisk::new(1), Config { sort_bytes: 1 << 20, ..Config::tiny() });
+    drop(scattered(&disk));
+    let mut owner = Owner::open(disk.clone(), &config);
+    owner.sorts = true;
+    let spares = || disk.files().iter().filter(|(name, _)| name.ends_with(".spare")).count();
+    while spares() < 20 {
+        owner.pass(Duration::from_millis(50));
+    }
+    let mut owner = Owner::open(disk.clone(), &config);
+    assert!(spares() > 15);
+    owner.pass(Duration::from_secs(20));
+    assert!(spares() <= 3);
+}
