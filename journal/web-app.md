@@ -42,4 +42,6 @@ A bundle that is queued between two such reboots counts its validity from the la
 - **With 20 open orders to 990 members, a send took up to 0.9 s, and bundles left late.** The view was made every 100 ms and took longer than that, so every turn made one. It now waits three times its own cost.
 - **On a phone, an open conversation hid an order in another.** A screenshot showed that. A line above the conversation now tells of it.
 - **After room was made, a full phone could still get nothing.** `room` did not count what the open transaction had added, so the device took a batch that could not fit. One browser run in three showed it.
+- **One kill could cost a value its second copy, and three the whole store,** as a review found. A kill cut a copy between a frame and its long values. The next start compared values only behind frames that differed, so that file stayed short, and after a torn write to the other, neither ended where the log did. The fault test's logs were all below one step of a copy, 1 MiB.
+- **A commit by compacting could fit in one file alone,** as when texts grow sixfold in the history's JSON. No write fitted after that, a revocation's neither. Such growth is now tried for first.
 - **With no byte free, a revoked phone did not wipe itself.** The device rolls back what it cannot store, a revocation too. The log now holds a reserve of 256 KiB as a row, gives it up at the first refusal, and keeps the last of it from bundles.

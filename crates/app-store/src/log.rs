@@ -24,6 +24,8 @@ const RESERVE_KEY: Bytes = Bytes::new();
 const RESERVE_BYTES: usize = 256 << 10;
 /// Of the reserve, no bundle gets this much.
 const LAST_BYTES: u64 = 48 << 10;
+/// A log may grow by this much with no room in sight, since the reserve makes up for that.
+const UNTRIED_GROWTH_MAX: u64 = LAST_BYTES / 4;
 
 #[derive(Clone)]
 enum Value {
@@ -102,6 +104,10 @@ impl Log {
 
     fn replay(&mut self, sizes: [u64; 2]) -> Result<()> {
         let (mut first, mut second) = <(ReadAhead, ReadAhead)>::default();
+        // A copy that was cut short can have a frame without the values behind it.
+        let have_one_header =
+            self.copies.read(0, 0..HEADER_BYTES)? == self.copies.read(1, 0..HEADER_BYTES)?;
+        let copied_bytes = if have_one_header { sizes[0].min(sizes[1]) } else { 0 };
         loop {
             let at = self.end;
             let frames = [
@@ -114,7 +120,7 @@ impl Log {
             self.end += length;
             for (key, change) in changes {
                 let value = place(change, &mut self.end);
-                if !are_alike {
+                if !are_alike || self.end > copied_bytes {
                     value.iter().try_for_each(|value| value.compare(&mut self.copies, &self.cipher))?;
                 }
                 self.set(key, value);
@@ -205,10 +211,14 @@ impl Log {
         (freed, firsts.keys().map(|key| bytes(key, self.rows.get(*key))).sum())
     }
 
-    /// Whether a new log, with the open transaction in it, is likely to fit where this one is.
-    fn may_fit_anew(&self) -> bool {
+    /// Whether a new log, with the open transaction in it, is likely to fit in both files. One that fitted only in
+    /// the first would stop every later write.
+    fn may_fit_anew(&mut self) -> bool {
         let (freed, added) = self.turnover();
-        self.live_bytes < self.end || freed > added.min(SHORT_BYTES_MAX as u64)
+        let growth = self.live_bytes.saturating_sub(self.end).min(added.saturating_sub(freed));
+        self.live_bytes < self.end
+            || freed > added.min(SHORT_BYTES_MAX as u64)
+                && (growth <= UNTRIED_GROWTH_MAX || self.copies.can_grow(self.end, 2 * growth))
     }
 
     fn append(&mut self) -> Result<()> {

@@ -312,3 +312,60 @@ fn a_full_disk_still_takes_what_is_no_bundle() {
     }
     keys.take(4).for_each(|key| put(&mut store, key).unwrap());
 }
+
+/// More than a file gets from the other in one write.
+fn put_photo(vault: Vault) -> Result<()> {
+    transact(&mut vault.shelf(0), |store| store.put(&[0], vec![0; 1_100_000]))
+}
+
+/// The disk after each moment at which a start and then `work` can be killed.
+fn kills(disk: &Disk, work: fn(Vault) -> Result<()>) -> Vec<Disk> {
+    let killed_after = |steps| {
+        let disk = disk.copy();
+        disk.platters().steps_left = Some(steps);
+        disk.open().and_then(work).ok();
+        let steps_left = disk.platters().steps_left.take();
+        (steps_left == Some(0)).then_some(disk)
+    };
+    (0..).map_while(killed_after).collect()
+}
+
+#[test]
+fn kills_in_a_long_write_in_its_mending_and_in_the_next_write_leave_a_store() {
+    let write = |vault: Vault| transact(&mut vault.shelf(0), |store| store.put(&[1], vec![1; 9_000]));
+    let mending = kills(&Disk::with_vault().0, put_photo).into_iter().flat_map(|it| kills(&it, |_| Ok(())));
+    for disk in mending.flat_map(|it| kills(&it, write)) {
+        disk.open().unwrap();
+    }
+}
+
+#[test]
+fn a_compaction_that_is_killed_leaves_two_copies_after_the_next_start() {
+    let (before, vault) = Disk::with_vault();
+    put_photo(vault).unwrap();
+    for disk in kills(&before, |vault| vault.compact()) {
+        disk.open().unwrap();
+        let [first, second] = &disk.platters().written;
+        assert!(first == second);
+    }
+}
+
+#[test]
+fn a_move_that_grows_is_refused_unless_both_files_can_follow() {
+    let (disk, vault) = Disk::with_vault();
+    let mut store = vault.shelf(0);
+    transact(&mut store, |store| store.put(&[0], vec![0; 100_000])).unwrap();
+    assert!(store.scrub());
+    let grow = |store: &mut dyn Store| store.delete(&[0], &[1]).and(store.put(&[1], vec![1; 600_000]));
+    disk.leave_free(550_000);
+    let refused = transact(&mut store, grow);
+    store.scrub();
+    // As a revocation must.
+    assert_eq!(transact(&mut store, |store| store.put(&[2], vec![2; 300])), Ok(()));
+    assert_eq!(refused, Err(Error::DiskFull));
+
+    disk.leave_free(1_050_000);
+    transact(&mut store, grow).unwrap();
+    let [first, second] = &disk.platters().written;
+    assert!(first == second);
+}
