@@ -4,7 +4,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Result;
-use postern_cluster::{Cluster, Plan, RELAYS_MAX, Role, ZONES};
+use postern_cluster::{Cluster, Node, Plan, RELAYS_MAX, Role, ZONES};
+use postern_sys::Shutter;
 use serde_json::json;
 
 use crate::context::Context;
@@ -20,7 +21,7 @@ pub(crate) struct Options {
     #[arg(long, value_name = "N", default_value_t = 1)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=(RELAYS_MAX / ZONES.len()) as i64))]
     relays_per_zone: u16,
-    /// A new cluster's address on this machine. Off loopback, its relays have allow_weak_fence set
+    /// A new cluster's address on this machine. Off loopback and without CAP_NET_ADMIN, it sets allow_weak_fence
     #[arg(long, value_name = "IP", default_value_t = Ipv4Addr::LOCALHOST)]
     host: Ipv4Addr,
 }
@@ -30,12 +31,7 @@ pub(crate) fn run(options: Options, context: &Context) -> Result<()> {
     let plan = Plan { wss: context.wss, host: options.host, ..plan };
     let starting = progress("Starting the cluster", None);
     let cluster = Cluster::create(&options.dir, &plan)?;
-    cluster.configure(|node, config| {
-        // A trial with a phone should not take root. A relay that can have the full fence still makes it.
-        if node.role == Role::Relay && !node.address.ip().is_loopback() {
-            config.insert("allow_weak_fence".into(), true.into());
-        }
-    });
+    choose_fence(&cluster, context);
     cluster.start_all()?;
     let stop = super::stop_flag()?;
     drop(starting);
@@ -72,4 +68,22 @@ In another terminal, try:
         std::thread::sleep(Duration::from_millis(20));
     }
     Ok(())
+}
+
+/// A trial with a phone should not take root, so it goes on where the full fence cannot be had.
+fn choose_fence(cluster: &Cluster, context: &Context) {
+    let is_exposed = |node: &Node| node.role == Role::Relay && !node.address.ip().is_loopback();
+    let Some(relay) = cluster.nodes().into_iter().find(is_exposed) else { return };
+    let obstacle = Shutter::new(format!("postern-trial-{}", std::process::id()), relay.address).err();
+    if let Some(cause) = &obstacle {
+        context.out.note(format!(
+            "Without an nftables table ({cause}), these relays have only the weak fence: one that is stuck could go on \
+             sending to a revoked phone. Run it with CAP_NET_ADMIN for the full one."
+        ));
+    }
+    cluster.configure(move |node, config| {
+        if is_exposed(node) {
+            config.insert("allow_weak_fence".into(), obstacle.is_some().into());
+        }
+    });
 }

@@ -71,6 +71,20 @@ fn a_relay_says_when_its_dials_keep_failing() {
 }
 
 #[test]
+#[ignore = "needs root, to have a capability and to drop it"]
+fn dev_off_loopback_allows_the_weak_fence_only_for_want_of_the_full_one_and_says_so() {
+    for (capability, is_weak) in [("+net_admin", false), ("-net_admin", true)] {
+        let (desk, mut command) = (Desk::bare(), Command::new("setpriv"));
+        command.args(["--bounding-set", capability, POSTERN, "dev", "--dir", "net", "--host", "0.0.0.0"]);
+        let _dev = start_logged(&desk, command);
+        eventually("a relay is started", || desk.path("net/relay-north-0/log").exists());
+        let config: toml::Table = desk.read("net/relay-north-0/relay.toml").parse().unwrap();
+        assert_eq!(config.get("allow_weak_fence") == Some(&true.into()), is_weak);
+        assert_eq!(desk.read("log").contains("have only the weak fence"), is_weak);
+    }
+}
+
+#[test]
 fn the_units_have_users_of_their_own_and_can_read_the_boot_id() {
     let relay = include_str!("../../../../packaging/systemd/postern-relay.service");
     let authority = include_str!("../../../../packaging/systemd/postern-authority.service");
