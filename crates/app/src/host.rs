@@ -20,7 +20,7 @@ fn open_files() -> io::Result<Files> {
 /// Each is a line of JSON, and then its bytes.
 #[cfg_attr(
     target_family = "wasm",
-    expect(unsafe_code, reason = "it only names the export"),
+    expect(unsafe_code, reason = "it only names the export: see postern-sys"),
     unsafe(no_mangle)
 )]
 pub extern "C" fn postern_turn() {

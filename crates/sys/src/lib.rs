@@ -1,6 +1,11 @@
 //! The system calls that the fence, the transport and a device's store need, and the standard library lacks.
 //!
 //! Relays run on Linux alone. Elsewhere the crate builds, for the device library, and the calls fail.
+//!
+//! All of the product's `unsafe` code is here. The word stands once more, as `unsafe(no_mangle)` on the web app's one
+//! export in `postern_app::host`, and only in WebAssembly, for which this crate does not build. That attribute must be
+//! on the function itself, and vouches only that no other symbol has its name. The function takes no arguments, and
+//! the compiler checks all of it.
 
 mod boot;
 #[cfg(feature = "sqlite")]
