@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import signal
+import struct
 import subprocess
 import threading
 import time
@@ -17,6 +18,7 @@ ZONES = {"north": 1, "south": 2, "west": 3}
 SCRATCH = Path(os.environ["SCRATCH"])
 HISTORY = SCRATCH / "run" / "history"
 ADMIN = SCRATCH / "net" / "admin.toml"
+MACHINE = Path(__file__).parents[2] / "regressions" / "harness" / "machine.c"
 ROUTER = "10.9.0.1"
 
 
@@ -52,6 +54,7 @@ class Network:
         logs.mkdir(parents=True, exist_ok=True)
         for old in logs.glob("*.log"):
             old.unlink()
+        run("cc", "-shared", "-fPIC", MACHINE, "-o", SCRATCH / "machine.so", "-ldl")
         self._start_router()
         addresses = (f"--authority={zone}=10.{number}.0.100:7400" for zone, number in ZONES.items())
         run("postern", "init", "--dir", ADMIN.parent, *addresses)
@@ -103,7 +106,10 @@ class Network:
             f"ip route add default via {ROUTER} congctl {self.congestion_control}",
             inside=inside,
         )
-        self.nodes[name] = Node(zone, inside, ["postern", role, "run", "--dir", str(parent / name)])
+        machine = SCRATCH / f"machine-{name}"
+        machine.mkdir()
+        environment = {"LD_PRELOAD": str(SCRATCH / "machine.so"), "MACHINE": str(machine)}
+        self.nodes[name] = Node(zone, inside, ["postern", role, "run", "--dir", str(parent / name)], environment)
         self.start(name)
 
     def start(self, name: str) -> None:
@@ -117,6 +123,22 @@ class Network:
             os.killpg(process.pid, signal.SIGKILL)
             process.wait()
             self.nodes[name].process = None
+
+    def power_off(self, name: str) -> None:
+        shell("tc qdisc add dev eth0 root pfifo limit 0", inside=self.nodes[name].inside)
+        self.kill(name)
+
+    def power_on(self, name: str) -> None:
+        shell("tc qdisc del dev eth0 root", inside=self.nodes[name].inside)
+        self.start(name)
+
+    def delay_syncs(self, name: str, seconds: float) -> None:
+        draft = Path(self.nodes[name].environment["MACHINE"]) / "draft"
+        draft.write_bytes(struct.pack("q", int(seconds * 1e6)))
+        draft.rename(draft.with_name("sync-us"))
+
+    def leaders(self) -> list[str]:
+        return [name for name in self.nodes if self.metric(name, "postern_authority_leading")]
 
     def limit(self, mbit_s: int, queue_ms: int) -> None:
         """Gives each way between two zones that rate, and one queue for all its connections."""
@@ -169,7 +191,7 @@ class Network:
         last = None
         while self.fleet.poll() is None:
             problems = self.admin("status", "--timeout", "3s").get("problems", [{"code": "", "message": "no answer"}])
-            leaders = [name for name in self.nodes if self.metric(name, "postern_authority_leading")]
+            leaders = self.leaders()
             closed = [it for it in self.nodes if (self.metric(it, "postern_relay_checkpoint_age_seconds") or 0) > 7]
             state = (leaders, closed, {problem["code"] for problem in problems})
             if state != last:

@@ -3,10 +3,12 @@
 import shutil
 import time
 from argparse import ArgumentDefaultsHelpFormatter, ArgumentParser, Namespace
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import waits
-from network import SCRATCH, Network, wait_until
+from network import SCRATCH, ZONES, Network, wait_until
 from workload import Workload
 
 FAULT_AT = 20
@@ -54,7 +56,62 @@ def refill(options: Namespace, workload: Workload) -> Network:
     return network
 
 
-SCENES = {scene.__name__: scene for scene in (large, refill)}
+def leaders_zone_first(network: Network) -> list[str]:
+    leaders = network.leaders()
+    return sorted(ZONES, key=lambda zone: f"authority-{zone}" not in leaders)
+
+
+@contextmanager
+def without(zone: str, network: Network, options: Namespace) -> Iterator[None]:
+    """The body runs 15 s after the zone has gone. Everything is mended 10 s before the load ends."""
+    network.at(FAULT_AT)
+    network.say(f"{zone} goes down")
+    for name in (name for name, node in network.nodes.items() if node.zone == zone):
+        network.power_off(name)
+    network.at(FAULT_AT + 15)
+    yield
+    network.at(options.seconds - 10)
+    for name, node in network.nodes.items():
+        network.delay_syncs(name, 0)
+        if not node.process:
+            network.power_on(name)
+
+
+def slow_follower(options: Namespace, workload: Workload) -> Network:
+    """a zone is down, and the other follower's disk is slow"""
+    network = begin(options, workload)
+    _, slow, dead = leaders_zone_first(network)
+    with without(dead, network, options):
+        network.delay_syncs(f"authority-{slow}", options.authority_sync)
+    return network
+
+
+def slow_election(options: Namespace, workload: Workload) -> Network:
+    """a follower's disk is slow, and then the leader's zone goes down"""
+    network = begin(options, workload)
+    dead, slow, _ = leaders_zone_first(network)
+    network.delay_syncs(f"authority-{slow}", options.authority_sync)
+    with without(dead, network, options):
+        return network
+
+
+def slow_relay(options: Namespace, workload: Workload) -> Network:
+    """a zone is down, and a relay's disk is slow"""
+    network = begin(options, workload)
+    with without("west", network, options):
+        network.delay_syncs("north-0", options.relay_sync)
+    return network
+
+
+def dead_relay(options: Namespace, workload: Workload) -> Network:
+    """a zone is down, and one more relay"""
+    network = begin(options, workload)
+    with without("west", network, options):
+        network.power_off("north-0")
+    return network
+
+
+SCENES = {scene.__name__: scene for scene in (large, refill, slow_follower, slow_election, slow_relay, dead_relay)}
 
 
 def main() -> None:
@@ -70,6 +127,8 @@ def main() -> None:
     add("--each", type=int, default=1, help="how many each of them sends")
     add("--bytes", type=int, default=16_000_000, help="of each")
     add("--collect", action="store_true", help="their recipients are online")
+    add("--authority-sync", type=float, default=2, help="seconds, on an authority node's slow disk")
+    add("--relay-sync", type=float, default=3, help="seconds, on a relay's slow disk")
     add("--logs", type=Path, default=Path("target/zones"), help="gets the nodes' logs")
     options = parser.parse_args()
     network = SCENES[options.scene](options, Workload(options.seconds))

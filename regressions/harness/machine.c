@@ -94,7 +94,7 @@ ssize_t pread64(int file, void *bytes, size_t count, off64_t offset) {
 }
 
 static int slowly(const char *call, int file) {
-    sleep(setting("sync"));
+    usleep(setting("sync-us"));
     return ((int (*)(int))dlsym(RTLD_NEXT, call))(file);
 }
 

@@ -28,8 +28,8 @@ class Machines:
     def shift_clocks(self, seconds: int) -> None:
         self._set("shift", seconds)
 
-    def delay_syncs(self, seconds: int) -> None:
-        self._set("sync", seconds)
+    def delay_syncs(self, seconds: float) -> None:
+        self._set("sync-us", int(seconds * 1e6))
 
     def delay_reads(self, seconds: float) -> None:
         self._set("read-us", int(seconds * 1e6))

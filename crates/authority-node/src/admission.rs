@@ -222,8 +222,9 @@ impl Round {
 
 async fn ask_all(node: &Node) -> Result<Round, Error> {
     let (key, now, reading) = (node.key, BootTime::now(), Time::wall_clock());
-    let uptime = now - node.started;
+    let (uptime, sync_time) = (now - node.started, node.log.sync_time());
     node.host.run(move |host| {
+        host.logic.hear_sync_time(key, sync_time);
         host.logic.wall_clock(key, reading, now, BootTime::now());
         host.logic.hear_uptime(key, uptime, now);
     });
@@ -274,6 +275,7 @@ async fn ask(node: &Node, peer: &Contact) -> Option<ProbeAnswer> {
     let (reading, kept, uptime, now) = (answer.wall_clock, answer.kept_time, answer.uptime, BootTime::now());
     node.host.run(move |host| {
         host.logic.hear_uptime(key, uptime, now);
+        host.logic.hear_sync_time(key, answer.sync_time);
         host.logic.wall_clock(key, reading, asked, now);
         kept.into_iter().for_each(|kept| host.logic.keep_time(kept, asked, now));
     });

@@ -26,6 +26,9 @@ use crate::{admission, health, leadership, membership, notes, operations, restar
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 /// A snapshot is due when the log has grown by this much, and by half the last snapshot's size.
 const SNAPSHOT_AFTER_BYTES: u64 = 2 << 20;
+/// The log is then written anew, which takes one more sync. On so slow a disk that could cost the relays their leases.
+const SLOW_SYNC: Duration = Duration::from_secs(1);
+const SLOW_SNAPSHOT_AFTER_BYTES: u64 = 64 << 20;
 const FILE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -171,8 +174,9 @@ async fn keep_house(node: Arc<Node>, raft: Raft) -> Result<(), Error> {
         if !node.was_in_use() && node.host.ask(|host| host.logic.has_witnesses()).await? {
             node.note_use();
         }
-        let is_long =
-            || node.log.bytes_after(metrics.snapshot) > SNAPSHOT_AFTER_BYTES.max(node.snapshots.bytes() / 2);
+        let least =
+            if node.log.sync_time() < SLOW_SYNC { SNAPSHOT_AFTER_BYTES } else { SLOW_SNAPSHOT_AFTER_BYTES };
+        let is_long = || node.log.bytes_after(metrics.snapshot) > least.max(node.snapshots.bytes() / 2);
         // After a panic its metrics only stand still.
         raft.is_initialized().await.map_err(Error::stopped)?;
         if round % 40 == 0 && metrics.last_applied > metrics.snapshot && is_long() && node.has_room() {

@@ -191,6 +191,11 @@ impl Authority {
         self.nodes.hear_uptime(node, uptime, now);
     }
 
+    /// What a sync of a node's log takes. Give each node's, and this one's, with its wall clock.
+    pub fn hear_sync_time(&mut self, node: PublicKey, time: Duration) {
+        self.nodes.sync_times.insert(node, time);
+    }
+
     /// Authority time as this node knows it, for [`Self::keep_time`] on the others.
     pub fn kept_time(&self, now: BootTime) -> Option<KeptTime> {
         let own = self.leader.as_ref().and_then(|leader| leader.clock());

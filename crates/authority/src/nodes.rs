@@ -27,6 +27,7 @@ pub(crate) struct Nodes {
     known: BTreeMap<PublicKey, Known>,
     /// For how long each node's process had been running, and when that was heard.
     uptimes: BTreeMap<PublicKey, (Duration, BootTime)>,
+    pub sync_times: BTreeMap<PublicKey, Duration>,
 }
 
 struct Known {

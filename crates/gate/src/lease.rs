@@ -56,6 +56,10 @@ impl Renewal {
         self.nonce
     }
 
+    pub fn drawn_at(&self) -> BootTime {
+        self.drawn_at
+    }
+
     /// The only way to a [`Lease`].
     pub fn answer(
         &self,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use postern_wire::{RelayId, pb};
 
 use crate::peers::{LinkCost, Peers};
-use crate::{Duty, Relay, STUCK_AFTER, Situation, ZONES};
+use crate::{Duty, Pace, Relay, STUCK_AFTER, Situation, ZONES};
 
 /// A relay that has been silent for less than this is up. It reports about once a second.
 const UP_WITHIN: Duration = Duration::from_secs(4);
@@ -47,6 +47,11 @@ impl Member<'_> {
     }
 
     pub(crate) fn can_receive(&self) -> bool {
+        self.can_step_in() && self.relay.pace == Pace::Sound
+    }
+
+    /// A slow disk is better than none.
+    fn can_step_in(&self) -> bool {
         self.up
             && self.relay.duty == Duty::Active
             && self.relay.report.is_some_and(|report| !report.disk_full)
@@ -303,7 +308,7 @@ impl<'a> Layout<'a> {
         let fits = |member: &usize| self.members[*member].fits(share.bytes, FILL_MAX);
         let able = || {
             self.zones[zone].iter().copied().filter(|member| {
-                self.members[*member].can_receive() && (bytes_max == u64::MAX || fits(member))
+                self.members[*member].can_step_in() && (bytes_max == u64::MAX || fits(member))
             })
         };
         let lightest = able().map(|member| self.members[member].weight).min()?;
@@ -314,6 +319,7 @@ impl<'a> Layout<'a> {
                 // A link that exists is worth a little unevenness, but not a slow repair onto one relay.
                 (
                     !fits(member),
+                    self.members[*member].relay.pace,
                     cost.excess,
                     weight + cost.new_links as u64 * (share.weight() + lightest / 16),
                 )
@@ -379,7 +385,14 @@ fn members<'a>(situation: &Situation<'a>, present: &'a pb::Placement) -> Vec<Mem
         situation.relays.iter().map(|relay| (&relay.card.relay, relay)).collect();
     let placed = present.relays.iter().map(|card| match unplaced.remove(&card.relay) {
         Some(relay) => relay.clone(),
-        None => Relay { card, duty: Duty::Gone, silent_for: Duration::MAX, back_for: None, report: None },
+        None => Relay {
+            card,
+            duty: Duty::Gone,
+            silent_for: Duration::MAX,
+            back_for: None,
+            report: None,
+            pace: Pace::Sound,
+        },
     });
     let mut relays: Vec<_> = placed.collect();
     relays.extend(situation.relays.iter().filter(|relay| unplaced.contains_key(&relay.card.relay)).cloned());

@@ -7,6 +7,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod balance;
+mod disk;
 mod first;
 mod layout;
 mod peers;
@@ -21,6 +22,7 @@ use std::time::Duration;
 
 use postern_wire::{RelayId, pb};
 
+pub use disk::{DiskRecord, Pace};
 use layout::Layout;
 pub use peers::PEERS_MAX;
 pub use traffic::Traffic;
@@ -69,6 +71,7 @@ pub struct Relay<'a> {
     pub back_for: Option<Duration>,
     /// Its latest report to this leader.
     pub report: Option<&'a pb::RelayReport>,
+    pub pace: Pace,
 }
 
 #[derive(Debug, Clone)]

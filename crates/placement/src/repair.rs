@@ -1,4 +1,4 @@
-//! Replacing custodians that are gone or dead, or whose disks are stuck.
+//! Replacing custodians that are gone or dead, or whose disks are stuck or slow.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 use postern_wire::limits::LEASE_WAIT_OUT;
 
 use crate::layout::{JUST_HEARD, Layout, Share};
-use crate::{Duty, REPLACE_AFTER, ZONES};
+use crate::{Duty, Pace, REPLACE_AFTER, ZONES};
 
 /// What one relay is given to copy at a time to restore a third copy.
 const REPAIR_BYTES_MAX: u64 = 4 << 30;
@@ -14,7 +14,7 @@ const REPAIR_BYTES_MAX: u64 = 4 << 30;
 /// Replaces relays that are gone, and gives a second custodian to each partition that is
 /// down to one and so accepts nothing. No rate limit applies.
 pub(crate) fn replace_urgently(layout: &mut Layout) {
-    replace(layout, u64::MAX, |layout, share, zone| {
+    replace(layout, u64::MAX, Pace::TooSlow, |layout, share, zone| {
         let lapsed = |zone| is_missed(layout, share, zone, LEASE_WAIT_OUT);
         let is_gone = |zone: usize| layout.members[share.custodians[zone]].is_gone();
         let another_is_out = (0..ZONES).any(|other| other != zone && (is_gone(other) || lapsed(other)));
@@ -29,10 +29,16 @@ pub(crate) fn replace_missed(layout: &mut Layout) {
         member.up && member.relay.back_for.is_none_or(|back_for| back_for >= REPLACE_AFTER)
     };
     let is_steady = layout.zones.each_ref().map(|members| members.iter().any(has_stayed));
-    replace(layout, REPAIR_BYTES_MAX, |layout, share, zone| {
+    replace(layout, REPAIR_BYTES_MAX, Pace::TooSlow, |layout, share, zone| {
         let is_stuck = layout.members[share.custodians[zone]].is_stuck_for(REPLACE_AFTER);
         is_steady[zone]
             && (is_stuck || is_missed(layout, share, zone, REPLACE_AFTER))
+            && !would_stall(layout, share, zone)
+    });
+    // If the neighbours are slow too, it is the load, and a move would only add to that.
+    replace(layout, REPAIR_BYTES_MAX, Pace::Sound, |layout, share, zone| {
+        layout.members[share.custodians[zone]].relay.pace == Pace::TooSlow
+            && share.whole[zone]
             && !would_stall(layout, share, zone)
     });
 }
@@ -44,7 +50,13 @@ fn would_stall(layout: &Layout, share: &Share, zone: usize) -> bool {
     silences.iter().any(|silence| (JUST_HEARD..LEASE_WAIT_OUT).contains(silence))
 }
 
-fn replace(layout: &mut Layout, bytes_max: u64, is_due: impl Fn(&Layout, &Share, usize) -> bool) {
+/// `slowest` is the worst disk that will do for a successor.
+fn replace(
+    layout: &mut Layout,
+    bytes_max: u64,
+    slowest: Pace,
+    is_due: impl Fn(&Layout, &Share, usize) -> bool,
+) {
     for partition in 0..layout.shares.len() {
         // Of two that are out only one is replaced, and the one that went last is likelier to return.
         let custodians = layout.shares[partition].custodians;
@@ -56,6 +68,7 @@ fn replace(layout: &mut Layout, bytes_max: u64, is_due: impl Fn(&Layout, &Share,
                 && layout.members[share.custodians[zone]].relay.duty != Duty::Maintenance
                 && is_due(layout, share, zone)
                 && let Some(successor) = layout.successor(partition, zone, bytes_max)
+                && layout.members[successor].relay.pace <= slowest
             {
                 layout.reassign(partition, zone, successor);
             }

@@ -68,6 +68,16 @@ fn a_slow_link_under_that_load_costs_others_under_a_second() {
 }
 
 #[test]
+fn deliveries_go_on_with_a_zone_down_and_slow_disks_at_the_authority() {
+    assert_eq!(play_twelve(Scene::SecondSlowAuthority), [""; 0]);
+}
+
+#[test]
+fn a_slow_relay_holds_nothing_up_after_a_minute_with_a_zone_down() {
+    assert_eq!(play_twelve(Scene::SecondSlowRelay), [""; 0]);
+}
+
+#[test]
 fn a_batch_owes_every_fault_and_a_longer_one_owes_more() {
     let owed = |seeds| unreached(&Counters::new(), seeds);
     assert!(owed(1).is_empty());

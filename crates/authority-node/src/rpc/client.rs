@@ -26,8 +26,10 @@ use crate::raft_links::Lane;
 use crate::storage::read_record;
 use crate::types::{Peer, Snapshot, Types, Vote, node_id};
 
-/// Requests under way on one link, so that a long round trip does not limit the rate.
+/// A snapshot's records under way, so that a long round trip does not limit the rate.
 const WINDOW: usize = 32;
+/// Enough for two slow syncs. An entry that had to wait here would miss a third.
+const APPENDS_UNDER_WAY_MAX: usize = 1_024;
 
 pub(crate) async fn probe(host: &Handle, peer: &Contact) -> io::Result<ProbeAnswer> {
     match call(host, peer, Lane::Probe, &Request::Probe).await? {
@@ -186,7 +188,7 @@ impl RaftNetworkV2<Types> for Client {
     where
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
-        let responses = requests.map(|request| self.append(request)).buffered(WINDOW);
+        let responses = requests.map(|request| self.append(request)).buffered(APPENDS_UNDER_WAY_MAX);
         Box::pin(std::future::ready(Ok(responses.boxed())))
     }
 

@@ -82,6 +82,9 @@ pub(crate) struct ProbeAnswer {
     /// It has caught up, and follows a leader that has heard the relays. Release 0.4.0 ends its answer before this.
     #[serde(deserialize_with = "or_default")]
     pub is_sure: bool,
+    /// What a sync of its log takes.
+    #[serde(deserialize_with = "or_default")]
+    pub sync_time: Duration,
 }
 
 fn or_default<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(from: D) -> Result<T, D::Error> {

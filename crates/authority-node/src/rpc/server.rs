@@ -4,9 +4,12 @@ use std::fs::File;
 use std::io;
 use std::sync::Arc;
 
+use futures_util::future::{BoxFuture, ready};
+use futures_util::stream::FuturesOrdered;
+use futures_util::{FutureExt, StreamExt};
 use openraft::raft::{AppendEntriesRequest, AppendError};
 use postern_wire::{BootTime, Message, Network, Statement, Time, pb};
-use tokio::task::block_in_place;
+use tokio::task::{block_in_place, unconstrained};
 
 use super::messages::{ProbeAnswer, Request, Response, encode};
 use crate::node::{Node, Raft, read_metrics};
@@ -16,17 +19,32 @@ use crate::stage::Stage;
 use crate::storage::write_record;
 use crate::types::{LogId, Snapshot, Types, Vote, node_id};
 
+/// More than a leader has under way, with its requests for signatures.
+const UNANSWERED_MAX: usize = 2_048;
+
+/// Answers keep their order, but no append waits for the one before it to be saved. So one sync saves them all.
 pub(crate) async fn serve(node: Arc<Node>, Caller { link, key, mut frames }: Caller) {
     let mut session = Session { node: &node, caller: node_id(key), arriving: None };
-    while let Some(frame) = frames.recv().await {
-        let response = match postcard::from_bytes(&frame) {
-            Ok(request) => session.answer(request).await,
-            Err(error) => Err(io::Error::other(format!("unreadable request: {error}"))),
-        };
-        let frame = encode(&response.unwrap_or_else(|error| Response::Unavailable(error.to_string())));
-        node.host.run(move |host| host.reactor.send(link, &frame));
+    let mut answers = FuturesOrdered::new();
+    loop {
+        tokio::select! {
+            // Each append thus reaches Raft before the next frame is read.
+            biased;
+            Some(response) = answers.next() => {
+                let response: io::Result<Response> = response;
+                let frame = encode(&response.unwrap_or_else(|error| Response::Unavailable(error.to_string())));
+                node.host.run(move |host| host.reactor.send(link, &frame));
+            }
+            frame = frames.recv(), if answers.len() < UNANSWERED_MAX => {
+                let Some(frame) = frame else { return };
+                let answer = session.take(&frame).await;
+                answers.push_back(answer.unwrap_or_else(|error| ready(Err(error)).boxed()));
+            }
+        }
     }
 }
+
+type Answer = BoxFuture<'static, io::Result<Response>>;
 
 struct Session<'a> {
     node: &'a Node,
@@ -36,8 +54,11 @@ struct Session<'a> {
 }
 
 impl Session<'_> {
-    async fn answer(&mut self, request: Request) -> io::Result<Response> {
-        Ok(match request {
+    async fn take(&mut self, frame: &[u8]) -> io::Result<Answer> {
+        let request = postcard::from_bytes(frame);
+        let response = match request
+            .map_err(|error| io::Error::other(format!("unreadable request: {error}")))?
+        {
             Request::Probe => Response::Probed(Box::new(self.answer_probe().await?)),
             Request::PreVote(request) => Response::Voted(
                 self.voter_for(request.last_log_id)?.pre_vote(request).await.map_err(io::Error::other)?,
@@ -53,7 +74,7 @@ impl Session<'_> {
             Request::Countersign(statement) => {
                 Response::Countersigned(self.countersign(statement).await?.encode_to_vec().into())
             }
-            Request::Append(request) => self.append(request).await?,
+            Request::Append(request) => return self.append(request),
             Request::SnapshotRecord { number, body } => {
                 self.raft()?;
                 if number == 0 {
@@ -71,7 +92,8 @@ impl Session<'_> {
                 let installed = self.raft()?.install_full_snapshot(vote, snapshot).await;
                 Response::Installed(installed.map_err(io::Error::other)?.vote)
             }
-        })
+        };
+        Ok(ready(Ok(response)).boxed())
     }
 
     async fn answer_probe(&self) -> io::Result<ProbeAnswer> {
@@ -97,6 +119,7 @@ impl Session<'_> {
             uptime: BootTime::now() - self.node.started,
             is_new,
             is_sure: self.node.stage() == Stage::Member && !self.node.is_in_doubt(),
+            sync_time: log.sync_time(),
             misses: self.node.misses.borrow().clone(),
         })
     }
@@ -126,16 +149,21 @@ impl Session<'_> {
         }
     }
 
-    async fn append(&self, request: AppendEntriesRequest<Types>) -> io::Result<Response> {
+    fn append(&self, request: AppendEntriesRequest<Types>) -> io::Result<Answer> {
         let ids = request.entries.iter().map(|entry| entry.log_id);
         self.check_history(request.vote, ids.chain(request.prev_log_id).chain(request.leader_commit))?;
-        Ok(match self.raft()?.append_entries(request).await.map_err(io::Error::other)? {
-            Ok(last) => Response::Appended(last),
-            Err(AppendError::Conflict { log_id, hint }) => {
-                Response::Conflict { at: log_id, hint: hint.map(|hint| hint.log_ids) }
-            }
-            Err(AppendError::HigherVote(vote)) => Response::HigherVote(vote),
-        })
+        let raft = self.raft()?.clone();
+        let appended = async move {
+            Ok(match raft.append_entries(request).await.map_err(io::Error::other)? {
+                Ok(last) => Response::Appended(last),
+                Err(AppendError::Conflict { log_id, hint }) => {
+                    Response::Conflict { at: log_id, hint: hint.map(|hint| hint.log_ids) }
+                }
+                Err(AppendError::HigherVote(vote)) => Response::HigherVote(vote),
+            })
+        };
+        // If Tokio made it yield at its first poll, the next one could overtake it.
+        Ok(unconstrained(appended).boxed())
     }
 
     /// A leader's log holds all that was ever committed, unless the nodes that elected it were rolled

@@ -3,6 +3,7 @@
 use std::fmt::Debug;
 use std::ops::{Bound, RangeBounds};
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
+use std::time::Duration;
 use std::{io, thread};
 
 use openraft::EntryPayload;
@@ -11,7 +12,7 @@ use postern_authority::Command;
 use tokio::sync::{oneshot, watch};
 
 use super::log_file::{Change, Log, Position};
-use super::log_writer::{Job, LogWriter};
+use super::log_writer::{Job, LogWriter, Saved};
 use crate::types::{Entry, LogId, Membership, Proposal, Types, Vote, entry_bytes};
 
 /// One replication request carries this much, unless a single entry is larger.
@@ -21,15 +22,15 @@ const REQUEST_BYTES_MAX: usize = 1 << 20;
 pub(crate) struct LogStore {
     log: Arc<Mutex<Log>>,
     writer: mpsc::Sender<Job>,
-    durable: watch::Receiver<Position>,
+    durable: watch::Receiver<Saved>,
 }
 
 impl LogStore {
     pub(super) fn start(file: LogWriter) -> io::Result<Self> {
         let (log, (writer, jobs)) = (file.log(), mpsc::channel());
-        let (publisher, durable) = watch::channel(Position::default());
+        let (publisher, durable) = watch::channel(Saved::default());
         let store = Self { log, writer, durable };
-        publisher.send_replace(store.position());
+        publisher.send_modify(|saved| saved.position = store.position());
         thread::Builder::new().name("raft-log".into()).spawn(move || file.run(&jobs, &publisher))?;
         Ok(store)
     }
@@ -44,7 +45,12 @@ impl LogStore {
     }
 
     pub(crate) fn durable_position(&self) -> Position {
-        *self.durable.borrow()
+        self.durable.borrow().position
+    }
+
+    /// The quickest of the last few, so that one hiccup does not count.
+    pub(crate) fn sync_time(&self) -> Duration {
+        self.durable.borrow().times.into_iter().min().unwrap_or_default()
     }
 
     pub(crate) fn id_at(&self, index: u64) -> Option<LogId> {

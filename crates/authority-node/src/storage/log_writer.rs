@@ -33,6 +33,13 @@ pub(super) struct Job {
     pub done: Box<dyn FnOnce(io::Result<()>) + Send>,
 }
 
+#[derive(Clone, Copy, Default)]
+pub(super) struct Saved {
+    pub position: Position,
+    /// What the last writes took.
+    pub times: [Duration; 3],
+}
+
 pub(super) struct LogWriter {
     data: PathBuf,
     mount: Mount,
@@ -70,19 +77,23 @@ impl LogWriter {
         self.log.clone()
     }
 
-    pub(super) fn run(mut self, jobs: &mpsc::Receiver<Job>, durable: &watch::Sender<Position>) {
+    pub(super) fn run(mut self, jobs: &mpsc::Receiver<Job>, durable: &watch::Sender<Saved>) {
         // After a failed sync the kernel may have dropped the pages, so no later success means anything.
         let mut failure = None;
         while let Ok(first) = jobs.recv() {
             let mut batch: Vec<_> = [first].into_iter().chain(jobs.try_iter()).collect();
+            let (began, is_write) = (Instant::now(), batch.iter().any(|job| !job.changes.is_empty()));
             if failure.is_none() {
                 failure = self.save(&mut batch, jobs).map_err(about(self.data.join(LOG).display())).err();
+            }
+            if is_write {
+                durable.send_modify(|Saved { times, .. }| *times = [times[1], times[2], began.elapsed()]);
             }
             for job in batch {
                 if let Some(failure) = &failure {
                     (job.done)(Err(io::Error::new(failure.kind(), failure.to_string())));
                 } else {
-                    durable.send_replace(job.position);
+                    durable.send_modify(|saved| saved.position = job.position);
                     (job.done)(Ok(()));
                 }
             }

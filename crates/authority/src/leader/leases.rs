@@ -59,6 +59,8 @@ pub(super) struct LeaseLink {
     /// The number of the one in its Hello.
     checkpoint_shown: u64,
     nonce: Option<(Nonce, BootTime)>,
+    /// A nonce has come since its last lease.
+    is_waiting: bool,
     /// A device waits for its next lease.
     is_hurried: bool,
     /// What its last lease said, and when that one's nonce came.
@@ -91,6 +93,7 @@ impl LeaseLink {
             checkpoint_saved: 0,
             checkpoint_shown: shown.map_or(0, |checkpoint| checkpoint.number),
             nonce,
+            is_waiting: nonce.is_some(),
             is_hurried: false,
             leased: None,
             sent_signers: 0,
@@ -222,9 +225,12 @@ impl Leases {
         }
     }
 
-    pub(super) fn renew(&mut self, turn: &Turn, link: LinkId, nonce: Nonce) -> Option<RelayId> {
+    pub(super) fn renew(&mut self, turn: &mut Turn, link: LinkId, nonce: Nonce) -> Option<RelayId> {
         let served = self.links.get_mut(&link)?;
         served.nonce = Some((nonce, turn.now));
+        if std::mem::replace(&mut served.is_waiting, true) {
+            send(turn.net, link, Kind::Logging(pb::Logging {}));
+        }
         self.hurry |= served.is_urgent(News::of(turn.state));
         Some(served.relay)
     }
@@ -388,6 +394,7 @@ impl Leases {
                 countersignatures,
             };
             send(turn.net, link, Kind::Lease(lease));
+            served.is_waiting = false;
             // Each time, since a late Hello from an earlier boot may have unsaid it.
             holders.set_saved(served.relay, served.saved, served.checkpoint_saved);
             if served.leased.replace((news, came)).is_none() {

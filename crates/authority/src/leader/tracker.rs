@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use postern_placement::{Situation, Traffic, Unplaced, plan};
+use postern_placement::{DiskRecord, Pace, Situation, Traffic, Unplaced, plan};
 use postern_wire::limits::LEASE_WAIT_OUT;
 use postern_wire::{BootTime, Message, RelayId, Statement, Time, pb};
 
@@ -42,6 +42,7 @@ pub(super) struct RelayTracker {
     /// Whether each had had a lease in its present boot when it last said Hello. Only then does it accept bundles.
     had_lease: BTreeMap<RelayId, bool>,
     traffic: Traffic,
+    disks: BTreeMap<RelayId, DiskRecord>,
     /// Silence counts from here at the earliest, so that the authority's outage counts against no relay.
     since: BootTime,
     planned_at: BootTime,
@@ -64,6 +65,7 @@ impl RelayTracker {
             runs: BTreeMap::new(),
             had_lease: BTreeMap::new(),
             traffic: Traffic::default(),
+            disks: BTreeMap::new(),
             since: now,
             planned_at: now,
             draft: None,
@@ -91,6 +93,7 @@ impl RelayTracker {
 
     pub(super) fn take_report(&mut self, relay: RelayId, report: pb::RelayReport, now: BootTime) {
         self.traffic.observe(now, relay, &report);
+        self.disks.entry(relay).or_default().observe(now, &report);
         self.runs.entry(relay).or_default().note(&report.boot, now);
         self.reports.insert(relay, (report, now));
     }
@@ -115,6 +118,10 @@ impl RelayTracker {
 
     pub(super) fn recent_report(&self, relay: RelayId, now: BootTime) -> Option<&pb::RelayReport> {
         self.report(relay, now).filter(|(_, age)| *age < UP_WITHIN).map(|(report, _)| report)
+    }
+
+    pub(super) fn pace(&self, relay: RelayId) -> Pace {
+        self.disks.get(&relay).map(DiskRecord::pace).unwrap_or_default()
     }
 
     pub(super) fn unplaced(&self) -> &BTreeMap<RelayId, Unplaced> {
@@ -205,6 +212,7 @@ impl RelayTracker {
         let relays = cards.iter().map(|(id, relay, card)| postern_placement::Relay {
             card,
             duty: duty(relay, time),
+            pace: self.pace(*id),
             silent_for: silent_for(id),
             back_for: self.missed.get(id).map(|missed| now - *missed),
             report: self.reports.get(id).filter(|(_, at)| *at >= self.since).map(|(report, _)| report),

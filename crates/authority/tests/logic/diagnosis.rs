@@ -102,6 +102,17 @@ fn no_takeover_is_promised_while_most_relays_are_silent() {
 }
 
 #[test]
+fn slow_disks_are_named_and_two_relays_a_zone_are_called_few() {
+    let mut rig = Rig::new(1);
+    rig.authority.hear_sync_time(rig.nodes[1].key, seconds(2));
+    live_on_with(&mut rig, 10, &pb::RelayReport { sync_wait_ms: 1_500, ..Default::default() });
+    let codes = Vec::from_iter(rig.status().problems.into_iter().map(|it| it.code));
+    assert_eq!(codes, ["authority_disk_slow", "disk_slow"]);
+    let is_noted = |a_zone| Rig::new(a_zone).status().notes.iter().any(|it| it.code == "few_relays");
+    assert_eq!([2, 3].map(is_noted), [true, false]);
+}
+
+#[test]
 fn a_relay_that_runs_but_saves_nothing_counts_as_failed() {
     let stuck = pb::RelayReport { sync_wait_ms: 6_000, ..Default::default() };
     let sound = pb::RelayReport::default();

@@ -372,6 +372,7 @@ impl Relay {
             }
             lease_reply::Kind::Recall(recall) => self.recall(recall),
             lease_reply::Kind::Elsewhere(elsewhere) => self.refusal = elsewhere.refusal,
+            lease_reply::Kind::Logging(_) => {}
         }
     }
 

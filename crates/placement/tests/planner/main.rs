@@ -397,6 +397,38 @@ fn a_new_leader_keeps_what_traffic_has_evened_out() {
 }
 
 #[test]
+fn a_slow_disk_loses_its_partitions_within_a_minute_and_gets_none_back_for_a_while() {
+    for is_zone_down in [false, true] {
+        let mut world = World::new(2, 96);
+        world.has_survivors = true;
+        [2, 5].into_iter().for_each(|west| world.relays[west].alive = !is_zone_down);
+        world.run(15);
+        world.relays[0].sync_ms = 3_000;
+        world.run(45);
+        assert_eq!([0, 3].map(|north| world.held_by(north).len()), [0, 96]);
+        world.relays.iter_mut().for_each(|relay| (relay.alive, relay.sync_ms) = (true, 1));
+        world.run(600);
+        assert!(world.held_by(0).is_empty());
+        world.run(400);
+        world.settle();
+        assert_even(&world, 25);
+    }
+}
+
+#[test]
+fn a_hiccup_moves_nothing_and_nor_does_a_load_that_slows_the_whole_zone() {
+    let mut world = World::new(2, 96);
+    for (sync_ms, seconds) in [([3_000, 1], 15), ([1, 1], 30), ([600, 1], 120), ([3_000; 2], 120)] {
+        [world.relays[0].sync_ms, world.relays[3].sync_ms] = sync_ms;
+        world.run(seconds);
+        assert_eq!(world.moves, 0, "{sync_ms:?}");
+    }
+    world.relays[3].alive = false;
+    world.run(180);
+    assert_eq!(world.held_by(0).len(), 96, "a slow disk is better than none");
+}
+
+#[test]
 fn a_relay_whose_disk_is_stuck_is_replaced_after_a_minute_and_given_nothing() {
     let mut world = World::new(3, 96);
     (world.relays[0].stuck_at, world.relays[3].stuck_at) = (Some(world.now), Some(world.now));

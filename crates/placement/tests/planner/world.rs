@@ -18,6 +18,9 @@ pub(crate) struct Model {
     pub disk_bytes: Option<u64>,
     /// When its disk last finished a write, if it has been stuck since.
     pub stuck_at: Option<u64>,
+    /// What a sync takes while it has partitions.
+    pub sync_ms: u64,
+    disk: postern_placement::DiskRecord,
     /// Other files have filled its disk since it became whole.
     pub is_filled: bool,
     /// It answers the authority, and no peer.
@@ -69,6 +72,8 @@ impl World {
             reaches_authority: true,
             disk_bytes: None,
             stuck_at: None,
+            sync_ms: 1,
+            disk: Default::default(),
             is_filled: false,
             is_withdrawn: false,
             heard,
@@ -148,6 +153,7 @@ impl World {
             .map(|relay| Relay {
                 card: &relay.card,
                 duty: relay.duty,
+                pace: relay.disk.pace(),
                 silent_for: Duration::from_secs(self.now - relay.heard),
                 back_for: relay.missed.map(|missed| Duration::from_secs(self.now - missed)),
                 report: relay.report.as_ref(),
@@ -216,10 +222,12 @@ impl World {
             }
             report.disk_full |= relay.is_filled;
             report.partitions.iter_mut().for_each(|it| it.in_step = it.whole && !relay.is_filled);
-            report.sync_wait_ms = relay.stuck_at.map_or(0, |at| 1_000 * (self.now - at));
+            let wait_ms = if report.partitions.is_empty() { 0 } else { 1_030 * self.now % relay.sync_ms };
+            report.sync_wait_ms = relay.stuck_at.map_or(wait_ms, |at| 1_000 * (self.now - at));
             if relay.alive && relay.reaches_authority {
                 let id = RelayId::parse(&relay.card.relay).unwrap();
                 self.traffic.observe(BootTime(Duration::from_secs(self.now)), id, &report);
+                relay.disk.observe(BootTime(Duration::from_secs(self.now)), &report);
                 (relay.heard, relay.report) = (self.now, Some(report));
             }
         }
@@ -273,7 +281,10 @@ impl World {
                 let forced =
                     matches!(leaving.duty, Duty::Gone | Duty::WrittenOff) || self.now - leaving.heard > 10;
                 assert!(
-                    forced || reported_whole || leaving.stuck_at.is_some_and(|at| self.now - at >= 60),
+                    forced
+                        || reported_whole
+                        || leaving.sync_ms > 1_000
+                        || leaving.stuck_at.is_some_and(|at| self.now - at >= 60),
                     "a live custodian left a partition that was short of copies"
                 );
                 self.moves += 1;

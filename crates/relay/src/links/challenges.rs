@@ -13,11 +13,17 @@ use postern_wire::{BootTime, Entropy, LinkId, Nonce, pb};
 /// Bounds the work for one lease. A device whose challenge is dropped goes to another custodian.
 const WAITING_MAX: usize = 1_024;
 
+/// A nonce that waits for its lease.
+pub(super) struct Drawn {
+    pub(super) renewal: Renewal,
+    /// Those under it, in the order of their leaves.
+    challenges: Option<(Vec<(LinkId, Nonce)>, Tree)>,
+}
+
 #[derive(Default)]
 pub(crate) struct Challenges {
     waiting: BTreeMap<LinkId, Nonce>,
-    /// Those under the waiting nonce, in the order of their leaves.
-    drawn: Option<(Vec<(LinkId, Nonce)>, Tree)>,
+    pub(super) answered: Option<Drawn>,
 }
 
 impl Challenges {
@@ -28,20 +34,22 @@ impl Challenges {
         }
     }
 
-    pub(super) fn draw(&mut self, entropy: &mut Entropy, now: BootTime) -> Renewal {
+    pub(super) fn draw(&mut self, entropy: &mut Entropy, now: BootTime) -> Drawn {
         if self.waiting.is_empty() {
-            self.drawn = None;
-            return Renewal::draw(entropy, now);
+            return Drawn { renewal: Renewal::draw(entropy, now), challenges: None };
         }
         let leaves = self.waiting.values().copied().map(merkle::challenge_leaf).collect();
         let (renewal, tree) = Renewal::draw_over(leaves, entropy, now);
-        self.drawn = Some((self.waiting.iter().map(|(link, challenge)| (*link, *challenge)).collect(), tree));
-        renewal
+        let challenges =
+            Some((self.waiting.iter().map(|(link, challenge)| (*link, *challenge)).collect(), tree));
+        Drawn { renewal, challenges }
     }
 
-    /// The waiting nonce has its lease.
+    /// The lease for the answered nonce has been taken.
     pub(crate) fn take_proofs(&mut self) -> Vec<(LinkId, pb::ChallengeProof)> {
-        let Some((drawn, tree)) = self.drawn.take() else { return Vec::new() };
+        let Some((drawn, tree)) = self.answered.take().and_then(|it| it.challenges) else {
+            return Vec::new();
+        };
         let mut proofs = Vec::new();
         for (leaf, (link, challenge)) in drawn.into_iter().enumerate() {
             if self.waiting.get(&link) == Some(&challenge) {

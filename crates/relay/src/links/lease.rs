@@ -1,13 +1,14 @@
 //! Finds the leader, keeps a nonce waiting there, and confirms what this relay has applied.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use postern_gate::{Lease, LeaseError, Renewal};
+use postern_gate::{Lease, LeaseError};
 use postern_store::SyncPoint;
 use postern_wire::pb::lease_request::Kind as Request;
 use postern_wire::{BootTime, Entropy, LinkId, PublicKey, Service, Time, pb};
 
-use super::challenges::Challenges;
+use super::challenges::{Challenges, Drawn};
 use super::feed::Feed;
 use super::followed::Followed;
 use super::guidance::Guidance;
@@ -33,6 +34,9 @@ const RECALL_PATIENCE: Duration = Duration::from_secs(30);
 const RECALL_BACKLOG_BYTES_MAX: usize = 1 << 20;
 /// Beyond this many, it is the way to the authority that is slow, and no better answer will come.
 const SLOW_ANSWERS_PASSED_MAX: u8 = 3;
+/// A lease is as old as its nonce. If the next were drawn only on its arrival, a log that takes 3.5 s would leave gaps.
+const REDRAW_AFTER: Duration = Duration::from_secs(1);
+const WAITING_NONCES_MAX: usize = 8;
 const REDIAL_DELAY: Duration = Duration::from_millis(100);
 const REFUSED_DELAY: Duration = Duration::from_secs(1);
 
@@ -63,8 +67,9 @@ pub(crate) struct Uplink {
 pub(super) struct LeaseLink {
     link: ServerLink,
     pub(super) leader: pb::Contact,
-    renewal: Renewal,
-    /// The leader has been told that a device waits for the answer to `renewal`.
+    /// The oldest first.
+    nonces: VecDeque<Drawn>,
+    /// The leader has been told that a device waits for the answer to the last of them.
     is_hurried: bool,
     give_up_at: BootTime,
     /// When the handshake ended, or the last whole frame came.
@@ -77,6 +82,11 @@ pub(super) struct LeaseLink {
 }
 
 impl LeaseLink {
+    fn wants_nonce(&self, now: BootTime) -> bool {
+        self.nonces.len() < WAITING_NONCES_MAX
+            && self.nonces.back().is_some_and(|last| now - last.renewal.drawn_at() >= REDRAW_AFTER)
+    }
+
     /// A long revocation can take longer to arrive than a leader may be silent.
     fn is_amid_frame(&self, net: &Sockets, now: BootTime) -> bool {
         let times = net.heard_at(self.link.id()).zip(self.frame_at);
@@ -192,6 +202,7 @@ impl Following<'_> {
             None if self.view.now >= self.uplink.dial_at && !self.uplink.is_stopping => {
                 self.dial_authority(net)
             }
+            Some(lease) if lease.wants_nonce(self.view.now) => self.ask_for_lease(net),
             _ => {}
         }
         self.confirm_feed(net);
@@ -233,10 +244,13 @@ impl Following<'_> {
         }
     }
 
-    /// Checks that the proof answers the nonce that is waiting.
-    pub(crate) fn answer(&self, proof: pb::Lease) -> Result<Lease, LeaseError> {
-        let link = self.uplink.lease.as_ref().ok_or(LeaseError::OtherNonce)?;
-        link.renewal.answer(proof, (self.identity.key, self.view.boot), self.view.keys, self.view.now)
+    /// Checks that the proof answers a nonce that is waiting. The leader has passed over those before it.
+    pub(crate) fn answer(&mut self, proof: pb::Lease) -> Result<Lease, LeaseError> {
+        let link = self.uplink.lease.as_mut().ok_or(LeaseError::OtherNonce)?;
+        let drawn =
+            std::iter::from_fn(|| link.nonces.pop_front()).find(|it| proof.nonce == it.renewal.nonce().0[..]);
+        let drawn = self.uplink.challenges.answered.insert(drawn.ok_or(LeaseError::OtherNonce)?);
+        drawn.renewal.answer(proof, (self.identity.key, self.view.boot), self.view.keys, self.view.now)
     }
 
     /// Asks again, and says so, if this lease was read late and no earlier one can correct its time.
@@ -263,8 +277,10 @@ impl Following<'_> {
 
     fn ask_for_lease(&mut self, net: &mut Sockets) {
         let Some(link) = &mut self.uplink.lease else { return };
-        (link.renewal, link.is_hurried) = (self.uplink.challenges.draw(self.entropy, self.view.now), false);
-        let nonce = link.renewal.nonce().to_bytes();
+        let drawn = self.uplink.challenges.draw(self.entropy, self.view.now);
+        let nonce = drawn.renewal.nonce().to_bytes();
+        link.nonces.push_back(drawn);
+        link.is_hurried = false;
         self.uplink.tell(net, Request::Renew(pb::Renew { nonce }));
     }
 
@@ -320,12 +336,10 @@ impl Following<'_> {
             nodes[self.uplink.attempts % nodes.len()].clone()
         });
         let Ok(key) = PublicKey::parse(&leader.key) else { return };
-        let renewal = self.uplink.challenges.draw(self.entropy, self.view.now);
-        let nonce = renewal.nonce().to_bytes();
         self.uplink.lease = Some(LeaseLink {
             link: net.dial(Service::Lease, &leader.address, Some(key)),
             leader,
-            renewal,
+            nonces: VecDeque::new(),
             is_hurried: false,
             give_up_at: self.view.now + HANDSHAKE_PATIENCE,
             frame_at: None,
@@ -335,7 +349,7 @@ impl Following<'_> {
             placement: self.held_placement(),
         });
         self.uplink.tell(net, Request::Hello(self.hello()));
-        self.uplink.tell(net, Request::Renew(pb::Renew { nonce }));
+        self.ask_for_lease(net);
     }
 
     pub(crate) fn tell_time(&mut self, net: &mut Sockets) {

@@ -234,6 +234,7 @@ impl Relay {
                 self.apply().recall_loss(found, 0);
                 self.repair().recall_milestone(found);
             }
+            LeaseReply::Logging(_) => {}
             LeaseReply::PassKey(key) => self.ledger.take_pass_key(&key),
             LeaseReply::Recall(asked) => {
                 let answer = self.ledger.recall(&self.custody, &asked, &self.evidence.logged_clearances());

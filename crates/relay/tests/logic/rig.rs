@@ -602,7 +602,8 @@ impl Rig {
             Some(End::Lease) => match pb::LeaseRequest::decode(frame).unwrap().kind {
                 Some(LeaseRequest::Hello(hello)) => member.hello = Some(hello),
                 Some(LeaseRequest::Recalled(part)) => member.recalled.push(part),
-                Some(LeaseRequest::Renew(renew)) => {
+                // The answer to the first is under way, however late it comes.
+                Some(LeaseRequest::Renew(renew)) if member.waiting.is_none_or(|(on, _)| on != link) => {
                     member.waiting = Some((link, Nonce::parse(&renew.nonce).unwrap()))
                 }
                 _ => {}

@@ -21,6 +21,14 @@ fn set_stuck(world: &mut World, relay: HostId, stuck: bool) {
     world.turn_disk(relay);
 }
 
+pub(super) fn slow_authority(world: &mut World) -> bool {
+    let (sync, spared) = (world.dice.within(200 * MS..3 * SECOND), world.dice.index(2 * AUTHORITIES.len()));
+    tracing::info!("SLOW syncs of {} ms at the authority", sync / MS);
+    world.consensus.slow_syncs = AUTHORITIES.map(|node| (node != spared).then_some(sync));
+    undo_later(world, |world| world.consensus.slow_syncs = Default::default());
+    true
+}
+
 pub(super) fn fill(world: &mut World) -> bool {
     hamper(world, "FULL", |world, relay, full| world.relay(relay).disk.set_capacity(full.then_some(0)))
 }

@@ -48,6 +48,7 @@ pub(crate) const ALL: &[Fault] = &[
     Fault("call replayed after a restart", calls::replay_after_restart),
     Fault("call held back", calls::hold_back),
     Fault("stuck disk", disks::stick),
+    Fault("slow disks at the authority", disks::slow_authority),
     Fault("full disk", disks::fill),
     Fault("failing syncs", disks::fail_syncs),
     Fault("empty disk", disks::wipe),

@@ -60,6 +60,42 @@ pub(super) fn second_restart(world: &mut World) -> Option<()> {
     end(world, &phones)
 }
 
+pub(super) fn second_slow_authority(world: &mut World) -> Option<()> {
+    after_a_zone(world, 0, |world, _| world.consensus.slow_syncs = [Some(2 * SECOND); 3])
+}
+
+pub(super) fn second_slow_relay(world: &mut World) -> Option<()> {
+    after_a_zone(world, 60 * SECOND, |world, relay| {
+        world.relay(relay).disk_stuck = true;
+        finish_jobs_every_3_s(world, relay);
+    })
+}
+
+fn finish_jobs_every_3_s(world: &mut World, relay: HostId) {
+    world.relay(relay).disk.finish();
+    world.wake(relay);
+    if world.relay(relay).disk_stuck {
+        world.after(3 * SECOND, move |world| finish_jobs_every_3_s(world, relay));
+    }
+}
+
+/// A zone goes down, and then `strike` gets a relay of another. After the `grace`, no bundle may wait.
+fn after_a_zone(world: &mut World, grace: Micros, strike: fn(&mut World, HostId)) -> Option<()> {
+    let phones = begin(world, 2)?;
+    let zone = world.dice.index(ZONES.len());
+    in_zones(world, &world.nodes(), |it| it == zone).into_iter().for_each(|node| world.power_off(node));
+    send_every(world, &phones, 4 * SEND_GAP, 15 * SECOND)?;
+    let relay = relay_of(world, (zone + 1) % ZONES.len());
+    strike(world, relay);
+    send_every(world, &phones, 4 * SEND_GAP, grace)?;
+    let since = world.now();
+    send_every(world, &phones, 4 * SEND_GAP, 80 * SECOND - grace)?;
+    world.run_for(2 * SECOND).then_some(())?;
+    time_bundles(world, since, &phones, Stage::Delivered, SECOND)?;
+    (world.consensus.slow_syncs, world.relay(relay).disk_stuck) = Default::default();
+    end(world, &phones)
+}
+
 pub(super) fn frozen_abroad(world: &mut World) -> Option<()> {
     let phones = begin(world, 1)?;
     world.mix.long_bodies = 30;

@@ -26,6 +26,10 @@ pub enum Scene {
     SilentHome,
     /// A zone is down, and another's relay restarts
     SecondRestart,
+    /// A zone is down, and the other authority nodes' syncs take 2 s
+    SecondSlowAuthority,
+    /// A zone is down, and a relay's syncs take 3 s
+    SecondSlowRelay,
     /// Phones have moved to another zone's relay, which then freezes
     FrozenAbroad,
     /// A busy relay hangs for 6 s
@@ -54,6 +58,8 @@ impl Scene {
             Self::SlowDisks => slow_disks(world),
             Self::SilentHome => failover::silent_home(world),
             Self::SecondRestart => failover::second_restart(world),
+            Self::SecondSlowAuthority => failover::second_slow_authority(world),
+            Self::SecondSlowRelay => failover::second_slow_relay(world),
             Self::FrozenAbroad => failover::frozen_abroad(world),
             Self::Hang => failover::hang(world),
             Self::SilentDeath => failover::silent_death(world),

@@ -32,6 +32,8 @@ pub(crate) struct Consensus {
     pub(crate) genesis: Option<Genesis>,
     pub(crate) leader: Option<HostId>,
     pub(crate) term: u64,
+    /// By node: what each sync takes while its disk is slow. They then follow each other without a pause.
+    pub(crate) slow_syncs: [Option<Micros>; 3],
     /// Each entry with the term that committed it.
     log: Vec<(u64, Command)>,
     /// The leader's proposals, each with the time at which a follower has it.
@@ -108,9 +110,10 @@ impl World {
         if self.consensus.leader != Some(host) || self.consensus.members[host].leads.is_none() {
             return trace::count("proposals of a deposed leader");
         }
-        let follower = self.partners(host).next().unwrap_or(host);
+        let follower = self.partners(host).min_by_key(|it| self.consensus.slow_syncs[*it]).unwrap_or(host);
         let round_trip = self.net.paths.delay(host, follower, &mut self.dice)
             + self.dice.within(0..self.mix.disk_delay)
+            + self.consensus.slow_syncs[follower].map_or(0, |sync| 2 * sync - self.now() % sync)
             + self.net.paths.delay(follower, host, &mut self.dice);
         let at = self.now() + round_trip;
         self.consensus.replicating.extend(proposals.into_iter().map(|command| (at, command)));

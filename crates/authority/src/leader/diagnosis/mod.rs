@@ -12,6 +12,7 @@ mod naming;
 mod network;
 mod relays;
 pub(super) mod restoring;
+mod second_failure;
 mod silence;
 pub(super) mod survey;
 mod verdict;
@@ -89,6 +90,7 @@ pub(super) fn diagnose(view: View) -> Findings {
         problems.extend(relays::problems(view, &survey, &conditions));
     }
     problems.extend(authority.iter().filter_map(node_problem));
+    problems.extend(second_failure::slow_disks(view));
     let unseen = unseen_node_problems(view);
     let are_nodes_sound = unseen.is_empty();
     problems.extend(unseen);
@@ -113,6 +115,8 @@ pub(super) fn diagnose(view: View) -> Findings {
         let message = "there is no device yet; invite one with `postern device add NAME --mission MISSION`";
         notes.push(problem("no_devices", message, None));
     }
+    notes.extend(second_failure::distrusted_disks(view));
+    notes.extend(second_failure::few_relays(view));
     let diagnosis =
         verdict::judge(view, &survey, &conditions, (&authority, are_nodes_sound), problems.is_empty());
     Findings { diagnosis, problems, notes, authority, survey, conditions }
