@@ -108,15 +108,17 @@ impl Lease {
         &self.checkpoint
     }
 
-    /// Whether most of the known nodes have signed it, and the `list` has every revocation that they know as committed.
+    /// Whether most of the known nodes have signed it, and any `list` has every revocation that they know as committed.
     pub fn is_backed_by_most(
         &self,
         (known, nodes): (&KnownNodes, &[pb::Contact]),
-        list: &RevocationList,
+        list: Option<&RevocationList>,
         network: NetworkId,
     ) -> bool {
         let signer = self.proof.checkpoint.as_ref().map_or(0, |signed| signed.signer);
-        let is_met = |floor: Floor| floor.is_met(signer, |number, hash| list.hash_at(number) == Some(hash));
+        let is_met = |floor: Floor| {
+            floor.is_met(signer, |number, hash| list.is_none_or(|list| list.hash_at(number) == Some(hash)))
+        };
         let counted = Vec::from_iter(self.countersignatures.iter().filter(|by| is_met(by.floor())).cloned());
         known.digest == digest_of_nodes(nodes)
             && known.floors.iter().copied().all(is_met)

@@ -48,13 +48,16 @@ impl Applying<'_> {
         let newest = if signer < oldest_believed { 0 } else { number };
         // Once its successor has given a lease, only a thief signs with an outgoing key.
         let is_outgoing = |lease: &Lease| signer_of(lease) < self.ledger.keys.outgoing_before(signer);
-        let vetted = answered
-            .and_then(|lease| match is_outgoing(&lease) {
+        let vetted = answered.and_then(|lease| {
+            let vetted = self.ledger.gate.vet(&lease, newest, self.ledger.layout.epoch);
+            // A list that differs from the checkpoint's may be the one that has to go.
+            let list = vetted.is_ok().then_some(&self.ledger.gate.revocations);
+            match is_outgoing(&lease) {
                 true => Err(WireError::RetiredSigner(signer_of(&lease)).into()),
-                false if !self.ledger.is_backed_by_nodes(&lease) => Err(LeaseError::TooFewNodes),
-                false => Ok(lease),
-            })
-            .and_then(|lease| self.ledger.gate.vet(&lease, newest, self.ledger.layout.epoch).map(|()| lease));
+                false if !self.ledger.is_backed_by_nodes(&lease, list) => Err(LeaseError::TooFewNodes),
+                false => vetted.map(|()| lease),
+            }
+        });
         let lease = match vetted {
             Ok(lease) => lease,
             Err(error) => {
@@ -247,7 +250,9 @@ impl Applying<'_> {
         let old = std::mem::replace(&mut self.ledger.layout, Layout::parse(placement)?);
         let was_lease_checked =
             std::mem::replace(&mut self.ledger.known_nodes, known_nodes).is_some() && old.epoch > 0;
-        let is_unbacked = |lease: &Lease| !lease.is_void() && !self.ledger.is_backed_by_nodes(lease);
+        let is_unbacked = |lease: &Lease| {
+            !lease.is_void() && !self.ledger.is_backed_by_nodes(lease, Some(&self.ledger.gate.revocations))
+        };
         if !was_lease_checked && self.ledger.gate.lease().is_some_and(is_unbacked) {
             self.void_lease(net);
         }

@@ -4,7 +4,7 @@ mod apply;
 mod loss;
 mod recall;
 
-use postern_gate::{Gate, Lease};
+use postern_gate::{Gate, Lease, RevocationList};
 use postern_store::SyncPoint;
 use postern_wire::{BootId, BootTime, GrantId, KeyRing, KnownNodes, PassKey, RelayId, Time, pb};
 
@@ -121,11 +121,11 @@ impl Ledger {
     }
 
     /// A relay without a placement has nothing to release, and its lease is looked at again with the first.
-    fn is_backed_by_nodes(&self, lease: &Lease) -> bool {
+    fn is_backed_by_nodes(&self, lease: &Lease, list: Option<&RevocationList>) -> bool {
         let nodes = &self.layout.authorities;
-        self.known_nodes().filter(|_| self.layout.epoch > 0).is_none_or(|known| {
-            lease.is_backed_by_most((known, nodes), &self.gate.revocations, self.keys.network())
-        })
+        self.known_nodes()
+            .filter(|_| self.layout.epoch > 0)
+            .is_none_or(|known| lease.is_backed_by_most((known, nodes), list, self.keys.network()))
     }
 
     pub(crate) fn booted_by(&self) -> Option<Time> {

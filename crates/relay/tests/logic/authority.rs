@@ -208,7 +208,11 @@ impl Authority {
             (merkle::leaf(key(relay).public(), boot, nonce), digest_of_nodes(&authorities));
         let revocation = self.revocations.len() - self.pending as usize;
         let hash = self.revocations[..revocation].last().map(|signed| Hash::of(&[&signed.payload]));
-        let floor = Floor { signer: 1, revocation: revocation as u64, hash: hash.unwrap_or_default() };
+        let floor = Floor {
+            signer: 1 + u32::from(self.has_retired || self.has_rotated),
+            revocation: revocation as u64,
+            hash: hash.unwrap_or_default(),
+        };
         let countersign = |statement: Statement, nodes: &[u8]| {
             let by = |node: &u8| {
                 let floor = if self.hides_revocations && *node >= SEIZED { Floor::default() } else { floor };

@@ -5,7 +5,7 @@ use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::to_device::Kind as ToDevice;
 use postern_wire::{GrantId, pb};
 
-use crate::authority::{Authority, POSER, RECIPIENTS, SENDER, card, grant, retirement, signed_again};
+use crate::authority::{Authority, POSER, RECIPIENTS, SENDER, card, grant, retirement, sign, signed_again};
 use crate::rig::{NEXT_DAY, Rig, acknowledge, collect, envelope, place};
 
 const EDGE: u8 = RECIPIENTS[0];
@@ -67,6 +67,23 @@ fn a_relay_that_only_an_impostor_answers_learns_of_the_retirement_from_its_peers
     // What the impostor has added to its list does not keep the authority out.
     rig.members[0].impostor = None;
     rig.run(300);
+    assert!(has_parcel(&collected(&mut rig, 0)));
+}
+
+#[test]
+fn a_fork_under_a_retired_key_is_dropped_though_it_misses_the_nodes_floor() {
+    let mut rig = with_a_bundle();
+    rig.members[0].impostor.insert(Authority::default()).revoke_edge(99);
+    rig.run(100);
+    rig.authority.revocations.push(sign(pb::Revocation {
+        number: 1,
+        previous_hash: vec![0; 32].into(),
+        request: vec![7; 16].into(),
+        ..Default::default()
+    }));
+    retire(&mut rig);
+    rig.members[0].impostor = None;
+    rig.run(600);
     assert!(has_parcel(&collected(&mut rig, 0)));
 }
 
