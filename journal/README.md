@@ -54,6 +54,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [What the closed restore had left](ranks-and-outages.md)
 - [Orders under a joining that a restore loses](lost-joinings.md)
 - [Retired keys](retired-keys.md)
+- [A zone is down, and then a disk is slow or a relay dies](second-failures.md)
 - [Leases that most nodes sign](countersigned-leases.md), and [what each vouches for besides](floors.md)
 - [One diagnosis](diagnosis.md)
 - [The network's time never goes back](time-never-goes-back.md)

@@ -21,6 +21,8 @@ Every countersignature also covers the signer's *floor*: the number and running 
 and of refusing to drop a node that still answers, which forbids replacing the seized one. But the honest follower must sign that step, and that signature has its floor too. So a relay keeps the floors of the steps that it has walked, in `nodes.toml`.
 It keeps all of them: the highest could be the thief's, on a forked list.
 
+We first checked floors before comparing the relay's list with the checkpoint. A relay that had forked under a retired key then never learnt that, and refused leases for good. The simulator found it.
+
 A restore also took a relay's placement on the signing key's word, and the true nodes would then have signed its successor. It now asks for the chain (`KnownNodes::may_follow`).
 
 ## What three nodes cannot do
