@@ -28,7 +28,7 @@ use crate::UNCOMMITTED_CHECKPOINTS_MAX;
 use crate::leader::proposer::{Proposer, Ticket};
 use crate::leader::turn::{Turn, audit};
 use crate::proto::Proto;
-use crate::state::{Change, Revocation, State, closes, commit_card_id, describe, relay_id};
+use crate::state::{Change, Duty, Revocation, State, closes, commit_card_id, describe, relay_id};
 
 /// A log that knows no relay waits this long before it believes one, since others may know that its key is retired.
 const PLACEMENT_DOUBT: Duration = Duration::from_secs(2);
@@ -426,10 +426,18 @@ impl Restoring {
         if roster.short_of_hearing(&self.answered) > 0 {
             needed = roster.witnesses();
         }
+        // Not by its revocation, which takes no root key.
+        let is_given_up = |relay: &RelayId| {
+            roster.refusal(*relay).is_some()
+                && roster
+                    .relays
+                    .get(relay)
+                    .is_none_or(|it| matches!(it.duty, Duty::WrittenOff | Duty::Removed))
+        };
         for partition in 0..state.directory.partitions() {
             let keepers = || roster.keepers(partition).map(relay_id);
             if keepers().filter(|relay| self.answered.get(relay) != Some(&true)).count() > 1 {
-                needed.extend(keepers().filter(|relay| roster.refusal(*relay).is_none()));
+                needed.extend(keepers().filter(|relay| !is_given_up(relay)));
             }
         }
         needed.retain(|relay| !self.answered.contains_key(relay));

@@ -83,6 +83,28 @@ fn only_the_root_key_writes_it_off() {
     assert!(rig.relays[1].leased_at.is_some());
 }
 
+/// Most of the witnesses are sure here, so only a partition needs the relay.
+#[test]
+fn revoking_it_gives_up_nothing_that_only_it_has() {
+    let mut rig = Rig::new(3);
+    rig.run(seconds(2));
+    let backup = marked_backup(&mut rig);
+    let own = Vec::from_iter((0..9).filter(|relay| rig.relays[*relay].partitions().contains(&0)));
+    rig.relays[own[0]].restart();
+    silence(&mut rig, &own[1..2]);
+    rig.take_over(Some(&backup));
+    rig.run(seconds(12));
+    let name = format!("r{}", own[1]);
+    rig.relays.iter_mut().for_each(|relay| relay.leased_at = None);
+    rig.ask(Request::RevokeRelay { name: name.clone(), reason: String::new() }).unwrap();
+    rig.run(seconds(12));
+    assert!(rig.relays.iter().all(|relay| relay.leased_at.is_none()), "it went on without {name}");
+    assert_eq!(rig.advice().unwrap(), format!("postern relay write-off {name} --root-key FILE"));
+    rig.write_off_as_root(&name).unwrap();
+    rig.run(seconds(5));
+    assert!(rig.relays[own[0]].leased_at.is_some());
+}
+
 /// While a retirement is open, relays only introduce themselves until the root key says to go on.
 #[test]
 fn an_order_to_go_on_does_not_cover_a_relay_that_then_falls_silent() {
