@@ -52,6 +52,10 @@ We first suspected the restored log's own list. A list that is shorter than its 
 **A report that was right** (seed 882033979). It counted 17 bundles as never handed, where the check knew of 16. The sender had queued 17. The first expired before the recipient had joined, and so got a number but no header, as the protocol allows.
 The check counted only headers. It now also counts exactly the numbers that the edge's first header passes over.
 
+## A second reading
+
+Revoking a relay still got past the rule where only a partition needed it, as with nine relays of which one had restarted: the partitions' half passed over every relay that is no longer served. It now passes over only those that are written off or removed.
+
 ## What is left
 
 Relays that are rolled back with their memory pass for sure. The model in `tests/restores` has no old disks, so only the logic tests and the simulator cover this rule.

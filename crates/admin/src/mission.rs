@@ -1,3 +1,6 @@
+use std::fmt;
+use std::str::FromStr;
+
 use postern_wire::{Hash, Time};
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +16,66 @@ pub enum Talk {
     /// Leads to and from every other member.
     Leads,
     All,
+    /// Leads to every other member, and not back.
+    Announce,
+}
+
+/// Whom a mission takes in by itself.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub enum Fill {
+    /// Nobody.
+    #[default]
+    Named,
+    All,
+    Zone(String),
+}
+
+impl Fill {
+    pub fn covers(&self, zone: &str) -> bool {
+        match self {
+            Self::Named => false,
+            Self::All => true,
+            Self::Zone(own) => own == zone,
+        }
+    }
+}
+
+impl FromStr for Fill {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match (text, text.strip_prefix("zone:")) {
+            ("named", _) => Ok(Self::Named),
+            ("all", _) => Ok(Self::All),
+            (_, Some(zone)) if !zone.is_empty() => Ok(Self::Zone(zone.to_owned())),
+            _ => Err("expected all, zone:NAME or named"),
+        }
+    }
+}
+
+impl fmt::Display for Fill {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Named => out.write_str("named"),
+            Self::All => out.write_str("all"),
+            Self::Zone(zone) => write!(out, "zone:{zone}"),
+        }
+    }
+}
+
+impl TryFrom<String> for Fill {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        text.parse()
+    }
+}
+
+impl From<Fill> for String {
+    fn from(fill: Fill) -> Self {
+        fill.to_string()
+    }
 }
 
 /// Changes the rules of missions, one mission after the other. What is absent stays as it is.
@@ -21,6 +84,8 @@ pub enum Talk {
 pub struct SetMissions {
     pub missions: Vec<String>,
     pub talk: Option<Talk>,
+    /// Only along with `talk`.
+    pub members: Option<Fill>,
     pub until: Option<Time>,
     /// Takes the mission's end away.
     pub open_ended: bool,
@@ -160,6 +225,7 @@ pub struct MembershipInfo {
 pub struct MissionInfo {
     pub name: String,
     pub talk: Talk,
+    pub members: Fill,
     /// As [`MembershipInfo::suspended`].
     pub rule_suspended: bool,
     pub until: Option<Time>,

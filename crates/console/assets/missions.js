@@ -6,7 +6,7 @@ import { count, el, fill, link, number, span, tile, time } from "./dom.js";
 import { pagedList } from "./list.js";
 import { restrictButtons } from "./restrict.js";
 
-const TALK = { none: "by grants only", leads: "leads and members", all: "everyone" };
+const TALK = { none: "by grants only", leads: "leads and members", all: "everyone", announce: "leads only" };
 const ENDED = "by grants only, since it has ended";
 const RULE_SUSPENDED = "with the key that set it, so mail waits until `postern resume --issued-by KEY`";
 
@@ -39,8 +39,8 @@ export function missionPage(page, wanted) {
   });
 }
 
-function describe({ name, talk, rule_suspended, until, term_ms, devices, leads, revoked }) {
-  const actions = devices > revoked ? ["resume", "suspend", "revoke"] : [];
+function describe({ name, talk, members, rule_suspended, until, term_ms, devices, leads, revoked }) {
+  const actions = members === "named" && devices > revoked ? ["resume", "suspend", "revoke"] : [];
   const buttons = restrictButtons(actions, { mission: { line: 0, name } }, `mission ${name}`);
   const hasEnded = isPast(until);
   const rule = rule_suspended

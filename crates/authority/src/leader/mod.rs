@@ -25,6 +25,7 @@ mod rotation;
 mod runs;
 mod signatures;
 mod succession;
+mod sweep;
 mod tending;
 mod testimonies;
 mod timekeeping;

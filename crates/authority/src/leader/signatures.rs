@@ -177,9 +177,12 @@ fn grant(state: &State, index: GrantIndex) -> (Version, pb::Grant) {
         if is_live { state.keys.names.seal_missions(recipient.id, names()) } else { Bytes::new() };
     let tags = named.iter().map(|it| missions.tag(*it)).filter(|tag| !leavings.is_out_of(grant.sender, *tag));
     let (tags, is_held) = (Vec::from_iter(tags.map(|tag| tag.0)), state.directory.edges().is_held(grant));
+    // On any grant but a lead's, the recipient counts as outside a filled mission.
+    let in_all =
+        missions.ordinary(grant.recipient).chain(named.iter().copied().filter(|it| missions.is_filled(*it)));
     let listing = match missions.memberships(grant.recipient).len() {
         count if count > LONG_LIST => pb::Listing::Shared,
-        count if count == tags.len() && is_live && !is_held => pb::Listing::All,
+        _ if in_all.count() == tags.len() && is_live && !is_held => pb::Listing::All,
         _ if is_live && !is_held => pb::Listing::Some,
         _ => pb::Listing::Unsaid,
     };

@@ -9,6 +9,7 @@ use postern_wire::pb::MeasureKind;
 use postern_wire::{BootTime, GrantId, RequestId, Time, TimeBounds};
 
 use super::proposer::{Proposer, Ticket};
+use super::sweep::Sweep;
 use super::turn::{Turn, audit};
 use crate::state::{
     Change, DeviceIndex, GrantIndex, Issue, Order, Rearrangement, State, UNKNOWN_OPERATOR, subjects,
@@ -49,6 +50,8 @@ pub(super) struct Tending {
     /// The devices and grants before these have been looked at, or are in `unseen`.
     next_device: DeviceIndex,
     next_grant: GrantIndex,
+    next_rezoned: usize,
+    sweep: Sweep,
     renewing: BTreeSet<DeviceIndex>,
     schedule: BTreeSet<(Time, DeviceIndex)>,
     scheduled: BTreeMap<DeviceIndex, Time>,
@@ -96,7 +99,7 @@ impl Tending {
 
     /// Whether a device that was hurried still lacks grants.
     pub(super) fn is_awaited(&self, device: DeviceIndex) -> bool {
-        self.awaited.contains(&device)
+        self.awaited.contains(&device) || self.sweep.is_awaited_for(device)
     }
 
     /// A request's handler may not live to hurry what it has changed.
@@ -146,6 +149,8 @@ impl Tending {
             self.unseen.append(&mut self.passed_over);
         }
         self.note_new_grants(state, &mut work);
+        let rezoned = state.directory.rezoned();
+        self.unseen.extend(rezoned.iter().skip(std::mem::replace(&mut self.next_rezoned, rezoned.len())));
         while let Some((_, device)) = self.schedule.first().copied().filter(|(due, _)| *due <= now) {
             self.reschedule(device, None);
             self.unseen.insert(device);
@@ -155,6 +160,9 @@ impl Tending {
             && let Some(device) = self.next_to_look_at(state)
         {
             self.look_at(state, device, now, &mut work);
+        }
+        if work.grants == 0 && self.unseen.is_empty() {
+            self.sweep.settle();
         }
         self.renew(turn, now, &mut work);
         if work.cost >= COST_A_POLL {
@@ -173,19 +181,23 @@ impl Tending {
             (directory.grants().len() as GrantIndex).min(self.next_grant + 4 * COST_A_POLL as GrantIndex);
         let explicit = (self.next_grant..end).filter(|grant| !directory.grants().is_by_rule(*grant));
         let senders = explicit.map(|grant| directory.grants()[grant].sender);
-        self.unseen.extend(senders.filter(|sender| directory.missions().has_rule_for(*sender)));
+        self.unseen.extend(senders.filter(|sender| directory.has_rule_for(*sender)));
         let lacks = |grant: &GrantIndex| directory.edges().lacks_dormant_grant(&directory.grants()[*grant]);
         work.lack_dormant_grants.extend((self.next_grant..end).filter(lacks));
         work.cost += (end - std::mem::replace(&mut self.next_grant, end)) as usize / 8;
     }
 
     fn next_to_look_at(&mut self, state: &State) -> Option<DeviceIndex> {
-        self.urgent.pop().or_else(|| self.unseen.pop_first()).or_else(|| {
+        let next = self.urgent.pop().or_else(|| self.unseen.pop_first()).or_else(|| {
             let device =
                 Some(self.next_device).filter(|next| (*next as usize) < state.directory.devices().len())?;
             self.next_device += 1;
             Some(device)
-        })
+        });
+        if let Some(lead) = next.filter(|it| state.directory.announces_to(*it).is_some()) {
+            self.sweep.go_round(self.awaited.contains(&lead).then_some(lead));
+        }
+        next.or_else(|| self.sweep.next(state.directory.devices().len()))
     }
 
     fn look_at(&mut self, state: &State, device: DeviceIndex, now: Time, work: &mut Work) {
@@ -193,7 +205,7 @@ impl Tending {
             return work.cost += 1;
         }
         let needs = state.directory.needs(device, now);
-        let is_hurried = needs.renewals > 0 && self.is_awaited(device);
+        let is_hurried = needs.renewals > 0 && self.awaited.contains(&device);
         work.cost += needs.cost;
         self.unseen.remove(&device);
         if needs.shifts > 0 {
@@ -241,7 +253,11 @@ impl Tending {
     fn propose(&mut self, turn: &mut Turn, log: &mut Proposer, time: TimeBounds, work: Work) {
         // Each is looked at again once the entry is applied.
         for &device in work.follow.iter().chain(&work.rearrangement.reviewed) {
-            if self.is_awaited(device) { self.urgent.push(device) } else { _ = self.unseen.insert(device) }
+            if self.awaited.contains(&device) {
+                self.urgent.push(device)
+            } else {
+                _ = self.unseen.insert(device)
+            }
         }
         let (mut changes, now) = (Vec::new(), time.early);
         let change = work.rearrangement;

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use postern_admin::{AuditEntry, Role, Talk};
+use postern_admin::{AuditEntry, Fill, Role, Talk};
 use postern_names::{id_key, lowercase};
 use postern_wire::pb::dossier::Kind;
 use postern_wire::{DeviceId, Hash, PublicKey, RelayId, RequestId, Time, pb};
@@ -59,14 +59,17 @@ impl State {
         Some(Issue { by: self.operators.by_id(by), at: Time(at) })
     }
 
-    pub(super) fn set_rule(&mut self, name: &Arc<str>, rule: Rule, keeps_talk: bool) {
+    pub(super) fn set_rule(&mut self, name: &Arc<str>, rule: Rule, fill: Option<Fill>, keeps_talk: bool) {
         let talk_issue = self.talk_issue(name).filter(|it| keeps_talk && *it != rule.issue);
         let mission = self.directory.set_rule(name, rule);
-        let name = self.directory.missions()[mission].name.to_string();
+        fill.into_iter().for_each(|fill| self.directory.set_fill(mission, fill));
+        let missions = self.directory.missions();
+        let name = missions[mission].name.to_string();
         let id = self.card_id(b"postern/1/mission-id", &name);
         let dossier = pb::MissionDossier {
             name,
             talk: TALKS.iter().position(|listed| *listed == rule.talk).unwrap_or_default() as u32,
+            fill: missions.is_filled(mission).then(|| missions.fill(mission).to_string()),
             until: rule.until.map(|until| until.0),
             term_ms: rule.term.as_millis() as u64,
             issuer: self.operators.id(rule.issue.by).to_bytes(),
@@ -284,7 +287,9 @@ impl State {
             term: Duration::from_millis(dossier.term_ms),
             issue: Issue { by: self.operators.reserve(&dossier.issuer), at: Time(dossier.issued_at) },
         };
-        self.directory.set_rule(&dossier.name.as_str().into(), rule);
+        let fill = dossier.fill.as_deref().map_or(Ok(Fill::Named), str::parse).ok()?;
+        let mission = self.directory.set_rule(&dossier.name.as_str().into(), rule);
+        self.directory.set_fill(mission, fill);
         Some(())
     }
 
@@ -308,7 +313,7 @@ impl State {
 
 /// By their numbers in a dossier.
 const ROLES: [Role; 4] = [Role::Viewer, Role::Issuer, Role::Revoker, Role::Admin];
-const TALKS: [Talk; 3] = [Talk::None, Talk::Leads, Talk::All];
+const TALKS: [Talk; 4] = [Talk::None, Talk::Leads, Talk::All, Talk::Announce];
 
 /// Of the card that exists once the revocation is committed.
 pub(crate) fn commit_card_id(request: RequestId) -> [u8; 16] {

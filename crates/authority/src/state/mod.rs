@@ -412,7 +412,7 @@ impl State {
             Change::SetOperator(operator) => self.set_operator(operator, &[]),
             Change::SetLimitedOperator(operator, missions) => self.set_operator(operator, missions),
             Change::Regroup(moves, issue) => directory.regroup(moves, *issue),
-            Change::SetRule(mission, rule) => self.set_rule(mission, *rule, false),
+            Change::SetRule(mission, rule) => self.set_rule(mission, *rule, None, false),
             Change::FollowRules { devices, now } => {
                 devices.iter().for_each(|device| directory.follow_rules(*device, *now))
             }

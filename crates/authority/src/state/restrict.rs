@@ -87,7 +87,7 @@ impl State {
         order.measures.extend(measures.into_iter().map(Proto));
         for (mission, rule) in &change.rules {
             self.note_new_end(mission, rule.until, order.issue);
-            self.set_rule(mission, *rule, change.keeps_talk_issue);
+            self.set_rule(mission, *rule, change.fill.clone(), change.keeps_talk_issue);
         }
         let kept_out = self.directory.kept_out(&change.moves);
         self.directory.note_joinings(&change.moves, now);

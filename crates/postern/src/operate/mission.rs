@@ -57,9 +57,12 @@ pub(crate) enum Command {
 pub(crate) struct Set {
     #[arg(required = true, value_name = "MISSION", value_parser = options::name)]
     missions: Vec<String>,
-    /// all, leads (to and from every member) or none (only by explicit grants)
+    /// all, leads (to and from every member), announce (from leads only) or none (only by explicit grants)
     #[arg(long, group = "change", value_parser = word::<Talk>)]
     talk: Option<Talk>,
+    /// Keep the mission filled with all devices, or with those of zone:NAME. `named` ends that
+    #[arg(long, requires = "talk", value_name = "WHO")]
+    members: Option<Fill>,
     /// When the mission ends, in UTC unless it has an offset
     #[arg(long, group = "change", value_name = "DATE", value_parser = moment)]
     until: Option<Time>,
@@ -119,9 +122,9 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
 }
 
 fn set(options: Set, context: &Context) -> Result<()> {
-    let Set { missions, talk, until, open_ended, term, reason, dry_run, .. } = options;
+    let Set { missions, talk, members, until, open_ended, term, reason, dry_run, .. } = options;
     let (mut admin, size) = (context.admin()?, missions.len());
-    let request = SetMissions { missions, talk, until, open_ended, term_ms: term, reason, dry_run };
+    let request = SetMissions { missions, talk, members, until, open_ended, term_ms: term, reason, dry_run };
     let set: MissionsSet = ask_in_bulk(&mut admin, "Granting", size, Request::SetMissions(request))?;
     let mut text = table(HEADINGS, set.missions.iter().take(CHANGES_SHOWN_MAX).map(cells));
     if set.missions.len() > CHANGES_SHOWN_MAX {
@@ -290,7 +293,10 @@ fn cells(mission: &MissionInfo) -> [String; 6] {
         mission.name.clone(),
         human::word(&mission.talk) + if mission.rule_suspended { " (suspended)" } else { "" },
         human::or_dash(mission.until.map(human::time)),
-        devices,
+        match &mission.members {
+            Fill::Named => devices,
+            fill => format!("{devices} ({fill})"),
+        },
         leads,
         active,
     ]

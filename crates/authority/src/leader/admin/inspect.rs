@@ -155,7 +155,7 @@ pub(super) fn why(call: &mut Call, from: &str, to: &str) -> Outcome {
         let message = "fewer than two of the mailbox's custodians are whole and fresh";
         obstacles.push(problem("delayed", message, "postern status".to_owned()));
     }
-    let missions = state.directory.missions().memberships(recipient).iter().map(|it| it.mission);
+    let missions = state.directory.memberships(recipient).map(|it| it.mission);
     let is_suspended = |mission: &MissionIndex| {
         [sender, recipient]
             .iter()

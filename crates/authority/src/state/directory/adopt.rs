@@ -88,8 +88,8 @@ impl Directory {
                 device.keys = device.keys.or(keys_in(card));
                 device.joined_at = device.joined_at.or(dossier.and_then(|it| it.joined_at).map(Time));
                 if let Some(dossier) = dossier.filter(|_| is_later) {
-                    device.zone = card.zone.as_str().into();
                     device.take_dossier(dossier, operators);
+                    self.set_zone(known, card.zone.as_str().into());
                     let memberships = self.memberships_in(id, dossier, operators);
                     self.set_memberships(known, memberships);
                 }

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use postern_admin::Fill;
 use postern_wire::pb::MeasureKind;
 use postern_wire::{DeviceId, Hash, MissionTag, Time, pb};
 use serde::{Deserialize, Serialize};
@@ -48,6 +49,9 @@ pub(crate) struct Rearrangement {
     /// With `keeps_talk`: the cards go on naming who said who may talk, as those of release 0.4.0 did not.
     #[serde(skip)]
     pub keeps_talk_issue: bool,
+    /// With `only`: whom the rules' missions are to take in by themselves.
+    #[serde(skip)]
+    pub fill: Option<Fill>,
 }
 
 /// A [`Rearrangement`], with the fields that it does not store itself.
@@ -57,6 +61,7 @@ pub(crate) struct RearrangementPart {
     keeps_talk: bool,
     only: Option<Vec<DeviceIndex>>,
     anew: Vec<Arc<str>>,
+    fill: Option<Fill>,
 }
 
 impl From<Rearrangement> for RearrangementPart {
@@ -65,6 +70,7 @@ impl From<Rearrangement> for RearrangementPart {
             keeps_talk: change.keeps_talk,
             only: change.only.take(),
             anew: std::mem::take(&mut change.anew),
+            fill: change.fill.take(),
             change,
         }
     }
@@ -78,6 +84,7 @@ impl RearrangementPart {
             keeps_talk_issue: self.keeps_talk,
             only,
             anew,
+            fill: self.fill.clone(),
             ..self.change.clone()
         }
     }
@@ -118,7 +125,7 @@ impl Rearrangement {
             && self.suspensions.is_empty()
     }
 
-    /// All whose edges it can change.
+    /// An end of every edge that it can change.
     pub(crate) fn devices(&self, directory: &Directory) -> BTreeSet<DeviceIndex> {
         let ruled = self.rules.iter().filter_map(|(name, _)| directory.missions().by_name(name));
         let (mut missions, mut named) = (Vec::from_iter(ruled), [&self.leavers[..], &self.reviewed].concat());

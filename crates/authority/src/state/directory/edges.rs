@@ -241,8 +241,11 @@ impl<'a> Edges<'a> {
 
     /// From and to all the phones that have had its name.
     pub(crate) fn grants_of_name(self, device: DeviceIndex) -> impl Iterator<Item = GrantIndex> {
-        let incoming = self.devices.phones_of_name(device).flat_map(move |phone| self.grants.to(phone));
-        self.grants_from_name(device).chain(incoming)
+        self.grants_from_name(device).chain(self.grants_to_name(device))
+    }
+
+    pub(super) fn grants_to_name(self, device: DeviceIndex) -> impl Iterator<Item = GrantIndex> {
+        self.devices.phones_of_name(device).flat_map(move |phone| self.grants.to(phone))
     }
 
     /// From it, and then to it.

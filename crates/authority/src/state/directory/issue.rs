@@ -142,7 +142,7 @@ impl Directory {
     fn invite(&mut self, id: DeviceId, new: &NewDevice, issue: Issue, invite_expiry: Time) {
         if let Some(known) = self.devices.by_name(&new.name) {
             if !new.zone.is_empty() && new.zone != self.devices()[known].zone {
-                self.devices.edit(known).zone = new.zone.clone();
+                self.set_zone(known, new.zone.clone());
                 self.revise_card(known);
             }
             return;
@@ -160,6 +160,8 @@ impl Directory {
         invite_expiry: Time,
     ) {
         let added_to = self.missions()[mission].name.clone();
+        let beside_its_mission =
+            self.missions.open_partition(&added_to).filter(|_| !self.missions.is_filled(mission));
         let device = Device {
             id,
             number: 0,
@@ -167,7 +169,7 @@ impl Directory {
             line: self.devices().len() as DeviceIndex,
             holds_name: true,
             zone: new.zone.clone(),
-            partition: self.missions.open_partition(&added_to).unwrap_or_else(|| self.devices.least_loaded()),
+            partition: beside_its_mission.unwrap_or_else(|| self.devices.least_loaded()),
             added_to,
             keys: None,
             joined_at: None,
@@ -330,7 +332,14 @@ impl Directory {
     /// Publishes the grants that name other missions by it. The caller publishes the card.
     pub(super) fn set_memberships(&mut self, device: DeviceIndex, memberships: Vec<Membership>) {
         let shortest = self.missions.memberships(device).len().min(memberships.len());
+        let led = |missions: &Missions| {
+            Vec::from_iter(missions.filled().filter(|it| missions.part(device, *it) == Part::Lead))
+        };
+        let led_before = led(&self.missions);
         let changed = self.missions.set_memberships(device, self.devices[device].holds_name, memberships);
+        if led(&self.missions) != led_before {
+            self.outdate_grants_of(device);
+        }
         if changed.is_empty() {
             return;
         }

@@ -98,8 +98,7 @@ impl Outlook {
                     leaving.number == hold.number && is_older(own.issue.at) && is_older(rule.issue.at),
                 )
             };
-            let rule =
-                self.rule(directory, mission).filter(|rule| rule.lets_talk(own.leads || has_led(rule)));
+            let rule = self.rule(directory, mission).filter(|rule| rule.lets_talk(has_led(rule), own.leads));
             until = until.max(rule.filter(|_| !is_suspended).map(|rule| rule.until.unwrap_or(NEVER)));
         }
         let latest = directory.edges().latest_grant(grant.sender, grant.recipient).unwrap_or(index);

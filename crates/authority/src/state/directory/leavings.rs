@@ -36,10 +36,20 @@ impl Leavings<'_> {
 
     /// Whether it is a leaver, and led the mission until the roster left it out.
     pub(crate) fn led_until_unlisted(self, device: DeviceIndex, mission: MissionTag) -> bool {
-        self.is_leaver(device) && {
-            let leavings = self.of(device);
-            let both = leavings.get(&mission).zip(leavings.get(&ROSTER));
-            both.is_some_and(|(own, roster)| own.has_led == Some(true) && own.number == roster.number)
+        self.part_until_unlisted(device, mission) == Part::Lead
+    }
+
+    /// The part on record that a leaver had until the roster left it out.
+    pub(crate) fn part_until_unlisted(self, device: DeviceIndex, mission: MissionTag) -> Part {
+        let leavings = if self.is_leaver(device) { self.of(device) } else { BTreeMap::new() };
+        match leavings
+            .get(&mission)
+            .zip(leavings.get(&ROSTER))
+            .filter(|(own, roster)| own.number == roster.number)
+        {
+            Some((own, _)) if own.has_led == Some(true) => Part::Lead,
+            Some(_) => Part::Member,
+            None => Part::Outsider,
         }
     }
 
@@ -101,23 +111,24 @@ impl Leavings<'_> {
             .unwrap_or_default()
     }
 
-    /// Those of the former missions that it has left last, in one revocation.
+    /// Those of the former ordinary missions that it has left last, in one revocation.
     pub(crate) fn last_missions(self, device: DeviceIndex) -> impl Iterator<Item = MissionTag> {
         let mut all = self.of(device);
-        all.remove(&ROSTER);
+        all.retain(|tag, _| *tag != ROSTER && !self.missions.is_filled_by_tag(*tag));
         let last = all.values().map(|it| it.number).max();
         all.into_iter().filter(move |(_, it)| Some(it.number) == last).map(|(tag, _)| tag)
     }
 
     /// The last revocation by which `device` has left the roster, or a mission that `other` is or was in.
     pub(crate) fn parting(self, device: DeviceIndex, other: DeviceIndex) -> Option<u64> {
-        self.partings(device, other).map(|leaving| leaving.number).max()
+        self.partings(device, other).map(|(_, leaving)| leaving.number).max()
     }
 
     /// The end of the edge whose leaving a file's row or a routine renewal would undo.
     ///
     /// That is one who is in no mission, or who has left the other's: if the edge is held, or if it was last granted
     /// before that leaving and the two share no mission now. Such a grant lasts until it lapses, and no longer.
+    /// A filled mission neither keeps a grant renewable nor stops its renewals.
     ///
     /// `latest` comes with when it was last granted.
     pub(crate) fn departed_end(
@@ -129,31 +140,41 @@ impl Leavings<'_> {
             Some(_) if !grant.restriction.is_revoked() => self.parting(end, other).is_some(),
             _ => {
                 !self.share_mission(end, other)
-                    && self.partings(end, other).any(|it| self.dates.moment(it.since) >= granted)
+                    && self.partings(end, other).any(|(tag, it)| {
+                        !self.missions.is_filled_by_tag(tag) && self.dates.moment(it.since) >= granted
+                    })
             }
         };
         let has_left = |&(end, other): &(DeviceIndex, DeviceIndex)| {
-            self.is_in_no_mission(end) || latest.is_some_and(|grant| has_parted(end, other, grant))
+            self.is_in_no_mission(end)
+                || self.is_left_with_filled_missions(end)
+                || latest.is_some_and(|grant| has_parted(end, other, grant))
         };
         [(from, to), (to, from)].into_iter().find(has_left).map(|(end, _)| end)
     }
 
-    fn partings(self, device: DeviceIndex, other: DeviceIndex) -> impl Iterator<Item = Leaving> {
+    fn is_left_with_filled_missions(self, device: DeviceIndex) -> bool {
+        self.missions.ordinary(self.devices.holder(device)).next().is_none()
+            && !self.has_no_membership(device)
+            && self.last_missions(device).next().is_some()
+    }
+
+    fn partings(
+        self,
+        device: DeviceIndex,
+        other: DeviceIndex,
+    ) -> impl Iterator<Item = (MissionTag, Leaving)> {
         let is_shared = move |tag: MissionTag| {
-            let is_member =
-                |mission| self.missions.part(self.devices.holder(other), mission) != Part::Outsider;
+            let is_member = |mission| self.part(other, mission) != Part::Outsider;
             tag == ROSTER || self.has_left(other, tag) || self.missions.by_tag(tag).is_some_and(is_member)
         };
-        self.of(device).into_iter().filter(move |(tag, _)| is_shared(*tag)).map(|(_, leaving)| leaving)
+        self.of(device).into_iter().filter(move |(tag, _)| is_shared(*tag))
     }
 
     fn share_mission(self, one: DeviceIndex, other: DeviceIndex) -> bool {
         let mut ends = [one, other].map(|end| self.devices.holder(end));
         ends.sort_by_key(|end| self.missions.memberships(*end).len());
-        self.missions
-            .memberships(ends[0])
-            .iter()
-            .any(|it| self.missions.membership(ends[1], it.mission).is_some())
+        self.missions.ordinary(ends[0]).any(|it| self.missions.membership(ends[1], it).is_some())
     }
 
     /// Whether the phone's grants must not take the mission's orders. They do while its membership is suspended, or
@@ -174,19 +195,21 @@ impl Leavings<'_> {
         let is_recipients = |tag| {
             self.missions.by_tag(tag).is_some_and(|it| self.missions.membership(recipient, it).is_some())
         };
-        !self.share_mission(grant.sender, recipient) && !self.former_missions(grant.sender).any(is_recipients)
+        !self.share_mission(grant.sender, recipient)
+            && !self.former_missions(grant.sender).any(is_recipients)
+            && self.announced_missions(grant).next().is_none()
     }
 
     /// The missions that a grant names: its recipient's, or if those are very many, the ones that its sender shares.
     /// A sender who has left keeps her held grant, and is not to follow by it where the recipient goes.
     pub(crate) fn named_missions(self, grant: &Grant) -> Vec<MissionIndex> {
-        let of = |device| self.missions.memberships(device).iter().map(|it| it.mission);
-        let candidates =
-            of(if of(grant.recipient).len() <= LONG_LIST { grant.recipient } else { grant.sender });
+        let is_long = self.missions.memberships(grant.recipient).len() > LONG_LIST;
+        let candidates = (self.missions.ordinary(if is_long { grant.sender } else { grant.recipient }))
+            .filter(|it| self.missions.part(grant.recipient, *it) != Part::Outsider)
+            .chain(self.announced_missions(grant));
         let is_member = |mission: &MissionIndex| {
-            self.missions.part(grant.recipient, *mission) != Part::Outsider
-                && !(self.is_suspended(Footing::Membership(grant.recipient, *mission))
-                    && self.is_out_of(grant.recipient, self.missions.tag(*mission)))
+            !(self.is_suspended(Footing::Membership(grant.recipient, *mission))
+                && self.is_out_of(grant.recipient, self.missions.tag(*mission)))
         };
         let has_parted =
             self.holds.on(grant.id).is_some() && self.parting(grant.sender, grant.recipient).is_some();

@@ -4,8 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Index;
 use std::sync::Arc;
 
+use postern_admin::Fill;
 use postern_names::{Looks, NameIndex, lowercase};
 use postern_seal::NamesKey;
+use postern_wire::pb::dossier::Kind;
 use postern_wire::{MissionTag, Partition};
 use serde::{Deserialize, Serialize};
 
@@ -65,6 +67,8 @@ pub(crate) struct Missions {
     names: NameIndex<MissionIndex>,
     looks: Looks,
     members: Vec<Members>,
+    /// Of those that keep themselves filled. Only their rules' cards store it.
+    fills: BTreeMap<MissionIndex, Fill>,
     /// Of the devices with long lists.
     long_lists: BTreeMap<(DeviceIndex, MissionIndex), Membership>,
     key: NamesKey,
@@ -90,6 +94,7 @@ impl Missions {
             names: NameIndex::default(),
             looks: Looks::default(),
             members: Vec::new(),
+            fills: BTreeMap::new(),
             long_lists: BTreeMap::new(),
             key: key.clone(),
             tags: Vec::new(),
@@ -103,6 +108,14 @@ impl Missions {
             this.memberships.push([Membership { mission, leads: false, issue: device.issue }].into());
         }
         records.devices.indexed().for_each(|(index, device)| this.index_device(index, device));
+        for card in added.keyless.values() {
+            if let Some(Kind::Mission(rule)) = &card.dossier.0.kind
+                && let Some(Ok(fill)) = rule.fill.as_deref().map(str::parse)
+                && let Some(&mission) = this.names.spelled(&rule.name)
+            {
+                this.set_fill(mission, fill);
+            }
+        }
         this
     }
 
@@ -143,6 +156,35 @@ impl Missions {
         others.find(|other| self.is_in_use(**other)).map(|other| &*self[*other].name)
     }
 
+    pub(crate) fn fill(&self, mission: MissionIndex) -> &Fill {
+        self.fills.get(&mission).unwrap_or(&Fill::Named)
+    }
+
+    pub(crate) fn is_filled(&self, mission: MissionIndex) -> bool {
+        self.fills.contains_key(&mission)
+    }
+
+    pub(super) fn is_filled_by_tag(&self, tag: MissionTag) -> bool {
+        self.by_tag(tag).is_some_and(|it| self.is_filled(it))
+    }
+
+    pub(crate) fn filled(&self) -> impl Iterator<Item = MissionIndex> {
+        self.fills.keys().copied()
+    }
+
+    pub(super) fn set_fill(&mut self, mission: MissionIndex, fill: Fill) {
+        match fill {
+            Fill::Named => self.fills.remove(&mission),
+            fill => self.fills.insert(mission, fill),
+        };
+    }
+
+    /// The device's missions, but for those that keep themselves filled.
+    pub(crate) fn ordinary(&self, device: DeviceIndex) -> impl Iterator<Item = MissionIndex> {
+        self.memberships(device).iter().map(|it| it.mission).filter(|it| !self.is_filled(*it))
+    }
+
+    /// Those on record.
     pub(crate) fn members(&self, mission: MissionIndex) -> &Members {
         &self.members[mission as usize]
     }
@@ -156,10 +198,6 @@ impl Missions {
         self.memberships(device).iter().map(|membership| &*self[membership.mission].name)
     }
 
-    pub(crate) fn has_rule_for(&self, device: DeviceIndex) -> bool {
-        self.memberships(device).iter().any(|membership| self[membership.mission].rule.is_some())
-    }
-
     pub(crate) fn membership(&self, device: DeviceIndex, mission: MissionIndex) -> Option<&Membership> {
         match self.memberships(device) {
             own if own.len() <= LONG_LIST => own.iter().find(|it| it.mission == mission),
@@ -167,7 +205,8 @@ impl Missions {
         }
     }
 
-    pub(super) fn part(&self, device: DeviceIndex, mission: MissionIndex) -> Part {
+    /// By the record.
+    pub(crate) fn part(&self, device: DeviceIndex, mission: MissionIndex) -> Part {
         self.membership(device, mission).map_or(Part::Outsider, Membership::part)
     }
 

@@ -2,7 +2,7 @@
 //!
 //! `devices`, `grants`, `missions`, `holds`, `dates`, `imports`, `numbers` and `history` each keep their own state. `edges`,
 //! `leavings`, `rules`, `last_reports`, `cuts` and `difference` only read. What changes several parts at once is a method of [`Directory`]:
-//! here, or in `issue`, `restrict`, `dossier`, `long_lists` and `adopt`.
+//! here, or in `issue`, `restrict`, `dossier`, `fills`, `long_lists` and `adopt`.
 
 mod adopt;
 mod cuts;
@@ -12,6 +12,7 @@ mod difference;
 mod dossier;
 mod edges;
 mod extensions;
+mod fills;
 mod first_release;
 mod formats;
 mod grants;
@@ -75,6 +76,7 @@ pub(crate) struct Directory {
     numbers: Numbers,
     history: History,
     unwritten_lists: BTreeSet<DeviceIndex>,
+    rezoned: Vec<DeviceIndex>,
     /// While an entry of release 0.3.0 or before is applied, which must do just what it did then.
     pub(super) is_replaying_release: bool,
     /// The rest is as in [`DirectoryRecords`] and [`DirectoryAdditions`].
@@ -100,6 +102,7 @@ impl Directory {
             versions_read: VersionsRead::default(),
             earlier_issues: EarlierIssues::default(),
             unwritten_lists: BTreeSet::new(),
+            rezoned: Vec::new(),
             is_replaying_release: false,
             devices: Devices::open(records.devices, records.partitions),
             imports: records.imports,
@@ -177,7 +180,7 @@ impl Directory {
 
     /// Of the phone's name, whichever phone has that now.
     pub(crate) fn part(&self, device: DeviceIndex, mission: MissionIndex) -> Part {
-        self.missions.part(self.devices.holder(device), mission)
+        self.leavings().part(device, mission)
     }
 
     pub(crate) fn number_of(&self, item: Item) -> u64 {

@@ -133,9 +133,14 @@ pub(crate) struct Rule {
 }
 
 impl Rule {
-    /// Between two members, of whom one may be a lead.
-    pub(super) fn lets_talk(&self, with_lead: bool) -> bool {
-        self.talk == Talk::All || (self.talk == Talk::Leads && with_lead)
+    /// From one member to another.
+    pub(super) fn lets_talk(&self, from_lead: bool, to_lead: bool) -> bool {
+        match self.talk {
+            Talk::None => false,
+            Talk::Announce => from_lead,
+            Talk::Leads => from_lead || to_lead,
+            Talk::All => true,
+        }
     }
 }
 

@@ -139,7 +139,7 @@ impl Directory {
         step.into_iter().for_each(|item| self.republish(item));
     }
 
-    pub(in crate::state) fn count_outdated(&self) -> usize {
+    pub(crate) fn count_outdated(&self) -> usize {
         self.outdated.len()
     }
 
@@ -196,7 +196,7 @@ impl Directory {
         };
         let mut grants = self.grants_into_mission(device, mission);
         // Any other change to the device's own missions publishes these by itself.
-        if measure.is_suspension {
+        if measure.is_suspension || self.missions.is_filled(mission) {
             grants.extend(self.grants_that_name(device, mission));
         }
         grants.retain(|grant| !self.edges().is_dead(&self.grants[*grant]));
@@ -207,7 +207,7 @@ impl Directory {
     /// has far more grants than any of its missions has members.
     fn grants_into_mission(&self, sender: DeviceIndex, mission: MissionIndex) -> Vec<GrantIndex> {
         let (edges, members) = (self.edges(), &self.missions.members(mission).all);
-        if edges.grants_from_name(sender).nth(members.len()).is_some() {
+        if !self.missions.is_filled(mission) && edges.grants_from_name(sender).nth(members.len()).is_some() {
             return members.iter().flat_map(|member| edges.with_dormant(sender, *member)).collect();
         }
         let is_member =
@@ -217,7 +217,7 @@ impl Directory {
 
     /// The grants to a member that name the mission.
     fn grants_that_name(&self, recipient: DeviceIndex, mission: MissionIndex) -> Vec<GrantIndex> {
-        if self.missions.memberships(recipient).len() <= LONG_LIST {
+        if self.missions.memberships(recipient).len() <= LONG_LIST || self.missions.is_filled(mission) {
             return self.grants.to(recipient).collect();
         }
         let members = self.missions.members(mission).all.iter();

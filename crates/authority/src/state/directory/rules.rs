@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use postern_admin::Talk;
+use postern_admin::{Fill, Talk};
 use postern_wire::Time;
 
 use super::limits::Limit;
@@ -58,6 +58,8 @@ pub(crate) struct Outlook {
     /// Also the leavings of those who were no members.
     pub(super) leavings: BTreeSet<(DeviceIndex, MissionIndex)>,
     rules: BTreeMap<MissionIndex, Rule>,
+    /// Of those missions.
+    fill: Option<Fill>,
     /// Whether the rules say anew who may talk, and do not only change their ends or terms.
     sets_talk: bool,
     /// See [`Rearrangement::anew`].
@@ -74,6 +76,7 @@ impl Outlook {
         memberships: BTreeMap::new(),
         leavings: BTreeSet::new(),
         rules: BTreeMap::new(),
+        fill: None,
         sets_talk: false,
         anew: BTreeSet::new(),
         leavers: BTreeMap::new(),
@@ -99,6 +102,7 @@ impl Outlook {
             memberships: BTreeMap::new(),
             leavings: BTreeSet::new(),
             rules,
+            fill: change.fill.clone(),
             sets_talk,
             anew: change.anew.iter().filter_map(|name| missions.by_name(name)).collect(),
             leavers,
@@ -138,7 +142,16 @@ impl Outlook {
 
     /// Whether any rule speaks for the grant's edge, though its mission may be over.
     pub(crate) fn permits(&self, directory: &Directory, grant: &Grant) -> bool {
-        self.permits_between(directory, grant.sender, grant.recipient).next().is_some()
+        self.permitting(directory, grant).next().is_some()
+    }
+
+    /// The missions of those rules.
+    pub(super) fn permitting<'a>(
+        &'a self,
+        directory: &'a Directory,
+        grant: &Grant,
+    ) -> impl Iterator<Item = MissionIndex> {
+        self.permits_between(directory, grant.sender, grant.recipient).map(|permit| permit.mission)
     }
 
     /// The latest end of the rules that speak for the grant's edge.
@@ -160,16 +173,32 @@ impl Outlook {
     }
 
     /// Of a phone that holds its name.
-    pub(super) fn membership<'a>(
-        &'a self,
-        directory: &'a Directory,
+    pub(super) fn membership(
+        &self,
+        directory: &Directory,
         device: DeviceIndex,
         mission: MissionIndex,
-    ) -> Option<&'a Membership> {
-        match self.memberships.get(&device) {
-            Some(own) => Some(&own[own.binary_search_by_key(&mission, |it| it.mission).ok()?]),
-            None => directory.missions().membership(device, mission),
-        }
+    ) -> Option<Membership> {
+        let changed = self.memberships.get(&device);
+        let named = match changed {
+            Some(own) => own.binary_search_by_key(&mission, |it| it.mission).ok().map(|at| own[at]),
+            None => directory.missions().membership(device, mission).copied(),
+        };
+        named.or_else(|| {
+            let (leavings, fill) = (directory.leavings(), self.fill(directory, mission));
+            let is_taken_in = match changed {
+                Some(own) if own.is_empty() || self.leavings.contains(&(device, mission)) => false,
+                Some(_) => leavings.is_eligible(device, mission, fill),
+                None => leavings.is_taken_in(device, mission, fill),
+            };
+            let rule = self.rule(directory, mission).filter(|_| is_taken_in)?;
+            Some(Membership { mission, leads: false, issue: rule.issue })
+        })
+    }
+
+    fn fill<'a>(&'a self, directory: &'a Directory, mission: MissionIndex) -> &'a Fill {
+        let new = self.fill.as_ref().filter(|_| self.rules.contains_key(&mission));
+        new.unwrap_or_else(|| directory.missions().fill(mission))
     }
 
     /// An edge is held exactly while its grant outlasts all that permits it: the rules, and explicit grants unless one
@@ -311,17 +340,20 @@ impl Outlook {
         sender: DeviceIndex,
         recipient: DeviceIndex,
     ) -> impl Iterator<Item = Permit> {
-        let mut ends = [sender, recipient].map(|end| directory.devices().holder(end));
+        let ends = [sender, recipient].map(|end| directory.devices().holder(end));
         let list =
             |end| self.memberships.get(&end).map_or(directory.missions().memberships(end), Vec::as_slice);
-        // A permit is the same in both directions.
-        if list(ends[0]).len() > LONG_LIST {
-            ends.reverse();
-        }
-        list(ends[0]).iter().filter_map(move |from| {
-            let to = self.membership(directory, ends[1], from.mission)?;
-            let rule = self.rule(directory, from.mission)?;
-            let may_talk = rule.lets_talk(from.leads || to.leads);
+        // The recipient's list may lack the missions that are filled, or are about to be.
+        let is_long = list(ends[0]).len() > LONG_LIST;
+        let (listed, missions) = (list(ends[usize::from(is_long)]), directory.missions());
+        let to_be_filled = self.fill.iter().flat_map(|_| self.rules.keys().copied());
+        let filled = missions.filled().chain(to_be_filled.filter(|it| !missions.is_filled(*it)));
+        let unlisted = filled.filter(move |it| is_long && listed.iter().all(|own| own.mission != *it));
+        listed.iter().map(|it| it.mission).chain(unlisted).filter_map(move |mission| {
+            let rule = self.rule(directory, mission)?;
+            let to = self.membership(directory, ends[1], mission)?;
+            let from = self.membership(directory, ends[0], mission)?;
+            let may_talk = rule.lets_talk(from.leads, to.leads);
             let issue = [rule.issue, from.issue, to.issue]
                 .into_iter()
                 .max_by_key(|issue| directory.dates.moment(issue.at))?;
@@ -358,7 +390,9 @@ impl Directory {
             needs.renewals += usize::from(due.is_some() && known.is_some());
             (soonest, needs.cost) = (soonest.min(next), needs.cost + 1);
         }
-        for grant in self.edges().grants_of_name(device) {
+        // The edges from a filled mission's lead are tended at their far ends.
+        let sent = self.announces_to(device).is_none().then(|| self.edges().grants_from_name(device));
+        for grant in sent.into_iter().flatten().chain(self.edges().grants_to_name(device)) {
             needs.cost += 1;
             match Outlook::PRESENT.shift(self, grant, now) {
                 Some(Shift::Hold | Shift::Limit(_) | Shift::Reopen) => needs.shifts += 1,
@@ -378,15 +412,16 @@ impl Directory {
     pub(super) fn ruled_edges(&self, device: DeviceIndex, now: Time) -> impl Iterator<Item = RuledEdge> {
         let device = self.devices().holder(device);
         let is_live = move |end: DeviceIndex| !self.devices()[end].restriction.is_revoked();
-        let partners =
-            self.missions().memberships(device).iter().filter(|_| is_live(device)).filter_map(|own| {
-                let members = self.missions().members(own.mission);
-                match self.missions()[own.mission].rule?.talk {
-                    Talk::None => None,
-                    Talk::Leads if !own.leads => Some(&members.leads),
-                    Talk::Leads | Talk::All => Some(&members.all),
-                }
-            });
+        let partners = self.memberships(device).filter(|_| is_live(device)).filter_map(|own| {
+            let members = self.missions().members(own.mission);
+            match self.missions()[own.mission].rule?.talk {
+                Talk::None => None,
+                // Each member's turn makes its own edges, so that no entry makes a whole fleet's.
+                _ if self.missions().is_filled(own.mission) => Some(&members.leads),
+                Talk::Leads | Talk::Announce if !own.leads => Some(&members.leads),
+                Talk::Leads | Talk::Announce | Talk::All => Some(&members.all),
+            }
+        });
         let partners: BTreeSet<_> = partners.flatten().filter(|it| **it != device && is_live(**it)).collect();
         let edges = partners.into_iter().flat_map(move |&partner| [(device, partner), (partner, device)]);
         // Of a revoked phone's edges, rules renew only those on which its mail is released.

@@ -3,6 +3,7 @@
 mod causes;
 mod earlier_phones;
 mod ends;
+mod filled;
 mod huge_rule;
 mod jobs;
 mod keys;

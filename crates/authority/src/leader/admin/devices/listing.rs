@@ -27,7 +27,7 @@ pub(crate) fn device_state(device: &Device, now: Time) -> DeviceState {
 
 fn device_info(state: &State, index: DeviceIndex, now: Time) -> DeviceInfo {
     let (directory, device) = (&state.directory, &state.directory.devices()[index]);
-    let missions = directory.missions().memberships(index).iter().map(|membership| MembershipInfo {
+    let missions = directory.memberships(index).map(|membership| MembershipInfo {
         mission: directory.missions()[membership.mission].name.to_string(),
         leads: membership.leads,
         suspended: directory.leavings().is_suspended(Footing::Membership(index, membership.mission)),

@@ -61,6 +61,7 @@ impl GrantRows {
         state: &State,
         MissionGrant { mission, validity }: MissionGrant,
     ) -> Result<(), Error> {
+        check::not_filled(state, &mission, "grant its members' edges by name, or in their own missions")?;
         let members = &state.directory.missions().members(check::mission(state, &mission)?).all;
         let is_live = |device: &&DeviceIndex| !state.directory.devices()[**device].restriction.is_revoked();
         let members: Vec<_> = members.iter().filter(is_live).copied().collect();

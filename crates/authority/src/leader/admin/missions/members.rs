@@ -11,7 +11,7 @@ use postern_wire::Hash;
 
 use super::at_stake::Count;
 use super::parts::Parts;
-use super::rearrange::{self, Forecast};
+use super::rearrange::{self, Counting, Forecast};
 use super::rules;
 use crate::leader::admin::restrict::selection::check_as_shown;
 use crate::leader::admin::roster::newcomers::NewMissions;
@@ -46,10 +46,24 @@ impl Regrouping {
         device: DeviceIndex,
         wanted: impl IntoIterator<Item = (Arc<str>, Wanted)>,
     ) -> Result<Self, Error> {
-        let directory = &state.directory;
+        let (directory, missions, mut wanted) =
+            (&state.directory, state.directory.missions(), Vec::from_iter(wanted));
+        // No roster lists a filled mission, so one that a leaver has left with the roster comes back with any other.
+        let joins = wanted.iter().any(|(_, it)| *it != Wanted::Out);
+        for mission in missions.filled().filter(|_| joins) {
+            let name = &missions[mission].name;
+            if directory.leavings().part_until_unlisted(device, missions.tag(mission)) != Part::Outsider
+                && wanted.iter().all(|(other, _)| other != name)
+            {
+                wanted.push((name.clone(), Wanted::In(None)));
+            }
+        }
         let parts = wanted.into_iter().map(|(name, wanted)| {
-            let before =
-                directory.missions().by_name(&name).map_or(Part::Outsider, |it| directory.part(device, it));
+            // Whoever is named for a filled mission goes on record, and stays whatever becomes of its other missions.
+            let before = missions.by_name(&name).map_or(Part::Outsider, |it| match wanted {
+                Wanted::Out => directory.part(device, it),
+                Wanted::In(_) => missions.part(directory.devices().holder(device), it),
+            });
             (name, before, wanted.part(before))
         });
         let this = Self {
@@ -208,43 +222,48 @@ fn change_members(call: &mut Call, change: ChangeMembers) -> Outcome {
     }
     faults.into_result()?;
     rules::check_sizes(state, sizes(&regroupings))?;
-    summarize(call, regroupings, dry_run, move |call, regroupings, mut summary, count| {
-        if dry_run {
-            return done(Response::MembersChanged(summary));
-        }
-        check_as_shown(shown, summary.fingerprint)?;
-        let left = leave.map(|name| call.state().directory.missions().tag_of_name(&name));
-        call.keep_out(devices.iter().filter_map(|device| Some((*device, left?))));
-        log(call, regroupings, (action, &reason), move |call, revocation| {
-            call.give_way();
-            let foreseen = std::mem::take(&mut summary.edges);
-            let partitions: Vec<_> =
-                devices.iter().map(|it| call.state().directory.devices()[*it].partition).collect();
-            let devices = Vec::from_iter(devices);
-            rearrange::count_kept(call, devices.clone(), move |call, kept| {
-                let answer = move |mut edges: EdgesChanged| {
-                    edges.ended = edges.ended.saturating_sub(kept.saturating_sub(edges.kept));
-                    done(Response::MembersChanged(MembersChanged {
-                        edges: EdgesChanged { kept, ..edges },
-                        revocation,
-                        ..summary
-                    }))
-                };
-                let rows = foreseen.ended;
-                let finish = |call: &mut Call| match count {
-                    Some(count) => count.finish(call, move |_, edges| answer(edges)),
-                    None => answer(foreseen),
-                };
-                // A leaving grants nothing, and must not wait while a job keeps its devices from being tended.
-                rules::await_grants(call, if is_leaving { Vec::new() } else { devices }, move |call| {
-                    match revocation {
-                        Some(_) if is_leaving => call.spread_if_there_is_room(partitions, rows, finish),
-                        _ => call.spread(partitions, rows, finish),
-                    }
+    summarize(
+        call,
+        regroupings,
+        Counting::of_request(dry_run),
+        move |call, regroupings, mut summary, count| {
+            if dry_run {
+                return done(Response::MembersChanged(summary));
+            }
+            check_as_shown(shown, summary.fingerprint)?;
+            let left = leave.map(|name| call.state().directory.missions().tag_of_name(&name));
+            call.keep_out(devices.iter().filter_map(|device| Some((*device, left?))));
+            log(call, regroupings, (action, &reason), move |call, revocation| {
+                call.give_way();
+                let foreseen = std::mem::take(&mut summary.edges);
+                let partitions: Vec<_> =
+                    devices.iter().map(|it| call.state().directory.devices()[*it].partition).collect();
+                let devices = Vec::from_iter(devices);
+                rearrange::count_kept(call, devices.clone(), move |call, kept| {
+                    let answer = move |mut edges: EdgesChanged| {
+                        edges.ended = edges.ended.saturating_sub(kept.saturating_sub(edges.kept));
+                        done(Response::MembersChanged(MembersChanged {
+                            edges: EdgesChanged { kept, ..edges },
+                            revocation,
+                            ..summary
+                        }))
+                    };
+                    let rows = foreseen.ended;
+                    let finish = |call: &mut Call| match count {
+                        Some(count) => count.finish(call, move |_, edges| answer(edges)),
+                        None => answer(foreseen),
+                    };
+                    // A leaving grants nothing, and must not wait while a job keeps its devices from being tended.
+                    rules::await_grants(call, if is_leaving { Vec::new() } else { devices }, move |call| {
+                        match revocation {
+                            Some(_) if is_leaving => call.spread_if_there_is_room(partitions, rows, finish),
+                            _ => call.spread(partitions, rows, finish),
+                        }
+                    })
                 })
             })
-        })
-    })
+        },
+    )
 }
 
 pub(crate) fn sizes(regroupings: &[Regrouping]) -> impl Iterator<Item = (&Arc<str>, Part, Part)> {
@@ -255,7 +274,7 @@ pub(crate) fn sizes(regroupings: &[Regrouping]) -> impl Iterator<Item = (&Arc<st
 pub(crate) fn summarize(
     call: &mut Call,
     regroupings: Vec<Regrouping>,
-    counts_bundles: bool,
+    counting: Counting,
     then: impl FnOnce(&mut Call, Vec<Regrouping>, MembersChanged, Option<Count>) -> Outcome + Send + 'static,
 ) -> Outcome {
     in_steps(
@@ -273,7 +292,7 @@ pub(crate) fn summarize(
             summary.changes = listed.collect();
             summary.new_missions =
                 new_missions.iter().take(LISTED_MAX).map(|name| name.to_string()).collect();
-            rearrange::forecast(call, change, counts_bundles, move |call, forecast| {
+            rearrange::forecast(call, change, counting, move |call, forecast| {
                 let Forecast { edges, count, fingerprint, .. } = forecast;
                 let fingerprint = Hash::of(&[&summary.fingerprint.0, &fingerprint.0]);
                 then(call, regroupings, MembersChanged { edges, fingerprint, ..summary }, count)

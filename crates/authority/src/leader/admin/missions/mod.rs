@@ -12,10 +12,11 @@ use std::collections::BTreeMap;
 
 use postern_admin::limits::{GRANT_VALIDITY_MAX, RULE_TERM_DEFAULT, RULE_TERM_MIN};
 use postern_admin::{
-    DeviceState, Error, ErrorKind, MissionInfo, MissionsSet, Response, SearchQuery, SetMissions, Talk,
+    DeviceState, Error, ErrorKind, Fill, MissionInfo, MissionsSet, Response, SearchQuery, SetMissions, Talk,
 };
 
 use super::audit::search::{Search, plain};
+use super::devices::Zones;
 use super::devices::listing::device_state;
 use super::devices::spelling::is_slip;
 use super::roster::newcomers::{NewMissions, claim_missions};
@@ -23,8 +24,8 @@ use super::session::call::{Call, Outcome, done};
 use super::session::check;
 use super::session::job::Job;
 use crate::leader::lanes::Lane;
-use crate::state::{DeviceIndex, Footing, Rearrangement, Rule, State};
-use rearrange::Forecast;
+use crate::state::{Footing, Rearrangement, Rule, State};
+use rearrange::{Counting, Forecast};
 use rule_parts::{RuleParts, SettingRules};
 
 pub(super) fn list(call: &Call, query: &SearchQuery) -> Outcome {
@@ -33,7 +34,7 @@ pub(super) fn list(call: &Call, query: &SearchQuery) -> Outcome {
     let matches = missions.filter(|(_, mission)| search.finds_in([&*mission.name]));
     done(Response::Missions(query.paging.page(matches, |(index, mission)| MissionInfo {
         rule_suspended: directory.leavings().is_suspended(Footing::Rule(index)),
-        ..describe(call, &mission.name, mission.rule)
+        ..describe(call, &mission.name, mission.rule, None)
     })))
 }
 
@@ -41,28 +42,26 @@ pub(super) fn show(call: &Call, name: &str) -> Outcome {
     let (directory, index) = (&call.state().directory, check::mission(call.state(), name)?);
     let (mission, rule_suspended) =
         (&directory.missions()[index], directory.leavings().is_suspended(Footing::Rule(index)));
-    done(Response::Mission(MissionInfo { rule_suspended, ..describe(call, &mission.name, mission.rule) }))
+    done(Response::Mission(MissionInfo {
+        rule_suspended,
+        ..describe(call, &mission.name, mission.rule, None)
+    }))
 }
 
-pub(super) fn members<'a>(state: &'a State, name: &str) -> impl Iterator<Item = DeviceIndex> + use<'a> {
-    let mission = state.directory.missions().by_name(name);
-    mission.into_iter().flat_map(|mission| &state.directory.missions().members(mission).all).copied()
-}
-
-fn describe(call: &Call, name: &str, rule: Option<Rule>) -> MissionInfo {
+fn describe(call: &Call, name: &str, rule: Option<Rule>, fill: Option<&Fill>) -> MissionInfo {
     let (directory, now) = (&call.state().directory, call.time().late);
+    let known = directory.missions().by_name(name);
+    let fill = fill.or(known.map(|it| directory.missions().fill(it))).unwrap_or(&Fill::Named);
     let mut mission = MissionInfo {
+        members: fill.clone(),
         name: name.to_owned(),
         talk: rule.map(|rule| rule.talk).unwrap_or_default(),
         until: rule.and_then(|rule| rule.until),
         term_ms: rule.map(|rule| rule.term.as_millis() as u64),
-        leads: directory
-            .missions()
-            .by_name(name)
-            .map_or(0, |mission| directory.missions().members(mission).leads.len()),
+        leads: known.map_or(0, |mission| directory.missions().members(mission).leads.len()),
         ..MissionInfo::default()
     };
-    for member in members(call.state(), name) {
+    for member in directory.members_if(known, fill) {
         mission.devices += 1;
         *match device_state(&directory.devices()[member], now) {
             DeviceState::Active => &mut mission.active,
@@ -88,7 +87,7 @@ pub(super) fn set(call: &mut Call, set: SetMissions) -> Outcome {
 
 fn set_rules(call: &mut Call, set: SetMissions, lane: Lane) -> Outcome {
     let (change, missions) = plan(call, &set)?;
-    rearrange::forecast(call, change, set.dry_run, move |_, Forecast { edges, .. }| {
+    rearrange::forecast(call, change, Counting::of_request(set.dry_run), move |_, Forecast { edges, .. }| {
         if set.dry_run {
             return done(Response::MissionsSet(MissionsSet { missions, edges, revocation: None }));
         }
@@ -120,6 +119,11 @@ fn plan(call: &Call, set: &SetMissions) -> Result<(Rearrangement, Vec<MissionInf
         return Err(check::bad_input("no mission is named"));
     }
     let (state, directory) = (call.state(), &call.state().directory);
+    let fill = match &set.members {
+        Some(_) if talk.is_none() => return Err(check::bad_input("--members needs --talk")),
+        Some(Fill::Zone(zone)) => Some(Fill::Zone(Zones::of(state).spell(zone)?.to_owned())),
+        other => other.clone(),
+    };
     let (mut new_missions, mut new_rules, mut answer) = (NewMissions::default(), BTreeMap::new(), Vec::new());
     for name in missions {
         check::name("mission", name)?;
@@ -143,13 +147,20 @@ fn plan(call: &Call, set: &SetMissions) -> Result<(Rearrangement, Vec<MissionInf
         if let Some(old) = old.filter(|old| is_suspended || (talk.is_none() && !outlasts(&rule, old))) {
             rule.issue = old.issue;
         }
-        let info = MissionInfo { rule_suspended: is_suspended, ..describe(call, &name, Some(rule)) };
+        let info =
+            MissionInfo { rule_suspended: is_suspended, ..describe(call, &name, Some(rule), fill.as_ref()) };
+        if info.members != Fill::Named && !matches!(rule.talk, Talk::Announce | Talk::None) {
+            return Err(check::bad_input(format!(
+                "mission {name:?} would keep itself filled, which goes only with `--talk announce` or `--talk none`"
+            )));
+        }
         rules::check_size(&name, rule.talk, info.devices, info.leads)?;
         answer.extend(new_rules.insert(name, rule).is_none().then_some(info));
     }
     let change = Rearrangement {
         rules: new_rules.into_iter().collect(),
         keeps_talk: talk.is_none(),
+        fill,
         ..Default::default()
     };
     Ok((change, answer))
@@ -162,7 +173,7 @@ fn check_may_make(state: &State, name: &str, talk: Option<Talk>, has_end: bool) 
     let is_meant = |other: &&str| digits(other) == digits(name) && is_slip(&own, &plain(other));
     let meant = || missions.in_use().map(|it| &*missions[it].name).find(is_meant);
     let advice = match talk {
-        None | Some(Talk::None) => "only `--talk all` or `--talk leads` makes one".to_owned(),
+        None | Some(Talk::None) => "only `--talk all`, `leads` or `announce` makes one".to_owned(),
         Some(Talk::All) if !has_end => return Ok(()),
         Some(_) => match meant() {
             Some(other) => format!("if you do not mean {other:?}, put a device into the new one first"),

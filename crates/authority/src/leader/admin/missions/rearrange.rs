@@ -22,16 +22,30 @@ pub(crate) struct Forecast {
     pub fingerprint: Hash,
 }
 
-/// Works out what the change would do. Counting bundles takes a question to custodians, which a leaving that
-/// nobody previews should not wait for.
+/// Counting bundles takes a question to custodians, which a leaving that nobody previews should not wait for.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Counting {
+    Meanwhile,
+    First,
+    /// First, and without the edges of filled missions, which say nothing of whether a roster is damaged.
+    ForRoster,
+}
+
+impl Counting {
+    pub(crate) fn of_request(dry_run: bool) -> Self {
+        if dry_run { Self::First } else { Self::Meanwhile }
+    }
+}
+
+/// Works out what the change would do.
 pub(crate) fn forecast(
     call: &mut Call,
     change: Rearrangement,
-    counts_bundles: bool,
+    counting: Counting,
     then: impl FnOnce(&mut Call, Forecast) -> Outcome + Send + 'static,
 ) -> Outcome {
     let difference = Difference::begin(&call.state().directory, &change, call.time().early);
-    let has_rules = !change.rules.is_empty();
+    let (has_rules, counts_bundles) = (!change.rules.is_empty(), counting != Counting::Meanwhile);
     let mut work = Some((difference, Carriers::default(), change, then));
     repeat(move |call| {
         let directory = &call.state().directory;
@@ -40,7 +54,7 @@ pub(crate) fn forecast(
             difference.advance(directory, change, EDGES_A_STEP)
                 && carriers.advance(call.state(), &change.moves, difference, EDGES_A_STEP)
         };
-        let Some((difference, carriers, change, then)) = work.take_if(is_known) else {
+        let Some((mut difference, mut carriers, change, then)) = work.take_if(is_known) else {
             // Rules are worked out again afterwards, so nothing need wait for them.
             if has_rules {
                 call.leave_lane()
@@ -49,17 +63,22 @@ pub(crate) fn forecast(
             }
             return Ok(Step::Wait);
         };
-        let Difference { held, reopened, ending_later, kept, .. } = &difference;
+        let Difference { held, reopened, ending_later, .. } = &difference;
         check_subject_count(held.len() + reopened.len() + ending_later.len() + change.moves.len())?;
         Scope::of(call).check_overruled(&difference.overruled(directory))?;
+        let fingerprint = difference.fingerprint(directory);
+        if counting == Counting::ForRoster {
+            for edges in [&mut difference.held, &mut carriers.edges] {
+                edges.retain(|it| !directory.is_open_for_announcements(*it, call.time().early));
+            }
+        }
         let edges = EdgesChanged {
-            ended: held.len(),
-            ending_later: ending_later.len(),
+            ended: difference.held.len(),
+            ending_later: difference.ending_later.len(),
             reopened: difference.count_reopened(directory),
-            kept: kept.len(),
+            kept: difference.kept.len(),
             ..Default::default()
         };
-        let fingerprint = difference.fingerprint(directory);
         let count =
             Count::begin(call, edges.clone(), counts_bundles.then_some(difference.held), carriers.edges);
         if !counts_bundles {

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use postern_admin::Error;
+use postern_admin::{Error, Fill};
 use postern_names::Looks;
 
 use super::parts::COST_A_PART;
@@ -80,6 +80,7 @@ impl RuleParts {
             suspensions: suspensions.filter_map(as_it_is_now).collect(),
             moves: rest.moves.extract_if(.., |it| is_due(&it.device)).collect(),
             rules: std::mem::take(&mut rest.rules),
+            fill: rest.fill.take(),
             keeps_talk: rest.keeps_talk,
             anew: if self.lines.is_some() { rest.anew.clone() } else { Vec::new() },
             only: Some(only),
@@ -108,8 +109,9 @@ impl Job for SettingRules {
 
     fn next_part(&mut self, call: &mut Call) -> Result<Vec<Change>, Error> {
         let change = self.parts.next_part(call);
-        let mut deeds =
-            Vec::from_iter(change.rules.iter().map(|(name, rule)| deed(call.state(), name, rule)));
+        let mut deeds = Vec::from_iter(
+            change.rules.iter().map(|(name, rule)| deed(call.state(), name, rule, change.fill.as_ref())),
+        );
         if deeds.is_empty() {
             deeds.push(format!(
                 "the edges of {}",
@@ -120,8 +122,9 @@ impl Job for SettingRules {
     }
 }
 
-fn deed(state: &State, mission: &str, rule: &Rule) -> String {
+fn deed(state: &State, mission: &str, rule: &Rule, fill: Option<&Fill>) -> String {
     let until = rule.until.map_or_else(String::new, |until| format!(" until {}", check::date(state, until)));
     let talk = format!("{:?}", rule.talk).to_lowercase();
-    format!("{mission}: talk {talk}{until}, in grants of {} minutes", rule.term.as_secs() / 60)
+    let members = fill.map_or_else(String::new, |fill| format!("members {fill}, "));
+    format!("{mission}: {members}talk {talk}{until}, in grants of {} minutes", rule.term.as_secs() / 60)
 }

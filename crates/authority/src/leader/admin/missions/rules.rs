@@ -24,6 +24,7 @@ pub(crate) fn check_size(mission: &str, talk: Talk, members: usize, leads: usize
     let others = members.saturating_sub(leads);
     let edges = match talk {
         Talk::None => 0,
+        Talk::Announce => leads * members.saturating_sub(1),
         Talk::Leads => leads * (members.saturating_sub(1) + others),
         Talk::All => members * members.saturating_sub(1),
     };
@@ -53,7 +54,7 @@ pub(crate) fn check_sizes<'a>(
         let (members, talk) =
             (directory.missions().members(mission), directory.missions()[mission].rule.map(|rule| rule.talk));
         let (all, leads) = (
-            members.all.len().saturating_add_signed(more_members),
+            directory.members(mission).count().saturating_add_signed(more_members),
             members.leads.len().saturating_add_signed(more_leads),
         );
         check_size(name, talk.unwrap_or_default(), all, leads)?;
@@ -68,7 +69,7 @@ pub(crate) fn await_grants(
     then: impl FnOnce(&mut Call) -> Outcome + Send + 'static,
 ) -> Outcome {
     call.leave_lane();
-    devices.retain(|device| call.state().directory.missions().has_rule_for(*device));
+    devices.retain(|device| call.state().directory.has_rule_for(*device));
     if devices.is_empty() {
         return then(call);
     }
@@ -76,17 +77,19 @@ pub(crate) fn await_grants(
     let (first_number, progress) =
         (call.state().directory.number(), Progress::new("granting by rules", devices.len()));
     let (mut left, mut report_at) = (devices.clone(), call.turn.now + PROGRESS_INTERVAL);
+    // Those of a lead's grants that were there before must come to name its mission.
+    let has_lead = devices.iter().any(|it| call.state().directory.announces_to(*it).is_some());
     let is_done = move |call: &mut Call| {
         while left.pop_if(|device| !call.reign.tending.is_awaited(*device)).is_some() {}
         if call.has_reached(report_at) {
             progress.report(call, left.len());
             report_at = call.turn.now + PROGRESS_INTERVAL;
         }
-        left.is_empty()
+        left.is_empty() && !(has_lead && call.state().directory.count_outdated() > 0)
     };
     when(is_done, move |call| {
         let directory = &call.state().directory;
-        let partitions: Vec<_> = if devices.len() > DEVICES_TRACED_MAX {
+        let partitions: Vec<_> = if devices.len() > DEVICES_TRACED_MAX || has_lead {
             (0..directory.partitions()).collect()
         } else {
             let grants = devices.iter().flat_map(|device| directory.edges().grants_of(*device));

@@ -90,6 +90,12 @@ pub(super) fn restrict(call: &mut Call, restrict: Restrict) -> Outcome {
 fn select_and_log(call: &mut Call, mut restrict: Restrict, mut edges: TouchedEdges) -> Outcome {
     let Restrict { action, skip_unknown, preview, shown, .. } = restrict;
     let state = call.state();
+    for target in restrict.selection.targets.iter().filter(|_| action != Action::Resume) {
+        if let Target::Mission { name, .. } = target {
+            let advice = "name the devices or their own missions, or end its edges with `postern mission set --talk none`";
+            check::not_filled(state, name, advice)?;
+        }
+    }
     let movers = Movers::take(call, &mut restrict.selection, action);
     let selection = &restrict.selection;
     let (mut selected, unknown) = Selected::by(state, selection)?;

@@ -16,6 +16,7 @@ use super::unusual::{self, Allowance, Effects};
 use crate::leader::admin::devices::{Zones, hand_out_invites, invite_expiry};
 use crate::leader::admin::missions::members::{self, Regrouping, Wanted};
 use crate::leader::admin::missions::parts::Parts;
+use crate::leader::admin::missions::rearrange::Counting;
 use crate::leader::admin::missions::rules;
 use crate::leader::admin::restrict::names;
 use crate::leader::admin::restrict::selection::check_as_shown;
@@ -23,7 +24,7 @@ use crate::leader::admin::session::call::{Call, Outcome, Step, done, repeat};
 use crate::leader::admin::session::check::{self, Faults};
 use crate::leader::admin::session::scope::Scope;
 use crate::leader::lanes::{Lane, Place};
-use crate::state::{DeviceIndex, NewDevice, Part, State};
+use crate::state::{DeviceIndex, MissionIndex, NewDevice, Part, State};
 
 /// A few milliseconds of look-ups.
 const DEVICES_A_STEP: DeviceIndex = 4_096;
@@ -167,8 +168,8 @@ impl Comparison {
             return Ok(());
         }
         let wanted = listed.map_or(&[][..], |listed| &listed.missions);
-        let own = directory.missions().memberships(index).iter().filter(|it| scope.has(it.mission));
-        let own = own.map(|it| &directory.missions()[it.mission].name);
+        let missions = directory.missions();
+        let own = missions.ordinary(index).filter(|it| scope.has(*it)).map(|it| &missions[it].name);
         let dropped = own.filter(|name| wanted.iter().all(|(other, _)| other != *name));
         let dropped = dropped.map(|name| (name.clone(), Wanted::Out));
         // A file that says nothing of leads gives a leaver back the part that a file took from her.
@@ -184,16 +185,33 @@ impl Comparison {
                 },
             )
         };
-        let mut regrouping = Regrouping::of(state, index, dropped.chain(wanted.iter().map(as_before)))?;
+        let is_led_again = |it: &MissionIndex| {
+            listed.is_some_and(|listed| listed.missions.iter().all(|(name, _)| *name != missions[*it].name))
+                && scope.has(*it)
+                && directory.leavings().led_until_unlisted(index, missions.tag(*it))
+        };
+        let led = missions
+            .filled()
+            .filter(is_led_again)
+            .map(|it| as_before(&(missions[it].name.clone(), Wanted::In(None))));
+        let mut regrouping =
+            Regrouping::of(state, index, dropped.chain(wanted.iter().map(as_before)).chain(led))?;
         regrouping.is_leaver = listed.is_none()
-            && regrouping.parts.len() == directory.missions().memberships(index).len()
-            && (!regrouping.parts.is_empty()
+            && regrouping.parts.len() == missions.ordinary(index).count()
+            && (!missions.memberships(index).is_empty()
                 || directory.leavings().is_between_missions(index)
                 || directory.edges().grants_of_name(index).any(|it| directory.edges().is_open(it)));
         if regrouping.is_leaver
             && let Some(own) = scope.own_edges_if_others_remain(index)
         {
             (regrouping.is_leaver, regrouping.ended_grants) = (false, own);
+        }
+        // A filled mission keeps its leads for as long as they are on the roster.
+        if regrouping.is_leaver {
+            let parts = missions
+                .filled()
+                .map(|it| (missions[it].name.clone(), missions.part(index, it), Part::Outsider));
+            regrouping.parts.extend(parts.filter(|(_, before, after)| before != after));
         }
         self.population += usize::from(listed.is_some() || !regrouping.parts.is_empty());
         if let Some(Listed { zone, missions, .. }) =
@@ -239,7 +257,7 @@ fn review(call: &mut Call, mut comparison: Comparison, sync: SyncRoster) -> Outc
     let joining = comparison.rows.joiners.values().flat_map(|joiner| &joiner.missions);
     let joining = joining.map(|(mission, wanted)| (mission, Part::Outsider, wanted.part(Part::Outsider)));
     rules::check_sizes(call.state(), members::sizes(&regroupings).chain(joining))?;
-    members::summarize(call, regroupings, true, move |call, regroupings, mut summary, _| {
+    members::summarize(call, regroupings, Counting::ForRoster, move |call, regroupings, mut summary, _| {
         let Comparison { rows, population, corrections, .. } = &comparison;
         let effects = Effects {
             population: *population,

@@ -76,7 +76,7 @@ pub(crate) fn objection(call: &Call, effects: &Effects, allowance: Allowance) ->
         }
         None => renamed_mission(call, effects.regroupings)
             .or_else(|| many_edges(call, effects, allowance.leavers))
-            .or_else(|| many_movers(effects))
+            .or_else(|| many_movers(call, effects))
             .or_else(|| effects.slip.clone())
             .or_else(|| many_bundles(call, effects)),
     };
@@ -114,7 +114,10 @@ fn many_edges(call: &Call, effects: &Effects, leavers_allowed: Option<usize>) ->
         return None;
     }
     let open = directory.grants().indexed().filter(|(index, grant)| {
-        directory.edges().is_open(*index) && scope.shares(grant.sender) && scope.shares(grant.recipient)
+        directory.edges().is_open(*index)
+            && scope.shares(grant.sender)
+            && scope.shares(grant.recipient)
+            && !directory.is_open_for_announcements(*index, call.time().early)
     });
     // It stops counting once the sync is sure to be ordinary.
     let open = open.take(ended * CLOSED_ONE_IN).count();
@@ -128,9 +131,14 @@ fn many_edges(call: &Call, effects: &Effects, leavers_allowed: Option<usize>) ->
 }
 
 /// A column that has slipped by a row ends no edge where one server leads all missions, but misdirects every order.
-fn many_movers(Effects { population, leavers, regroupings, .. }: &Effects) -> Option<String> {
-    let parts =
-        || regroupings.iter().map(|it| it.parts.iter().filter(|(_, _, after)| *after == Part::Outsider));
+fn many_movers(call: &Call, Effects { population, leavers, regroupings, .. }: &Effects) -> Option<String> {
+    let missions = call.state().directory.missions();
+    let is_ordinary = |name: &str| missions.by_name(name).is_none_or(|it| !missions.is_filled(it));
+    let parts = || {
+        regroupings.iter().map(|it| {
+            it.parts.iter().filter(|(name, _, after)| *after == Part::Outsider && is_ordinary(name))
+        })
+    };
     let movers = parts().filter_map(|mut left| left.next()).count().saturating_sub(*leavers);
     let left = BTreeSet::from_iter(parts().flatten().map(|(mission, ..)| mission));
     let moving = regroupings.iter().filter(|it| it.parts.iter().any(|(.., after)| *after == Part::Outsider));

@@ -32,6 +32,15 @@ pub(crate) fn mission(state: &State, name: &str) -> Result<MissionIndex, Error> 
     known.ok_or_else(|| not_found("mission", name))
 }
 
+/// For a command that would otherwise hit the whole fleet.
+pub(crate) fn not_filled(state: &State, name: &str, advice: &str) -> Result<(), Error> {
+    let missions = state.directory.missions();
+    match missions.by_name(name).filter(|it| missions.is_filled(*it)) {
+        Some(_) => Err(refused(format!("mission {name:?} keeps itself filled; {advice}"))),
+        None => Ok(()),
+    }
+}
+
 pub(crate) fn name(what: &str, name: &str) -> Result<(), Error> {
     if name.is_empty() { Err(bad_input(format!("the {what} is empty"))) } else { optional_name(what, name) }
 }

@@ -9,6 +9,9 @@
 //! `hq` is in ridge, but not whether `hq` is revoked, since harbour's mail would die too. It decides about the
 //! edges between `hq` and `ana`, because one end is its own and the other is shared. It does not decide about an
 //! edge between `hq` and a second device of both missions.
+//!
+//! A mission that keeps itself filled is no key's, and neither it nor its edges make a device any less a key's own.
+//! But a key can only stop the phone of such a mission's lead, since that phone's invite reaches the whole fleet.
 
 use std::collections::BTreeSet;
 
@@ -48,7 +51,7 @@ pub(crate) fn check_request(call: &Call, request: &Request) -> Result<(), Error>
             scope.check_grant_rows(&add.rows)
         }
         Request::RenewGrants(renew) => renew.mission.iter().try_for_each(mission),
-        Request::SetMissions(set) => set.missions.iter().try_for_each(mission),
+        Request::SetMissions(set) if set.members.is_none() => set.missions.iter().try_for_each(mission),
         Request::ChangeMembers(change) => {
             change.leave.iter().chain(&change.join).try_for_each(mission)?;
             // One that is not in the mission which it is to leave is not changed.
@@ -70,7 +73,9 @@ impl<'a> Scope<'a> {
     pub(crate) fn of(call: &Call<'_, 'a>) -> Self {
         let state = call.state();
         let names = state.operators.missions(call.operator);
-        let missions = names.iter().filter_map(|name| state.directory.missions().by_name(name)).collect();
+        let all = state.directory.missions();
+        let missions =
+            names.iter().filter_map(|name| all.by_name(name)).filter(|it| !all.is_filled(*it)).collect();
         Self { state, operator: state.operators.name(call.operator), names, missions }
     }
 
@@ -119,13 +124,15 @@ impl<'a> Scope<'a> {
         let former = || leavings.last_missions(device);
         let is_own =
             |tag| self.names.iter().any(|name| self.state.directory.missions().tag_of_name(name) == tag);
-        leavings.has_no_membership(device) && former().next().is_some() && former().all(is_own)
+        self.state.directory.missions().ordinary(self.holder(device)).next().is_none()
+            && former().next().is_some()
+            && former().all(is_own)
     }
 
     fn other_mission(&self, device: DeviceIndex) -> Option<&str> {
         let missions = self.state.directory.missions();
-        let other = missions.memberships(self.holder(device)).iter().find(|it| !self.has(it.mission))?;
-        Some(&missions[other.mission].name)
+        let other = missions.ordinary(self.holder(device)).find(|it| !self.has(*it))?;
+        Some(&missions[other].name)
     }
 
     fn check_mission(&self, name: &str) -> Result<(), Error> {
@@ -182,9 +189,37 @@ impl<'a> Scope<'a> {
 
     /// Whoever holds a phone's invite, revokes the phone or lets it go on, reaches along all its edges.
     fn check_own_with_edges(&self, device: DeviceIndex) -> Result<(), Error> {
+        self.check_may_revoke(device)?;
+        let directory = &self.state.directory;
+        if let Some(mission) = directory.announces_to(device) {
+            return Err(self.refusal(&format!(
+                "device {:?} leads {:?}",
+                self.name(device),
+                directory.missions()[mission].name
+            )));
+        }
+        // A former lead's orders may still be held.
+        self.check_edges(directory.edges().grants_from_name(device))
+    }
+
+    fn check_may_revoke(&self, device: DeviceIndex) -> Result<(), Error> {
         self.check_own(device)?;
+        let (directory, now) = (&self.state.directory, self.state.lead.time.early);
+        // An edge that no rule permits any longer was an ordinary mission's if a rule has granted the way back too,
+        // unless it was between two leads.
+        let counts = |index: &GrantIndex| {
+            let grant = &directory.grants()[*index];
+            let back = || directory.edges().latest_grant(grant.recipient, grant.sender);
+            !directory.is_only_for_announcements(*index, now)
+                || back().is_some_and(|it| directory.grants().is_by_rule(it))
+                    && !directory.may_have_announced(grant.sender)
+        };
+        self.check_edges(directory.edges().grants_of_name(device).filter(counts))
+    }
+
+    fn check_edges(&self, all: impl Iterator<Item = GrantIndex>) -> Result<(), Error> {
         let (grants, edges) = (self.state.directory.grants(), self.state.directory.edges());
-        let mut open = edges.grants_of_name(device).map(|it| &grants[it]).filter(|it| !edges.is_closed(it));
+        let mut open = all.map(|it| &grants[it]).filter(|it| !edges.is_closed(it));
         open.try_for_each(|grant| self.check_edge(grant.sender, grant.recipient))
     }
 
@@ -235,8 +270,11 @@ impl<'a> Scope<'a> {
             return Err(self.refusal("--issued-by reaches beyond them"));
         }
         // A stolen phone must be stopped at once, wherever its edges lead, and a suspension destroys nothing.
-        let device =
-            |it| if *action == Action::Suspend { self.check_own(it) } else { self.check_own_with_edges(it) };
+        let device = |it| match action {
+            Action::Suspend => self.check_own(it),
+            Action::Revoke => self.check_may_revoke(it),
+            Action::Resume => self.check_own_with_edges(it),
+        };
         selection.targets.iter().try_for_each(|target| match target {
             Target::Device { name, .. } => self.find(name).map_or(Ok(()), device),
             Target::Mission { name, .. } => {
