@@ -78,6 +78,7 @@ impl<'a> Dial<'a> {
 /// A race between a host's addresses, each with a head start on the next ("happy eyeballs", RFC 8305).
 pub(crate) struct Attempts {
     untried: VecDeque<SocketAddr>,
+    tried: Vec<SocketAddr>,
     racing: Vec<TcpStream>,
     next_at: BootTime,
     last_error: Option<io::Error>,
@@ -92,14 +93,19 @@ pub(crate) enum Progress {
 
 impl Attempts {
     pub(crate) fn new(service: Service, receive_buffer_bytes: Option<usize>) -> Self {
-        let (untried, racing, next_at, last_error) = Default::default();
-        Self { untried, racing, next_at, last_error, service, receive_buffer_bytes }
+        let (untried, tried, racing, next_at, last_error) = Default::default();
+        Self { untried, tried, racing, next_at, last_error, service, receive_buffer_bytes }
     }
 
-    /// Keeps the resolver's order within each family, and lets the families take turns.
-    pub(crate) fn set_addresses(&mut self, addresses: &[SocketAddr]) {
-        let (mut preferred, mut other): (VecDeque<_>, VecDeque<_>) =
-            addresses.iter().copied().partition(|address| address.is_ipv6() == addresses[0].is_ipv6());
+    /// Keeps the resolver's order within each family, and lets the families take turns. They replace the untried ones.
+    pub(crate) fn set_addresses(&mut self, addresses: &[SocketAddr], start_at: BootTime) {
+        self.untried.clear();
+        self.next_at = start_at;
+        let (mut preferred, mut other): (VecDeque<_>, VecDeque<_>) = addresses
+            .iter()
+            .copied()
+            .filter(|address| !self.tried.contains(address))
+            .partition(|address| address.is_ipv6() == addresses[0].is_ipv6());
         while !(preferred.is_empty() && other.is_empty()) {
             self.untried.extend(preferred.pop_front().into_iter().chain(other.pop_front()));
         }
@@ -120,6 +126,7 @@ impl Attempts {
             }
         }
         while let Some(address) = self.untried.pop_front_if(|_| now >= self.next_at) {
+            self.tried.push(address);
             match connect(address, self.service, self.receive_buffer_bytes).and_then(&mut watch) {
                 Ok(socket) => {
                     self.racing.push(socket);
@@ -128,7 +135,7 @@ impl Attempts {
                 Err(error) => self.last_error = Some(error),
             }
         }
-        if self.racing.is_empty() {
+        if self.racing.is_empty() && self.untried.is_empty() {
             let none = || io::Error::new(ErrorKind::NotFound, "the host has no address");
             return Err(self.last_error.take().unwrap_or_else(none));
         }
@@ -168,7 +175,7 @@ mod tests {
         let [a, b, c, x, y] =
             ["[::1]:1", "[::1]:2", "[::1]:3", "127.0.0.1:1", "127.0.0.1:2"].map(|text| text.parse().unwrap());
         let mut attempts = Attempts::new(Service::Device, None);
-        attempts.set_addresses(&[a, b, c, x, y]);
+        attempts.set_addresses(&[a, b, c, x, y], BootTime::default());
         assert_eq!(attempts.untried, [a, x, b, y, c]);
     }
 }

@@ -1,7 +1,7 @@
 //! One connection: frames in and out of a transport, and its records in and out of a socket.
 
 use std::io::{self, ErrorKind, Read};
-use std::net::Shutdown;
+use std::net::{Shutdown, SocketAddr};
 use std::os::fd::AsFd;
 use std::time::Duration;
 
@@ -63,6 +63,8 @@ pub(crate) struct Link {
     pub(crate) attempts: Option<Attempts>,
     /// The address of a node that was dialled, until the handshake ends.
     pub(crate) awaited_node: Option<Box<str>>,
+    /// Where a dialled link has connected to, until the handshake ends.
+    pub(crate) unproven_address: Option<SocketAddr>,
     /// Accepted, and not trusted yet.
     pub(crate) is_stranger: bool,
     pub(crate) entry: Entry,
@@ -143,6 +145,7 @@ impl Link {
             socket: None,
             attempts: None,
             awaited_node: None,
+            unproven_address: None,
             is_stranger: false,
             entry: Entry::LetIn(Class::Stranger),
             lane: None,
@@ -183,6 +186,7 @@ impl Link {
     /// Dating begins here, since frames can come with the handshake's answer.
     pub(crate) fn connect(&mut self, socket: TcpStream) -> io::Result<()> {
         self.arrivals = self.begin_arrivals.map(|begin| begin(socket.as_fd())).transpose()?;
+        self.unproven_address = socket.peer_addr().ok();
         (self.socket, self.attempts, self.writable) = (Some(socket), None, true);
         Ok(())
     }
@@ -360,7 +364,7 @@ impl Link {
                 socket.set_tcp_notsent_lowat(64 << 10)?;
             }
         }
-        self.open = true;
+        (self.open, self.unproven_address) = (true, None);
         Ok((service, peer))
     }
 

@@ -62,6 +62,9 @@ pub trait Network {
         self.dial_by(Approach::Plain, service, address, key)
     }
 
+    /// Looks the host up now and then, so that it can be dialled at a time when the name servers are out.
+    fn prepare_to_dial(&mut self, _address: &str) {}
+
     /// Has a link that was just dialled stop once TCP has connected, which [`Node::connected`] then tells.
     /// So a phone can try several relays at once, and spend the bytes of a handshake on one.
     fn hold(&mut self, _link: LinkId) {}

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use postern_wire::{BootTime, LinkId};
 
@@ -39,15 +40,24 @@ impl Reactor {
         }
         let address = self.tunnel.proxy.as_ref().map_or(address, |proxy| proxy.address.clone());
         if let Ok(numeric) = address.parse() {
-            self.start_connecting(id, &[numeric]);
+            self.start_connecting(id, &[numeric], Duration::ZERO);
         } else {
             match self.resolver.ask(&address, id) {
-                Ok(Some(addresses)) => self.start_connecting(id, &addresses),
+                Ok(Some((known, patience))) => self.start_connecting(id, &known, patience),
                 Ok(None) => {}
                 Err(error) => self.fail(id, error),
             }
         }
         id
+    }
+
+    pub(super) fn look_up_ahead(&mut self, address: &str) {
+        let address = self.routes.get(address).map_or(address, String::as_str);
+        if address.parse::<SocketAddr>().is_err()
+            && let Err(error) = self.resolver.ask_ahead(address)
+        {
+            tracing::debug!(%error, address, "a look-up could not begin");
+        }
     }
 
     pub(super) fn set_held(&mut self, id: LinkId, held: bool) {
@@ -62,16 +72,16 @@ impl Reactor {
         while let Some((links, found)) = self.resolver.next_answer() {
             for id in links {
                 match &found {
-                    Ok(addresses) => self.start_connecting(id, addresses),
+                    Ok(addresses) => self.start_connecting(id, addresses, Duration::ZERO),
                     Err(error) => self.fail(id, io::Error::new(error.kind(), error.to_string())),
                 }
             }
         }
     }
 
-    fn start_connecting(&mut self, id: LinkId, addresses: &[SocketAddr]) {
+    fn start_connecting(&mut self, id: LinkId, addresses: &[SocketAddr], after: Duration) {
         if let Some(attempts) = self.links.get_mut(&id).and_then(|link| link.attempts.as_mut()) {
-            attempts.set_addresses(addresses);
+            attempts.set_addresses(&self.resolver.in_order(addresses), BootTime::now() + after);
             self.continue_connecting(id);
         }
     }
@@ -106,13 +116,30 @@ impl Reactor {
 #[cfg(test)]
 mod tests {
     use std::net::TcpStream;
-    use std::time::Duration;
 
     use postern_wire::{Service, SigningKey};
     use socket2::{Domain, Socket, Type};
 
     use super::*;
     use crate::{Event, Routes};
+
+    #[test]
+    fn an_address_that_connects_and_says_nothing_is_not_the_first_again() {
+        let mute = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut reactor = Reactor::new(&SigningKey::from_seed([1; 32]), Routes::new()).unwrap();
+        let working = reactor.listen(([127, 0, 0, 1], 0).into(), &[Service::Peer]).unwrap();
+        let (addresses, identity) = ([mute.local_addr().unwrap(), working], reactor.identity.clone());
+        for expected in addresses {
+            let (id, dial) = (new_id(), Dial::new(&identity, Service::Peer, "node:1", None));
+            reactor.insert(id, Link::dialled(&dial).unwrap(), BootTime::now());
+            reactor.start_connecting(id, &addresses, Duration::ZERO);
+            while reactor.links[&id].socket.is_none() {
+                reactor.continue_connecting(id);
+            }
+            assert_eq!(reactor.links[&id].unproven_address, Some(expected));
+            postern_wire::Network::reset(&mut reactor, id);
+        }
+    }
 
     #[test]
     fn silent_and_refusing_addresses_do_not_hide_one_that_works() {
@@ -131,7 +158,7 @@ mod tests {
         let (id, identity) = (new_id(), reactor.identity.clone());
         let link = Link::dialled(&Dial::new(&identity, Service::Peer, "node:1", None)).unwrap();
         reactor.insert(id, link, BootTime::now());
-        reactor.start_connecting(id, &[silent, refusing, silent, working]);
+        reactor.start_connecting(id, &[silent, refusing, silent, working], Duration::ZERO);
         let event = loop {
             match reactor.next_event() {
                 Some(event) => break event,

@@ -475,7 +475,12 @@ impl Reactor {
             listener.handshakes.remove(&id);
             listener.door.remove(id);
         }
-        self.links.remove(&id).inspect(|link| self.unfinished_bytes -= link.unfinished_bytes)
+        let link = self.links.remove(&id)?;
+        self.unfinished_bytes -= link.unfinished_bytes;
+        if let Some(address) = link.unproven_address.filter(|_| !link.held) {
+            self.resolver.note_mute(address);
+        }
+        Some(link)
     }
 }
 

@@ -75,6 +75,10 @@ impl Network for Reactor {
         self.dial_as(Dial { approach, ..Dial::new(&self.identity.clone(), service, address, key) })
     }
 
+    fn prepare_to_dial(&mut self, address: &str) {
+        self.look_up_ahead(address);
+    }
+
     fn caller(&self, link: LinkId) -> Option<DeviceId> {
         self.links.get(&link)?.transport.caller()
     }

@@ -30,6 +30,10 @@ impl<'a> Sockets<'a> {
         ServerLink::dialled(self.0.dial_by(approach, Service::Peer, address, Some(key)))
     }
 
+    pub(crate) fn prepare_to_dial(&mut self, address: &str) {
+        self.0.prepare_to_dial(address);
+    }
+
     pub(crate) fn caller(&self, link: LinkId) -> Option<DeviceId> {
         self.0.caller(link)
     }

@@ -32,6 +32,7 @@ const REDIAL_DELAY_MIN: Duration = Duration::from_millis(50);
 const REDIAL_DELAY_MAX: Duration = Duration::from_secs(1);
 /// Beyond this, copies are skipped and left to a later merge.
 const BACKLOG_BYTES_MAX: usize = 24 << 20;
+const LOOK_UP_INTERVAL: Duration = Duration::from_secs(5);
 /// No distance explains such a round trip.
 const CLOGGED_FROM: Duration = Duration::from_secs(1);
 
@@ -160,6 +161,7 @@ pub(crate) struct Peers {
     dialled: IdMap<LinkId, RelayId>,
     inbound: IdMap<LinkId, Inbound>,
     last_ready_at: BootTime,
+    look_up_at: BootTime,
     /// What goes ahead of each ping.
     shown: Option<pb::Shown>,
 }
@@ -453,7 +455,17 @@ impl Peers {
         effects.push_back(Effect::PeerLost { peer: relay, was_ready: link.is_ready });
     }
 
+    /// Any failure may send this relay to a node that it has never dialled.
+    fn prepare_to_dial_all(&mut self, net: &mut Sockets, view: View) {
+        if view.now >= self.look_up_at && view.layout.epoch > 0 {
+            self.look_up_at = view.now + LOOK_UP_INTERVAL;
+            view.layout.members.values().for_each(|member| net.prepare_to_dial(&member.address));
+            view.layout.authorities.iter().for_each(|node| net.prepare_to_dial(&node.address));
+        }
+    }
+
     pub(crate) fn tick(&mut self, net: &mut Sockets, view: View, effects: &mut Effects) {
+        self.prepare_to_dial_all(net, view);
         let (now, mut to_dial, mut dead) = (view.now, Vec::new(), Vec::new());
         for (relay, peer) in &mut self.all {
             let Some(link) = &mut peer.link else {
