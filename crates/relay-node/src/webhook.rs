@@ -7,7 +7,7 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use postern_relay::{Relay, WAKE_CALL_TIME_MAX, WakeCall, WakeFailure};
+use postern_relay::{Relay, WAKE_CALL_TIME_MAX, WAKE_LIFE, WakeCall, WakeFailure};
 use postern_wire::BootTime;
 use postern_wire::limits::is_wake_token;
 use serde::{Deserialize, Serialize};
@@ -16,8 +16,6 @@ use ureq::http::{HeaderMap, StatusCode, Uri, header};
 
 const PLACEHOLDER: &str = "{token}";
 const CALLERS: usize = 16;
-/// The same for every call, so that it tells nothing of the bundles.
-const TTL_SECONDS: &str = "86400";
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 /// A URL with `{token}` after its host.
@@ -47,7 +45,7 @@ impl TryFrom<String> for WakeUrl {
 }
 
 /// The caller's index, the call, and how the call went.
-type Outcome = (usize, WakeCall, Result<(), (WakeFailure, String)>);
+type Outcome = (usize, WakeCall, Result<Duration, (WakeFailure, String)>);
 
 pub(crate) struct Webhook {
     callers: Vec<Sender<WakeCall>>,
@@ -95,9 +93,12 @@ impl Webhook {
     pub(crate) fn serve(&mut self, relay: &mut Relay, now: BootTime) {
         for (caller, call, outcome) in self.outcomes.try_iter() {
             self.idle.push(caller);
-            let Err((failure, error)) = outcome else {
-                relay.wake_call_went_through(now, call.device);
-                continue;
+            let (failure, error) = match outcome {
+                Ok(life) => {
+                    relay.wake_call_went_through(now, call.device, life);
+                    continue;
+                }
+                Err(failed) => failed,
             };
             if now >= self.warn_at {
                 self.warn_at = now + WARNING_INTERVAL;
@@ -114,19 +115,25 @@ impl Webhook {
     }
 }
 
-fn call(agent: &Agent, url: &WakeUrl, token: &str) -> Result<(), (WakeFailure, String)> {
+/// Returns how long the service keeps the wake, which may be less than it was asked to (RFC 8030, 5.2).
+fn call(agent: &Agent, url: &WakeUrl, token: &str) -> Result<Duration, (WakeFailure, String)> {
     // It may have come from a peer.
     if !is_wake_token(token) {
         return Err((WakeFailure::UnknownToken(None), "a token is malformed".into()));
     }
     let request = agent.post(url.0.replace(PLACEHOLDER, token));
-    let sent = request.header("TTL", TTL_SECONDS).header("Urgency", "high").header("Topic", "mail").send(&[]);
+    let sent = request
+        .header("TTL", WAKE_LIFE.as_secs())
+        .header("Urgency", "high")
+        .header("Topic", "mail")
+        .send(&[]);
     let mut response = sent.map_err(|error| (WakeFailure::Other, error.to_string()))?;
     // Only a connection whose answer is read can be used again.
     response.body_mut().with_config().limit(16 << 10).read_to_vec().ok();
     let (status, pause) = (response.status(), retry_after(response.headers()));
+    let ttl = response.headers().get("TTL").and_then(|value| value.to_str().ok()?.parse().ok());
     let failure = match (status, pause) {
-        _ if status.is_success() => return Ok(()),
+        _ if status.is_success() => return Ok(ttl.map_or(WAKE_LIFE, Duration::from_secs)),
         (StatusCode::NOT_FOUND | StatusCode::GONE, _) => WakeFailure::UnknownToken(pause),
         // This status speaks of the whole service. A 429 speaks of one push resource (RFC 8030, 8.4).
         (StatusCode::SERVICE_UNAVAILABLE, Some(pause)) => WakeFailure::AllPaused(pause),

@@ -53,5 +53,5 @@ pub use identity::Identity;
 pub use ledger::DiskNote;
 pub use proofs::{Check, Checked, Checker};
 pub use relay::Relay;
-pub use wake::{WAKE_CALL_TIME_MAX, WakeCall, WakeFailure};
+pub use wake::{WAKE_CALL_TIME_MAX, WAKE_LIFE, WakeCall, WakeFailure};
 pub use work::steps_taken;

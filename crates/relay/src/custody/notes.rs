@@ -50,6 +50,7 @@ struct Note {
     until: Time,
     wake_token: Box<str>,
     told_of: u64,
+    repeat_after: u32,
     is_cancellation: bool,
     acceptance: Box<[u8]>,
     /// `None` if the disk had no room.
@@ -115,6 +116,7 @@ impl Note {
             bundle,
             wake_token,
             told_of: self.told_of,
+            repeat_after: self.repeat_after,
             is_cancellation: self.is_cancellation,
             is_pause: subject == Subject::WakePause,
             is_false_receipt: matches!(subject, Subject::FalseReceipt(_)),
@@ -179,6 +181,7 @@ impl Notes {
             until: Time(new.until),
             wake_token: new.wake_token[..].into(),
             told_of: new.told_of,
+            repeat_after: new.repeat_after,
             is_cancellation: new.is_cancellation,
             acceptance: new.acceptance[..].into(),
             at,
@@ -238,9 +241,10 @@ impl Notes {
         self.get(device, Subject::WakeToken).map(|note| (&*note.wake_token, note.until))
     }
 
-    /// The digest of the mail that the last call told of, and how long the note lasts.
-    pub(crate) fn last_wake_call(&self, device: DeviceId) -> Option<(u64, Time)> {
-        self.get(device, Subject::WakeCall).map(|note| (note.told_of, note.until))
+    /// The digest of the mail that the last call told of, how long the note lasts, and when that call is repeated.
+    pub(crate) fn last_wake_call(&self, device: DeviceId) -> Option<(u64, Time, Duration)> {
+        self.get(device, Subject::WakeCall)
+            .map(|note| (note.told_of, note.until, Duration::from_secs(note.repeat_after.into())))
     }
 
     /// The token that is not to be called, and until when.

@@ -1,5 +1,7 @@
 //! Which part gets each frame.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use postern_wire::pb::feed_reply::Kind as FeedReply;
 use postern_wire::pb::feed_request::Kind as FeedRequest;
@@ -136,7 +138,11 @@ impl Relay {
             PeerRequest::Fence(fence) => self.record().take_fence(caller, &fence),
             PeerRequest::GiveUps(asked) => _ = self.record().take_give_ups(Some(caller), asked),
             PeerRequest::Notes(part) => self.record().take_notes(&part.notes)?,
-            PeerRequest::Woken(device) => self.wake().woken(DeviceId::parse(&device)?),
+            PeerRequest::Woken(device) => self.wake().woken(DeviceId::parse(&device)?, crate::WAKE_LIFE),
+            PeerRequest::WokenBriefly(told) => {
+                self.wake().woken(DeviceId::parse(&told.device)?, Duration::from_secs(told.seconds.into()))
+            }
+            PeerRequest::IsWaking(_) => self.wake().peer_is_waking(caller.relay),
             PeerRequest::Placement(signed) => {
                 if let Err(error) = self.apply().take_placement(net, &signed, false) {
                     tracing::debug!(%error, "a peer's placement cannot be verified yet");

@@ -194,9 +194,10 @@ impl Relay {
         self.wake().call_failed(call, failure, detail);
     }
 
-    pub fn wake_call_went_through(&mut self, now: BootTime, device: DeviceId) {
+    /// The push service keeps the wake for `life`, which is [`crate::WAKE_LIFE`] unless it has said less.
+    pub fn wake_call_went_through(&mut self, now: BootTime, device: DeviceId, life: Duration) {
         self.now = now;
-        self.wake().call_went_through(device);
+        self.wake().call_went_through(device, life);
     }
 
     fn take_store_events(&mut self, net: &mut Sockets) {

@@ -3,7 +3,8 @@
 //! Retries share one slow pace, so that an endpoint that is down sees a trickle, however many phones wait. A retry
 //! that goes through shows that the trouble has ended, and every call that had failed in the same way is then made
 //! again at once. For example, 500 calls fail during an outage of an hour. The relay goes on with one call a second.
-//! A second after the endpoint is back, one of those goes through, and the other 499 follow.
+//! A second after the endpoint is back, one of those goes through, and the other 499 follow. Tokens that the
+//! endpoint does not know have a pace of their own, so that dead ones hold up no others.
 
 use std::time::Duration;
 
@@ -16,8 +17,11 @@ const RETRIES: Pace = Pace { interval: Duration::from_secs(1), burst: 16 };
 /// A token that the endpoint does not know may be dead for good. It waits this part of the time since it first failed.
 const UNKNOWN_TOKEN_PATIENCE_PART: u32 = 16;
 const UNKNOWN_TOKEN_DELAY_MAX: Duration = Duration::from_secs(900);
-/// After this it is only counted. A large fleet always has some, and they must not keep `status` from being well.
+/// A large fleet always has dead tokens, and they must not keep `status` from being well. They are trouble only if the
+/// endpoint has known none so far, or none of this many in a row, and then only while they are news.
+const UNKNOWN_IN_A_ROW: u32 = 20;
 const UNKNOWN_TOKEN_NEWS: Duration = Duration::from_secs(3600);
+const KNOWN_TOKEN_MEMORY: Duration = Duration::from_secs(120);
 const PAUSE_MAX: Duration = Duration::from_secs(24 * 3600);
 /// For this long a failure is reported, unless a later call goes through.
 const FAILURE_MEMORY: Duration = Duration::from_secs(900);
@@ -60,20 +64,25 @@ impl Setback {
         token == Some(&self.token)
     }
 
-    fn is_unknown_token(&self) -> bool {
+    pub(super) fn is_unknown_token(&self) -> bool {
         matches!(self.failure, Some(WakeFailure::UnknownToken(_)))
     }
 }
 
 #[derive(Default)]
 pub(super) struct Endpoint {
-    retries_paid_until: BootTime,
+    /// For other failures, and for unknown tokens.
+    retries_paid_until: [BootTime; 2],
+    /// How many more tokens may turn out to be unknown before that is trouble.
+    unknown_tokens_excused: u32,
+    counts_unknown_from: BootTime,
     paused_until: BootTime,
     /// When it last took a token that it had not known, and when it last answered a call that had otherwise failed.
     tokens_mended_at: BootTime,
     mended_at: BootTime,
     /// When the calls began to fail that have all failed since, and when the last one did.
     failing: Option<(BootTime, BootTime)>,
+    has_last_failed_on_token: bool,
     longest_unwoken_since: Option<BootTime>,
     report: pb::WakeReport,
 }
@@ -101,14 +110,15 @@ impl Endpoint {
     }
 
     pub(super) fn may_retry(&self, setback: &Setback, now: BootTime) -> bool {
-        self.is_mended(setback) || RETRIES.next_at(self.retries_paid_until) <= now
+        self.is_mended(setback)
+            || RETRIES.next_at(self.retries_paid_until[usize::from(setback.is_unknown_token())]) <= now
     }
 
     /// Until it is known to have gone through, a call counts as failed.
     pub(super) fn begin_call(&mut self, setback: &mut Option<Setback>, token: &str, now: BootTime) {
         self.report.calls += 1;
-        if setback.as_ref().is_some_and(|setback| !self.is_mended(setback)) {
-            RETRIES.spend(&mut self.retries_paid_until, now);
+        if let Some(setback) = setback.as_ref().filter(|setback| !self.is_mended(setback)) {
+            RETRIES.spend(&mut self.retries_paid_until[usize::from(setback.is_unknown_token())], now);
         }
         let first = || Setback {
             token: token.into(),
@@ -119,6 +129,13 @@ impl Endpoint {
         };
         let setback = setback.get_or_insert_with(first);
         (setback.last_at, setback.is_under_way) = (now, true);
+    }
+
+    /// In a call of any relay.
+    pub(super) fn knew_a_token(&mut self, now: BootTime) {
+        self.counts_unknown_from = now + KNOWN_TOKEN_MEMORY;
+        self.unknown_tokens_excused = UNKNOWN_IN_A_ROW;
+        self.failing.take_if(|_| self.has_last_failed_on_token);
     }
 
     pub(super) fn call_went_through(&mut self, setback: Option<&Setback>, now: BootTime) {
@@ -138,10 +155,22 @@ impl Endpoint {
         now: BootTime,
     ) {
         let is_unknown_token = matches!(failure, WakeFailure::UnknownToken(_));
-        self.report.failures += 1;
-        self.report.last_failure = detail;
-        let is_recent = |(_, last): &(BootTime, BootTime)| now - *last < FAILURE_MEMORY;
-        self.failing = Some((self.failing.filter(is_recent).map_or(now, |(since, _)| since), now));
+        // The later custodians call little but dead tokens, just after the first has woken all the others.
+        if is_unknown_token
+            && now >= self.counts_unknown_from
+            && !setback.as_deref().is_some_and(Setback::is_unknown_token)
+        {
+            self.unknown_tokens_excused = self.unknown_tokens_excused.saturating_sub(1);
+        }
+        if is_unknown_token && self.unknown_tokens_excused > 0 {
+            self.failing = None;
+        } else {
+            self.has_last_failed_on_token = is_unknown_token;
+            self.report.failures += 1;
+            self.report.last_failure = detail;
+            let is_recent = |(_, last): &(BootTime, BootTime)| now - *last < FAILURE_MEMORY;
+            self.failing = Some((self.failing.filter(is_recent).map_or(now, |(since, _)| since), now));
+        }
         if let (WakeFailure::AllPaused(_), Some(pause)) = (failure, failure.pause()) {
             self.paused_until = self.paused_until.max(now + pause);
         }
@@ -158,7 +187,8 @@ impl Endpoint {
         for setback in setbacks.filter(|setback| setback.failure.is_some()) {
             self.report.unwoken += 1;
             self.report.unknown_tokens += u64::from(setback.is_unknown_token());
-            if setback.is_unknown_token() && now - setback.first_at >= UNKNOWN_TOKEN_NEWS {
+            let is_excused = self.unknown_tokens_excused > 0 || now - setback.first_at >= UNKNOWN_TOKEN_NEWS;
+            if setback.is_unknown_token() && is_excused {
                 continue;
             }
             self.longest_unwoken_since =
@@ -180,6 +210,25 @@ impl Endpoint {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn dead_tokens_hold_up_no_other_retry_and_are_trouble_only_if_no_token_is_known() {
+        let (mut endpoint, start) = (Endpoint::default(), BootTime(Duration::from_secs(100)));
+        let fail = |endpoint: &mut Endpoint, mut setback, failure, now| {
+            endpoint.begin_call(&mut setback, "token", now);
+            endpoint.call_failed(setback.as_mut(), failure, String::new(), now);
+            endpoint.count_unwoken(setback.iter(), now);
+            setback
+        };
+        let (unknown, later) = (WakeFailure::UnknownToken(None), start + KNOWN_TOKEN_MEMORY);
+        let live = fail(&mut endpoint, None, WakeFailure::Other, start).unwrap();
+        endpoint.knew_a_token(start);
+        let dead = (0..100).fold(None, |setback, _| fail(&mut endpoint, setback, unknown, later)).unwrap();
+        assert!(!endpoint.may_retry(&dead, later) && endpoint.may_retry(&live, later));
+        assert_eq!((endpoint.report(later).failing_ms, endpoint.report.failures), (None, 1));
+        (1..UNKNOWN_IN_A_ROW).for_each(|_| _ = fail(&mut endpoint, None, unknown, later));
+        assert!(endpoint.report(later).failing_ms.is_some());
+    }
 
     #[test]
     fn an_outage_draws_a_trickle_of_retries_and_its_end_all_of_them() {

@@ -1,10 +1,11 @@
 //! Decides when to tell a sleeping phone that mail waits. The process makes the call, and says how it went.
 //!
 //! Every custodian sees each bundle. They call in the order of the placement, and the first whose call goes
-//! through tells the others. So a burst draws one call, and a custodian that cannot call is made up for.
+//! through tells the others. So a burst draws one call, and a custodian that cannot call is made up for. One that
+//! has more calls to make than fit into its shift says so, and the others wait for as long as its calls go through.
 //!
-//! Mail can also need a call with no bundle arriving: after a restart, and when the gate stops holding it back. A
-//! round of all mailboxes finds both.
+//! Mail can also need a call with no bundle arriving: after a restart, when the gate stops holding it back, and when
+//! the push service has dropped the last wake. A round of all mailboxes finds those.
 
 mod endpoint;
 mod look;
@@ -13,7 +14,7 @@ mod tokens;
 use std::time::Duration;
 
 use postern_wire::pb::peer_request::Kind as ToPeer;
-use postern_wire::{BootTime, DeviceId, GrantId, IdMap, Partition, pb};
+use postern_wire::{BootTime, DeviceId, GrantId, IdMap, Partition, RelayId, pb};
 
 pub use self::endpoint::WakeFailure;
 use self::endpoint::{Endpoint, Setback};
@@ -28,6 +29,10 @@ use crate::work::Slice;
 
 /// A call that takes longer is given up, since the next custodian's shift begins.
 pub const WAKE_CALL_TIME_MAX: Duration = Duration::from_secs(4);
+/// How long a push service is asked to keep a wake. It is the same for every call, so that it tells nothing of the mail.
+pub const WAKE_LIFE: Duration = Duration::from_secs(24 * 3600);
+/// Where a service keeps wakes for less, the time between them doubles up to this, since the phone may be off for weeks.
+const REPEAT_AFTER_MAX: Duration = Duration::from_secs(3600);
 const SHIFT: Duration = Duration::from_secs(5);
 /// A phone that is collecting has signed for the bundle by then.
 const SETTLE: Duration = Duration::from_secs(1);
@@ -68,11 +73,16 @@ struct Sleeper {
 #[derive(Default)]
 pub(crate) struct Wakes {
     sleepers: IdMap<DeviceId, Sleeper>,
-    /// The longest wait last.
+    /// The next call last.
     due: Vec<DeviceId>,
     scan_at: BootTime,
     /// What has come of calls, until the partition's other custodians are told.
     untold: Vec<(Partition, ToPeer)>,
+    /// A call has gone through while first calls were still due. Peers hear of that at `tell_peers_at`.
+    is_behind: bool,
+    tell_peers_at: BootTime,
+    /// When each peer has last said the same.
+    peers_behind_at: IdMap<RelayId, BootTime>,
     tokens: Tokens,
     endpoint: Endpoint,
     /// For each mailbox that this boot has reviewed, the edges whose mail the gate then held back, in order.
@@ -93,11 +103,14 @@ pub(crate) struct Waking<'a> {
 }
 
 impl Sleeper {
-    fn due_at(&self, view: View, peers: &Peers, endpoint: &Endpoint) -> Option<BootTime> {
-        let retry_at = self.setback.as_ref().map(|setback| endpoint.retry_at(setback)).unwrap_or_default();
+    fn due_at(&self, view: View, peers: &Peers, wakes: &Wakes) -> Option<BootTime> {
+        let retry_at =
+            self.setback.as_ref().map(|setback| wakes.endpoint.retry_at(setback)).unwrap_or_default();
         let first = self.mail_since?.max(self.not_before).max(retry_at) + SETTLE;
         let ahead = view.layout.custodians(self.partition).iter().take_while(|it| it.relay != view.own);
-        Some(first + SHIFT * ahead.filter(|it| peers.is_healthy(it.relay, view.now)).count() as u32)
+        let ahead = ahead.map(|it| it.relay).filter(|relay| peers.is_healthy(*relay, view.now));
+        let behind_at = |relay| wakes.peers_behind_at.get(&relay).copied().unwrap_or_default();
+        Some(ahead.fold(first, |begins, relay| begins.max(behind_at(relay)) + SHIFT))
     }
 
     /// Whether that was after the call that is being answered, which may be another custodian's.
@@ -114,6 +127,10 @@ impl Sleeper {
 }
 
 impl Wakes {
+    fn has_first_calls_due(&self) -> bool {
+        self.due.last().is_some_and(|device| self.sleepers.get(device).is_none_or(|it| it.setback.is_none()))
+    }
+
     pub(crate) fn report(&self, now: BootTime) -> pb::WakeReport {
         self.endpoint.report(now)
     }
@@ -165,15 +182,17 @@ impl Waking<'_> {
             return None;
         };
         mail.held.sort_unstable();
+        let (told_of, until, repeat_after) = self.custody.notes().last_wake_call(device).unwrap_or_default();
+        let is_dropped = !repeat_after.is_zero() && until + repeat_after <= time.late + TOKEN_LIFE;
         match self.wakes.held.insert(device, std::mem::take(&mut mail.held)) {
             _ if mail.releasable.is_empty() => {}
             Some(held) if mail.releasable.iter().any(|(grant, ..)| held.binary_search(grant).is_ok()) => {
                 self.note_mail(device, partition).end_quiet_soon();
             }
+            _ if is_dropped => _ = self.note_mail(device, partition),
             Some(_) => {}
             // An earlier boot, or another custodian, may have called.
             None => {
-                let (told_of, until) = self.custody.notes().last_wake_call(device).unwrap_or_default();
                 if told_of != mail.digest() {
                     let quiet = (until + QUIET) - (time.late + TOKEN_LIFE);
                     let sleeper = self.note_mail(device, partition);
@@ -206,7 +225,7 @@ impl Waking<'_> {
     pub(crate) fn next_call(&mut self) -> Option<WakeCall> {
         let (now, slice) = (self.view.now, Slice::begin());
         self.continue_round(slice);
-        if self.wakes.due.is_empty() && now >= self.wakes.scan_at {
+        if !self.wakes.has_first_calls_due() && now >= self.wakes.scan_at {
             self.scan();
         }
         if self.wakes.endpoint.is_paused(now) {
@@ -224,7 +243,7 @@ impl Waking<'_> {
 
     fn call_for(&mut self, device: DeviceId) -> Option<WakeCall> {
         let (now, sleeper) = (self.view.now, self.wakes.sleepers.get(&device)?);
-        sleeper.due_at(self.view, self.peers, &self.wakes.endpoint).filter(|at| *at <= now)?;
+        sleeper.due_at(self.view, self.peers, self.wakes).filter(|at| *at <= now)?;
         if sleeper.setback.as_ref().is_some_and(|setback| !self.wakes.endpoint.may_retry(setback, now)) {
             return None;
         }
@@ -250,7 +269,7 @@ impl Waking<'_> {
     }
 
     fn scan(&mut self) {
-        let (now, Wakes { sleepers, due, scan_at, endpoint, .. }) = (self.view.now, &mut *self.wakes);
+        let (now, Wakes { sleepers, scan_at, endpoint, .. }) = (self.view.now, &mut *self.wakes);
         *scan_at = now + SCAN_INTERVAL;
         sleepers.retain(|device, sleeper| {
             // What went wrong with one token says nothing of the next. The custodians' shifts begin again.
@@ -261,12 +280,14 @@ impl Waking<'_> {
             sleeper.mail_since.is_some() || sleeper.not_before > now || may_await_answer
         });
         endpoint.count_unwoken(sleepers.values().filter_map(|sleeper| sleeper.setback.as_ref()), now);
-        let times = sleepers
-            .iter()
-            .filter_map(|(device, it)| Some((it.due_at(self.view, self.peers, endpoint)?, *device)));
-        let mut times: Vec<_> = times.filter(|(at, _)| *at <= now).collect();
-        times.sort_unstable();
-        due.extend(times.into_iter().rev().map(|(_, device)| device));
+        let place_in_line = |(device, sleeper): (&DeviceId, &Sleeper)| {
+            let at = sleeper.due_at(self.view, self.peers, self.wakes).filter(|at| *at <= now)?;
+            // First calls, then retries, and last those of tokens that may be dead.
+            Some((sleeper.setback.as_ref().map(Setback::is_unknown_token), at, *device))
+        };
+        let mut line = Vec::from_iter(self.wakes.sleepers.iter().filter_map(place_in_line));
+        line.sort_unstable();
+        self.wakes.due = line.into_iter().rev().map(|(.., device)| device).collect();
     }
 
     /// Whether the endpoint has asked any custodian not to call this token for now.
@@ -287,11 +308,23 @@ impl Waking<'_> {
         mail
     }
 
-    pub(crate) fn call_went_through(&mut self, device: DeviceId) {
+    pub(crate) fn call_went_through(&mut self, device: DeviceId, life: Duration) {
+        self.wakes.is_behind |= self.wakes.has_first_calls_due();
+        let news = match life < WAKE_LIFE {
+            true => ToPeer::WokenBriefly(pb::WokenBriefly {
+                device: device.to_bytes(),
+                seconds: life.as_secs() as u32,
+            }),
+            false => ToPeer::Woken(device.to_bytes()),
+        };
         let sleeper = self.wakes.sleepers.get(&device);
         self.wakes.endpoint.call_went_through(sleeper.and_then(|it| it.setback.as_ref()), self.view.now);
-        self.wakes.untold.extend(sleeper.map(|it| (it.partition, ToPeer::Woken(device.to_bytes()))));
-        self.woken(device);
+        self.wakes.untold.extend(sleeper.map(|it| (it.partition, news)));
+        self.woken(device, life);
+    }
+
+    pub(crate) fn peer_is_waking(&mut self, peer: RelayId) {
+        self.wakes.peers_behind_at.insert(peer, self.view.now);
     }
 
     pub(crate) fn call_failed(&mut self, call: &WakeCall, failure: WakeFailure, detail: String) {
@@ -318,8 +351,9 @@ impl Waking<'_> {
     }
 
     /// By this custodian, or by another.
-    pub(crate) fn woken(&mut self, device: DeviceId) {
+    pub(crate) fn woken(&mut self, device: DeviceId, life: Duration) {
         let now = self.view.now;
+        self.wakes.endpoint.knew_a_token(now);
         // The call has also told of what the next round would have found.
         self.review(device);
         // A phone can collect, and get more mail, before the call is answered. The call has not told of that.
@@ -327,7 +361,7 @@ impl Waking<'_> {
         let is_overtaken = sleeper.is_some_and(|it| it.is_since_call(it.collected_at, now));
         let has_come = is_overtaken || sleeper.is_some_and(|it| it.is_since_call(it.caught_up_at, now));
         if !is_overtaken {
-            self.record_call(device);
+            self.record_call(device, life);
         }
         if let Some(sleeper) = self.wakes.sleepers.get_mut(&device) {
             *sleeper = Sleeper {
@@ -340,14 +374,19 @@ impl Waking<'_> {
         }
     }
 
-    fn record_call(&mut self, device: DeviceId) -> Option<()> {
+    fn record_call(&mut self, device: DeviceId, life: Duration) -> Option<()> {
         token(self.custody, device)?;
+        // For a mailbox that takes several slices, a restart may cost a needless call.
+        let told_of = self.mail_for(device).unwrap_or_default().digest();
+        let earlier = self.custody.notes().last_wake_call(device).filter(|(earlier, ..)| *earlier == told_of);
+        let rest =
+            earlier.map_or(QUIET, |(.., repeat_after)| (2 * repeat_after).clamp(QUIET, REPEAT_AFTER_MAX));
         let note = pb::Note {
             device: device.to_bytes(),
             partition: self.custody.directory().card(device)?.partition,
             until: (self.view.gate.open(self.view.now).ok()?.late + TOKEN_LIFE).0,
-            // For a mailbox that takes several slices, a restart may cost a needless call.
-            told_of: self.mail_for(device).unwrap_or_default().digest(),
+            told_of,
+            repeat_after: life.clamp(rest, WAKE_LIFE).as_secs() as u32,
             ..Default::default()
         };
         self.custody.keep_note(&note).ok().map(drop)
@@ -357,6 +396,12 @@ impl Waking<'_> {
         self.save_waiting_tokens(net);
         for (partition, news) in std::mem::take(&mut self.wakes.untold) {
             self.tell_co_custodians(net, partition, &news);
+        }
+        if self.view.now >= self.wakes.tell_peers_at && std::mem::take(&mut self.wakes.is_behind) {
+            self.wakes.tell_peers_at = self.view.now + SCAN_INTERVAL;
+            for peer in Vec::from_iter(self.peers.co_custodians_in_touch(self.view.now)) {
+                self.peers.tell(net, peer, ToPeer::IsWaking(true));
+            }
         }
     }
 

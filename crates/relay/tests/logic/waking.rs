@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use postern_relay::WakeFailure;
+use postern_relay::{WAKE_LIFE, WakeFailure};
 use postern_wire::pb::MeasureKind;
 use postern_wire::pb::from_device::Kind as FromDevice;
 
@@ -35,7 +35,7 @@ fn callers(rig: &mut Rig, seconds: u64, reach: &[usize]) -> Vec<usize> {
             let Some(call) = member.relay.next_wake_call(now) else { continue };
             callers.push(index);
             if reach.contains(&index) {
-                member.relay.wake_call_went_through(now, call.device);
+                member.relay.wake_call_went_through(now, call.device, WAKE_LIFE);
             }
         }
     }
@@ -161,7 +161,7 @@ fn calls(rig: &mut Rig, seconds: u64, failure: Option<WakeFailure>) -> Vec<Strin
             let Some(call) = relay.next_wake_call(now) else { continue };
             match failure {
                 Some(failure) => relay.wake_call_failed(now, &call, failure, "no".into()),
-                None => relay.wake_call_went_through(now, call.device),
+                None => relay.wake_call_went_through(now, call.device, WAKE_LIFE),
             }
             tokens.push(call.token);
         }
@@ -274,11 +274,32 @@ fn a_call_tells_of_no_mail_that_came_after_the_phone_had_heeded_it() {
         }
         rig.run(50);
         let now = rig.now();
-        rig.members[0].relay.wake_call_went_through(now, call.device);
+        rig.members[0].relay.wake_call_went_through(now, call.device, WAKE_LIFE);
         if !is_before_the_answer {
             assert!(callers(&mut rig, 20, &ALL).is_empty());
             send(&mut rig, 0, 2);
         }
         assert_eq!(callers(&mut rig, 30, &ALL), [0]);
     }
+}
+
+#[test]
+fn a_wake_that_the_service_has_dropped_is_repeated_ever_more_rarely_by_whichever_custodian_can() {
+    let mut rig = with_token("token");
+    send(&mut rig, 0, 1);
+    let mut calls = Vec::new();
+    for second in 0..1_000 {
+        rig.run(100);
+        if second == 100 {
+            ALL.into_iter().for_each(|relay| rig.restart(relay));
+        }
+        let now = rig.now();
+        for (index, member) in rig.members.iter_mut().enumerate().skip(usize::from(second > 600)) {
+            if let Some(call) = member.relay.next_wake_call(now) {
+                member.relay.wake_call_went_through(now, call.device, Duration::from_secs(30));
+                calls.push((second / 60, index));
+            }
+        }
+    }
+    assert_eq!(calls, [(0, 0), (5, 0), (15, 1)]);
 }
