@@ -18,7 +18,8 @@ use super::schedule::FULL_DISK_RETRY_DELAY;
 use super::schedule::RETRY_DELAY;
 use crate::coverage::Coverage;
 use crate::custody::{
-    Arrival, BodyKey, Kept, NotKept, RECENT_RUNS, SignedKind, Unkept, body_key, false_receipt_note,
+    Arrival, BodyKey, Kept, NotKept, Queue, RECENT_RUNS, RunKey, SIFTED_AT_ONCE, SignedKind, Unkept,
+    body_key, false_receipt_note,
 };
 use crate::effect::{Effect, MailboxCheck};
 use crate::fence::Sockets;
@@ -80,6 +81,8 @@ pub(super) struct Unsent {
     /// The partition's version when the summary began.
     epoch: u64,
     grants: std::vec::IntoIter<GrantId>,
+    /// An edge whose receipts are listed in parts, and where the next one starts.
+    resumed: Option<(GrantId, RunKey)>,
 }
 
 impl Repairing<'_> {
@@ -144,7 +147,7 @@ impl Repairing<'_> {
         let merge = self.merges.next_id;
         self.merges.next_id += 1;
         self.merges.asked.insert(merge, Merge { stirred_at: self.view.now, ..asked });
-        self.send_summary_frame(net, Unsent { merge, epoch, grants: grants.into_iter() });
+        self.send_summary_frame(net, Unsent { merge, epoch, grants: grants.into_iter(), resumed: None });
         true
     }
 
@@ -167,17 +170,32 @@ impl Repairing<'_> {
         let (mut edges, mut bytes) = (Vec::new(), 0);
         while bytes < SUMMARY_FRAME_BYTES
             && !slice.is_over()
-            && let Some(grant) = unsent.grants.next()
+            && let Some((grant, from)) =
+                unsent.resumed.take().or_else(|| Some((unsent.grants.next()?, (0, 0))))
         {
             work::count(1);
             let Some(edge) = self.custody.directory().edge(grant) else { continue };
             let wants_no_bundles =
                 matches!(purpose, Purpose::Receipts) || self.view.gate.ended(&edge.terms).is_some();
             let listed = listed.get(&grant).copied().unwrap_or(RECENT_RUNS);
+            let is_long = |queue: &&Queue| listed.min(queue.receipts.len()) > SIFTED_AT_ONCE || from > (0, 0);
+            let in_parts = edge.queue.as_deref().filter(is_long).filter(|_| link.answers_marks());
+            if let Some((acknowledged, next)) = in_parts.map(|queue| queue.receipts.list_some(from)) {
+                bytes += size_of_val(&acknowledged[..]);
+                edges.push(pb::EdgeSummary { grant: grant.to_bytes(), acknowledged, ..Default::default() });
+                unsent.resumed = next.map(|next| (grant, next));
+                if next.is_some() {
+                    continue;
+                }
+            }
+            let listed = if in_parts.is_some() { RECENT_RUNS } else { listed };
             let forged = self.merges.forged.get(&peer).and_then(|edges| edges.get(&grant));
             let blank = || forged.map(|_| pb::EdgeSummary { grant: grant.to_bytes(), ..Default::default() });
             if let Some(mut edge) = edge.summary(wants_no_bundles, listed, is_whole).or_else(blank) {
                 edge.acknowledged.extend(forged.into_iter().flatten().flat_map(|(run, seq)| [run, seq]));
+                if in_parts.is_some() {
+                    (edge.listed_from, edge.unlisted_digest) = Default::default();
+                }
                 bytes += edge.encoded_len();
                 edges.push(edge);
             }

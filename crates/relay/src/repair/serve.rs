@@ -15,8 +15,8 @@ use super::Repairing;
 use super::bodies::name_of;
 use crate::coverage::Coverage;
 use crate::custody::{
-    BodyKey, Comparison, Custody, Edge, NOTES_A_FRAME, ReadAhead, Reader, RunKey, StoredBundle,
-    TIMES_A_FRAME, chunk_data, receipt_data, run_key,
+    BodyKey, Comparison, Custody, Edge, NOTES_A_FRAME, Queue, ReadAhead, Reader, RunKey, StoredBundle,
+    TIMES_A_FRAME, TheirEdge, chunk_data, receipt_data, run_key,
 };
 use crate::fence::Sockets;
 use crate::links::{Bulk, Caller, Window, reply};
@@ -110,7 +110,7 @@ impl Outlet<'_> {
 /// The edges of a summary's frames, and how long those were.
 #[derive(Default)]
 struct Theirs {
-    edges: IdMap<GrantId, pb::EdgeSummary>,
+    edges: IdMap<GrantId, TheirEdge>,
     bytes: usize,
 }
 
@@ -125,7 +125,16 @@ pub(super) struct Question {
     /// receipt is, or the generation has changed.
     coverage: Option<(Coverage, u64)>,
     unplanned: std::vec::IntoIter<GrantId>,
+    /// An edge with more receipts than are compared at once.
+    resumed: Option<(GrantId, TheirEdge)>,
     plan: Plan,
+}
+
+impl Question {
+    fn next_edge(&mut self) -> Option<(GrantId, TheirEdge)> {
+        let next = || self.unplanned.next().map(|it| (it, self.theirs.edges.remove(&it).unwrap_or_default()));
+        self.resumed.take().or_else(next)
+    }
 }
 
 fn send_part(net: &mut Sockets, link: ServerLink, merge: u64, part: Part) {
@@ -146,7 +155,7 @@ impl Repairing<'_> {
         let mut theirs = serving.partial.remove(&summary.merge).unwrap_or_default();
         theirs.bytes += summary.encoded_len();
         for edge in work::counted(std::mem::take(&mut summary.edges).into_iter()) {
-            theirs.edges.insert(GrantId::parse(&edge.grant)?, edge);
+            theirs.edges.entry(GrantId::parse(&edge.grant)?).or_default().add(edge);
         }
         if summary.more {
             serving.partial.insert(summary.merge, theirs);
@@ -168,8 +177,16 @@ impl Repairing<'_> {
         let coverage = self.replicas.coverage(self.view, partition).filter(|_| is_for_custodian);
         let room = ANSWER_BYTES.max(theirs.bytes * ANSWER_BYTES_PER_SUMMARY_BYTE);
         let plan = Plan { room, their_bodies: summary.held_bodies.drain(..).collect(), ..Plan::default() };
-        let question =
-            Question { link, asker, summary, theirs, coverage, unplanned: grants.into_iter(), plan };
+        let question = Question {
+            link,
+            asker,
+            summary,
+            theirs,
+            coverage,
+            unplanned: grants.into_iter(),
+            resumed: None,
+            plan,
+        };
         self.plan_some(net, question, Slice::begin());
         Ok(())
     }
@@ -192,18 +209,14 @@ impl Repairing<'_> {
     /// Lists the receipts and bundles that the asker lacks, and begins to send them once all are listed.
     fn plan_some(&mut self, net: &mut Sockets, mut question: Question, slice: Slice) {
         while !(question.plan.more && question.plan.bodies.is_empty())
-            && let Some(grant) = question.unplanned.next()
+            && let Some((grant, mut theirs)) = question.next_edge()
         {
             work::count(1);
-            let theirs = question.theirs.edges.remove(&grant);
             if let Some(edge) = self.custody.directory().edge(grant) {
-                question.plan.add(
-                    self.custody,
-                    edge,
-                    theirs.as_ref(),
-                    self.view.gate.ended(&edge.terms).is_some(),
-                    self.peers.link(question.asker).map(|link| &mut link.bulk),
-                );
+                let has_ended = self.view.gate.ended(&edge.terms).is_some();
+                let copies = self.peers.link(question.asker).map(|link| &mut link.bulk);
+                let is_done = question.plan.add(self.custody, edge, &mut theirs, has_ended, copies);
+                question.resumed = (!is_done).then_some((grant, theirs));
             }
             if slice.is_over() {
                 return self.merges.questions.push_back(question);
@@ -463,22 +476,38 @@ struct Plan {
 }
 
 impl Plan {
-    /// `copies` are on their way to the asker.
+    /// `copies` are on their way to the asker. Returns whether it has done with the edge.
     fn add(
         &mut self,
         custody: &Custody,
         edge: &Edge,
-        theirs: Option<&pb::EdgeSummary>,
+        theirs: &mut TheirEdge,
         has_ended: bool,
-        mut copies: Option<&mut Bulk>,
-    ) {
-        let Some(queue) = &edge.queue else { return };
-        let (nothing, count, grant) = (pb::EdgeSummary::default(), self.items.len(), edge.terms.grant);
-        let summary = theirs.unwrap_or(&nothing);
-        let Comparison::Missing(runs) = queue.receipts.compare(summary) else {
+        copies: Option<&mut Bulk>,
+    ) -> bool {
+        let Some(queue) = &edge.queue else { return true };
+        let (count, grant) = (self.items.len(), edge.terms.grant);
+        let is_unknown = theirs.summary.grant.is_empty() && !theirs.is_partly_compared();
+        let Comparison::Missing(runs) = queue.receipts.compare(theirs) else {
             self.more |= self.unsure.len() >= UNSURE_MAX;
-            return self.unsure.extend((self.unsure.len() < UNSURE_MAX).then(|| grant.to_bytes()));
+            self.unsure.extend((self.unsure.len() < UNSURE_MAX).then(|| grant.to_bytes()));
+            return true;
         };
+        self.add_receipts(grant, runs);
+        if !theirs.is_partly_compared() {
+            theirs.recall(queue.span_ends().map(|(first, _)| first.run));
+            if !has_ended {
+                self.add_bundles(custody, (grant, queue), &theirs.summary, copies);
+            }
+            self.add_times(grant, queue.unchecked_in(&theirs.summary));
+        }
+        if is_unknown && count != self.items.len() {
+            self.add_papers(custody, edge);
+        }
+        !theirs.is_partly_compared() || self.more
+    }
+
+    fn add_receipts(&mut self, grant: GrantId, runs: Vec<RunKey>) {
         for run in runs {
             if self.room == 0 {
                 self.more = true;
@@ -488,7 +517,16 @@ impl Plan {
             self.room = self.room.saturating_sub(RECEIPT_BYTES_USUAL);
             self.bytes += RECEIPT_BYTES_USUAL;
         }
-        for (place, entry) in queue.missing_from(summary).filter(|_| !has_ended) {
+    }
+
+    fn add_bundles(
+        &mut self,
+        custody: &Custody,
+        (grant, queue): (GrantId, &Queue),
+        summary: &pb::EdgeSummary,
+        mut copies: Option<&mut Bulk>,
+    ) {
+        for (place, entry) in queue.missing_from(summary) {
             let long_body = entry.body().filter(|body| {
                 let key = custody.mail().bodies().get(*body).key;
                 custody.mail().small_body(&entry).is_none()
@@ -512,21 +550,25 @@ impl Plan {
             self.room = self.room.saturating_sub(bytes as usize);
             self.bytes += bytes as usize;
         }
-        for (start, count) in queue.unchecked_in(summary) {
+    }
+
+    fn add_times(&mut self, grant: GrantId, stretches: Vec<(Place, u64)>) {
+        for (start, count) in stretches {
             self.times.extend((0..count).step_by(TIMES_A_FRAME as usize).map(|done| {
                 Item::Times(grant, Place { seq: start.seq + done, ..start }, TIMES_A_FRAME.min(count - done))
             }));
         }
-        if theirs.is_none() && count != self.items.len() {
-            let ends = [edge.terms.sender, edge.terms.recipient]
-                .into_iter()
-                .filter(|device| self.carded.insert(*device));
-            self.directory.cards.extend(
-                ends.filter_map(|device| custody.directory().card(device)).map(|card| card.record.signed()),
-            );
-            let grant = edge.record.signed();
-            self.room = self.room.saturating_sub(grant.payload.len());
-            self.directory.grants.push(grant);
-        }
+    }
+
+    fn add_papers(&mut self, custody: &Custody, edge: &Edge) {
+        let ends = [edge.terms.sender, edge.terms.recipient]
+            .into_iter()
+            .filter(|device| self.carded.insert(*device));
+        self.directory.cards.extend(
+            ends.filter_map(|device| custody.directory().card(device)).map(|card| card.record.signed()),
+        );
+        let grant = edge.record.signed();
+        self.room = self.room.saturating_sub(grant.payload.len());
+        self.directory.grants.push(grant);
     }
 }

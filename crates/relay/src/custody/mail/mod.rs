@@ -46,7 +46,9 @@ pub(crate) use queue::{Entry, Queue, ValidCount, after};
 use read_ahead::Reads;
 pub(crate) use read_ahead::{ReadAhead, Reader};
 pub(crate) use receipt_feed::{ReceiptFeed, Wanted};
-pub(crate) use receipts::{BRANCHED_KEPT_MAX, Comparison, RECENT_RUNS, RunKey, run_key};
+pub(crate) use receipts::{
+    BRANCHED_KEPT_MAX, Comparison, RECENT_RUNS, RunKey, SIFTED_AT_ONCE, TheirEdge, run_key,
+};
 pub(super) use recovery::FoundMail;
 pub(crate) use usage::RECORD_OVERHEAD_BYTES;
 use usage::Usage;

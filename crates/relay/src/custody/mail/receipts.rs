@@ -19,7 +19,7 @@ pub(crate) const RECENT_RUNS: usize = 8;
 const DROP_PERIOD: Duration = Duration::from_secs(3600);
 pub(super) const PARENT_SEARCH_MAX: usize = 64;
 /// An edge can have millions.
-const SIFTED_AT_ONCE: usize = 8_192;
+pub(crate) const SIFTED_AT_ONCE: usize = 8_192;
 /// Of those sifted at once. Beyond it they go, or an edge's two ends could fill a relay with branches. So many that
 /// stay tell a report that others may have gone.
 pub(crate) const BRANCHED_KEPT_MAX: usize = 2_048;
@@ -64,8 +64,41 @@ pub(crate) struct Receipts {
     next_spare: Option<RunKey>,
 }
 
+/// A peer's summary of one edge, and how far this relay has compared it.
+#[derive(Default)]
+pub(crate) struct TheirEdge {
+    /// Its last part, and nearly always its only one.
+    pub(crate) summary: pb::EdgeSummary,
+    /// The receipts in the earlier parts, as each run's sequence number.
+    earlier: BTreeMap<u64, u64>,
+    next: Option<RunKey>,
+}
+
+impl TheirEdge {
+    pub(crate) fn add(&mut self, part: pb::EdgeSummary) {
+        for &[run, seq] in
+            counted(std::mem::replace(&mut self.summary, part).acknowledged.as_chunks().0.iter())
+        {
+            self.earlier.entry(run).and_modify(|other| *other = seq.max(*other)).or_insert(seq);
+        }
+    }
+
+    pub(crate) fn is_partly_compared(&self) -> bool {
+        self.next.is_some()
+    }
+
+    /// Has the last part list what the earlier ones say of these runs.
+    pub(crate) fn recall(&mut self, runs: impl Iterator<Item = u64>) {
+        let listed = runs
+            .take_while(|_| !self.earlier.is_empty())
+            .filter_map(|run| Some([run, *self.earlier.get(&run)?]));
+        self.summary.acknowledged.extend(listed.flatten());
+    }
+}
+
 /// How an edge's receipts compare with those in a peer's summary.
 pub(crate) enum Comparison {
+    /// Among those that one call has looked at.
     Missing(Vec<RunKey>),
     /// They differ among those that the summary does not list.
     Unsure,
@@ -292,20 +325,37 @@ impl Receipts {
         summary
     }
 
-    pub(crate) fn compare(&self, theirs: &pb::EdgeSummary) -> Comparison {
-        let start = match theirs.listed_from[..] {
-            [first, run] if theirs.unlisted_digest[..] == self.digest_before((first, run)).to_be_bytes() => {
-                (first, run)
-            }
-            [] => (0, 0),
+    /// For a summary of more than can be listed at once: one part's pairs, and where the next part starts.
+    pub(crate) fn list_some(&self, from: RunKey) -> (Vec<u64>, Option<RunKey>) {
+        let mut runs = self.iter_from(from);
+        let pairs = runs.by_ref().take(SIFTED_AT_ONCE).flat_map(|((_, run), held)| [run, held.seq]).collect();
+        (pairs, runs.next().map(|(key, _)| key))
+    }
+
+    /// Call it again while `theirs` is [partly compared](TheirEdge::is_partly_compared).
+    pub(crate) fn compare(&self, theirs: &mut TheirEdge) -> Comparison {
+        let TheirEdge { summary, earlier, next } = theirs;
+        let agree_before = |start| {
+            self.iter_from(start).nth(2 * SIFTED_AT_ONCE).is_none()
+                && summary.unlisted_digest[..] == self.digest_before(start).to_be_bytes()
+        };
+        let start = match (*next, &summary.listed_from[..]) {
+            (Some(next), _) => next,
+            (None, &[first, run]) if agree_before((first, run)) => (first, run),
+            (None, []) => (0, 0),
             _ => return Comparison::Unsure,
         };
-        let mut had = theirs.acknowledged.as_chunks::<2>().0.to_vec();
+        let mut had = summary.acknowledged.as_chunks::<2>().0.to_vec();
         had.sort_unstable();
-        let lacks =
-            |run, seq| had.get(had.partition_point(|it| *it < [run, seq])).is_none_or(|it| it[0] != run);
-        let missing = self.iter_from(start).filter(|((_, run), held)| lacks(*run, held.seq));
-        Comparison::Missing(missing.map(|(key, _)| key).collect())
+        let lacks = |run, seq| {
+            had.get(had.partition_point(|it| *it < [run, seq])).is_none_or(|it| it[0] != run)
+                && earlier.get(&run).is_none_or(|listed| *listed < seq)
+        };
+        let mut runs = self.iter_from(start);
+        let missing = runs.by_ref().take(SIFTED_AT_ONCE).filter(|((_, run), held)| lacks(*run, held.seq));
+        let missing = missing.map(|(key, _)| key).collect();
+        *next = runs.next().map(|(key, _)| key);
+        Comparison::Missing(missing)
     }
 }
 
@@ -316,19 +366,37 @@ fn term((first, run): RunKey, seq: u64) -> u128 {
 }
 
 #[test]
-#[should_panic(expected = "in one turn")]
-fn a_comparison_of_many_receipts_fits_one_slice_in_the_open_bug_custody_53() {
+fn a_comparison_of_many_receipts_goes_in_parts_that_each_fit_one_slice() {
     use postern_store::{Config, MemoryDisk, Store};
 
-    let (mut store, _) = Store::open(Box::new(MemoryDisk::new(0)), Config::tiny(), |_, _| {}).unwrap();
-    let (at, mut receipts) = (store.append(1, &[b"x"]), Receipts::default());
-    for seq in 1..=100_000 {
-        receipts.by_run.insert(
-            (seq, seq),
-            HeldReceipt { seq, serial: seq, parent: 0, at, fingerprint: None, spare_from: 0 },
-        );
+    fn in_one_slice<T>(work: impl FnOnce() -> T) -> T {
+        let (slice, outcome) = (crate::work::Slice::begin(), work());
+        assert!(!slice.is_over(), "all of an edge's receipts were looked at in one turn");
+        outcome
     }
-    let slice = crate::work::Slice::begin();
-    receipts.compare(&Receipts::default().summary(RECENT_RUNS));
-    assert!(!slice.is_over(), "all of an edge's receipts were looked at in one turn");
+    let (mut store, _) = Store::open(Box::new(MemoryDisk::new(0)), Config::tiny(), |_, _| {}).unwrap();
+    let at = store.append(1, &[b"x"]);
+    let held =
+        |seq| ((seq, seq), HeldReceipt { seq, serial: seq, parent: 0, at, fingerprint: None, spare_from: 0 });
+    let all = || Receipts { by_run: (1..=100_000).map(held).collect(), ..Receipts::default() };
+    for lacked in [Vec::from_iter(1..=100_000), Vec::from_iter(20..=100_000), vec![3, 8_192, 8_193, 100_000]]
+    {
+        let (ours, mut peers, mut theirs) = (all(), all(), TheirEdge::default());
+        lacked.iter().for_each(|seq| _ = peers.by_run.remove(&(*seq, *seq)));
+        theirs.add(peers.summary(RECENT_RUNS));
+        in_one_slice(|| ours.compare(&mut theirs));
+
+        let (mut theirs, mut next, mut found) = (TheirEdge::default(), Some((0, 0)), Vec::new());
+        while let Some((acknowledged, rest)) = next.map(|from| in_one_slice(|| peers.list_some(from))) {
+            theirs.add(pb::EdgeSummary { acknowledged, ..Default::default() });
+            next = rest;
+        }
+        while let Comparison::Missing(runs) = in_one_slice(|| ours.compare(&mut theirs)) {
+            found.extend(runs.into_iter().map(|(first, _)| first));
+            if !theirs.is_partly_compared() {
+                break;
+            }
+        }
+        assert_eq!(found, lacked);
+    }
 }
