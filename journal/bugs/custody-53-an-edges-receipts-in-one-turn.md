@@ -14,4 +14,4 @@ It answers *unsure* where checking a digest would take it through more than 16,3
 We had thought that this needs digests of ranges. They would save bytes, 16 for each receipt, but need a tree that keeps sums, and they never agree while the asker has more than the peer.
 To ask for one page in each round was dropped on paper: only the last answer's coverage counts, and the peer may have become whole after the first pages.
 
-**Tests.** `a_comparison_of_many_receipts_goes_in_parts_that_each_fit_one_slice`, and one in `merges.rs` that mends an old receipt among 10,000.
+**Tests.** `a_comparison_of_many_receipts_goes_in_parts_that_each_fit_one_slice`, and one in `merges.rs` that mends an old receipt among 17,000.

@@ -114,7 +114,7 @@ def isolate(net: Deployment, relay: str) -> list[Proxy]:
 
 
 def wake_calls(
-    net: Deployment, answers_after: float = 0, status: int = 201, pause: int | None = None
+    net: Deployment, answers_after: float = 0, status: int = 201, pause: int | None = None, host: str = "127.0.0.1"
 ) -> queue.Queue[float]:
     """Restarts the relays with a push bridge, and gives the times of its calls."""
     calls: queue.Queue[float] = queue.Queue()
@@ -135,7 +135,7 @@ def wake_calls(
     bridge = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Bridge)
     threading.Thread(target=bridge.serve_forever, daemon=True).start()
     for relay in net.nodes.relays:
-        net.nodes[relay].configure(f'wake_url = "http://127.0.0.1:{bridge.server_port}/{{token}}"')
+        net.nodes[relay].configure(f'wake_url = "http://{host}:{bridge.server_port}/{{token}}"')
         net.nodes.restart(relay)
         time.sleep(1)
         net.settle()

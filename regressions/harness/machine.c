@@ -46,6 +46,7 @@ int open64(const char *path, int flags, int mode) {
 int getaddrinfo(const char *name, const char *service, const struct addrinfo *hints, struct addrinfo **found) {
     static const char prefix[] = "named-";
     if (name && !strncmp(name, prefix, strlen(prefix))) {
+        if (setting("names-out")) return EAI_AGAIN;
         sleep(setting("look-up"));
         name += strlen(prefix);
     }

@@ -47,6 +47,9 @@ class Machines:
         """Of names such as `named-127.0.0.1`, which no name server is asked for."""
         self._set("look-up", seconds)
 
+    def fail_look_ups(self) -> None:
+        self._set("names-out", 1)
+
     def boot(self, name: str) -> None:
         """The same name gives the same boot again."""
         (self.folder / "boot").write_text(f"{uuid.uuid5(uuid.NAMESPACE_OID, name)}\n")

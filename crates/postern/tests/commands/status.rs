@@ -159,3 +159,16 @@ fn a_restored_phone_is_noted_and_two_that_take_turns_are_a_problem() {
     desk.run("revoke --device b --yes").exits(0);
     becomes_well(&desk);
 }
+
+#[test]
+fn a_key_and_a_grant_with_waiting_mail_are_noted_until_they_are_renewed() {
+    let desk = Desk::with_devices(&["a", "b"]);
+    let is_noted = |text: &str| desk.json("status")["notes"].to_string().contains(text);
+    desk.json("operator add kim --role revoker --out kim.toml --for 90m");
+    desk.json("grant add a b --for 30m");
+    desk.send("a", "b", "order");
+    eventually("both are noted", || is_noted("kim within 2 hours") && is_noted("a to b within 1 hour"));
+    desk.json("operator renew kim --role revoker");
+    desk.json("grant renew --expiring");
+    eventually("neither is noted", || !is_noted("key_expiring") && !is_noted("grant_lapsing"));
+}

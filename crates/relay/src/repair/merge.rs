@@ -204,7 +204,7 @@ impl Repairing<'_> {
             Purpose::Mailbox(asker) => asker.device.to_bytes(),
             Purpose::Partition { .. } | Purpose::Receipts => Default::default(),
         };
-        let more = unsent.grants.len() > 0;
+        let more = unsent.grants.len() > 0 || unsent.resumed.is_some();
         let has_logbooks = !more && mailbox.is_empty();
         let logbooks = if has_logbooks { self.custody.logbooks().summary(partition) } else { Vec::new() };
         // The peer sends all pages of a logbook that is left out, which does no harm.

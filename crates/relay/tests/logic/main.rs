@@ -19,6 +19,7 @@ mod gaps;
 mod large;
 mod late_disks;
 mod lone_survivor;
+mod long_bodies;
 mod merges;
 mod missions;
 mod overload;

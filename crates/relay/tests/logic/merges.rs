@@ -7,7 +7,7 @@ use postern_wire::{GrantId, Header, Place, Receipt, Signable, pb};
 
 use crate::authority::{RECIPIENTS, SENDER, key, root};
 use crate::rig::{
-    NEXT_DAY, Rig, acknowledge, collect, envelope, is_caught_up, place, signed, signed_receipt,
+    NEXT_DAY, Rig, acknowledge, collect, envelope, is_caught_up, place, receipt, signed, signed_receipt,
 };
 
 const EDGE: u8 = RECIPIENTS[0];
@@ -222,4 +222,32 @@ fn a_relay_whose_disk_hangs_in_a_read_turns_phones_and_peers_away_until_it_reads
     let phone = rig.connect(0, EDGE);
     rig.run(100);
     assert!(rig.is_connected(phone) && rig.report(1).in_touch.len() == 2);
+}
+
+#[test]
+fn and_bring_an_old_receipt_from_among_more_than_one_frame_lists() {
+    const RUNS: u64 = 17_000;
+    let mut rig = Rig::cold(postern_store::MemoryDisk::new(0), postern_store::Config::default());
+    rig.run(100);
+    let run = |seq| Place { first: seq, run: seq, seq, parent: seq - 1 };
+    let sign_for = |rig: &mut Rig, seqs: &[u64]| {
+        let (phone, receipts) =
+            (rig.connect(0, EDGE), seqs.iter().map(|seq| receipt(EDGE, run(*seq))).collect());
+        rig.send(phone, FromDevice::Acknowledge(pb::Receipts { receipts }));
+        rig.run(100);
+        rig.hang_up(phone);
+    };
+    Vec::from_iter(3..RUNS).chunks(500).for_each(|seqs| sign_for(&mut rig, seqs));
+    let sender = rig.connect(0, SENDER);
+    rig.submit(sender, &[envelope(EDGE, run(1), b"order", NEXT_DAY)], b"order");
+    rig.run(50);
+    assert_eq!(rig.report(2).bundles, 1);
+    let before_the_receipt = rig.members[2].disk.snapshot();
+    sign_for(&mut rig, &[1]);
+    rig.members[2].disk.roll_back(&before_the_receipt);
+    rig.restart(2);
+    rig.merge_bytes = 0;
+    rig.run(300);
+    assert!(rig.is_whole(2) && rig.merge_bytes > 16 * RUNS as usize);
+    assert_eq!(rig.report(2).bundles, 0);
 }

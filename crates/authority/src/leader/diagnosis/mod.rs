@@ -6,6 +6,7 @@
 mod conditions;
 mod devices;
 pub(super) mod disks;
+mod ends;
 mod links;
 mod missions;
 mod naming;
@@ -117,6 +118,7 @@ pub(super) fn diagnose(view: View) -> Findings {
     }
     notes.extend(second_failure::distrusted_disks(view));
     notes.extend(second_failure::few_relays(view));
+    notes.extend(ends::coming(view));
     let diagnosis =
         verdict::judge(view, &survey, &conditions, (&authority, are_nodes_sound), problems.is_empty());
     Findings { diagnosis, problems, notes, authority, survey, conditions }

@@ -332,8 +332,8 @@ impl MailWriter<'_> {
         self.mail.directory.save_some(self.store);
     }
 
-    pub(super) fn review_usage(&mut self) {
-        self.mail.usage.step(self.store, &self.mail.directory, &mut self.mail.bodies);
+    pub(super) fn review_usage(&mut self, now: Time) {
+        self.mail.usage.step(self.store, &self.mail.directory, &mut self.mail.bodies, now);
     }
 }
 

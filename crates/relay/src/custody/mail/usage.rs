@@ -5,7 +5,7 @@ use std::collections::hash_map::Entry as Slot;
 
 use postern_store::{Location, Store};
 use postern_wire::limits::EDGE_RECEIPTS_ASSURED;
-use postern_wire::{DeviceId, GrantId, IdMap, Partition, pb};
+use postern_wire::{DeviceId, GrantId, IdMap, Partition, Time, pb};
 
 use super::{Bodies, Budget, Directory, Mail};
 
@@ -116,9 +116,20 @@ pub(super) struct Usage {
     pub(super) envelopes: Accounts,
     capacity: (u64, u64),
     queues: Largest<GrantId>,
+    /// By [`urgency_of_renewal`].
+    lapsing: Largest<GrantId>,
     /// What is left of the present round through all edges: partitions, and a position in the last of them.
     unseen: Vec<Partition>,
     seen: usize,
+}
+
+/// Higher the sooner the grant lapses. 0 if it has lapsed, or outlasts the last bundle that waits under it.
+fn urgency_of_renewal(directory: &Directory, grant: GrantId, now: Time) -> u64 {
+    let end = directory.edge(grant).and_then(|edge| {
+        let last = edge.queue.as_ref().and_then(|queue| queue.get(&queue.last()?))?;
+        Some(edge.terms.not_after).filter(|end| now < *end && last.is_valid_at(*end))
+    });
+    end.map_or(0, |end| u64::MAX - end.0)
 }
 
 impl Usage {
@@ -127,10 +138,11 @@ impl Usage {
     }
 
     /// Measures the disk, and looks at a few more edges in the endless search for the largest.
-    pub(super) fn step(&mut self, store: &Store, directory: &Directory, bodies: &mut Bodies) {
+    pub(super) fn step(&mut self, store: &Store, directory: &Directory, bodies: &mut Bodies, now: Time) {
         self.capacity = store.capacity();
         let bytes = |grant| directory.queue(grant).map_or(0, |queue| queue.bytes);
         self.queues.0.iter_mut().for_each(|(grant, held)| *held = bytes(*grant));
+        self.lapsing.0.iter_mut().for_each(|(grant, it)| *it = urgency_of_renewal(directory, *grant, now));
         if self.unseen.is_empty() {
             let shelves = directory.shelves.iter().filter(|(_, shelf)| shelf.bundles > 0);
             self.unseen.extend(shelves.map(|(partition, _)| *partition));
@@ -146,6 +158,7 @@ impl Usage {
             self.seen += 1;
             if let Some(queue) = edge.queue.as_deref().filter(|queue| queue.bundles > 0) {
                 self.queues.note(edge.terms.grant, queue.bytes);
+                self.lapsing.note(edge.terms.grant, urgency_of_renewal(directory, edge.terms.grant, now));
                 self.envelopes.rank(edge.terms.sender);
                 bodies.accounts.rank(edge.terms.sender);
             }
@@ -182,6 +195,7 @@ impl Mail {
             held_bytes: budget.held,
             senders: ranked(senders.into_iter().map(holding)),
             queues: Vec::new(),
+            lapsing: Vec::new(),
             crowded: budget.needs_attention(),
         }
     }
@@ -197,7 +211,12 @@ impl Mail {
                 loose_bytes: 0,
             })
         };
-        pb::Usage { queues: ranked(self.usage.queues.keys().filter_map(holding)), ..self.usage_by_sender() }
+        let lapsing = self.usage.lapsing.0.iter().filter(|(_, urgency)| *urgency > 0);
+        pb::Usage {
+            queues: ranked(self.usage.queues.keys().filter_map(holding)),
+            lapsing: lapsing.map(|(grant, _)| grant.to_bytes()).collect(),
+            ..self.usage_by_sender()
+        }
     }
 }
 
