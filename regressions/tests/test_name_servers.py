@@ -30,7 +30,7 @@ def test_a_phone_is_woken_while_each_look_up_takes_longer_than_a_call_may(net, c
     Machines(net, *net.nodes.relays).delay_look_ups(0 if control else 5)
     calls = wake_calls(net, host="named-127.0.0.1")
     net.pair("hq", "ana")
-    net.device("ana", "settings", "--wake-token", "one")
+    net.dev("ana", "settings", "--wake-token", "one")
     net.recv("ana")
     net.send("hq", "ana", "advance")
     calls.get(timeout=60)

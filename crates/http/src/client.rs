@@ -6,6 +6,9 @@ use std::time::Duration;
 
 use ureq::Agent;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
+use ureq::unversioned::transport::DefaultConnector;
+
+use crate::look_up::LastAnswer;
 
 /// The system's, or those in `SSL_CERT_FILE`. Without HTTPS it loads none.
 pub fn root_certificates(uses_https: bool) -> io::Result<RootCerts> {
@@ -21,7 +24,7 @@ pub fn root_certificates(uses_https: bool) -> io::Result<RootCerts> {
 /// It follows no redirect and uses no proxy, and no status is an error to it.
 pub fn agent(roots: RootCerts, call_time_max: Duration) -> Agent {
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-    Agent::config_builder()
+    let config = Agent::config_builder()
         .tls_config(
             TlsConfig::builder().root_certs(roots).unversioned_rustls_crypto_provider(provider).build(),
         )
@@ -31,6 +34,6 @@ pub fn agent(roots: RootCerts, call_time_max: Duration) -> Agent {
         .http_status_as_error(false)
         .user_agent("")
         .accept("")
-        .build()
-        .into()
+        .build();
+    Agent::with_parts(config, DefaultConnector::new(), LastAnswer)
 }

@@ -4,6 +4,7 @@
 //! A connection carries one request. A route that reads a stranger's body must bound it.
 
 mod client;
+mod look_up;
 
 use std::collections::VecDeque;
 use std::io;
@@ -23,6 +24,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 pub use crate::client::{agent, root_certificates};
+pub use look_up::look_up_ahead;
 
 /// The oldest gives way. It is well below the descriptors that a node keeps from its own callers.
 const STRANGERS_MAX: usize = 128;

@@ -77,6 +77,7 @@ impl Webhook {
             std::thread::Builder::new().name("webhook".into()).spawn(move || {
                 prepare();
                 ready.send(()).ok();
+                postern_http::look_up_ahead(&url.0.replace(PLACEHOLDER, "token"));
                 for asked in calls {
                     let outcome = call(&agent, &url, &asked.token);
                     report.send((index, asked, outcome)).ok();

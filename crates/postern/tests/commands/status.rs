@@ -165,9 +165,8 @@ fn a_key_and_a_grant_with_waiting_mail_are_noted_until_they_are_renewed() {
     let desk = Desk::with_devices(&["a", "b"]);
     let is_noted = |text: &str| desk.json("status")["notes"].to_string().contains(text);
     desk.json("operator add kim --role revoker --out kim.toml --for 90m");
-    desk.json("grant add a b --for 30m");
-    desk.send("a", "b", "order");
-    eventually("both are noted", || is_noted("kim within 2 hours") && is_noted("a to b within 1 hour"));
+    desk.json("--home a send --to b --valid-for 3d order");
+    eventually("both are noted", || is_noted("kim within 2 hours") && is_noted("a to b within 24 hours"));
     desk.json("operator renew kim --role revoker");
     desk.json("grant renew --expiring");
     eventually("neither is noted", || !is_noted("key_expiring") && !is_noted("grant_lapsing"));

@@ -230,12 +230,12 @@ fn and_bring_an_old_receipt_from_among_more_than_one_frame_lists() {
     let mut rig = Rig::cold(postern_store::MemoryDisk::new(0), postern_store::Config::default());
     rig.run(100);
     let run = |seq| Place { first: seq, run: seq, seq, parent: seq - 1 };
+    // A phone may sign for so many only with their bundles, so a peer passes them on.
     let sign_for = |rig: &mut Rig, seqs: &[u64]| {
-        let (phone, receipts) =
-            (rig.connect(0, EDGE), seqs.iter().map(|seq| receipt(EDGE, run(*seq))).collect());
-        rig.send(phone, FromDevice::Acknowledge(pb::Receipts { receipts }));
-        rig.run(100);
-        rig.hang_up(phone);
+        let receipts = seqs.iter().map(|seq| receipt(EDGE, run(*seq))).collect();
+        let copies = pb::peer_request::Kind::Receipts(pb::ReceiptCopies { receipts, ..Default::default() });
+        (0..3).for_each(|relay| rig.ask_as_peer((relay + 1) % 3, relay, copies.clone()));
+        rig.run(20);
     };
     Vec::from_iter(3..RUNS).chunks(500).for_each(|seqs| sign_for(&mut rig, seqs));
     let sender = rig.connect(0, SENDER);
