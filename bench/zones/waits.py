@@ -22,6 +22,7 @@ def report(began: float) -> None:
             if event["ev"] == "sent":
                 kind = {"ss": "small", "uf": "large"}.get(event["from"][0] + event["to"][0][0], "other")
                 times[kind][event["id"]] = event["due_at"] / 1e6 - began
+                times["sent"][event["id"]] = event["at"] / 1e6 - began
             elif event["ev"] in ("accepted", "delivered"):
                 times[event["ev"]][event["id"]] = event["at"] / 1e6 - began
             elif event["ev"] in ("revoke_asked", "revoke_committed"):
@@ -33,9 +34,9 @@ def report(began: float) -> None:
     rows: defaultdict[str, dict[str, float]] = defaultdict(dict)
     for key, at in sorted(times["small"].items(), key=lambda it: it[1]):
         rows[f"{int(max(0, at) // ROW_SECONDS * ROW_SECONDS)} s"][key] = at
-    print("small bundles | accepted: p50, p99, max | delivered")
+    print("small bundles | accepted: p50, p99, max | delivered            | of that, the driver was late")
     for name, sends in (rows | {"all": times["small"]}).items():
-        print(f"{name:>13} |    {spread(waits(sends, 'accepted'))} | {spread(waits(sends, 'delivered'))}")
+        print(f"{name:>13} |   ", " | ".join(spread(waits(sends, end)) for end in ("accepted", "delivered", "sent")))
     deliveries = sorted(at for key, at in times["delivered"].items() if key in times["small"])
     print(f"longest time without a delivery: {max(b - a for a, b in pairwise(deliveries)):.2f} s")
     print(f"revocations committed: {spread(waits(times['revoke_asked'], 'revoke_committed'))}")
