@@ -20,6 +20,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Overload costs time, and never progress](overload.md)
 - [Rationing a slow disk](slow-disks.md)
 - [Going round a slow relay, and leaving a silent one sooner](slow-relays.md)
+- [Large bodies on thin links between zones](thin-links.md)
 - [Waking phones](waking.md)
 - [The push bridge stores nothing](push-bridge.md)
 - [A mailbox's records together, and erasing them](mailbox-layout.md)

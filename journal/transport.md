@@ -52,3 +52,10 @@ handshakes took 220–290 µs of CPU each, delayed the lease link by 41 ms at wo
 In one of 17 such storms a link was reset during its handshake. The kernel's accept queue of 4,096 overflows in
 these runs, so the likely cause is a ClientHello that waited more than 2 s to be sent again, and gave way. Eight runs
 that logged displacements saw none, so this is not confirmed.
+
+## Name servers that are out
+
+A failed look-up dropped the name's last answer, so a leader's death during an outage of names stopped all delivery. The answer is now kept, and a dial waits 0.4 s at most for a newer one. An outdated address is safe, since servers prove their keys.
+That is not enough for a relay that has only ever dialled the leader, so relays look every node up ahead. To keep answers on disk would also serve a process that starts during the outage, and is not built.
+
+An address that connects and then passes nothing won every race. It now goes last in the next dial. To race whole handshakes would save that one dial, but cost a phone's bytes on every slow link.

@@ -60,3 +60,12 @@ since a body would need each phone's push keys at the relays.
 
 A pause is a note, like the token, so it binds the other two custodians and outlasts a restart. A 503's pause also stops the one relay's other calls; each other
 relay learns of it by one call of its own. When a new token voided the failure, all three custodians were overdue at once and made three calls, so their shifts now begin again.
+
+## Large orders, dropped wakes and dead tokens
+
+| what was wrong | what we did | what we did not do |
+| --- | --- | --- |
+| With a service that takes 1 s, the first custodian needed 15 s for 240 phones. The others began their shifts after 5 and 10 s, with the same phones | One whose calls go through while more are due says so, and the shifts count from its last word. 240 phones got 240 calls in 16 s | Claim each phone before its call: a trip between zones for each wake, and claims that cross |
+| A wake with `TTL: 30` was never repeated | The note of a call says when to repeat it, so any custodian can, after a restart too. The second call came after 303 s | Repeat at the TTL: 40,000 phones that are off would draw 1,300 calls a second |
+| Retries of dead tokens used up the one retry a second, and kept `status` on | They have a pace of their own, and go last. They are trouble only if no relay's call has gone through, or 20 new ones fail with none going through | Judge by a relay's own calls: the later custodians call nothing but dead tokens |
+| With one name server dead, a look-up took 5 s and a call had 4 | Look-ups run apart, and their last answer is kept | Give calls longer, which would overlap the shifts |

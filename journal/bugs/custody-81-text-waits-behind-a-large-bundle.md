@@ -1,5 +1,7 @@
 # custody-81: a text waits behind another's large bundle on slow links between zones
 
+Fixed by [pacing bulk](../thin-links.md). The rest is as it was found.
+
 **Found by** an independent tester of the core, as part of [custody-65](custody-65-large-bundle-broke-slow-links.md), whose fix left it.
 
 **How it shows.** With 2 MB/s between relays, one sender uploads 15 MiB. Another phone's text through the same relay took 9.3 s to be accepted, when that phone could reach no other relay.
