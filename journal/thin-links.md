@@ -48,6 +48,8 @@ A window never falls below a chunk. So with N busy links on one way, the queue h
 The asker names the bodies that are arriving, in the field that a refill already had. The peer also leaves out those that it has yet to copy to the asker, and hurries them.
 To let such a merge fail and try again is simpler, but under a stream of large bundles no try would succeed, and the copy would never be whole. So the merge keeps the envelopes, and ends when their bodies are there. After 2 s without growth it asks again.
 
+That was not enough where a sender had 20 bodies in line: a phone came to the slower custodian, which fetched those that had not begun from the faster one (2.12 times their size in one seed). So a body that has to wait is announced.
+
 ## Figures
 
 [The manual](../docs/performance.md#thin-links-between-zones) has the main ones. These ran once each, with five other runs beside them, on a machine with a load of 100 to 140:
@@ -68,7 +70,7 @@ One run on nine relays also had 20 s with waits of up to 5 s, half a minute late
 ## Left open
 
 - Large bundles take 38 to 45 s against the roofline's 30. A round trip shows the queues of both directions, so each cuts for the other's too. One-way delays would tell them apart.
-- A merge still brings copies of up to 16 KiB that wait in line, which is our guess for the 2.39. It also brings a long body from the third custodian if none of it has come yet.
+- A merge still brings copies of up to 16 KiB that wait in line, which is our guess for the 2.39. A partition's merge also brings a long body from the third custodian if none of it has come yet.
 - A body for recipients in several partitions can be copied to one relay by two first custodians at once.
 - Small bundles, summaries and grants are not paced.
 

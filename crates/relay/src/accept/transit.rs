@@ -74,6 +74,11 @@ impl Accepting<'_> {
             link.bulk.push_chunk(self.view.now, origin(key.0, Some(route)), key, index);
             self.send_bulk(net, peer);
         }
+        if let Some(link) = self.peers.ready(peer).filter(|link| index == 0 && link.bulk.has_chunks_of(&key))
+        {
+            let (sender, bundle) = (key.0.to_bytes(), key.1.to_bytes());
+            link.ask(net, Request::BodyComing(pb::ChunkCopy { sender, bundle, ..Default::default() }));
+        }
     }
 
     /// Inside a zone there is no thin link to spare, and a forwarder can keep bulk only in its memory.

@@ -11,6 +11,7 @@ use postern_wire::pb::peer_request::Kind as PeerRequest;
 use postern_wire::{DeviceId, GrantId, LinkId, Message, PublicKey, RelayId, WireError, pb};
 
 use super::Relay;
+use crate::custody::body_key;
 use crate::fence::Sockets;
 use crate::links::{Caller, reply};
 use crate::work::steps_taken;
@@ -123,6 +124,7 @@ impl Relay {
             PeerRequest::Forward(forward) => self.forwarded(net, caller, forward)?,
             PeerRequest::Copy(copy) => self.accept().take_copy(net, caller, copy)?,
             PeerRequest::Chunk(chunk) => self.accept().take_chunk_copy(net, caller, chunk)?,
+            PeerRequest::BodyComing(chunk) => self.merges.expect_body(body_key(&chunk)?, self.now),
             PeerRequest::Mark(_) => reply(net, caller.link, PeerReply::Taken(true)),
             PeerRequest::MarkSeen(_) => self.repair().mark_seen(net, caller.link),
             PeerRequest::Receipts(copies) => self.deliver().take_receipt_copies(caller.relay, copies)?,

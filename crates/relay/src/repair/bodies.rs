@@ -2,17 +2,19 @@
 //! peer also leaves out those that it is copying to the asker. Their envelopes come alone, and the merge ends only
 //! once their bodies are here.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use postern_wire::{BootTime, pb};
+use postern_wire::{BootTime, BundleId, DeviceId, pb};
 
 use crate::custody::{BodyKey, Custody};
 
 const NAMED_MAX: usize = 512;
 /// A body that has not grown for this long is no longer counted on.
 const STALLED_AFTER: Duration = Duration::from_secs(2);
+/// Nor is one that was announced this long ago, and has not begun.
+const EXPECTED_FOR: Duration = Duration::from_secs(60);
 
 pub(super) fn name_of((sender, bundle): BodyKey) -> Bytes {
     [sender.to_bytes(), bundle.to_bytes()].concat().into()
@@ -42,22 +44,42 @@ impl MergedBodies {
     }
 }
 
-/// The bodies that their first custodians are copying here, with when each last grew.
+/// The bodies that their first custodians are copying here.
 #[derive(Default)]
-pub(super) struct ArrivingBodies(BTreeMap<BodyKey, BootTime>);
+pub(super) struct ArrivingBodies {
+    /// With when each last grew.
+    begun: BTreeMap<BodyKey, BootTime>,
+    /// With when each was announced.
+    expected: BTreeMap<BodyKey, BootTime>,
+    stirred_at: BootTime,
+}
 
 impl ArrivingBodies {
+    pub(super) fn expect(&mut self, key: BodyKey, now: BootTime) {
+        self.expected.insert(key, now);
+        self.stirred_at = now;
+    }
+
     pub(super) fn note(&mut self, key: BodyKey, now: BootTime) {
-        self.0.insert(key, now);
+        self.expected.remove(&key);
+        self.begun.insert(key, now);
+        self.stirred_at = now;
     }
 
     pub(super) fn forget_ended(&mut self, custody: &Custody, now: BootTime) {
         let is_loose = |key| custody.mail().bodies().find(&key).is_some_and(|(_, body)| !body.is_claimed());
-        self.0.retain(|key, grew_at| now - *grew_at < STALLED_AFTER && is_loose(*key));
+        self.begun.retain(|key, grew_at| now - *grew_at < STALLED_AFTER && is_loose(*key));
+        self.expected.retain(|_, since| now - *since < EXPECTED_FOR && now - self.stirred_at < STALLED_AFTER);
     }
 
-    pub(super) fn names(&self) -> impl Iterator<Item = Bytes> {
-        self.0.keys().copied().take(NAMED_MAX).map(name_of)
+    pub(super) fn add_names(&self, names: &mut BTreeSet<BodyKey>, sender: DeviceId, with_expected: bool) {
+        let own = (sender, BundleId([0; _]))..=(sender, BundleId([u8::MAX; _]));
+        if names.range(own.clone()).next().is_none() {
+            let expected = self.expected.range(own.clone()).take_while(|_| with_expected);
+            names.extend(
+                self.begun.range(own).chain(expected).map(|(key, _)| key).take(NAMED_MAX - names.len()),
+            );
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! Asking a peer for what it has and this relay lacks. This one exchange serves a restart, a lost or damaged
 //! disk, a move, and the comparison behind "caught up".
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use postern_store::Room;
@@ -13,7 +14,7 @@ use postern_wire::{
 };
 
 use super::Repairing;
-use super::bodies::Bodiless;
+use super::bodies::{Bodiless, name_of};
 use super::schedule::FULL_DISK_RETRY_DELAY;
 use super::schedule::RETRY_DELAY;
 use crate::coverage::Coverage;
@@ -55,6 +56,9 @@ pub(super) struct Merge {
     /// Something that the peer sent could not be kept.
     is_spoiled: bool,
     bodiless: Bodiless,
+    /// It counts on bodies that have yet to begin. A mailbox is compared with their first custodian too, which then
+    /// hurries them. It does so only once, or a stream of them might keep it from ending.
+    is_patient: bool,
     /// The edges of which more than the recent receipts are listed, and how many.
     listed: IdMap<GrantId, usize>,
     /// How many checks of its receipts are under way, and the answer's end if that waits for them.
@@ -83,6 +87,8 @@ pub(super) struct Unsent {
     grants: std::vec::IntoIter<GrantId>,
     /// An edge whose receipts are listed in parts, and where the next one starts.
     resumed: Option<(GrantId, RunKey)>,
+    /// Of the senders so far.
+    arriving: BTreeSet<BodyKey>,
 }
 
 impl Repairing<'_> {
@@ -122,6 +128,7 @@ impl Repairing<'_> {
                 effective_epoch: self.view.effective_epoch(),
                 is_spoiled: false,
                 bodiless: Bodiless::default(),
+                is_patient: matches!(purpose, Purpose::Mailbox(_)),
                 listed: IdMap::default(),
                 checks: 0,
                 end: None,
@@ -147,7 +154,10 @@ impl Repairing<'_> {
         let merge = self.merges.next_id;
         self.merges.next_id += 1;
         self.merges.asked.insert(merge, Merge { stirred_at: self.view.now, ..asked });
-        self.send_summary_frame(net, Unsent { merge, epoch, grants: grants.into_iter(), resumed: None });
+        self.send_summary_frame(
+            net,
+            Unsent { merge, epoch, grants: grants.into_iter(), resumed: None, arriving: BTreeSet::new() },
+        );
         true
     }
 
@@ -164,7 +174,8 @@ impl Repairing<'_> {
 
     /// Sends nothing for a merge that has ended with its link.
     fn send_summary_frame(&mut self, net: &mut Sockets, mut unsent: Unsent) -> Option<()> {
-        let Merge { peer, partition, purpose, ref listed, .. } = *self.merges.asked.get(&unsent.merge)?;
+        let Merge { peer, partition, purpose, ref listed, is_patient, .. } =
+            *self.merges.asked.get(&unsent.merge)?;
         let (link, slice) = (self.peers.ready(peer)?, Slice::begin());
         let is_whole = self.replicas.get(partition).is_some_and(|replica| replica.is_whole());
         let (mut edges, mut bytes) = (Vec::new(), 0);
@@ -175,6 +186,7 @@ impl Repairing<'_> {
         {
             work::count(1);
             let Some(edge) = self.custody.directory().edge(grant) else { continue };
+            self.merges.arriving.add_names(&mut unsent.arriving, edge.terms.sender, is_patient);
             let wants_no_bundles =
                 matches!(purpose, Purpose::Receipts) || self.view.gate.ended(&edge.terms).is_some();
             let listed = listed.get(&grant).copied().unwrap_or(RECENT_RUNS);
@@ -211,7 +223,7 @@ impl Repairing<'_> {
         let logbooks = FrameBudget::split(NODE_FRAME_BYTES_MAX / 4, logbooks).next().unwrap_or_default();
         let is_filling = !more && !is_whole && matches!(purpose, Purpose::Partition { .. });
         let mut held_bodies = if is_filling { self.merges.bodies.names(self.custody) } else { Vec::new() };
-        held_bodies.extend(self.merges.arriving.names().take_while(|_| !more));
+        held_bodies.extend(unsent.arriving.iter().copied().take_while(|_| !more).map(name_of));
         let Unsent { merge, epoch, .. } = unsent;
         let summary = pb::Summary {
             merge,
@@ -418,6 +430,7 @@ impl Repairing<'_> {
             for copy in merge.bodiless.take() {
                 is_kept &= has_room && self.keep_merged(&copy, None).unwrap_or(false);
             }
+            merge.is_patient &= is_kept;
             let end = if is_kept { end } else { pb::MergeEnd { complete: false, more: true, ..end } };
             self.end_merge(net, merge, end);
         }

@@ -17,7 +17,7 @@ use self::hand_off::HandOff;
 use self::merge::{Line, Merge, Unsent};
 use self::schedule::Schedule;
 use self::serve::{Question, Serving};
-use crate::custody::Custody;
+use crate::custody::{BodyKey, Custody};
 use crate::effect::{Effects, MailboxCheck};
 use crate::fence::Sockets;
 use crate::links::Peers;
@@ -69,6 +69,10 @@ impl Merges {
     /// Has the next turn look for partition merges to start.
     pub(crate) fn wake(&mut self) {
         self.schedule.may_start_more = true;
+    }
+
+    pub(crate) fn expect_body(&mut self, key: BodyKey, now: BootTime) {
+        self.arriving.expect(key, now);
     }
 
     pub(crate) fn repaired(&self) -> u64 {
