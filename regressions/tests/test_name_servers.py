@@ -20,8 +20,8 @@ def test_mail_flows_after_the_leaders_death_while_no_name_resolves(net, control)
         machines.fail_look_ups()
     net.nodes.kill(leader)
     # A commit takes a new leader, and relays that have found it.
-    net.op("suspend", "--device", "hq", "--timeout", "60s")
-    net.op("resume", "--device", "hq")
+    net.op("suspend", "--device", "hq", "--yes", "--timeout", "60s")
+    net.op("resume", "--device", "hq", "--yes")
     net.send("hq", "ana", "after")
     assert net.recv("ana", "30s").texts == ["after"]
 
