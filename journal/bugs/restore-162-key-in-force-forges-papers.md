@@ -5,6 +5,8 @@
 **Cause.** Only nonces and the list of nodes are countersigned. With the key and a seized relay, or a replaced node that some relay still dials, a thief gives relays a placement that makes his relay a custodian. They keep their true leases, and copy sealed bundles to it.
 The key alone is not enough: we tried a forged card on a fresh relay, and it collected nothing.
 
-**What would end it.** The nodes would sign each placement, and a restored log would have to keep those signatures. Until then, retire the key.
+**What is left.** A seized relay with the key can still give forged grants and cards to phones, and to peers in a merge. A merge now brings only those of its own partition, and unknown senders' cards (`repair/papers.rs`), so he cannot collect from a peer's other partitions.
 
-**Test:** `a_placement_that_only_a_stolen_key_in_force_has_signed_is_refused`.
+**What would end it.** The nodes would sign the directory, and phones would check that. Until then, retire the key.
+
+**Tests:** `a_placement_that_only_a_stolen_key_in_force_has_signed_is_refused`, `a_peer_brings_no_paper_for_the_mail_of_another_partition`.

@@ -263,6 +263,13 @@ impl Repairing<'_> {
                 true
             }
             Some(Part::Directory(mut signed_records)) => {
+                let is_own = |partition| self.replicas.get(partition).is_some();
+                super::papers::confine(
+                    &mut signed_records,
+                    self.custody.directory(),
+                    merge.partition,
+                    is_own,
+                );
                 self.custody.directory().sift(&mut signed_records, self.view.keys);
                 let devices = self.custody.mail_mut().adopt(&signed_records)?;
                 self.effects.push_back(Effect::DirectoryChanged(devices));

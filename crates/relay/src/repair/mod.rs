@@ -5,6 +5,7 @@ mod bodies;
 mod hand_off;
 mod merge;
 mod milestones;
+mod papers;
 mod schedule;
 mod serve;
 
