@@ -92,6 +92,7 @@ fn after_a_zone(world: &mut World, grace: Micros, strike: fn(&mut World, HostId)
     send_every(world, &phones, 4 * SEND_GAP, 80 * SECOND - grace)?;
     world.run_for(2 * SECOND).then_some(())?;
     time_bundles(world, since, &phones, Stage::Delivered, SECOND)?;
+    time_bundles(world, since, &phones, Stage::Accepted, SECOND)?;
     (world.consensus.slow_syncs, world.relay(relay).disk_stuck) = Default::default();
     end(world, &phones)
 }
