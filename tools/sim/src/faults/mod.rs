@@ -5,6 +5,7 @@ mod calls;
 mod cancelling;
 mod disks;
 mod drills;
+mod forgeries;
 mod keys;
 mod links;
 mod missions;
@@ -71,6 +72,8 @@ pub(crate) const ALL: &[Fault] = &[
     Fault("phone's disk is nearly full", phones::fill_disk),
     Fault("phone stalls or slows", phones::stall),
     Fault("phone stolen", phones::steal),
+    Fault("stolen phone gives false receipts", phones::steal_and_lie),
+    Fault("seized relay forges receipts", forgeries::seize_relay),
     Fault("phone syncs on byte budgets", phones::meter),
     Fault("send repeated under its key", keys::repeat_send),
     Fault("standby takes over", standby::take_over),

@@ -3,6 +3,7 @@ use std::time::Duration;
 use postern_admin::Action;
 use postern_device::Mode;
 use postern_history::Event;
+use postern_wire::TagKey;
 
 use super::{fault_span, permissions, processes, strike_after, undo_after, undo_later};
 use crate::clock::{MS, Micros, SECOND, unix};
@@ -11,6 +12,7 @@ use crate::trace;
 use crate::world::World;
 use crate::world::hosts::{HostId, Phone, Role, Start, Thief};
 use crate::world::orders::{Edge, LONG, Subject};
+use crate::world::thief::Lies;
 use crate::world::twin::Twin;
 
 /// At times between storing a bundle and acknowledging or showing it.
@@ -260,13 +262,27 @@ fn hinder(world: &mut World, host: HostId) {
 
 /// A thief runs his own code on the phone, and the operator revokes it a little later.
 pub(super) fn steal(world: &mut World) -> bool {
+    give_to_thief(world, false)
+}
+
+pub(super) fn steal_and_lie(world: &mut World) -> bool {
+    give_to_thief(world, true)
+}
+
+fn give_to_thief(world: &mut World, lies: bool) -> bool {
     let phones = permissions::revocable_phones(world);
     let Some(host) = world.dice.pick(&phones) else { return false };
     let Some(card) = world.device(host).and_then(|device| device.card().cloned()) else { return false };
+    let key = world.device(host).filter(|_| lies).map(|device| device.signing_key().clone());
+    let lies = key.map(|key| {
+        let (network, relays) = (world.roster.root.public().network(), world.relays());
+        let with = |relay: HostId| TagKey::at_device(network, &key, world.hosts[relay].key.public());
+        Lies { tag_keys: relays.into_iter().filter_map(with).collect(), entropy: world.dice.entropy() }
+    });
     world.kill(host);
     let addresses = world.relays().iter().map(|&relay| world.net.stations[relay].address.clone()).collect();
     let patience = Duration::from_micros(world.dice.spread(700 * MS..8 * SECOND));
-    world.hosts[host].role = Role::Thief(Thief::new(card, addresses, patience));
+    world.hosts[host].role = Role::Thief(Thief::new(card, addresses, patience, lies));
     world.start(host);
     let (at, devices) = (unix(world.now()), vec![world.name(host)]);
     world.observer.record(Event::Hostile { at, t: 0.0, devices, mode: "greedy".into() });

@@ -30,6 +30,8 @@ const KEEPALIVE: Micros = 30 * SECOND;
 const PACKET_BYTES: u64 = 1_200;
 
 type SocketId = usize;
+/// Sees each frame to a peer, and whether the host has dialled that link. It may put a frame of its own ahead.
+type Forger = dyn Fn(&[u8], bool) -> Option<Vec<u8>>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Presence {
@@ -51,6 +53,7 @@ pub(crate) struct Station {
     pub(crate) bytes_a_second: u64,
     /// Its carrier records its next call, and does not pass it on.
     pub(crate) loses_next_call: bool,
+    pub(crate) forger: Option<Box<Forger>>,
     sockets: Vec<SocketId>,
     /// One entry for each arrived and unread item.
     readable: VecDeque<SocketId>,
@@ -127,6 +130,7 @@ impl Internet {
             receive_window: self.dice.spread(20_000..4_000_000) as usize,
             bytes_a_second: 0,
             loses_next_call: false,
+            forger: None,
             sockets: Vec::new(),
             readable: VecDeque::new(),
             unflushed: Vec::new(),

@@ -62,8 +62,13 @@ impl Network for Port<'_> {
             "a frame of {} bytes is over its reader's limit of {limit}",
             frame.len()
         );
-        if self.socket(link).hold == Hold::Open {
-            self.net.sockets[link.0 as usize].backlog.push((self.net.now, Bytes::copy_from_slice(frame)));
+        if socket.hold == Hold::Open {
+            let forger =
+                self.net.stations[self.host].forger.as_ref().filter(|_| socket.service == Service::Peer);
+            let forged = forger.and_then(|forge| forge(frame, socket.dialled));
+            for frame in forged.into_iter().chain([frame.to_vec()]) {
+                self.net.sockets[link.0 as usize].backlog.push((self.net.now, Bytes::from(frame)));
+            }
             self.net.list_unflushed(link.0 as usize);
         }
     }

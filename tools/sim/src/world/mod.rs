@@ -14,7 +14,7 @@ mod operator;
 pub(crate) mod orders;
 mod phone;
 mod relay;
-mod thief;
+pub(crate) mod thief;
 mod traffic;
 pub(crate) mod trouble;
 pub(crate) mod twin;

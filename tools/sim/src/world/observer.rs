@@ -65,13 +65,17 @@ pub(crate) struct Observer {
     /// For each edge, the highest sequence number that its recipient has signed for.
     acknowledged: IdMap<GrantId, u64>,
     /// The sender and the recipient of each grant that a device has read.
-    ends: IdMap<GrantId, [DeviceId; 2]>,
+    pub(crate) ends: IdMap<GrantId, [DeviceId; 2]>,
     collects: IdMap<(LinkId, u64), Micros>,
     /// For each device, when it asked for the last caught-up verdict that it read.
     verdicts: IdMap<HostId, Micros>,
 }
 
 impl Observer {
+    pub(crate) fn submitted_headers(&self) -> impl Iterator<Item = Header> {
+        self.tickets.values().map(|(header, _)| *header)
+    }
+
     pub(crate) fn record(&mut self, event: Event) {
         tracing::trace!("{}", serde_json::to_string(&event).unwrap_or_default());
         self.history.push(event);
