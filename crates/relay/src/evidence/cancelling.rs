@@ -16,6 +16,9 @@
 //! A custodian that is written off gets no lease again. Once the authority has waited its last one out, the other two
 //! speak for it in the same way on any edge, and its successor has the fence from them.
 //!
+//! A custodian that has a receipt for the bundle says nothing, since the receipt is the answer. But its signature may be
+//! false. So once a sender has kept asking, such a custodian takes part, and counts the receipt as a handover.
+//!
 //! Nothing of an inquiry is stored. One that cannot end is dropped, and the sender asks again.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -26,7 +29,8 @@ use postern_wire::pb::feed_request::Kind as ToAuthority;
 use postern_wire::pb::peer_request::Kind as ToPeer;
 use postern_wire::pb::{self, Reason};
 use postern_wire::{
-    BootTime, BundleId, DeviceId, GrantId, Pace, Partition, Place, RelayId, Skip, SkipReason, Time, WireError,
+    BootTime, BundleId, DeviceId, GrantId, IdMap, Pace, Partition, Place, RelayId, Skip, SkipReason, Time,
+    WireError,
 };
 
 use super::Recording;
@@ -50,6 +54,8 @@ const INQUIRIES: Paces = Paces {
     all: Pace { interval: Duration::from_micros(500), burst: 4_096 },
 };
 const PATIENCE: Duration = Duration::from_secs(5);
+/// At their pace, questions take several times the patience to fill it.
+const FIRST_ASKS_MAX: usize = 1 << 16;
 /// How long an inquiry that two custodians can answer waits for the third.
 const THIRD_WAIT: Duration = Duration::from_secs(1);
 /// A restored sender may date the same bundle a little later.
@@ -80,10 +86,21 @@ pub(super) struct Inquiries {
     awaiting_third: VecDeque<(BootTime, pb::LoggedClearances)>,
     /// Written-off relays whose last lease the authority has waited out.
     leaseless: BTreeSet<RelayId>,
+    first_asked: IdMap<(GrantId, BundleId), BootTime>,
     count: u64,
     ration: Ration,
     /// This relay's statements, until its fence is on the disk, each with the link of the peer that asked.
     unsynced: Unsynced<(Option<ServerLink>, pb::Statement)>,
+}
+
+impl Inquiries {
+    /// Notes a question, and returns whether the same was asked too long ago for a true receipt not to have ended that.
+    fn is_persistent(&mut self, subject: (GrantId, BundleId), now: BootTime) -> bool {
+        if self.first_asked.len() >= FIRST_ASKS_MAX {
+            self.first_asked.clear();
+        }
+        now - *self.first_asked.entry(subject).or_insert(now) >= PATIENCE
+    }
 }
 
 impl Inquiry {
@@ -156,7 +173,8 @@ impl Recording<'_> {
             return None;
         }
         let queue = edge.queue.as_deref();
-        if queue.is_some_and(|queue| is_signed_for(queue, &cancel)) {
+        let despite_receipts = self.evidence.inquiries.is_persistent((grant, bundle), self.view.now);
+        if !despite_receipts && queue.is_some_and(|queue| is_signed_for(queue, &cancel)) {
             return None;
         }
         let gate = self.view.gate;
@@ -204,7 +222,8 @@ impl Recording<'_> {
         inquiries.count += 1;
         let epoch = self.view.layout.version(partition);
         let (inquiry, after_end) = (inquiries.count, ended_by.is_some());
-        let fence = pb::Fence { inquiry, epoch, cancel: Some(cancel.clone()), until, after_end };
+        let fence =
+            pb::Fence { inquiry, epoch, cancel: Some(cancel.clone()), until, after_end, despite_receipts };
         let (began, statements) = (self.view.now, BTreeMap::new());
         inquiries.leaseless.retain(|relay| self.view.is_gone(*relay));
         let excused = self.view.co_custodians(partition).find(|it| inquiries.leaseless.contains(it));
@@ -266,7 +285,8 @@ impl Recording<'_> {
             && fence.epoch <= self.view.effective_epoch()
             && self.replicas.get(partition)?.is_whole()
             && (!fence.after_end || self.view.gate.ended(&edge.terms).is_some());
-        if !is_in_office || edge.queue.as_deref().is_some_and(|queue| is_signed_for(queue, cancel)) {
+        let has_receipt = edge.queue.as_deref().is_some_and(|queue| is_signed_for(queue, cancel));
+        if !is_in_office || has_receipt && !fence.despite_receipts {
             return None;
         }
         let handed = &self.evidence.handed;
@@ -297,7 +317,7 @@ impl Recording<'_> {
         Some(pb::Statement {
             inquiry: fence.inquiry,
             tenure: super::tenure(self.view, partition)?,
-            handed: was_handed || !is_question && expires_at <= time.late,
+            handed: was_handed || has_receipt || !is_question && expires_at <= time.late,
             clearances: self.custody.logbooks().clearances(device).to_vec(),
             forgotten_through: if is_number_unused { 0 } else { forgotten_through.0 },
             highest,

@@ -486,3 +486,16 @@ fn a_question_about_a_first_attempt_is_refused() {
     assert!(!told.iter().any(|frame| matches!(frame, ToDevice::GiveUps(_))));
     assert!(matches!(told.last(), Some(ToDevice::Dismissal(it)) if it.reason() == pb::Reason::UpdateNeeded));
 }
+
+#[test]
+fn a_false_receipt_at_any_custodian_holds_up_the_answer_only_for_some_seconds() {
+    for relay in [0, 1] {
+        let (mut rig, order) = with_order();
+        let Header { grant, place, expires_at, .. } = order;
+        let receipt = Receipt { grant, place, serial: 1, expires_at: Some(expires_at), ..Receipt::default() };
+        let (liar, lie) = (rig.connect(relay, EDGE), signed_receipt(SENDER, &receipt));
+        rig.send(liar, FromDevice::Acknowledge(pb::Acknowledgement::untagged(vec![lie])));
+        let answers = [(); 6].map(|()| answer_to(&mut rig, SENDER, request(&order)));
+        assert_eq!(answers, [None, None, None, None, None, Some(false)]);
+    }
+}
