@@ -358,9 +358,7 @@ impl Reactor {
                 self.sort_opened_call(id, call, judge);
                 // Its answer need not wait for yet another turn.
                 let link = self.links.get_mut(&id).filter(|link| matches!(link.entry, Entry::LetIn(_)))?;
-                link.read(id, &mut self.scratch, self.handshakes.as_mut());
-                self.visiting = Some((id, BootTime::now()));
-                return None;
+                link.read(id, &mut self.scratch, self.handshakes.as_mut())
             }
             _ if matches!(link.entry, Entry::LetIn(_)) => {
                 link.read(id, &mut self.scratch, self.handshakes.as_mut())
@@ -370,6 +368,7 @@ impl Reactor {
                 return None;
             }
         };
+        let link = self.links.get_mut(&id)?;
         if link.is_stranger {
             // Twice, since a buffer grows by doubling.
             self.strangers.charge(id, 2 * (link.bytes_read - read_before) as usize);

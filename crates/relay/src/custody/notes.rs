@@ -144,7 +144,7 @@ impl Notes {
         // Nobody waits for a note on waking. If the disk is behind, a later merge has it written.
         let has_room = match store.room() {
             Room::Plenty => true,
-            Room::Busy => matches!(subject, Subject::Cancelled(..)),
+            Room::Busy => matches!(subject, Subject::Cancelled(..) | Subject::FalseReceipt(_)),
             Room::Full => false,
         };
         if known < Some((new.until, has_room, new.is_cancellation)) {
