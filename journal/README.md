@@ -15,6 +15,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Choosing custodians](placement.md)
 - [Shares of a relay's disk, and one admission check](disk-shares.md)
 - [Keeping receipts](keeping-receipts.md)
+- [Receipts without signature checks, and handshakes on helper threads](receipt-tags.md)
 - [A position is proven before it leaves](proven-positions.md)
 - [No frame buys unbounded work](bounded-work.md)
 - [Overload costs time, and never progress](overload.md)

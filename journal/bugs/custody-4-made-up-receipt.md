@@ -1,5 +1,7 @@
 # One relay's made-up receipt deleted all three copies
 
+Its checks have since [given way to tags](../receipt-tags.md).
+
 **Found by** an independent tester, who followed up a limit that the journal admitted.
 
 **How it showed.** With one relay's key, a receipt whose signature was zeros freed a bundle at every custodian. The recipient heard *caught up*, and the edge's next bundle never came either.

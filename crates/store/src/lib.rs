@@ -27,7 +27,7 @@ mod witness;
 pub use config::Config;
 pub use disk::{
     Completion, Disk, FileDisk, JobError, Lane, MemoryDisk, Op, Outcome, ThreadHooks, Volume, WitnessFile,
-    Work,
+    Work, Written,
 };
 pub use error::OpenError;
 pub use format::location::{Location, SegmentId, SyncPoint};

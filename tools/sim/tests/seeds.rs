@@ -22,6 +22,13 @@ fn so_do_seeds_that_split_every_list_item_by_item() {
 }
 
 #[test]
+fn a_delivery_takes_no_more_signature_checks_syncs_bytes_or_system_calls_than_it_did() {
+    (0..4).into_par_iter().for_each(|seed| {
+        assert_eq!(postern_sim::run_scene(Scene::Costs, seed, false).failures, [""; 0], "seed {seed}");
+    });
+}
+
+#[test]
 fn an_overloaded_relay_finishes_one_drain_after_another() {
     (0..4).into_par_iter().for_each(|seed| {
         assert_eq!(postern_sim::run_scene(Scene::Storm, seed, false).failures, [""; 0], "seed {seed}");

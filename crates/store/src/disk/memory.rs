@@ -15,7 +15,15 @@ use crate::Mark;
 #[derive(Clone)]
 pub struct MemoryDisk(Arc<Mutex<State>>);
 
+/// What a disk has been asked for since it was made.
+#[derive(Clone, Copy, Default)]
+pub struct Written {
+    pub bytes: u64,
+    pub syncs: u64,
+}
+
 struct State {
+    written: Written,
     folder: Folder,
     entropy: Entropy,
     jobs: Vec<(u64, VecDeque<Op>)>,
@@ -36,6 +44,7 @@ impl MemoryDisk {
             entropy: Entropy::from_seed(seed),
             jobs: Vec::new(),
             completions: VecDeque::new(),
+            written: Written::default(),
             stalled: false,
             syncs_fail: false,
             capacity: u64::MAX,
@@ -133,6 +142,10 @@ impl MemoryDisk {
         self.state().syncs_fail = failing;
     }
 
+    pub fn written(&self) -> Written {
+        self.state().written
+    }
+
     pub fn used_bytes(&self) -> u64 {
         self.state().folder.used_bytes()
     }
@@ -220,7 +233,15 @@ impl Disk for MemoryDisk {
     }
 
     fn submit(&mut self, _: Lane, job: u64, ops: Vec<Op>) {
-        self.state().jobs.push((job, ops.into()));
+        let mut state = self.state();
+        for op in &ops {
+            match op {
+                Op::Write { data, .. } => state.written.bytes += data.len() as u64,
+                Op::Sync { .. } => state.written.syncs += 1,
+                _ => {}
+            }
+        }
+        state.jobs.push((job, ops.into()));
     }
 
     fn poll(&mut self) -> Option<Completion> {

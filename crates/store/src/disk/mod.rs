@@ -20,7 +20,7 @@ use std::io;
 use bytes::Bytes;
 
 pub use file::{FileDisk, ThreadHooks};
-pub use memory::MemoryDisk;
+pub use memory::{MemoryDisk, Written};
 pub use witness_file::WitnessFile;
 
 use crate::Mark;

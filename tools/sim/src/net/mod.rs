@@ -54,6 +54,7 @@ pub(crate) struct Station {
     /// Its carrier records its next call, and does not pass it on.
     pub(crate) loses_next_call: bool,
     pub(crate) forger: Option<Box<Forger>>,
+    pub(crate) socket_writes: u64,
     sockets: Vec<SocketId>,
     /// One entry for each arrived and unread item.
     readable: VecDeque<SocketId>,
@@ -131,6 +132,7 @@ impl Internet {
             bytes_a_second: 0,
             loses_next_call: false,
             forger: None,
+            socket_writes: 0,
             sockets: Vec::new(),
             readable: VecDeque::new(),
             unflushed: Vec::new(),
@@ -191,6 +193,7 @@ impl Internet {
         for id in std::mem::take(&mut self.stations[host].unflushed) {
             let socket = &mut self.sockets[id];
             socket.listed = false;
+            self.stations[host].socket_writes += 1;
             if socket.established && socket.write(send_buffer) {
                 self.make_readable(id, Incoming::Drained);
             }

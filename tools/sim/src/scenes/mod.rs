@@ -1,5 +1,6 @@
 //! Runs with one fixed course, in place of random faults.
 
+mod costs;
 mod failover;
 mod incident;
 mod storm;
@@ -20,6 +21,8 @@ pub enum Scene {
     Incident,
     /// Two dozen phones reconnect to one slow disk
     Storm,
+    /// A dozen phones exchange live mail, and what relays do for each delivery is counted
+    Costs,
     /// The drill in which survivors restart, with the slowest disks and the most long bodies that seeds draw
     SlowDisks,
     /// Phones reconnect while their own zone's relay is silent
@@ -55,6 +58,7 @@ impl Scene {
         match self {
             Self::Incident => incident::play(world),
             Self::Storm => storm::play(world),
+            Self::Costs => costs::play(world),
             Self::SlowDisks => slow_disks(world),
             Self::SilentHome => failover::silent_home(world),
             Self::SecondRestart => failover::second_restart(world),

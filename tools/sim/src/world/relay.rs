@@ -1,5 +1,7 @@
 //! What surrounds a relay's logic: its disk, its dead-man timer and its supervisor.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -26,6 +28,8 @@ pub(crate) struct RelayHost {
     pub(crate) leaving: bool,
     pub(crate) retired: bool,
     pub(crate) invite: pb::Invite,
+    /// For receipts, in all its boots.
+    pub(crate) public_key_operations: Rc<Cell<u64>>,
     timer: Timer,
     /// The deadline that the world is watching.
     watched: Option<BootTime>,
@@ -58,6 +62,7 @@ struct Helpers {
     key: SigningKey,
     entropy: Entropy,
     checks: Vec<(BootTime, Check)>,
+    operations: Rc<Cell<u64>>,
 }
 
 impl Checker for Helpers {
@@ -69,7 +74,9 @@ impl Checker for Helpers {
 
     fn next_done(&mut self, now: BootTime) -> Option<Checked> {
         let index = self.checks.iter().position(|(due, _)| *due <= now)?;
-        Some(self.checks.remove(index).1.run(&self.key))
+        let checked = self.checks.remove(index).1.run(&self.key);
+        self.operations.update(|count| count + checked.public_key_operations);
+        Some(checked)
     }
 }
 
@@ -93,6 +100,7 @@ impl World {
             leaving: false,
             retired: false,
             invite: pb::Invite::from_text(invite).expect("the authority gave a readable invite"),
+            public_key_operations: Rc::default(),
             timer: Timer::default(),
             watched: None,
             dying: false,
@@ -125,8 +133,12 @@ impl World {
         let (key, now) = (self.hosts[host].key.public(), self.hosts[host].clock.monotonic(self.now()));
         let entropy = self.dice.entropy();
         let luck = Entropy::from_seed(u64::from(key.any_partition(u32::MAX)) ^ now.0.as_micros() as u64);
-        let helpers =
-            Box::new(Helpers { key: self.hosts[host].key.clone(), entropy: luck, checks: Vec::new() });
+        let helpers = Box::new(Helpers {
+            key: self.hosts[host].key.clone(),
+            entropy: luck,
+            checks: Vec::new(),
+            operations: self.relay(host).public_key_operations.clone(),
+        });
         let store = if self.mix.has_tiny_stores { Config::tiny() } else { Config::default() };
         let store = if self.mix.sorts { store } else { Config { sort_bytes: 0, ..store } };
         let relay = self.relay(host);

@@ -1,0 +1,73 @@
+//! Counts what three relays do for each live delivery. Nothing is timed, so a change that makes deliveries dearer
+//! fails on any machine.
+
+use postern_device::Mode;
+use postern_history::Event;
+
+use crate::clock::{MS, SECOND};
+use crate::script::{add_phones, await_cluster, found, open_order, wait};
+use crate::world::World;
+use crate::world::mix::Mix;
+use crate::world::orders::{Edge, LONG};
+
+const PHONES: usize = 12;
+const DELIVERIES: usize = 1_200;
+const PAYLOAD_BYTES: usize = 1_024;
+/// For each delivery, over all relays. A stray merge may check a few signatures. The rest have a quarter to spare.
+const LIMITS: [(&str, f64); 4] =
+    [("public-key operations", 0.02), ("syncs", 1.3), ("bytes written", 9_900.0), ("writes to sockets", 7.3)];
+
+pub(crate) fn play(world: &mut World) -> Option<()> {
+    let mix = Mix::draw(&mut world.dice, crate::faults::ALL);
+    world.mix =
+        Mix { relays: [1; 3], has_tiny_stores: false, disk_delay: 2 * MS, scheduling_delay: 200, ..mix };
+    world.net.paths.set_round_trips([[2 * MS; 3]; 3]);
+    found(world);
+    await_cluster(world)?;
+    let phones = add_phones(world, (0..PHONES).map(|phone| phone % 3).collect())?;
+    let ring = phones.iter().zip(phones.iter().cycle().skip(1));
+    world.roster.edges = ring.map(|(&from, &to)| Edge { from, to, until: 0 }).collect();
+    (0..PHONES).for_each(|edge| world.grant(edge, LONG));
+    phones.iter().for_each(|&host| world.set_mode(host, Mode::Collect));
+    wait(world, "joining", 100 * MS, |world| {
+        let is_late =
+            phones.iter().any(|&host| world.phone(host).is_some_and(|it| it.caught_up_at.is_none()));
+        open_order(world).or_else(|| is_late.then(String::new))
+    })?;
+    deliver(world, PHONES)?;
+    let before = counts(world);
+    deliver(world, DELIVERIES)?;
+    for (((what, limit), before), after) in LIMITS.into_iter().zip(before).zip(counts(world)) {
+        let each = (after - before) as f64 / DELIVERIES as f64;
+        tracing::info!("COST {each:.3} {what}");
+        if each > limit {
+            world.fail("costs", format!("a delivery takes {each:.3} {what}, and may take {limit}"));
+        }
+    }
+    world.run_for(11 * SECOND).then_some(())
+}
+
+/// A bundle each millisecond, on the edges in turn. It returns once the last receipts have had time to spread.
+fn deliver(world: &mut World, bundles: usize) -> Option<()> {
+    let delivered = |world: &World| {
+        world.observer.history.iter().filter(|event| matches!(event, Event::Delivered { .. })).count()
+    };
+    let goal = delivered(world) + bundles;
+    for Edge { from, to, .. } in world.roster.edges.clone().into_iter().cycle().take(bundles) {
+        world.send_bytes(from, &[to], LONG, PAYLOAD_BYTES);
+        world.run_for(MS).then_some(())?;
+    }
+    wait(world, "deliveries", 20 * MS, |world| (delivered(world) < goal).then(String::new))?;
+    world.run_for(SECOND).then_some(())
+}
+
+/// In the order of the limits.
+fn counts(world: &mut World) -> [u64; 4] {
+    world.relays().into_iter().fold([0; 4], |sums, host| {
+        let socket_writes = world.net.stations[host].socket_writes;
+        let relay = world.relay(host);
+        let written = relay.disk.written();
+        let own = [relay.public_key_operations.get(), written.syncs, written.bytes, socket_writes];
+        std::array::from_fn(|index| sums[index] + own[index])
+    })
+}
