@@ -61,7 +61,6 @@ const QUICK: &[&str] = &[
     "sim: sync done",
     "sim: sync out of bytes",
     "sim: whole authority wiped",
-    "store: merging runs",
     "store: sorting",
     "store: the disk is full",
 ];
@@ -78,6 +77,7 @@ const LONG: &[&str] = &[
     "sim: restored authority resumed without a relay",
     "sim: restored authority was given a new key",
     "store: a file is damaged: its end is cut off",
+    "store: merging runs",
 ];
 
 /// What a batch of that many seeds should have done, and did not. Every kind of fault counts too.

@@ -29,6 +29,17 @@ fn a_delivery_takes_no_more_signature_checks_syncs_bytes_or_system_calls_than_it
 }
 
 #[test]
+fn a_backlog_comes_whole_after_its_runs_were_merged() {
+    (0..4).into_par_iter().for_each(|seed| {
+        let Outcome { failures, counters, .. } = postern_sim::run_scene(Scene::Trickle, seed, false);
+        assert!(
+            failures.is_empty() && counters.contains_key("store: merging runs"),
+            "seed {seed}: {failures:?}"
+        );
+    });
+}
+
+#[test]
 fn an_overloaded_relay_finishes_one_drain_after_another() {
     (0..4).into_par_iter().for_each(|seed| {
         assert_eq!(postern_sim::run_scene(Scene::Storm, seed, false).failures, [""; 0], "seed {seed}");

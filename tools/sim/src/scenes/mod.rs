@@ -23,6 +23,8 @@ pub enum Scene {
     Storm,
     /// A dozen phones exchange live mail, and what relays do for each delivery is counted
     Costs,
+    /// Mail piles up slowly for a phone that is away, so that relays sort and merge it
+    Trickle,
     /// The drill in which survivors restart, with the slowest disks and the most long bodies that seeds draw
     SlowDisks,
     /// Phones reconnect while their own zone's relay is silent
@@ -59,6 +61,7 @@ impl Scene {
             Self::Incident => incident::play(world),
             Self::Storm => storm::play(world),
             Self::Costs => costs::play(world),
+            Self::Trickle => trickle(world),
             Self::SlowDisks => slow_disks(world),
             Self::SilentHome => failover::silent_home(world),
             Self::SecondRestart => failover::second_restart(world),
@@ -88,6 +91,18 @@ fn slow_disks(world: &mut World) -> Option<()> {
     faults::restart_in_turn(world)?;
     world.nodes().into_iter().for_each(|host| world.start(host));
     world.record_trouble("heal");
+    world.phones().into_iter().for_each(|host| world.set_mode(host, postern_device::Mode::Collect));
+    world.run_for(15 * SECOND).then_some(())
+}
+
+fn trickle(world: &mut World) -> Option<()> {
+    script::begin(world)?;
+    let Edge { from, to, .. } = world.roster.edges[0];
+    world.set_mode(to, postern_device::Mode::Offline);
+    for _ in 0..40 {
+        world.send_bytes(from, &[to], LONG, 2_000);
+        world.run_for(3 * SECOND).then_some(())?;
+    }
     world.phones().into_iter().for_each(|host| world.set_mode(host, postern_device::Mode::Collect));
     world.run_for(15 * SECOND).then_some(())
 }
