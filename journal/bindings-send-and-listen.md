@@ -22,7 +22,7 @@ Rust has no named arguments, and a new field would break every `Outgoing { .. }`
 | --- | --- |
 | Python waits in another thread | After Ctrl-C the abandoned thread takes the next events |
 | Python calls `next_events` in slices | A handler's exception comes just as a slice returns, with whatever that slice took |
-| **`wait_for_event`, which takes nothing** | Chosen. The core cannot peek, so the client keeps one event aside, under the lock that all readers share |
+| **`wait_for_event`, which takes nothing** | Chosen. The core looks ahead. At first the client kept one event aside, but that one counted as shown: `confirm` erased it unseen, and it still came after a confirmation |
 
 Python's main thread calls it in slices of 0.1 s. `sync`, `cancel` and `join` cannot be sliced, but keep their results in the store, so those do run in another thread.
 At first `wait_accepted` did too. On a busy machine that took 2.9 to 3.7 ms a call in place of 0.11 to 0.16, so it is sliced.

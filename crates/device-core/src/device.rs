@@ -363,10 +363,10 @@ impl Device {
 
     /// As [`next_event`](Self::next_event), with the number that confirms it if it is an item of the inbox.
     pub fn next_numbered_event(&mut self) -> Result<Option<(Option<u64>, Event)>> {
-        if self.shows_inbox
-            && let Some((number, item)) = self.next_item()?
+        if self.has_item()?
+            && let Some((number, item)) = self.parts.inbox.show_item()
         {
-            return Ok(Some((Some(number), item)));
+            return Ok(Some((Some(number), self.in_utc(item))));
         }
         let Parts { tx, outbox, .. } = &mut self.parts;
         let event = match tx.events.pop() {
@@ -376,16 +376,27 @@ impl Device {
         Ok(event.map(|event| (None, event)))
     }
 
-    fn next_item(&mut self) -> Result<Option<(u64, Event)>> {
-        let lost = match self.parts.inbox.next_item(&mut self.parts.tx)? {
-            Next::Item(item) => return Ok(item.map(|(number, event)| (number, self.in_utc(event)))),
+    /// Whether [`next_event`](Self::next_event) has one. It shows none.
+    pub fn has_event(&mut self) -> Result<bool> {
+        let has_item = self.has_item()?;
+        let Parts { tx, outbox, .. } = &mut self.parts;
+        Ok(has_item || tx.events.count() > 0 || outbox.outcomes.has_unshown(tx)?)
+    }
+
+    fn has_item(&mut self) -> Result<bool> {
+        if !self.shows_inbox {
+            return Ok(false);
+        }
+        let lost = match self.parts.inbox.look_ahead(&mut self.parts.tx)? {
+            Next::Nothing => return Ok(false),
+            Next::Item => return Ok(true),
             Next::Lost(number) => number,
         };
         self.parts.transact(self.parts.tx.now, |Parts { tx, inbox, .. }| inbox.note_lost(tx, lost))?;
         self.parts.tx.events.withdraw(&Event::CaughtUp);
         self.parts.tx.emit(Event::Delayed(Delay::Store));
         (self.must_hang_up, self.reported) = (true, None);
-        Ok(None)
+        Ok(false)
     }
 
     /// Whether reading events has left something for a poll to do.

@@ -60,8 +60,8 @@ pub(crate) struct Inbox {
 }
 
 pub(crate) enum Next {
-    /// With its number.
-    Item(Option<(u64, Event)>),
+    Nothing,
+    Item,
     /// It has just turned out so.
     Lost(u64),
 }
@@ -88,12 +88,12 @@ impl Inbox {
         self.receiving.take_changed()
     }
 
-    /// The next stored item, unless an event comes before it.
-    pub(crate) fn next_item(&mut self, tx: &mut Transaction) -> Result<Next> {
+    /// Reads the next stored item, unless an event comes before it. That does not show it.
+    pub(crate) fn look_ahead(&mut self, tx: &mut Transaction) -> Result<Next> {
         let through = tx.events.next_follows().unwrap_or(tx.counters.inbox);
         let through = self.first_awaited().map_or(through, |number| through.min(number - 1));
         if self.shown >= through {
-            return Ok(Next::Item(None));
+            return Ok(Next::Nothing);
         }
         if self.read_ahead.is_empty() {
             match items::read(tx, self.shown + 1, through, READ_AHEAD_BYTES)? {
@@ -101,18 +101,26 @@ impl Inbox {
                 Read::Lost(number) => return Ok(Next::Lost(number)),
             }
         }
-        let (number, event) = match self.read_ahead.pop_front() {
-            Some(InboxItem::Bundle(bundle)) => (bundle.number, Some(Event::Bundle(bundle))),
-            Some(InboxItem::Skipped(skipped)) => (skipped.number, Some(Event::Skipped(skipped))),
-            Some(InboxItem::Outcome(number, outcome)) => (number, Some(Event::Delivery(outcome))),
-            None => (through, None),
-        };
-        // What an earlier process has confirmed is not worth a write.
-        if event.is_none() && self.saved_shown == self.shown {
-            self.saved_shown = number;
+        if !self.read_ahead.is_empty() {
+            return Ok(Next::Item);
         }
+        // What an earlier process has confirmed is not worth a write.
+        if self.saved_shown == self.shown {
+            self.saved_shown = through;
+        }
+        self.shown = through;
+        Ok(Next::Nothing)
+    }
+
+    /// The item that [`look_ahead`](Self::look_ahead) has just found, with its number.
+    pub(crate) fn show_item(&mut self) -> Option<(u64, Event)> {
+        let (number, event) = match self.read_ahead.pop_front()? {
+            InboxItem::Bundle(bundle) => (bundle.number, Event::Bundle(bundle)),
+            InboxItem::Skipped(skipped) => (skipped.number, Event::Skipped(skipped)),
+            InboxItem::Outcome(number, outcome) => (number, Event::Delivery(outcome)),
+        };
         self.shown = number;
-        Ok(Next::Item(event.map(|event| (number, event))))
+        Some((number, event))
     }
 
     pub(crate) fn forget_read_ahead(&mut self) {

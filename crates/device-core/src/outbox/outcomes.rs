@@ -62,15 +62,25 @@ impl Outcomes {
         Ok(tx.records.all(&records::outcomes())?.into_iter().map(Outcome::delivery).collect())
     }
 
+    pub(crate) fn has_unshown(&mut self, tx: &mut Transaction) -> Result<bool> {
+        Ok(self.first_unshown(tx)?.is_some())
+    }
+
     pub(crate) fn next_unshown(&mut self, tx: &mut Transaction) -> Result<Option<Delivery>> {
+        Ok(self.first_unshown(tx)?.zip(self.unshown.front_mut()).map(|(outcome, numbers)| {
+            *numbers = outcome.number + 1..=*numbers.end();
+            outcome.delivery()
+        }))
+    }
+
+    fn first_unshown(&mut self, tx: &mut Transaction) -> Result<Option<Outcome>> {
         while let Some(numbers) = self.unshown.front_mut() {
             let [first, last] =
                 [numbers.start(), numbers.end()].map(|number| records::outcomes().number(*number));
             if !numbers.is_empty()
                 && let Some(outcome) = tx.records.between(&first, &last, 1)?.pop()
             {
-                *numbers = outcome.number + 1..=*numbers.end();
-                return Ok(Some(outcome.delivery()));
+                return Ok(Some(outcome));
             }
             self.unshown.pop_front();
         }

@@ -319,8 +319,9 @@ impl Client {
     /// As [`next_events`](Self::next_events), with the number that confirms each item of the inbox.
     pub fn next_numbered_events(&self, count: usize, timeout: Duration) -> Result<Vec<(Option<u64>, Event)>> {
         let start = BootTime::now();
-        let events =
-            self.watch(timeout, |state| Ok(Some(take_events(state, count)?).filter(|it| !it.is_empty())))?;
+        let events = self.watch(timeout, |state| {
+            Ok(Some(take_events(&mut state.device, count)?).filter(|it| !it.is_empty()))
+        })?;
         if events.is_some() {
             let left = timeout.saturating_sub(BootTime::now() - start);
             // A disk that is full must not keep back the items whose confirmation would make room.
@@ -333,7 +334,7 @@ impl Client {
     /// It also ends once `is_cancelled`, which it asks again after [`wake`](Self::wake).
     pub fn wait_for_event(&self, timeout: Duration, is_cancelled: impl Fn() -> bool) -> Result<bool> {
         let look = |state: &mut Session| {
-            Ok(if is_cancelled() { Some(false) } else { state.has_event()?.then_some(true) })
+            Ok(if is_cancelled() { Some(false) } else { state.device.has_event()?.then_some(true) })
         };
         Ok(self.watch(timeout, look)? == Some(true))
     }
@@ -463,9 +464,9 @@ impl Client {
 
     /// Erases the keys, the inbox and the outbox for good, and removes the device's files. It tells nobody.
     pub fn wipe(&self) -> Result<()> {
-        self.change(|Session { syncs, device, collector_lock, next_event, .. }| {
+        self.change(|Session { syncs, device, collector_lock, .. }| {
             syncs.hang_up(device, &Err(Error::NotJoined));
-            (*collector_lock, *next_event) = (None, None);
+            *collector_lock = None;
             // The folder may belong to another device by now.
             if device.is_wiped() {
                 return Err(Error::NotJoined);
@@ -594,10 +595,10 @@ impl Drop for Client {
     }
 }
 
-fn take_events(state: &mut Session, count: usize) -> Result<Vec<(Option<u64>, Event)>> {
+fn take_events(device: &mut Device, count: usize) -> Result<Vec<(Option<u64>, Event)>> {
     let (mut events, mut bytes) = (Vec::new(), 0);
     while events.len() < count && bytes < EVENTS_PAYLOAD_BYTES_MAX {
-        match state.has_event().map(|_| state.next_event.take()) {
+        match device.next_numbered_event() {
             Ok(Some(event)) => {
                 bytes += if let (_, Event::Bundle(bundle)) = &event { bundle.payload.len() } else { 0 };
                 events.push(event);

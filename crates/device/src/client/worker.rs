@@ -38,19 +38,10 @@ pub(super) struct Session {
     pub collector_lock: Option<LockFile>,
     pub failure: Option<Error>,
     pub link_failure: Option<String>,
-    /// Taken from the device to see that there is one, with the number that confirms it.
-    pub next_event: Option<(Option<u64>, crate::Event)>,
     pub stop: bool,
 }
 
 impl Session {
-    pub(super) fn has_event(&mut self) -> crate::Result<bool> {
-        if self.next_event.is_none() {
-            self.next_event = self.device.next_numbered_event()?;
-        }
-        Ok(self.next_event.is_some())
-    }
-
     fn hear(&mut self, event: Event, reactor: &mut Reactor) {
         match &event {
             Event::Opened { .. } => self.link_failure = None,
@@ -82,7 +73,6 @@ impl Shared {
             collector_lock: None,
             failure: None,
             link_failure: None,
-            next_event: None,
             stop: false,
         };
         Arc::new(Self { state: Mutex::new(state), turnstile: Mutex::new(()), changed: Condvar::new() })

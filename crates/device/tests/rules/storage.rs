@@ -3,6 +3,7 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use postern_app_store::{Files, Vault};
@@ -361,6 +362,29 @@ fn a_long_value_has_a_side_file_only_while_it_lasts_and_the_store_is_open() {
     }
     Client::wipe_folder(copy.path()).unwrap();
     assert_eq!(copy.path().read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn a_wait_for_an_event_shows_none_and_keeps_none_past_its_confirmation() {
+    let folder = tempfile::tempdir().unwrap();
+    let (_, mut bob, parcels) = bob_on(SqliteStore::open(&folder.path().join("device.db"), None).unwrap());
+    bob.hear_all(parcels);
+    drop(bob);
+    let after_a_wait = || {
+        let client = Client::open(folder.path(), &Default::default()).unwrap();
+        client.open_inbox().unwrap();
+        assert_eq!(client.wait_for_event(Duration::ZERO, || false), Ok(true));
+        client
+    };
+    let first = after_a_wait();
+    let unseen = first.confirm(1);
+    assert!(matches!(first.next_event(Duration::ZERO), Ok(Some(Event::Bundle(_)))));
+    assert!(matches!(unseen, Err(Error::BadInput(_))), "{unseen:?}");
+    drop(first);
+
+    let second = after_a_wait();
+    second.confirm(1).unwrap();
+    assert!(second.next_event(Duration::ZERO).unwrap().is_none());
 }
 
 #[test]
