@@ -32,6 +32,7 @@ mod rig;
 mod rivals;
 mod sample;
 mod slow_peers;
+mod sorting;
 mod stopping;
 mod testimony;
 mod two_survivors;

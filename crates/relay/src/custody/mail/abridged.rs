@@ -54,11 +54,11 @@ pub(super) fn abridge(previous: &[u8], label: &[u8], out: &mut Vec<u8>) {
 }
 
 impl Listed {
-    /// `previous` is the envelope that was shown last.
-    pub(super) fn read(at: Location, mut label: &[u8], previous: Option<(GrantId, Place)>) -> Option<Self> {
+    /// `next` is the place after the envelope that was shown last.
+    pub(super) fn read(at: Location, mut label: &[u8], next: Option<(GrantId, Place)>) -> Option<Self> {
         let id = |label: &mut &[u8]| label.try_get_u128().ok().map(u128::to_be_bytes);
         let (grant, place) = if label.try_get_u8().ok()? == ABRIDGED_NEXT {
-            previous.map(|(grant, place)| (grant, successor(place)))?
+            next?
         } else {
             let (grant, mut field) = (GrantId(id(&mut label)?), || label.try_get_u64().ok());
             (grant, Place { first: field()?, run: field()?, seq: field()?, parent: field()? })

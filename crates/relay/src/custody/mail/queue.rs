@@ -448,11 +448,9 @@ impl Queue {
             || self.may_have_forked && (self.spans.len() > FEW_SPANS || self.may_have_branches());
     }
 
-    /// Inserts consecutive entries, the first at `start`. Does nothing, and says so, unless that is behind all that is held.
-    pub(super) fn append(&mut self, start: Place, entries: &[Entry]) -> bool {
-        let Some((first, rest)) = entries.split_first().filter(|_| self.first_from(&start).is_none()) else {
-            return false;
-        };
+    /// Inserts consecutive entries, the first at `start`, which must be behind all that is held.
+    pub(super) fn append(&mut self, start: Place, entries: &[Entry]) {
+        let Some((first, rest)) = entries.split_first() else { return };
         self.insert(start, *first);
         let span = self.spans.back_mut().expect("an entry was just inserted");
         if span.entries.capacity() < span.entries.len() + rest.len() {
@@ -464,12 +462,6 @@ impl Queue {
             self.latest_sent_at = self.latest_sent_at.max(entry.sent_at());
             span.push(*entry);
         }
-        true
-    }
-
-    /// For a change that leaves their times alone.
-    pub(super) fn entries_mut(&mut self) -> impl Iterator<Item = &mut Entry> {
-        self.spans.iter_mut().flat_map(|span| &mut span.entries)
     }
 
     /// Removes what a receipt for `place` names: its run, up to there. Removes only the first `count` of those.

@@ -1,6 +1,8 @@
 //! Rebuilds the mail's index from its records, which come in any order, and some twice.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use postern_store::Location;
 use postern_wire::{
@@ -10,17 +12,18 @@ use postern_wire::{
 use super::abridged::Listed;
 use super::queue::{Entry, Queue};
 use super::receipts::{RunKey, run_key};
-use super::record::{ABRIDGED_NEXT, BodyKey, Form, SignedKind, SignedRecord};
+use super::record::{BodyKey, Form, SignedKind, SignedRecord};
 use super::{Bodies, Mail, MailWriter, claim, subject, weight};
 
 type FoundReceipt = (Receipt, Box<[u8]>, Location);
 
 #[derive(Default)]
 pub(in crate::custody) struct FoundMail {
-    queues: IdMap<GrantId, FoundQueue>,
-    /// The envelope that was shown last, and the entries of it and of those straight before it on its edge.
-    last: Option<(GrantId, Place)>,
-    stretch: Vec<Entry>,
+    /// In the order in which they were shown. Each queue is built from them at one go, and so has no room to spare.
+    entries: Entries,
+    stretches: IdMap<GrantId, Vec<Stretch>>,
+    /// The one that is still growing.
+    open: Option<(GrantId, Stretch)>,
     /// What the entries' body indexes stand for until the bodies are known.
     wanted_bodies: Vec<WantedBody>,
     wanted_indexes: IdMap<(BundleId, u32), usize>,
@@ -28,14 +31,46 @@ pub(in crate::custody) struct FoundMail {
     /// The highest for each grant and run.
     receipts: BTreeMap<(GrantId, RunKey), FoundReceipt>,
     superseded: Vec<Location>,
-    superseded_envelopes: Vec<(Location, GrantId)>,
 }
 
+/// In blocks, since one vector would be copied whenever it grows.
 #[derive(Default)]
-struct FoundQueue {
-    queue: Box<Queue>,
-    /// Some of its envelopes came twice or out of order, so its spans may be in pieces.
-    is_untidy: bool,
+struct Entries(Vec<Vec<Entry>>);
+
+impl Entries {
+    const BLOCK: usize = 1 << 12;
+
+    /// Returns its index.
+    fn push(&mut self, entry: Entry) -> usize {
+        if self.0.last().is_none_or(|block| block.len() == Self::BLOCK) {
+            self.0.push(Vec::with_capacity(Self::BLOCK));
+        }
+        let last = self.0.len() - 1;
+        self.0[last].push(entry);
+        last * Self::BLOCK + self.0[last].len() - 1
+    }
+
+    fn get(&self, index: usize) -> Entry {
+        self.0[index / Self::BLOCK][index % Self::BLOCK]
+    }
+}
+
+/// Consecutive positions of one run, which were shown one after the other.
+struct Stretch {
+    start: Place,
+    entries: Range<usize>,
+}
+
+impl Stretch {
+    fn next_place(&self) -> Place {
+        Place { seq: self.start.seq + self.entries.len() as u64, ..self.start }
+    }
+}
+
+/// Of two records of one envelope, the lower is kept. A record is written again when it shrinks, and when its time is
+/// put back. The journal may also have a fresh copy of what is damaged in a run.
+fn rank(entry: &Entry) -> impl Ord + use<> {
+    (!entry.is_shrunk(), entry.sent_at(), entry.at.segment().is_of_run(), Reverse(entry.at))
 }
 
 struct WantedBody {
@@ -62,19 +97,21 @@ impl MailWriter<'_> {
     ) -> Vec<(DeviceId, Partition)> {
         found.end_stretch();
         found.superseded.into_iter().for_each(|at| self.store.free(at));
-        for (at, grant) in found.superseded_envelopes {
-            self.store.free_secret(at, subject(grant));
-        }
         for ((key, index), at) in found.chunks {
             if !self.mail.bodies.recover(now, key, index, at) {
                 self.store.free(at);
             }
         }
-        let recover_queue = |(grant, queue)| self.recover_queue(grant, queue, &mut found.wanted_bodies);
-        let undated = found.queues.into_iter().filter_map(recover_queue).collect();
+        let (mut edges, mut undated) = (Vec::from_iter(found.stretches), Vec::new());
+        // Neighbours on the disk share their bodies, which so stay in the processor's cache.
+        edges.sort_by_cached_key(|(_, stretches)| stretches[0].entries.start);
+        for (grant, stretches) in edges {
+            let queue = self.build_queue(grant, stretches, &found.entries, &mut found.wanted_bodies);
+            undated.extend(self.adopt_queue(grant, queue));
+        }
         let mut receipts: Vec<_> = found.receipts.into_values().collect();
         // Children first, while the ancestors of a version 1 receipt can still be traced.
-        receipts.sort_unstable_by_key(|(receipt, ..)| std::cmp::Reverse(receipt.place));
+        receipts.sort_unstable_by_key(|(receipt, ..)| Reverse(receipt.place));
         for (receipt, bytes, at) in receipts {
             let freed = self
                 .open_edge(receipt.grant)
@@ -90,37 +127,65 @@ impl MailWriter<'_> {
         undated
     }
 
-    /// Returns its recipient if an envelope of version 1 waits.
-    fn recover_queue(
+    /// What has lost its grant or its body is dead or damaged. A merge brings back the latter.
+    fn build_queue(
         &mut self,
         grant: GrantId,
-        FoundQueue { mut queue, is_untidy }: FoundQueue,
+        mut stretches: Vec<Stretch>,
+        entries: &Entries,
         wanted: &mut [WantedBody],
-    ) -> Option<(DeviceId, Partition)> {
-        let Mail { directory, bodies, usage, .. } = self.mail;
-        // What has lost its grant or its body is dead or damaged. A merge brings back the latter.
-        let Some(edge) = directory.edges.get_mut(&grant) else {
-            queue.entries_mut().for_each(|entry| self.store.free_secret(entry.at, subject(grant)));
-            // No revocation would find the edge.
+    ) -> Queue {
+        let sender = self.mail.directory.edges.get(&grant).map(|edge| edge.terms.sender);
+        // Without its grant, no revocation would find the edge.
+        if sender.is_none() {
             self.store.erase(subject(grant));
-            return None;
-        };
-        let sender = edge.terms.sender;
-        let mut lacks_body =
-            |entry: &Entry| entry.body().is_some_and(|it| wanted[it].find(bodies, sender).is_none());
-        if is_untidy || queue.entries_mut().any(|entry| lacks_body(entry)) {
-            for (place, entry) in std::mem::take(&mut *queue).iter() {
-                match lacks_body(&entry) {
-                    true => self.store.free_secret(entry.at, subject(grant)),
-                    false => queue.insert(place, entry),
+        }
+        stretches.sort_unstable_by_key(|Stretch { start, .. }| Reverse((start.first, start.run, start.seq)));
+        let mut queue = Queue::default();
+        let mut span = Vec::with_capacity(stretches.iter().map(|stretch| stretch.entries.len()).sum());
+        while let Some(mut start) = stretches.last().map(|stretch| stretch.start) {
+            while let Some(stretch) = stretches.pop_if(|Stretch { start: next, .. }| {
+                (next.first, next.run) == (start.first, start.run)
+                    && next.seq <= start.seq + span.len() as u64
+            }) {
+                for (index, found) in ((stretch.start.seq - start.seq) as usize..).zip(stretch.entries) {
+                    let mut entry = entries.get(found);
+                    let Some(twin) = span.get_mut(index) else {
+                        span.push(entry);
+                        continue;
+                    };
+                    if rank(&entry) < rank(twin) {
+                        std::mem::swap(twin, &mut entry);
+                    }
+                    self.store.free_secret(entry.at, subject(grant));
                 }
             }
+            let mut whole = 0;
+            for index in 0..span.len() {
+                let entry = span[index];
+                match (sender, entry.body().map(|body| wanted[body].find(&self.mail.bodies, sender?))) {
+                    (None, _) | (_, Some(None)) => {
+                        self.store.free_secret(entry.at, subject(grant));
+                        queue.append(start, &span[whole..index]);
+                        start.seq += (index + 1 - std::mem::replace(&mut whole, index + 1)) as u64;
+                    }
+                    (Some(_), body) => span[index] = entry.with_body(body.flatten()),
+                }
+            }
+            queue.append(start, &span[whole..]);
+            span.clear();
         }
+        queue
+    }
+
+    /// Gives the edge its queue, and counts that. Returns its recipient if an envelope of version 1 waits.
+    fn adopt_queue(&mut self, grant: GrantId, mut queue: Queue) -> Option<(DeviceId, Partition)> {
+        let Mail { directory, bodies, usage, .. } = self.mail;
+        let edge = directory.edges.get_mut(&grant)?;
         queue.last()?;
         let shelf = directory.shelves.entry(edge.partition).or_default();
         let (mut bundles, mut shrunk, mut bytes, mut record_bytes, mut is_undated) = (0, 0, 0, 0, false);
-        for entry in queue.entries_mut() {
-            *entry = entry.with_body(entry.body().and_then(|it| wanted[it].find(bodies, sender)));
+        for (_, ref entry) in queue.iter() {
             bundles += 1;
             shrunk += u64::from(entry.is_shrunk());
             bytes += weight(bodies, entry);
@@ -130,9 +195,9 @@ impl MailWriter<'_> {
         }
         (queue.bundles, queue.shrunk, queue.bytes) = (bundles, shrunk, bytes);
         shelf.bundles += bundles;
-        usage.envelopes.charge_all(sender, bundles, record_bytes);
+        usage.envelopes.charge_all(edge.terms.sender, bundles, record_bytes);
         usage.queue_grew(grant, bytes);
-        edge.queue = Some(queue);
+        edge.queue = Some(queue.into());
         is_undated.then_some((edge.terms.recipient, edge.partition))
     }
 
@@ -163,47 +228,37 @@ impl FoundMail {
     ) {
         let entry = Entry::new(at, header, received_at, None, form == Form::Shrunk);
         let body = (form == Form::Apart).then(|| (header.bundle(), header.body_bytes));
-        self.add(Listed { grant: header.grant, place: header.place, entry, body }, false);
+        self.add(Listed { grant: header.grant, place: header.place, entry, body });
     }
 
     pub(in crate::custody) fn add_abridged(&mut self, at: Location, label: &[u8]) -> Result<(), WireError> {
-        let listed = Listed::read(at, label, self.last).ok_or(WireError::Malformed("record"))?;
-        self.add(listed, label[0] == ABRIDGED_NEXT);
+        let next = self.open.as_ref().map(|(grant, stretch)| (*grant, stretch.next_place()));
+        self.add(Listed::read(at, label, next).ok_or(WireError::Malformed("record"))?);
         Ok(())
     }
 
-    fn add(&mut self, Listed { grant, place, entry, body }: Listed, is_next: bool) {
-        if !is_next {
-            self.end_stretch();
-        }
+    fn add(&mut self, Listed { grant, place, entry, body }: Listed) {
         let body = body.map(|(bundle, bytes)| {
             *self.wanted_indexes.entry((bundle, bytes)).or_insert_with(|| {
                 self.wanted_bodies.push(WantedBody { bundle, bytes, found: None });
                 self.wanted_bodies.len() - 1
             })
         });
-        self.stretch.push(entry.with_body(body));
-        self.last = Some((grant, place));
+        let index = self.entries.push(entry.with_body(body));
+        match &mut self.open {
+            Some((open, stretch)) if (*open, stretch.next_place()) == (grant, place) => {
+                stretch.entries.end += 1
+            }
+            _ => {
+                self.end_stretch();
+                self.open = Some((grant, Stretch { start: place, entries: index..index + 1 }));
+            }
+        }
     }
 
     fn end_stretch(&mut self) {
-        let Some((grant, last)) = self.last.take() else { return };
-        let start = Place { seq: last.seq + 1 - self.stretch.len() as u64, ..last };
-        let FoundQueue { queue, is_untidy } = self.queues.entry(grant).or_default();
-        if queue.append(start, &self.stretch) {
-            return self.stretch.clear();
-        }
-        *is_untidy = true;
-        for (seq, entry) in (start.seq..).zip(self.stretch.drain(..)) {
-            let place = Place { seq, ..start };
-            match queue.get_mut(&place) {
-                // A record is written again when it shrinks, and when its time is put back.
-                Some(twin) if (!twin.is_shrunk(), twin.sent_at()) < (!entry.is_shrunk(), entry.sent_at()) => {
-                    self.superseded_envelopes.push((entry.at, grant))
-                }
-                Some(twin) => self.superseded_envelopes.push((std::mem::replace(twin, entry).at, grant)),
-                None => queue.insert(place, entry),
-            }
+        if let Some((grant, stretch)) = self.open.take() {
+            self.stretches.entry(grant).or_default().push(stretch);
         }
     }
 
