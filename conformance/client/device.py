@@ -91,7 +91,7 @@ class Device:
                 self._heard_at = time.monotonic()
                 self._take(link, frame)
             if receipts := self.inbox.sign_receipts():
-                link.send(pb.FromDevice(acknowledge=pb.Receipts(receipts=receipts)))
+                link.send(pb.FromDevice(acknowledge=pb.Acknowledgement(receipts=receipts)))
             self._keep_alive(link)
         except (OSError, Invalid):
             self.hang_up()

@@ -137,7 +137,7 @@ def test_nobody_but_the_recipient_can_acknowledge(cluster, add):
         for address in cluster.relays:
             for bad in (receipt, receipt[:50], b""):
                 with Thief(forger, cluster.relays).raw_link(address) as link:
-                    link.send(pb.FromDevice(acknowledge=pb.Receipts(receipts=[bad])))
+                    link.send(pb.FromDevice(acknowledge=pb.Acknowledgement(receipts=[bad])))
                     link.send(pb.FromDevice(ping=pb.Ping(token=1)))
                     if address in forger.custodians:
                         await_frame(link, "pong")

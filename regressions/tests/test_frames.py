@@ -41,7 +41,7 @@ def sign_many_receipts(phone, skips):
     while receipts:
         share = shares.pop() if shares else 90
         for link in links:
-            link.send(pb.FromDevice(acknowledge=pb.Receipts(receipts=receipts[:share])))
+            link.send(pb.FromDevice(acknowledge=pb.Acknowledgement(receipts=receipts[:share])))
             del receipts[:share]
             link.send(pb.FromDevice(ping=pb.Ping(token=1)))
             while not link.receive(10).HasField("pong"):
