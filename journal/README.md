@@ -25,6 +25,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Waking phones](waking.md)
 - [The push bridge stores nothing](push-bridge.md)
 - [A mailbox's records together, and erasing them](mailbox-layout.md)
+- [Sorted runs in place of gathering](sorted-runs.md)
 - [How the log writes](store-writing.md)
 - [When the log cleans](store-cleaning.md)
 - [Late disks and former disks](late-and-former-disks.md)

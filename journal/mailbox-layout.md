@@ -1,5 +1,7 @@
 # A mailbox's records together, and erasing them
 
+[Sorted runs](sorted-runs.md) have since replaced gathering.
+
 A backlog arrives a bundle at a time and is read all at once. Release 0.1.0 kept the order of arrival, so a cold drain cost a read for each bundle, and the kernel's
 read-ahead multiplied that. On disks of 3,000 IOPS its reconnect p50 was 1.2 s and its p99 minutes, with about 4 reads of the device for each delivered bundle.
 
