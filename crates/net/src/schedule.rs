@@ -6,11 +6,7 @@ use std::time::Duration;
 use postern_wire::{BootTime, LinkId, Service};
 
 /// What each class may use of a turn, the node's work on its frames included.
-const SLICE: Duration = Duration::from_millis(2);
-/// After a long turn, a slice is this part of it. Otherwise a node that is busy with what it has begun would leave callers
-/// at its door for seconds, where it cannot tell them to stay.
-const SLICES_A_TURN: u32 = 8;
-const SLICE_MAX: Duration = Duration::from_millis(10);
+pub(crate) const SLICE: Duration = Duration::from_millis(2);
 
 /// In the order of service.
 #[derive(Clone, Copy)]
@@ -47,7 +43,6 @@ pub(crate) struct Schedule {
     queues: [VecDeque<(LinkId, Option<BootTime>)>; CLASSES],
     visits_left: [usize; CLASSES],
     slice_ends: [Option<BootTime>; CLASSES],
-    last_turn: Duration,
     /// When the last link was given out.
     visit_began: BootTime,
 }
@@ -66,16 +61,7 @@ impl Schedule {
         self.queues[class as usize].front()?.1
     }
 
-    pub(crate) fn slice(&self) -> Duration {
-        (self.last_turn / SLICES_A_TURN).clamp(SLICE, SLICE_MAX)
-    }
-
-    pub(crate) fn last_turn(&self) -> Duration {
-        self.last_turn
-    }
-
-    pub(crate) fn begin_turn(&mut self, now: BootTime, last_turn: Duration) {
-        self.last_turn = last_turn;
+    pub(crate) fn begin_turn(&mut self, now: BootTime) {
         for queue in &mut self.queues {
             let newcomers = queue.iter_mut().rev().take_while(|(_, since)| since.is_none());
             newcomers.for_each(|(_, since)| *since = Some(now));
@@ -85,10 +71,8 @@ impl Schedule {
     }
 
     pub(crate) fn next(&mut self, now: BootTime) -> Option<LinkId> {
-        let longer = self.slice();
         let class = (0..self.queues.len()).find(|&class| {
-            let slice = if class == Class::Stranger as usize { SLICE } else { longer };
-            self.visits_left[class] > 0 && now < *self.slice_ends[class].get_or_insert(now + slice)
+            self.visits_left[class] > 0 && now < *self.slice_ends[class].get_or_insert(now + SLICE)
         })?;
         self.visits_left[class] -= 1;
         self.visit_began = now;
@@ -107,22 +91,6 @@ mod tests {
     use super::*;
 
     #[test]
-    fn after_a_long_turn_more_callers_are_let_in_but_no_more_strangers() {
-        let (mut schedule, mut now) = (Schedule::default(), BootTime::default());
-        for link in 0..100 {
-            schedule.push(Class::Known, LinkId(link));
-            schedule.push(Class::Stranger, LinkId(100 + link));
-        }
-        schedule.begin_turn(now, Duration::from_secs(1));
-        let mut served = Vec::new();
-        while let Some(LinkId(link)) = schedule.next(now) {
-            served.push(link);
-            now = now + SLICE;
-        }
-        assert_eq!(served, [0, 1, 2, 3, 4, 100]);
-    }
-
-    #[test]
     fn a_lease_goes_ahead_of_a_crowd_and_the_crowd_keeps_its_order() {
         let mut schedule = Schedule::default();
         (0..1_000).for_each(|link| schedule.push(Class::Public, LinkId(link)));
@@ -130,7 +98,7 @@ mod tests {
         for turn in 0..3 {
             schedule.push(Class::Node, LinkId(5_000));
             schedule.push(Class::Lease, LinkId(6_000));
-            schedule.begin_turn(now, SLICE);
+            schedule.begin_turn(now);
             let mut served = Vec::new();
             while let Some(LinkId(link)) = schedule.next(now) {
                 served.push(link);

@@ -22,7 +22,7 @@ use crate::handshakes::{Errand, Handshakes};
 use crate::link::{Ending, Entry, Link, READ_BYTES_MAX};
 use crate::listener::Listener;
 use crate::resolver::Resolver;
-use crate::schedule::{Class, Schedule};
+use crate::schedule::{Class, SLICE, Schedule};
 use crate::strangers::Strangers;
 use crate::waker::Waker;
 use crate::{Certificate, Identity, Restraint, Routes, Tunnel};
@@ -94,6 +94,8 @@ pub struct Reactor {
     /// Links of devices and strangers whose visit was cut short, and when the rest of their frames were read.
     interrupted: IdMap<LinkId, BootTime>,
     turn_began: BootTime,
+    /// Its length, less the wait that followed.
+    last_turn: Duration,
     dirty: Vec<LinkId>,
     dirty_devices: VecDeque<LinkId>,
     connected: VecDeque<LinkId>,
@@ -138,6 +140,7 @@ impl Reactor {
             visiting: None,
             interrupted: IdMap::default(),
             turn_began: BootTime::now(),
+            last_turn: Duration::ZERO,
             dirty: Vec::new(),
             dirty_devices: VecDeque::new(),
             connected: VecDeque::new(),
@@ -195,8 +198,8 @@ impl Reactor {
         self.expire(now);
         self.start_due_attempts(now);
         self.resume_due_writes(now);
-        // A turn that a wait has followed held nothing up.
-        self.schedule.begin_turn(now, (turn_ended - self.turn_began).saturating_sub(now - turn_ended));
+        self.schedule.begin_turn(now);
+        self.last_turn = (turn_ended - self.turn_began).saturating_sub(now - turn_ended);
         self.turn_began = now;
         Ok(())
     }
@@ -245,7 +248,7 @@ impl Reactor {
         if self.restraint.holds_all() {
             return;
         }
-        let end = BootTime::now() + self.schedule.slice();
+        let end = BootTime::now() + SLICE;
         for _ in 0..self.dirty_devices.len() {
             let Some(id) = self.dirty_devices.pop_front_if(|_| BootTime::now() < end) else { break };
             self.write(id);

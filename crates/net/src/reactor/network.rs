@@ -124,9 +124,7 @@ impl Network for Reactor {
     }
 
     fn delay(&self, now: BootTime) -> Duration {
-        let oldest =
-            [Class::Public, Class::Known].into_iter().filter_map(|class| self.schedule.oldest(class));
-        self.schedule.last_turn().max(now - oldest.min().unwrap_or(self.turn_began))
+        self.last_turn.max(now - self.schedule.oldest(Class::Public).unwrap_or(self.turn_began))
     }
 
     fn has_unread(&self, link: LinkId) -> bool {
