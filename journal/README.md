@@ -19,6 +19,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A position is proven before it leaves](proven-positions.md)
 - [No frame buys unbounded work](bounded-work.md)
 - [Overload costs time, and never progress](overload.md)
+- [A relay whose thread is behind](busy-threads.md)
 - [Rationing a slow disk](slow-disks.md)
 - [Going round a slow relay, and leaving a silent one sooner](slow-relays.md)
 - [Large bodies on thin links between zones](thin-links.md)
