@@ -141,4 +141,5 @@ Each file records one design decision: the problem, the options with their numbe
 - [Missions, tried by someone who had not built them](missions-review.md)
 - [What a reading of the relay found that the simulator had not](relay-review.md)
 - [Review of the closed restore and of narrow time](restore-review.md)
+- [A second reading of sorted runs](sorted-runs-review.md)
 - [Review of run keys](run-keys-review.md)

@@ -149,9 +149,10 @@ impl Cleaner {
         if log.now < self.next_scrub || is_giving_way {
             return None;
         }
-        let from = self.scrubbed.map_or(0, |id| id.0 + 1);
-        let next = (log.segments.range(SegmentId(from)..).map(|(_, segment)| segment))
-            .find(|segment| segment.phase == Phase::Sealed && !segment.damaged);
+        // Downwards, or a journal that grows faster than the scrub goes would keep it from ever coming to the runs.
+        let below = self.scrubbed.unwrap_or(SegmentId(u32::MAX));
+        let next = (log.segments.range(..below).map(|(_, segment)| segment))
+            .rfind(|segment| segment.phase == Phase::Sealed && !segment.damaged);
         let seconds = |bytes| bytes as f64 / log.config.scrub_bytes_per_second.max(1) as f64;
         self.next_scrub = match next {
             Some(segment) => log.now + Duration::from_secs_f64(seconds(segment.end)),

@@ -9,7 +9,7 @@ use crate::disk::{Disk, JobError, Lane, Op, Outcome};
 use crate::error::OpenError;
 use crate::format::index::{Builder, Index};
 use crate::format::name::{Name, Stem};
-use crate::format::{VERSION, record};
+use crate::format::{PADDING_ONE_IN, VERSION, record};
 use crate::segment::{Phase, Residue, Segment};
 use crate::witness::Line;
 use crate::{Config, Location, Mark, SegmentId};
@@ -215,6 +215,9 @@ impl Opener<'_> {
             // A run's file was written to its end.
             if !segment.stem.id.is_of_run() {
                 segment.residue = Residue::Dangerous;
+            } else if segment.is_condemned {
+                // A new index would hide from the next opening that there is something to wipe.
+                segment.unwritten_index = None;
             }
             self.recovery.records += segment.records;
         }
@@ -274,7 +277,8 @@ impl Opener<'_> {
             // Opening, in which the time stands at zero, need not wait for that index.
             segment.index_at = BootTime(Duration::from_nanos(1));
         }
-        let is_padded = || data[segment.end as usize..].iter().all(|byte| *byte == 0);
+        let rest = &data[segment.end as usize..];
+        let is_padded = || rest.len() <= data.len() / PADDING_ONE_IN && rest.iter().all(|byte| *byte == 0);
         if end.is_some_and(|end| segment.end < end) || segment.stem.id.is_of_run() && !is_padded() {
             holes.push(segment.end as usize);
             segment.is_condemned = true;

@@ -8,9 +8,9 @@ use bytes::{Bytes, BytesMut};
 use super::{Abridge, Copied, STEP_BYTES};
 use crate::disk::{Op, Work};
 use crate::extent::{Extent, Reach, extents};
-use crate::format::index;
 use crate::format::name::Stem;
 use crate::format::record::{self, HEADER_BYTES};
+use crate::format::{PADDING_ONE_IN, index};
 use crate::{Location, SegmentId};
 
 const REACH: Reach = Reach { gap_bytes: 32 << 10, bytes: STEP_BYTES as u64 };
@@ -135,7 +135,7 @@ impl State {
             placed.push((from, to, label.len()));
         }
         placed.first()?;
-        if data.len() >= capacity - capacity / 32 {
+        if data.len() >= capacity - capacity / PADDING_ONE_IN {
             data.resize(data.len().max(capacity), 0);
         }
         stem.capacity = data.len() as u32;

@@ -33,8 +33,10 @@ pub(super) enum Source {
 }
 
 impl Source {
+    /// The last durable record stays in the journal. The witness knows its segment, and if that went with no later
+    /// commit, the next opening would take the disk for an old one.
     pub(super) fn has(&self, at: Location) -> bool {
-        self.has_place(at.place())
+        self.has_place((at.segment, at.end()))
     }
 
     fn has_place(&self, place: Place) -> bool {

@@ -1,11 +1,13 @@
+use std::cmp::Reverse;
 use std::time::Duration;
 
-use postern_store::{Config, Disk, Lane, MemoryDisk, Op, Prefetch, Room};
+use postern_store::{Config, Disk, FileName, Lane, MemoryDisk, Op, Prefetch, Room, Store};
 use postern_wire::Entropy;
 
 use crate::owner::{GROUPS, Owner, STOLEN, contents, subject};
 
 const RECORD_BYTES: usize = 100;
+const FRAME_BYTES: usize = 24 + RECORD_BYTES;
 const RECORDS: u64 = 6_000;
 /// The owner takes only twenty turns a second, and a turn starts one job.
 const SORTING_TIME: Duration = Duration::from_secs(60);
@@ -304,4 +306,94 @@ fn the_files_that_sorting_has_emptied_hold_up_no_start_and_then_come_back() {
     assert!(spares() > 15);
     owner.pass(Duration::from_secs(20));
     assert!(spares() <= 3);
+}
+
+#[test]
+fn a_store_that_was_only_sorted_since_its_last_commit_is_not_taken_for_an_old_one() {
+    let disk = MemoryDisk::new(1);
+    let mut owner = few_scattered(&disk);
+    owner.store.start_marking();
+    let mut owner = Owner::open(disk.clone(), &small());
+    owner.sorts = true;
+    owner.pass(SORTING_TIME);
+    assert!(owner.recovery.is_unbroken && owner.store.sorted_bytes() > 0);
+    let recovery = Owner::open(disk, &small()).recovery;
+    assert!(recovery.is_unbroken && !recovery.is_old, "{recovery:?}");
+}
+
+/// With the name of a run's file.
+fn few_sorted(disk: &MemoryDisk, config: &Config) -> (Owner, FileName) {
+    drop(few_scattered(disk));
+    let mut owner = Owner::open(disk.clone(), config);
+    owner.sorts = true;
+    owner.pass(SORTING_TIME);
+    let runs = disk.files().into_iter().filter(|(name, _)| name.starts_with('3') && name.ends_with(".log"));
+    (owner, runs.min_by_key(|(_, bytes)| Reverse(*bytes)).unwrap().0)
+}
+
+#[test]
+fn the_scrub_reaches_runs_although_the_journal_outgrows_it() {
+    let (disk, config) = (MemoryDisk::new(1), Config { scrub_bytes_per_second: 8 << 10, ..small() });
+    let (mut owner, file) = few_sorted(&disk, &config);
+    // A merge would find the damage too.
+    owner.sorts = false;
+    for key in FEW..FEW + 1_600 {
+        if key == FEW + 400 {
+            disk.edit(&file, |data| data[50] ^= 1).unwrap();
+        }
+        owner.put(key, 900);
+        owner.free_where(|other| other >= FEW && other + 20 == key);
+        owner.pass(Duration::from_millis(50));
+    }
+    assert_eq!(owner.lost.len(), 1);
+}
+
+#[test]
+fn what_is_left_of_a_runs_last_record_is_erased_however_often_the_store_starts() {
+    for is_cut in [true, false] {
+        let disk = MemoryDisk::new(1);
+        let (_, file) = few_sorted(&disk, &small());
+        let harm = |data: &mut Vec<u8>| {
+            let start = (data.len() / FRAME_BYTES * FRAME_BYTES) - RECORD_BYTES;
+            if is_cut {
+                data.truncate(start + 90)
+            } else {
+                data[start + 90] ^= 1
+            }
+            data[start..][..16].to_vec()
+        };
+        let left = disk.edit(&file, harm).unwrap();
+        if !is_cut {
+            remove_index(&disk, &file);
+        }
+        assert_eq!(Store::open(Box::new(disk.clone()), small(), |_, _| ()).unwrap().1.damaged, 1);
+        let mut owner = Owner::open(disk.clone(), &small());
+        owner.store.erase(subject(u64::from_le_bytes(*left.first_chunk().unwrap())));
+        owner.pass(3 * small().clean_patience);
+        for (file, _) in disk.files() {
+            assert!(
+                !disk.edit(&file, |data| data.windows(16).any(|it| it == left)).unwrap(),
+                "{is_cut}: {file}"
+            );
+        }
+    }
+}
+
+fn remove_index(disk: &MemoryDisk, log: &str) {
+    disk.clone().submit(Lane::Bulk, 0, vec![Op::Remove { file: log.replace(".log", ".index").into() }]);
+    disk.finish();
+}
+
+/// Blocks that the medium cannot read come back as zeros.
+#[test]
+fn zeros_do_not_pass_for_padding_in_a_run_that_has_no_index_yet() {
+    for records_left in [0, 5] {
+        let disk = MemoryDisk::new(1);
+        let (_, file) = few_sorted(&disk, &small());
+        disk.edit(&file, |data| data[records_left * FRAME_BYTES..].fill(0)).unwrap();
+        remove_index(&disk, &file);
+        let owner = Owner::open(disk, &small());
+        assert!((owner.held.len() as u64) < FEW);
+        assert_eq!(owner.recovery.damaged, 1, "{records_left}");
+    }
 }
