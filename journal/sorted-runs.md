@@ -13,11 +13,11 @@ The runs took turns on a machine whose load was 60 to 200 on 32 cores. So trust 
 | design | reads a bundle | MB written until the storm | largest relay, MB | reconnect p50 / p99, ms |
 | --- | --- | --- | --- | --- |
 | Gathering as in 0.4.0, unfinished at the storm | 0.48, 0.37, 0.33 | 4,429, 4,870, 5,102 | 208, 198, 198 | 161 / 1,323; 118 / 828; 72 / 391 |
-| Tuned gathering | 0.030, 0.007 | 6,554, 6,606 | 379, 403 | 57 / 287; 45 / 338 |
+| Tuned gathering | 0.030, 0.007, 0.074 | 6,554, 6,606, 6,586 | 379, 403, 440 | 57 / 287; 45 / 338; 2,177 / 24,232 |
 | **Sorted runs** | 0.008, 0.011 | 5,059, 5,059 | 492, 482 | 46 / 188; 80 / 1,491 |
 
-The tuning is the commit "Tune gathering: one large sort, and cheaper reads". At a million copies it reads as little as runs do. It writes 30% more, does its sort on the serving thread, and leaves the start as it was.
-We did not trace the p99 of 1,491 ms.
+The tuning is the commit "Tune gathering: one large sort, and cheaper reads". At a million copies it reads as little as runs do, if it finishes in time. It writes 30% more, does its sort on the serving thread, and leaves the start as it was.
+We did not trace the p99s of 1,491 and 24,232 ms.
 
 fjall was not run again. [Its earlier figures](mailbox-layout.md#two-designs) at ten million copies are 0.016 reads a bundle and 9.6 bytes written for each, and it cannot erase.
 
