@@ -92,8 +92,8 @@ fn harrowgate_on_nine_relays_keeps_its_four_faults() {
     {
         assert!(faults.iter().any(|it| it == fault), "{faults:?}");
     }
-    let error = generate(Recipe::Harrowgate, dir.path(), on(2), 7).map(drop).unwrap_err().to_string();
-    assert!(error.contains("at least 3"), "{error}");
+    let error = generate(Recipe::Harrowgate, dir.path(), on(1), 7).map(drop).unwrap_err().to_string();
+    assert!(error.contains("at least 2"), "{error}");
 }
 
 #[test]
