@@ -327,7 +327,11 @@ def test_a_whole_list_with_no_last_line_break_is_carried_out_while_one_relay_is_
     kim = net.add_operator("kim", "revoker")
     backup = net.backup()
     net.send("ana", "ben", "last night's orders")
-    begin_hearing(net, backup, relays_up=2)
+    # Beside relays that have restarted, a restore waits for the absent one.
+    net.nodes.kill(*net.nodes.authorities, RELAYS[2])
+    net.load_backup(backup)
+    net.nodes.start(*net.nodes.authorities)
+    time.sleep(10)
     lost = net.root / "lost.txt"
     lost.write_text("ben\n" if control else "ben")
     need(ask(net, "revoke", "--file", lost, key=kim).code in (0, PENDING), "refused")

@@ -18,10 +18,10 @@ COLLECT = LOAD + "d.sync(timedelta(seconds=20))"
 QUEUE = LOAD + "time.sleep(2)\nfor n in range(20): d.send(['hq'], b'report', timedelta(hours=9))"
 UNTIL_A_COMMIT_HANGS = """
 import struct, threading
-open(os.environ["MACHINE"] + "/sync", "wb").write(struct.pack("q", 60))
+open(os.environ["MACHINE"] + "/sync-us", "wb").write(struct.pack("q", 60_000_000))
 threading.Thread(target=d.send, args=(["hq"], b"unconfirmed", timedelta(hours=9))).start()
 while os.path.getsize(sys.argv[1] + "/device.db-wal") <= 3 * 4096: time.sleep(0.01)
-os.unlink(os.environ["MACHINE"] + "/sync")
+os.unlink(os.environ["MACHINE"] + "/sync-us")
 """
 UNTIL_THE_LOG_IS_EMPTY = """
 until = time.monotonic() + 30

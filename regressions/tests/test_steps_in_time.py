@@ -136,9 +136,11 @@ def test_a_standbys_new_order_after_a_correction_is_not_late(deploy, control):
 
 @bug("restore-33")
 def test_phones_and_relays_on_0_4_0_take_checkpoints_with_steps_and_an_offset(deploy):
-    net, machines = founded(deploy, 0, "operator")
-    old = released("0.4.0")
-    net.nodes.stop(*RELAYS)
+    net, old = deploy(partitions=8, start=False), released("0.4.0")
+    machines = Machines(net, *net.nodes, *RELAYS, "operator")
+    net.found()
+    for name in RELAYS:
+        net.invite_relay(name)
     net.nodes.start(*RELAYS, program=old)
     net.settle()
     for name in ("hq", "ana"):
