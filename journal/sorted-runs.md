@@ -61,3 +61,8 @@ We had guessed that runs come in the order of their mail. A merge can pass over 
 - Cleaning or erasing a run's file moves its survivors to the journal, from where they are sorted again. A pass could copy them straight to a run.
 - Repair still asks for records one by one. A partition now lies in one stretch of each run, and a mailbox in one extent, so both could be read whole.
 - A shared body is stored once, whatever the number of copies, and lies with its sender. Bodies of several chunks stay in the journal, where they already lie in order.
+
+## Where gathering's tests were tighter
+
+On the tests' tiny store, a mailbox that fills by a trickle takes up to 14 reads, where gathering's bound was 9. Sorting a store that was never sorted looks at each record 10 times, where gathering's bound was 6.
+No test bounds those looks now, nor the pace of sorting beside slow commits.

@@ -82,7 +82,7 @@ fn large_bundles_on_thin_links_hold_up_no_others_and_cross_twice() {
 #[test]
 fn a_slow_link_under_that_load_costs_others_under_a_second() {
     let play = |seed| postern_sim::run_scene(Scene::BusySlowMiddleLink, seed, false).failures;
-    assert_eq!((0..24).into_par_iter().flat_map(play).collect::<Vec<_>>(), [""; 0]);
+    assert_eq!((0..96).into_par_iter().flat_map(play).collect::<Vec<_>>(), [""; 0]);
 }
 
 #[test]

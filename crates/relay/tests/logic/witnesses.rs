@@ -159,3 +159,19 @@ fn after_a_reboot_a_disk_is_a_loss_only_if_it_is_from_before_the_last_start() {
         assert_eq!(has_lost_data(&mut rig), is_old);
     }
 }
+
+#[test]
+fn a_relay_that_the_leader_has_told_of_an_old_disk_is_no_witness() {
+    for is_told in [false, true] {
+        let mut rig = Rig::new();
+        store_order(&mut rig);
+        rig.restart_process(0);
+        assert!(!has_lost_data(&mut rig));
+        if is_told {
+            rig.tell_on_lease_link(0, postern_wire::pb::lease_reply::Kind::LostCheckpoint(u64::MAX));
+        }
+        rig.run(100);
+        rig.restart_process(0);
+        assert_eq!(has_lost_data(&mut rig), is_told);
+    }
+}
