@@ -5,7 +5,7 @@ import signal
 import threading
 
 import pytest
-from postern import Listener, Options, Outgoing, PosternError
+from postern import FileState, Listener, Options, Outgoing, PosternError
 
 from harness.library import HOUR, accepted, bundles, events, load, seconds
 
@@ -156,3 +156,31 @@ def test_a_listener_that_raises_is_ended_and_its_bundle_comes_again(net):
     ana.close()
     assert net.spawn_app("ana", LEAVING).wait(PATIENCE) == 0
     assert net.recv("ana").texts == ["one"]
+
+
+def test_files_are_attached_put_off_saved_and_declined(net, tmp_path):
+    net.pair("hq", "ana")
+    hq, ana = load(net, "hq"), load(net, "ana")
+    photo, copy = tmp_path / "ridge.jpg", tmp_path / "copy"
+    photo.write_bytes(bytes(range(251)) * 10_000)
+    sent = [hq.send(["ana"], b"see", HOUR, attach=[str(photo)])]
+    sent += hq.send_all([Outgoing(to=["ana"], payload=b"again", valid_for=HOUR, attach=[str(photo)])])
+    for each in sent:
+        assert [it.state for it in hq.wait_files_accepted(each.id, seconds(PATIENCE))] == [FileState.ACCEPTED]
+
+    ana.put_files_off(True)
+    ana.sync(seconds(PATIENCE))
+    [wanted], [unwanted] = (bundle.files for bundle in bundles(ana))
+    assert (wanted.info.name, wanted.info.media_type, wanted.info.size) == ("ridge.jpg", "image/jpeg", 2_510_000)
+    ana.remove_file(unwanted.number)
+    ana.put_files_off(False)
+    ana.sync(seconds(PATIENCE))
+    assert [it.file.state for it in events(ana) if it.is_file() and it.file.has_ended] == [FileState.DELIVERED]
+    ana.save_file(wanted.number, str(copy))
+    assert copy.read_bytes() == photo.read_bytes()
+
+    hq.follow()
+    ends = {}
+    while len(ends) < 2 and (told := hq.next_events(seconds(PATIENCE))):
+        ends |= {it.file.bundle: it.file.state for it in told if it.is_file_state_changed() and it.file.outcome}
+    assert ends == {sent[0].id: FileState.DELIVERED, sent[1].id: FileState.DECLINED}

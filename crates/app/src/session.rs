@@ -294,6 +294,8 @@ fn open_device(
         None => Device::open(store, Config::default(), Entropy::from_os(), clocks),
     }?;
     sockets.begin_as(Some(device.signing_key()));
+    // The page cannot show them, so they would only fill the store.
+    device.put_files_off(true);
     device.set_mode(Mode::Collect);
     Ok(device)
 }

@@ -1,3 +1,5 @@
+mod files;
+
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,7 +16,7 @@ use crate::inbox::{Next, open_ahead};
 use crate::links::{Input, Links};
 use crate::outbox::{self, Sender};
 use crate::parts::Parts;
-use crate::records::{self, Basis, Records};
+use crate::records::{self, Records};
 use crate::store::BUSY_TIME_MAX;
 use crate::timing::earliest;
 use crate::utc::InUtc;
@@ -322,14 +324,7 @@ impl Device {
         now: BootTime,
         drafts: &[impl Into<Draft<'a>> + Copy],
     ) -> Result<Vec<Sent>> {
-        let queue = |s: &mut Sender, Draft { to, payload, expiry, idempotency_key }| {
-            let validity = match expiry {
-                Expiry::After(valid_for) => (valid_for, Basis::Validity),
-                Expiry::At(deadline) => (outbox::time_left(s.tx, deadline)?, Basis::Deadline),
-            };
-            outbox::queue(s, to, payload, validity, idempotency_key)
-        };
-        self.queue(now, |s| drafts.iter().map(|&draft| queue(s, draft.into())).collect())
+        self.queue(now, |s| drafts.iter().map(|&draft| outbox::queue(s, draft.into())).collect())
     }
 
     fn queue<T: InUtc>(&mut self, now: BootTime, queue: impl Fn(&mut Sender) -> Result<T>) -> Result<T> {
@@ -373,6 +368,7 @@ impl Device {
             None => outbox.outcomes.next_unshown(tx)?.map(Event::Delivery),
             event => event,
         };
+        let event = if event.is_some() { event } else { self.next_end_of_file()? };
         Ok(event.map(|event| (None, event)))
     }
 
@@ -559,7 +555,7 @@ impl Device {
             relay: self.links.relay().filter(|_| !self.must_hang_up).map(str::to_owned),
             synced: self.links.is_synced() && !self.must_hang_up,
             delay: self.delay_or(self.inbox_delay()),
-            queued: self.has_queued(),
+            queued: self.has_queued() || self.parts.outbox.files.has_queued(),
             traffic_bytes: self.traffic_bytes(),
         }
     }
@@ -579,7 +575,8 @@ impl Device {
     }
 
     /// `None` once a longer connection would achieve nothing: the directory is current, all is accepted
-    /// that can be at present, the receipts that were asked for have come and, if it collects, the device is caught up.
+    /// that can be at present, the receipts that were asked for have come and, if it collects, the device is caught up
+    /// and has what its relay has of files.
     pub fn unfinished(&self) -> Option<Delay> {
         self.unfinished_as(self.mode)
     }
@@ -590,7 +587,9 @@ impl Device {
             return Some(Delay::Store);
         }
         let inbox = self.inbox_delay().filter(|_| mode == Mode::Collect);
-        let outbox = || self.links.outbox_delay(&self.parts);
+        let files =
+            || (mode == Mode::Collect && self.links.is_fetching(&self.parts)).then_some(Delay::Collecting);
+        let outbox = || self.links.outbox_delay(&self.parts).or_else(files);
         // Only the application can end a full disk, so that is the last reason to give.
         self.delay_or(if inbox == Some(Delay::DiskFull) { outbox().or(inbox) } else { inbox.or_else(outbox) })
     }
@@ -657,7 +656,10 @@ impl Device {
                 outbox::sweep(&mut outbox.with(tx, directory))?;
                 inbox.sweep(tx, directory)?;
             }
-            let until_expiry = outbox.next_expiry().map(|at| at - tx.clock.passed(now));
+            outbox::files::follow_time(&mut outbox.with(tx, directory))?;
+            inbox.end_dead_files(tx, directory)?;
+            let expiry = outbox.next_expiry().into_iter().chain(inbox.files.next_expiry()).min();
+            let until_expiry = expiry.map(|at| at - tx.clock.passed(now));
             let due = until_expiry.map(|wait| now + wait.max(EXPIRY_CHECK_MIN));
             let due = earliest(due, inbox.save_chunks(tx, *mode != Mode::Collect || budget.is_limited())?);
             if *mode == Mode::Offline

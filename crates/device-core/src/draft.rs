@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use postern_wire::Time;
 
-use crate::{Outgoing, Recipients, ToMission};
+use crate::{Attachment, Outgoing, Recipients, ToMission};
 
 /// A bundle to send, with every option. Start from [`Draft::new`], so that a new option breaks no program.
 /// It has no `Debug`, so that plaintext cannot reach a log.
@@ -15,6 +15,8 @@ pub struct Draft<'a> {
     pub expiry: Expiry,
     /// As [`Outgoing::idempotency_key`].
     pub idempotency_key: Option<&'a str>,
+    /// They follow the bundle, and hold up no other.
+    pub files: &'a [Attachment],
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -26,7 +28,7 @@ pub enum Expiry {
 
 impl<'a> Draft<'a> {
     pub fn new(to: Recipients<'a>, payload: &'a [u8], expiry: Expiry) -> Self {
-        Self { to, payload, expiry, idempotency_key: None }
+        Self { to, payload, expiry, idempotency_key: None, files: &[] }
     }
 }
 

@@ -11,6 +11,7 @@ mod device;
 mod directory;
 mod draft;
 mod error;
+mod files;
 mod identity;
 mod inbox;
 mod links;
@@ -31,6 +32,9 @@ mod words;
 pub use device::Device;
 pub use draft::{Draft, Expiry};
 pub use error::{Error, Result};
+pub use files::{
+    Attachment, FileDelivery, FileInfo, FileSealer, FileState, IncomingFile, SealedPiece, Staging,
+};
 pub use outbox::Ticket;
 pub use postern_wire::pb::Reason;
 pub use postern_wire::{BundleId, DeviceId, Time};

@@ -11,7 +11,7 @@ use crate::change_log::{ChangeLog, Rows};
 use crate::clock::Clock;
 use crate::directory::Directory;
 use crate::identity::Me;
-use crate::inbox::Inbox;
+use crate::inbox::{Inbox, StoredFiles};
 use crate::outbox::{self, Outbox, Sender};
 use crate::records::{self, Anchor, Changes, Counters, Records};
 use crate::released::migrate;
@@ -224,11 +224,13 @@ impl Parts {
         let Rows { are_all, peers, edges } = change_log.read(&mut tx.records)?;
         let sent = outbox::Stored::read(&mut tx.records)?;
         let lost = tx.records.all(&records::lost_items())?;
+        let files = StoredFiles::read(&mut tx.records)?;
         // The last step that can fail, so that the parts never disagree.
         directory.reload(&mut tx.records, are_all)?;
         outbox.reload(are_all, sent);
         inbox.reload(are_all);
         inbox.load_lost(lost);
+        inbox.files.reload(files);
         peers.into_iter().for_each(|peer| directory.load_peer(peer));
         for (edge, sending, receiving) in edges {
             outbox.load_edge(edge.grant, sending, directory.is_held(edge.grant));

@@ -43,13 +43,15 @@ pub(crate) enum Source {
     Long,
     /// Requests for the receipts of sent bundles.
     Receipts,
+    /// Pieces of files, and the questions about them.
+    Files,
     /// On edges whose last word from a relay was a refusal.
     Retries,
 }
 
 use Source::*;
 
-const SOURCES: [Source; 6] = [Mail, Questions, Short, Long, Receipts, Retries];
+const SOURCES: [Source; 7] = [Mail, Questions, Short, Long, Receipts, Files, Retries];
 
 #[derive(Default, Clone, Copy)]
 pub(crate) struct Demand {
@@ -315,6 +317,6 @@ impl Scheduler {
 impl Source {
     /// A refusal is no progress, so retries do not count.
     fn moves_bundles(self) -> bool {
-        matches!(self, Mail | Short | Long)
+        matches!(self, Mail | Short | Long | Files)
     }
 }

@@ -8,6 +8,8 @@ use postern_wire::pb::Reason;
 use postern_wire::{BootId, BootTime, BundleId, DeviceId, Time};
 use serde::{Deserialize, Serialize};
 
+use crate::{FileDelivery, IncomingFile};
+
 /// The machine's clocks when a device starts. The wall clock only bridges a reboot spent offline.
 #[derive(Debug, Clone, Copy)]
 pub struct Clocks {
@@ -229,6 +231,10 @@ pub enum Event {
     /// A sent bundle has left `Queued`, or moved on. Any state but `Accepted` is an outcome, and comes
     /// again after each start until it is confirmed.
     Delivery(Delivery),
+    /// More of a file has come, or its state has changed. Its end comes again after each start, until the file is removed.
+    File(IncomingFile),
+    /// The same for a sent file. Its end comes again until that is confirmed.
+    FileDelivery(FileDelivery),
     Joined,
     /// The invite is unknown, expired or used. The device has gone offline.
     JoinRefused {
@@ -257,6 +263,9 @@ pub struct Bundle {
     /// Its sender was restored from a backup, and a bundle that has come already may have been queued after this one.
     #[serde(default, deserialize_with = "crate::added_later::added_later")]
     pub late: bool,
+    /// As they were when the bundle came.
+    #[serde(default, deserialize_with = "crate::added_later::added_later")]
+    pub files: Vec<IncomingFile>,
 }
 
 impl fmt::Debug for Bundle {
@@ -332,7 +341,7 @@ pub struct Status {
     pub synced: bool,
     /// `None` once caught up.
     pub delay: Option<Delay>,
-    /// Whether any bundle is still `Queued` for any recipient.
+    /// Whether any bundle or file is still `Queued` for any recipient.
     pub queued: bool,
     /// Bytes of frames since the device was opened, in both directions.
     pub traffic_bytes: u64,

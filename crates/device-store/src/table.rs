@@ -23,7 +23,7 @@ use super::side_files::{FileNumber, SideFiles};
 use super::survey::{bytes, survey};
 use super::{KeyBytes, first_page, spares, wipe};
 use crate::{Error, Result};
-use postern_device_core::store::BUSY_TIME_MAX;
+use postern_device_core::store::{BUSY_TIME_MAX, is_piece_of_file};
 
 /// Keeps earlier releases out. The records are brought up to date when a device opens them.
 pub(super) const VERSION: i64 = 5;
@@ -402,7 +402,7 @@ impl Table {
             .map_err(failure)?
             .collect::<rusqlite::Result<_>>()
             .map_err(failure)?;
-        for key in keys {
+        for key in keys.into_iter().filter(|key| !is_piece_of_file(key)) {
             let value = self.get(&key)?.unwrap_or_default();
             if self.room()? < value.len() as u64 {
                 return Err(Error::DiskFull);
@@ -786,6 +786,7 @@ impl Table {
 }
 
 /// A store that nobody has open is one file again, so that a copy of that file is a whole backup.
+/// Only attached files stay beside it, since a gigabyte would slow down this and every start.
 impl Drop for Table {
     fn drop(&mut self) {
         self.roll_back();

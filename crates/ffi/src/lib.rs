@@ -1,6 +1,7 @@
 //! The device library's [`Client`](postern_device::Client) for other languages. Every call blocks, and
 //! any thread may make it.
 
+mod files;
 mod handle;
 mod listening;
 mod shorthands;
@@ -12,6 +13,7 @@ use std::time::Duration;
 
 use postern_device as device;
 
+pub use files::{FileDelivery, FileInfo, FileState, IncomingFile};
 use handle::Handle;
 pub use listening::{Listener, Listening};
 pub use types::{
@@ -83,7 +85,8 @@ impl Device {
 
     /// Returns once the bundle is on this device's disk. It needs no connection. The arguments are the fields of `Outgoing`:
     /// give `valid_for` or `deadline`, and with `mission` leave `to` empty.
-    #[uniffi::method(default(valid_for = None, idempotency_key = None, mission = None, deadline = None))]
+    #[uniffi::method(default(valid_for = None, idempotency_key = None, mission = None, deadline = None, attach = []))]
+    #[expect(clippy::too_many_arguments, reason = "other languages name them, and leave most out")]
     pub fn send(
         &self,
         to: Vec<String>,
@@ -92,9 +95,10 @@ impl Device {
         idempotency_key: Option<String>,
         mission: Option<String>,
         deadline: Option<u64>,
+        attach: Vec<String>,
     ) -> Result<Sent> {
-        let bundle = Outgoing { to, payload, valid_for, idempotency_key, mission, deadline };
-        Ok(self.call(|client| client.send(bundle.draft()?))?.into())
+        let bundle = Outgoing { to, payload, valid_for, idempotency_key, mission, deadline, attach };
+        Ok(self.call(|client| client.send_with_files(bundle.draft()?, &bundle.attach))?.into())
     }
 
     /// Fixes a bundle's id, time and recipients, and queues nothing. Record the ticket's text and the payload where a
@@ -128,8 +132,16 @@ impl Device {
 
     /// All or none, with one write to the disk.
     pub fn send_all(&self, bundles: Vec<Outgoing>) -> Result<Vec<Sent>> {
-        let drafts = bundles.iter().map(Outgoing::draft).collect::<device::Result<Vec<_>>>()?;
-        Ok(list(self.call(|client| client.send_all(&drafts))?))
+        let paths = Vec::from_iter(bundles.iter().flat_map(|it| &it.attach));
+        let send = |client: &device::Client, mut files: &[device::Attachment]| {
+            let mut drafts = Vec::new();
+            for bundle in &bundles {
+                let files = files.split_off(..bundle.attach.len()).expect("each path has given one");
+                drafts.push(device::Draft { files, ..bundle.draft()? });
+            }
+            client.send_all(&drafts)
+        };
+        Ok(list(self.call(|client| client.with_files(&paths, |files| send(client, files)))?))
     }
 
     /// Connects if need be, and waits until the bundle is queued for no recipient, or the time is over.

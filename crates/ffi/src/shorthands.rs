@@ -15,7 +15,7 @@ impl Device {
         valid_for: Duration,
         idempotency_key: Option<String>,
     ) -> Result<Sent> {
-        self.send(Vec::new(), payload, Some(valid_for), idempotency_key, Some(mission), None)
+        self.send(Vec::new(), payload, Some(valid_for), idempotency_key, Some(mission), None, Vec::new())
     }
 
     /// `send` with `deadline`.
@@ -27,7 +27,7 @@ impl Device {
         deadline: u64,
         idempotency_key: Option<String>,
     ) -> Result<Sent> {
-        self.send(to, payload, None, idempotency_key, None, Some(deadline))
+        self.send(to, payload, None, idempotency_key, None, Some(deadline), Vec::new())
     }
 
     /// `send` with `mission` and `deadline`.
@@ -39,6 +39,6 @@ impl Device {
         deadline: u64,
         idempotency_key: Option<String>,
     ) -> Result<Sent> {
-        self.send(Vec::new(), payload, None, idempotency_key, Some(mission), Some(deadline))
+        self.send(Vec::new(), payload, None, idempotency_key, Some(mission), Some(deadline), Vec::new())
     }
 }

@@ -4,6 +4,8 @@
 use postern_device as device;
 pub use postern_device::{Cancelled, Settings, State};
 
+use crate::{FileDelivery, IncomingFile, list};
+
 #[derive(Debug, thiserror::Error, uniffi::Error)]
 pub enum PosternError {
     /// The same call can succeed later.
@@ -65,6 +67,9 @@ pub struct Outgoing {
     /// When it expires: Unix milliseconds, as `time` gives them. It is refused once that has passed.
     #[uniffi(default = None)]
     pub deadline: Option<u64>,
+    /// Paths of files that follow the bundle. They are copied, and may change once it is queued.
+    #[uniffi(default)]
+    pub attach: Vec<String>,
 }
 
 #[uniffi::remote(Record)]
@@ -150,6 +155,8 @@ pub enum Event {
         sent_at: Option<u64>,
         /// Its sender was restored, and a bundle that has come already may have been queued after this one.
         late: bool,
+        /// Each has `File` events from now on.
+        files: Vec<IncomingFile>,
     },
     /// Stands in the place of bundles that will not come, and is confirmed like one.
     Skipped {
@@ -179,6 +186,14 @@ pub enum Event {
         recipient: String,
         state: State,
     },
+    /// More of a file has come, or its state has changed. Its end comes again after each start, until the file is removed.
+    File {
+        file: IncomingFile,
+    },
+    /// The same for a sent file. Its end comes again until that is confirmed.
+    FileStateChanged {
+        file: FileDelivery,
+    },
     /// Signed by the authority, so it is safe to wipe on.
     Revoked,
 }
@@ -201,6 +216,7 @@ impl Event {
                 mission,
                 sent_at,
                 late,
+                files,
             }) => Self::Bundle {
                 number,
                 id: id.to_string(),
@@ -211,6 +227,7 @@ impl Event {
                 mission,
                 sent_at: sent_at.map(|time| time.0),
                 late,
+                files: list(files),
             },
             device::Event::Skipped(device::Skipped { number, from, count, reason, ids, at_least }) => {
                 let ids = ids.iter().map(ToString::to_string).collect();
@@ -224,6 +241,8 @@ impl Event {
             device::Event::Delivery(device::Delivery { id, to, state }) => {
                 Self::StateChanged { id: id.to_string(), recipient: to, state }
             }
+            device::Event::File(file) => Self::File { file: file.into() },
+            device::Event::FileDelivery(file) => Self::FileStateChanged { file: file.into() },
             device::Event::Revoked => Self::Revoked,
             device::Event::Joined | device::Event::JoinRefused { .. } => return None,
         })
@@ -250,10 +269,8 @@ impl Outgoing {
             _ => return Err(device::Error::BadInput("give either a validity or a deadline")),
         };
         Ok(device::Draft {
-            to,
-            payload: &self.payload,
-            expiry,
             idempotency_key: self.idempotency_key.as_deref(),
+            ..device::Draft::new(to, &self.payload, expiry)
         })
     }
 }

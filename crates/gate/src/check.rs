@@ -6,7 +6,7 @@ use postern_wire::limits::EXIT_TIME_MAX;
 use postern_wire::pb::to_device::Kind as ToDevice;
 use postern_wire::pb::{self, Reason};
 use postern_wire::{
-    BootTime, BundleId, DeviceId, Envelope, GrantId, MissionTag, Time, TimeBounds, chunk_count,
+    BootTime, BundleId, DeviceId, Envelope, GrantId, Lane, MissionTag, Time, TimeBounds, chunk_count,
 };
 
 use crate::{Acquaintance, Lease, LeaseError, RevocationList};
@@ -31,7 +31,7 @@ pub struct Terms {
 }
 
 /// What a grant says of orders.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub struct Missions {
     /// Those that the edge takes orders for. The sender is in the first `joined`, and writes to the rest from outside.
     tags: Box<[MissionTag]>,
@@ -174,6 +174,16 @@ pub enum Verdict<'gate> {
     Wait(Reason),
     /// It will never be released.
     Refuse(Reason),
+}
+
+impl Verdict<'_> {
+    /// A grant covers both its lanes. A permit is for the main one until this names the other.
+    pub fn on(mut self, lane: Lane) -> Self {
+        if let (Self::Release(permit) | Self::Notice(permit), Lane::Files) = (&mut self, lane) {
+            permit.grant = permit.grant.other_lane();
+        }
+        self
+    }
 }
 
 #[derive(Default)]

@@ -106,6 +106,8 @@ enum Command {
     Confirm(field::confirm::Options),
     /// Show the bundles that recipients have not signed for, and why
     Outbox(field::outbox::Options),
+    /// Show the files that are on their way, to and from this device, or decline some
+    Files(field::files::Options),
     /// Show or change this device's stored settings
     Settings(field::settings::Options),
     /// Erase this device's keys and messages
@@ -153,6 +155,7 @@ fn run(command: Command, context: &Context) -> Result<()> {
         Command::Recv(options) => field::recv::run(options, context),
         Command::Confirm(options) => field::confirm::run(options, context),
         Command::Outbox(options) => field::outbox::run(options, context),
+        Command::Files(options) => field::files::run(options, context),
         Command::Settings(options) => field::settings::run(options, context),
         Command::Wipe(options) => field::wipe::run(options, context),
         Command::Completions { shell } => {

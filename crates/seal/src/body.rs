@@ -17,6 +17,12 @@ enum Form {
     IdAndPayload = 1,
 }
 
+/// In deriving a key, these stand in the place of a [`Form`].
+const FOR_A_MARKED_TEXT: u8 = 2;
+const FOR_A_PIECE: u8 = 3;
+const MARK_START: &str = "postern-files ";
+pub const MARK_BYTES: usize = MARK_START.len() + 32;
+
 /// Encrypts exactly one payload.
 #[derive(Clone)]
 pub struct PayloadKey(Zeroizing<[u8; 32]>);
@@ -32,11 +38,39 @@ impl PayloadKey {
         Self::seal_as(Form::IdAndPayload, &Zeroizing::new([&id, payload].concat()), secret)
     }
 
+    /// `file_so_far` is the hash of the file up to the piece's end, which spares a pass over the piece.
+    pub fn seal_piece(piece: &[u8], file_so_far: Hash, secret: &[u8; 32]) -> (Self, Bytes) {
+        Self::derive(secret, FOR_A_PIECE, &file_so_far.0).encrypt(Form::Payload, piece)
+    }
+
+    /// Seals `text` and a mark behind it, which no other bundle can have. So no payload can pass for a marked one.
+    pub fn seal_marked(text: &[u8], entropy: &mut Entropy) -> (Self, Bytes) {
+        let key = Self::derive(&Zeroizing::new(entropy.secret()), FOR_A_MARKED_TEXT, text);
+        let marked = Zeroizing::new([text, key.mark().as_bytes()].concat());
+        key.encrypt(Form::Payload, &marked)
+    }
+
+    /// The text, if this payload is from [`Self::seal_marked`].
+    pub fn unmark<'a>(&self, payload: &'a [u8]) -> Option<&'a [u8]> {
+        let (text, mark) = payload.split_last_chunk::<MARK_BYTES>()?;
+        (mark.starts_with(MARK_START.as_bytes()) && mark == self.mark().as_bytes()).then_some(text)
+    }
+
+    fn mark(&self) -> String {
+        format!("{MARK_START}{:.32}", Hash::of(&[b"postern/1/files\0", self.as_bytes()]))
+    }
+
     fn seal_as(form: Form, payload: &[u8], secret: &[u8; 32]) -> (Self, Bytes) {
-        // Two copies of a machine may draw the same. They still share a key only if they encrypt the same.
-        let drawn = hmac::Key::new(hmac::HMAC_SHA256, secret);
-        let key = Self(mac(&drawn, &[&[form as u8], payload]));
-        let cipher = aes_gcm(key.as_bytes());
+        Self::derive(secret, form as u8, payload).encrypt(form, payload)
+    }
+
+    /// Two copies of a machine may draw the same secret. They still share a key only if they encrypt the same.
+    fn derive(secret: &[u8; 32], purpose: u8, content: &[u8]) -> Self {
+        Self(mac(&hmac::Key::new(hmac::HMAC_SHA256, secret), &[&[purpose], content]))
+    }
+
+    fn encrypt(self, form: Form, payload: &[u8]) -> (Self, Bytes) {
+        let cipher = aes_gcm(self.as_bytes());
         let count = payload.len().div_ceil(CHUNK_PLAIN_BYTES).max(1);
         let mut body = Vec::with_capacity(payload.len() + count * CHUNK_TAG_BYTES);
         for index in 0..count {
@@ -45,9 +79,9 @@ impl PayloadKey {
             body.extend_from_slice(&rest[..rest.len().min(CHUNK_PLAIN_BYTES)]);
             let nonce = nonce(form, index, count);
             let tag = encrypt(&cipher, nonce, &mut body[start..]);
-            body.extend_from_slice(&if index == 0 { key.commitment(nonce, tag) } else { tag });
+            body.extend_from_slice(&if index == 0 { self.commitment(nonce, tag) } else { tag });
         }
-        (key, body.into())
+        (self, body.into())
     }
 
     /// Opens a body with an id or without, that came in an envelope of this version.

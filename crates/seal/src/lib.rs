@@ -18,7 +18,7 @@ use aws_lc_rs::aead::{AES_256_GCM, LessSafeKey, UnboundKey};
 use aws_lc_rs::hmac;
 use zeroize::Zeroizing;
 
-pub use body::{PayloadKey, RepeatId};
+pub use body::{MARK_BYTES, PayloadKey, RepeatId};
 pub use keys::{SealingKey, SealingPublicKey};
 pub use names::NamesKey;
 pub use opener::{Opener, Rejected, Verified};

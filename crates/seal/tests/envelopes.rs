@@ -101,7 +101,7 @@ fn no_bit_of_an_envelope_can_be_changed() {
     let [first, second] = [5, 6].map(|seq| seal(&mut sealer, header(seq)));
     let old = Envelope::version_1(header(6), &[0; _], NETWORK, &sender());
     let mission = Some(MissionTag([4; 8]));
-    let longest = seal(&mut sealer, Header { mission, attached_to: Some((3, 2)), ..header(7) });
+    let longest = seal(&mut sealer, Header { mission, file: Some(Default::default()), ..header(7) });
     let version_2 = seal(&mut sealer, Header { version: 2, is_closely_timed: true, ..header(8) });
     for form in [second, longest, version_2, old].into_iter().flat_map(|whole| [whole.shrunk(), whole]) {
         assert!(open(&mut opener(), &form).is_ok());

@@ -6,6 +6,8 @@ use crate::pb;
 
 /// Of the device protocol and its formats. It is raised with a release that sends or reads something new.
 pub const DEVICE_VERSION: u32 = 5;
+/// The first that takes files.
+pub const FILES_VERSION: u32 = 5;
 /// That of release 0.4.0, which states none.
 pub const UNSTATED_DEVICE_VERSION: u32 = 4;
 

@@ -20,8 +20,7 @@ const HEADER_BYTES_V1: usize = SCOPE_BYTES + 2 * UINT48_BYTES + 4 + 32;
 const HEADER_BYTES_V2: usize = HEADER_BYTES_V1 + UINT48_BYTES;
 /// The flags say which fields follow them.
 const FLAGS_AT: usize = HEADER_BYTES_V2 + size_of::<Lineage>();
-const ORDER_BYTES: usize = 8 + UINT48_BYTES;
-const HEADER_BYTES_MAX: usize = FLAGS_AT + 1 + size_of::<MissionTag>() + ORDER_BYTES;
+const HEADER_BYTES_MAX: usize = FLAGS_AT + 1 + size_of::<MissionTag>() + size_of::<BundleId>();
 
 pub(crate) const CLOSELY_TIMED: u8 = 1;
 pub(crate) const FOR_MISSION: u8 = 2;
@@ -48,13 +47,34 @@ pub fn chunk_count(body_bytes: u32) -> u32 {
     body_bytes.div_ceil(CHUNK_BYTES as u32)
 }
 
-/// One of an edge's two lines of positions. Each starts at 1, and has runs and receipts of its own.
+/// One of an edge's two queues. Each has [an id](GrantId::other_lane), runs and receipts of its own.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 #[repr(u8)]
 pub enum Lane {
     #[default]
     Main = 0,
-    Attachments = 1,
+    Files = 1,
+}
+
+impl GrantId {
+    /// From a grant's id to that of its lane for files, or back. Frames, headers and receipts give it in the grant's place.
+    ///
+    /// The first four bytes stay, since a relay erases by those.
+    pub fn other_lane(self) -> Self {
+        Self((u128::from_be_bytes(self.0) ^ (u128::MAX >> 32)).to_be_bytes())
+    }
+}
+
+impl Place {
+    /// Each file is a run of its own that starts at 1, so no file waits for another.
+    pub fn of_piece(file: BundleId, seq: u32) -> Self {
+        Self {
+            first: 1,
+            run: u64::from_be_bytes(read_array(&mut &file.0[..])).max(1),
+            seq: seq.into(),
+            parent: 0,
+        }
+    }
 }
 
 /// Fields that its version lacks have their defaults.
@@ -80,8 +100,8 @@ pub struct Header {
     pub follows: Lineage,
     /// For a mission's order, which only passes between members.
     pub mission: Option<MissionTag>,
-    /// For an attachment: the `(run, seq)` of its order, in the main lane.
-    pub attached_to: Option<(u64, u64)>,
+    /// For a piece: its file's id, which is the bundle id of the last piece.
+    pub file: Option<BundleId>,
     /// Its sender's word that all its ancestors were accepted when it left, unless they had expired.
     pub is_marked: bool,
 }
@@ -103,7 +123,7 @@ impl Default for Header {
             is_closely_timed: false,
             follows: Lineage::default(),
             mission: None,
-            attached_to: None,
+            file: None,
             is_marked: false,
         }
     }
@@ -125,7 +145,12 @@ impl Header {
     }
 
     pub fn lane(&self) -> Lane {
-        if self.attached_to.is_some() { Lane::Attachments } else { Lane::Main }
+        if self.file.is_some() { Lane::Files } else { Lane::Main }
+    }
+
+    /// The id by which its sender takes it back. A file's pieces go together.
+    pub fn fence_id(&self) -> BundleId {
+        self.file.unwrap_or_else(|| self.bundle())
     }
 
     /// The same header, for a bundle that was queued within these bounds.
@@ -181,9 +206,8 @@ impl Header {
         if let Some(mission) = self.mission {
             to.put_slice(&mission.0);
         }
-        if let Some((run, seq)) = self.attached_to {
-            to.put_u64(run);
-            to.put_uint(seq, UINT48_BYTES);
+        if let Some(file) = self.file {
+            to.put_slice(&file.0);
         }
         to.truncate(self.encoded_len());
         to
@@ -226,8 +250,7 @@ impl Header {
             header.is_closely_timed = from.get_u8() & CLOSELY_TIMED != 0;
             header.is_marked = flags & MARKED != 0;
             header.mission = (flags & FOR_MISSION != 0).then(|| MissionTag(read_array(&mut from)));
-            header.attached_to =
-                (flags & ATTACHED != 0).then(|| (from.get_u64(), from.get_uint(UINT48_BYTES)));
+            header.file = (flags & ATTACHED != 0).then(|| BundleId(read_array(&mut from)));
         }
         if header.body_bytes > 0 { Ok(header) } else { Err(malformed) }
     }
@@ -236,7 +259,7 @@ impl Header {
         let flag = |is_set: bool, bit: u8| if is_set { bit } else { 0 };
         flag(self.is_closely_timed, CLOSELY_TIMED)
             | flag(self.mission.is_some(), FOR_MISSION)
-            | flag(self.attached_to.is_some(), ATTACHED)
+            | flag(self.file.is_some(), ATTACHED)
             | flag(self.is_marked, MARKED)
     }
 }
@@ -246,7 +269,12 @@ fn length(version: u8, flags: u8) -> usize {
     match version {
         1 => HEADER_BYTES_V1,
         2 => HEADER_BYTES_V2,
-        _ => FLAGS_AT + 1 + field(FOR_MISSION, size_of::<MissionTag>()) + field(ATTACHED, ORDER_BYTES),
+        _ => {
+            FLAGS_AT
+                + 1
+                + field(FOR_MISSION, size_of::<MissionTag>())
+                + field(ATTACHED, size_of::<BundleId>())
+        }
     }
 }
 

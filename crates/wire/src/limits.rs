@@ -17,6 +17,16 @@ pub const CHUNK_BYTES: usize = CHUNK_PLAIN_BYTES + CHUNK_TAG_BYTES;
 pub const CHUNKS_MAX: usize = PAYLOAD_BYTES_MAX / CHUNK_PLAIN_BYTES;
 pub const BODY_BYTES_MAX: usize = CHUNKS_MAX * CHUNK_BYTES;
 
+pub const FILE_BYTES_MAX: u64 = 1 << 30;
+/// In one bundle.
+pub const FILES_MAX: usize = 100;
+/// For a file's name, and for its type.
+pub const FILE_NAME_BYTES_MAX: usize = 255;
+/// Plaintext bytes in each piece of a file but the last.
+pub const PIECE_BYTES: usize = 1 << 20;
+/// Unfinished files that a device may have asked for on one link.
+pub const FETCHED_FILES_MAX: usize = 1_024;
+
 /// A frame from a device, and any frame from a peer that is not yet trusted.
 pub const DEVICE_FRAME_BYTES_MAX: usize = 512 << 10;
 /// A frame to a device. Only one paper that cannot be split, such as a grant that names the most missions, goes

@@ -49,6 +49,8 @@ pub enum SkipReason {
     Unopenable = 2,
     /// A notice came in place of a mission's order, since one end had left that mission.
     NotMember = 3,
+    /// The recipient does not want this file.
+    Declined = 4,
 }
 
 impl Receipt {
@@ -100,7 +102,7 @@ impl Receipt {
             lineage: (version > 2).then(|| Lineage(read_array(&mut from))),
             lane: match (version > 2).then(|| from.get_u8()) {
                 None | Some(0) => Lane::Main,
-                Some(1) => Lane::Attachments,
+                Some(1) => Lane::Files,
                 Some(_) => return Err(WireError::Malformed("receipt")),
             },
             skips: (0..skips).map(|_| Skip::read(&mut from)).collect(),
@@ -122,6 +124,7 @@ impl Skip {
             1 => SkipReason::Expired,
             2 => SkipReason::Unopenable,
             3 => SkipReason::NotMember,
+            4 => SkipReason::Declined,
             _ => SkipReason::Unknown,
         };
         Self { from, to, reason }

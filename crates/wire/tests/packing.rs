@@ -107,7 +107,7 @@ fn what_has_no_packed_form_is_left_as_it_is() {
     for plain in [
         pb::Parcel { envelope: old, ..parcel(first(0), 1) },
         pb::Parcel { body: BODY[1..].into(), ..parcel(first(0), 1) },
-        parcel(Header { attached_to: Some((1, 1)), ..first(0) }, 1),
+        parcel(Header { file: Some(Default::default()), ..first(0) }, 1),
     ] {
         assert!(!link.relay.pack(&plain) && link.relay.take_frame().is_none());
         assert_eq!(link.device.parcels(&Kind::Parcel(plain.clone())).unwrap(), [plain]);

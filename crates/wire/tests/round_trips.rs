@@ -49,7 +49,7 @@ fn an_envelope_of_any_version_reads_back_whole_and_shrunk() {
         if version >= 3 {
             header.follows = Lineage(dice.bytes());
             header.mission = (dice.below(2) == 0).then(|| MissionTag(dice.bytes()));
-            header.attached_to = (dice.below(2) == 0).then(|| (dice.number(), uint48(dice)));
+            header.file = (dice.below(2) == 0).then(|| postern_wire::BundleId(dice.bytes()));
         }
         let (old, new) = (dice.bytes(), dice.bytes());
         let (whole, wrapped) = match header.version {
@@ -91,7 +91,7 @@ fn a_receipt_holds_skips_up_to_the_limit() {
             serial: uint48(dice),
             expires_at,
             lineage,
-            lane: if count % 6 == 5 { Lane::Attachments } else { Lane::Main },
+            lane: if count % 6 == 5 { Lane::Files } else { Lane::Main },
             skips,
         };
         let bytes = receipt.sign(network, &key);

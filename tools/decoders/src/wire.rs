@@ -24,13 +24,13 @@ const HEADER: Header = Header {
     is_closely_timed: true,
     follows: Lineage([5; 8]),
     mission: None,
-    attached_to: None,
+    file: None,
     is_marked: false,
 };
 /// Each layout that has an opening.
 const HEADERS: [Header; 3] = [
     HEADER,
-    Header { mission: Some(MissionTag([6; 8])), attached_to: Some((55, 4)), ..HEADER },
+    Header { mission: Some(MissionTag([6; 8])), file: Some(postern_wire::BundleId([55; 16])), ..HEADER },
     Header { version: 2, follows: Lineage([0; 8]), ..HEADER },
 ];
 

@@ -3,7 +3,7 @@
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 
-use postern_workload::{FaultAction, HostileMode};
+use postern_workload::{FaultAction, HostileMode, Lane};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Micros;
@@ -64,6 +64,7 @@ pub(crate) enum Action {
         bytes: u32,
         valid_s: u64,
         count: u32,
+        lane: Lane,
     },
     Hostile(HostileMode),
     Link {

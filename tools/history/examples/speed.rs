@@ -40,6 +40,7 @@ fn write(folder: &Path, file: u64, bundles: u64) -> std::io::Result<()> {
             n,
             expires_at: FAR,
             digest: id,
+            lane: None,
         })?;
         writer.write(&Event::Accepted { at: at + 1, id, to: vec![device] })?;
         writer.write(&Event::Handed {
@@ -50,7 +51,15 @@ fn write(folder: &Path, file: u64, bundles: u64) -> std::io::Result<()> {
             asked_at: START,
             id: Some(id),
         })?;
-        writer.write(&Event::Delivered { at: at + 3, id, device, from, digest: id, late: false })?;
+        writer.write(&Event::Delivered {
+            lane: None,
+            at: at + 3,
+            id,
+            device,
+            from,
+            digest: id,
+            late: false,
+        })?;
     }
     writer.write(&Event::<&str>::Settled { at: START + 10 * bundles, timed_out: false })?;
     writer.flush()

@@ -7,13 +7,14 @@ use foldhash::HashMap;
 use rayon::prelude::*;
 
 use crate::names::{Id, Name, Names};
-use crate::records::{Ends, Records, Word};
+use crate::records::{Records, Word};
 use crate::timeline::{NEVER, Permission, Timeline};
 use crate::{Micros, Options, isolation};
 
 /// A whole history, sorted for look-up.
 pub(crate) struct Context {
     pub(crate) records: Records,
+    pub(crate) files: Records,
     pub(crate) timeline: Timeline,
     pub(crate) no_permission: Permission,
     /// When any node was under a fault.
@@ -58,6 +59,7 @@ impl Context {
                 || records.answers.iter().any(|it| {
                     matches!(it.word, Word::Delivered | Word::Expired | Word::Cancelled | Word::Undelivered)
                 }),
+            files: records.split_off_files(),
             records,
             timeline,
             names,
@@ -79,19 +81,5 @@ impl Context {
     /// When the run was last at rest, or else its end.
     pub(crate) fn settled_at(&self) -> Micros {
         self.timeline.settled.map_or(self.timeline.end, |(at, _)| at)
-    }
-
-    pub(crate) fn edges(&self) -> Vec<Ends> {
-        fn distinct<T>(sorted: &[T], ends: fn(&T) -> Ends) -> impl Iterator<Item = Ends> {
-            sorted.chunk_by(move |one, next| ends(one) == ends(next)).map(move |run| ends(&run[0]))
-        }
-        let mut edges: Vec<_> = distinct(&self.records.sent, |it| it.ends)
-            .chain(distinct(&self.records.handovers, |it| it.ends))
-            .chain(distinct(&self.records.deliveries, |it| it.ends))
-            .chain(distinct(&self.records.notices, |it| it.ends))
-            .collect();
-        edges.sort_unstable();
-        edges.dedup();
-        edges
     }
 }

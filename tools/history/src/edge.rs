@@ -5,7 +5,7 @@ use foldhash::HashMap;
 use crate::Micros;
 use crate::context::Context;
 use crate::names::Id;
-use crate::records::{Answer, Delivery, Ends, Handover, Notice, NoticeKind, Sent, Word};
+use crate::records::{Answer, Delivery, Ends, Handover, Notice, NoticeKind, Records, Sent, Word};
 use crate::timeline::{Change, Device, NEVER, Permission, Suspension};
 
 /// The oldest that a checkpoint may be when a relay releases.
@@ -41,6 +41,7 @@ pub(crate) struct Parcel<'a> {
 pub(crate) struct Edge<'a> {
     pub(crate) context: &'a Context,
     pub(crate) ends: Ends,
+    pub(crate) is_of_files: bool,
     pub(crate) sender: &'a Device,
     pub(crate) recipient: &'a Device,
     pub(crate) permission: &'a Permission,
@@ -53,12 +54,13 @@ pub(crate) struct Edge<'a> {
 }
 
 impl<'a> Edge<'a> {
-    pub(crate) fn new(context: &'a Context, ends: Ends) -> Self {
-        let Context { records, timeline, .. } = context;
+    pub(crate) fn new(context: &'a Context, records: &'a Records, ends: Ends) -> Self {
+        let timeline = &context.timeline;
         let sent = run_of(&records.sent, ends, |sent| sent.ends);
         let mut edge = Self {
             context,
             ends,
+            is_of_files: std::ptr::eq(records, &context.files),
             sender: &timeline.devices[ends.0 as usize],
             recipient: &timeline.devices[ends.1 as usize],
             permission: timeline.permissions.get(&ends).unwrap_or(&context.no_permission),

@@ -7,6 +7,8 @@ use crate::Account;
 /// Unix microseconds on the recording machine. Every `at`, `due_at`, `asked_at` and `expires_at` is one.
 pub type Micros = u64;
 
+pub const FILES_LANE: &str = "bulk";
+
 /// One observation. `S` is any string type, so that a recorder can borrow its names.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "ev", rename_all = "snake_case", bound(deserialize = "S: Deserialize<'de>"))]
@@ -21,6 +23,9 @@ pub enum Event<S = String> {
         n: u64,
         expires_at: Micros,
         digest: S,
+        /// A file is on [`FILES_LANE`]. It has lines and an id of its own, which its pieces are handed over under.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        lane: Option<S>,
     },
     Accepted {
         at: Micros,
@@ -53,6 +58,8 @@ pub enum Event<S = String> {
         /// The application was told that it may be behind a later one.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         late: bool,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        lane: Option<S>,
     },
     /// The application was told of bundles that it will not get.
     Skipped {
@@ -65,6 +72,8 @@ pub enum Event<S = String> {
         ids: Vec<S>,
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         at_least: bool,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        lane: Option<S>,
     },
     Online {
         at: Micros,

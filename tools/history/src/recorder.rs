@@ -7,7 +7,7 @@ use crate::records::{
     Answer, Delivery, Ends, Fact, Grant, Handover, Notice, NoticeKind, Order, Records, Reported,
     ReportedShare, Sent, Subject, Word,
 };
-use crate::{Account, Event, Micros, Subjects};
+use crate::{Account, Event, FILES_LANE, Micros, Subjects};
 
 /// What a slowed link may hold of bytes that have left the relay.
 const LINK_QUEUE_BITS: f64 = 48_000.0;
@@ -32,8 +32,9 @@ impl<'a> Recorder<'a> {
     pub(crate) fn add<S: AsRef<str>>(&mut self, event: &Event<S>) {
         self.records.lines += 1;
         match event {
-            Event::Sent { at, id, from, to, n, expires_at, digest, .. } => {
+            Event::Sent { at, id, from, to, n, expires_at, digest, lane, .. } => {
                 let (id, digest) = (Id::of(id.as_ref()), fingerprint(digest.as_ref()));
+                self.records.files.extend(is_of_files(lane).then_some(id));
                 for to in to {
                     let ends = self.ends(from, to);
                     self.records.sent.push(Sent {
@@ -76,7 +77,7 @@ impl<'a> Recorder<'a> {
                 let id = id.as_ref().map(|id| Id::of(id.as_ref()));
                 self.records.handovers.push(Handover { ends, at: *at, relay, id });
             }
-            Event::Delivered { at, id, device, from, digest, late } => {
+            Event::Delivered { at, id, device, from, digest, late, .. } => {
                 let (ends, id) = (self.ends(from, device), Id::of(id.as_ref()));
                 self.records.deliveries.push(Delivery {
                     ends,
@@ -86,7 +87,7 @@ impl<'a> Recorder<'a> {
                     late: *late,
                 });
             }
-            Event::Skipped { at, device, from, count, reason, ids, at_least } => {
+            Event::Skipped { at, device, from, count, reason, ids, at_least, lane } => {
                 let kind = match reason.as_ref() {
                     "expired" | "unknown" => NoticeKind::Expired,
                     "lost" => NoticeKind::Lost,
@@ -103,6 +104,7 @@ impl<'a> Recorder<'a> {
                     count: *count,
                     at_least: *at_least,
                     kind,
+                    is_of_files: is_of_files(lane),
                     ids,
                 });
             }
@@ -257,6 +259,10 @@ impl<'a> Recorder<'a> {
             }
         }
     }
+}
+
+fn is_of_files(lane: &Option<impl AsRef<str>>) -> bool {
+    lane.as_ref().is_some_and(|lane| lane.as_ref() == FILES_LANE)
 }
 
 /// The word for a state that says why the bundle was not allowed to go.

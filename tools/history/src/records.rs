@@ -1,6 +1,6 @@
 //! The compact form of a history's lines.
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 
 use crate::Micros;
 use crate::names::{Id, Name};
@@ -91,6 +91,7 @@ pub(crate) struct Notice {
     /// It says that it may stand for more.
     pub(crate) at_least: bool,
     pub(crate) kind: NoticeKind,
+    pub(crate) is_of_files: bool,
     pub(crate) ids: Vec<Id>,
 }
 
@@ -204,6 +205,7 @@ pub(crate) struct Records {
     pub(crate) deliveries: Vec<Delivery>,
     pub(crate) notices: Vec<Notice>,
     pub(crate) facts: Vec<(Micros, Fact)>,
+    pub(crate) files: HashSet<Id>,
 }
 
 impl Records {
@@ -218,7 +220,38 @@ impl Records {
             all.deliveries.extend(part.deliveries);
             all.notices.extend(part.notices);
             all.facts.extend(part.facts);
+            all.files.extend(part.files);
         }
         all
+    }
+
+    /// Takes out what is about files, in its order. Answers stay, since they are found by id.
+    pub(crate) fn split_off_files(&mut self) -> Self {
+        let files = std::mem::take(&mut self.files);
+        Self {
+            sent: self.sent.extract_if(.., |it| files.contains(&it.id)).collect(),
+            handovers: self
+                .handovers
+                .extract_if(.., |it| it.id.is_some_and(|id| files.contains(&id)))
+                .collect(),
+            deliveries: self.deliveries.extract_if(.., |it| files.contains(&it.id)).collect(),
+            notices: self.notices.extract_if(.., |it| it.is_of_files).collect(),
+            ..Self::default()
+        }
+    }
+
+    /// Each list must be sorted by its ends.
+    pub(crate) fn edges(&self) -> Vec<Ends> {
+        fn distinct<T>(sorted: &[T], ends: fn(&T) -> Ends) -> impl Iterator<Item = Ends> {
+            sorted.chunk_by(move |one, next| ends(one) == ends(next)).map(move |run| ends(&run[0]))
+        }
+        let mut edges: Vec<_> = distinct(&self.sent, |it| it.ends)
+            .chain(distinct(&self.handovers, |it| it.ends))
+            .chain(distinct(&self.deliveries, |it| it.ends))
+            .chain(distinct(&self.notices, |it| it.ends))
+            .collect();
+        edges.sort_unstable();
+        edges.dedup();
+        edges
     }
 }

@@ -898,3 +898,16 @@ fn a_standbys_repeat() {
     got_late(passed(9.0), 14.0, "w").passes();
     got_late(passed(4.0), 14.0, "w").breaks(&["P5"]);
 }
+
+#[test]
+fn a_file_is_owed_and_gated_but_has_no_place_in_an_order_or_a_verdict() {
+    let begun = || {
+        let file = json!({"due_at": 0, "id": "map", "from": "a", "to": ["b"], "n": 9, "expires_at": micros(FAR), "digest": "map", "lane": "bulk"});
+        let story =
+            Story::new().line("sent", 3.0, file).line("accepted", 4.0, json!({"id": "map", "to": ["b"]}));
+        story.handed(5.0, "map").sent(6.0, "later", FAR).got(7.0, "later").reconnect(20.0)
+    };
+    begun().got(40.0, "map").passes();
+    begun().breaks(&["P1"]);
+    begun().revoke(30.0, json!({"devices": ["b"]})).handed(40.0, "map").breaks(&["P2"]);
+}

@@ -53,17 +53,21 @@ pub fn faults_of(seed: u64) -> Vec<&'static str> {
 
 /// Runs one seed. With `trace`, prints every log line and observation as it happens.
 pub fn run(seed: u64, trace: bool) -> Outcome {
-    run_script(seed, trace, script::play)
+    run_script(trace, || world::World::new(seed, faults::ALL, true), script::play)
 }
 
 /// Like [`run`], with a scene in place of the faults.
 pub fn run_scene(scene: Scene, seed: u64, trace: bool) -> Outcome {
-    run_script(seed, trace, |world| scene.play(world))
+    run_script(trace, || world::World::new(seed, faults::ALL, false), |world| scene.play(world))
 }
 
-fn run_script(seed: u64, trace: bool, play: impl Fn(&mut world::World) -> Option<()>) -> Outcome {
+fn run_script(
+    trace: bool,
+    create: impl Fn() -> world::World,
+    play: impl Fn(&mut world::World) -> Option<()>,
+) -> Outcome {
     trace::begin(trace);
-    let mut world = world::World::new(seed, faults::ALL);
+    let mut world = create();
     if let Err(panic) = catch_unwind(AssertUnwindSafe(|| play(&mut world))) {
         let text =
             panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());

@@ -162,6 +162,7 @@ fn settle(world: &mut World) -> Option<()> {
         world.phones().into_iter().for_each(|host| world.set_mode(host, Mode::Collect));
     }
     wait(world, "phones", 250 * MS, unsettled_phone)?;
+    wait(world, "files", SECOND, World::unsettled_file)?;
     // Where a restore keeps this script from demanding a receipt, the checker still does for most.
     let (deadline, phones) = (world.now() + WATCH_INTERVAL_MAX, world.phones());
     wait(world, "receipts", SECOND, |world| {

@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use crate::{
     DEVICES_FILE, Device, EVENTS_FILE, Edge, Event, Fault, FaultAction, GRANTS_FILE, Grant, HostileMode,
-    LAYOUT_FILE, Layout, Send, Target, Workload, WorkloadError,
+    LAYOUT_FILE, Lane, Layout, Send, Target, Workload, WorkloadError,
 };
 
 pub(crate) const MONTH: Duration = Duration::from_secs(30 * 86_400);
@@ -114,7 +114,13 @@ impl Builder {
         count: u32,
         valid_s: u64,
     ) -> &mut Self {
-        self.event(&Event::Send(Send { t: self.t, from: from.into(), to: owned(to), bytes, valid_s, count }))
+        let (t, from, to) = (self.t, from.into(), owned(to));
+        self.event(&Event::Send(Send { t, from, to, bytes, valid_s, count, lane: Lane::Normal }))
+    }
+
+    pub fn send_file(&mut self, from: &str, to: &[&str], bytes: u32) -> &mut Self {
+        let (t, from, to) = (self.t, from.into(), owned(to));
+        self.event(&Event::Send(Send { t, from, to, bytes, valid_s: 86_400, count: 1, lane: Lane::Bulk }))
     }
 
     pub fn grant(&mut self, edges: &[(&str, &str)], valid_s: u64) -> &mut Self {

@@ -82,6 +82,23 @@ pub struct Send {
     pub valid_s: u64,
     #[serde(default = "one", skip_serializing_if = "is_one")]
     pub count: u32,
+    #[serde(default, skip_serializing_if = "Lane::is_normal")]
+    pub lane: Lane,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Lane {
+    #[default]
+    Normal,
+    /// The bytes are a file, attached to a small bundle.
+    Bulk,
+}
+
+impl Lane {
+    fn is_normal(&self) -> bool {
+        *self == Self::Normal
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use postern_wire::limits::{BODY_BYTES_MAX, CHECKPOINT_WIDTH_MAX};
 use postern_wire::pb::from_device::Kind;
 use postern_wire::pb::{self, Reason};
-use postern_wire::{BootTime, GrantId, Header, Lane, PublicKey, Receipt};
+use postern_wire::{BootTime, GrantId, Header, PublicKey, Receipt};
 
 use super::Inbox;
 use super::acknowledge::Unacknowledged;
@@ -69,6 +69,10 @@ impl Collector {
     /// Whether confirmed receipts wait for a budget.
     pub(crate) fn is_behind(&self) -> bool {
         self.unacknowledged.is_behind()
+    }
+
+    pub(crate) fn has_begun(&self) -> bool {
+        self.request > 0
     }
 
     /// Until it has, the relay may be sending mail.
@@ -187,7 +191,7 @@ impl Collector {
         let header = *parcel.envelope.header();
         let Header { grant, place, .. } = header;
         let Some(sender) = directory.sender_key(grant) else { return Ok(Handled::Gap(Cause::Directory)) };
-        if directory.edge(grant).revoked || header.lane() != Lane::Main {
+        if directory.edge(grant).revoked {
             return Ok(Handled::Ignored);
         }
         if let Some(line) = self.unproven.take_before(&header) {
@@ -202,7 +206,7 @@ impl Collector {
             match parcel.open(&mut tx.me, &sender) {
                 Opened::Forged => return Ok(Handled::Ignored),
                 Opened::HeaderOnly if !is_shrunk => return Ok(Handled::Download),
-                Opened::Payload(_, payload) => inbox.regain(tx, directory, number, &header, payload)?,
+                Opened::Payload(content) => inbox.regain(tx, directory, number, &header, content.payload)?,
                 Opened::WrongBody if self.gaps.confirmed(grant, place) != Some(Cause::Body) => {
                     return Ok(Handled::Gap(Cause::Body));
                 }
@@ -250,8 +254,8 @@ impl Collector {
             _ if is_for_leaving => inbox.skip(tx, directory, &header, Skip::NotMember)?,
             _ if is_shrunk && parcel.is_cancelled => inbox.skip(tx, directory, &header, Skip::Cancelled)?,
             _ if is_shrunk => inbox.skip(tx, directory, &header, Skip::Abandoned)?,
-            Opened::Payload(id, payload) => {
-                inbox.deliver(tx, directory, &header, id, payload)?;
+            Opened::Payload(content) => {
+                inbox.deliver(tx, directory, &header, content)?;
                 inbox.note_if_undated(tx, &header, parcel.turn);
             }
             Opened::HeaderOnly if header.body_bytes as usize <= BODY_BYTES_MAX => {

@@ -98,7 +98,9 @@ impl Inbox {
             return Ok(());
         };
         label.late |= recovery == Recovery::Passed;
-        let bundle = bundle_item(tx, directory, header, payload, label.late)?;
+        let mut files = super::ReceivedFiles::all(tx)?;
+        files.retain(|file| (file.bundle, &file.from) == (label.id, &label.from));
+        let bundle = bundle_item(tx, directory, header, (payload, files), label.late)?;
         if recovery == Recovery::Passed {
             add_to_inbox(tx, bundle)?;
             number = tx.counters.inbox;

@@ -3,6 +3,7 @@
 mod acknowledge;
 mod collect;
 mod download;
+mod files;
 mod gaps;
 mod intake;
 mod items;
@@ -26,6 +27,7 @@ use postern_wire::{BootTime, GrantId};
 
 pub(crate) use collect::Collector;
 use download::Downloads;
+pub(crate) use files::{Fetcher, ReceivedFiles, StoredFiles};
 pub(crate) use intake::Intake;
 use items::{Read, notice};
 pub(crate) use open::{Parcel, open_ahead};
@@ -44,6 +46,7 @@ const READ_AHEAD_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
 pub(crate) struct Inbox {
+    pub files: ReceivedFiles,
     receiving: PerEdge<Receiving>,
     downloads: Downloads,
     /// The number of the last item that the application has been shown.
@@ -193,24 +196,26 @@ impl Inbox {
         Ok(())
     }
 
-    /// Writes `all` downloaded chunks, or those that are due. Returns when the next are.
+    /// Writes `all` downloaded chunks and pieces, or those that are due. Returns when the next are.
     pub(crate) fn save_chunks(&mut self, tx: &mut Transaction, all: bool) -> Result<Option<BootTime>> {
-        self.downloads.save_chunks(tx, all)
+        Ok(crate::timing::earliest(self.save_pieces(tx, all)?, self.downloads.save_chunks(tx, all)?))
     }
 
     /// The stored chunks that they follow may have been rolled back.
     pub(crate) fn drop_unsaved_chunks(&mut self) {
         self.downloads = Downloads::default();
+        self.files.drop_unsaved();
     }
 
     /// Drops what only served bundles that have expired since.
     pub(crate) fn sweep(&mut self, tx: &mut Transaction, directory: &Directory) -> Result<()> {
         let passed = tx.clock.passed(tx.now);
         for (grant, partial) in tx.records.all(&records::partials())? {
-            if partial.expires_at <= passed || directory.edge(grant).revoked {
+            if partial.expires_at <= passed || directory.find_edge(grant).is_some_and(|it| it.revoked) {
                 self.downloads.drop_partial(tx, grant, partial.bundle)?;
             }
         }
+        self.files.sweep(tx)?;
         repeats::forget_old_repeat_ids(tx)?;
         tx.records.delete_between(&records::seen(), &records::seen().number(passed.0))
     }

@@ -7,6 +7,7 @@ use postern_seal::{PayloadKey, Rejected, RepeatId, Verified};
 use postern_wire::{Envelope, Hash, PublicKey, SUITE, chunk_count, pb};
 
 use crate::directory::Directory;
+use crate::files::listing::{self, Listed};
 use crate::identity::Me;
 use crate::transaction::Transaction;
 
@@ -24,8 +25,14 @@ pub(crate) struct Parcel {
     verified: Option<Box<Verified>>,
 }
 
+pub(super) struct Content {
+    pub repeat_id: Option<RepeatId>,
+    pub payload: Bytes,
+    pub files: Vec<Listed>,
+}
+
 pub(super) enum Opened {
-    Payload(Option<RepeatId>, Bytes),
+    Payload(Content),
     /// Authentic, and shrunk or with its body still to come.
     HeaderOnly,
     /// Authentic, but the body is not the one that it names.
@@ -77,8 +84,11 @@ impl Parcel {
         if Hash::of(&[&self.body]) != header.body_hash {
             return Opened::WrongBody;
         }
-        match key.and_then(|key| key.open(header.version, &self.body).ok()) {
-            Some((id, payload)) if header.suite == SUITE => Opened::Payload(id, payload),
+        match key.and_then(|key| Some((key.open(header.version, &self.body).ok()?, key))) {
+            Some(((repeat_id, plaintext), key)) if header.suite == SUITE => {
+                let (payload, files) = listing::split(&key, plaintext);
+                Opened::Payload(Content { repeat_id, payload, files })
+            }
             _ => Opened::Unopenable,
         }
     }

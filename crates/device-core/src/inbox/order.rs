@@ -1,18 +1,18 @@
 //! The recipient is the judge of order: when a position's turn has come, and what the application is told.
 
 use bytes::Bytes;
-use postern_seal::RepeatId;
 use postern_wire::{BundleId, GrantId, Header, Place, Receipt, SkipReason, Time};
 
 use super::Inbox;
 use super::items::{add_to_inbox, notice, put_label};
+use super::open::Content;
 use super::repeats::note_repeat_id;
 use super::seen::{Fate, has_seen, note_seen};
 use super::tally::Count;
 use crate::directory::{Directory, mission_of_order};
 use crate::records::{self, InboxItem, Label, Reminding};
 use crate::transaction::Transaction;
-use crate::{Bundle, Result, Skip};
+use crate::{Bundle, IncomingFile, Result, Skip};
 
 /// Without failover, a shorter bundle does not repay a row that names it if it is lost.
 const LABELLED_BYTES_MIN: usize = 2 << 10;
@@ -47,8 +47,7 @@ impl Inbox {
         tx: &mut Transaction,
         directory: &Directory,
         header: &Header,
-        repeat_id: Option<RepeatId>,
-        payload: Bytes,
+        Content { repeat_id, payload, files }: Content,
     ) -> Result<()> {
         let Header { grant, place, .. } = *header;
         self.notice_branch(tx, directory, grant, place)?;
@@ -81,7 +80,8 @@ impl Inbox {
         if tx.settings.failover || payload.len() >= LABELLED_BYTES_MIN {
             put_label(tx, tx.counters.inbox + 1, &Label::of(directory, header, late, tx.settings.failover))?;
         }
-        let bundle = bundle_item(tx, directory, header, payload, late)?;
+        let files = self.files.expect(tx, directory, header, files)?;
+        let bundle = bundle_item(tx, directory, header, (payload, files), late)?;
         add_to_inbox(tx, bundle)
     }
 
@@ -311,7 +311,7 @@ pub(super) fn bundle_item(
     tx: &mut Transaction,
     directory: &Directory,
     header: &Header,
-    payload: Bytes,
+    (payload, files): (Bytes, Vec<IncomingFile>),
     late: bool,
 ) -> Result<impl FnOnce(u64) -> InboxItem + use<>> {
     let Header { grant, place: Place { seq, .. }, expires_at, .. } = *header;
@@ -323,7 +323,18 @@ pub(super) fn bundle_item(
         .flatten();
     let sent_at = Some(header.queued_after).filter(|time| *time > Time(0));
     Ok(move |number| {
-        InboxItem::Bundle(Bundle { number, id, from, seq, expires_at, payload, mission, sent_at, late })
+        InboxItem::Bundle(Bundle {
+            number,
+            id,
+            from,
+            seq,
+            expires_at,
+            payload,
+            mission,
+            sent_at,
+            late,
+            files,
+        })
     })
 }
 

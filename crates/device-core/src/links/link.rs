@@ -10,6 +10,7 @@ use postern_wire::{BootTime, LinkId, Message, Nonce, PublicKey, Unpacker};
 
 use super::approach::Way;
 use super::credit::Credit;
+use super::files::FileTraffic;
 use super::pulse::Pulse;
 use super::route::Target;
 use crate::budget::{Budget, GREETING_BYTES_MAX};
@@ -74,6 +75,7 @@ pub(super) struct Link {
     pub submitter: Submitter,
     watcher: ReceiptWatcher,
     asker: Asker,
+    pub files: FileTraffic,
     /// Whether, when this link was dialled, some copy rested on the word of a stale relay.
     has_to_confirm: Option<bool>,
     /// The last that was sent on this link.
@@ -126,6 +128,7 @@ impl Link {
             submitter: Submitter::default(),
             watcher: ReceiptWatcher::default(),
             asker: Asker::default(),
+            files: FileTraffic::default(),
             has_to_confirm: None,
             wake_token: None,
             collector: None,
@@ -236,6 +239,9 @@ impl Link {
             outbox::address_orders(&mut parts.sender(), self.greeted_after)?;
         }
         self.vouch(parts)?;
+        if self.is_vouched_for(now) {
+            self.files.uploader.accept_stored(&mut parts.sender())?;
+        }
         self.uplink.scheduler.begin_turn(&mut parts.tx, budget, self.serving && self.synced)?;
         self.submitter.has_time =
             self.lease.is_some() && !self.is_doubted() && !parts.tx.clock.disputes(parts.directory.anchor());
@@ -270,8 +276,9 @@ impl Link {
     }
 
     /// Tells the scheduler what each source has to do. Returns whether another one leads now.
-    fn plan(&mut self, Parts { tx, outbox, .. }: &Parts, collect: bool) -> bool {
-        let wants_mail = collect && !self.has_verdict() && !self.intake.is_paused();
+    fn plan(&mut self, Parts { tx, outbox, inbox, .. }: &Parts, collect: bool) -> bool {
+        let is_owed = !self.has_verdict() || self.files.fetcher.wants_pieces(inbox);
+        let wants_mail = collect && is_owed && !self.intake.is_paused();
         let is_signing = collect && self.collector.as_ref().is_some_and(Collector::is_behind);
         let wants_checkpoint = outbox.needs_checkpoint() && !self.is_stale();
         let is_refreshing = self.unanswered.is_some_and(|since| tx.now - since <= WELCOME_TIME_MAX);
@@ -283,6 +290,7 @@ impl Link {
                 let awaited_bytes = awaited_bytes + if is_refreshing { REFRESH_BYTES } else { 0 };
                 Demand { has_work: has_work || wants_checkpoint, awaited_bytes }
             }
+            Source::Files => self.files.demand(tx.now, outbox),
             Source::Receipts => self.watcher.demand(outbox),
             Source::Short | Source::Long | Source::Retries => {
                 self.submitter.demand(tx.now, &outbox.edges, source)
@@ -304,7 +312,26 @@ impl Link {
         if self.serving {
             due = earliest(due, self.asker.ask(&mut parts.sender(), &mut self.uplink, false)?);
         }
+        if self.serving && self.synced && !self.is_doubted() {
+            due = earliest(due, self.offer_files(parts, collect)?);
+        }
         Ok(due)
+    }
+
+    fn offer_files(&mut self, parts: &mut Parts, collect: bool) -> Result<Option<BootTime>> {
+        let due = self.files.send(parts, &mut self.uplink)?;
+        let (Parts { tx, inbox, .. }, fetcher) = (parts, &mut self.files.fetcher);
+        let is_collecting = collect && self.collector.as_ref().is_some_and(Collector::has_begun);
+        let (credit, before) = (self.credit.outstanding(&self.uplink), self.uplink.sent_bytes());
+        // They would take the last of a budget from the source that leads.
+        if credit.is_some() || self.uplink.scheduler.leader().is_none() {
+            fetcher.send_receipts(tx, inbox, &mut self.uplink, credit, is_collecting)?;
+        }
+        if self.uplink.sent_bytes() > before {
+            self.receipts_through = self.uplink.sent_bytes();
+        }
+        let ask_at = if is_collecting { fetcher.ask(tx, inbox, &mut self.uplink, credit)? } else { None };
+        Ok(earliest(earliest(due, ask_at), fetcher.sign_again_at.filter(|at| *at > tx.now)))
     }
 
     /// Signs for mail, and asks for more.
@@ -376,9 +403,10 @@ impl Link {
         // A relay that has no credit owes no mail.
         let has_credit = self.credit.outstanding(&self.uplink).is_some();
         let awaits = self.submitter.awaits_answer()
+            || self.files.uploader.awaits_answer()
             || !self.synced
             || self.unanswered.is_some_and(|since| now - since > WELCOME_TIME_MAX)
-            || has_credit && self.delay() == Some(Delay::Collecting);
+            || has_credit && (self.delay() == Some(Delay::Collecting) || self.files.fetcher.is_expecting());
         self.awaiting_since = awaits.then(|| self.awaiting_since.unwrap_or(now));
         if self.uplink.silent_since().is_none() {
             let mut beat = Duration::ZERO;
@@ -527,24 +555,32 @@ impl Link {
         Ok(None)
     }
 
-    pub(super) fn take_parcel(&mut self, parts: &mut Parts, parcel: Parcel) -> Result<()> {
+    /// Returns false if it shows that the link is of no use.
+    pub(super) fn take_parcel(&mut self, parts: &mut Parts, parcel: Parcel) -> Result<bool> {
         let Parts { tx, directory, inbox, .. } = parts;
         if self.awaiting_since.is_none() {
             self.pulse.note_live_mail(tx.now);
         }
         self.progress(tx.now);
+        if parcel.envelope.header().file.is_some() {
+            return self.files.fetcher.take_parcel(tx, directory, inbox, parcel);
+        }
         match &mut self.collector {
             Some(collector) if self.intake.admits(tx, directory, inbox, &parcel.envelope)? => {
-                collector.take_parcel(tx, directory, inbox, parcel)
+                collector.take_parcel(tx, directory, inbox, parcel)?
             }
-            Some(collector) => collector.postpone(tx, inbox, &parcel),
-            None => Ok(()),
+            Some(collector) => collector.postpone(tx, inbox, &parcel)?,
+            None => {}
         }
+        Ok(true)
     }
 
     /// Takes a frame from a custodian. Returns false if it shows that the link is of no use.
     pub(super) fn take_frame(&mut self, parts: &mut Parts, frame: Frame) -> Result<bool> {
         self.vouch(parts)?;
+        if !self.files.take_frame(parts, &mut self.uplink, &frame)? {
+            return Ok(false);
+        }
         let Parts { tx, directory, outbox, inbox, .. } = parts;
         if !matches!(
             frame,
@@ -672,16 +708,21 @@ impl Link {
 
     /// What the relay has said that another custodian might not.
     pub(super) fn trouble(&self, parts: &Parts) -> Option<Reason> {
-        self.trouble_beside_refusals(parts).or_else(|| self.submitter.trouble())
+        self.trouble_beside_refusals(parts)
+            .or_else(|| self.submitter.trouble())
+            .or_else(|| self.files.uploader.trouble())
     }
 
     /// Whether its trouble is worth another link. Relays that are all behind take each other for silent now and then.
     pub(super) fn is_worth_leaving(&self, parts: &Parts) -> bool {
         let refusal =
             || self.submitter.trouble().filter(|_| !self.submitter.is_troubled_everywhere(parts.tx.now));
-        self.trouble_beside_refusals(parts).or_else(refusal).is_some_and(|reason| {
-            !(self.is_behind(parts.tx.now) && matches!(reason, Reason::Busy | Reason::NoSecondZone))
-        })
+        self.trouble_beside_refusals(parts)
+            .or_else(refusal)
+            .or_else(|| self.files.uploader.trouble())
+            .is_some_and(|reason| {
+                !(self.is_behind(parts.tx.now) && matches!(reason, Reason::Busy | Reason::NoSecondZone))
+            })
     }
 
     fn is_behind(&self, at: BootTime) -> bool {

@@ -6,6 +6,7 @@
 mod approach;
 mod backlog;
 mod credit;
+mod files;
 mod homing;
 mod link;
 mod pulse;
@@ -188,10 +189,9 @@ impl Links {
         {
             let id = link.id;
             let is_of_use = match input {
-                Input::Parcels(parcels, _) => parcels
-                    .into_iter()
-                    .try_for_each(|parcel| link.take_parcel(parts, parcel))
-                    .map(|()| true)?,
+                Input::Parcels(parcels, _) => parcels.into_iter().try_fold(true, |so_far, parcel| {
+                    link.take_parcel(parts, parcel).map(|it| it && so_far)
+                })?,
                 Input::Frame(frame, _) => !link.skips_papers(parts) && link.take_frame(parts, frame)?,
                 _ => true,
             };
@@ -495,9 +495,15 @@ impl Links {
         let Some(link) = &self.serving else { return self.delay() };
         let is_done = self.is_synced()
             && link.has_submitted(&parts.outbox)
+            && link.files.has_sent(&parts.outbox)
             && !link.awaits_word_to_send(&parts.outbox)
             && link.has_outcomes(&parts.tx, &parts.outbox);
         (!is_done).then(|| link.trouble(parts).map_or(Delay::Collecting, Delay::Relay))
+    }
+
+    pub(crate) fn is_fetching(&self, Parts { inbox, .. }: &Parts) -> bool {
+        inbox.files.is_busy()
+            || self.serving.as_ref().is_some_and(|link| link.files.fetcher.wants_pieces(inbox))
     }
 
     pub(crate) fn wait_on(&self, grant: GrantId) -> Wait {

@@ -1,7 +1,7 @@
 //! The records of one sent bundle.
 
 use postern_seal::{PayloadKey, SealingPublicKey};
-use postern_wire::{BundleId, Envelope, Header};
+use postern_wire::{BundleId, Envelope, GrantId, Header};
 
 use crate::directory::Directory;
 use crate::records::{self, SentBundle, SentCopy};
@@ -38,7 +38,18 @@ pub(super) fn envelop(
     header: Header,
     key: Option<[u8; 32]>,
 ) -> Option<Envelope> {
-    let (_, recipient) = directory.peer(directory.edge(header.grant).recipient).keys?;
+    envelop_on(tx, directory, header.grant, header, key)
+}
+
+/// For a header of either lane of that grant.
+pub(super) fn envelop_on(
+    tx: &mut Transaction,
+    directory: &Directory,
+    grant: GrantId,
+    header: Header,
+    key: Option<[u8; 32]>,
+) -> Option<Envelope> {
+    let (_, recipient) = directory.peer(directory.edge(grant).recipient).keys?;
     let payload_key = PayloadKey::from_bytes(key.unwrap_or_default());
     let whole = tx.me.sealer.seal(header, &payload_key, SealingPublicKey(recipient)).ok()?;
     Some(if key.is_some() { whole } else { whole.shrunk() })

@@ -4,7 +4,7 @@
 use std::mem::discriminant;
 
 use super::bundles::{forget, save, sent_bundle};
-use super::{Sender, edges, lines};
+use super::{Sender, edges, files, lines};
 use crate::records::{self, Caveat, CopyId, InLine, SentBundle, SentCopy, Stage, Subject, TakeBack, Topic};
 use crate::{Delivery, Event, Result, State};
 
@@ -106,6 +106,7 @@ fn tell(s: &mut Sender, id: CopyId, before: &SentCopy, copy: &SentCopy) -> Resul
 /// Stores the record, and keeps every list and count of copies true to it.
 fn write(s: &mut Sender, sent: &SentBundle, id: CopyId, before: &SentCopy, copy: &SentCopy) -> Result<()> {
     s.tx.records.put(&id.key(), copy)?;
+    files::follow_bundle(s, sent, id, [before, copy])?;
     let recount = |count: &mut u64, counts: fn(&SentCopy) -> bool| {
         *count = (*count + u64::from(counts(copy))).saturating_sub(counts(before).into());
     };

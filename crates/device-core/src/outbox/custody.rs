@@ -10,7 +10,7 @@ use super::bundles::{forget, sent_bundle};
 use super::copies::{self, change, or_unknown, settle};
 use super::edges::{entries, entry_key, shrink};
 use super::placing::{has_left, place_waiting};
-use super::{Sender, fate};
+use super::{Sender, fate, files};
 use crate::records::{self, Caveat, Entry, Recalled, Sending, Stage, Subject, Topic, Waiting};
 use crate::{Result, State};
 
@@ -140,6 +140,7 @@ pub(crate) fn follow_edges(s: &mut Sender, grants: &BTreeSet<GrantId>) -> Result
             s.tx.records.delete(&records::last_receipts().id(&grant.0))?;
         }
     }
+    files::follow_edges(s)?;
     s.questions.wake();
     place_waiting(s)
 }
@@ -194,6 +195,7 @@ pub(crate) fn sweep(s: &mut Sender) -> Result<()> {
     s.outcomes.sweep(s.tx)?;
     let expired_by = s.passed().before(s.tx.config.remember_sent.max(RECEIPT_WAIT_MIN));
     fate::stop_asking(s, expired_by)?;
+    files::sweep(s, expired_by)?;
     for grant in Vec::from_iter(s.edges.all().filter(|(_, it)| it.settled < it.accepted).map(|it| it.0)) {
         while let Sending { settled, accepted, .. } = *s.edges.get(grant)
             && settled < accepted

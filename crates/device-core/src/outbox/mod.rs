@@ -5,6 +5,8 @@
 //! 3. [`submit`] sends it, and [`custody`] follows what relays and the authority say of its edge.
 //! 4. [`fate`] learns what became of it, from a receipt or from the custodians.
 //!
+//! Its [`files`] follow it.
+//!
 //! A part's state is private. The steps are functions that borrow the parts through a [`Sender`].
 
 mod bundles;
@@ -12,6 +14,7 @@ mod copies;
 mod custody;
 mod edges;
 mod fate;
+pub(crate) mod files;
 mod lines;
 mod listing;
 mod outcomes;
@@ -29,19 +32,18 @@ pub(crate) use custody::{affirm, follow_edges, sweep};
 use edges::Edges;
 pub(crate) use fate::{Asker, ReceiptWatcher, cancel, cancellations, joiners_mark, set_joiners};
 use fate::{Questions, Readings};
+use files::SentFiles;
 use lines::Lines;
 pub(crate) use listing::{contacts, pending};
 use outcomes::Outcomes;
 pub(crate) use placing::place_waiting;
 pub use queue::Ticket;
-pub(crate) use queue::{
-    address_orders, follow_correction, missions, prepare, queue, queue_prepared, time_left,
-};
+pub(crate) use queue::{address_orders, follow_correction, missions, prepare, queue, queue_prepared};
 pub(crate) use submit::Submitter;
 
 use crate::Result;
 use crate::directory::Directory;
-use crate::records::{self, InLine, Records, Sending, Subject, Topic};
+use crate::records::{self, FileCopy, InLine, Records, Sending, Subject, Topic};
 use crate::transaction::Transaction;
 
 #[derive(Default)]
@@ -49,6 +51,7 @@ pub(crate) struct Outbox {
     pub edges: Edges,
     pub outcomes: Outcomes,
     pub readings: Readings,
+    pub files: SentFiles,
     lines: Lines,
     questions: Questions,
 }
@@ -60,6 +63,7 @@ pub(crate) struct Sender<'a> {
     edges: &'a mut Edges,
     outcomes: &'a mut Outcomes,
     readings: &'a mut Readings,
+    files: &'a mut SentFiles,
     lines: &'a mut Lines,
     questions: &'a mut Questions,
 }
@@ -81,6 +85,7 @@ pub(crate) struct Stored {
     unaddressed: BTreeSet<u64>,
     questions: Vec<(Subject, Option<Time>)>,
     outcomes: u64,
+    file_copies: Vec<FileCopy>,
 }
 
 impl Stored {
@@ -90,14 +95,15 @@ impl Stored {
             unaddressed: store.all(&records::unaddressed())?.into_iter().map(|(number, _)| number).collect(),
             questions: store.all(&records::questions())?,
             outcomes: store.find(&records::outcome_count())?.unwrap_or(0),
+            file_copies: SentFiles::read(store)?,
         })
     }
 }
 
 impl Outbox {
     pub(crate) fn with<'a>(&'a mut self, tx: &'a mut Transaction, directory: &'a Directory) -> Sender<'a> {
-        let Self { edges, outcomes, readings, lines, questions } = self;
-        Sender { tx, directory, edges, outcomes, readings, lines, questions }
+        let Self { edges, outcomes, readings, files, lines, questions } = self;
+        Sender { tx, directory, edges, outcomes, readings, files, lines, questions }
     }
 
     /// The edges follow, `all` or those that have changed.
@@ -105,6 +111,7 @@ impl Outbox {
         self.edges.reload(all);
         self.readings.reload(all, stored.waiting.iter().filter_map(|it| it.recalled_from));
         self.outcomes.reload(stored.outcomes);
+        self.files.reload(stored.file_copies);
         self.lines.reload(stored.waiting, stored.unaddressed);
         self.questions.reload(stored.questions);
     }
@@ -138,9 +145,9 @@ impl Outbox {
         self.lines.latest_unaddressed()
     }
 
-    /// Of the copies that have no position.
+    /// Of the copies that have no position, and of files.
     pub(crate) fn next_expiry(&self) -> Option<Time> {
-        self.lines.next_expiry()
+        self.lines.next_expiry().into_iter().chain(self.files.next_expiry()).min()
     }
 
     /// Whether a copy's word waits for its edge's last receipts, or for the custodians to vouch.

@@ -530,7 +530,7 @@ impl Submitter {
 }
 
 /// Whether every custodian would say the same, until the edge changes.
-fn closes_edge(reason: Reason) -> bool {
+pub(super) fn closes_edge(reason: Reason) -> bool {
     !reason.concerns_relay() && !matches!(reason, Reason::BodyMissing | Reason::PositionTaken)
 }
 

@@ -81,6 +81,11 @@ pub(crate) struct Counters {
     pub queued: u64,
     #[serde(deserialize_with = "added_later")]
     pub unconfirmed: u64,
+    /// Of received files, and of the ends of all files.
+    #[serde(deserialize_with = "added_later")]
+    pub files: u64,
+    #[serde(deserialize_with = "added_later")]
+    pub file_ends: u64,
 }
 
 /// The device at the other end of an edge.
@@ -369,4 +374,5 @@ enum SkipReasonLayout {
     Expired,
     Unopenable,
     NotMember,
+    Declined,
 }

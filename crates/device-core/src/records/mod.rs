@@ -1,10 +1,12 @@
 //! What a device stores, and where.
 
+mod files;
 mod layouts;
 mod sent;
 mod tables;
 
+pub(crate) use files::*;
 pub(crate) use layouts::*;
 pub(crate) use sent::*;
-pub use tables::is_payload;
 pub(crate) use tables::*;
+pub use tables::{is_payload, is_piece_of_file};

@@ -32,6 +32,11 @@ pub(crate) struct SentBundle {
     /// The hashes under which its idempotency key lists it.
     pub keys: Vec<Hash>,
     pub intent: Option<Intent>,
+    #[serde(deserialize_with = "added_later")]
+    pub files: u16,
+    /// Its body leaves the list out if no recipient could take them.
+    #[serde(deserialize_with = "added_later")]
+    pub lists_files: bool,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -14,6 +14,7 @@ use super::{
     LastReceipts, Lost, Outcome, Outsider, Partial, Peer, Reach, Receiving, Reminding, Repeatable, Run,
     Sending, SentBundle, SentCopy, Subject, Turns,
 };
+use super::{FileCopy, FileCopyId, FileReceipt, Piece, ReceivedFile, SentFile, Staged};
 use crate::store::KeyBytes;
 use crate::{Error, Result, Settings, Store};
 
@@ -154,6 +155,28 @@ tables! {
     partials = b"h": (GrantId, Partial);
     /// By grant, bundle and chunk.
     downloads = b"d": Bytes;
+    /// By staging and `seq`.
+    sealed_pieces = b"#s": Piece;
+    /// By the file's number and `seq`.
+    received_pieces = b"#r": Bytes;
+    /// By staging.
+    staged_files = b"/t": Staged;
+    /// By bundle and index.
+    sent_files = b"/s": SentFile;
+    /// By bundle, the file's index and the copy's.
+    file_copies = b"/c": FileCopy;
+    /// By the bundle's number and the same: those that have not ended.
+    open_file_copies = b"/o": FileCopyId;
+    /// By number.
+    file_outcomes = b"/m": (u64, FileCopyId);
+    /// By number.
+    received_files = b"/r": ReceivedFile;
+    /// The numbers of those that have not ended.
+    coming_files = b"/n": u64;
+    /// By the number of the end, with the file's.
+    ended_files = b"/e": (u64, u64);
+    /// By the file's number.
+    file_receipts = b"/a": FileReceipt;
 }
 
 /// The letters of `sent_bundles`, `copies` and `bodies`. Reading one as a whole finds only earlier releases' bundles.
@@ -161,10 +184,12 @@ const FILED_TABLES: &[u8] = b"oab";
 /// Several times the bundles that can await a relay's answer.
 const NUMBERS_KEPT_MAX: usize = 16_384;
 
-/// Whether the store's key is that of an inbox item, or of a chunk of a body or a download.
+/// Whether the store's key is that of an inbox item, a chunk of a body or a download, or a piece of a file.
 pub fn is_payload(key: &[u8]) -> bool {
     let letter = if key.starts_with(&filed().0) { key.get(1 + size_of::<u64>()) } else { key.first() };
-    letter.is_some_and(|letter| [inbox().0[0], bodies().0[0], downloads().0[0]].contains(letter))
+    letter.is_some_and(|letter| {
+        [inbox().0[0], bodies().0[0], downloads().0[0], sealed_pieces().0[0]].contains(letter)
+    })
 }
 
 /// Typed access to a [`Store`].
@@ -319,4 +344,8 @@ fn deleting_all_spares_no_table() {
     (b'!'..=b'~').for_each(|letter| records.0.put(&[letter, 1], vec![1]).unwrap());
     records.delete_all().unwrap();
     assert_eq!(records.0.range(&[0], &[u8::MAX], usize::MAX).unwrap().len(), 0);
+}
+
+pub fn is_piece_of_file(key: &[u8]) -> bool {
+    key.first() == sealed_pieces().0.first()
 }

@@ -181,6 +181,8 @@ fn convert(s: &mut Sender, lists: &Lists, old: Bundle) -> Result<()> {
     let id = BundleId(old.body_hash.first_half());
     let mission = of_bundle::<MissionTag>(s, b"W", id)?;
     let mut sent = SentBundle {
+        files: 0,
+        lists_files: false,
         number: old.number,
         dates: Dates {
             queued_after: old.queued_after,

@@ -8,7 +8,7 @@ use bytes::Bytes;
 
 pub use memory::MemoryStore;
 
-pub use crate::records::is_payload;
+pub use crate::records::{is_payload, is_piece_of_file};
 use crate::{Error, Result};
 
 pub const BUSY_TIME_MAX: Duration = Duration::from_secs(10);

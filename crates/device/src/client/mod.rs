@@ -1,5 +1,6 @@
 //! The blocking interface for applications.
 
+mod files;
 mod syncs;
 mod worker;
 

@@ -77,6 +77,7 @@ class Device(_native.Device):  # type: ignore[no-redef]
 
     sync = _interruptible(_native.Device.sync)
     cancel = _interruptible(_native.Device.cancel)
+    wait_files_accepted = _interruptible(_native.Device.wait_files_accepted)
 
     @classmethod
     def join(cls, home: str, invite: str, timeout: timedelta, options: object = None) -> Device:

@@ -4,6 +4,7 @@ use postern_operator::normal_name;
 use postern_wire::BundleId;
 use serde_json::json;
 
+use super::files::Row;
 use crate::context::Context;
 use crate::exit::unfinished;
 
@@ -18,11 +19,19 @@ pub(crate) struct Options {
 
 pub(crate) fn run(Options { id, to }: Options, context: &Context) -> Result<()> {
     let to: Vec<_> = to.iter().map(|name| normal_name(name)).collect();
-    let answers = super::open(context)?.cancel(id, &to, context.timeout())?;
+    let device = super::open(context)?;
+    let (answers, files) = (device.cancel(id, &to, context.timeout())?, device.file_deliveries(id)?);
     for Cancellation { to, answer } in &answers {
-        context
-            .out
-            .result(&json!({"id": id, "to": to, "state": answer.code()}), format!("{to}: {answer}"))?;
+        let files = || files.iter().filter(|file| file.to == *to);
+        let mut result = json!({"id": id, "to": to, "state": answer.code()});
+        if files().next().is_some() {
+            result["files"] = json!(Vec::from_iter(files().map(Row::from)));
+        }
+        let of_files = String::from_iter(files().map(|file| match file.state.is_end() {
+            true => format!("\n  {}: {}", file.info.name, file.state),
+            false => format!("\n  {}: it may have come, or may yet", file.info.name),
+        }));
+        context.out.result(&result, format!("{to}: {answer}{of_files}"))?;
     }
     let count = |wanted: Cancelled| answers.iter().filter(|it| it.answer == wanted).count();
     let unblocked = count(Cancelled::Barred) + count(Cancelled::OverLimit);

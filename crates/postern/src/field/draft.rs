@@ -1,6 +1,6 @@
 //! The options that describe a bundle, which `send` and `prepare` share.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -72,6 +72,7 @@ pub(super) struct Ready {
     pub(super) to: Vec<String>,
     pub(super) mission: Option<String>,
     pub(super) payload: Vec<u8>,
+    pub(super) paths: Vec<String>,
     pub(super) valid_for: Duration,
     pub(super) deadline: Option<Time>,
     /// What is left of it.
@@ -83,8 +84,12 @@ pub(super) struct Ready {
 impl Draft {
     /// For an order, it also asks who is in the mission now.
     pub(super) fn open(self, context: &Context) -> Result<Ready> {
-        let Self { words, mission, valid_for, valid_until, file, marks } = self;
-        let (names, text) = words.read(file.is_some(), marks.ack.is_none())?;
+        let Self { mut words, mission, valid_for, valid_until, file, marks } = self;
+        let paths = words.take_paths(file.is_some())?;
+        if let Some(path) = paths.iter().find(|path| !Path::new(path).is_file()) {
+            bail!(bad_input(format!("{path:?} is no file")));
+        }
+        let (names, text) = words.read(file.is_some(), marks.ack.is_none() && paths.is_empty())?;
         let to: Vec<_> = names.iter().map(|name| normal_name(name)).collect();
         let payload = marks.add_to(match &file {
             Some(file) => read_some(file, PAYLOAD_BYTES_MAX)?,
@@ -104,7 +109,7 @@ impl Draft {
             if mission.is_some() { contacts::refresh(&device, context)? } else { context.timeout() };
         let deadline = valid_until.map(authority_time);
         deadline.map(|at| check_deadline(&device, at, context.timeout())).transpose()?;
-        Ok(Ready { device, to, mission, payload, valid_for, deadline, timeout, has_earlier })
+        Ok(Ready { device, to, mission, payload, paths, valid_for, deadline, timeout, has_earlier })
     }
 }
 

@@ -4,12 +4,14 @@ pub(crate) mod cancel;
 pub(crate) mod confirm;
 pub(crate) mod contacts;
 mod draft;
+pub(crate) mod files;
 pub(crate) mod join;
 pub(crate) mod outbox;
 pub(crate) mod prepare;
 mod reader;
 pub(crate) mod recv;
 pub(crate) mod send;
+mod sent_files;
 pub(crate) mod settings;
 pub(crate) mod wipe;
 mod words;
@@ -28,7 +30,8 @@ use crate::files::read_some;
 const KEY_FILE_BYTES_MAX: usize = 1 << 10;
 /// Even with `--timeout 0`, another process gets this long to finish a write.
 const PATIENCE_MIN: Duration = Duration::from_secs(2);
-const STILL_QUEUED: &str = "Earlier bundles are still queued. They go on with the next send or recv.";
+const STILL_QUEUED: &str =
+    "Earlier bundles or files are still queued. They go on with the next send or recv.";
 
 fn open(context: &Context) -> Result<Client> {
     let home = context.home()?;

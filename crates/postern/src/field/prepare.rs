@@ -5,10 +5,12 @@ use serde_json::json;
 use super::contacts;
 use super::draft::{Draft, Ready};
 use crate::context::Context;
+use crate::exit::bad_input;
 
 #[derive(clap::Args)]
 #[command(
-    override_usage = "postern prepare <--to <NAME>... | --mission <MISSION>> [OPTIONS] <TEXT | --file <FILE>>"
+    override_usage = "postern prepare <--to <NAME>... | --mission <MISSION>> [OPTIONS] <TEXT | --file <FILE>>",
+    mut_arg("attach", |option| option.hide(true))
 )]
 pub(crate) struct Options {
     #[command(flatten)]
@@ -16,7 +18,10 @@ pub(crate) struct Options {
 }
 
 pub(crate) fn run(Options { draft }: Options, context: &Context) -> Result<()> {
-    let Ready { device, to, mission, payload, valid_for, deadline, .. } = draft.open(context)?;
+    let Ready { device, to, mission, payload, paths, valid_for, deadline, .. } = draft.open(context)?;
+    if !paths.is_empty() {
+        return Err(bad_input("a ticket cannot have files"));
+    }
     if device.time().is_none() {
         contacts::refresh(&device, context)?;
     }

@@ -4,11 +4,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use postern_device::{Bundle, Client, Delay, Delivery, Error, Event, Skipped, State, SyncLimits, Synced};
+use postern_device::{
+    Bundle, Client, Delay, Delivery, Error, Event, FileDelivery, FileState, IncomingFile, Skipped, State,
+    SyncLimits, Synced,
+};
 use postern_message::Message;
 use postern_wire::{BundleId, Time};
 use serde::Serialize;
 
+use super::files::{FLOWING_BYTES, Row, Transfer, path_in};
 use super::reader::Reader;
 use crate::context::Context;
 use crate::exit::unfinished;
@@ -17,20 +21,20 @@ use crate::output::Output;
 
 /// Events that are printed before one confirmation covers them all.
 const BATCH: usize = 256;
-/// More than pings and repeated requests account for in one timeout.
-const FLOWING_BYTES: u64 = 32 << 10;
 const FOLLOW_WAIT: Duration = Duration::from_secs(3600);
 /// Even with `--timeout 0`, a reader gets this long for a line.
 const READER_TIME_MIN: Duration = Duration::from_secs(1);
 const NOT_CONFIRMED: &str = "What goes into a pipe comes again until you run `postern confirm NUMBER`, with the \
     number of the last line that you have stored. Set POSTERN_CONFIRM=printed to erase each line as it is read.";
+const FILES_TO_COME: &str =
+    "some files have not come whole; `postern files` lists them, and the next recv --save goes on";
 
 #[derive(clap::Args)]
 pub(crate) struct Options {
     /// Stay connected after catching up, until stopped or --timeout
     #[arg(long)]
     follow: bool,
-    /// Also save each payload in this folder, under its bundle's id
+    /// Also save each payload in this folder, under its bundle's id, and fetch attached files into it
     #[arg(long, value_name = "DIR")]
     save: Option<PathBuf>,
     /// What erases the lines that go into a pipe. A terminal and a file need no confirmation
@@ -74,7 +78,17 @@ enum Line<'a> {
         sent_at: Option<Time>,
         #[serde(skip_serializing_if = "std::ops::Not::not")]
         late: bool,
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        files: Vec<Row<'a>>,
     },
+    File {
+        #[serde(flatten)]
+        file: Row<'a>,
+        path: String,
+    },
+    FileSkipped(Row<'a>),
+    FileHeld(Row<'a>),
+    FileOutcome(Row<'a>),
     Skipped {
         from: &'a str,
         count: u64,
@@ -111,6 +125,7 @@ pub(crate) fn run(options: Options, context: &Context) -> Result<()> {
 fn collect(options: &Options, context: &Context) -> Result<()> {
     let (device, out) = (super::open(context)?, context.out);
     options.save.iter().try_for_each(|dir| postern_net::create_folder(dir))?;
+    device.put_files_off(options.save.is_none())?;
     device.follow()?;
     let endless = options.follow && context.chosen_timeout.is_none();
     let reader = Reader::of_stdout((!endless).then(|| context.timeout().max(READER_TIME_MIN)))?;
@@ -126,10 +141,12 @@ fn collect(options: &Options, context: &Context) -> Result<()> {
         has_told |= items.iter().any(|(number, _)| number.is_some());
         let events = Vec::from_iter(items.into_iter().map(|(_, event)| event));
         if !options.follow && events.contains(&Event::CaughtUp) {
+            let has_files = options.save.is_none() || teller.await_files(deadline, context)?;
             finish_sending(&device, deadline, out)?;
             teller.tell_late_mail()?;
             teller.tell_outcomes()?;
-            return out.result(&Line::CaughtUp, "Caught up.");
+            out.result(&Line::CaughtUp, "Caught up.")?;
+            return if has_files { Ok(()) } else { Err(unfinished(FILES_TO_COME)) };
         }
         caught_up = events.iter().fold(caught_up, |caught_up, event| match event {
             Event::CaughtUp => true,
@@ -161,7 +178,7 @@ fn collect(options: &Options, context: &Context) -> Result<()> {
 
 /// What `send` left queued goes with this connection, and the receipts that relays have come with it.
 fn finish_sending(device: &Client, deadline: Instant, out: Output) -> Result<()> {
-    if device.status().queued || device.awaits_receipts() {
+    if device.status().queued || device.awaits_receipts() || !device.sent_files()?.is_empty() {
         let timeout = deadline.saturating_duration_since(Instant::now());
         if device.sync(SyncLimits { timeout, bytes: None, collect: false })? != Synced::Done
             && device.status().queued
@@ -184,6 +201,24 @@ struct Teller<'a> {
 }
 
 impl Teller<'_> {
+    /// For once the device is caught up. Returns whether all have come that relays do not hold.
+    fn await_files(&self, deadline: Instant, context: &Context) -> Result<bool> {
+        let mut transfer = None;
+        loop {
+            let files = self.device.files()?;
+            let coming = || files.iter().filter(|file| file.state == FileState::Coming);
+            if coming().next().is_none() {
+                return Ok(files.iter().all(|file| file.state != FileState::NoRoom));
+            } else if transfer.is_none() {
+                self.print(None, &Event::CaughtUp)?;
+            }
+            let transfer = transfer.get_or_insert_with(|| Transfer::begin("Fetching", self.device, deadline));
+            transfer.show(coming().map(|file| (file.received_bytes, file.info.bytes)));
+            let Some(left) = transfer.time_left(self.device, context) else { return Ok(false) };
+            self.tell_news(&self.device.next_numbered_events(BATCH, left)?)?;
+        }
+    }
+
     fn tell_news(&self, items: &[Item]) -> Result<()> {
         // These are told last. A receipt that is on its way may replace a hold.
         let is_for_the_end = |item: &&Item| match item {
@@ -271,8 +306,36 @@ impl Teller<'_> {
             postern_net::write_secret(&dir.join(bundle.id.to_string()), &bundle.payload)?;
         }
         let Some((line, text)) = render(event, self.options, self.out) else { return Ok(()) };
+        if let (Event::File(file), Line::File { .. }, Some(dir)) = (event, &line, &self.options.save) {
+            match self.device.save_file(file.number, &path_in(dir, file)) {
+                Err(Error::Damaged(_)) => {
+                    return self.print(
+                        None,
+                        &Event::File(IncomingFile { state: FileState::Damaged, ..file.clone() }),
+                    );
+                }
+                saved => saved?,
+            }
+        }
         let label = number.map(|number| format!("[{number}] ")).unwrap_or_default();
-        self.reader.print(self.out.line(&Numbered { line, number }, label + &text)?)
+        self.reader.print(self.out.line(&Numbered { line, number }, label + &text)?)?;
+        self.forget_if_ended_file(event)
+    }
+
+    /// A file's end has no number. A reader that loses the line still has the file, and its bundle's line names it.
+    fn forget_if_ended_file(&self, event: &Event) -> Result<()> {
+        let await_reader = || self.reader.await_taken().and_then(|()| self.reader.save());
+        match event {
+            Event::File(file) if file.state.is_end() => {
+                await_reader()?;
+                Ok(self.device.remove_file(file.number)?)
+            }
+            Event::FileDelivery(FileDelivery { outcome: Some(number), .. }) => {
+                await_reader()?;
+                Ok(self.device.confirm_file_outcomes(&[*number])?)
+            }
+            _ => Ok(()),
+        }
     }
 }
 
@@ -296,6 +359,7 @@ fn render<'e>(event: &'e Event, options: &Options, out: Output) -> Option<(Line<
                 mission: mission.as_deref(),
                 sent_at: sent_at.filter(|_| mission.is_some()),
                 late: bundle.late,
+                files: bundle.files.iter().map(Row::from).collect(),
             };
             (line, if out.json { String::new() } else { describe(bundle, options.save.is_some()) })
         }
@@ -320,10 +384,15 @@ fn render<'e>(event: &'e Event, options: &Options, out: Output) -> Option<(Line<
                 format!("(to {to}: {id} {}{why})", state.code()),
             )
         }
+        Event::File(file) => render_file(file, options)?,
+        Event::FileDelivery(file @ FileDelivery { to, info, state, outcome: Some(_), .. }) => {
+            (Line::FileOutcome(file.into()), format!("(to {to}: the file {}: {state})", info.name))
+        }
         Event::CaughtUp => (Line::CaughtUp, "Caught up.".into()),
         Event::Delayed(delay) if options.follow => render_delay(*delay),
         Event::Delayed(_)
         | Event::Delivery(_)
+        | Event::FileDelivery(_)
         | Event::Joined
         | Event::JoinRefused { .. }
         | Event::Revoked => {
@@ -332,11 +401,27 @@ fn render<'e>(event: &'e Event, options: &Options, out: Output) -> Option<(Line<
     })
 }
 
+fn render_file<'f>(file: &'f IncomingFile, options: &Options) -> Option<(Line<'f>, String)> {
+    let (line, news) = match file.state {
+        FileState::Coming => return None,
+        FileState::Delivered => {
+            let path = path_in(options.save.as_ref()?, file).display().to_string();
+            (Line::File { file: file.into(), path: path.clone() }, format!("saved as {path}"))
+        }
+        state if state.is_end() => (Line::FileSkipped(file.into()), state.to_string()),
+        state => (Line::FileHeld(file.into()), state.to_string()),
+    };
+    Some((line, format!("({}: file {}, {}: {news})", file.from, file.number, file.info.name)))
+}
+
 fn render_delay(delay: Delay) -> (Line<'static>, String) {
     (Line::Delayed { reason: delay.code() }, format!("Delayed: {delay}."))
 }
 
-fn describe(Bundle { id, from, seq, payload, mission, sent_at, late, .. }: &Bundle, saved: bool) -> String {
+fn describe(
+    Bundle { id, from, seq, payload, mission, sent_at, late, files, .. }: &Bundle,
+    saved: bool,
+) -> String {
     let message = Message::read(payload);
     let body = match &message {
         // Indented, so that a payload cannot pose as a line from another sender.
@@ -347,7 +432,12 @@ fn describe(Bundle { id, from, seq, payload, mission, sent_at, late, .. }: &Bund
     let seq =
         if *late { format!("{seq} (late: it may be older than what came before)") } else { seq.to_string() };
     // Before the colon, where no text can pose as them.
-    let marks = message.map(|message| describe_marks(&message, *id)).unwrap_or_default();
+    let mut marks = message.map(|message| describe_marks(&message, *id)).unwrap_or_default();
+    if !files.is_empty() {
+        let (bytes, hint) =
+            (files.iter().map(|it| it.info.bytes).sum(), if saved { "" } else { " for --save to fetch" });
+        marks += &format!(", with {} of {}{hint}", count(files.len(), "file"), human::bytes(bytes));
+    }
     match mission.as_ref().zip(*sent_at) {
         Some((mission, sent_at)) => {
             format!("{from} #{seq} to {mission}, sent {}{marks}: {body}", human::time(sent_at))

@@ -1,15 +1,16 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use postern_device::{Client, Delivery, Outgoing, Pending, State, SyncLimits, Synced, Ticket, ToMission};
+use postern_device::{Client, Delivery, Expiry, Pending, Recipients, State, SyncLimits, Synced, Ticket};
 use postern_wire::limits::PAYLOAD_BYTES_MAX;
 use serde_json::json;
 
 use super::draft::{Draft, Ready, check_deadline};
-use super::failure;
+use super::{failure, sent_files};
 use crate::context::Context;
 use crate::exit::unfinished;
 use crate::files::read_some;
+use crate::output::progress;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -25,7 +26,7 @@ pub(crate) struct Options {
     #[arg(long, value_name = "KEY")]
     idempotency_key: Option<String>,
     /// In place of --to: what `prepare` has printed for this text, or @FILE for a file that holds it
-    #[arg(long, group = "recipients", conflicts_with_all = ["valid_for", "valid_until", "idempotency_key"])]
+    #[arg(long, group = "recipients", conflicts_with_all = ["valid_for", "valid_until", "idempotency_key", "attach"])]
     ticket: Option<String>,
 }
 
@@ -39,23 +40,23 @@ fn read_ticket(text: String) -> Result<Ticket> {
 
 pub(crate) fn run(Options { draft, idempotency_key, ticket }: Options, context: &Context) -> Result<()> {
     let ticket = ticket.map(read_ticket).transpose()?;
-    let Ready { device, to, mission, payload, valid_for, deadline, timeout, has_earlier } =
+    let Ready { device, to, mission, payload, paths, valid_for, deadline, timeout, has_earlier } =
         draft.open(context)?;
     let (payload, idempotency_key) = (&payload[..], idempotency_key.as_deref());
-    let sent = match (&mission, deadline) {
-        _ if let Some(ticket) = &ticket => {
-            check_deadline(&device, ticket.expires_at(), timeout)?;
-            device.send_prepared(ticket, payload)
-        }
-        (Some(mission), Some(at)) => device.send_to_mission_until(mission, payload, at, idempotency_key),
-        (Some(mission), None) => {
-            device.send_to_mission(ToMission { mission, payload, valid_for, idempotency_key })
-        }
-        (None, Some(at)) => device.send_until(&to, payload, at, idempotency_key),
-        (None, None) => device.send(Outgoing { to: &to, payload, valid_for, idempotency_key }),
-    }?;
+    let sent = if let Some(ticket) = &ticket {
+        check_deadline(&device, ticket.expires_at(), timeout)?;
+        device.send_prepared(ticket, payload)?
+    } else {
+        let to = mission.as_deref().map_or(Recipients::Names(&to), Recipients::Mission);
+        let plain =
+            postern_device::Draft::new(to, payload, deadline.map_or(Expiry::After(valid_for), Expiry::At));
+        let _sealing = (!paths.is_empty()).then(|| progress("Sealing", None));
+        device.send_with_files(postern_device::Draft { idempotency_key, ..plain }, &paths)?
+    };
     let began = Instant::now();
     let deliveries = device.wait_accepted(sent.id, timeout)?;
+    let files =
+        sent_files::await_accepted(&device, sent.id, timeout.saturating_sub(began.elapsed()), context)?;
     let sent = device.sent(sent.id)?.unwrap_or(sent);
 
     // Relays keep what is held, so it is no failure: sending it again would double it.
@@ -67,8 +68,11 @@ pub(crate) fn run(Options { draft, idempotency_key, ticket }: Options, context: 
     let state = failed.first().or(waiting).map_or(State::Accepted, |delivery| delivery.state).code();
     let recipients: Vec<_> =
         deliveries.iter().map(|each| json!({"to": each.to, "state": each.state.code()})).collect();
-    let outcome =
+    let mut outcome =
         json!({"id": sent.id, "state": state, "expires_at": sent.expires_at, "recipients": recipients});
+    if !files.is_empty() {
+        outcome["files"] = json!(Vec::from_iter(files.iter().map(super::files::Row::from)));
+    }
     context.out.result(&outcome, format!("{} {state}", sent.id))?;
     // Its own end is told already, whatever becomes of these.
     if has_earlier
@@ -97,7 +101,7 @@ pub(crate) fn run(Options { draft, idempotency_key, ticket }: Options, context: 
              changes before it expires"
         ))),
         Some(delivery) => Err(unfinished(why_queued(&device, delivery))),
-        None => Ok(()),
+        None => sent_files::check(&device, &files),
     }
 }
 

@@ -1,14 +1,18 @@
-//! Tells recipients from the text on `send`'s command line.
+//! Tells recipients and files from the text on `send`'s command line.
+
+use std::path::Path;
 
 use anyhow::{Result, bail};
 use clap::{Arg, ArgAction, ArgMatches, Command};
 
 use crate::exit::bad_input;
 
-/// The text may be the last word of the last `--to`, so the words have to be kept by occurrence.
+/// The text may be the last word of the last `--to` or `--attach`, so the words have to be kept by occurrence.
 pub(crate) struct Words {
     after_each_to: Vec<Vec<String>>,
     apart: Option<String>,
+    after_each_attach: Vec<Vec<String>>,
+    ends_with_attach: bool,
 }
 
 pub(super) struct Text {
@@ -18,6 +22,22 @@ pub(super) struct Text {
 }
 
 impl Words {
+    /// The paths after `--attach`. Call it before [`read`](Self::read).
+    pub(super) fn take_paths(&mut self, has_file: bool) -> Result<Vec<String>> {
+        let may_have_text = self.ends_with_attach && self.apart.is_none() && !has_file;
+        if let Some(words) =
+            self.after_each_attach.last_mut().filter(|words| may_have_text && words.len() > 1)
+        {
+            self.apart = words.pop();
+            if let Some(text) = self.apart.as_ref().filter(|text| Path::new(text).is_file()) {
+                bail!(bad_input(format!(
+                    "{text:?} is a file: add the text, or put -- before it if it is the text"
+                )));
+            }
+        }
+        Ok(self.after_each_attach.concat())
+    }
+
     /// The names, and the text unless a file takes its place.
     pub(super) fn read(mut self, has_file: bool, needs_text: bool) -> Result<(Vec<String>, Option<Text>)> {
         let last_to = self.after_each_to.last_mut().filter(|words| words.len() > 1);
@@ -50,6 +70,14 @@ impl clap::Args for Words {
                 to.action(ArgAction::Append)
                     .help("A recipient. More names may follow it, or it may be repeated"),
             )
+            .arg(
+                Arg::new("attach")
+                    .long("attach")
+                    .value_name("FILE")
+                    .num_args(1..)
+                    .action(ArgAction::Append)
+                    .help("Files of up to 1 GiB each, which follow the bundle and hold up no other"),
+            )
             .arg(Arg::new("text").value_name("TEXT").help("What to send, as one argument"))
     }
 
@@ -60,9 +88,15 @@ impl clap::Args for Words {
 
 impl clap::FromArgMatches for Words {
     fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
-        let occurrences = matches.get_occurrences::<String>("to").into_iter().flatten();
+        let words = |option| {
+            let occurrences = matches.get_occurrences::<String>(option).into_iter().flatten();
+            occurrences.map(|words| words.cloned().collect()).collect()
+        };
+        let end_of = |option| matches.indices_of(option).and_then(Iterator::max);
         Ok(Self {
-            after_each_to: occurrences.map(|words| words.cloned().collect()).collect(),
+            after_each_to: words("to"),
+            after_each_attach: words("attach"),
+            ends_with_attach: end_of("attach") > end_of("to"),
             apart: matches.get_one("text").cloned(),
         })
     }

@@ -27,7 +27,7 @@ pub(crate) fn device(mission: u64, member: char) -> String {
 
 pub(crate) fn send(t: u64, mission: u64, from: char, to: &str, count: u32) -> Event {
     let (from, to) = (device(mission, from), to.chars().map(|member| device(mission, member)).collect());
-    Event::Send(Send { t, from, to, bytes: 1_024, valid_s: 86_400, count })
+    Event::Send(Send { t, from, to, bytes: 1_024, valid_s: 86_400, count, lane: Default::default() })
 }
 
 pub(crate) fn phase(name: &str) -> Event {

@@ -31,6 +31,26 @@ fn a_client_that_ignores_refusals_gets_nothing_after_the_commit() {
 }
 
 #[test]
+fn a_revocation_stops_files_under_way_and_the_others_outlast_a_relay() {
+    let story = Story::new(|work| {
+        work.phase("before").online(&["a", "b", "c"]);
+        for t in (0..2_000).step_by(200) {
+            work.at(t).send_file("a", &["b", "c"], 3_000_000).send("a", &["b", "c"], 1_000, 1);
+        }
+        work.phase("revoke").send_file("a", &["b", "c"], 40_000_000);
+        work.at(300).hostile(&["b"], HostileMode::Greedy).revoke_devices(&["b"]);
+        work.at(600).fault(Kill, "relay:north:0").fault(Kill, "device:c");
+        work.at(900).fault(Start, "device:c").online(&["c"]).send_file("a", &["c"], 0);
+    });
+    let (history, report) = story.play(|_| {});
+    assert_eq!(report.revocations.len(), 1);
+    let [mut delivered, mut sent] = [history.delivered("a", "c"), history.sent("a")];
+    delivered.sort();
+    sent.sort();
+    assert_eq!((delivered.len(), delivered), (34, sent));
+}
+
+#[test]
 fn unacknowledged_bundles_of_a_revoked_edge_are_not_resent() {
     let site = Site::launch();
     let relays = relays(&site.cluster);

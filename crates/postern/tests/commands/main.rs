@@ -5,6 +5,7 @@ mod cancelling;
 mod console;
 mod devices;
 mod failover;
+mod files;
 mod hosts;
 mod imports;
 mod lists;

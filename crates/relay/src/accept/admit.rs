@@ -95,7 +95,7 @@ impl Accepting<'_> {
         self.replicas.get(edge.partition).ok_or(Reason::NotCustodian)?;
         let time = self.view.gate.time(self.view.now).ok_or(Reason::Starting)?;
         if let Write::Envelope(envelope) = write {
-            check_header(envelope, time)?;
+            check_header(edge, envelope, time)?;
             self.check_mission(edge, envelope)?;
         }
         if self.view.gate.is_over(self.view.gate.end(&edge.terms), self.view.now) {
@@ -230,9 +230,12 @@ impl Accepting<'_> {
 }
 
 /// A shrunk envelope is held to the same times, since they decide how long it and its receipt are kept.
-fn check_header(envelope: &Envelope, time: TimeBounds) -> Result<(), Reason> {
+fn check_header(edge: &Edge, envelope: &Envelope, time: TimeBounds) -> Result<(), Reason> {
     let header = envelope.header();
-    if envelope.wrapped_key().is_some() && header.body_bytes as usize > BODY_BYTES_MAX {
+    let is_misplaced = |file| header.place != Place::of_piece(file, header.place.seq as u32);
+    if header.lane() != edge.lane || header.file.is_some_and(is_misplaced) {
+        Err(Reason::Malformed)
+    } else if envelope.wrapped_key().is_some() && header.body_bytes as usize > BODY_BYTES_MAX {
         Err(Reason::PayloadTooLarge)
     } else if header.expires_at.max(header.horizon) > time.late + VALIDITY_MAX + VALIDITY_CLOCK_SLACK {
         Err(Reason::ValidityTooLong)

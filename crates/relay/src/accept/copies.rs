@@ -35,6 +35,7 @@ impl Accepting<'_> {
         let (mut refused, mut onward, mut on_one_line) = (Vec::new(), Vec::new(), Vec::new());
         for (index, bytes) in (1..).zip(&copy.envelopes) {
             let envelope = Envelope::parse(bytes.clone())?;
+            self.custody.mail_mut().open_lane(envelope.header().grant);
             let edge = self.custody.directory().edge(envelope.header().grant);
             let partition = edge.map(|edge| edge.partition);
             let has_ended = edge.is_some_and(|edge| self.view.gate.ended(&edge.terms).is_some());

@@ -6,7 +6,7 @@ use std::time::Duration;
 use postern_wire::limits::RECIPIENTS_MAX;
 use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::{self, Reason};
-use postern_wire::{DeviceId, Envelope, GrantId, Lane, LinkId, RelayId, WireError};
+use postern_wire::{DeviceId, Envelope, GrantId, LinkId, RelayId, WireError};
 
 use super::Accepting;
 use crate::custody::Wanted;
@@ -102,6 +102,7 @@ impl Accepting<'_> {
         sender: DeviceId,
         grant: GrantId,
     ) -> Result<Option<RelayId>, Reason> {
+        self.custody.mail_mut().open_lane(grant);
         let edge = self.custody.directory().edge(grant).ok_or(Reason::DirectoryBehind)?;
         let partition = edge.partition;
         if edge.terms.sender != sender {
@@ -157,11 +158,7 @@ impl Accepting<'_> {
             let parsed = if is_too_wide {
                 Err(Reason::TooManyRecipients)
             } else {
-                // Custody keeps one line of positions for each edge, so far.
-                Envelope::parse(envelope)
-                    .ok()
-                    .filter(|it| it.header().lane() == Lane::Main)
-                    .ok_or(Reason::Malformed)
+                Envelope::parse(envelope).map_err(|_| Reason::Malformed)
             };
             match parsed.and_then(|envelope| {
                 Ok((self.way_to(net, route, sender, envelope.header().grant)?, envelope))
@@ -220,6 +217,16 @@ impl Accepting<'_> {
         Ok(())
     }
 
+    fn watch_cancelled(&mut self, route: Route, grant: GrantId, cancel: &pb::Cancel) {
+        if self.custody.directory().is_for_files(grant) {
+            return self.watch_file(route, grant, cancel.run);
+        }
+        let is_cut = cancel.has_one_number || cancel.needs_no_later_receipts;
+        let queue = self.custody.directory().queue(grant).filter(|_| is_cut);
+        let cut = queue.and_then(|queue| queue.receipts.cut_behind(cancel.seq));
+        self.watch_for(route, grant, cancel.seq.checked_sub(1).map(|after| Wanted::between(after, cut)));
+    }
+
     fn cancel(
         &mut self,
         net: &mut Sockets,
@@ -233,14 +240,7 @@ impl Accepting<'_> {
         match self.way_to(net, route, sender, grant) {
             Ok(Some(relay)) => self.forward(net, relay, route, sender, FromDevice::Cancel(cancel)),
             Ok(None) if !is_barred && self.view.gate.open(self.view.now).is_ok() => {
-                let is_cut = cancel.has_one_number || cancel.needs_no_later_receipts;
-                let queue = self.custody.directory().queue(grant).filter(|_| is_cut);
-                let cut = queue.and_then(|queue| queue.receipts.cut_behind(cancel.seq));
-                self.watch_for(
-                    route,
-                    grant,
-                    cancel.seq.checked_sub(1).map(|after| Wanted::between(after, cut)),
-                );
+                self.watch_cancelled(route, grant, &cancel);
                 self.effects.push_back(Effect::CancelAsked(route, Box::new(cancel)));
             }
             _ => {}

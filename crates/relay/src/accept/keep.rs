@@ -12,6 +12,7 @@ use super::Accepting;
 use super::admit::Write;
 use crate::custody::{Arrival, Kept, NotKept, Wanted};
 use crate::fence::Sockets;
+use crate::links::Origin;
 use crate::route::Route;
 use crate::work;
 
@@ -86,14 +87,10 @@ impl Accepting<'_> {
             match self.custody.mail_mut().keep(self.view.now, envelope, &arrival) {
                 Ok(kept) => {
                     self.await_copies((route, *ticket), partition, envelope, &arrival, &mut batches);
-                    let (grant, seq) = (envelope.header().grant, envelope.header().place.seq);
-                    // Later receipts are for a Watch, which can keep to the sender's budget.
-                    let covering = (kept == Kept::Known).then(|| {
-                        let queue = self.custody.directory().queue(grant);
-                        Wanted::between(seq - 1, queue.and_then(|queue| queue.receipts.cut_behind(seq)))
-                    });
-                    self.watch_for(route, grant, covering);
-                    if kept != Kept::Known {
+                    if kept == Kept::Known {
+                        self.watch_repeat(route, envelope.header());
+                    } else {
+                        self.watch_for(route, envelope.header().grant, None);
                         self.charge_for_order(envelope.header());
                     }
                     self.effects.extend(self.replicas.note_kept(
@@ -116,6 +113,16 @@ impl Accepting<'_> {
             }
         }
         self.send_copies(net, batches, &arrival);
+    }
+
+    /// Sends the receipts that may cover it. Later ones are for a Watch, which can keep to the sender's budget.
+    fn watch_repeat(&mut self, route: Route, &Header { grant, place, file, .. }: &Header) {
+        if file.is_some() {
+            return self.watch_file(route, grant, place.run);
+        }
+        let cut =
+            self.custody.directory().queue(grant).and_then(|queue| queue.receipts.cut_behind(place.seq));
+        self.watch_for(route, grant, Some(Wanted::between(place.seq - 1, cut)));
     }
 
     fn is_members_order(&self, header: &Header) -> bool {
@@ -207,7 +214,8 @@ impl Accepting<'_> {
             partitions.iter().flat_map(|partition| self.view.co_custodians(*partition)).collect();
         co_custodians.sort_unstable();
         co_custodians.dedup();
-        co_custodians.into_iter().for_each(|peer| self.send_chunk(net, peer, route, key, upload.index));
+        let origin = Origin { sender, lane: self.lane(grants.first().copied()), route: Some(route) };
+        co_custodians.into_iter().for_each(|peer| self.send_chunk(net, peer, origin, key, upload.index));
         Ok(())
     }
 }

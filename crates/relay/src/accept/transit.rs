@@ -4,7 +4,7 @@ use bytes::Bytes;
 use postern_wire::limits::CHUNKS_MAX;
 use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::peer_request::Kind as Request;
-use postern_wire::{DeviceId, Envelope, RelayId, WireError, chunk_count, pb};
+use postern_wire::{DeviceId, Envelope, GrantId, Header, RelayId, WireError, chunk_count, pb};
 
 use super::Accepting;
 use crate::custody::{BodyKey, body_key};
@@ -19,12 +19,21 @@ pub(super) fn is_bulk(envelope: &Envelope) -> bool {
     envelope.header().body_bytes as usize > PROMPT_BODY_BYTES_MAX && envelope.wrapped_key().is_some()
 }
 
-/// The one place that picks a lane for what a device sends.
-fn origin(sender: DeviceId, route: Option<Route>) -> Origin {
-    Origin { sender, lane: Lane::Ordinary, route }
+fn first_edge(frame: &FromDevice) -> Option<GrantId> {
+    match frame {
+        FromDevice::Submit(submit) => Some(Header::parse(&submit.envelopes.first()?.envelope).ok()?.grant),
+        FromDevice::Upload(upload) => GrantId::parse(upload.grants.first()?).ok(),
+        _ => None,
+    }
 }
 
 impl Accepting<'_> {
+    /// The one place that picks a lane for what a device sends.
+    pub(super) fn lane(&self, edge: Option<GrantId>) -> Lane {
+        let is_file = edge.is_some_and(|edge| self.custody.directory().is_for_files(edge));
+        if is_file { Lane::Files } else { Lane::Ordinary }
+    }
+
     /// `envelopes` are those of the copy, each with the acceptance that it counts towards.
     pub(super) fn send_copy(
         &mut self,
@@ -33,8 +42,10 @@ impl Accepting<'_> {
         copy: pb::Copy,
         envelopes: &[(Envelope, Option<u64>)],
     ) {
+        let bulky = envelopes.iter().find(|(envelope, _)| is_bulk(envelope));
+        let lane = self.lane(bulky.map(|(envelope, _)| envelope.header().grant));
         let (quorum, acceptances) = (&mut self.accepts.quorum, envelopes.iter().map(|(_, number)| *number));
-        let bulky = envelopes.iter().find(|(envelope, _)| is_bulk(envelope)).and_then(|(envelope, _)| {
+        let bulky = bulky.and_then(|(envelope, _)| {
             let header = envelope.header();
             let key = (self.custody.directory().edge(header.grant)?.terms.sender, header.bundle());
             Some((key, chunk_count(header.body_bytes) == 1))
@@ -55,7 +66,7 @@ impl Accepting<'_> {
         let route = quorum.await_turn(peer, acceptances.clone().flatten());
         let frame = Frame { request, acceptances: acceptances.collect() };
         if is_inline {
-            link.bulk.push_frame(self.view.now, origin(key.0, route), frame);
+            link.bulk.push_frame(self.view.now, Origin { sender: key.0, lane, route }, frame);
         } else {
             link.bulk.push_behind(&key, frame);
         }
@@ -66,12 +77,12 @@ impl Accepting<'_> {
         &mut self,
         net: &mut Sockets,
         peer: RelayId,
-        route: Route,
+        origin: Origin,
         key: BodyKey,
         index: u32,
     ) {
         if let Some(link) = self.peers.ready(peer) {
-            link.bulk.push_chunk(self.view.now, origin(key.0, Some(route)), key, index);
+            link.bulk.push_chunk(self.view.now, origin, key, index);
             self.send_bulk(net, peer);
         }
         if let Some(link) = self.peers.ready(peer).filter(|link| index == 0 && link.bulk.has_chunks_of(&key))
@@ -90,6 +101,7 @@ impl Accepting<'_> {
         sender: DeviceId,
         kind: FromDevice,
     ) {
+        let origin = Origin { sender, lane: self.lane(first_edge(&kind)), route: Some(route) };
         let Some(link) = self.peers.link(peer) else { return };
         let waits = !link.is_in_zone()
             && link.answers_marks()
@@ -108,7 +120,7 @@ impl Accepting<'_> {
         let request =
             Request::Forward(pb::Forward { session: route.session.0, sender: sender.to_bytes(), frame });
         if waits {
-            link.bulk.push_frame(self.view.now, origin(sender, Some(route)), request.into());
+            link.bulk.push_frame(self.view.now, origin, request.into());
             self.send_bulk(net, peer);
         } else {
             link.ask(net, request);

@@ -39,6 +39,7 @@ impl Accepting<'_> {
             let Ok(nearest) = self.way_to(net, route, sender, grant) else { continue };
             match nearest {
                 None if is_survey => digest ^= self.digest_of(grant),
+                None if self.custody.directory().is_for_files(grant) => self.watch_file(route, grant, after),
                 None => {
                     self.ask_about_gap(net, route, grant);
                     let queue = self.custody.directory().queue(grant).filter(|_| receipts_max > 0);

@@ -5,6 +5,7 @@
 //! 3. `stream` reads its mailbox in `order`, and hands each bundle to the fence with a permit.
 //!    If the disk is behind, a long mailbox waits in `line`, and `load` tells the device so. If the thread is, `overload` does.
 //!    `cutoffs` keeps bundles that are about to expire from ending each of the device's links.
+//!    `fetch` adds the pieces of the files that it asks for.
 //! 4. `caught_up` says when nothing is missing, by `comparing` the mailbox with the co-custodians.
 //! 5. `receipts` frees what it has acknowledged, and tells the co-custodians.
 
@@ -13,6 +14,7 @@ mod caught_up;
 mod comparing;
 mod cutoffs;
 mod directory_sync;
+mod fetch;
 mod forgetful;
 mod greeting;
 mod line;

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use postern_wire::pb::peer_request::Kind as Request;
-use postern_wire::{DeviceId, IdSet, Pace, Partition, PublicKey, Receipt, RelayId, WireError, pb};
+use postern_wire::{
+    DeviceId, GrantId, IdSet, Lane, LinkId, Pace, Partition, Place, PublicKey, Receipt, RelayId, WireError,
+    pb,
+};
 
 use super::{Delivering, Sessions};
 use crate::custody::Unkept;
@@ -26,6 +29,7 @@ impl Delivering<'_> {
     /// only its own mail.
     pub(super) fn acknowledge(
         &mut self,
+        link: LinkId,
         device: DeviceId,
         batch: pb::Acknowledgement,
     ) -> Result<(), WireError> {
@@ -33,9 +37,11 @@ impl Delivering<'_> {
         let may_delete = self.view.gate.open(self.view.now).is_ok()
             && !self.view.gate.revocations.is_device_suspended(device);
         let late = self.view.gate.time(self.view.now).unwrap_or_default().late;
-        let mut outcome = Ok(());
+        let (mut outcome, mut of_files) = (Ok(()), Vec::new());
         let news = retain_news(batch, |bytes| {
             let receipt = Receipt::parse(bytes).map_err(|error| outcome = Err(error)).ok()?;
+            self.custody.mail_mut().open_lane(receipt.grant);
+            of_files.extend((receipt.lane == Lane::Files).then_some((receipt.grant, receipt.place)));
             if !self.is_recipient(device, receipt.grant) {
                 return None;
             } else if !may_delete {
@@ -49,7 +55,19 @@ impl Delivering<'_> {
             is_welcome.then(|| self.keep_receipt(&receipt, bytes, self.view.own))?
         });
         news.into_iter().for_each(|(partition, batch)| self.copy_receipts(partition, batch, None));
+        if of_files.iter().any(|(lane, place)| self.lacks_receipt(*lane, place))
+            && let Some(stream) = self.sessions.wake(link).and_then(|it| it.stream.as_mut())
+        {
+            stream.files.has_dropped_receipt = true;
+        }
         outcome
+    }
+
+    fn lacks_receipt(&self, lane: GrantId, place: &Place) -> bool {
+        self.custody.directory().edge(lane).is_none_or(|edge| {
+            self.view.gate.ended(&edge.terms).is_none()
+                && !edge.queue.as_ref().is_some_and(|it| it.is_acknowledged(place))
+        })
     }
 
     pub(crate) fn take_receipt_copies(

@@ -91,6 +91,7 @@ impl Delivering<'_> {
         session.send_reminders(net, link, self.fence, self.custody).then_some(())?;
         self.release(net, link, is_called);
         self.judge(net, link);
+        self.tell_of_files(net, link);
         if std::mem::take(&mut self.sessions.all.get_mut(&link)?.stream.as_mut()?.is_cut_short) {
             self.sessions.wake(link);
         }
@@ -156,7 +157,9 @@ impl Delivering<'_> {
             troubled.contains(&partition) || self.view.gate.revocations.is_device_suspended(device);
         let is_waiting = session.request.as_ref().is_some_and(|request| has_trouble || !request.is_met());
         let has_work = |stream: &mut Stream| {
-            stream.follow_cancellations(device, self.custody) | stream.retry_blocked(self.view.now)
+            stream.follow_cancellations(device, self.custody)
+                | stream.retry_blocked(self.view.now)
+                | stream.files.is_review_due(self.view.now)
         };
         if session.stream.as_mut().is_some_and(has_work) || is_waiting {
             self.sessions.wake(link);

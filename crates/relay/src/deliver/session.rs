@@ -256,8 +256,9 @@ impl Delivering<'_> {
             (Stage::Served { device, .. }, FromDevice::Collect(collect)) => {
                 self.collect(net, link, device, collect)?
             }
+            (Stage::Served { device, .. }, FromDevice::Fetch(fetch)) => self.fetch(link, device, fetch)?,
             (Stage::Served { device, .. }, FromDevice::Acknowledge(batch)) => {
-                self.acknowledge(device, batch)?
+                self.acknowledge(link, device, batch)?
             }
             (Stage::Served { device, .. }, FromDevice::Forgot(forgot)) => {
                 self.sessions.forgetful.note(device, link, forgot.takeover, self.view.now)

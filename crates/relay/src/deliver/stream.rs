@@ -12,10 +12,13 @@ use postern_store::Prefetch;
 use postern_wire::limits::CHECKPOINT_WIDTH_MAX;
 use postern_wire::limits::CHUNK_BYTES;
 use postern_wire::pb::{self, Reason};
-use postern_wire::{BootTime, BundleId, DeviceId, Envelope, GrantId, IdMap, LinkId, Place, Time, TimeBounds};
+use postern_wire::{
+    BootTime, BundleId, DeviceId, Envelope, GrantId, IdMap, Lane, LinkId, Place, Time, TimeBounds,
+};
 
 use super::Delivering;
 use super::cutoffs::Care;
+use super::fetch::WantedFiles;
 use super::order::{Order, Rank};
 use super::rotation::Rotation;
 use crate::custody::run_key;
@@ -57,8 +60,8 @@ pub(super) struct Flow {
     order: Option<Order>,
     /// The next chunk to read of the bundle at `planned`, once its envelope is being read.
     next_chunk: Option<u32>,
-    /// The stamp of the bundle whose chunks are being written.
-    open: Option<Stamp>,
+    /// The stamp of the bundle whose chunks are being written, and the id that would fence it.
+    open: Option<(Stamp, BundleId)>,
     /// Reads from before the last rewind are thrown away.
     rewinds: u32,
     is_in_rotation: bool,
@@ -69,6 +72,7 @@ pub(super) struct Flow {
     pub(super) quarantined: u64,
     /// How many of the edge's bundles were cancelled at the last look.
     cancelled: usize,
+    lane: Lane,
 }
 
 struct Piece {
@@ -85,6 +89,7 @@ struct Piece {
 pub(super) struct Stream {
     pub(super) flows: IdMap<GrantId, Flow>,
     rotation: Rotation,
+    pub(super) files: WantedFiles,
     /// The bundles that waited at the start, which decide its place in line.
     bundles: u64,
     /// The bytes of those.
@@ -236,6 +241,7 @@ impl Stream {
         Self {
             flows: IdMap::default(),
             rotation: Rotation::default(),
+            files: WantedFiles::default(),
             bundles: 0,
             bytes: 0,
             unopened,
@@ -293,9 +299,22 @@ impl Stream {
         if rank < flow.planned {
             flow.rewind(rank);
         }
-        if !std::mem::replace(&mut flow.is_in_rotation, true) {
-            self.rotation.push(grant, flow.prompt_reads > 0);
-        }
+        flow.join(&mut self.rotation, grant);
+    }
+
+    /// Makes sure that a wanted file is streamed. It goes ahead of those that were asked for later.
+    pub(super) fn include_file(&mut self, lane: GrantId, rank: Rank) {
+        let flow = self.flows.entry(lane).or_default();
+        flow.lane = Lane::Files;
+        let from = if rank.time < flow.planned.time { rank } else { flow.planned };
+        self.include(lane, from);
+    }
+
+    /// Whether it has written all the wanted pieces that it has, but for those that their edge holds.
+    pub(super) fn has_written_files(&self) -> bool {
+        let is_busy = |flow: &Flow| flow.pieces > 0 || flow.blocked.is_some_and(Reason::concerns_relay);
+        !self.rotation.has_files()
+            && !self.files.lanes().filter_map(|lane| self.flows.get(&lane)).any(is_busy)
     }
 
     /// An edge that has no backlog, or is keeping up, need not wait for any drain.
@@ -417,9 +436,11 @@ impl Stream {
         let Some(edge) = context.custody.directory().edge(grant).filter(|_| flow.blocked.is_none()) else {
             return;
         };
-        let Some((rank, entry)) = edge.queue.as_ref().and_then(|queue| flow.next(queue)) else {
-            return;
+        let next = |queue| match edge.lane {
+            Lane::Main => flow.next(queue),
+            Lane::Files => self.files.first_from(grant, queue, flow.planned),
         };
+        let Some((rank, entry)) = edge.queue.as_deref().and_then(next) else { return };
         let is_collected = |queue: &Queue| queue.is_acknowledged(&rank.place);
         if context.custody.mail().is_freeing(grant) && edge.queue.as_deref().is_some_and(is_collected) {
             return self.block(grant, Reason::Busy);
@@ -451,7 +472,8 @@ impl Stream {
             return;
         }
         let flow = self.flows.entry(grant).or_default();
-        let is_edges_last = edge.queue.as_ref().and_then(|queue| flow.order(queue).end(queue)) == Some(rank);
+        let is_edges_last = edge.lane == Lane::Main
+            && edge.queue.as_ref().and_then(|queue| flow.order(queue).end(queue)) == Some(rank);
         let body = entry
             .body()
             .map(|body| context.custody.mail().bodies().get(body))
@@ -494,8 +516,7 @@ impl Stream {
         if brings_chunk {
             self.read_next(context, grant);
         } else if !(is_last && is_edges_last) {
-            flow.is_in_rotation = true;
-            self.rotation.push(grant, flow.prompt_reads > 0);
+            flow.join(&mut self.rotation, grant);
         }
     }
 
@@ -562,11 +583,12 @@ impl Stream {
             let (header, received_at) = (envelope.header(), *received_at);
             // Version 1 does not say when it was queued, and its release knew no missions.
             let untagged_at = (header.version == 2).then(|| header.queued_after.min(received_at));
-            flow.open = Some(Stamp { expires_at, received_at, mission: header.mission, untagged_at });
+            let stamp = Stamp { expires_at, received_at, mission: header.mission, untagged_at };
+            flow.open = Some((stamp, header.fence_id()));
         }
-        let Some(mut stamp) = flow.open else { return };
+        let Some((mut stamp, fence_id)) = flow.open else { return };
         // The gate then permits only a notice. If this is a chunk, the envelope is read again for that.
-        if piece.chunk.is_some_and(|(bundle, _)| context.is_fenced(edge, bundle))
+        if piece.chunk.is_some() && context.is_fenced(edge, fence_id)
             || self.care.ends(stamp.expires_at, context.time())
         {
             stamp.expires_at = Time(0);
@@ -584,7 +606,7 @@ impl Stream {
         } else {
             gate.check(now, &edge.terms, stamp)
         };
-        match (verdict, bundle, piece.chunk) {
+        match (verdict.on(edge.lane), bundle, piece.chunk) {
             (Verdict::Release(permit), Some(StoredBundle { envelope, body, .. }), _) => {
                 *context.handed += 1;
                 let time = context.time().late;
@@ -599,7 +621,7 @@ impl Stream {
                     context.net,
                     context.view.now,
                     context.link,
-                    envelope.header().bundle(),
+                    fence_id,
                     permit.parcel(&envelope, body, rank),
                 );
             }
@@ -610,21 +632,21 @@ impl Stream {
                     self.partials.insert(bundle, index + 1);
                 }
                 let download = permit.download(bundle, index, chunk_data(&record));
-                context.fence.hand_over(context.net, context.view.now, context.link, bundle, download);
+                context.fence.hand_over(context.net, context.view.now, context.link, fence_id, download);
             }
             (Verdict::Notice(permit), Some(bundle), _) => {
-                let id = bundle.envelope.header().bundle();
                 let notice = if is_cancelled {
                     let notes = context.custody.notes();
-                    let is_wished = notes.is_cancellation(edge.terms.recipient, piece.grant, id);
+                    let is_wished = notes.is_cancellation(edge.terms.recipient, piece.grant, fence_id);
                     permit.cancellation(&bundle.envelope, is_wished, rank)
                 } else {
                     permit.parcel(&bundle.envelope, bundle.body, rank)
                 };
-                context.fence.hand_over(context.net, context.view.now, context.link, id, notice);
+                context.fence.hand_over(context.net, context.view.now, context.link, fence_id, notice);
+                self.files.forget(piece.grant, piece.rank);
                 is_done = true;
             }
-            (Verdict::Wait(Reason::Quarantined), Some(bundle), _) => {
+            (Verdict::Wait(Reason::Quarantined), Some(bundle), _) if edge.lane == Lane::Main => {
                 flow.quarantined += u64::from(bundle.envelope.wrapped_key().is_some());
                 is_done = true;
             }
@@ -638,6 +660,7 @@ impl Stream {
         }
         if is_done {
             (flow.sent, flow.open) = (piece.rank.next(), None);
+            self.files.note_written(piece.grant, piece.rank);
             if !piece.is_last {
                 // Its chunks are not wanted after all.
                 flow.rewind(flow.sent);
@@ -658,6 +681,14 @@ pub(super) fn take_some(grants: &mut Vec<GrantId>) -> impl Iterator<Item = Grant
 }
 
 impl Flow {
+    fn join(&mut self, rotation: &mut Rotation, grant: GrantId) {
+        match self.lane {
+            _ if std::mem::replace(&mut self.is_in_rotation, true) => {}
+            Lane::Main => rotation.push(grant, self.prompt_reads > 0),
+            Lane::Files => rotation.push_files(grant),
+        }
+    }
+
     /// A verdict is to wait for all that is queued now.
     pub(super) fn owe(&mut self, queue: &Queue) {
         self.owed = self.order(queue).end(queue);
@@ -708,11 +739,11 @@ impl Context<'_, '_> {
             self.view.gate.time(self.view.now).is_some_and(|time| time.late < header.expires_at)
                 && !self.view.gate.is_over(header.expires_at, self.view.now)
         };
-        self.is_fenced(edge, header.bundle()) || envelope.wrapped_key().is_none() && is_valid()
+        self.is_fenced(edge, header.fence_id()) || envelope.wrapped_key().is_none() && is_valid()
     }
 
     fn is_fenced(&self, edge: &Edge, bundle: BundleId) -> bool {
-        self.custody.notes().is_cancelled(edge.terms.recipient, edge.terms.grant, bundle)
+        self.custody.notes().is_cancelled(edge.terms.recipient, edge.id(), bundle)
     }
 
     /// What would stop the entry at the gate, as far as can be told without reading it.
@@ -739,7 +770,15 @@ impl Context<'_, '_> {
 impl Delivering<'_> {
     /// Passes a newly kept bundle on to its recipient, if that is collecting here.
     pub(crate) fn stream(&mut self, grant: GrantId, place: Place) {
+        let is_piece = self.custody.directory().is_for_files(grant);
         let Some((stream, queue)) = self.stream_of(grant) else { return };
+        if is_piece {
+            return stream
+                .files
+                .rank(grant, place.run)
+                .into_iter()
+                .for_each(|rank| stream.include_file(grant, rank));
+        }
         stream.note_arrival(grant);
         match stream.flows.entry(grant).or_default().order.as_mut().and_then(|order| order.add(queue, place))
         {
@@ -813,7 +852,8 @@ impl Delivering<'_> {
             line.charge(device, context.drained);
             self.sessions.load.add(stream.ahead_bytes(net, link).saturating_sub(before));
             if stream.is_in_line {
-                line.join(self.view.now, device, link, stream.bundles);
+                let bundles = if stream.rotation.has_mail() { stream.bundles } else { u32::MAX.into() };
+                line.join(self.view.now, device, link, bundles);
             } else if !stream.has_more() {
                 line.finish(device);
             }

@@ -256,7 +256,9 @@ impl Recording<'_> {
     /// `None` if the bundle is not fenced. A relay that cannot vouch fences it all the same, and says nothing.
     fn fence(&mut self, asker: Option<ServerLink>, fence: &pb::Fence) -> Option<()> {
         let cancel = fence.cancel.as_ref()?;
-        let edge = self.custody.directory().edge(GrantId::parse(&cancel.grant).ok()?)?;
+        let grant = GrantId::parse(&cancel.grant).ok()?;
+        self.custody.mail_mut().open_lane(grant);
+        let edge = self.custody.directory().edge(grant)?;
         let (device, partition) = (edge.terms.recipient, edge.partition);
         self.replicas.get(partition)?;
         let note = pb::Note {
@@ -269,6 +271,9 @@ impl Recording<'_> {
             ..Default::default()
         };
         let is_saved = fence.until == 0 || self.custody.keep_note(&note).ok()?;
+        if fence.until > 0 {
+            self.custody.mail_mut().drop_cancelled_file(grant, BundleId::parse(&cancel.bundle).ok()?);
+        }
         if let Some(statement) = self.statement(fence, cancel).filter(|_| is_saved) {
             self.evidence.inquiries.unsynced.push(self.custody.sync_point(), (asker, statement));
         }

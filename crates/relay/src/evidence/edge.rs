@@ -85,7 +85,7 @@ impl Settling {
                     self.note_claim(&skipped, skip.reason == SkipReason::Expired);
                     &mut self.settled.expired
                 }
-                SkipReason::Unknown => &mut self.settled.forgotten,
+                SkipReason::Unknown | SkipReason::Declined => &mut self.settled.forgotten,
                 // The device had the bytes.
                 SkipReason::Unopenable => &mut self.settled.collected,
             };
@@ -243,7 +243,7 @@ impl Examined {
                 let skipped = stretch(span.run, skip.from.max(span.from), skip.to.min(span.to));
                 match skip.reason {
                     SkipReason::Expired | SkipReason::NotMember => evidence.expired.push(skipped),
-                    SkipReason::Unknown => evidence.forgotten.push(skipped),
+                    SkipReason::Unknown | SkipReason::Declined => evidence.forgotten.push(skipped),
                     SkipReason::Unopenable => {}
                 }
             }

@@ -78,7 +78,9 @@ impl Handed {
         handed_at: Time,
     ) {
         let (device, Header { grant, place, .. }) = (edge.terms.recipient, *header);
-        if self.by_device.entry(device).or_default().add(grant, place) {
+        // A file counts as handed over with its last piece. The others would push bundles out of the logbook.
+        if header.fence_id() == header.bundle() && self.by_device.entry(device).or_default().add(grant, place)
+        {
             self.by_edge.entry(grant).or_default().add(place.seq);
             let blank =
                 || Unlogged { partition: edge.partition, due: now + GATHER_TIME, handovers: Vec::new() };

@@ -134,7 +134,7 @@ impl Applying<'_> {
         let edges = self.custody.directory().edges();
         self.ledger.purges = edges
             .filter(|edge| self.ledger.gate.ended(&edge.terms).is_some())
-            .map(|edge| edge.terms.grant)
+            .map(|edge| edge.id())
             .collect();
         self.ledger.purges_since = (!self.ledger.purges.is_empty()).then_some(Time(0));
         Ok(())
@@ -326,7 +326,8 @@ impl Applying<'_> {
             .mail_mut()
             .abandon_uploads(|sender| self.ledger.gate.revocations.is_device_revoked(sender));
         let known = |grant: &GrantId| self.custody.directory().edge(*grant).is_some();
-        self.ledger.purges.extend(ended.into_iter().chain(discarded).filter(known));
+        let lanes = ended.into_iter().chain(discarded).flat_map(|grant| [grant, grant.other_lane()]);
+        self.ledger.purges.extend(lanes.filter(known));
         if !self.ledger.purges.is_empty() {
             self.ledger.purges_since.get_or_insert(Time(revocation.issued_at));
         }

@@ -20,18 +20,22 @@ const READ_AHEAD_BYTES: usize = 1 << 20;
 /// Well within a sender's patience.
 const NEWS_INTERVAL: Duration = Duration::from_millis(250);
 
+/// While other bulk waits, all files together get one turn in this many.
+const FILES_SHARE: u32 = 8;
+
 /// How soon bulk is wanted. It is this relay's own choice, so a new lane needs nothing of the peer.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Lane {
     Hurried,
     Ordinary,
+    Files,
 }
 
 impl Lane {
     fn pieces_a_turn(self) -> u32 {
         match self {
             Self::Hurried => 4,
-            Self::Ordinary => 1,
+            Self::Ordinary | Self::Files => 1,
         }
     }
 }
@@ -87,18 +91,33 @@ struct Lines {
     rota: VecDeque<(DeviceId, Lane)>,
     /// Of the first in the rota.
     pieces_taken: u32,
+    /// Lines of files have a rota of their own, and this many turns of the other have passed since its last.
+    files_rota: VecDeque<DeviceId>,
+    files_passed_over: u32,
 }
 
 impl Lines {
     fn push(&mut self, Origin { sender, lane, .. }: Origin, load: Load) {
         let line = self.all.entry((sender, lane)).or_default();
-        self.rota.extend(line.is_empty().then_some((sender, lane)));
+        match lane {
+            _ if !line.is_empty() => {}
+            Lane::Files => self.files_rota.push_back(sender),
+            _ => self.rota.push_back((sender, lane)),
+        }
         line.push_back(load);
     }
 
     /// The load whose turn it is. A body keeps its place if it `has_more` than one piece.
     fn take_turn(&mut self, has_more: impl Fn(&BodyKey) -> bool) -> Option<Load> {
-        let name @ (_, lane) = *self.rota.front()?;
+        self.files_passed_over = self.files_passed_over.saturating_add(1);
+        if self.pieces_taken == 0
+            && (self.rota.is_empty() || self.files_passed_over >= FILES_SHARE)
+            && let Some(sender) = self.files_rota.pop_front()
+        {
+            self.rota.push_front((sender, Lane::Files));
+            self.files_passed_over = 0;
+        }
+        let name @ (sender, lane) = *self.rota.front()?;
         let line = self.all.get_mut(&name)?;
         let load = match line.front()? {
             Load::Body(key) if has_more(key) => Load::Body(*key),
@@ -108,6 +127,10 @@ impl Lines {
         if line.is_empty() {
             self.all.remove(&name);
             self.rota.pop_front();
+            self.pieces_taken = 0;
+        } else if lane == Lane::Files {
+            self.rota.pop_front();
+            self.files_rota.push_back(sender);
             self.pieces_taken = 0;
         } else if self.pieces_taken >= lane.pieces_a_turn() {
             self.rota.rotate_left(1);

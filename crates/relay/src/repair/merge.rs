@@ -373,6 +373,7 @@ impl Repairing<'_> {
     fn keep_merged(&mut self, copy: &pb::Copy, open: Option<u64>) -> Result<bool, WireError> {
         for bytes in &copy.envelopes {
             let envelope = Envelope::parse(bytes.clone())?;
+            self.custody.mail_mut().open_lane(envelope.header().grant);
             let edge = self.custody.directory().edge(envelope.header().grant);
             let sender = edge.map(|edge| edge.terms.sender);
             if edge.is_none_or(|edge| self.view.gate.ended(&edge.terms).is_none()) {

@@ -486,7 +486,7 @@ impl Plan {
         copies: Option<&mut Bulk>,
     ) -> bool {
         let Some(queue) = &edge.queue else { return true };
-        let (count, grant) = (self.items.len(), edge.terms.grant);
+        let (count, grant) = (self.items.len(), edge.id());
         let is_unknown = theirs.summary.grant.is_empty() && !theirs.is_partly_compared();
         let Comparison::Missing(runs) = queue.receipts.compare(theirs) else {
             self.more |= self.unsure.len() >= UNSURE_MAX;

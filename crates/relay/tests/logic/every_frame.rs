@@ -103,6 +103,22 @@ fn hostile(kind: &FromDevice, device: u8, count: u64, entropy: &mut Entropy) -> 
             everywhere: true,
             ..Default::default()
         }),
+        FromDevice::Fetch(_) => {
+            let lane = postern_wire::GrantId::parse(&edge_id()).unwrap().other_lane().to_bytes();
+            let file = |index: u64| (u128::from(index) << 64).to_be_bytes().to_vec().into();
+            let wanted = |index| pb::WantedFile {
+                lane: lane.clone(),
+                file: file(index),
+                from: 1,
+                pieces: 9,
+                ..Default::default()
+            };
+            FromDevice::Fetch(pb::Fetch {
+                request: 1,
+                files: (1..=1_000).map(wanted).collect(),
+                afresh: count.is_multiple_of(4),
+            })
+        }
         FromDevice::Ping(_) => FromDevice::Ping(pb::Ping::default()),
         FromDevice::Credit(_) => FromDevice::Credit(count * 16),
         FromDevice::Forgot(_) => FromDevice::Forgot(pb::Forgot { takeover: 1 }),

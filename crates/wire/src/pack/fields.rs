@@ -97,7 +97,7 @@ impl Fields {
             is_closely_timed: flags & CLOSELY_TIMED != 0,
             follows: self.follows,
             mission: (flags & FOR_MISSION != 0).then_some(MissionTag(self.mission)),
-            attached_to: None,
+            file: None,
             is_marked: flags & MARKED != 0,
         })
     }

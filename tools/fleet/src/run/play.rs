@@ -99,8 +99,8 @@ impl Run<'_> {
             Event::Offline { devices, abrupt, .. } => {
                 self.assign(&devices, due, Action::Offline { abrupt })?
             }
-            Event::Send(Send { from, to, bytes, valid_s, count, .. }) => {
-                let action = Action::Send { to, bytes, valid_s, count };
+            Event::Send(Send { from, to, bytes, valid_s, count, lane, .. }) => {
+                let action = Action::Send { to, bytes, valid_s, count, lane };
                 self.shared.crew.tell(self.index_of(&from)?, |slot| Order::Task { due, slot, action });
             }
             Event::Hostile { t, devices, mode } => {

@@ -1,6 +1,7 @@
 //! One thread that plays many devices over one reactor.
 
 mod arrivals;
+mod files;
 mod links;
 mod observer;
 mod outbox;

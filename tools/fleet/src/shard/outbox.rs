@@ -3,16 +3,21 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use postern_device::{Delivery, Device, Error, Outgoing, State};
-use postern_history::Event;
+use postern_device::{Delivery, Device, Draft, Error, Outgoing, State};
+use postern_history::{Event, FILES_LANE};
 use postern_wire::limits::PAYLOAD_BYTES_MAX;
 use postern_wire::{BootTime, BundleId, IdMap};
+use postern_workload::Lane;
 
 use super::World;
+use super::files::{self, UnansweredFiles};
 use super::observer::Observer;
 use crate::clock::{self, Micros};
 use crate::payload;
 use crate::recorder::Hex;
+
+/// Of a bundle that has a file.
+const CAPTION_BYTES: u32 = 64;
 
 /// One `send` of the workload.
 #[derive(Clone)]
@@ -22,6 +27,7 @@ pub(super) struct Batch {
     pub bytes: u32,
     pub valid_s: u64,
     pub count: u32,
+    pub lane: Lane,
 }
 
 /// Mirrors what is unanswered in the device's store, and is copied and rolled back with it.
@@ -30,6 +36,7 @@ pub(super) struct Outbox {
     waiting: IdMap<BundleId, Waiting>,
     unanswered: usize,
     bytes: u64,
+    pub files: UnansweredFiles,
 }
 
 #[derive(Clone)]
@@ -57,7 +64,7 @@ pub(super) struct Author<'a> {
 impl Outbox {
     /// Counted by recipient.
     pub(super) fn unanswered(&self) -> usize {
-        self.unanswered
+        self.unanswered + self.files.count()
     }
 
     pub(super) fn bytes(&self) -> u64 {
@@ -76,13 +83,23 @@ impl Outbox {
         let (to, due, valid_for): (Rc<[String]>, _, _) =
             (batch.to.into(), batch.due, Duration::from_secs(batch.valid_s));
         let names = || to.iter().map(String::as_str).collect();
+        let file_bytes =
+            (batch.lane == Lane::Bulk).then(|| std::mem::replace(&mut batch.bytes, CAPTION_BYTES));
         // One byte over the limit is refused just as four gigabytes are.
         let mut bytes = vec![0; (batch.bytes as usize).min(PAYLOAD_BYTES_MAX + 1)];
         for _ in 0..batch.count {
             payload::fill(&mut bytes, due, &mut rand::rng());
             let at = clock::now();
             let outgoing = Outgoing { to: &to, payload: &bytes, valid_for, idempotency_key: None };
-            let sent = author.device.send(BootTime::now(), outgoing);
+            let mut file = None;
+            let sent = file_bytes
+                .map(|bytes| files::make_up(author.device, bytes, due))
+                .transpose()
+                .and_then(|made| {
+                    file = made.as_ref().map(|(it, digest)| (it.id(), *digest));
+                    let files = made.map(|(it, _)| it);
+                    author.device.send(BootTime::now(), Draft { files: files.as_slice(), ..outgoing.into() })
+                });
             let (id, expires_at) = match &sent {
                 Ok(sent) if author.device.knows_time() => (Hex::of(sent.id.0), sent.expires_at.0 * 1_000),
                 // The library's date is only a guess for now, so the bundle is held to what was asked.
@@ -101,7 +118,24 @@ impl Outbox {
                 n,
                 expires_at,
                 digest,
+                lane: None,
             });
+            if let (Ok(sent), Some((file, digest))) = (&sent, file) {
+                self.files.add(sent.id, &to, file);
+                let (id, digest, lane) = (Hex::of(file.0), Hex::of(digest), Some(FILES_LANE));
+                let (id, digest) = (id.as_str(), digest.as_str());
+                world.observer.record(Event::Sent {
+                    at,
+                    due_at: due,
+                    id,
+                    from,
+                    to: names(),
+                    n,
+                    expires_at,
+                    digest,
+                    lane,
+                });
+            }
             let figures = world.observer.phase_of(due);
             figures.sent += 1;
             figures.addressed += to.len() as u64;

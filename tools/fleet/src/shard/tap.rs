@@ -19,6 +19,8 @@ pub(super) struct Tap {
     pub names_key: Option<NamesKey>,
     names: IdMap<DeviceId, Rc<str>>,
     senders: IdMap<GrantId, DeviceId>,
+    /// By a piece's id: its file's.
+    files: IdMap<BundleId, BundleId>,
     /// Handovers that came before their grant did.
     nameless: Vec<Handover>,
 }
@@ -40,15 +42,21 @@ impl Tap {
         link: &Link,
         observer: &mut Observer,
     ) {
+        if let Kind::Directory(directory) = frame {
+            return self.learn(directory, observer);
+        }
         let nameless = (GrantId::default(), None);
         let handed = |parcel: pb::Parcel| match Envelope::parse(parcel.envelope) {
             // The header of an expired bundle has neither its key nor its body.
             Ok(envelope) if envelope.wrapped_key().is_none() && parcel.body.is_empty() => None,
-            Ok(envelope) => Some((envelope.header().grant, Some(envelope.header().bundle()))),
+            Ok(envelope) => {
+                let header = envelope.header();
+                self.files.extend(header.file.map(|file| (header.bundle(), file)));
+                Some((header.grant, Some(header.bundle())))
+            }
             Err(_) => Some(nameless),
         };
         let handovers = match frame {
-            Kind::Directory(directory) => return self.learn(directory, observer),
             Kind::Download(chunk) => {
                 vec![(GrantId::parse(&chunk.grant).unwrap_or_default(), BundleId::parse(&chunk.bundle).ok())]
             }
@@ -58,6 +66,8 @@ impl Tap {
             },
         };
         for (grant, bundle) in handovers {
+            let file = bundle.and_then(|piece| self.files.get(&piece));
+            let (grant, bundle) = file.map_or((grant, bundle), |file| (grant.other_lane(), Some(*file)));
             self.record(Handover { at, device: device.clone(), link: link.clone(), grant, bundle }, observer);
         }
     }

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use postern_net::Reactor;
 use postern_wire::pb::{from_device, to_device};
 use postern_wire::{
-    Approach, BootTime, CallTime, DeviceId, IdMap, IdSet, LinkId, Message, Network, Pass, Service, Signable,
-    Time, pb,
+    Approach, BootTime, BundleId, CallTime, DeviceId, GrantId, IdMap, IdSet, LinkId, Message, Network, Pass,
+    Service, Signable, Time, pb,
 };
 
 use super::links::Air;
@@ -29,6 +29,8 @@ pub(super) struct Thief {
     visits: IdMap<LinkId, Visit>,
     custodians: Vec<String>,
     grants: IdSet<Bytes>,
+    /// Those that the device had read of when it was stolen.
+    files: Vec<BundleId>,
     round: u32,
     round_at: BootTime,
 }
@@ -47,7 +49,13 @@ enum Unread {
 }
 
 impl Thief {
-    pub(super) fn new(card: pb::Signed, pass: &[u8], stalling: bool, custodians: Vec<String>) -> Self {
+    pub(super) fn new(
+        card: pb::Signed,
+        pass: &[u8],
+        stalling: bool,
+        custodians: Vec<String>,
+        files: Vec<BundleId>,
+    ) -> Self {
         let (visits, grants, refusals) = Default::default();
         let id = pb::DeviceCard::unverified(&card)
             .and_then(|card| DeviceId::parse(&card.device))
@@ -62,6 +70,7 @@ impl Thief {
             visits,
             custodians,
             grants,
+            files,
             round: 0,
             round_at: BootTime::now(),
         }
@@ -103,6 +112,7 @@ impl Thief {
                 let grants =
                     directory.grants.iter().filter_map(|signed| pb::Grant::decode(&signed.payload[..]).ok());
                 self.grants.extend(grants.map(|grant| grant.grant));
+                self.ask_for_files(air, link);
             }
             to_device::Kind::Verdict(_) | to_device::Kind::Dismissal(_) => visit.spent = true,
             _ => {}
@@ -150,6 +160,22 @@ impl Thief {
         }
     }
 
+    fn ask_for_files(&self, air: &mut Air<'_>, link: LinkId) {
+        for file in &self.files {
+            let lanes =
+                self.grants.iter().filter_map(|it| Some(GrantId::parse(it).ok()?.other_lane().to_bytes()));
+            let want = |lane| pb::WantedFile {
+                lane,
+                file: file.to_bytes(),
+                from: 1,
+                pieces: u32::MAX,
+                ..Default::default()
+            };
+            let files = lanes.map(want).collect();
+            say(air, link, from_device::Kind::Fetch(pb::Fetch { files, ..Default::default() }));
+        }
+    }
+
     fn ask_around(&mut self, air: &mut Air<'_>) {
         let sweep = self.round.is_multiple_of(ROUNDS_PER_SWEEP);
         let request = u64::from(self.round) + 1;
@@ -183,6 +209,7 @@ impl Thief {
                 let hello = pb::Hello::new(Some(self.card.clone()));
                 say(air, link, from_device::Kind::Hello(hello));
                 say(air, link, collect());
+                self.ask_for_files(air, link);
                 self.visits.insert(link, Visit { address, spent: false, unread: None });
             }
         }

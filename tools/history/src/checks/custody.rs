@@ -14,7 +14,10 @@ fn each_edge(edge: &Edge, finding: &mut Finding) {
     let last_asked = edge.recipient.caught_up.last().map_or(end, |caught_up| caught_up.asked_at.min(end));
     for parcel in edge.parcels.iter().filter(|parcel| parcel.is_accepted()) {
         finding.examined += 1;
-        let due = parcel.accepted_at + edge.context.clock_error < end;
+        // Relays no longer have the pieces, or the list, that a restored recipient once signed for.
+        let may_lack_part =
+            edge.is_of_files && edge.recipient.restores.iter().any(|it| parcel.sent.at < it.at);
+        let due = parcel.accepted_at + edge.context.clock_error < end && !may_lack_part;
         if due && !parcel.is_delivered() && edge.is_releasable(parcel, last_asked, end) {
             finding.violation(|| format!("{} was never delivered", edge.describe(parcel)));
         }

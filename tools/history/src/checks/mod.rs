@@ -49,12 +49,16 @@ const CHECKS: [Check; 13] = [
     progress::CHECK,
 ];
 
+/// A file has no place in an order, a verdict or a report, and a part of one may have left when it is stopped.
+const OF_FILES: [Check; 6] =
+    [custody::CHECK, revocation::CHECK, expiry::CHECK, freshness::CHECK, origin::CHECK, progress::CHECK];
+
 pub(crate) fn run(parts: Vec<Records>, names: Names, options: &Options) -> Report {
     let context = Context::new(Records::join(parts), names, options);
     let blank = || CHECKS.map(|check| Finding { check: check.name, unit: check.unit, ..Finding::default() });
-    let mut findings = (context.edges().into_par_iter().with_min_len(EDGES_A_TASK))
+    let mut findings = (context.records.edges().into_par_iter().with_min_len(EDGES_A_TASK))
         .fold(blank, |mut findings, ends| {
-            let edge = Edge::new(&context, ends);
+            let edge = Edge::new(&context, &context.records, ends);
             CHECKS.iter().zip(&mut findings).for_each(|(check, finding)| (check.each_edge)(&edge, finding));
             findings
         })
@@ -62,6 +66,14 @@ pub(crate) fn run(parts: Vec<Records>, names: Names, options: &Options) -> Repor
             findings.iter_mut().zip(others).for_each(|(finding, other)| finding.absorb(other));
             findings
         });
+    for ends in context.files.edges() {
+        let edge = Edge::new(&context, &context.files, ends);
+        let checks = CHECKS
+            .iter()
+            .zip(&mut findings)
+            .filter(|(check, _)| OF_FILES.iter().any(|it| it.name == check.name));
+        checks.for_each(|(check, finding)| (check.each_edge)(&edge, finding));
+    }
     CHECKS.iter().zip(&mut findings).for_each(|(check, finding)| (check.overall)(&context, finding));
     let accepted = context.records.answers.iter().filter(|answer| answer.word == Word::Accepted).count();
     Report { lines: context.records.lines, accepted: accepted as u64, findings: findings.into() }

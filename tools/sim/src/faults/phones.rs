@@ -282,7 +282,8 @@ fn give_to_thief(world: &mut World, lies: bool) -> bool {
     world.kill(host);
     let addresses = world.relays().iter().map(|&relay| world.net.stations[relay].address.clone()).collect();
     let patience = Duration::from_micros(world.dice.spread(700 * MS..8 * SECOND));
-    world.hosts[host].role = Role::Thief(Thief::new(card, addresses, patience, lies));
+    world.hosts[host].role =
+        Role::Thief(Thief::new(card, addresses, patience, lies, world.observer.files.clone()));
     world.start(host);
     let (at, devices) = (unix(world.now()), vec![world.name(host)]);
     world.observer.record(Event::Hostile { at, t: 0.0, devices, mode: "greedy".into() });

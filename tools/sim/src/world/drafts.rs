@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use postern_device::{Device, Error, Outgoing, Sent, ToMission};
+use postern_device::{Attachment, Device, Error, Expiry, Recipients, Sent};
 use postern_history::Event;
 use postern_wire::limits::CHUNK_PLAIN_BYTES;
 use postern_wire::{BootTime, BundleId, Hash, Time};
@@ -10,9 +10,13 @@ use postern_wire::{BootTime, BundleId, Hash, Time};
 use crate::clock::{MS, Micros};
 use crate::trace;
 use crate::world::World;
+use crate::world::files::attach;
 use crate::world::hosts::HostId;
 use crate::world::missions::MISSION;
 use crate::world::observer::MARKER;
+
+/// With less, megabytes take a phone longer than a run lasts.
+const FAST_WINDOW_BYTES: usize = 16 << 10;
 
 #[derive(Clone)]
 pub(crate) struct Draft {
@@ -35,25 +39,17 @@ pub(crate) enum Term {
 }
 
 impl Draft {
-    fn give_to(&self, device: &mut Device, now: BootTime) -> Result<Sent, Error> {
-        let (payload, idempotency_key) = (&self.payload[..], self.key.as_deref());
-        match (&self.audience, self.term) {
-            (Audience::Names(to), Term::For(validity)) => {
-                let valid_for = Duration::from_micros(validity);
-                device.send(now, Outgoing { to, payload, valid_for, idempotency_key })
-            }
-            (Audience::Names(to), Term::Until(end)) => {
-                device.send_until(now, to, payload, end, idempotency_key)
-            }
-            (Audience::Mission, Term::For(validity)) => {
-                let valid_for = Duration::from_micros(validity);
-                device
-                    .send_to_mission(now, ToMission { mission: MISSION, payload, valid_for, idempotency_key })
-            }
-            (Audience::Mission, Term::Until(end)) => {
-                device.send_to_mission_until(now, MISSION, payload, end, idempotency_key)
-            }
-        }
+    fn give_to(&self, device: &mut Device, now: BootTime, files: &[Attachment]) -> Result<Sent, Error> {
+        let to = match &self.audience {
+            Audience::Names(names) => Recipients::Names(names),
+            Audience::Mission => Recipients::Mission(MISSION),
+        };
+        let expiry = match self.term {
+            Term::For(validity) => Expiry::After(Duration::from_micros(validity)),
+            Term::Until(end) => Expiry::At(end),
+        };
+        let plain = postern_device::Draft::new(to, &self.payload, expiry);
+        device.send(now, postern_device::Draft { idempotency_key: self.key.as_deref(), files, ..plain })
     }
 }
 
@@ -80,7 +76,7 @@ impl World {
 
     /// Calls `send`, and records nothing.
     pub(crate) fn try_send(&mut self, host: HostId, draft: &Draft) -> Option<Result<Sent, Error>> {
-        self.try_call(host, draft, |device, now| draft.give_to(device, now))
+        self.try_call(host, draft, |device, now| draft.give_to(device, now, &[]))
     }
 
     /// `None` if the phone does not run, or refuses the draft for a cause that it has.
@@ -107,8 +103,17 @@ impl World {
 
     /// Sends a new bundle, and records it.
     pub(crate) fn queue(&mut self, host: HostId, draft: &Draft) -> Option<Sent> {
-        match self.try_send(host, draft)? {
-            Ok(sent) => {
+        let is_fast = |phone: &HostId| self.net.stations[*phone].receive_window >= FAST_WINDOW_BYTES;
+        let may_be_large = matches!(&draft.audience, Audience::Names(names)
+            if self.phones().iter().filter(|phone| names.contains(&self.name(**phone))).all(is_fast));
+        // A repeat under its key would have to bring the same files.
+        let contents = if draft.key.is_none() { self.files.make_up(may_be_large) } else { Vec::new() };
+        let send = |device: &mut Device, now| {
+            attach(device, &contents, |device, files| draft.give_to(device, now, files))
+        };
+        match self.try_call(host, draft, send)? {
+            Ok((sent, files)) => {
+                self.files.note_sent(sent.id, sent.expires_at, &files, &contents);
                 let line = self.observer.history.len();
                 self.record_sent(host, draft, sent, self.phone_time());
                 if draft.audience == Audience::Mission {
@@ -136,7 +141,7 @@ impl World {
         }
         let (id, digest) = (sent.id.to_string(), Hash::of(&[&draft.payload]).to_string());
         let (n, expires_at) = (sent.number, sent.expires_at.0 * MS);
-        self.observer.record(Event::Sent { at, due_at: at, id, from, to, n, expires_at, digest });
+        self.observer.record(Event::Sent { lane: None, at, due_at: at, id, from, to, n, expires_at, digest });
         match draft.term {
             Term::For(validity) => self.note_date(host, sent.id, sent.expires_at, validity),
             Term::Until(end) if end == sent.expires_at => {}

@@ -5,6 +5,7 @@ mod consensus;
 mod dates;
 mod dispatch;
 pub(crate) mod drafts;
+mod files;
 pub(crate) mod hosts;
 mod metering;
 mod missions;
@@ -31,6 +32,7 @@ use crate::trace;
 use crate::world::cancelling::Cancellations;
 use crate::world::consensus::Consensus;
 use crate::world::dates::Undated;
+use crate::world::files::Files;
 use crate::world::hosts::{Host, HostId, Role};
 use crate::world::missions::Mission;
 use crate::world::mix::Mix;
@@ -60,15 +62,18 @@ pub(crate) struct World {
     pub(crate) observer: Observer,
     pub(crate) undated: Undated,
     pub(crate) cancellations: Cancellations,
+    files: Files,
     agenda: Agenda<Task>,
     steps: u64,
 }
 
 impl World {
-    pub(crate) fn new(seed: u64, faults: &[Fault]) -> Self {
+    pub(crate) fn new(seed: u64, faults: &[Fault], may_have_files: bool) -> Self {
         let mut dice = Dice::new(seed);
+        let files = Files::draw(seed, may_have_files);
         Self {
-            mix: Mix::draw(&mut dice, faults),
+            mix: Mix { has_tiny_stores: !files.may_be_large(), ..Mix::draw(&mut dice, faults) },
+            files,
             net: Internet::new(Paths::new(&mut dice), frame_budget(seed), Dice::new(!seed)),
             hosts: Vec::new(),
             consensus: Consensus::default(),

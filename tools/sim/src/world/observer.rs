@@ -13,8 +13,8 @@ use postern_store::MemoryDisk;
 use postern_wire::limits::{CALL_AGE_MAX, LEASE_AGE_MAX};
 use postern_wire::pb::{from_device, lease_reply, lease_request, to_device};
 use postern_wire::{
-    Admission, BundleId, Call, DeviceId, DialNonce, Envelope, GrantId, Header, IdMap, IdSet, Lineage, LinkId,
-    Message, Receipt, Service, Unpacker, pb,
+    Admission, BundleId, Call, DeviceId, DialNonce, Envelope, GrantId, Header, IdMap, IdSet, Lane, Lineage,
+    LinkId, Message, Receipt, Service, Unpacker, pb,
 };
 
 use super::orders::Subject;
@@ -53,6 +53,8 @@ pub(crate) struct Observer {
     pub(crate) handed_places: BTreeSet<(GrantId, u64, u64)>,
     /// By edge, run and sequence number: the first bundle that was submitted there.
     lineages: BTreeMap<(GrantId, u64, u64), Option<Lineage>>,
+    /// Each file that has been submitted, as a thief would ask for it.
+    pub(crate) files: Vec<pb::WantedFile>,
     /// Those that any boot of any relay has admitted.
     calls: IdSet<DialNonce>,
     nonces: IdMap<Bytes, Micros>,
@@ -64,6 +66,8 @@ pub(crate) struct Observer {
     unpackers: IdMap<LinkId, Unpacker>,
     /// For each edge, the highest sequence number that its recipient has signed for.
     acknowledged: IdMap<GrantId, u64>,
+    /// By lane and run: the files that a sender has taken back, or a recipient has signed off unread.
+    ended_files: IdSet<(GrantId, u64)>,
     /// The sender and the recipient of each grant that a device has read.
     pub(crate) ends: IdMap<GrantId, [DeviceId; 2]>,
     collects: IdMap<(LinkId, u64), Micros>,
@@ -84,6 +88,11 @@ impl Observer {
     /// The relay's latest checkpoint is from after this.
     pub(crate) fn lease_start(&self, relay: HostId) -> Micros {
         self.lease_starts.get(&relay).copied().unwrap_or(0)
+    }
+
+    /// As its envelopes have it.
+    pub(super) fn expiries_of(&self, bundle: BundleId) -> impl Iterator<Item = postern_wire::Time> {
+        self.tickets.values().filter(move |(it, _)| it.bundle() == bundle).map(|(it, _)| it.expires_at)
     }
 
     pub(crate) fn verdict_asked_at(&self, device: HostId) -> Option<Micros> {
@@ -153,7 +162,7 @@ impl World {
     pub(crate) fn observe_departures(&mut self) {
         for departure in std::mem::take(&mut self.net.departures) {
             let Departure { from, to, service, link, from_dialler, queued_at, ref frame, .. } = departure;
-            let observer = &mut self.observer;
+            let (observer, mut submitted) = (&mut self.observer, Vec::new());
             let step = (observer.fingerprint, self.net.now, from, to, service);
             observer.fingerprint = BuildHasherDefault::<DefaultHasher>::new().hash_one(step);
             match (service, from_dialler) {
@@ -183,13 +192,24 @@ impl World {
                                     .push(format!("rivals: two bundles were submitted at {place:?}"));
                             }
                             observer.tickets.insert((link, ticket), (header, queued_at));
+                            submitted.push(header);
                         }
                     }
                     Some(from_device::Kind::Acknowledge(list)) => {
                         for receipt in list.receipts.iter().filter_map(|bytes| Receipt::parse(bytes).ok()) {
                             let highest = observer.acknowledged.entry(receipt.grant).or_default();
                             *highest = receipt.place.seq.max(*highest);
+                            let ends_file = receipt.lane == Lane::Files && !receipt.skips.is_empty();
+                            observer
+                                .ended_files
+                                .extend(ends_file.then_some((receipt.grant, receipt.place.run)));
                         }
+                    }
+                    Some(from_device::Kind::Cancel(cancel)) if cancel.take_back => {
+                        let lane = GrantId::parse(&cancel.grant)
+                            .ok()
+                            .filter(|it| observer.ends.contains_key(&it.other_lane()));
+                        observer.ended_files.extend(lane.map(|lane| (lane, cancel.run)));
                     }
                     Some(from_device::Kind::Collect(collect)) => {
                         observer.collects.entry((link, collect.request)).or_insert(queued_at);
@@ -199,6 +219,7 @@ impl World {
                 (Service::Device, false) => self.observe_reply(&departure),
                 _ => {}
             }
+            submitted.iter().for_each(|header| self.observe_submitted_piece(header));
             self.meter_departure(&departure);
             trace::enter(self.now(), &self.hosts[from].name);
             tracing::trace!("> {} [{}] {}", self.hosts[to].name, link.0, frames::describe(&departure));
@@ -260,7 +281,11 @@ impl World {
                 format!("{relay} handed {bundle} to {device} with a lease {age} µs old"),
             );
         }
-        if self.cancellations.is_blocked(bundle, &device) {
+        self.observer.handed.insert(bundle);
+        let listed_in = self.files.bundle_of(bundle);
+        if listed_in.is_some() {
+            self.observe_handed_piece(bundle, &device);
+        } else if self.cancellations.is_blocked(bundle, &device) {
             self.fail(
                 "cancellations",
                 format!("{relay} handed {bundle} to {device}, after its sender heard of a block"),
@@ -269,9 +294,9 @@ impl World {
         if !self.is_running(departure.from) {
             trace::count("handover from a paused relay's kernel");
         }
+        let bundle = listed_in.unwrap_or(bundle);
         let from = self.observer.senders.get(&bundle).map(|&sender| self.name(sender)).unwrap_or_default();
         let (at, asked_at, id) = (unix(now), unix(departure.dialled_at), Some(bundle.to_string()));
-        self.observer.handed.insert(bundle);
         self.observer.record(Event::Handed { at, device, from, relay, asked_at, id });
     }
 
@@ -282,7 +307,12 @@ impl World {
         let margin = if is_signed_off { Options::default().expiry_margin } else { Duration::ZERO };
         let may_be_freed = self.observer.handed.contains(&header.bundle())
             || header.expires_at <= true_time(self.now()) + margin
-            || self.may_be_purged(header.grant);
+            || self.may_be_purged(if header.file.is_some() {
+                header.grant.other_lane()
+            } else {
+                header.grant
+            })
+            || self.observer.ended_files.contains(&(header.grant, header.place.run));
         if may_be_freed {
             return;
         }
@@ -310,7 +340,14 @@ impl World {
     }
 
     fn may_be_purged(&self, grant: GrantId) -> bool {
-        let [sender, recipient] = self.observer.ends[&grant];
+        self.is_either_or_edge_revoked(self.observer.ends[&grant])
+    }
+
+    pub(super) fn was_ever_revoked(&self, sender: HostId, recipient: HostId) -> bool {
+        self.is_either_or_edge_revoked([sender, recipient].map(|host| self.observer.device_ids[&host]))
+    }
+
+    fn is_either_or_edge_revoked(&self, [sender, recipient]: [DeviceId; 2]) -> bool {
         let is = |host: HostId, id| self.observer.device_ids[&host] == id;
         self.roster.ever_revoked.iter().any(|subject| match *subject {
             Subject::Device(host) => is(host, sender) || is(host, recipient),

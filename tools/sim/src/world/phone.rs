@@ -125,6 +125,7 @@ impl World {
             }
             (None, Start::Resuming(mut device)) => {
                 device.set_budget(None);
+                device.put_files_off(false);
                 device.set_mode(mode);
                 Ok(*device)
             }
@@ -205,13 +206,15 @@ impl World {
             Event::Bundle(bundle) => {
                 let (id, digest) = (bundle.id.to_string(), Hash::of(&[&bundle.payload]).to_string());
                 let (from, late) = (bundle.from, bundle.late);
-                self.observer.record(Line::Delivered { at, id, device, from, digest, late });
+                self.observer.record(Line::Delivered { at, id, device, from, digest, late, lane: None });
                 confirmed = Some(bundle.number);
+                self.consider_files(host, &bundle.files);
             }
             Event::Skipped(Skipped { number, from, count, reason, ids, at_least }) => {
                 trace::count(reason.code());
                 let ids = ids.iter().map(BundleId::to_string).collect();
                 self.observer.record(Line::Skipped {
+                    lane: None,
                     at,
                     device,
                     from,
@@ -232,6 +235,8 @@ impl World {
                 self.act(host, |device| device.confirm_outcomes(std::slice::from_ref(&delivery)))
                     .transpose()?;
             }
+            Event::File(file) => self.take_file(host, &file)?,
+            Event::FileDelivery(told) => self.take_file_delivery(host, &told)?,
             Event::Delayed(Delay::DiskFull) => trace::count("phone told that its disk is full"),
             Event::Joined => {
                 self.phone(host).into_iter().for_each(|phone| phone.joined = true);

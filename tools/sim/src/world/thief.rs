@@ -41,6 +41,7 @@ pub(crate) struct Thief {
     next_round: BootTime,
     rounds: u64,
     lies: Option<Box<Lies>>,
+    files: Vec<pb::WantedFile>,
 }
 
 impl Thief {
@@ -49,9 +50,22 @@ impl Thief {
         addresses: Vec<String>,
         patience: Duration,
         lies: Option<Lies>,
+        files: Vec<pb::WantedFile>,
     ) -> Self {
         let relays = addresses.into_iter().map(|address| (address, None)).collect();
-        Self { card, relays, patience, next_round: BootTime::default(), rounds: 0, lies: lies.map(Box::new) }
+        Self {
+            card,
+            relays,
+            patience,
+            next_round: BootTime::default(),
+            rounds: 0,
+            lies: lies.map(Box::new),
+            files,
+        }
+    }
+
+    pub(crate) fn want(&mut self, file: &pb::WantedFile) {
+        self.files.extend((!self.files.contains(file)).then(|| file.clone()));
     }
 }
 
@@ -79,7 +93,14 @@ impl Node for Thief {
             let hello = link.is_none().then(|| pb::Hello::new(Some(self.card.clone())));
             let link = *link.get_or_insert_with(|| net.dial(Service::Device, address, None));
             let collect = pb::Collect::new(self.rounds);
-            for kind in hello.map(Kind::Hello).into_iter().chain([Kind::Collect(collect)]) {
+            let fetch = Some(pb::Fetch { request: 1, files: self.files.clone(), afresh: true })
+                .filter(|it| !it.files.is_empty());
+            for kind in hello
+                .map(Kind::Hello)
+                .into_iter()
+                .chain([Kind::Collect(collect)])
+                .chain(fetch.map(Kind::Fetch))
+            {
                 net.send(link, &pb::FromDevice { kind: Some(kind) }.encode_to_vec());
             }
         }

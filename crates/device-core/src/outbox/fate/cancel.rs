@@ -13,9 +13,9 @@ use postern_wire::{BundleId, GrantId};
 use super::asker::{Question, Wording};
 use super::marks::{needs_mark, set_joiners};
 use super::vouching::question;
-use crate::outbox::Sender;
 use crate::outbox::bundles::{copies_of, sent_bundle};
 use crate::outbox::copies::{self, change};
+use crate::outbox::{Sender, files};
 use crate::records::{Basis, CopyId, Joiners, SentBundle, SentCopy, Stage, Subject, TakeBack};
 use crate::{Cancellation, Cancelled, Error, Result, State};
 
@@ -45,6 +45,7 @@ fn may_come(s: &Sender, sent: &SentBundle, copy: &SentCopy) -> bool {
 pub(crate) fn cancel(s: &mut Sender, bundle: BundleId, to: &[String]) -> Result<()> {
     let (copies, sent) = chosen(s, bundle, to)?;
     for (id, copy) in copies {
+        files::cancel(s, &sent, id)?;
         if !s.directory.is_revoked() && !copy.take_back.is_pending() && may_come(s, &sent, &copy) {
             change(s, id, |it| it.take_back = TakeBack::Asked)?;
         }
@@ -77,7 +78,11 @@ pub(crate) fn cancellations(s: &mut Sender, bundle: BundleId, to: &[String]) -> 
         TakeBack::Refused(answer) => answer,
         TakeBack::No => Cancelled::Maybe,
     };
-    Ok(copies.into_iter().map(|(_, copy)| Cancellation { answer: answer(&copy), to: copy.name }).collect())
+    let with_files = |(id, copy): (CopyId, SentCopy)| {
+        let is_pending = s.files.is_cancelling(sent.number, sent.files, id);
+        Cancellation { answer: if is_pending { Cancelled::Pending } else { answer(&copy) }, to: copy.name }
+    };
+    Ok(copies.into_iter().map(with_files).collect())
 }
 
 /// The edge to block it on, and whether no copy of this device can have sent it to another phone of that name.

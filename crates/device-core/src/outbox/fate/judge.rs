@@ -22,7 +22,7 @@ fn word_of(receipt: &Receipt, seq: u64, before: State) -> Word {
         (None, _) | (_, State::Delivered) => Word::Final(State::Delivered),
         (Some(SkipReason::Unopenable), _) => Word::Final(State::Unopenable),
         (_, State::Cancelled | State::NotMember | State::Expired | State::Unopenable) => Word::Final(before),
-        (Some(SkipReason::Unknown), _) => Word::Final(State::Unknown),
+        (Some(SkipReason::Unknown | SkipReason::Declined), _) => Word::Final(State::Unknown),
         (_, State::Withheld | State::RecipientReplaced) => Word::Final(before),
         (Some(SkipReason::Expired), _) => Word::Claimed(State::Expired),
         (Some(SkipReason::NotMember), _) => Word::Claimed(State::NotMember),

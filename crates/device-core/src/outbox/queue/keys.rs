@@ -10,7 +10,7 @@ use postern_wire::{Hash, chunk_count};
 use crate::outbox::bundles::{copies_of, sent_bundle};
 use crate::records::{self, Intent};
 use crate::transaction::Transaction;
-use crate::{Error, Recipients, Result, Sent};
+use crate::{Attachment, Error, Recipients, Result, Sent};
 
 /// A retry may count its validity down to the same deadline.
 const DEADLINE_SLACK: Duration = Duration::from_secs(2);
@@ -25,7 +25,7 @@ pub(super) fn describe(
     tx: &Transaction,
     key: &str,
     to: Recipients,
-    payload: &[u8],
+    (payload, files): (&[u8], &[Attachment]),
     valid_for: Duration,
 ) -> (Vec<Hash>, Intent) {
     let keys = match to {
@@ -33,7 +33,8 @@ pub(super) fn describe(
         Recipients::Mission(name) => vec![format!("mission\0{}\0{key}", name_key(name)), key.to_owned()],
     };
     let salt = Hash::of(&[b"postern/1/intent\0", keys[0].as_bytes()]);
-    let intent = Intent { payload: Hash::of(&[&salt.0, payload]), valid_for };
+    let with_file = |hash: Hash, file: &Attachment| Hash::of(&[&hash.0, &records::encode(&file.listed.info)]);
+    let intent = Intent { payload: files.iter().fold(Hash::of(&[&salt.0, payload]), with_file), valid_for };
     (keys.iter().map(|key| tx.me.blind(key)).collect(), intent)
 }
 

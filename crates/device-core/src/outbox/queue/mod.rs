@@ -10,22 +10,25 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
+pub(crate) use dating::follow_correction;
+use dating::time_left;
 pub(super) use dating::{dated, may_come_unmarked, sign_in_turn};
-pub(crate) use dating::{follow_correction, time_left};
 pub(super) use orders::has_lapsed;
 pub(crate) use orders::{address_orders, missions};
 use postern_names::name_key;
 use postern_seal::PayloadKey;
 use postern_wire::limits::{CHUNK_BYTES, PAYLOAD_BYTES_MAX, RECIPIENTS_MAX, VALIDITY_MAX};
-use postern_wire::{Hash, MissionTag};
+use postern_wire::{FILES_VERSION, Hash, MissionTag};
 pub use tickets::Ticket;
 pub(crate) use tickets::{prepare, queue_prepared};
 
 use super::Sender;
 use super::bundles::save;
+use super::files::staging;
 use super::placing::place_or_wait;
+use crate::files::listing;
 use crate::records::{self, Basis, CopyId, Dates, Intent, Joiners, SentBundle};
-use crate::{Error, Reason, Recipients, Result, Sent};
+use crate::{Attachment, Draft, Error, Expiry, Reason, Recipients, Result, Sent};
 
 /// The records that each recipient's copy takes.
 const COPY_BYTES: usize = 1_024;
@@ -36,27 +39,39 @@ const NEEDS_TICKET: Error = Error::BadInput(
      from that",
 );
 
-/// With [`Basis::Deadline`], the validity is the [time left](time_left).
 pub(crate) fn queue(
     s: &mut Sender,
-    to: Recipients,
-    payload: &[u8],
-    (valid_for, basis): (Duration, Basis),
-    key: Option<&str>,
+    Draft { to, payload, expiry, idempotency_key: key, files }: Draft,
 ) -> Result<Sent> {
+    let (valid_for, basis) = match expiry {
+        Expiry::After(valid_for) => (valid_for, Basis::Validity),
+        Expiry::At(deadline) => (time_left(s.tx, deadline)?, Basis::Deadline),
+    };
     check(s, to, payload, valid_for)?;
-    let (keys, intent) = key.map(|key| keys::describe(s.tx, key, to, payload, valid_for)).unzip();
+    Attachment::check_count(files.len())?;
+    let (keys, intent) = key.map(|key| keys::describe(s.tx, key, to, (payload, files), valid_for)).unzip();
     if let Some((keys, intent)) = keys.as_ref().zip(intent.as_ref()) {
         match keys::find_first(s.tx, keys, intent, to, payload)? {
-            Some(first) => return Ok(first),
+            Some(first) => {
+                return files.iter().try_for_each(|it| staging::discard(s.tx, it.staging)).map(|()| first);
+            }
             None if s.tx.settings.failover => return Err(NEEDS_TICKET),
             None => {}
         }
     }
     let (mission, names) = recipients(s, to)?;
-    let (key, body) = PayloadKey::seal(payload, &mut s.tx.entropy);
+    let lists_files = !files.is_empty() && names.iter().any(|name| may_take_files(s, name));
+    let (key, body) = match lists_files {
+        true => listing::seal(payload, files.iter().map(|it| &it.listed), &mut s.tx.entropy)?,
+        false => PayloadKey::seal(payload, &mut s.tx.entropy),
+    };
     let dates = dating::date(s.tx, valid_for, basis)?;
-    let sent = store(s, (&key, &body), dates, (mission, names.len()), keys.zip(intent))?;
+    let mut sent = store(s, (&key, &body), dates, (mission, names.len()), keys.zip(intent))?;
+    if !files.is_empty() {
+        (sent.files, sent.lists_files) = (files.len() as u16, lists_files);
+        staging::give_to(s.tx, sent.id(), files)?;
+        save(s.tx, &sent)?;
+    }
     if mission.is_some() {
         s.lines.await_directory(s.tx, &sent)?;
     }
@@ -64,6 +79,14 @@ pub(crate) fn queue(
         place_or_wait(s, &sent, CopyId { bundle: sent.id(), index }, &name)?;
     }
     Ok(sent.summary())
+}
+
+/// Only a device that has joined is known not to.
+fn may_take_files(s: &Sender, name: &str) -> bool {
+    s.live_grant_to(name).is_none_or(|grant| {
+        s.directory.peer(s.directory.edge(grant).recipient).keys.is_none()
+            || s.directory.version_read_on(grant) >= FILES_VERSION
+    })
 }
 
 fn check(s: &Sender, to: Recipients, payload: &[u8], valid_for: Duration) -> Result<()> {
@@ -138,6 +161,8 @@ fn store(
         mission,
         keys: keys.unwrap_or_default(),
         intent,
+        files: 0,
+        lists_files: false,
     };
     s.tx.records.file_under(sent.id(), sent.number)?;
     save(s.tx, &sent)?;

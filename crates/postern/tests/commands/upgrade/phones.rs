@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use postern_cluster::{Role, files_under};
 use postern_device::{Config, Device, SqliteStore, machine_clocks};
-use postern_wire::Entropy;
+use postern_wire::{DEVICE_VERSION, Entropy};
 use serde_json::{Value, json};
 
 use super::site::{Release, Site};
@@ -52,13 +52,34 @@ fn a_sender_learns_which_recipients_have_been_updated_even_those_before_itself()
     site.upgrade_stopped();
     desk.copy("hq", "hq-of-the-last-release");
     desk.collect("early");
-    eventually("its card says so", || reads("early") == Some(5));
+    eventually("its card says so", || reads("early") == Some(DEVICE_VERSION));
 
     // The last release takes that card, and keeps only what it knows of.
     std::fs::remove_dir_all(desk.path("hq")).unwrap();
     desk.copy("hq-of-the-last-release", "hq");
     site.run(Release::Last, "--home hq recv").exits(0);
-    assert_eq!([reads("early"), reads("late")], [Some(5), Some(4)]);
+    assert_eq!([reads("early"), reads("late")], [Some(DEVICE_VERSION), Some(4)]);
+}
+
+#[test]
+#[ignore = "needs the last release"]
+fn a_phone_on_the_last_release_gets_the_text_and_the_sender_hears_that_it_takes_no_files() {
+    let site = Site::found(&["hq", "old", "new"]);
+    let desk = &site.desk;
+    site.upgrade_stopped();
+    desk.collect("new");
+    desk.write("photo", pattern(300_000));
+    let states = |line: &str| {
+        desk.collect("hq");
+        let sent = desk.run(&format!("--json --home hq send {line}")).exits(1).object();
+        column(sent["files"].as_array().unwrap(), "state").join(" ")
+    };
+    assert_eq!(states("--to old --attach photo alone"), "unsupported");
+    eventually("its card says so", || states("--to new old --attach photo both") == "accepted unsupported");
+
+    let events = site.run(Release::Last, "--json --home old recv").exits(0).objects();
+    let texts = Vec::from_iter(events.iter().filter_map(payload));
+    assert!(texts[0] == b"alone" && texts[1].starts_with(b"both\n\n300000 application/octet-stream "));
 }
 
 #[test]

@@ -4,7 +4,7 @@ use postern_store::{Location, Room};
 use postern_wire::limits::{
     EDGE_RECEIPTS_ASSURED, RECEIPT_VALIDITY_MAX, RECIPIENT_RECEIPTS_MAX, VALIDITY_CLOCK_SLACK,
 };
-use postern_wire::{DeviceId, GrantId, Lane, Partition, PublicKey, Receipt, Time};
+use postern_wire::{DeviceId, GrantId, Partition, PublicKey, Receipt, Time};
 
 use super::receipts::{Receipts, run_key};
 use super::{MailWriter, record};
@@ -30,7 +30,7 @@ impl MailWriter<'_> {
         });
         let is_in_quota =
             || self.mail.directory.devices[&edge.terms.recipient].receipts < RECIPIENT_RECEIPTS_MAX;
-        receipt.lane == Lane::Main
+        receipt.lane == edge.lane
             && receipt.expires_at <= Some(now_at_latest + RECEIPT_VALIDITY_MAX + VALIDITY_CLOCK_SLACK)
             && (is_assured || frees() && is_in_quota())
             && (self.store.room() == Room::Plenty || frees())
@@ -44,10 +44,11 @@ impl MailWriter<'_> {
 
     /// The key that has to vouch for a peer's receipt, if that is news and its partition `is_own`.
     pub(crate) fn signer_of(
-        &self,
+        &mut self,
         receipt: &Receipt,
         is_own: impl FnOnce(Partition) -> bool,
     ) -> Result<PublicKey, Unkept> {
+        self.open_lane(receipt.grant);
         let directory = &self.mail.directory;
         let edge = directory.edge(receipt.grant).ok_or(Unkept::UnknownGrant)?;
         if !is_own(edge.partition) || edge.queue.as_ref().is_some_and(|it| it.is_acknowledged(&receipt.place))

@@ -6,7 +6,7 @@ use std::ops::Index;
 use postern_gate::{Acquaintance, Missions, Terms};
 use postern_store::Store;
 use postern_wire::{
-    DeviceId, GrantId, IdMap, IdSet, KeyRing, Partition, PublicKey, Signable, Time, WireError, pb,
+    DeviceId, GrantId, IdMap, IdSet, KeyRing, Lane, Partition, PublicKey, Signable, Time, WireError, pb,
 };
 
 use super::queue::Queue;
@@ -26,7 +26,10 @@ pub(crate) enum Paper {
     Grant(GrantId),
 }
 
+/// One lane of a grant. That for files is made when it is first used, with the same terms, so the gate treats both alike.
+/// It is on its partition's shelf, and in no device's lists: no verdict, comparison of a mailbox or wake waits for it.
 pub(crate) struct Edge {
+    pub(crate) lane: Lane,
     pub(crate) terms: Terms,
     pub(crate) missions: Missions,
     /// See [`pb::Grant::earlier_phones`]. Few edges have one.
@@ -160,7 +163,9 @@ impl Directory {
         work::count(1);
         match paper {
             Paper::Card(device) => self.card(device).map(|card| card.number),
-            Paper::Grant(grant) => self.edge(grant).map(|edge| edge.number),
+            Paper::Grant(grant) => {
+                self.edge(grant).filter(|it| it.lane == Lane::Main).map(|edge| edge.number)
+            }
         }
     }
 
@@ -287,6 +292,7 @@ impl Directory {
                 let pb::Grant { number, sender_partition, recipient_partition: partition, .. } = grant;
                 let (missions, record) = (Missions::of(&grant), record(store));
                 let edge = Edge {
+                    lane: Lane::Main,
                     terms,
                     missions,
                     earlier_phones,
@@ -302,7 +308,25 @@ impl Directory {
                 self.shelves.entry(partition).or_default().edges.push(terms.grant);
             }
         }
+        if let Some(old) = self.edges.remove(&terms.grant.other_lane()) {
+            let new = Edge { queue: old.queue, ..self.edges[&terms.grant].lane_for_files() };
+            self.edges.insert(new.id(), new);
+        }
         Ok(Some(terms))
+    }
+
+    /// Does nothing unless this is the id of a known grant's lane for files, and new.
+    pub(super) fn open_lane(&mut self, id: GrantId) {
+        if !self.edges.contains_key(&id)
+            && let Some(main) = self.edges.get(&id.other_lane()).filter(|it| it.lane == Lane::Main)
+        {
+            self.shelves.entry(main.partition).or_default().edges.push(id);
+            self.edges.insert(id, main.lane_for_files());
+        }
+    }
+
+    pub(crate) fn is_for_files(&self, id: GrantId) -> bool {
+        self.edge(id).is_some_and(|edge| edge.lane == Lane::Files)
     }
 
     /// Like [`Self::add_grant`].
@@ -449,12 +473,24 @@ fn keep_signed<T: Signable>(
 }
 
 impl Edge {
+    pub(crate) fn id(&self) -> GrantId {
+        match self.lane {
+            Lane::Main => self.terms.grant,
+            Lane::Files => self.terms.grant.other_lane(),
+        }
+    }
+
+    fn lane_for_files(&self) -> Self {
+        let (missions, record) = (self.missions.clone(), SignedRecord::unsaved(&self.record.signed()));
+        Self { lane: Lane::Files, missions, record, earlier_phones: None, queue: None, ..*self }
+    }
+
     /// An edge that has `ended` says so even with no queue: a peer that is cut off from the authority would
     /// send its bundles again after every summary.
     pub(crate) fn summary(&self, ended: bool, listed: usize, is_whole: bool) -> Option<pb::EdgeSummary> {
         let nothing = Queue::default();
         let queue = self.queue.as_deref().or(ended.then_some(&nothing))?;
-        Some(pb::EdgeSummary { ended, ..queue.summary(self.terms.grant, listed, is_whole) })
+        Some(pb::EdgeSummary { ended, ..queue.summary(self.id(), listed, is_whole) })
     }
 
     pub(crate) fn other_end(&self, device: DeviceId) -> DeviceId {

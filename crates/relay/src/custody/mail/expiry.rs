@@ -105,6 +105,9 @@ impl Expiry {
     fn expire_some(&mut self, writer: &mut MailWriter, mut scan: Scan, early: Time) -> Option<Scan> {
         let (grant, is_expired) = (scan.grant, |entry: &Entry| entry.expires_by() <= early);
         let seen: Vec<_> = writer.queue_mut(grant)?.iter_from(scan.from).take(ENTRIES_AT_ONCE).collect();
+        if writer.mail.directory.is_for_files(grant) {
+            writer.drop_expired_pieces(grant, &seen, early);
+        }
         let stand_ins = seen.iter().filter(|(_, entry)| is_expired(entry) && entry.outlives_ancestors());
         let removed = writer.unindex(grant, |queue, removed| {
             queue.remove_ancestors(stand_ins.map(|(place, _)| *place), ANCESTORS_AT_ONCE, removed)

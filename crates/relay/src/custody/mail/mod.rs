@@ -7,6 +7,7 @@ mod bodies;
 mod dates;
 mod directory;
 mod expiry;
+mod files;
 mod freeing;
 mod letting_go;
 mod open_edge;
@@ -180,7 +181,9 @@ impl MailWriter<'_> {
         if is_known {
             return Ok(Kept::Known);
         }
-        let changes_run = edge.queue.as_ref().is_none_or(|queue| queue.changes_run(&header.place));
+        let paper = Paper::Grant(edge.terms.grant);
+        let changes_run =
+            header.file.is_none() && edge.queue.as_ref().is_none_or(|queue| queue.changes_run(&header.place));
 
         let has_one_chunk = chunk_count(header.body_bytes) == 1;
         let (form, body, inline) = if envelope.wrapped_key().is_none() {
@@ -204,7 +207,7 @@ impl MailWriter<'_> {
             }
         };
         // Recovery drops an envelope whose grant it does not find.
-        self.mail.directory.save(self.store, Paper::Grant(header.grant));
+        self.mail.directory.save(self.store, paper);
         let at = record::append_envelope(
             self.store,
             form,

@@ -1,7 +1,7 @@
 //! One edge, looked up once, with all that must change when its queue does.
 
 use postern_store::{Location, Store};
-use postern_wire::{DeviceId, GrantId, IdMap, Partition, Place, Receipt, Time};
+use postern_wire::{DeviceId, GrantId, IdMap, Lane, Partition, Place, Receipt, Time};
 use smallvec::SmallVec;
 
 use super::directory::{Device, Directory, Shelf};
@@ -19,6 +19,7 @@ pub(super) struct OpenEdge<'a> {
 
 impl MailWriter<'_> {
     pub(super) fn open_edge(&mut self, grant: GrantId) -> Option<OpenEdge<'_>> {
+        self.open_lane(grant);
         let Mail { directory: Directory { edges, devices, shelves, .. }, bodies, usage, .. } = self.mail;
         Some(OpenEdge { edge: edges.get_mut(&grant)?, devices, shelves, store: self.store, bodies, usage })
     }
@@ -36,6 +37,7 @@ impl OpenEdge<'_> {
         if queue.is_acknowledged(&receipt.place) {
             return None;
         }
+        queue.receipts.are_for_files = self.edge.lane == Lane::Files;
         let freed = queue.freed_by(receipt.place, receipt.expires_at.is_none());
         // The store frees nothing until all that was written before is durable, so write first.
         let at = write(self.store);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use postern_wire::{GrantId, Receipt};
+use postern_wire::{GrantId, Lane, Receipt};
 
 use super::receipts::{RunKey, run_key};
 use super::{MailWriter, ReadAhead, Reader, record};
@@ -21,6 +21,8 @@ pub(crate) struct Wanted {
     pub(crate) above_serial: Option<u64>,
     /// It is one part of a list that a byte budget reads. Joined with others it would bring all that lies between.
     pub(crate) is_part: bool,
+    /// The run of the one file that it is for, or 0. It is not joined with others either.
+    pub(crate) file: u64,
 }
 
 impl Default for Wanted {
@@ -32,6 +34,7 @@ impl Default for Wanted {
             through_seq: u64::MAX,
             above_serial: None,
             is_part: false,
+            file: 0,
         }
     }
 }
@@ -51,13 +54,18 @@ impl Wanted {
             through_seq: u64::MAX,
             above_serial: serial.checked_sub(1),
             is_part: false,
+            file: if receipt.lane == Lane::Files { place.run } else { 0 },
         }
+    }
+
+    pub(crate) fn of_file(run: u64) -> Self {
+        Self { from: (1, run), through: (1, run), file: run, ..Self::default() }
     }
 }
 
 #[derive(Default)]
 pub(crate) struct ReceiptFeed {
-    edges: BTreeMap<(GrantId, bool), Wanted>,
+    edges: BTreeMap<(GrantId, bool, u64), Wanted>,
     reading: ReadAhead<()>,
     batch: Vec<Bytes>,
 }
@@ -72,7 +80,7 @@ impl ReceiptFeed {
     }
 
     pub(crate) fn want(&mut self, grant: GrantId, more: Wanted) {
-        let wanted = self.edges.entry((grant, more.is_part)).or_insert(more);
+        let wanted = self.edges.entry((grant, more.is_part, more.file)).or_insert(more);
         wanted.from = wanted.from.min(more.from);
         wanted.through = wanted.through.max(more.through);
         wanted.above_seq = wanted.above_seq.min(more.above_seq);
@@ -114,7 +122,7 @@ impl ReceiptFeed {
     fn start_batch(&mut self, writer: &mut MailWriter, reader: Reader, count_max: usize) {
         let mut picked = Vec::new();
         while picked.len() < count_max
-            && let Some((key @ (grant, _), wanted)) = self.edges.pop_first()
+            && let Some((key @ (grant, ..), wanted)) = self.edges.pop_first()
         {
             let Some(queue) = writer.mail.directory.queue(grant) else { continue };
             let later =

@@ -62,6 +62,8 @@ pub(crate) struct Receipts {
     spare_from: u32,
     /// Where the search for those goes on.
     next_spare: Option<RunKey>,
+    /// No later position, reminder or report needs them.
+    pub(super) are_for_files: bool,
 }
 
 /// A peer's summary of one edge, and how far this relay has compared it.
@@ -254,16 +256,14 @@ impl Receipts {
         branched.extend(latecomers);
         let (recent, highest) =
             (self.start_of_last(RECENT_RUNS), self.highest().map(|(top, _)| run_key(&top)));
-        let (newest, mut next) = (self.serial_max, self.next_spare);
+        let (newest, mut next, are_for_files) = (self.serial_max, self.next_spare, self.are_for_files);
         if next.is_none() {
             self.spare_from = period + 1;
         }
         let removed = self.remove_some(&mut next, |key, held| {
-            held.spare_from <= period
-                && key < recent
-                && Some(key) != highest
-                && held.serial < newest
-                && !branched.contains(&key)
+            let is_spare =
+                key < recent && Some(key) != highest && held.serial < newest && !branched.contains(&key);
+            held.spare_from <= period && (is_spare || are_for_files)
         });
         self.next_spare = next;
         removed

@@ -97,6 +97,7 @@ impl MailWriter<'_> {
     ) -> Vec<(DeviceId, Partition)> {
         found.end_stretch();
         found.superseded.into_iter().for_each(|at| self.store.free(at));
+        found.stretches.keys().for_each(|id| self.open_lane(*id));
         for ((key, index), at) in found.chunks {
             if !self.mail.bodies.recover(now, key, index, at) {
                 self.store.free(at);

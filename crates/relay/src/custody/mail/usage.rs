@@ -157,7 +157,7 @@ impl Usage {
             };
             self.seen += 1;
             if let Some(queue) = edge.queue.as_deref().filter(|queue| queue.bundles > 0) {
-                self.queues.note(edge.terms.grant, queue.bytes);
+                self.queues.note(edge.id(), queue.bytes);
                 self.lapsing.note(edge.terms.grant, urgency_of_renewal(directory, edge.terms.grant, now));
                 self.envelopes.rank(edge.terms.sender);
                 bodies.accounts.rank(edge.terms.sender);
@@ -205,7 +205,7 @@ impl Mail {
         let holding = |grant: GrantId| {
             let queue = self.directory.queue(grant)?;
             Some(pb::Holding {
-                id: grant.to_bytes(),
+                id: self.directory[grant].terms.grant.to_bytes(),
                 bytes: queue.bytes,
                 bundles: queue.bundles,
                 loose_bytes: 0,

@@ -21,8 +21,8 @@ impl Phone {
             Action::Join | Action::Learn { .. } => {}
             Action::Online => self.go_online(due, world),
             Action::Offline { abrupt } => self.go_offline(abrupt, world)?,
-            Action::Send { to, bytes, valid_s, count } => {
-                self.send(Batch { due, to, bytes, valid_s, count }, world)?
+            Action::Send { to, bytes, valid_s, count, lane } => {
+                self.send(Batch { due, to, bytes, valid_s, count, lane }, world)?
             }
             Action::Hostile(mode) => {
                 self.hostile = Some(mode);
@@ -107,7 +107,8 @@ impl Phone {
     fn arm_thief(&mut self) {
         if let (Some(_), Some(mode), Some(card)) = (&self.session, self.hostile, &self.card) {
             let stalling = mode == HostileMode::Stall && !self.revocation_committed;
-            self.thief = Some(Thief::new(card.clone(), &self.pass, stalling, self.custodians.clone()));
+            let files = self.coming_files.iter().copied().collect();
+            self.thief = Some(Thief::new(card.clone(), &self.pass, stalling, self.custodians.clone(), files));
         }
     }
 
@@ -147,7 +148,9 @@ impl Phone {
 
     fn open(&mut self) -> Result<()> {
         let (store, machine) = (self.machine.storage.open()?, &self.machine);
-        self.device = Some(Device::open(store, machine.config, Entropy::from_os(), machine.clocks())?);
+        let device =
+            self.device.insert(Device::open(store, machine.config, Entropy::from_os(), machine.clocks())?);
+        self.coming_files = device.files()?.iter().map(|file| file.id).collect();
         self.queued_since_start = 0;
         Ok(())
     }

@@ -101,6 +101,7 @@ impl Phone {
                         reason,
                         ids,
                         at_least: skipped.at_least,
+                        lane: None,
                     });
                 }
                 Told::CaughtUp => {
@@ -126,6 +127,8 @@ impl Phone {
                 Told::Delivery(delivery) => deliveries.push(delivery),
                 Told::Joined => self.card = self.device.as_ref().and_then(|device| device.card().cloned()),
                 Told::JoinRefused { detail } => bail!("its invite was refused: {detail}"),
+                Told::File(file) => self.take_file(&file, at, world)?,
+                Told::FileDelivery(told) => self.take_file_delivery(&told, world)?,
                 Told::Held { .. } | Told::Revoked => {}
             }
         }
@@ -143,7 +146,8 @@ impl Phone {
         let (id, digest) = (Hex::of(bundle.id.0), Hex::of(payload::digest(&bundle.payload)));
         let (id, digest) = (id.as_str(), digest.as_str());
         let (device, from, late) = (&*self.name, bundle.from.as_str(), bundle.late);
-        world.observer.record(Event::Delivered { at, id, device, from, digest, late });
+        world.observer.record(Event::Delivered { at, id, device, from, digest, late, lane: None });
+        self.coming_files.extend(bundle.files.iter().map(|file| file.id));
         world.observer.phase_of(at).delivered += 1;
         let Some(session) = &mut self.session else { return };
         session.bundles += 1;

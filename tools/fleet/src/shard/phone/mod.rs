@@ -1,6 +1,7 @@
 //! One device: the real library, with an application that records all that it is told.
 
 mod actions;
+mod files;
 mod inbox;
 mod storage;
 
@@ -15,7 +16,7 @@ use postern_device::{Clocks, Config, Device, Mode, State};
 use postern_net::{Event, Identity};
 use postern_seal::NamesKey;
 use postern_wire::pb::to_device::Kind;
-use postern_wire::{BootId, BootTime, Entropy, LinkId, Message, Node, Time, pb};
+use postern_wire::{BootId, BootTime, BundleId, Entropy, IdSet, LinkId, Message, Node, Time, pb};
 use postern_workload::HostileMode;
 
 use self::inbox::Session;
@@ -34,6 +35,8 @@ pub(super) struct Phone {
     machine: Machine,
     radio: Radio,
     pub outbox: Outbox,
+    /// Those that it has read of, and that relays do not hold back.
+    coming_files: IdSet<BundleId>,
     queued: u64,
     restart_after: Option<NonZeroU32>,
     queued_since_start: u32,
@@ -99,6 +102,7 @@ impl Phone {
             device: Some(device),
             machine,
             outbox: Outbox::default(),
+            coming_files: IdSet::default(),
             queued: 0,
             restart_after,
             queued_since_start: 0,
@@ -170,7 +174,9 @@ impl Phone {
             Goal::Idle | Goal::Abandon => true,
             Goal::Answered => self.is_answered(),
             Goal::CaughtUp => {
-                session.is_caught_up() && !self.device.as_ref().is_some_and(|it| it.awaits_custodians())
+                session.is_caught_up()
+                    && self.coming_files.is_empty()
+                    && !self.device.as_ref().is_some_and(|it| it.awaits_custodians())
             }
         }
     }

@@ -1,0 +1,79 @@
+//! A device's calls for files. The platform gives and takes their bytes a piece at a time.
+
+use bytes::Bytes;
+use postern_wire::BundleId;
+
+use super::Device;
+use crate::inbox::ReceivedFiles;
+use crate::outbox::files::{self, staging};
+use crate::parts::Parts;
+use crate::{Event, FileDelivery, FileSealer, IncomingFile, Result, SealedPiece, Staging};
+
+impl Device {
+    /// Seal each piece with it, [store](Self::store_pieces) them in their order, and give its
+    /// [attachment](FileSealer::finish) to a [`Draft`](crate::Draft).
+    pub fn begin_file(&mut self, name: &str, media_type: &str) -> Result<FileSealer> {
+        FileSealer::new(name, media_type, &mut self.parts.tx.entropy)
+    }
+
+    /// All or none, in one transaction.
+    pub fn store_pieces(&mut self, pieces: &[SealedPiece]) -> Result<()> {
+        self.change(|Parts { tx, .. }| pieces.iter().try_for_each(|piece| staging::store_piece(tx, piece)))
+    }
+
+    /// Erases a file that is not to be sent after all. It does nothing once a bundle lists the file.
+    pub fn discard_file(&mut self, staging: Staging) -> Result<()> {
+        self.change(|Parts { tx, .. }| staging::discard(tx, staging))
+    }
+
+    /// The state of a sent bundle's files, by file and then by recipient.
+    pub fn file_deliveries(&mut self, id: BundleId) -> Result<Vec<FileDelivery>> {
+        files::deliveries(&mut self.parts.tx, id)
+    }
+
+    /// The sent files that have not ended, or whose ends are not confirmed, oldest first.
+    pub fn sent_files(&mut self) -> Result<Vec<FileDelivery>> {
+        files::unfinished(&mut self.parts.tx)
+    }
+
+    /// Stops the ends with these [numbers](FileDelivery::outcome) from coming again.
+    pub fn confirm_file_outcomes(&mut self, numbers: &[u64]) -> Result<()> {
+        self.change(|Parts { tx, .. }| {
+            numbers.iter().try_for_each(|number| files::confirm_outcome(tx, *number))
+        })
+    }
+
+    /// All that received bundles have listed and that are not removed, oldest first.
+    pub fn files(&mut self) -> Result<Vec<IncomingFile>> {
+        ReceivedFiles::all(&mut self.parts.tx)
+    }
+
+    /// While they are put off, files wait at the relays and bundles come as ever. They are not at each start.
+    pub fn put_files_off(&mut self, is_put_off: bool) {
+        self.parts.inbox.files.is_put_off = is_put_off;
+    }
+
+    /// A piece of a delivered file, from 0. `None` past the last.
+    pub fn read_piece(&mut self, number: u64, index: u32) -> Result<Option<Bytes>> {
+        ReceivedFiles::read(&mut self.parts.tx, number, index)
+    }
+
+    /// Erases a received file. One that is still coming is declined, and its sender is told so.
+    pub fn remove_file(&mut self, number: u64) -> Result<()> {
+        self.change(|Parts { tx, inbox, .. }| inbox.remove_file(tx, number))
+    }
+
+    pub(super) fn next_end_of_file(&mut self) -> Result<Option<Event>> {
+        let Parts { tx, inbox, outbox, .. } = &mut self.parts;
+        if self.shows_inbox
+            && let Some(file) = inbox.files.next_end(tx)?
+        {
+            return Ok(Some(Event::File(file)));
+        }
+        Ok(outbox.files.next_outcome(tx)?.map(Event::FileDelivery))
+    }
+
+    fn change<T>(&mut self, work: impl FnOnce(&mut Parts) -> Result<T>) -> Result<T> {
+        self.parts.transact(self.parts.tx.now, work)
+    }
+}

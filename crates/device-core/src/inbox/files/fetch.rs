@@ -1,0 +1,323 @@
+//! Fetches files on one link: asks for them, opens their pieces, and signs for what is stored.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use postern_wire::limits::{CHUNK_PLAIN_BYTES, FETCHED_FILES_MAX, FILES_MAX, PIECE_BYTES};
+use postern_wire::pb::from_device::Kind;
+use postern_wire::{BootTime, BundleId, GrantId, Header, chunk_count, pb};
+
+use crate::directory::Directory;
+use crate::inbox::download::Progress;
+use crate::inbox::open::Opened;
+use crate::inbox::{Inbox, Parcel};
+use crate::records::{self, ReceivedFile};
+use crate::timing::{backoff, earliest};
+use crate::transaction::Transaction;
+use crate::uplink::Uplink;
+use crate::{Event, FileState, IncomingFile, Result};
+
+/// What files leave of the disk, for bundles.
+const SPARE_BYTES: u64 = 8 << 20;
+const LOOK_AGAIN: Duration = Duration::from_secs(2);
+const SIGN_AGAIN_MAX: Duration = Duration::from_secs(300);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
+/// On a byte budget, so much credit goes with each file that is asked for, and with each receipt that is repeated.
+const CREDIT_BYTES_EACH: u64 = 2 << 10;
+const RECEIPTS_IN_FRAME_MAX: usize = 1_024;
+
+#[derive(Default)]
+pub(crate) struct Fetcher {
+    request: u32,
+    /// Files have been asked for since the last answer.
+    is_expecting: bool,
+    /// The last request had to leave some out.
+    has_more: bool,
+    /// The numbers of the files that the relay has been asked for, by lane and id.
+    asked: BTreeMap<(GrantId, BundleId), u64>,
+    /// Of the last file that has been looked at, and when to look at those that had to wait.
+    looked_through: u64,
+    look_at: Option<BootTime>,
+    ask_afresh_at: Option<BootTime>,
+    /// By lane: the piece whose chunks are coming.
+    downloading: BTreeMap<GrantId, Parcel>,
+    progress_at: BootTime,
+    /// By file: how many pieces this link has signed for.
+    signed: BTreeMap<u64, u32>,
+    /// The files whose last receipts it has sent, and those of them that an earlier link had sent too.
+    signed_off: BTreeSet<u64>,
+    repeated: Vec<u64>,
+    /// The relay has dropped some, so many times.
+    refusals: u32,
+    pub sign_again_at: Option<BootTime>,
+}
+
+fn count_for(uplink: &Uplink, credit: Option<u64>) -> usize {
+    let count = |bytes: u64| (bytes / CREDIT_BYTES_EACH).clamp(1, FETCHED_FILES_MAX as u64) as usize;
+    if uplink.has_budget() { credit.map_or(0, count) } else { usize::MAX }
+}
+
+impl Fetcher {
+    /// `credit` is what the relay may still send, if any. Only a link that collects learns whether a repeat is kept.
+    pub(crate) fn send_receipts(
+        &mut self,
+        tx: &mut Transaction,
+        inbox: &mut Inbox,
+        uplink: &mut Uplink,
+        credit: Option<u64>,
+        is_collecting: bool,
+    ) -> Result<()> {
+        if self.sign_again_at.take_if(|at| *at <= tx.now).is_some() {
+            (self.signed, self.signed_off) = Default::default();
+        }
+        let (stored, mut due) = (&mut inbox.files.stored, Vec::new());
+        let repeats_max = if is_collecting { count_for(uplink, credit) } else { 0 };
+        for receipt in stored.receipts.values_mut() {
+            if receipt.was_sent && self.repeated.len() >= repeats_max
+                || !self.signed_off.insert(receipt.number)
+            {
+                continue;
+            }
+            due.push(receipt.signed.clone());
+            if std::mem::replace(&mut receipt.was_sent, true) {
+                self.repeated.push(receipt.number);
+            } else {
+                tx.records.put(&records::file_receipts().number(receipt.number), receipt)?;
+            }
+        }
+        self.signed.retain(|number, _| stored.coming.contains_key(number));
+        // The last piece is signed for once the hash is checked. A standby must find them all.
+        let is_begun = |file: &ReceivedFile| {
+            (1..file.shown.info.pieces()).contains(&file.pieces)
+                && self.asked.contains_key(&(file.lane, file.shown.id))
+        };
+        for (number, file) in stored.coming.iter().filter(|(_, file)| is_begun(file) && !tx.settings.failover)
+        {
+            if self.signed.insert(*number, file.pieces) != Some(file.pieces) {
+                due.push(file.sign(tx, file.pieces, None));
+            }
+        }
+        for receipts in due.chunks(RECEIPTS_IN_FRAME_MAX) {
+            uplink.send(Kind::Acknowledge(pb::Acknowledgement::untagged(receipts.into())));
+        }
+        Ok(())
+    }
+
+    /// For a link that collects. Returns when to be called again.
+    pub(crate) fn ask(
+        &mut self,
+        tx: &mut Transaction,
+        inbox: &mut Inbox,
+        uplink: &mut Uplink,
+        credit: Option<u64>,
+    ) -> Result<Option<BootTime>> {
+        let count_max = count_for(uplink, credit);
+        if count_max == 0 {
+            return Ok(None);
+        }
+        let (files, now, before) = (&inbox.files, tx.now, self.asked.len());
+        self.asked.retain(|_, number| files.lacks_pieces(*number));
+        let afresh = files.is_put_off && !self.asked.is_empty()
+            || self.ask_afresh_at.take_if(|at| *at <= now).is_some();
+        if afresh {
+            self.asked.clear();
+        }
+        if afresh
+            || self.has_more && !self.is_expecting
+            || self.look_at.take_if(|at| *at <= now || self.asked.len() < before).is_some()
+        {
+            self.looked_through = 0;
+        }
+        let wanted = if files.is_put_off { Vec::new() } else { self.pick(tx, inbox, count_max)? };
+        if afresh || !wanted.is_empty() || self.request == 0 && !self.repeated.is_empty() {
+            self.request += 1;
+            self.is_expecting |= !wanted.is_empty();
+            uplink.send(Kind::Fetch(pb::Fetch { request: self.request, files: wanted, afresh }));
+        }
+        Ok(earliest(self.look_at, self.ask_afresh_at))
+    }
+
+    /// Those that have not been asked for, as far as the disk has room for all of them. No sender takes every place.
+    fn pick(
+        &mut self,
+        tx: &mut Transaction,
+        Inbox { files, .. }: &mut Inbox,
+        count_max: usize,
+    ) -> Result<Vec<pb::WantedFile>> {
+        let from = std::mem::replace(&mut self.looked_through, tx.counters.files) + 1;
+        let mut new = Vec::from_iter(files.stored.coming.range(from..).map(|(number, _)| *number));
+        self.has_more &= from > 1;
+        if new.is_empty() {
+            return Ok(Vec::new());
+        } else if new.len() > count_max {
+            // Or files that their sender does not finish would use up every budget.
+            let start = tx.entropy.below(new.len() as u64) as usize;
+            new.rotate_left(start);
+        }
+        let rest = |file: &ReceivedFile| file.shown.info.bytes - file.shown.received_bytes;
+        let promised: u64 = self.asked.values().map(|number| rest(&files.stored.coming[number])).sum();
+        let (mut room, mut wanted) =
+            (tx.records.0.room()?.saturating_sub(promised + SPARE_BYTES), Vec::new());
+        for number in new {
+            let file @ &ReceivedFile { lane, mission, shown: IncomingFile { id, .. }, .. } =
+                &files.stored.coming[&number];
+            let Some(from) = files.next_piece(number).filter(|_| !self.asked.contains_key(&(lane, id)))
+            else {
+                continue;
+            };
+            let on_lane = self.asked.range((lane, BundleId([0; _]))..=(lane, BundleId([u8::MAX; _])));
+            let (has_place, fits) =
+                (self.asked.len() < FETCHED_FILES_MAX && on_lane.count() < FILES_MAX, rest(file) <= room);
+            if has_place && fits && wanted.len() >= count_max {
+                self.has_more |= file.shown.state != FileState::Held;
+                continue;
+            } else if has_place && fits {
+                room -= rest(file);
+                self.asked.insert((lane, id), number);
+                let (pieces, mission) =
+                    (file.shown.info.pieces(), mission.map(|it| it.to_bytes()).unwrap_or_default());
+                wanted.push(pb::WantedFile {
+                    lane: lane.to_bytes(),
+                    file: id.to_bytes(),
+                    from,
+                    pieces,
+                    mission,
+                });
+            } else {
+                self.look_at = Some(tx.now + LOOK_AGAIN);
+            }
+            files.restate(tx, number, if fits { FileState::Coming } else { FileState::NoRoom })?;
+        }
+        Ok(wanted)
+    }
+
+    /// Whether the relay may have pieces that have yet to come.
+    pub(crate) fn is_expecting(&self) -> bool {
+        self.is_expecting
+    }
+
+    /// The same, or it has yet to be asked.
+    pub(crate) fn wants_pieces(&self, Inbox { files, .. }: &Inbox) -> bool {
+        let has_new = files.stored.coming.keys().next_back() > Some(&self.looked_through);
+        self.is_expecting || !files.is_put_off && (has_new || self.has_more)
+    }
+
+    /// The number of the file whose next piece this is.
+    fn awaited(&self, inbox: &Inbox, header: &Header) -> Option<u64> {
+        let number = *self.asked.get(&(header.grant, header.file?))?;
+        (inbox.files.next_piece(number).map(u64::from) == Some(header.place.seq)).then_some(number)
+    }
+
+    /// Returns false if the link is of no use, since it has spoiled a piece.
+    pub(crate) fn take_parcel(
+        &mut self,
+        tx: &mut Transaction,
+        directory: &Directory,
+        inbox: &mut Inbox,
+        mut parcel: Parcel,
+    ) -> Result<bool> {
+        let header = *parcel.envelope.header();
+        self.downloading.remove(&header.grant);
+        let Some(number) = self.awaited(inbox, &header) else { return Ok(true) };
+        let Some(sender) = directory.sender_key(header.grant.other_lane()) else { return Ok(false) };
+        let (info, seq) = (&inbox.files.stored.coming[&number].shown.info, header.place.seq as u32);
+        let length = info.bytes_in(seq) - info.bytes_in(seq - 1);
+        let end = match parcel.open(&mut tx.me, &sender) {
+            // The fault may be this relay's, or that of this device's store, so it is fetched once more.
+            Opened::Forged | Opened::WrongBody if !inbox.files.stored.coming[&number].was_spoiled => {
+                return inbox.files.note_spoiled(tx, number).map(|()| false);
+            }
+            Opened::Forged => FileState::Damaged,
+            _ if parcel.envelope.wrapped_key().is_none() && parcel.is_for_leaving => FileState::NotMember,
+            _ if parcel.envelope.wrapped_key().is_none() && parcel.is_cancelled => FileState::Cancelled,
+            _ if parcel.envelope.wrapped_key().is_none() => FileState::Expired,
+            Opened::Payload(content) if content.payload.len() as u64 == length => {
+                inbox.files.take_piece(tx.now, number, seq, (header.bundle(), content.payload));
+                return Ok(true);
+            }
+            Opened::HeaderOnly if chunk_count(header.body_bytes) <= chunk_count(PIECE_BYTES as u32) => {
+                inbox.files.arriving.entry(number).or_default().begun = Some(header.bundle());
+                self.progress_at = tx.now + PROGRESS_INTERVAL;
+                self.downloading.insert(header.grant, parcel);
+                return Ok(true);
+            }
+            _ => FileState::Damaged,
+        };
+        inbox.end_file(tx, number, end).map(|()| true)
+    }
+
+    /// Returns what [`Self::take_parcel`] does.
+    pub(crate) fn take_download(
+        &mut self,
+        tx: &mut Transaction,
+        directory: &Directory,
+        inbox: &mut Inbox,
+        download: &pb::Download,
+    ) -> Result<bool> {
+        let parcel = GrantId::parse(&download.grant).ok().and_then(|lane| self.downloading.get(&lane));
+        let Some(Parcel { envelope, .. }) = parcel else { return Ok(true) };
+        let header = envelope.header();
+        let Some(number) = self.awaited(inbox, header).filter(|_| header.bundle().0[..] == download.bundle)
+        else {
+            return Ok(true);
+        };
+        match inbox.downloads.take_chunk(tx, header, download.index, &download.data)? {
+            Progress::Broken => Ok(false),
+            Progress::Complete(body) => {
+                self.take_parcel(tx, directory, inbox, Parcel::new(envelope.clone(), body, 0))
+            }
+            Progress::Continues if tx.now < self.progress_at => Ok(true),
+            // On a slow link a piece takes minutes.
+            Progress::Continues => {
+                let shown = inbox.files.stored.coming[&number].shown.clone();
+                let of_piece = u64::from(download.index) * CHUNK_PLAIN_BYTES as u64;
+                let received_bytes = shown.info.bytes_in(header.place.seq as u32 - 1) + of_piece;
+                tx.emit(Event::File(IncomingFile {
+                    received_bytes: received_bytes.min(shown.info.bytes),
+                    ..shown
+                }));
+                self.progress_at = tx.now + PROGRESS_INTERVAL;
+                Ok(true)
+            }
+        }
+    }
+
+    pub(crate) fn take_answer(
+        &mut self,
+        tx: &mut Transaction,
+        inbox: &mut Inbox,
+        answer: &pb::Fetched,
+    ) -> Result<()> {
+        for news in &answer.news {
+            let name = GrantId::parse(&news.lane).ok().zip(BundleId::parse(&news.file).ok());
+            let Some(&number) = name.and_then(|name| self.asked.get(&name)) else { continue };
+            let Some(next) = inbox.files.next_piece(number) else { continue };
+            if news.cancelled {
+                inbox.end_file(tx, number, FileState::Cancelled)?;
+            } else if news.not_member {
+                inbox.end_file(tx, number, FileState::NotMember)?;
+            } else if news.signed_through >= next.into() {
+                inbox.end_file(tx, number, FileState::Restored)?;
+            } else {
+                inbox.files.restate(
+                    tx,
+                    number,
+                    if news.is_held { FileState::Held } else { FileState::Coming },
+                )?;
+            }
+        }
+        if answer.sign_again {
+            let pause = backoff(&mut tx.entropy, LOOK_AGAIN, SIGN_AGAIN_MAX, self.refusals);
+            self.sign_again_at.get_or_insert(tx.now + pause);
+            self.refusals += 1;
+            self.repeated.clear();
+        }
+        if answer.ask_again {
+            self.ask_afresh_at = Some(tx.now + LOOK_AGAIN);
+        } else if answer.request == self.request && self.request > 0 {
+            self.is_expecting = false;
+            self.repeated.drain(..).try_for_each(|number| inbox.files.drop_receipt(tx, number))?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,223 @@
+//! The files that received bundles list. A [`Fetcher`] asks for their pieces, and [`pieces`] stores and checks them.
+
+mod fetch;
+mod pieces;
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+pub(crate) use fetch::Fetcher;
+use pieces::Arriving;
+use postern_wire::limits::VALIDITY_MAX;
+use postern_wire::{BundleId, Header, Lane, Lineage, Place, Receipt, Skip, SkipReason, Time};
+
+use super::Inbox;
+use crate::directory::Directory;
+use crate::files::Ends;
+use crate::files::listing::Listed;
+use crate::records::{self, FileReceipt, ReceivedFile, Records};
+use crate::transaction::Transaction;
+use crate::{Error, Event, FileState, IncomingFile, Result};
+
+const NO_SUCH_FILE: Error = Error::BadInput("this device has no whole file with that number");
+
+#[derive(Default)]
+pub(crate) struct ReceivedFiles {
+    stored: StoredFiles,
+    /// What this process has of coming files beyond their records.
+    arriving: BTreeMap<u64, Arriving>,
+    ends: Ends,
+    pub is_put_off: bool,
+}
+
+/// Both by the file's number.
+#[derive(Default)]
+pub(crate) struct StoredFiles {
+    coming: BTreeMap<u64, ReceivedFile>,
+    receipts: BTreeMap<u64, FileReceipt>,
+}
+
+impl StoredFiles {
+    pub(crate) fn read(store: &mut Records) -> Result<Self> {
+        let receipts = store.all(&records::file_receipts())?.into_iter().map(|it| (it.number, it)).collect();
+        let numbers = store.all(&records::coming_files())?.into_iter();
+        let coming =
+            numbers.map(|number| Ok((number, store.get(&records::received_files().number(number))?)));
+        Ok(Self { coming: coming.collect::<Result<_>>()?, receipts })
+    }
+}
+
+impl ReceivedFile {
+    fn save(&self, tx: &mut Transaction) -> Result<()> {
+        tx.records.put(&records::received_files().number(self.shown.number), self)
+    }
+
+    /// It has no serial, since no reminder is made of it. It lasts, so that a sender who comes late can read it.
+    fn sign(&self, tx: &Transaction, through: u32, skip: Option<SkipReason>) -> Bytes {
+        let piece = if through == self.shown.info.pieces() { self.shown.id } else { self.last_piece };
+        let receipt = Receipt {
+            grant: self.lane,
+            place: Place::of_piece(self.shown.id, through),
+            serial: 0,
+            expires_at: Some(self.expires_at.max(tx.clock.passed(tx.now) + VALIDITY_MAX)),
+            lineage: Some(Lineage::default().then(piece)),
+            lane: Lane::Files,
+            skips: Vec::from_iter(skip.map(|reason| Skip { from: 1, to: through.into(), reason })),
+        };
+        receipt.sign(tx.me.network, &tx.me.signing)
+    }
+}
+
+impl ReceivedFiles {
+    pub(crate) fn reload(&mut self, stored: StoredFiles) {
+        let pieces = |files: &StoredFiles, number: &u64| files.coming.get(number).map(|it| it.pieces);
+        self.arriving.retain(|number, _| pieces(&stored, number) == pieces(&self.stored, number));
+        self.stored = stored;
+    }
+
+    /// For a bundle that is being delivered.
+    pub(super) fn expect(
+        &mut self,
+        tx: &mut Transaction,
+        directory: &Directory,
+        header: &Header,
+        files: Vec<Listed>,
+    ) -> Result<Vec<IncomingFile>> {
+        let Header { grant, mission, expires_at, .. } = *header;
+        let expect = |(index, Listed { id, info })| {
+            tx.counters.files += 1;
+            let (number, bundle) = (tx.counters.files, header.bundle());
+            let (from, state) =
+                (directory.sender_of(grant).unwrap_or_default().to_owned(), FileState::Coming);
+            let shown = IncomingFile { number, id, bundle, index, from, info, received_bytes: 0, state };
+            let (lane, last_piece) = (grant.other_lane(), BundleId::default());
+            let file = ReceivedFile {
+                shown,
+                lane,
+                mission,
+                expires_at,
+                pieces: 0,
+                last_piece,
+                was_spoiled: false,
+                end: 0,
+            };
+            file.save(tx)?;
+            tx.records.put(&records::coming_files().number(number), &number)?;
+            Ok(self.stored.coming.entry(number).or_insert(file).shown.clone())
+        };
+        (0..).zip(files).map(expect).collect()
+    }
+
+    /// For a state that is no end.
+    fn restate(&mut self, tx: &mut Transaction, number: u64, state: FileState) -> Result<()> {
+        let Some(file) = self.stored.coming.get_mut(&number).filter(|it| it.shown.state != state) else {
+            return Ok(());
+        };
+        file.shown.state = state;
+        tx.emit(Event::File(file.shown.clone()));
+        file.save(tx)
+    }
+
+    fn note_spoiled(&mut self, tx: &mut Transaction, number: u64) -> Result<()> {
+        self.stored.coming.entry(number).and_modify(|file| file.was_spoiled = true);
+        self.stored.coming[&number].save(tx)
+    }
+
+    /// A receipt for all of it frees whatever relays have of the file, or get later, and tells its sender.
+    fn sign_off(
+        &mut self,
+        tx: &mut Transaction,
+        file: &ReceivedFile,
+        skip: Option<SkipReason>,
+    ) -> Result<()> {
+        let (number, signed) = (file.shown.number, file.sign(tx, file.shown.info.pieces(), skip));
+        let receipt = FileReceipt { number, signed, until: file.expires_at + VALIDITY_MAX, was_sent: false };
+        tx.records.put(&records::file_receipts().number(number), &receipt)?;
+        self.stored.receipts.insert(number, receipt);
+        Ok(())
+    }
+
+    fn drop_receipt(&mut self, tx: &mut Transaction, number: u64) -> Result<()> {
+        self.stored.receipts.remove(&number);
+        tx.records.delete(&records::file_receipts().number(number))
+    }
+
+    pub(crate) fn next_expiry(&self) -> Option<Time> {
+        let lacking = self.stored.coming.iter().filter(|(number, _)| self.lacks_pieces(**number));
+        lacking.map(|(_, file)| file.expires_at).min()
+    }
+
+    pub(crate) fn next_end(&mut self, tx: &mut Transaction) -> Result<Option<IncomingFile>> {
+        let Some(number) = self.ends.next(tx, records::ended_files)? else { return Ok(None) };
+        Ok(tx.records.find(&records::received_files().number(number))?.map(|file| file.shown))
+    }
+
+    pub(crate) fn all(tx: &mut Transaction) -> Result<Vec<IncomingFile>> {
+        Ok(tx.records.all(&records::received_files())?.into_iter().map(|file| file.shown).collect())
+    }
+
+    pub(crate) fn read(tx: &mut Transaction, number: u64, index: u32) -> Result<Option<Bytes>> {
+        let file = tx.records.find(&records::received_files().number(number))?;
+        let file = file.filter(|it| it.shown.state == FileState::Delivered).ok_or(NO_SUCH_FILE)?;
+        (index < file.pieces).then(|| tx.records.get(&pieces::key(number, index + 1))).transpose()
+    }
+
+    pub(super) fn sweep(&mut self, tx: &mut Transaction) -> Result<()> {
+        let passed = tx.clock.passed(tx.now);
+        let old =
+            Vec::from_iter(self.stored.receipts.values().filter(|it| it.until <= passed).map(|it| it.number));
+        old.into_iter().try_for_each(|number| self.drop_receipt(tx, number))
+    }
+}
+
+impl Inbox {
+    /// It does nothing to one that has ended.
+    fn end_file(&mut self, tx: &mut Transaction, number: u64, state: FileState) -> Result<()> {
+        let Some(mut file) = self.files.stored.coming.remove(&number) else { return Ok(()) };
+        if let Some(piece) = self.files.arriving.remove(&number).and_then(|it| it.begun) {
+            self.downloads.drop_partial(tx, file.lane, piece)?;
+        }
+        (file.shown.state, file.end) = (state, Ends::keep(tx, records::ended_files, number)?);
+        file.save(tx)?;
+        tx.records.delete(&records::coming_files().number(number))?;
+        let skip = match state {
+            FileState::Delivered if tx.settings.failover => return Ok(()),
+            FileState::Delivered => return self.files.sign_off(tx, &file, None),
+            FileState::Declined => SkipReason::Declined,
+            FileState::Expired => SkipReason::Expired,
+            FileState::NotMember => SkipReason::NotMember,
+            FileState::Damaged => SkipReason::Unopenable,
+            _ => SkipReason::Unknown,
+        };
+        pieces::erase(tx, number)?;
+        self.files.sign_off(tx, &file, Some(skip))
+    }
+
+    /// For when no more of it will come. One that has come whole is checked all the same.
+    fn cut_file_off(&mut self, tx: &mut Transaction, number: u64, state: FileState) -> Result<()> {
+        if self.files.lacks_pieces(number) { self.end_file(tx, number, state) } else { Ok(()) }
+    }
+
+    /// Declines it if it is still coming.
+    pub(crate) fn remove_file(&mut self, tx: &mut Transaction, number: u64) -> Result<()> {
+        self.end_file(tx, number, FileState::Declined)?;
+        let Some(file) = tx.records.find(&records::received_files().number(number))? else { return Ok(()) };
+        if file.shown.state == FileState::Delivered && tx.settings.failover {
+            self.files.sign_off(tx, &file, None)?;
+        }
+        tx.records.delete(&records::ended_files().number(file.end))?;
+        tx.records.delete(&records::received_files().number(number))?;
+        pieces::erase(tx, number)
+    }
+
+    /// Ends those that have expired, or whose edge has.
+    pub(crate) fn end_dead_files(&mut self, tx: &mut Transaction, directory: &Directory) -> Result<()> {
+        let end_of = |file: &ReceivedFile| {
+            let is_revoked = directory.is_revoked() || directory.edge(file.lane.other_lane()).revoked;
+            let expired = tx.clock.has_expired(tx.now, file.expires_at).then_some(FileState::Expired);
+            Some((file.shown.number, is_revoked.then_some(FileState::Withheld).or(expired)?))
+        };
+        let dead = Vec::from_iter(self.files.stored.coming.values().filter_map(end_of));
+        dead.into_iter().try_for_each(|(number, state)| self.cut_file_off(tx, number, state))
+    }
+}

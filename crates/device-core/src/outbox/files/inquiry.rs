@@ -1,0 +1,241 @@
+//! Learns on one link what became of sent files: it asks for their receipts, and has the custodians fence a stopped one
+//! and vouch for it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use postern_wire::pb::from_device::Kind;
+use postern_wire::{BootTime, GrantId, Lane, Place, Receipt, SkipReason, pb};
+
+use super::course::{stop, word_for_missed};
+use super::{SentFiles, change, end};
+use crate::outbox::{Sender, copies};
+use crate::records::{Course, FileCopy, FileCopyId, Passage};
+use crate::scheduler::{Demand, RECEIPT_BYTES, Source};
+use crate::timing::{backoff, earliest};
+use crate::uplink::Uplink;
+use crate::{FileState, Result, State};
+
+const WATCHED_AT_ONCE: u64 = 1_024;
+const ASKED_AT_ONCE: usize = 256;
+const QUESTION_BYTES: u64 = 200 + RECEIPT_BYTES;
+/// Sets these apart from the requests for the receipts of bundles.
+const FILE_REQUEST: u32 = 1 << 31;
+/// A question can be lost between relays, and one that cannot be decided yet has no answer.
+const PATIENCE: Duration = Duration::from_secs(4);
+const ASK_AGAIN_MIN: Duration = Duration::from_millis(500);
+const ASK_AGAIN_MAX: Duration = Duration::from_secs(30);
+const WATCH_AGAIN_MAX: Duration = Duration::from_secs(300);
+/// A short connection stays for so many tries of a question.
+const TRIES_AWAITED: u32 = 4;
+
+#[derive(Default)]
+pub(crate) struct Inquirer {
+    /// In the present round.
+    watched: BTreeSet<FileCopyId>,
+    /// On a byte budget, one request has to do for the round.
+    has_sampled: bool,
+    rounds: Tries,
+    requests: u32,
+    /// For the last request: how many relays have answered, and until when the others are awaited.
+    unanswered: Option<(u32, BootTime)>,
+    asked: BTreeMap<FileCopyId, Tries>,
+}
+
+#[derive(Default)]
+struct Tries {
+    count: u32,
+    next_at: BootTime,
+}
+
+/// The answer to a piece brings the receipt of a copy that is still uploading.
+fn awaits_receipt(copy: &FileCopy) -> bool {
+    !copy.is_uploading() && !matches!(copy.course, Course::Stopping(_))
+}
+
+fn run_of(copy: &FileCopy) -> u64 {
+    Place::of_piece(copy.file, 1).run
+}
+
+impl SentFiles {
+    fn find(&self, lane: GrantId, run: u64) -> Option<(FileCopy, Passage)> {
+        let found = self.under_way().find(|(copy, it)| it.grant == lane.other_lane() && run_of(copy) == run);
+        found.map(|(copy, passage)| (copy.clone(), passage))
+    }
+
+    fn stopping(&self) -> impl Iterator<Item = (&FileCopy, Passage, FileState)> {
+        let stopping = self.under_way().filter_map(|(copy, passage)| match copy.course {
+            Course::Stopping(word) => Some((copy, passage, word)),
+            _ => None,
+        });
+        stopping.take(ASKED_AT_ONCE)
+    }
+}
+
+impl Inquirer {
+    /// Returns when to be called again.
+    pub(crate) fn pump(&mut self, s: &mut Sender, uplink: &mut Uplink, may_watch: bool) -> Option<BootTime> {
+        self.asked
+            .retain(|id, _| s.files.open.get(id).is_some_and(|it| matches!(it.course, Course::Stopping(_))));
+        self.ask(s, uplink);
+        self.unanswered.take_if(|(_, until)| *until <= s.tx.now);
+        if may_watch {
+            self.watch(s, uplink);
+        }
+        let next_round = (may_watch && !self.watched.is_empty()).then_some(self.rounds.next_at);
+        let next_try = self.asked.values().map(|it| it.next_at).filter(|at| *at > s.tx.now).min();
+        earliest(self.unanswered.map(|(_, until)| until).or(next_round), next_try)
+    }
+
+    fn ask(&mut self, s: &mut Sender, uplink: &mut Uplink) {
+        for (copy, passage, word) in s.files.stopping() {
+            if self.asked.get(&copy.id).is_some_and(|it| it.next_at > s.tx.now) {
+                continue;
+            } else if !uplink.scheduler.admits(Source::Files, QUESTION_BYTES) {
+                return;
+            }
+            let tries = self.asked.entry(copy.id).or_default();
+            let pause = backoff(&mut s.tx.entropy, ASK_AGAIN_MIN, ASK_AGAIN_MAX, tries.count);
+            (tries.count, tries.next_at) = (tries.count + 1, s.tx.now + pause + uplink.link_handshake());
+            let is_cancellation = matches!(word, FileState::Cancelled | FileState::Damaged);
+            uplink.send(Kind::Cancel(pb::Cancel {
+                grant: passage.grant.other_lane().to_bytes(),
+                run: run_of(copy),
+                seq: copy.pieces.into(),
+                bundle: copy.file.to_bytes(),
+                expires_at: passage.latest_expiry.0,
+                expired_and_queued_after: Some(passage.earliest_signed.0),
+                take_back: is_cancellation || word == FileState::NotMember,
+                is_cancellation,
+                ..Default::default()
+            }));
+            uplink.scheduler.expect(QUESTION_BYTES);
+            if !s.files.has_queued() {
+                uplink.scheduler.note_turn(Source::Files);
+            }
+        }
+    }
+
+    fn watch(&mut self, s: &mut Sender, uplink: &mut Uplink) {
+        let now = s.tx.now;
+        if self.unanswered.is_some() {
+            return;
+        } else if self.rounds.next_at <= now {
+            (self.watched, self.has_sampled) = Default::default();
+        }
+        if self.unwatched(s.files).next().is_none() {
+            return;
+        }
+        let count = (uplink.scheduler.share(Source::Files) / RECEIPT_BYTES).clamp(1, WATCHED_AT_ONCE);
+        // Or a small budget would always ask about the same ones.
+        let spare = (self.unwatched(s.files).count() as u64).saturating_sub(count);
+        let passed = s.tx.entropy.below(spare + 1) as usize;
+        let copies = Vec::from_iter(self.unwatched(s.files).skip(passed).take(count as usize));
+        if !uplink.scheduler.admits(Source::Files, copies.len() as u64 * RECEIPT_BYTES) {
+            return;
+        } else if self.watched.is_empty() {
+            let pause = backoff(&mut s.tx.entropy, 4 * PATIENCE, WATCH_AGAIN_MAX, self.rounds.count);
+            self.rounds = Tries { count: self.rounds.count + 1, next_at: now + pause };
+        }
+        self.has_sampled = uplink.has_budget();
+        self.watched.extend(copies.iter().map(|(copy, _)| copy.id));
+        (self.requests, self.unanswered) =
+            (self.requests + 1, Some((0, now + PATIENCE + uplink.link_handshake())));
+        let (grants, after) =
+            copies.iter().map(|(copy, it)| (it.grant.other_lane().to_bytes(), run_of(copy))).unzip();
+        let request = FILE_REQUEST | self.requests;
+        uplink.send(Kind::Watch(pb::Watch { grants, after, request, ..Default::default() }));
+        uplink.scheduler.expect(copies.len() as u64 * RECEIPT_BYTES);
+        uplink.scheduler.note_turn(Source::Files);
+    }
+
+    fn unwatched<'a>(&self, files: &'a SentFiles) -> impl Iterator<Item = (&'a FileCopy, Passage)> {
+        files
+            .under_way()
+            .filter(|(copy, _)| !self.has_sampled && awaits_receipt(copy) && !self.watched.contains(&copy.id))
+    }
+
+    pub(crate) fn take_watched(&mut self, answer: &pb::Watched) {
+        if answer.request == FILE_REQUEST | self.requests {
+            self.unanswered.iter_mut().for_each(|(count, _)| *count += 1);
+            self.unanswered.take_if(|(count, _)| *count >= answer.answers);
+        }
+    }
+
+    pub(crate) fn start_over(&mut self) {
+        (self.watched, self.has_sampled, self.unanswered) = Default::default();
+    }
+
+    pub(crate) fn demand(&self, now: BootTime, files: &SentFiles) -> Demand {
+        let is_awaited =
+            self.unanswered.is_some() || self.asked.values().any(|it| it.count == 1 && it.next_at > now);
+        Demand {
+            has_work: self.unwatched(files).next().is_some()
+                || files.stopping().any(|(copy, ..)| !self.asked.contains_key(&copy.id)),
+            awaited_bytes: if is_awaited { QUESTION_BYTES } else { 0 },
+        }
+    }
+
+    /// Whether a short connection has nothing more to wait for.
+    pub(crate) fn is_done(&self, files: &SentFiles) -> bool {
+        let is_in_vain = |id| self.asked.get(id).is_some_and(|it| it.count > TRIES_AWAITED);
+        self.unanswered.is_none()
+            && self.unwatched(files).next().is_none()
+            && files.stopping().all(|(copy, ..)| is_in_vain(&copy.id))
+    }
+
+    pub(crate) fn take_fate(s: &mut Sender, answer: &pb::CancelAnswer) -> Result<()> {
+        let asked = answer.cancel.as_ref().filter(|_| !answer.is_pending);
+        let found =
+            asked.and_then(|it| Some((s.files.find(GrantId::parse(&it.grant).ok()?, it.run)?, it.take_back)));
+        let Some(((FileCopy { id, course: Course::Stopping(word), .. }, passage), took_back)) = found else {
+            return Ok(());
+        };
+        let bundle = copies::find(s, id.copy)?.map(|it| it.state);
+        match bundle.and_then(word_for_missed).or(answer.never_handed.then_some(word)) {
+            Some(word) => end(s, id, word),
+            None if answer.refusal != 0 && word == FileState::Cancelled => {
+                change(s, id, |it| it.course = Course::Going)
+            }
+            None if answer.refusal != 0 => Ok(()),
+            // One who has read of the file signs for it, whichever way it has ended.
+            None if took_back
+                && bundle == Some(State::Delivered)
+                && !s.directory.has_ended(passage.grant) =>
+            {
+                change(s, id, |it| it.course = Course::Blocked)
+            }
+            None => end(s, id, FileState::Unknown),
+        }
+    }
+
+    pub(crate) fn take_receipts(s: &mut Sender, receipts: &[Bytes]) -> Result<()> {
+        for signed in receipts {
+            if s.files.is_any_under_way()
+                && let Ok(receipt @ Receipt { lane: Lane::Files, .. }) = Receipt::parse(signed)
+                && let Some((copy, passage)) = s.files.find(receipt.grant, receipt.place.run)
+                && let Some((key, _)) = s.directory.peer(s.directory.edge(passage.grant).recipient).keys
+                && Receipt::verify(signed, s.tx.me.network, &key).is_ok()
+            {
+                judge(s, &copy, &receipt)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn judge(s: &mut Sender, &FileCopy { id, pieces, course, .. }: &FileCopy, receipt: &Receipt) -> Result<()> {
+    let seq = receipt.place.seq.min(pieces.into()) as u32;
+    match receipt.skips.first().map(|skip| skip.reason) {
+        None if seq == pieces => end(s, id, FileState::Delivered),
+        None => change(s, id, |it| (it.accepted, it.received) = (it.accepted.max(seq), it.received.max(seq))),
+        Some(SkipReason::Declined) => end(s, id, FileState::Declined),
+        Some(SkipReason::Unopenable) => end(s, id, FileState::Damaged),
+        // Its signer may have had the file and forgotten, so only the custodians can say that it did not.
+        Some(_) if matches!(course, Course::Stopping(_)) => Ok(()),
+        Some(SkipReason::Expired) if course == Course::Going => stop(s, id, FileState::Expired),
+        Some(SkipReason::NotMember) if course == Course::Going => stop(s, id, FileState::NotMember),
+        Some(_) => end(s, id, FileState::Unknown),
+    }
+}

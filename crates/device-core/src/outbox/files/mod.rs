@@ -1,0 +1,210 @@
+//! Sending files. A file has a copy for each of its bundle's, and only [`change`] alters one.
+//!
+//! 1. [`staging`] stores the sealed pieces, and then gives them to a bundle.
+//! 2. [`course`] starts a copy once its bundle is accepted, and stops it with its bundle, its edge or its time.
+//! 3. [`upload`] submits the pieces.
+//! 4. [`inquiry`] learns what became of it, from a receipt or from the custodians.
+
+mod course;
+mod inquiry;
+pub(crate) mod staging;
+mod upload;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+pub(crate) use course::follow_time;
+pub(super) use course::{cancel, follow_bundle, follow_edges};
+pub(crate) use inquiry::Inquirer;
+use postern_wire::{BundleId, Time};
+pub(crate) use upload::Uploader;
+
+use super::Sender;
+use crate::files::Ends;
+use crate::records::{self, CopyId, Course, FileCopy, FileCopyId, Passage, Records, SentFile};
+use crate::transaction::Transaction;
+use crate::{Event, FileDelivery, FileState, Result};
+
+#[derive(Default)]
+pub(crate) struct SentFiles {
+    /// The copies that have not ended.
+    open: BTreeMap<FileCopyId, FileCopy>,
+    outcomes: Ends,
+}
+
+impl SentFiles {
+    pub(super) fn read(store: &mut Records) -> Result<Vec<FileCopy>> {
+        store.all(&records::open_file_copies())?.into_iter().map(|id| store.get(&id.key())).collect()
+    }
+
+    pub(super) fn reload(&mut self, open: Vec<FileCopy>) {
+        self.open = open.into_iter().map(|copy| (copy.id, copy)).collect();
+    }
+
+    /// Those whose bundles have left.
+    fn under_way(&self) -> impl Iterator<Item = (&FileCopy, Passage)> {
+        self.open.values().filter_map(|copy| Some((copy, copy.passage?)))
+    }
+
+    fn of_same_file(&self, id: FileCopyId) -> impl Iterator<Item = &FileCopy> {
+        let later = self.open.range(FileCopyId { copy: CopyId::default(), ..id }..).map(|(_, copy)| copy);
+        later.take_while(move |it| (it.id.number, it.id.file) == (id.number, id.file))
+    }
+
+    pub(super) fn next_expiry(&self) -> Option<Time> {
+        let timed = self.under_way().filter(|(copy, _)| !matches!(copy.course, Course::Stopping(_)));
+        timed.map(|(_, passage)| passage.expires_at).min()
+    }
+
+    pub(super) fn is_cancelling(&self, number: u64, files: u16, copy: CopyId) -> bool {
+        let mut copies = (0..files).filter_map(|file| self.open.get(&FileCopyId { number, file, copy }));
+        copies.any(|it| it.passage.is_some() && it.course == Course::Stopping(FileState::Cancelled))
+    }
+
+    pub(crate) fn has_queued(&self) -> bool {
+        self.open.values().any(FileCopy::is_uploading)
+    }
+
+    fn is_any_under_way(&self) -> bool {
+        self.under_way().next().is_some()
+    }
+
+    pub(crate) fn next_outcome(&mut self, tx: &mut Transaction) -> Result<Option<FileDelivery>> {
+        self.outcomes.next(tx, records::file_outcomes)?.map_or(Ok(None), |id| find_delivery(tx, id))
+    }
+}
+
+impl FileCopy {
+    fn is_uploading(&self) -> bool {
+        self.passage.is_some() && self.course == Course::Going && self.accepted < self.pieces
+    }
+
+    fn delivery(&self, SentFile { bundle, index, listed, .. }: &SentFile) -> FileDelivery {
+        let (state, outcome) = match self.course {
+            Course::Ended(state, outcome) => (state, Some(outcome)),
+            _ if self.accepted < self.pieces => (FileState::Queued, None),
+            _ => (FileState::Accepted, None),
+        };
+        let [accepted_bytes, received_bytes] =
+            [self.accepted, self.received].map(|it| listed.info.bytes_in(it));
+        let (to, info) = (self.name.clone(), listed.info.clone());
+        FileDelivery {
+            bundle: *bundle,
+            index: *index,
+            to,
+            info,
+            accepted_bytes,
+            received_bytes,
+            state,
+            outcome,
+        }
+    }
+}
+
+/// Another process may have had it forgotten.
+fn find_delivery(tx: &mut Transaction, id: FileCopyId) -> Result<Option<FileDelivery>> {
+    Ok(tx
+        .records
+        .find(&id.key())?
+        .zip(tx.records.find(&id.file_key())?)
+        .map(|(copy, file)| copy.delivery(&file)))
+}
+
+pub(crate) fn deliveries(tx: &mut Transaction, bundle: BundleId) -> Result<Vec<FileDelivery>> {
+    let files = tx.records.all(&records::sent_files().id(&bundle.0))?;
+    let copies = tx.records.all(&records::file_copies().id(&bundle.0))?;
+    Ok(copies.iter().filter_map(|copy| Some(copy.delivery(files.get(usize::from(copy.id.file))?))).collect())
+}
+
+/// And the ends that are not confirmed.
+pub(crate) fn unfinished(tx: &mut Transaction) -> Result<Vec<FileDelivery>> {
+    let mut ids = BTreeSet::from_iter(tx.records.all(&records::open_file_copies())?);
+    ids.extend(tx.records.all(&records::file_outcomes())?.into_iter().map(|(_, id)| id));
+    ids.into_iter().filter_map(|id| find_delivery(tx, id).transpose()).collect()
+}
+
+pub(crate) fn confirm_outcome(tx: &mut Transaction, number: u64) -> Result<()> {
+    tx.records.delete(&records::file_outcomes().number(number))
+}
+
+fn open_key(id: FileCopyId) -> records::Key<FileCopyId> {
+    records::open_file_copies().number(id.number).number(id.file).number(id.copy.index)
+}
+
+fn add(s: &mut Sender, copy: FileCopy) -> Result<()> {
+    s.tx.records.put(&copy.id.key(), &copy)?;
+    s.tx.records.put(&open_key(copy.id), &copy.id)?;
+    s.files.open.insert(copy.id, copy);
+    Ok(())
+}
+
+/// It does nothing to one that has ended.
+fn change(s: &mut Sender, id: FileCopyId, edit: impl FnOnce(&mut FileCopy)) -> Result<()> {
+    let Some(copy) = s.files.open.get_mut(&id) else { return Ok(()) };
+    let before = copy.clone();
+    edit(copy);
+    if *copy == before {
+        return Ok(());
+    }
+    s.tx.records.put(&id.key(), copy)?;
+    let mut file = s.tx.records.get(&id.file_key())?;
+    if matches!(copy.course, Course::Ended(..)) {
+        s.files.open.remove(&id);
+        s.tx.records.delete(&open_key(id))?;
+    } else if (copy.accepted, copy.received) != (before.accepted, before.received) {
+        s.tx.emit(Event::FileDelivery(copy.delivery(&file)));
+    }
+    if s.files.of_same_file(id).all(|it| it.accepted == it.pieces)
+        && let Some(staging) = file.staging.take()
+    {
+        staging::erase_pieces(s.tx, staging)?;
+        s.tx.records.put(&id.file_key(), &file)?;
+    }
+    Ok(())
+}
+
+fn end(s: &mut Sender, id: FileCopyId, word: FileState) -> Result<()> {
+    if !s.files.open.contains_key(&id) {
+        return Ok(());
+    }
+    let outcome = Ends::keep(s.tx, records::file_outcomes, id)?;
+    change(s, id, |it| {
+        it.course = Course::Ended(word, outcome);
+        if word == FileState::Delivered {
+            (it.accepted, it.received) = (it.pieces, it.pieces);
+        }
+    })
+}
+
+/// Gives up on the copies that had expired by then, and forgets the files that have outlasted their bundles.
+pub(super) fn sweep(s: &mut Sender, expired_by: Time) -> Result<()> {
+    let overdue = s.files.under_way().filter(|(_, passage)| passage.latest_expiry <= expired_by);
+    for id in Vec::from_iter(overdue.map(|(copy, _)| copy.id)) {
+        end(s, id, FileState::Unknown)?;
+    }
+    for SentFile { bundle, .. } in
+        s.tx.records.all(&records::sent_files())?.into_iter().filter(|it| it.index == 0)
+    {
+        if s.tx.records.find(&records::sent_bundles().id(&bundle.0))?.is_none() {
+            forget_if_told(s, bundle)?;
+        }
+    }
+    staging::sweep(s.tx)
+}
+
+fn forget_if_told(s: &mut Sender, bundle: BundleId) -> Result<()> {
+    let copies = records::file_copies().id(&bundle.0);
+    let mut outcomes = Vec::new();
+    for copy in s.tx.records.all(&copies)? {
+        let Course::Ended(_, number) = copy.course else { return Ok(()) };
+        let is_recent =
+            copy.passage.is_some_and(|it| it.expires_at + 2 * s.tx.config.remember_sent > s.passed());
+        if is_recent && s.tx.records.find(&records::file_outcomes().number(number))?.is_some() {
+            return Ok(());
+        }
+        outcomes.push(number);
+    }
+    outcomes.into_iter().try_for_each(|number| confirm_outcome(s.tx, number))?;
+    s.tx.needs_scrub = true;
+    s.tx.records.delete(&copies)?;
+    s.tx.records.delete(&records::sent_files().id(&bundle.0))
+}

@@ -1,0 +1,67 @@
+//! Takes a file into the store over many transactions, so that the one which queues its bundle is short.
+
+use std::time::Duration;
+
+use postern_wire::BundleId;
+
+use crate::records::{self, SentFile, Staged};
+use crate::transaction::Transaction;
+use crate::{Attachment, Error, Result, SealedPiece, Staging};
+
+/// A file that has not grown for this long was left by a process that was killed.
+const IDLE_TIME_MAX: Duration = Duration::from_secs(600);
+const GONE: Error =
+    Error::BadInput("the file is not whole in the store, or has been sent or discarded; attach it again");
+
+pub(crate) fn store_piece(
+    tx: &mut Transaction,
+    SealedPiece { staging, seq, piece }: &SealedPiece,
+) -> Result<()> {
+    let key = records::staged_files().number(staging.0);
+    if tx.records.find(&key)?.map_or(0, |it| it.pieces) + 1 != *seq {
+        return Err(GONE);
+    } else if tx.records.0.room()? < 2 * piece.body.len() as u64 {
+        return Err(Error::DiskFull);
+    }
+    tx.records.put(&records::sealed_pieces().number(staging.0).number(*seq), piece)?;
+    tx.records.put(&key, &Staged { staging: staging.0, pieces: *seq, idle_since: None })
+}
+
+/// It does nothing to a file that a bundle lists.
+pub(crate) fn discard(tx: &mut Transaction, Staging(staging): Staging) -> Result<()> {
+    take(tx, staging)?.map_or(Ok(()), |_| erase_pieces(tx, staging))
+}
+
+pub(in crate::outbox) fn give_to(tx: &mut Transaction, bundle: BundleId, files: &[Attachment]) -> Result<()> {
+    for (index, Attachment { staging, listed }) in (0..).zip(files) {
+        take(tx, staging.0)?.filter(|it| it.pieces == listed.info.pieces()).ok_or(GONE)?;
+        let file =
+            SentFile { bundle, index, listed: listed.clone(), staging: Some(staging.0), has_left: false };
+        tx.records.put(&records::sent_files().id(&bundle.0).number(index), &file)?;
+    }
+    Ok(())
+}
+
+fn take(tx: &mut Transaction, staging: u64) -> Result<Option<Staged>> {
+    let key = records::staged_files().number(staging);
+    let staged = tx.records.find(&key)?;
+    staged.iter().try_for_each(|_| tx.records.delete(&key)).map(|()| staged)
+}
+
+pub(super) fn erase_pieces(tx: &mut Transaction, staging: u64) -> Result<()> {
+    tx.needs_scrub = true;
+    tx.records.delete(&records::sealed_pieces().number(staging))
+}
+
+pub(super) fn sweep(tx: &mut Transaction) -> Result<()> {
+    let passed = tx.clock.passed(tx.now);
+    for staged in tx.records.all(&records::staged_files())? {
+        let key = records::staged_files().number(staged.staging);
+        match staged.idle_since {
+            None => tx.records.put(&key, &Staged { idle_since: Some(passed), ..staged })?,
+            Some(since) if since + IDLE_TIME_MAX <= passed => discard(tx, Staging(staged.staging))?,
+            Some(_) => {}
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,117 @@
+//! The records of files, sent and received. Changing a layout here needs a new store version.
+
+use bytes::Bytes;
+use postern_wire::{BundleId, GrantId, Hash, MissionTag, Time};
+use serde::{Deserialize, Serialize};
+
+use super::{CopyId, Key};
+use crate::files::listing::Listed;
+use crate::{FileState, IncomingFile};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Piece {
+    pub key: [u8; 32],
+    pub hash: Hash,
+    pub body: Bytes,
+}
+
+/// A file that no bundle lists yet.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Staged {
+    pub staging: u64,
+    pub pieces: u32,
+    /// When a sweep first found it as it is.
+    pub idle_since: Option<Time>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SentFile {
+    pub bundle: BundleId,
+    pub index: u16,
+    pub listed: Listed,
+    /// `None` once no copy needs its pieces, and they are erased.
+    pub staging: Option<u64>,
+    /// Relays may have some of it.
+    pub has_left: bool,
+}
+
+/// Copies are uploaded in this order.
+#[derive(Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct FileCopyId {
+    /// The bundle's.
+    pub number: u64,
+    pub file: u16,
+    pub copy: CopyId,
+}
+
+impl FileCopyId {
+    pub(crate) fn key(self) -> Key<FileCopy> {
+        super::file_copies().id(&self.copy.bundle.0).number(self.file).number(self.copy.index)
+    }
+
+    pub(crate) fn file_key(self) -> Key<SentFile> {
+        super::sent_files().id(&self.copy.bundle.0).number(self.file)
+    }
+}
+
+/// All that is known of a file's copy for one recipient.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct FileCopy {
+    pub id: FileCopyId,
+    pub name: String,
+    pub file: BundleId,
+    pub pieces: u32,
+    /// Known once its bundle may have reached the relays.
+    pub passage: Option<Passage>,
+    pub accepted: u32,
+    pub received: u32,
+    pub course: Course,
+}
+
+/// What a file takes over from its bundle's copy.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Passage {
+    pub grant: GrantId,
+    pub mission: Option<MissionTag>,
+    pub queued_after: Time,
+    pub expires_at: Time,
+    /// The same two, at their widest among all copies of this device.
+    pub earliest_signed: Time,
+    pub latest_expiry: Time,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Course {
+    Going,
+    /// It ends with that word if the custodians vouch that its last piece was never handed over.
+    Stopping(FileState),
+    /// It is fenced, but its last piece may have left. A receipt can still tell.
+    Blocked,
+    /// With the number of that outcome.
+    Ended(FileState, u64),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ReceivedFile {
+    pub shown: IncomingFile,
+    pub lane: GrantId,
+    pub mission: Option<MissionTag>,
+    pub expires_at: Time,
+    /// Those in the store, and the bundle id of the last of them.
+    pub pieces: u32,
+    pub last_piece: BundleId,
+    /// A piece has come that was not what its sender signed.
+    pub was_spoiled: bool,
+    /// The number of its end, or 0.
+    pub end: u64,
+}
+
+/// A receipt for all of a file. No parcel would draw it again, so it is kept until it has gone out on two links.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FileReceipt {
+    /// The file's.
+    pub number: u64,
+    pub signed: Bytes,
+    pub until: Time,
+    pub was_sent: bool,
+}

@@ -1,0 +1,161 @@
+//! Streams files between the disk and the device's store.
+
+use std::fs::File;
+use std::io::{Read, Write};
+use std::path::Path;
+use std::sync::mpsc::sync_channel;
+use std::time::Duration;
+
+use postern_wire::limits::PIECE_BYTES;
+
+use super::Client;
+use crate::{
+    Attachment, BundleId, Device, Draft, Error, FileDelivery, FileInfo, FileSealer, FileState, IncomingFile,
+    Mode, Result, SealedPiece, Sent,
+};
+
+/// They share their syncs. As many again are being sealed meanwhile.
+const PIECES_A_WRITE: usize = 3;
+
+impl Client {
+    /// As [`send`](Self::send), with the files at these paths. They are copied into the store, and may change afterwards.
+    pub fn send_with_files(&self, draft: Draft, paths: &[impl AsRef<Path>]) -> Result<Sent> {
+        Attachment::check_count(draft.files.len() + paths.len())?;
+        self.with_files(paths, |files| self.send(Draft { files: &[draft.files, files].concat(), ..draft }))
+    }
+
+    /// Attaches these for `send`, and discards those that it does not queue. Each has the type that its name suggests.
+    pub fn with_files<T>(
+        &self,
+        paths: &[impl AsRef<Path>],
+        send: impl FnOnce(&[Attachment]) -> Result<T>,
+    ) -> Result<T> {
+        // A mistake in the last must not show only once the others are copied.
+        paths.iter().try_for_each(|path| open(path.as_ref()).map(drop))?;
+        let mut files = Vec::new();
+        let attached = paths.iter().try_for_each(|path| {
+            let (file, name) = open(path.as_ref())?;
+            let media_type = mime_guess::from_path(name).first_or_octet_stream();
+            self.attach(file, name, media_type.essence_str()).map(|it| files.push(it))
+        });
+        attached.and_then(|()| send(&files)).inspect_err(|_| files.iter().for_each(|it| self.discard(it)))
+    }
+
+    /// Copies a file into the store, for one [`Draft::files`].
+    pub fn attach(&self, mut content: impl Read, name: &str, media_type: &str) -> Result<Attachment> {
+        let mut sealer = self.lock()?.device.begin_file(name, media_type)?;
+        let (sealed, unstored) = sync_channel::<Vec<SealedPiece>>(0);
+        let stored = std::thread::scope(|scope| {
+            let store =
+                move || unstored.iter().try_for_each(|pieces| self.write(|it| it.store_pieces(&pieces)));
+            let storing = std::thread::Builder::new().spawn_scoped(scope, store)?;
+            let read = loop {
+                match seal_some(&mut sealer, &mut content)
+                    .map(|pieces| !pieces.is_empty() && sealed.send(pieces).is_ok())
+                {
+                    Ok(true) => {}
+                    end => break end,
+                }
+            };
+            drop(sealed);
+            read.and(storing.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+        });
+        let file = sealer.finish();
+        stored.inspect_err(|_| self.discard(&file)).map(|()| file)
+    }
+
+    /// Erases an attachment that is not to be sent after all. If that fails, the device does it later.
+    pub fn discard(&self, file: &Attachment) {
+        self.write(|device| device.discard_file(file.staging)).ok();
+    }
+
+    /// Connects if need be, and waits until none of the bundle's files is queued for any recipient, or the time is over.
+    pub fn wait_files_accepted(&self, id: BundleId, timeout: Duration) -> Result<Vec<FileDelivery>> {
+        self.stay(Mode::SendOnly)?;
+        self.shared.wait_for(timeout, |state| {
+            Ok(state.device.file_deliveries(id)?.iter().all(|it| it.state != FileState::Queued).then_some(()))
+        })?;
+        self.file_deliveries(id)
+    }
+
+    /// The state of a sent bundle's files, by file and then by recipient.
+    pub fn file_deliveries(&self, id: BundleId) -> Result<Vec<FileDelivery>> {
+        self.check_open()?;
+        self.lock()?.device.file_deliveries(id)
+    }
+
+    /// The sent files that have not ended, or whose ends are not confirmed, oldest first.
+    pub fn sent_files(&self) -> Result<Vec<FileDelivery>> {
+        self.write(Device::sent_files)
+    }
+
+    /// Stops the ends with these [numbers](FileDelivery::outcome) from coming again.
+    pub fn confirm_file_outcomes(&self, numbers: &[u64]) -> Result<()> {
+        self.write(|device| device.confirm_file_outcomes(numbers))
+    }
+
+    /// All that received bundles have listed and that are not removed, oldest first.
+    pub fn files(&self) -> Result<Vec<IncomingFile>> {
+        self.check_open()?;
+        self.lock()?.device.files()
+    }
+
+    /// While they are put off, files wait at the relays and bundles come as ever. They are not at each start.
+    pub fn put_files_off(&self, is_put_off: bool) -> Result<()> {
+        self.change(|state| state.device.put_files_off(is_put_off))
+    }
+
+    /// Copies a delivered file out of the store.
+    pub fn read_file(&self, number: u64, mut to: impl Write) -> Result<()> {
+        for index in 0.. {
+            let Some(piece) = self.lock()?.device.read_piece(number, index)? else { break };
+            to.write_all(&piece)?;
+        }
+        Ok(())
+    }
+
+    /// The same, to a file that only its owner can read. That appears whole or not at all, and replaces what is there.
+    pub fn save_file(&self, number: u64, path: &Path) -> Result<()> {
+        let path = std::path::absolute(path)?;
+        let (folder, naming) = (path.parent().unwrap_or(&path), |error| io_error(&path, error));
+        // Always the same name, so that the next try clears away what a killed one has left.
+        let part = format!(".{}.part", path.file_name().unwrap_or_default().display());
+        std::fs::remove_file(folder.join(&part)).ok();
+        let mut file =
+            tempfile::Builder::new().prefix(&part).rand_bytes(0).tempfile_in(folder).map_err(naming)?;
+        self.read_file(number, &mut file)?;
+        file.as_file().sync_all().map_err(naming)?;
+        file.persist(&path).map_err(|failure| naming(failure.error))?;
+        File::open(folder).and_then(|folder| folder.sync_all()).map_err(naming)
+    }
+
+    /// Erases a received file. One that is still coming is declined, and its sender is told so.
+    pub fn remove_file(&self, number: u64) -> Result<()> {
+        self.write(|device| device.remove_file(number))
+    }
+}
+
+/// With its name.
+fn open(path: &Path) -> Result<(File, &str)> {
+    // Opening a pipe would wait for its writer.
+    let metadata = path.metadata().map_err(|error| io_error(path, error))?;
+    let name = path.file_name().and_then(|name| name.to_str()).filter(|_| metadata.is_file());
+    let name = name.ok_or(Error::BadInput("only a plain file whose name is UTF-8 can be attached"))?;
+    FileInfo::check_size(metadata.len())?;
+    Ok((File::open(path).map_err(|error| io_error(path, error))?, name))
+}
+
+/// Empty at the file's end.
+fn seal_some(sealer: &mut FileSealer, content: &mut impl Read) -> Result<Vec<SealedPiece>> {
+    let mut piece = Vec::with_capacity(PIECE_BYTES);
+    let mut next = || {
+        piece.clear();
+        content.take(PIECE_BYTES as u64).read_to_end(&mut piece)?;
+        sealer.seal(&piece)
+    };
+    std::iter::from_fn(|| next().transpose()).take(PIECES_A_WRITE).collect()
+}
+
+fn io_error(path: &Path, error: std::io::Error) -> Error {
+    Error::Io(format!("{}: {error}", path.display()))
+}

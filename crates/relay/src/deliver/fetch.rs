@@ -1,0 +1,186 @@
+//! The files that a device has asked for: which piece the stream is to read next, and why a file does not come.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use postern_gate::{Stamp, Verdict};
+use postern_wire::limits::FETCHED_FILES_MAX;
+use postern_wire::pb::to_device::Kind as ToDevice;
+use postern_wire::{BootTime, BundleId, DeviceId, GrantId, LinkId, MissionTag, Place, Time, WireError, pb};
+
+use super::Delivering;
+use super::order::Rank;
+use super::session::Stage;
+use crate::custody::{Custody, Edge, Entry, Queue, run_key};
+use crate::fence::Sockets;
+use crate::view::View;
+use crate::work::counted;
+
+const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
+/// A device may be done with a file a review sooner than the relay is.
+const WANTED_MAX: usize = 4 * FETCHED_FILES_MAX;
+
+#[derive(Default)]
+pub(super) struct WantedFiles {
+    /// By lane, and in the order in which they were asked for. That number is the time in their pieces' ranks.
+    all: BTreeMap<(GrantId, Time), Want>,
+    count: u64,
+    unanswered: Option<u32>,
+    review_at: BootTime,
+    has_unknown_lane: bool,
+    /// No parcel need draw it again, so the device is told.
+    pub(super) has_dropped_receipt: bool,
+}
+
+struct Want {
+    file: BundleId,
+    /// The first piece that is not written whole.
+    next: Place,
+    pieces: u64,
+    mission: Option<MissionTag>,
+    is_held: bool,
+}
+
+impl WantedFiles {
+    pub(super) fn lanes(&self) -> impl Iterator<Item = GrantId> {
+        counted(self.all.keys()).map(|(lane, _)| *lane)
+    }
+
+    fn on(&self, lane: GrantId, from: Time) -> impl Iterator<Item = Rank> {
+        let wants = counted(self.all.range((lane, from)..=(lane, Time(u64::MAX))));
+        wants.map(|((_, time), want)| Rank { time: *time, place: want.next })
+    }
+
+    /// Of the file's first piece that is not written.
+    pub(super) fn rank(&self, lane: GrantId, run: u64) -> Option<Rank> {
+        self.on(lane, Time(0)).find(|rank| rank.place.run == run)
+    }
+
+    /// A file stops at a piece that is not here, and the next file goes on meanwhile.
+    pub(super) fn first_from(&self, lane: GrantId, queue: &Queue, from: Rank) -> Option<(Rank, Entry)> {
+        self.on(lane, from.time)
+            .map(|rank| rank.max(from))
+            .find_map(|rank| Some((rank, queue.get(&rank.place)?)))
+    }
+
+    pub(super) fn note_written(&mut self, lane: GrantId, rank: Rank) {
+        if let Some(want) = self.all.get_mut(&(lane, rank.time)) {
+            want.next = rank.next().place;
+            if want.next.seq > want.pieces {
+                self.forget(lane, rank);
+            }
+        }
+    }
+
+    pub(super) fn forget(&mut self, lane: GrantId, rank: Rank) {
+        self.all.remove(&(lane, rank.time));
+    }
+
+    pub(super) fn is_review_due(&self, now: BootTime) -> bool {
+        (self.unanswered.is_some() || !self.all.is_empty() || self.has_dropped_receipt)
+            && self.review_at <= now
+    }
+
+    /// Returns what has changed, and forgets the files that have ended.
+    fn review(&mut self, view: View, custody: &Custody) -> Vec<pb::FileNews> {
+        self.review_at = view.now + REVIEW_INTERVAL;
+        let mut changes = Vec::new();
+        self.all.retain(|(lane, _), want| {
+            let Some(edge) = custody.directory().edge(*lane) else { return false };
+            let news = want.news(view, custody, edge);
+            want.next.seq = want.next.seq.max(news.signed_through + 1);
+            let has_ended = news.cancelled || news.not_member || want.next.seq > want.pieces;
+            let has_changed = std::mem::replace(&mut want.is_held, news.is_held) != news.is_held;
+            changes.extend((has_ended || has_changed || news.signed_through > 0).then_some(news));
+            !has_ended
+        });
+        crate::work::count(self.all.len());
+        changes
+    }
+}
+
+impl Want {
+    /// It needs no piece, since the sender may have stopped before the next.
+    fn news(&self, view: View, custody: &Custody, edge: &Edge) -> pb::FileNews {
+        let (notes, recipient, lane) = (custody.notes(), edge.terms.recipient, edge.id());
+        let stamp = Stamp {
+            expires_at: Time(u64::MAX),
+            received_at: Time(0),
+            mission: self.mission,
+            untagged_at: None,
+        };
+        let verdict = view.gate.check(view.now, &edge.terms, stamp);
+        let receipt = edge.queue.as_ref().and_then(|queue| queue.receipts.get(run_key(&self.next)));
+        let cancelled = notes.is_cancellation(recipient, lane, self.file);
+        pb::FileNews {
+            lane: lane.to_bytes(),
+            file: self.file.to_bytes(),
+            cancelled,
+            not_member: matches!(verdict, Verdict::Notice(_))
+                || !cancelled && notes.is_cancelled(recipient, lane, self.file),
+            is_held: matches!(verdict, Verdict::Wait(reason) if !reason.concerns_relay()),
+            signed_through: receipt.map(|it| it.seq).filter(|seq| *seq >= self.next.seq).unwrap_or(0),
+        }
+    }
+}
+
+impl Delivering<'_> {
+    pub(super) fn fetch(
+        &mut self,
+        link: LinkId,
+        device: DeviceId,
+        fetch: pb::Fetch,
+    ) -> Result<(), WireError> {
+        let Some(stream) = self.sessions.wake(link).and_then(|it| it.stream.as_mut()) else { return Ok(()) };
+        if fetch.afresh {
+            let lanes = Vec::from_iter(stream.files.lanes());
+            stream.files.all.clear();
+            // The device drops the chunks that are on their way.
+            stream.partials.clear();
+            lanes.into_iter().for_each(|lane| stream.start(lane));
+        }
+        if stream.files.all.len() + fetch.files.len() > WANTED_MAX {
+            return Err(WireError::Malformed("list of files"));
+        }
+        (stream.files.unanswered, stream.files.review_at) = (Some(fetch.request), self.view.now);
+        for asked in counted(fetch.files.into_iter()) {
+            let (lane, file) = (GrantId::parse(&asked.lane)?, BundleId::parse(&asked.file)?);
+            self.custody.mail_mut().open_lane(lane);
+            let directory = self.custody.directory();
+            if !directory.is_for_files(lane) || directory[lane].terms.recipient != device {
+                stream.files.has_unknown_lane = true;
+                continue;
+            }
+            let (next, mission) = (Place::of_piece(file, asked.from), MissionTag::parse(&asked.mission).ok());
+            stream.files.count += 1;
+            let want = Want { file, next, pieces: asked.pieces.into(), mission, is_held: false };
+            stream.files.all.insert((lane, Time(stream.files.count)), want);
+            stream.include_file(lane, Rank { time: Time(stream.files.count), place: next });
+        }
+        Ok(())
+    }
+
+    pub(super) fn tell_of_files(&mut self, net: &mut Sockets, link: LinkId) -> Option<()> {
+        let session = self.sessions.all.get_mut(&link)?;
+        let (Stage::Served { device, .. }, Some(stream)) = (session.stage, &mut session.stream) else {
+            return None;
+        };
+        let is_due = stream.files.is_review_due(self.view.now);
+        (is_due || stream.files.unanswered.is_some()).then(|| self.view.gate.open(self.view.now).ok())??;
+        let news = if is_due { stream.files.review(self.view, self.custody) } else { Vec::new() };
+        let has_written = stream.files.unanswered.is_some() && stream.has_written_files();
+        let request = stream.files.unanswered.take_if(|_| has_written).unwrap_or(0);
+        let ask_again = request != 0 && std::mem::take(&mut stream.files.has_unknown_lane);
+        let may_sign = (is_due || request != 0) && !self.view.gate.revocations.is_device_suspended(device);
+        // An answer without it would tell the device that its receipts are kept.
+        let sign_again = stream.files.has_dropped_receipt && (may_sign || request != 0);
+        stream.files.has_dropped_receipt &= !may_sign;
+        (request != 0 || sign_again || !news.is_empty()).then(|| {
+            self.fence.tell(
+                net,
+                link,
+                ToDevice::Fetched(pb::Fetched { request, news, ask_again, sign_again }),
+            )
+        })
+    }
+}

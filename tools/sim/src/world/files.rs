@@ -1,0 +1,269 @@
+//! Files that bundles have attached, and whether what both ends are told of them holds.
+//!
+//! A piece that leaves a relay is recorded as a handover of its bundle, so the history's checks of the gate cover it.
+
+use postern_device::{Attachment, Device, Error, FileDelivery, FileState, IncomingFile};
+use postern_history::Event;
+use postern_wire::limits::{CHUNK_PLAIN_BYTES, PIECE_BYTES};
+use postern_wire::{BundleId, Hash, Header, IdMap, IdSet, Time, pb};
+
+use super::hosts::{HostId, Role};
+use super::observer::MARKER;
+use crate::clock::{MS, SECOND, true_time};
+use crate::dice::Dice;
+use crate::trace;
+use crate::world::World;
+
+/// Pieces of a megabyte are slow to simulate.
+const LARGE_FILES_MAX: u32 = 2;
+
+pub(crate) struct Files {
+    /// Of its own, so that a seed without files has the course that it would have if there were no such thing.
+    dice: Dice,
+    /// The percentage of bundles that have some.
+    share: u64,
+    large_left: u32,
+    /// By bundle: its files' ids and hashes, and its expiry.
+    sent: IdMap<BundleId, (Vec<(BundleId, Hash)>, Time)>,
+    /// By a piece's id: its file's.
+    pieces: IdMap<BundleId, BundleId>,
+    /// Each by file and recipient. `missed` has those of which a sender was told that they never come whole.
+    declined: IdSet<(BundleId, String)>,
+    missed: IdSet<(BundleId, String)>,
+    last_handed: IdSet<(BundleId, String)>,
+}
+
+impl Files {
+    pub(crate) fn draw(seed: u64, may_have_any: bool) -> Self {
+        let mut dice = Dice::new(seed.rotate_left(32) ^ 0xf11e);
+        let share = if may_have_any { dice.one_of([0, 0, 10, 50]) } else { 0 };
+        let large_left = if share > 0 && dice.percent(15) { LARGE_FILES_MAX } else { 0 };
+        let (sent, pieces, declined, missed, last_handed) = Default::default();
+        Self { dice, share, large_left, sent, pieces, declined, missed, last_handed }
+    }
+
+    pub(crate) fn may_be_large(&self) -> bool {
+        self.large_left > 0
+    }
+
+    /// For a new bundle.
+    pub(super) fn make_up(&mut self, may_be_large: bool) -> Vec<Vec<u8>> {
+        let count = if self.dice.percent(self.share) { self.dice.one_of([1, 1, 3]) } else { 0 };
+        let content = |_| {
+            let is_large = may_be_large && self.large_left > 0;
+            self.large_left -= u32::from(is_large);
+            let bytes = self.dice.spread(20..3 * CHUNK_PLAIN_BYTES as u64) as usize;
+            let mut content = [MARKER, &self.dice.bytes::<8>()].concat();
+            content.resize(bytes + if is_large { 2 * PIECE_BYTES } else { 0 }, b'.');
+            content
+        };
+        (0..count).map(content).collect()
+    }
+
+    pub(super) fn note_sent(
+        &mut self,
+        bundle: BundleId,
+        expires_at: Time,
+        ids: &[BundleId],
+        contents: &[Vec<u8>],
+    ) {
+        let files = Vec::from_iter(ids.iter().zip(contents).map(|(id, content)| (*id, Hash::of(&[content]))));
+        self.sent.extend((!files.is_empty()).then_some((bundle, (files, expires_at))));
+    }
+
+    fn listed(&self, bundle: BundleId, index: u16) -> (BundleId, Hash) {
+        self.sent[&bundle].0[usize::from(index)]
+    }
+
+    /// Of a piece, the bundle that lists its file.
+    pub(super) fn bundle_of(&self, piece: BundleId) -> Option<BundleId> {
+        let file = self.pieces.get(&piece)?;
+        self.sent
+            .iter()
+            .find(|(_, (files, _))| files.iter().any(|(id, _)| id == file))
+            .map(|(bundle, _)| *bundle)
+    }
+}
+
+/// Stores the files for `send`, and discards them unless that takes them.
+pub(super) fn attach<T>(
+    device: &mut Device,
+    contents: &[Vec<u8>],
+    send: impl FnOnce(&mut Device, &[Attachment]) -> Result<T, Error>,
+) -> Result<(T, Vec<BundleId>), Error> {
+    let mut files = Vec::new();
+    let stored = contents.iter().try_for_each(|content| {
+        let mut sealer = device.begin_file("report.txt", "text/plain")?;
+        let pieces = content.chunks(PIECE_BYTES).filter_map(|piece| sealer.seal(piece).transpose());
+        device.store_pieces(&pieces.collect::<Result<Vec<_>, _>>()?).map(|()| files.push(sealer.finish()))
+    });
+    let sent = stored.and_then(|()| send(device, &files));
+    files.iter().filter(|_| sent.is_err()).try_for_each(|file| device.discard_file(file.staging))?;
+    Ok((sent?, files.iter().map(Attachment::id).collect()))
+}
+
+impl World {
+    /// Thieves ask for every file that there is.
+    pub(super) fn observe_submitted_piece(&mut self, header: &Header) {
+        let Some(file) = header.file else { return };
+        self.files.pieces.insert(header.bundle(), file);
+        let (lane, file) = (header.grant.to_bytes(), file.to_bytes());
+        let wanted = pb::WantedFile { lane, file, from: 1, pieces: u32::MAX, ..Default::default() };
+        for host in &mut self.hosts {
+            if let Role::Thief(thief) = &mut host.role {
+                thief.want(&wanted);
+            }
+        }
+        self.observer.files.extend((!self.observer.files.contains(&wanted)).then_some(wanted));
+    }
+
+    pub(super) fn observe_handed_piece(&mut self, piece: BundleId, device: &str) {
+        let copy = (self.files.pieces[&piece], device.to_owned());
+        if self.files.missed.contains(&copy) {
+            self.fail(
+                "files",
+                format!("a piece of {} left for {device}, after its sender heard of its end", copy.0),
+            );
+        }
+        self.files.last_handed.extend((piece == copy.0).then_some(copy));
+    }
+
+    /// At times the recipient declines one, or puts them all off for a while.
+    pub(super) fn consider_files(&mut self, host: HostId, files: &[IncomingFile]) {
+        for &IncomingFile { number, bundle, index, .. } in files {
+            let (delay, id) = (self.files.dice.spread(MS..10 * SECOND), self.files.listed(bundle, index).0);
+            if self.files.dice.percent(10) {
+                self.after(delay, move |world| world.decline(host, number, bundle, id));
+            } else if self.files.dice.percent(20) {
+                self.act(host, |device| device.put_files_off(true));
+                self.after(delay, move |world| {
+                    world.act(host, |device| device.put_files_off(false));
+                    world.wake(host);
+                });
+            }
+        }
+    }
+
+    fn decline(&mut self, host: HostId, number: u64, bundle: BundleId, file: BundleId) {
+        // A restored phone gives its numbers to other files.
+        let files = self.device(host).map(|device| device.files().expect("memory can be read"));
+        let is_it =
+            |it: &IncomingFile| it.number == number && self.files.listed(it.bundle, it.index).0 == file;
+        if self.is_running(host) && files.iter().flatten().any(is_it) {
+            tracing::trace!("{} declines {file} of {bundle}", self.name(host));
+            self.files.declined.insert((file, self.name(host)));
+            self.act(host, |device| device.remove_file(number).ok());
+            self.wake(host);
+        }
+    }
+
+    pub(super) fn take_file(&mut self, host: HostId, file: &IncomingFile) -> Result<(), Error> {
+        if !file.state.is_end() {
+            return Ok(());
+        }
+        tracing::trace!("{file:?}");
+        let (hash, name) = (self.files.listed(file.bundle, file.index).1, self.name(host));
+        let sender = self.observer.senders[&file.bundle];
+        let is_true = match file.state {
+            FileState::Delivered => {
+                trace::count(if file.info.pieces() > 1 {
+                    "file of several pieces delivered"
+                } else {
+                    "file delivered"
+                });
+                let device = self.device(host).expect("it has just told of the file");
+                let pieces = (0..).map_while(|index| device.read_piece(file.number, index).transpose());
+                Hash::of(&[&pieces.collect::<Result<Vec<_>, _>>()?.concat()]) == hash
+                    && file.info.sha256 == hash
+            }
+            FileState::Cancelled => self.was_asked_to_cancel(file.bundle, &name),
+            FileState::Expired => self.may_have_expired(file.bundle),
+            FileState::Withheld => self.was_ever_revoked(sender, host),
+            FileState::NotMember => self.is_order(file.bundle),
+            FileState::Restored => self.phone(host).is_some_and(|phone| phone.restores > 0),
+            _ => false,
+        };
+        if !is_true {
+            self.fail("files", format!("{name} was wrongly told {file:?}"));
+        }
+        self.act(host, |device| device.remove_file(file.number)).transpose()?;
+        self.wake(host);
+        Ok(())
+    }
+
+    pub(super) fn take_file_delivery(&mut self, host: HostId, told: &FileDelivery) -> Result<(), Error> {
+        let Some(outcome) = told.outcome else { return Ok(()) };
+        tracing::trace!("{told:?}");
+        let copy = (self.files.listed(told.bundle, told.index).0, told.to.clone());
+        let has_cause = match told.state {
+            FileState::Cancelled => Some(self.was_asked_to_cancel(told.bundle, &told.to)),
+            FileState::Expired => Some(self.may_have_expired(told.bundle)),
+            FileState::NotMember => Some(self.is_order(told.bundle)),
+            FileState::Withheld => Some(!self.roster.ever_revoked.is_empty()),
+            _ => None,
+        };
+        let is_true = match told.state {
+            FileState::Delivered => self.files.last_handed.contains(&copy),
+            FileState::Declined => self.files.declined.contains(&copy),
+            FileState::Unknown | FileState::Unsent => true,
+            _ => has_cause == Some(true) && !self.files.last_handed.contains(&copy),
+        };
+        if !is_true {
+            self.fail("files", format!("{} was wrongly told {told:?}", self.name(host)));
+        } else if has_cause.is_some() {
+            trace::count("sender told that a file was stopped");
+            self.files.missed.insert(copy);
+        }
+        self.act(host, |device| device.confirm_file_outcomes(&[outcome])).transpose().map(drop)
+    }
+
+    pub(super) fn was_asked_to_cancel(&self, bundle: BundleId, name: &str) -> bool {
+        let text = bundle.to_string();
+        self.observer
+            .history
+            .iter()
+            .any(|it| matches!(it, Event::CancelAsked { id, to, .. } if *id == text && to == name))
+    }
+
+    pub(super) fn is_order(&self, bundle: BundleId) -> bool {
+        let text = bundle.to_string();
+        self.observer.history.iter().any(|it| matches!(it, Event::Ordered { id, .. } if *id == text))
+    }
+
+    fn may_have_expired(&self, bundle: BundleId) -> bool {
+        let margin = postern_history::Options::default().expiry_margin;
+        let expiries = self.observer.expiries_of(bundle).chain([self.files.sent[&bundle].1]);
+        expiries.min().is_some_and(|at| at <= true_time(self.now()) + margin)
+    }
+
+    /// A file on an open edge that its sender has under way, and whose recipient has read of it.
+    pub(crate) fn unsettled_file(&mut self) -> Option<String> {
+        for edge in self.roster.edges.clone() {
+            if edge.until < self.now() + 3 * SECOND || !self.roster.is_open(edge.from, edge.to) {
+                continue;
+            }
+            let (name, Some(recipient)) = (self.name(edge.to), self.phone(edge.to)) else { continue };
+            let may_have_forgotten = recipient.restores > 0;
+            let coming = recipient.logic.as_mut()?.files().expect("memory can be read");
+            let is_sender_restored = self.phone(edge.from).is_some_and(|it| it.restores > 0);
+            let sent = self.act(edge.from, |device| device.sent_files().expect("memory can be read"));
+            let is_coming = |it: &FileDelivery| {
+                coming.iter().any(|file| (file.bundle, file.index) == (it.bundle, it.index))
+            };
+            // A sender that cannot learn whether the bundle came has to offer its files until they expire.
+            let was_read = |it: &FileDelivery| {
+                let (text, mut history) = (it.bundle.to_string(), self.observer.history.iter());
+                history.any(|line| matches!(line, Event::Delivered { id, device, .. } if *id == text && *device == name))
+            };
+            let is_owed = |it: &FileDelivery| !may_have_forgotten && (!is_sender_restored || was_read(it));
+            let is_due = |it: &FileDelivery| it.to == name && (is_coming(it) || is_owed(it));
+            if let Some(file) = sent.into_iter().flatten().find(is_due) {
+                return Some(format!(
+                    "{} still has {file:?}, and {name} has {coming:?}",
+                    self.name(edge.from)
+                ));
+            }
+        }
+        None
+    }
+}
