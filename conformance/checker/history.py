@@ -240,3 +240,9 @@ class History:
         in_date: bool = end + EXPIRY_MARGIN < copy.sent["expires_at"]
         is_due = end < min(self.withheld_from(copy), copy.stopped)
         return in_date and is_due and self.is_surely_open(copy.edge, start, end)
+
+
+def without_files(history: History) -> History:
+    files = {sent["id"] for sent in history.events["sent"] if sent.get("lane") == "bulk"}
+    others = (each for each in history.timeline if each.get("lane") != "bulk" and each.get("id") not in files)
+    return History(others, history.relays_per_zone) if files else history

@@ -33,7 +33,12 @@ def custody(history: History) -> Findings:
             continue
         if any(start < copy.sent["at"] and copy.accepted < stop for start, stop in outages.without_two_zones):
             yield f"{copy} was accepted while two zones were out"
-        yield unless(copy.deliveries or not history.is_releasable(copy, end, end), copy, "was accepted, and never came")
+        # Relays no longer have the pieces, or the list, that a restored recipient once signed for.
+        may_lack_part = copy.sent.get("lane") == "bulk" and any(
+            copy.sent["at"] < at for at in history.rollbacks[copy.to]
+        )
+        is_due = history.is_releasable(copy, end, end) and not may_lack_part
+        yield unless(copy.deliveries or not is_due, copy, "was accepted, and never came")
     for event in history.events["delivered"]:
         found = history.copy_of(event)
         genuine = found and (found.sent["from"], found.sent["digest"]) == (event["from"], event["digest"])
@@ -359,3 +364,5 @@ CHECKS: dict[str, Callable[[History], Findings]] = {
     "report": reports,
     "progress": progress,
 }
+# A file has no place in an order, a verdict or a report, and a part of one may have left when it is stopped.
+NOT_OF_FILES = ("P5", "P7", "told", "report")

@@ -2,8 +2,8 @@
 
 from collections.abc import Iterable
 
-from .history import Event, History
-from .promises import CHECKS
+from .history import Event, History, without_files
+from .promises import CHECKS, NOT_OF_FILES
 
 SHOWN_MAX = 3
 
@@ -11,7 +11,8 @@ SHOWN_MAX = 3
 class Verdict:
     def __init__(self, events: Iterable[Event], relays_per_zone: int) -> None:
         history = History(events, relays_per_zone)
-        findings = {name: list(check(history)) for name, check in CHECKS.items()}
+        mail = without_files(history)
+        findings = {name: list(check(mail if name in NOT_OF_FILES else history)) for name, check in CHECKS.items()}
         self.judged = {name: len(each) for name, each in findings.items()}
         self.broken = {name: list(filter(None, each)) for name, each in findings.items() if any(each)}
 

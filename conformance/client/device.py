@@ -1,11 +1,12 @@
 """An honest device: joins, keeps a link to one custodian, and fails over."""
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import device_pb2 as pb
 
 from .dialling import ask_the_way, dial
+from .files import Sealed
 from .formats import VERSION, Invalid
 from .identity import Identity
 from .inbox import Inbox
@@ -62,10 +63,10 @@ class Device:
         self.collect()
         self.run_until(lambda: self.caught_up)
 
-    def send(self, to: list[str], payload: bytes, valid_s: float = 3600) -> str:
+    def send(self, to: list[str], payload: bytes, valid_s: float = 3600, files: Sequence[Sealed] = ()) -> str:
         """Waits until the bundle is accepted, and gives its id."""
         self.run_until(lambda: all(map(self.identity.grant_to, to)))
-        bundle = self.outbox.queue(to, payload, valid_s)
+        bundle = self.outbox.queue(to, payload, valid_s, files)
         self.run_until(lambda: self.outbox.is_answered)
         return bundle
 
@@ -86,6 +87,7 @@ class Device:
             link = self._link or self._dial()
             if self._serving:
                 self.outbox.transmit(link)
+                self.inbox.files.ask(link)
             end = time.monotonic() + duration
             while time.monotonic() < end and (frame := link.receive(end - time.monotonic())) is not None:
                 self._heard_at = time.monotonic()
@@ -162,6 +164,8 @@ class Device:
                 self.inbox.take_parcel(frame.parcel)
             case "download":
                 self.inbox.take_download(frame.download)
+            case "fetched":
+                self.inbox.files.must_ask |= frame.fetched.ask_again
             case "verdict" if frame.verdict.request == self._request:
                 self._take_verdict(link, frame.verdict)
 
@@ -184,6 +188,7 @@ class Device:
             self.outbox.take_link()
             if self.collecting:
                 self._ask(link)
+                self.inbox.files.must_ask = True
 
     def _weigh(self, reason: int) -> None:
         if reason >= RELAY_REASONS_FROM:

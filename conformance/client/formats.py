@@ -15,7 +15,7 @@ PIECE_BYTES, CHUNK_BYTES = 16384, 16400
 SKIPS_MAX = 64
 VERSION = 3
 NO_LINEAGE = bytes(8)
-CLOSELY_TIMED, FOR_MISSION, ATTACHED, MARKED = 1, 2, 4, 8
+CLOSELY_TIMED, FOR_MISSION, OF_FILE, MARKED = 1, 2, 4, 8
 UNKNOWN, EXPIRED, UNOPENABLE, NOT_MEMBER = range(4)
 STRETCH_BUNDLES = 256
 
@@ -45,6 +45,10 @@ class Network:
             Ed25519PublicKey.from_public_bytes(key).verify(signature, self.context(kind, content))
         except (InvalidSignature, ValueError) as error:
             raise Invalid(f"bad signature on a {kind}") from error
+
+
+def other_lane(grant: bytes) -> bytes:
+    return grant[:4] + bytes(byte ^ 0xFF for byte in grant[4:])
 
 
 def cut(data: bytes, size: int) -> list[bytes]:
@@ -122,7 +126,7 @@ class Header:
     is_marked: bool = False
     # These two are empty unless their flags are set.
     mission: bytes = b""
-    attached_to: bytes = b""
+    file: bytes = b""
     version: int = VERSION
 
     @classmethod
@@ -137,21 +141,21 @@ class Header:
         if version < 3:
             return header
         flags = int.from_bytes(data[110:111])
-        if flags > CLOSELY_TIMED | FOR_MISSION | ATTACHED | MARKED:
+        if flags > CLOSELY_TIMED | FOR_MISSION | OF_FILE | MARKED:
             raise Invalid("an unknown flag")
         mission = data[111:119] if flags & FOR_MISSION else b""
-        attached_to = data[111 + len(mission) :][:14] if flags & ATTACHED else b""
+        file = data[111 + len(mission) :][:16] if flags & OF_FILE else b""
         header = replace(header, is_closely_timed=bool(flags & CLOSELY_TIMED), is_marked=bool(flags & MARKED))
-        return replace(header, follows=data[102:110], mission=mission, attached_to=attached_to)
+        return replace(header, follows=data[102:110], mission=mission, file=file)
 
     def encode(self) -> bytes:
         numbers = self.expires_at.to_bytes(6) + self.horizon.to_bytes(6) + self.body_length.to_bytes(4)
         flags = CLOSELY_TIMED * self.is_closely_timed | MARKED * self.is_marked
-        flags |= FOR_MISSION * bool(self.mission) | ATTACHED * bool(self.attached_to)
+        flags |= FOR_MISSION * bool(self.mission) | OF_FILE * bool(self.file)
         added_by_each_version = [
             bytes([self.version, 1]) + self.key_epochs + self.grant + self.position.encode() + numbers + self.body_hash,
             self.queued_after.to_bytes(6),
-            self.follows + bytes([flags]) + self.mission + self.attached_to,
+            self.follows + bytes([flags]) + self.mission + self.file,
         ]
         return b"".join(added_by_each_version[: self.version])
 
@@ -240,10 +244,11 @@ class Receipt:
     skips: tuple[Skip, ...] = ()
     # Empty before version 3.
     lineage: bytes = b""
+    of_file: bool = False
 
     def sign(self, network: Network, key: Ed25519PrivateKey) -> bytes:
         content = self.grant + self.position.encode() + self.serial.to_bytes(6) + self.expires_at.to_bytes(6)
-        content = b"\3" + content + self.lineage + b"\0" if self.lineage else b"\2" + content
+        content = b"\3" + content + self.lineage + bytes([self.of_file]) if self.lineage else b"\2" + content
         content += b"".join(skip.start.to_bytes(6) + skip.end.to_bytes(6) + bytes([skip.reason]) for skip in self.skips)
         return content + network.sign(key, "receipt", content)
 

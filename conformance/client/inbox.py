@@ -7,6 +7,7 @@ import device_pb2 as pb
 from cryptography.exceptions import InvalidTag
 from signed_pb2 import STANDING_GOOD
 
+from .files import Downloads, split
 from .formats import (
     CHUNK_BYTES,
     EXPIRED,
@@ -141,6 +142,7 @@ class Inbox:
     def __init__(self, identity: Identity, recorder: Recorder) -> None:
         self.identity, self.recorder = identity, recorder
         self.bundles: list[Bundle] = []
+        self.files = Downloads(identity, recorder)
         self.serial = 0
         self.edges: dict[bytes, Edge] = {}
         self.ahead_of_directory: set[bytes] = set()
@@ -150,6 +152,9 @@ class Inbox:
     def take_parcel(self, parcel: pb.Parcel) -> None:
         me, envelope = self.identity, Envelope.decode(parcel.envelope)
         header, position = envelope.header, envelope.header.position
+        if header.file:
+            self.files.take_parcel(envelope, parcel.body)
+            return
         grant = me.grants.get(header.grant)
         if not grant or not me.cards[grant.sender].signing_key:
             self.ahead_of_directory.add(header.grant)
@@ -191,6 +196,7 @@ class Inbox:
             self._open(edge, arrival, parcel.body)
 
     def take_download(self, download: pb.Download) -> None:
+        self.files.take_download(download)
         edge = self.edges.get(download.grant)
         if not edge or not edge.download:
             return
@@ -211,7 +217,7 @@ class Inbox:
             edge.drop(arrival)
             return
         try:
-            payload = open_body(arrival.key or b"", body, header.version)
+            payload, files = split(arrival.key or b"", open_body(arrival.key or b"", body, header.version))
         except (InvalidTag, ValueError):
             self._skip(edge, header, UNOPENABLE)
             return
@@ -222,6 +228,7 @@ class Inbox:
         if (edge.sender, header.bundle) not in self._had:
             self._had[edge.sender, header.bundle] = False
             edge.told += 1
+            self.files.expect(header, files)
             self.bundles.append(Bundle(header.bundle.hex(), edge.sender, payload))
             self._tell("delivered", edge, id=header.bundle.hex(), digest=sha256(payload).hex())
 
@@ -274,7 +281,8 @@ class Inbox:
         return sorted(grants)
 
     def sign_receipts(self) -> list[bytes]:
-        receipts, longest = [], self.identity.clock.for_expiry() + RECEIPT_VALIDITY_MAX_MS
+        receipts, self.files.receipts = self.files.receipts, []
+        longest = self.identity.clock.for_expiry() + RECEIPT_VALIDITY_MAX_MS
         for grant, edge in self.edges.items():
             for run, header in edge.to_acknowledge.items():
                 self.serial += 1

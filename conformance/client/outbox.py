@@ -4,10 +4,12 @@ import hmac
 import secrets
 import time
 from collections import deque
+from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 
 import device_pb2 as pb
 
+from .files import Sealed, Uploads, listing, mark
 from .formats import CHUNK_BYTES, NO_LINEAGE, VERSION, Envelope, Header, Position, Receipt, cut, seal_body, sha256
 from .identity import Identity
 from .link import Link, now
@@ -114,6 +116,7 @@ class Outbox:
         self.identity, self.recorder = identity, recorder
         self.version = VERSION
         self.edges: dict[bytes, Edge] = {}
+        self._files = Uploads()
         self._endings: dict[bytes, Ending] = {}
         self._claims: list[Claim] = []
         self._last_request = 0
@@ -126,15 +129,17 @@ class Outbox:
 
     @property
     def is_answered(self) -> bool:
-        return not (self._endings or self._claims) and not any(edge.unaccepted for edge in self.edges.values())
+        is_unaccepted = any(edge.unaccepted for edge in self.edges.values())
+        return not (self._endings or self._claims or self._files.unstored or is_unaccepted)
 
-    def queue(self, to: list[str], payload: bytes, valid_s: float) -> str:
+    def queue(self, to: list[str], payload: bytes, valid_s: float, files: Sequence[Sealed] = ()) -> str:
         me = self.identity
         grants = {name: grant for name in to if (grant := me.grant_to(name))}
         if missing := set(to) - set(grants):
             raise LookupError(f"no grant leads to {sorted(missing)}")
-        key = hmac.digest(secrets.token_bytes(32), b"\0" + payload, "sha256")
-        body = seal_body(key, payload, self.version)
+        text = payload + listing([file.listed for file in files]) if files else payload
+        key = hmac.digest(secrets.token_bytes(32), (b"\2" if files else b"\0") + text, "sha256")
+        body = seal_body(key, text + mark(key) if files else text, self.version)
         body_hash, expires_at = sha256(body), me.clock.for_dating() + round(valid_s * 1000)
         queued_after = me.clock.earliest()
         for name, grant in grants.items():
@@ -146,6 +151,8 @@ class Outbox:
             copy = Copy(name, edge.seal_next(replace(header, version=self.version), key), body, key)
             edge.unaccepted.append(copy)
             edge.unsettled.append(copy)
+            for file in files:
+                self._files.add(Sealer(me.network, me.signing_key, card.sealing_key), header, file)
         self.payload_keys.append(key)
         bundle = body_hash[:16].hex()
         fields = {"from": me.name_of(me.id), "to": to, "n": len(self.payload_keys), "digest": sha256(payload).hex()}
@@ -172,7 +179,7 @@ class Outbox:
     def start_again(self) -> None:
         """For a new link, and for Resubmit."""
         self._tickets.clear()
-        self._watch_at = 0
+        self._watch_at, self._files.in_flight = 0, False
         for ending in self._endings.values():
             ending.ask_at = 0
         for edge in self.edges.values():
@@ -194,6 +201,7 @@ class Outbox:
         while (waiting := [queue for queue in waiting if queue]) and len(self._tickets) + len(waiting) <= TICKETS_MAX:
             body = waiting[0][0].body
             self._submit(link, [queue.popleft() for queue in waiting if queue[0].body is body])
+        self._files.transmit(link)
         watched = [grant for grant, edge in self.edges.items() if edge.unsettled]
         if watched and self._watch_at <= time.monotonic():
             link.send(pb.FromDevice(watch=pb.Watch(grants=watched, after=[0] * len(watched))))
@@ -216,6 +224,7 @@ class Outbox:
         link.send(pb.FromDevice(submit=submit))
 
     def take_answers(self, answers: pb.Answers) -> None:
+        self._files.take_answers(answers)
         for ticket in answers.stored:
             if copy := self._tickets.pop(ticket, None):
                 copy.stored = True

@@ -6,7 +6,7 @@ from typing import Any
 
 import device_pb2 as pb
 
-from .formats import Envelope
+from .formats import Envelope, other_lane
 from .identity import Identity
 from .link import Link, now
 
@@ -17,6 +17,7 @@ class Recorder:
     def __init__(self, relays: dict[str, str]) -> None:
         self.relays = relays
         self.events: list[dict[str, Any]] = []
+        self._files_of_pieces: dict[bytes, bytes] = {}
 
     def note(self, ev: str, fields: dict[str, Any] | None = None, **more: Any) -> None:
         self.events.append({"ev": ev, "at": now(), **(fields or {}), **more})
@@ -27,8 +28,12 @@ class Recorder:
             grant, bundle = frame.download.grant, frame.download.bundle
         elif frame.HasField("parcel") and not (envelope := Envelope.decode(frame.parcel.envelope)).is_shrunk:
             grant, bundle = envelope.header.grant, envelope.header.bundle
+            if envelope.header.file:
+                self._files_of_pieces[bundle] = envelope.header.file
         else:
             return
+        if bundle in self._files_of_pieces:
+            grant, bundle = other_lane(grant), self._files_of_pieces[bundle]
         self.note(
             "handed",
             {"from": identity.name_of(identity.grants[grant].sender) if grant in identity.grants else ""},

@@ -128,6 +128,15 @@ def test_only_a_leaving_stops_an_order_and_then_for_good():
     assert broken(**ordered(STOPPED, *RETURNED, *CAME)) == {"P5", "missions"}
 
 
+def test_a_file_is_owed_and_gated_but_has_no_place_in_an_order_or_a_verdict():
+    queued, accepted = sent(0, 1.5)
+    file = [queued | {"lane": "bulk"}, accepted, handed(0, 20)]
+    rest = [handed(0, 60), delivered(0, 60.1) | {"lane": "bulk"}]
+    assert not broken(more=file + rest)
+    assert broken(more=file) == {"P1"}
+    assert broken(more=file + EDGE_REVOKED + rest) == {"P2"}
+
+
 PLANTED = {
     "order to a leaver": ("missions", ordered(*CAME)),
     "order from a leaver": ("missions", ordered(*CAME, leaver="a")),

@@ -2,10 +2,12 @@
 
 import os
 import time
+from pathlib import Path
 
 import pytest
 
 from client.device import Device
+from client.files import Sealed
 from soak.cluster import dev_cluster
 
 # Around the boundaries of a chunk, and many chunks.
@@ -36,6 +38,32 @@ def test_rust_sends_to_python_in_several_runs_and_takes_its_receipts(add):
     python.catch_up()
     assert python.inbox.bundles == [(ids[i], rust.name, payload) for i, payload in enumerate(payloads)]
     python.run_until(lambda: not rust.run("outbox", "--sync"))
+
+
+def test_files_go_both_ways(cluster, add, tmp_path):
+    rust = add("rust")
+    python = add("python", sends_to=[rust], hears=[rust])
+    contents = {f"of {size}.bin": os.urandom(size) for size in (0, 100, 1 << 20, 2_500_000)}
+
+    python.send([rust.name], b"there", files=[Sealed(*each) for each in contents.items()])
+    told = rust.run("recv", "--save", tmp_path / "saved")
+    assert {it["name"]: Path(it["path"]).read_bytes() for it in told if it["event"] == "file"} == contents
+
+    for name, content in contents.items():
+        (tmp_path / name).write_bytes(content)
+    rust.run("send", "--to", python.name, "--attach", *(tmp_path / name for name in contents), "back")
+    python.catch_up()
+    python.run_until(lambda: not python.inbox.files.coming)
+    assert [bundle.payload for bundle in python.inbox.bundles] == [b"back"]
+    assert {listed.name: content for listed, content in python.inbox.files.whole} == contents
+    ends = []
+
+    def has_heard():
+        ends.extend(it["state"] for it in rust.run("recv") if it["event"] == "file_outcome")
+        return len(ends) == len(contents)
+
+    python.run_until(has_heard)
+    assert set(ends) == {"delivered"}
 
 
 @pytest.mark.parametrize("kind", ["python", "rust"])

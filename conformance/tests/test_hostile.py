@@ -159,7 +159,7 @@ def test_bad_envelopes_are_not_stored_and_the_edge_carries_on(cluster, add):
     for bad, bad_body in [
         (envelope.encode()[:-1], body),
         (b"\4" + envelope.encode()[1:], body),
-        (changed(attached_to=bytes(14)), body),
+        (changed(file=bytes(16)), body),
         (envelope.encode(), body + b"!"),
         (changed(grant=os.urandom(16)), body),
         (changed(position=Position(7, 0, 0, 0)), body),
