@@ -1,4 +1,4 @@
-//! A long body that is accepted while most of it has yet to reach the third custodian.
+//! A long body of which most has yet to reach another custodian.
 
 use postern_store::{Config, MemoryDisk};
 use postern_wire::limits::CHUNK_BYTES;
@@ -12,8 +12,8 @@ use crate::rig::{Device, NEXT_DAY, Rig, collect, envelope, is_caught_up, place};
 const EDGE: u8 = RECIPIENTS[0];
 const BYTES: usize = 64 * CHUNK_BYTES;
 
-/// Relay 0's way to relay 2 stalls after the first chunks. The recipient has asked relay 2, and waits.
-fn stalled() -> (Rig, Device) {
+/// Relay 0 has just got all of it.
+fn submitted() -> (Rig, Device) {
     let (mut rig, body) = (Rig::cold(MemoryDisk::new(0), Config::default()), vec![1; BYTES]);
     rig.run(100);
     let (sender, envelope) = (rig.connect(0, SENDER), envelope(EDGE, place(1), &body, NEXT_DAY));
@@ -26,6 +26,12 @@ fn stalled() -> (Rig, Device) {
         );
     }
     rig.submit(sender, &[envelope], &[]);
+    (rig, sender)
+}
+
+/// Relay 0's way to relay 2 stalls after the first chunks. The recipient has asked relay 2, and waits.
+fn stalled() -> (Rig, Device) {
+    let (mut rig, sender) = submitted();
     rig.run(1);
     rig.apart = vec![(0, 2)];
     rig.run(25);
@@ -52,4 +58,37 @@ fn unless_it_has_stopped_coming() {
     rig.run(300);
     assert!(is_caught_up(&rig.told(phone), 1) && rig.report(2).bundles == 1);
     assert!(rig.merge_bytes > BYTES / 2);
+}
+
+/// The tickets that are stored, and those that are refused.
+fn answered(rig: &mut Rig, sender: Device) -> (Vec<u64>, Vec<u64>) {
+    let (mut stored, mut refused) = (Vec::new(), Vec::new());
+    for frame in rig.told(sender) {
+        if let ToDevice::Answers(answers) = frame {
+            stored.extend(answers.stored);
+            refused.extend(answers.refused.iter().map(|it| it.ticket));
+        }
+    }
+    (stored, refused)
+}
+
+#[test]
+fn the_signal_for_a_small_bundle_that_passes_it_does_not_count_for_it() {
+    let (mut rig, sender) = submitted();
+    rig.submit(sender, &[envelope(EDGE, place(2), b"order", NEXT_DAY)], b"order");
+    let mut all = Vec::new();
+    for _ in 0..50 {
+        rig.run(1);
+        all.extend(answered(&mut rig, sender).0);
+        assert!(all.len() as u64 <= rig.report(1).bundles.max(rig.report(2).bundles));
+    }
+    assert_eq!(all, [2, 1]);
+}
+
+#[test]
+fn it_is_refused_if_both_links_end_before_its_turn() {
+    let (mut rig, sender) = submitted();
+    (1..3).for_each(|peer| rig.sever(0, peer));
+    rig.run(5);
+    assert_eq!(answered(&mut rig, sender), (vec![], vec![1]));
 }

@@ -227,6 +227,8 @@ fn a_relay_whose_disk_hangs_in_a_read_turns_phones_and_peers_away_until_it_reads
 #[test]
 fn and_bring_an_old_receipt_from_among_more_than_one_frame_lists() {
     const RUNS: u64 = 17_000;
+    // More than one part away from either end.
+    const MISSED: u64 = 8_500;
     let mut rig = Rig::cold(postern_store::MemoryDisk::new(0), postern_store::Config::default());
     rig.run(100);
     let run = |seq| Place { first: seq, run: seq, seq, parent: seq - 1 };
@@ -237,17 +239,19 @@ fn and_bring_an_old_receipt_from_among_more_than_one_frame_lists() {
         (0..3).for_each(|relay| rig.ask_as_peer((relay + 1) % 3, relay, copies.clone()));
         rig.run(20);
     };
-    Vec::from_iter(3..RUNS).chunks(500).for_each(|seqs| sign_for(&mut rig, seqs));
+    Vec::from_iter((1..MISSED).chain(MISSED + 2..RUNS)).chunks(500).for_each(|seqs| sign_for(&mut rig, seqs));
     let sender = rig.connect(0, SENDER);
-    rig.submit(sender, &[envelope(EDGE, run(1), b"order", NEXT_DAY)], b"order");
+    rig.submit(sender, &[envelope(EDGE, run(MISSED), b"order", NEXT_DAY)], b"order");
     rig.run(50);
     assert_eq!(rig.report(2).bundles, 1);
     let before_the_receipt = rig.members[2].disk.snapshot();
-    sign_for(&mut rig, &[1]);
+    sign_for(&mut rig, &[MISSED]);
     rig.members[2].disk.roll_back(&before_the_receipt);
     rig.restart(2);
-    rig.merge_bytes = 0;
+    (rig.merge_bytes, rig.steps_at_once) = (0, 0);
     rig.run(300);
-    assert!(rig.is_whole(2) && rig.merge_bytes > 16 * RUNS as usize);
+    let list_bytes = 16 * RUNS as usize;
+    assert!(rig.is_whole(2) && (list_bytes..2 * list_bytes).contains(&rig.merge_bytes));
+    assert!(rig.longest_frame() < list_bytes);
     assert_eq!(rig.report(2).bundles, 0);
 }
