@@ -55,6 +55,8 @@ const IDLE_POLL: Duration = Duration::from_secs(1);
 /// One authority node.
 pub struct Authority {
     state: State,
+    /// From the genesis. A snapshot brings its own, and its sender may have made that up.
+    root: PublicKey,
     own_key: PublicKey,
     entropy: Entropy,
     clocks: Readings,
@@ -81,6 +83,7 @@ impl Authority {
     pub fn new(genesis: &Genesis, own_key: PublicKey, entropy: Entropy) -> Result<Self, FormatError> {
         Ok(Self {
             state: State::from_genesis(genesis)?,
+            root: genesis.root,
             own_key,
             entropy,
             clocks: Readings::default(),
@@ -136,8 +139,10 @@ impl Authority {
     }
 
     fn raise_floor(&mut self) {
-        if self.state.meets(self.floor) {
-            self.floor = self.floor.max(self.state.floor());
+        if self.state.keys.ring().root() == self.root
+            && let Some(higher) = self.state.floor_above(self.floor)
+        {
+            self.floor = higher;
         }
     }
 

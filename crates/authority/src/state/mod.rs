@@ -27,7 +27,7 @@ mod touched;
 use std::collections::{BTreeMap, BTreeSet};
 
 use postern_admin::{AuditEntry, HeldUp, Role};
-use postern_wire::{Floor, Hash, RelayId, Time, TimeBounds, pb};
+use postern_wire::{Floor, Hash, RelayId, Signable, Time, TimeBounds, pb};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use audit::backdating;
@@ -304,10 +304,19 @@ impl State {
         })
     }
 
-    pub(crate) fn floor(&self) -> Floor {
+    /// This state's floor, if it follows from `old`. The state may be a seized leader's snapshot, whose hashes prove
+    /// nothing until each has been traced back to the old one.
+    pub(crate) fn floor_above(&self, old: Floor) -> Option<Floor> {
         let revocation = self.revocations.committed();
         let hash = self.revocations.get(revocation).map(|last| last.hash).unwrap_or_default();
-        Floor { signer: self.keys.epoch(), revocation, hash }
+        let new = Floor { signer: self.keys.epoch(), revocation, hash };
+        let next_hash = |previous: Hash, number| {
+            let signed = &self.revocations.get(number)?.signed.0;
+            let follows = pb::Revocation::unverified(signed).ok()?.previous_hash == previous.0[..];
+            follows.then(|| Hash::of(&[&signed.payload]))
+        };
+        let leads_here = |number, from| (number + 1..=revocation).try_fold(from, next_hash) == Some(hash);
+        (new > old && old.is_met(new.signer, leads_here)).then_some(new)
     }
 
     pub(crate) fn meets(&self, floor: Floor) -> bool {

@@ -611,6 +611,55 @@ fn a_leader_that_replaces_a_nodes_log_does_not_lower_its_floor_but_the_root_key_
 }
 
 #[test]
+fn a_snapshot_under_another_root_key_does_not_void_a_nodes_floor() {
+    use postern_authority::{Authority, Genesis, Snapshot};
+
+    let mut rig = Rig::new(1);
+    rig.add_devices("m", &["a"]);
+    let log = rig.backup();
+    let number = rig.revoke(device("a"));
+    rig.await_commit(number);
+    let floor = rig.authority.floor();
+
+    let [root, key] = [(); 2].map(|()| SigningKey::generate(&mut rig.entropy));
+    let genesis = Genesis {
+        signer: NewSigner::certify(&root, floor.signer + 1, &key, false, None),
+        ..Genesis::new(&root, "thief", rig.operator, rig.nodes.clone(), &mut rig.entropy)
+    };
+    let (thief, mut forged) = (Authority::new(&genesis, key.public(), Entropy::from_seed(1)), Vec::new());
+    thief.unwrap().snapshot().write(&mut forged).unwrap();
+    for snapshot in [forged, log] {
+        rig.authority.restore(Snapshot::read(&snapshot[..]).unwrap());
+    }
+    assert_eq!(rig.authority.floor(), floor);
+}
+
+#[test]
+fn a_snapshot_with_a_broken_chain_does_not_move_a_nodes_floor_to_a_fork() {
+    let commit = |rig: &mut Rig, name| {
+        let number = rig.revoke(device(name));
+        rig.await_commit(number);
+        rig.authority.floor()
+    };
+    // The false hash stands only beside the first revocation, or inside the second too.
+    for swaps in [1, usize::MAX] {
+        let [mut rig, mut fork] = [(); 2].map(|()| Rig::new(1));
+        rig.add_devices("m", &["a", "b", "c"]);
+        fork.add_devices("m", &["a", "b", "c"]);
+        let (floor, forked) = (commit(&mut rig, "a"), commit(&mut fork, "b"));
+        commit(&mut fork, "c");
+        let mut forged = fork.backup();
+        let places = Vec::from_iter((0..forged.len()).filter(|at| forged[*at..].starts_with(&forked.hash.0)));
+        assert!(places.len() > 1);
+        for at in places.into_iter().take(swaps) {
+            forged[at..][..floor.hash.0.len()].copy_from_slice(&floor.hash.0);
+        }
+        rig.authority.restore(postern_authority::Snapshot::read(&forged[..]).unwrap());
+        assert_eq!(rig.authority.floor(), floor);
+    }
+}
+
+#[test]
 fn a_seized_relay_and_a_key_in_force_cannot_name_the_nodes() {
     let mut leak = Leak::new();
     let seized = leak.rig.relays[0].clone();
