@@ -26,6 +26,12 @@ const OWN_ABSENCE: Duration = Duration::from_secs(2);
 /// A plan that the nodes have not signed by then is made anew.
 const SIGNING_TIME_MAX: Duration = Duration::from_secs(6);
 
+/// When a custodian that was replaced in this epoch has surely stopped. An epoch is the time of its plan. Leases name the
+/// earlier placement until the nodes have signed this one, and the last of those must run out.
+pub(super) fn settled_at(epoch: u64) -> Time {
+    Time(epoch) + SIGNING_TIME_MAX + LEASE_WAIT_OUT
+}
+
 /// A placement that waits for the nodes' signatures. They become part of it, so whatever passes it on has them.
 struct Draft {
     placement: pb::Placement,

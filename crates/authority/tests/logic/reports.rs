@@ -248,6 +248,25 @@ fn after_a_restore_never_handed_needs_custodians_that_ran_on() {
     }
 }
 
+/// The nodes may take seconds to sign a move, and until then the replaced custodian gets leases.
+#[test]
+fn after_a_restore_never_handed_allows_for_a_move_that_was_signed_late() {
+    for (planned_ago, expected) in [(12, [2, 0, 8, 0]), (19, [2, 0, 0, 8])] {
+        let mut epoch = 0;
+        let mut rig = revoked(|rig| {
+            rig.run(seconds(20));
+            let backup = rig.backup();
+            epoch = rig.true_time().0 - planned_ago * 1_000;
+            rig.run(seconds(2));
+            rig.relays[0].restart();
+            rig.take_over(Some(&backup));
+        });
+        let seats = pb::Seats { whole: true, epoch, ..Default::default() };
+        (0..3).for_each(|relay| testify_as(&mut rig, relay, seats.clone(), 2, ten_bundles()));
+        assert_eq!(counts(&mut rig), expected);
+    }
+}
+
 /// Custodians that run through a restore give their clearances back, so nothing hangs on their boots afterwards.
 #[test]
 fn a_custodian_that_is_wiped_after_a_restore_leaves_the_report_exact() {

@@ -17,7 +17,6 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use postern_wire::limits::LEASE_WAIT_OUT;
 use postern_wire::{BootTime, DeviceId, Hash, Message, Partition, RelayId, RequestId, Signable, Time, pb};
 
 use super::RELAYS_EXPECTED;
@@ -26,6 +25,7 @@ use super::hearing::{Hearing, believed_by_log};
 use super::papers::Papers;
 use crate::UNCOMMITTED_CHECKPOINTS_MAX;
 use crate::leader::proposer::{Proposer, Ticket};
+use crate::leader::tracker::settled_at;
 use crate::leader::turn::{Turn, audit};
 use crate::proto::Proto;
 use crate::state::{Change, Duty, Revocation, State, closes, commit_card_id, describe, relay_id};
@@ -506,8 +506,7 @@ impl Restoring {
     /// The partitions whose every lost clearance is back: since the log's end, the same three boots have kept them.
     fn spared(&self, state: &State) -> Vec<Partition> {
         let is_spared = |partition: &Partition| {
-            // An epoch is a time. A replaced custodian may go on for one lease.
-            let was_settled = |since: &u64| Time(*since) + LEASE_WAIT_OUT <= state.lead.time.early;
+            let was_settled = |since: &u64| settled_at(*since) <= state.lead.time.early;
             state.roster.custody(*partition).is_some_and(|it| it.since.iter().all(was_settled))
                 && state.roster.custodians(*partition).all(|card| self.unbroken.contains(&relay_id(card)))
         };

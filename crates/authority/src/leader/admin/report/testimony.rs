@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use postern_wire::limits::{CLEARANCE_SPAN, LEASE_WAIT_OUT};
+use postern_wire::limits::CLEARANCE_SPAN;
 use postern_wire::{DeviceId, GrantId, IdMap, Partition, RelayId, Time, pb};
 
 use super::edge::{self, Bounds, Findings};
 use super::first_release::FirstRelease;
+use crate::leader::tracker::settled_at;
 use crate::state::Lapse;
 
 /// How one custodian stood in one partition.
@@ -51,8 +52,7 @@ impl Testimony {
         let Some(evidence) = testimony.evidence else { return self.first_release.add(relay, testimony) };
         self.testifiers.insert(relay, evidence.prompt);
         for pb::Seats { partitions, tenure, epoch, whole, after_purge, is_intact } in evidence.seats {
-            // An epoch is a time. A replaced custodian may go on for one lease.
-            let unbroken_since = Time(evidence.booted_by).max(Time(epoch) + LEASE_WAIT_OUT);
+            let unbroken_since = Time(evidence.booted_by).max(settled_at(epoch));
             let custodian = Custodian {
                 tenure,
                 epoch,
