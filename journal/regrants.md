@@ -43,3 +43,11 @@ afterwards heard *recipient replaced*. The answer to a replacement now waits out
 A sender with no certain time (rebooted since its last contact, or with the authority's time in doubt) can still be unsure. It
 gives the bundle up as `in_doubt`, not as `withheld`. That tells the application that sending it anew will work, and it let the
 check that nothing is *withheld* under a grant stay as strict as it was.
+
+## A lost grant, and a date that is too early
+
+A grant names the one before it, and a time by which that had ended. The sender lets a waiting bundle go if it knew that grant as dead when it queued, or queued after that time. Seed 930022180 broke both halves at once ([restore-180](bugs/restore-180-lost-grant-between-revocations.md)).
+
+- **The name.** A restore had lost the second grant and got its revocation back, so the third named the first. We thought of barring every edge behind any revocation of an unknown grant. But ids are hashes of the two phones and a count, so the authority can compute the edge's earlier ids, and look for those among the revocations that match nothing.
+- **The date.** We took the name for the whole cause, and the seed still failed. The revocation had been logged after a blackout, while the time was unknown, so it bore a date from before the outage. The time is now the later of that date and the new grant's start.
+  The time of the commit would be better still, but a grant can be signed before it. So if the edge is also granted again before the time is confirmed, what was queued during the outage still goes.

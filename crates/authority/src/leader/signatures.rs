@@ -167,7 +167,7 @@ impl Signatures {
 fn grant(state: &State, index: GrantIndex) -> (Version, pb::Grant) {
     let (grant, devices) = (&state.directory.grants()[index], state.directory.devices());
     let (sender, recipient) = (&devices[grant.sender], &devices[grant.recipient]);
-    let follows = state.directory.edges().predecessor(index);
+    let follows = state.directory.predecessor(index);
     let revocation = follows.map_or(0, |(revocation, _)| revocation);
     let (missions, leavings) = (state.directory.missions(), state.directory.leavings());
     let is_live = !state.directory.edges().is_dead(grant);
@@ -243,7 +243,8 @@ fn grant(state: &State, index: GrantIndex) -> (Version, pb::Grant) {
         issuer: state.operators.id(grant.issue.by).to_bytes(),
         issued_at: grant.issue.at.0,
         follows: follows.map(|(_, grant)| grant.to_bytes()).unwrap_or_default(),
-        follows_at: state.revocations.get(revocation).map_or(0, |revocation| revocation.issue.at.0),
+        // One that was issued while the time was unknown has a date that is too early.
+        follows_at: state.revocations.get(revocation).map_or(0, |it| it.issue.at.max(grant.not_before).0),
         missions: (!named.is_empty()).then(|| tags.concat().into()),
         is_held,
         after_revocation,

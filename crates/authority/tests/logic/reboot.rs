@@ -287,6 +287,21 @@ fn whatever_takes_permission_away_while_the_time_is_unknown_is_in_the_first_chec
 }
 
 #[test]
+fn a_new_grant_does_not_date_the_revocation_before_it_by_clocks_that_nobody_believes() {
+    let mut rig = without_the_time(false);
+    let (revoked_at, restrict) =
+        (rig.true_time(), rig.restriction(Action::Revoke, vec![crate::requests::edge("hq", "ben")]));
+    ask!(rig, Request::Restrict(restrict) => Restricted);
+    assert_eq!(confirm(&mut rig), Ok(Response::Done));
+    rig.run(seconds(20));
+    rig.ask(Request::AddGrants(postern_admin::AddGrants { regrant: true, ..grant_rows(&[("hq", "ben")]) }))
+        .unwrap();
+    rig.run(seconds(2));
+    let latest = rig.relays[0].grants.values().map(|(_, grant)| grant.follows_at).max();
+    assert!(latest >= Some(revoked_at.0), "what was queued during the outage would go");
+}
+
+#[test]
 fn since_finds_what_was_granted_while_the_time_was_unknown_and_nothing_once_it_is_known() {
     let mut rig = without_the_time(false);
     let edges_since = |rig: &mut Rig, since| {

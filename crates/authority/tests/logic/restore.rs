@@ -206,6 +206,36 @@ fn a_grant_that_is_recovered_after_it_was_made_again_is_the_same_edge() {
 }
 
 #[test]
+fn a_new_grant_follows_the_revocation_of_one_that_a_restore_has_lost() {
+    let mut rig = network();
+    let newest = |rig: &Rig| {
+        let grants = rig.relays[0].grants.values().map(|it| &it.1);
+        grants.max_by_key(|it| it.not_before).unwrap().clone()
+    };
+    let revoke = |rig: &mut Rig| {
+        let number = rig.revoke(edge("a", "b"));
+        rig.await_commit(number);
+        rig.run(seconds(2));
+    };
+    let regrant = |rig: &mut Rig| {
+        let request = postern_admin::AddGrants { regrant: true, ..grant_rows(&[("a", "b")]) };
+        rig.ask(Request::AddGrants(request)).unwrap();
+        rig.run(seconds(2));
+        newest(rig)
+    };
+    revoke(&mut rig);
+    let backup = rig.backup();
+    let lost = regrant(&mut rig);
+    revoke(&mut rig);
+    rig.relays.iter_mut().for_each(|relay| relay.grants.retain(|_, it| it.1.grant != lost.grant));
+    rig.take_over(Some(&backup));
+    rig.await_ready();
+    let third = regrant(&mut rig);
+    assert_eq!(third.follows, lost.grant);
+    assert!(third.follows_at > lost.not_before);
+}
+
+#[test]
 fn nothing_is_signed_until_a_majority_of_witnesses_is_heard() {
     let mut rig = network();
     let backup = rig.backup();

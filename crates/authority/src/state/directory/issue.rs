@@ -1,5 +1,6 @@
 //! Adds devices and grants, one batch at a time.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use postern_wire::{DeviceId, GrantId, Hash, Time};
@@ -230,16 +231,39 @@ impl Directory {
     /// The first of the edge's ids that has not been used. So a grant that is made again after a restore is
     /// the same edge as the one that was lost, and its bundles stay in one order.
     pub(super) fn next_grant_id(&self, sender: DeviceIndex, recipient: DeviceIndex) -> GrantId {
+        self.grant_ids(sender, recipient).find(|id| !self.is_used(*id)).expect("only so many ids are used")
+    }
+
+    fn grant_ids(&self, sender: DeviceIndex, recipient: DeviceIndex) -> impl Iterator<Item = GrantId> {
         let [from, to] = [sender, recipient].map(|end| self.devices()[end].id);
-        let id = |turn: u64| {
+        (0u64..).map(move |turn| {
             GrantId(Hash::of(&[GRANT_ID_DOMAIN, &from.0, &to.0, &turn.to_be_bytes()]).first_half())
-        };
-        let is_used = |id: &GrantId| {
-            self.grants().by_id(*id).is_some()
-                || self.grants.ended_by(*id).is_some()
-                || self.unmatched.get(&id.0).is_some_and(|lost| lost.is_revoked())
-        };
-        (0..).map(id).find(|id| !is_used(id)).expect("only so many ids are used")
+        })
+    }
+
+    fn is_used(&self, id: GrantId) -> bool {
+        self.grants().by_id(id).is_some() || self.ending_of_lost(id).is_some()
+    }
+
+    fn ending_of_lost(&self, id: GrantId) -> Option<u64> {
+        let revoked = self.unmatched.get(&id.0).filter(|lost| lost.is_revoked());
+        revoked.map(|lost| lost.revoked).or(self.grants.ended_by(id))
+    }
+
+    /// The revocation that ended the edge's last grant before this one, and that grant. A restore may have lost the
+    /// grant and got its revocation back. What was queued before that must stay dead too.
+    pub(crate) fn predecessor(&self, index: GrantIndex) -> Option<(u64, GrantId)> {
+        let (edges, grant) = (self.edges(), &self.grants()[index]);
+        let (sender, end) = (grant.sender, edges.ending(grant).unwrap_or(u64::MAX));
+        let phones = BTreeSet::from_iter(
+            edges.with_dormant(sender, grant.recipient).map(|other| self.grants()[other].recipient),
+        );
+        let used = phones.into_iter().flat_map(|phone| {
+            self.grant_ids(sender, phone).take_while(|id| *id != grant.id && self.is_used(*id))
+        });
+        let lost = used.filter(|id| self.grants().by_id(*id).is_none());
+        let ended = lost.filter_map(|id| Some((self.ending_of_lost(id)?, id)));
+        ended.filter(|(number, _)| *number < end).chain(edges.predecessor(index)).max()
     }
 
     /// Unlike [`Self::grant`], it passes over an edge that has closed since it was chosen, or that a sync or a

@@ -114,6 +114,6 @@ fn last_reopened(call: &Call) -> u64 {
     if newest.len() == NEWEST_GRANTS_MAX {
         return state.revocations.latest();
     }
-    let endings = newest.into_iter().filter_map(|grant| state.directory.edges().predecessor(grant));
+    let endings = newest.into_iter().filter_map(|grant| state.directory.predecessor(grant));
     endings.map(|(number, _)| number).max().unwrap_or(0)
 }
