@@ -57,3 +57,8 @@ The simulator found a repeat unmarked behind a newer bundle, once in some 60,000
 | **The same, but by the bundle's turn,** which is its arrival at the relays | Built. The time of receipt counts only if the relay had no second branch yet |
 
 A repeat that was prepared between the queueing and that time is marked though it is newer. Nothing in the bytes tells those two cases apart.
+
+## A standby that knows less than its ticket
+
+Two seeds had one cause. A standby's first relay lagged, so its directory was older than the one that the ticket was made from. In 930018681 it took a new member for a leaver. In 930012908 it placed the copy on a grant that the ticket calls dead, called it *withheld*, and a second standby then sent it on the next grant.
+Waiting for any relay's greeting had seemed enough. Now, where its directory contradicts the ticket, a standby waits for a checkpoint from after the ticket was made. Tickets that agree with it do not wait.

@@ -9,7 +9,7 @@ use super::fate::{give_up, last_word, was_given_up};
 use super::queue::{dated, may_come_unmarked, sign_in_turn};
 use super::{Sender, lines};
 use crate::directory::takes_orders;
-use crate::records::{CopyId, Edge, InLine, SentBundle, SentCopy, Stage, Waiting};
+use crate::records::{Basis, CopyId, Edge, InLine, SentBundle, SentCopy, Stage, Waiting};
 use crate::transaction::Transaction;
 use crate::{Result, State};
 
@@ -167,10 +167,10 @@ fn decide(
         // Its ticket names a grant of which relays no longer tell.
         return Ok(GiveUp(State::Unknown));
     }
+    let is_newer_than_bundle = directory.checkpoint_time() > dates.queued_by && !directory.lags();
     let Some(grant) = s.live_grant_to(&copy.name) else {
         // A backup's original may have sent it under a grant that came after an older checkpoint.
-        let is_current = directory.checkpoint_time() > dates.queued_by
-            && !directory.lags()
+        let is_current = is_newer_than_bundle
             && (directory.has_checkpoint_since_link()
                 || directory.checkpoint_time() >= dates.latest_expiry());
         return Ok(match waiting.meant_for.or_else(|| s.edges.grant_to(directory, &copy.name)) {
@@ -182,8 +182,11 @@ fn decide(
     let (edge, mission) = (directory.edge(grant), sent.mission.filter(|_| is_queued));
     let has_left = has_left(s.tx, grant, mission)?;
     let has_joined = directory.peer(edge.recipient).keys.is_some();
+    // The ticket's maker may have known of a joining or a revocation that this copy of the device has yet to hear of.
+    let disputes_ticket = dates.basis == Basis::Ticket && (has_left || waiting.known_dead == Some(grant));
     Ok(match bar(s, sent, waiting, edge) {
         Some(word) => GiveUp(word),
+        None if disputes_ticket && !is_newer_than_bundle => Stay(Cause::Checkpoint),
         None if has_left && directory.lags() => Stay(Cause::Checkpoint),
         None if has_left || is_queued && waiting.is_left_behind => {
             End(if waiting.was_submitted { State::Unknown } else { State::NotMember })

@@ -156,6 +156,44 @@ fn a_standby_that_has_yet_to_hear_of_a_member_does_not_take_him_for_a_leaver() {
 }
 
 #[test]
+fn a_standby_does_not_judge_a_ticket_by_a_directory_that_is_older() {
+    for is_regranted in [false, true] {
+        let (mut authority, mut alice, _, grant) = pair();
+        alice.device.set_failover(true).unwrap();
+        alice.post(&authority);
+        let standby = alice.store.snapshot();
+        let (lease, old_directory) = (authority.welcome(ZONES[0], alice.time()), authority.directory());
+        let revoked_at = alice.time();
+        alice.wait(Duration::from_secs(2));
+        if is_regranted {
+            authority.revoke(grant)
+        } else {
+            authority.name_missions(grant, &["ridge"])
+        }
+        alice.post(&authority);
+        let names = ["bob".to_owned()];
+        let to = if is_regranted { Recipients::Names(&names) } else { Recipients::Mission("ridge") };
+        let ticket = prepare(&mut alice, to, b"go");
+        alice.restore(standby);
+        send(&mut alice, &ticket, b"go");
+        alice.set_mode(Mode::SendOnly);
+        let now = alice.time().0;
+        alice.answer(Down::Welcome(pb::Welcome { time_early: now, time_late: now, ..lease }));
+        alice.hear_all([old_directory, Down::Synced(pb::Synced {})]);
+        alice.answer_ping();
+        let said = alice.answer_watches();
+        assert!(!said.iter().any(|it| matches!(it, Up::Submit(_) | Up::Cancel(_))), "{said:?}");
+        alice.set_mode(Mode::Offline);
+        if is_regranted {
+            authority.regrant(grant, revoked_at, alice.time());
+        }
+        alice.wait(MINUTE);
+        assert_eq!(alice.post(&authority).len(), 1);
+        assert_eq!(states(&mut alice, &ticket), [("bob".into(), State::Accepted)]);
+    }
+}
+
+#[test]
 fn a_repeat_does_not_go_under_a_grant_that_followed_a_revocation() {
     for word in [State::Withheld, State::RecipientReplaced] {
         let (mut authority, mut alice, _, grant) = dispatch();
