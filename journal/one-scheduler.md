@@ -46,3 +46,8 @@ With less than 34 KiB left, sources go one after another until a bundle has move
 
 **Left,** both by reading. Parcels behind a predecessor that no relay has are dropped and come again, so a budget smaller than they are is never done until that one comes or expires.
 A rival that is greeted while the serving link crosses a budget of a few hundred bytes can pass the page's bound by about as much.
+
+## A turn that is spent on the wrong frame
+
+A source gets a turn, but two sources have two kinds of frame each, of which one comes again on every link. On a budget of 1.5 KB that one took the turn each time: a round of receipts that a thief had signed falsely kept an ended edge's last receipts from being read (seed 930010659), and the request for a new checkpoint kept the questions from being asked (930019807).
+In both, what ends now goes before what recurs. Two more seats in the line would do it too, but make every source wait longer. Each seed failed before its change and passes after it. Neither has a smaller test.

@@ -519,9 +519,11 @@ impl Link {
         let interval = if has_new_order { ORDER_GREETING_INTERVAL } else { REFRESH_INTERVAL };
         let due = earliest(self.refresh_at, self.greeted_at.map(|at| at + interval));
         if !std::mem::take(&mut self.wants_welcome) && self.has_greeted() {
+            // Each link may need a checkpoint anew, which would take the turn of the questions for good.
+            let yields = budget.is_limited() && self.asker.has_unasked();
             if due.is_some_and(|due| due > parts.tx.now) {
                 return Ok(due);
-            } else if !self.uplink.scheduler.admits(Source::Questions, REFRESH_BYTES) {
+            } else if yields || !self.uplink.scheduler.admits(Source::Questions, REFRESH_BYTES) {
                 return Ok(None);
             }
             self.uplink.scheduler.expect(REFRESH_BYTES);

@@ -343,6 +343,10 @@ impl Asker {
         }
     }
 
+    pub(crate) fn has_unasked(&self) -> bool {
+        self.line.first().is_some_and(|(silences, ..)| *silences == 0)
+    }
+
     /// Whether a bundle, or the word for one, waits for a mark.
     pub(crate) fn awaits_marks(&self, outbox: &Outbox) -> bool {
         let mut marks = Topic::MARKS.into_iter().flat_map(|it| outbox.questions.of(it));

@@ -82,6 +82,10 @@ impl ReceiptWatcher {
         // They go first, since they end, and a round that is begun again and again may not.
         if is_serving && !self.asks(|it| matches!(it, Purpose::Endings(_))) {
             self.ask_about_endings(s, uplink)?;
+            // A round costs less, and would use up the turn in which they may cross the budget.
+            if uplink.has_budget() && !s.readings.endings().is_empty() && self.requests.is_empty() {
+                return Ok(None);
+            }
         }
         if let Some(wanted) = s.readings.fetching() {
             self.fetch(s, uplink, wanted, is_serving)?;
