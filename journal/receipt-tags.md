@@ -77,3 +77,7 @@ The target of 36 µs is missed, but no longer for signatures. In the profile the
 The kernel has 37%. The largest function, at 5%, is `MailWriter::sweep`, which the store's cleaning calls.
 
 The simulator's scene `costs` keeps it so. It counts, for each live delivery of 1 KiB, public-key operations, syncs, bytes written and writes to sockets.
+
+## A false receipt must not hide the bundles under it
+
+A relay told a peer not to send a false receipt again by listing it as its own. The peer then also left out the bundles under it, and a phone heard *caught up* without them (seed 930013791). Summaries now have a list of their own for those. A relay on 0.4.0 ignores it, but holds no false receipts either.

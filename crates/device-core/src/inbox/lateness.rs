@@ -31,8 +31,9 @@ impl Inbox {
     /// For a bundle that has been delivered. A relay that has several branches gives an undated one's arrival as its turn.
     pub(super) fn note_if_undated(&mut self, tx: &Transaction, header: &Header, turn: u64) {
         if header.may_outlast_expiry() {
-            let newest = &mut self.receiving.get_mut(header.grant).undated.newest;
-            *newest = if turn > 0 { Time(turn) } else { tx.clock.counted(tx.now) }.max(*newest);
+            let (newest, now) =
+                (&mut self.receiving.get_mut(header.grant).undated.newest, tx.clock.latest(tx.now));
+            *newest = if turn > 0 { Time(turn).min(now) } else { now }.max(*newest);
         }
     }
 

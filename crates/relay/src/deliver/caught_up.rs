@@ -239,8 +239,9 @@ impl Delivering<'_> {
             let held = parts.next().unwrap_or_default();
             parts.for_each(|held| self.fence.tell(net, link, ToDevice::MoreHeld(pb::MoreHeld { held })));
             let revocation = self.view.gate.revocations.number();
-            let may_be_purged =
-                self.replicas.get(partition).is_some_and(|it| it.peers_revocation() > revocation);
+            let may_be_purged = self.replicas.get(partition).is_some_and(|replica| {
+                self.view.co_custodians(partition).any(|peer| replica.revocation_at(peer) > revocation)
+            });
             let verdict = pb::Verdict { request: request.id, delayed: reason.into(), held, may_be_purged };
             self.fence.tell(net, link, ToDevice::Verdict(verdict));
         }

@@ -204,7 +204,7 @@ impl Repairing<'_> {
             let forged = self.merges.forged.get(&peer).and_then(|edges| edges.get(&grant));
             let blank = || forged.map(|_| pb::EdgeSummary { grant: grant.to_bytes(), ..Default::default() });
             if let Some(mut edge) = edge.summary(wants_no_bundles, listed, is_whole).or_else(blank) {
-                edge.acknowledged.extend(forged.into_iter().flatten().flat_map(|(run, seq)| [run, seq]));
+                edge.unwanted_receipts.extend(forged.into_iter().flatten().flat_map(|(run, seq)| [run, seq]));
                 if in_parts.is_some() {
                     (edge.listed_from, edge.unlisted_digest) = Default::default();
                 }
@@ -451,7 +451,7 @@ impl Repairing<'_> {
 
     fn end_merge(&mut self, net: &mut Sockets, mut merge: Merge, end: pb::MergeEnd) {
         if let Some(replica) = self.replicas.get_mut(merge.partition) {
-            replica.note_peers_revocation(end.revocation);
+            replica.note_peers_revocation(merge.peer, end.revocation);
         }
         let has_more = end.more && !merge.is_spoiled;
         let outcome = (end.complete && !merge.is_spoiled).then(|| Coverage::read(&end));

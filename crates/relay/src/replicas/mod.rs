@@ -67,8 +67,8 @@ pub(crate) struct Replica {
     /// Peers had applied the revocations up to this one, and so may have purged their edges, before this copy was
     /// first whole.
     purged_through: u64,
-    /// The latest revocation that a peer is known to have applied.
-    peers_revocation: u64,
+    /// The latest revocation that each peer had applied, by its last word.
+    peers_revocations: BTreeMap<RelayId, u64>,
     was_whole: bool,
     pub(crate) openings: Openings,
 }
@@ -165,12 +165,12 @@ impl Replica {
         self.purged_through
     }
 
-    pub(crate) fn peers_revocation(&self) -> u64 {
-        self.peers_revocation
+    pub(crate) fn revocation_at(&self, peer: RelayId) -> u64 {
+        self.peers_revocations.get(&peer).copied().unwrap_or(0)
     }
 
-    pub(crate) fn note_peers_revocation(&mut self, number: u64) {
-        self.peers_revocation = self.peers_revocation.max(number);
+    pub(crate) fn note_peers_revocation(&mut self, peer: RelayId, number: u64) {
+        self.peers_revocations.insert(peer, number);
         if !self.was_whole {
             self.purged_through = self.purged_through.max(number);
         }

@@ -345,7 +345,8 @@ impl Receipts {
             (None, []) => (0, 0),
             _ => return Comparison::Unsure,
         };
-        let mut had = summary.acknowledged.as_chunks::<2>().0.to_vec();
+        let mut had =
+            [&summary.acknowledged, &summary.unwanted_receipts].map(|it| it.as_chunks::<2>().0).concat();
         had.sort_unstable();
         let lacks = |run, seq| {
             had.get(had.partition_point(|it| *it < [run, seq])).is_none_or(|it| it[0] != run)
