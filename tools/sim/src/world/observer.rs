@@ -68,6 +68,8 @@ pub(crate) struct Observer {
     acknowledged: IdMap<GrantId, u64>,
     /// By lane and run: the files that a sender has taken back, or a recipient has signed off unread.
     ended_files: IdSet<(GrantId, u64)>,
+    /// The same for each run, if a thief has signed. He may pass a gap, and so throw away mail that is yet to come.
+    acknowledged_by_thief: BTreeMap<(GrantId, u64), u64>,
     /// The sender and the recipient of each grant that a device has read.
     pub(crate) ends: IdMap<GrantId, [DeviceId; 2]>,
     collects: IdMap<(LinkId, u64), Micros>,
@@ -203,6 +205,13 @@ impl World {
                             observer
                                 .ended_files
                                 .extend(ends_file.then_some((receipt.grant, receipt.place.run)));
+                            if matches!(self.hosts[from].role, Role::Thief(_)) {
+                                let highest = observer
+                                    .acknowledged_by_thief
+                                    .entry((receipt.grant, receipt.place.run))
+                                    .or_default();
+                                *highest = receipt.place.seq.max(*highest);
+                            }
                         }
                     }
                     Some(from_device::Kind::Cancel(cancel)) if cancel.take_back => {
@@ -306,6 +315,8 @@ impl World {
         let is_signed_off = self.observer.acknowledged.get(&header.grant) >= Some(&header.place.seq);
         let margin = if is_signed_off { Options::default().expiry_margin } else { Duration::ZERO };
         let may_be_freed = self.observer.handed.contains(&header.bundle())
+            || self.observer.acknowledged_by_thief.get(&(header.grant, header.place.run))
+                >= Some(&header.place.seq)
             || header.expires_at <= true_time(self.now()) + margin
             || self.may_be_purged(if header.file.is_some() {
                 header.grant.other_lane()
