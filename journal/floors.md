@@ -26,13 +26,15 @@ We first checked floors before comparing the relay's list with the checkpoint. A
 **A snapshot is the leader's word.** The floor first followed any state that had its hash in the right place, or a later signing key. But a snapshot brings its own root key, and its hashes lie beside the revocations, unchecked.
 So a seized leader could void a floor with a key under a root of its own, or move it to a fork. The floor now follows only a state under the genesis' root key, along hashes that the node has computed itself.
 
+**So is a rotation.** At first every later signing key voided the floors. But the leader gets that key first, and a rotation is the very thing that operators do when they suspect a node. Now only a card that says so voids them, and `rotate-key --accept-lost-revocations` alone makes one.
+We did not let the command decide from `status`, since a seized leader writes that too.
+
 A restore also took a relay's placement on the signing key's word, and the true nodes would then have signed its successor. It now asks for the chain (`KnownNodes::may_follow`).
 
 ## What three nodes cannot do
 
 - **A liar and a laggard.** A revocation commits on nodes A and B while C is away. A is seized, and leads C. C's floor is true and old, and to a relay that is the same as B being down. Two majorities of three share only one node, and here it lies.
   It takes four nodes and three signatures, or no delivery while a node is down. A folder from before a replacement is such a laggard too: it follows the replaced node if that still runs.
-- **A rotation.** Every later signing key voids the floors, and the leader gets it first. A flag on the card would confine that to rotations which are meant to give a revocation up. It is not built.
 - **What an admin can do.** The leader alone hears operators, over TLS, and turns requests into changes. It can log a resumption, a grant or a relay of its own, or say that it has logged a revocation.
   To stop that, operators would sign requests, every node would run every handler and the planner, and commands would wait for two answers. That is Byzantine replication.
 

@@ -103,7 +103,30 @@ impl NewSigner {
     ) -> Self {
         let nodes = nodes.map(Hash::to_bytes).unwrap_or_default();
         let retires_before = if retires_older { epoch } else { 0 };
-        let card = pb::SignerCard { epoch, key: key.public().to_bytes(), retires_before, nodes };
+        let card = pb::SignerCard {
+            epoch,
+            key: key.public().to_bytes(),
+            retires_before,
+            nodes,
+            voids_floors: false,
+        };
+        Self::with_card(root, key, &card)
+    }
+
+    /// With the root key's word that the network goes on without the committed revocations that it has lost.
+    pub fn voiding_floors(root: &SigningKey, epoch: u32, key: &SigningKey, nodes: Option<Hash>) -> Self {
+        let nodes = nodes.map(Hash::to_bytes).unwrap_or_default();
+        let card = pb::SignerCard {
+            epoch,
+            key: key.public().to_bytes(),
+            retires_before: 0,
+            nodes,
+            voids_floors: true,
+        };
+        Self::with_card(root, key, &card)
+    }
+
+    fn with_card(root: &SigningKey, key: &SigningKey, card: &pb::SignerCard) -> Self {
         Self { seed: *key.seed(), card: card.sign(root.public().network(), 0, root).encode_to_vec() }
     }
 

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use postern_wire::limits::{CLOCK_DRIFT_PERCENT, EXIT_TIME_MAX, LEASE_AGE_MAX, LEASE_FENCE_AGE};
 use postern_wire::{
-    BootId, BootTime, Entropy, Floor, Hash, KeyRing, KnownNodes, NetworkId, Nonce, PublicKey, Reading,
-    Statement, Time, TimeBounds, WireError, digest_of_nodes, merkle, pb,
+    BootId, BootTime, Entropy, Floor, Hash, KeyRing, KnownNodes, Nonce, PublicKey, Reading, Statement, Time,
+    TimeBounds, WireError, digest_of_nodes, merkle, pb,
 };
 
 use crate::{EXPIRY_MARGIN, RevocationList};
@@ -113,17 +113,19 @@ impl Lease {
         &self,
         (known, nodes): (&KnownNodes, &[pb::Contact]),
         list: Option<&RevocationList>,
-        network: NetworkId,
+        keys: &KeyRing,
     ) -> bool {
         let signer = self.proof.checkpoint.as_ref().map_or(0, |signed| signed.signer);
         let is_met = |floor: Floor| {
-            floor.is_met(signer, |number, hash| list.is_none_or(|list| list.hash_at(number) == Some(hash)))
+            floor.is_met(keys, signer, |number, hash| {
+                list.is_none_or(|list| list.hash_at(number) == Some(hash))
+            })
         };
         let counted = Vec::from_iter(self.countersignatures.iter().filter(|by| is_met(by.floor())).cloned());
         known.digest == digest_of_nodes(nodes)
             && known.floors.iter().copied().all(is_met)
             && Hash::parse(&self.checkpoint.nonce_root)
-                .is_ok_and(|root| Statement::Nonces(root).is_signed_by_most(nodes, &counted, network))
+                .is_ok_and(|root| Statement::Nonces(root).is_signed_by_most(nodes, &counted, keys.network()))
     }
 
     pub fn age(&self, now: BootTime) -> Duration {

@@ -35,9 +35,12 @@ impl Floor {
     /// By a list under that signing key. `starts_with` takes a length and a running hash.
     ///
     /// A restore can lose a committed revocation along with every relay that had it. Only the root key may say that the
-    /// network goes on regardless, and it does so by making a new signing key.
-    pub fn is_met(self, signer: u32, starts_with: impl FnOnce(u64, Hash) -> bool) -> bool {
-        signer > self.signer || self.revocation == 0 || starts_with(self.revocation, self.hash)
+    /// network goes on regardless, and it does so on a new signing key's card. No other card does, since
+    /// the leader gets each new key first.
+    pub fn is_met(self, keys: &KeyRing, signer: u32, starts_with: impl FnOnce(u64, Hash) -> bool) -> bool {
+        self.revocation == 0
+            || starts_with(self.revocation, self.hash)
+            || keys.voids_floors(self.signer, signer)
     }
 }
 

@@ -137,6 +137,13 @@ impl KeyRing {
         said.map(|card| card.retires_before).fold(self.oldest_signer, u32::max)
     }
 
+    /// Whether the card of a key after the first epoch, and up to the last, says so.
+    pub(crate) fn voids_floors(&self, after: u32, through: u32) -> bool {
+        let epochs = self.signers.range(..=through).rev().take_while(|(epoch, _)| **epoch > after);
+        let mut cards = epochs.flat_map(|(_, keys)| keys).flat_map(|(_, it)| pb::SignerCard::unverified(it));
+        cards.any(|card| card.voids_floors)
+    }
+
     /// The lists of nodes on the latest cards that name any, between those epochs.
     pub(crate) fn nodes_named_last(&self, first: u32, last: u32) -> Vec<Hash> {
         let named = |(_, card): &(PublicKey, pb::Signed)| {

@@ -78,6 +78,7 @@ impl World {
         for at in epochs {
             let nodes = self.cards[at].map(|list| digest(&self.lists[list].0).to_bytes()).unwrap_or_default();
             let card = pb::SignerCard {
+                voids_floors: false,
                 epoch: at as u32 + 1,
                 key: key(ROOT).public().to_bytes(),
                 nodes,

@@ -316,11 +316,13 @@ impl State {
             follows.then(|| Hash::of(&[&signed.payload]))
         };
         let leads_here = |number, from| (number + 1..=revocation).try_fold(from, next_hash) == Some(hash);
-        (new > old && old.is_met(new.signer, leads_here)).then_some(new)
+        (new > old && old.is_met(self.keys.ring(), new.signer, leads_here)).then_some(new)
     }
 
     pub(crate) fn meets(&self, floor: Floor) -> bool {
-        floor.is_met(self.keys.epoch(), |number, hash| self.revocations.starts_with(number, &hash.0))
+        floor.is_met(self.keys.ring(), self.keys.epoch(), |number, hash| {
+            self.revocations.starts_with(number, &hash.0)
+        })
     }
 
     /// Means something only straight after a [`Change::Checkpoint`].

@@ -77,6 +77,9 @@ pub(crate) enum Command {
         /// For when a key has leaked: also refuse checkpoints under all earlier keys, and void all unused invites
         #[arg(long)]
         retire_older: bool,
+        /// For `revocation_lost` in `status`: go on without the committed revocations that the log lacks
+        #[arg(long)]
+        accept_lost_revocations: bool,
     },
     /// Have a restored authority go on without the relays that it cannot hear. This retires all earlier signing keys
     Resume {
@@ -153,12 +156,16 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
             let text = "Restored. Start the nodes once all three are restored; they deliver again once every relay has given back what came later. Repeat any revocation that was not committed.";
             out.result(&json!({"dir": dir, "state": "restored"}), text)
         }
-        Command::RotateKey { root_key, retire_older } => {
+        Command::RotateKey { root_key, retire_older, accept_lost_revocations } => {
             let mut admin = context.admin()?;
             let root = read_root(&root_key.file, &admin)?;
             // A restored authority may have lost the operator's own key.
             admin.act_as(&root);
-            let epoch = Certifier::new(&root, &root_key, out).rotate(&mut admin, retire_older)?;
+            let mut certifier = Certifier::new(&root, &root_key, out);
+            let mut epoch = certifier.rotate(&mut admin, retire_older)?;
+            if accept_lost_revocations {
+                epoch = certifier.accept_lost_revocations(&mut admin)?;
+            }
             out.result(&json!({"signer": epoch}), format!("The authority now signs with key {epoch}."))
         }
         Command::Resume { root_key, yes } => resume(&root_key, yes, context),

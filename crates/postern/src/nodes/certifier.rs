@@ -95,6 +95,14 @@ impl<'a> Certifier<'a> {
         self.add_key(admin, epoch, |root, epoch, key| Request::rotate_signer(root, epoch, key, true, nodes))
     }
 
+    /// Returns the new key's epoch.
+    pub(super) fn accept_lost_revocations(&mut self, admin: &mut Client) -> Result<u32> {
+        let status = admin.status()?;
+        self.add_key(admin, status.signer, |root, epoch, key| {
+            Request::accept_lost_revocations(root, epoch, key, status.nodes_digest)
+        })
+    }
+
     /// Returns the epoch of the new key, which is later than `epoch`.
     fn add_key(
         &mut self,

@@ -125,7 +125,7 @@ impl Ledger {
         let nodes = &self.layout.authorities;
         self.known_nodes()
             .filter(|_| self.layout.epoch > 0)
-            .is_none_or(|known| lease.is_backed_by_most((known, nodes), list, self.keys.network()))
+            .is_none_or(|known| lease.is_backed_by_most((known, nodes), list, &self.keys))
     }
 
     pub(crate) fn booted_by(&self) -> Option<Time> {

@@ -59,7 +59,7 @@ fn lost_revocation(view: View) -> Option<Problem> {
          it was lost with all relays that had it, repeat it and have the root key say that the network goes on",
         floor.revocation
     );
-    let mend = "postern authority rotate-key --root-key FILE".to_owned();
+    let mend = "postern authority rotate-key --accept-lost-revocations --root-key FILE".to_owned();
     view.reign.opening().is_open().then(|| problem("revocation_lost", message, mend))
 }
 
