@@ -49,5 +49,5 @@ check that nothing is *withheld* under a grant stay as strict as it was.
 A grant names the one before it, and a time by which that had ended. The sender lets a waiting bundle go if it knew that grant as dead when it queued, or queued after that time. Seed 930022180 broke both halves at once ([restore-180](bugs/restore-180-lost-grant-between-revocations.md)).
 
 - **The name.** A restore had lost the second grant and got its revocation back, so the third named the first. We thought of barring every edge behind any revocation of an unknown grant. But ids are hashes of the two phones and a count, so the authority can compute the edge's earlier ids, and look for those among the revocations that match nothing.
-- **The date.** We took the name for the whole cause, and the seed still failed. The revocation had been logged after a blackout, while the time was unknown, so it bore a date from before the outage. The time is now the later of that date and the new grant's start.
-  The time of the commit would be better still, but a grant can be signed before it. So if the edge is also granted again before the time is confirmed, what was queued during the outage still goes.
+- **The date.** We took the name for the whole cause, and the seed still failed. The revocation had been logged after a blackout, while the time was unknown, so it bore a date from before the outage. The new grant's start would do, but a test showed that senders need a second between the two.
+  So the time is now that of the commit, or a second before the new grant if that is earlier, and never before the date. If the edge is also granted again before the time is confirmed, what was queued during the outage still goes.

@@ -8,11 +8,12 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use postern_admin::limits::NAME_BYTES_MAX;
 use postern_wire::GrantId;
-use postern_wire::{DeviceId, MissionTag, Signable, pb};
+use postern_wire::{DeviceId, MissionTag, Signable, Time, pb};
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
-use crate::state::{DeviceIndex, GrantIndex, Issue, LONG_LIST, State};
+use super::admin::REOPENING_GAP;
+use crate::state::{DeviceIndex, GrantIndex, Issue, LONG_LIST, Revocation, State};
 
 const CHUNK: usize = 256;
 /// What encoding an item costs on one core, in microseconds or so, and what signing it adds.
@@ -164,6 +165,13 @@ impl Signatures {
     }
 }
 
+/// One that was logged while the time was unknown has too early a date. But it came before its commit, and before the
+/// edge was opened again.
+fn issued_by(revocation: &Revocation, reopened_at: Time) -> Time {
+    let latest = reopened_at.before(REOPENING_GAP).min(revocation.committed_at.unwrap_or(reopened_at));
+    revocation.issue.at.max(latest)
+}
+
 fn grant(state: &State, index: GrantIndex) -> (Version, pb::Grant) {
     let (grant, devices) = (&state.directory.grants()[index], state.directory.devices());
     let (sender, recipient) = (&devices[grant.sender], &devices[grant.recipient]);
@@ -243,8 +251,7 @@ fn grant(state: &State, index: GrantIndex) -> (Version, pb::Grant) {
         issuer: state.operators.id(grant.issue.by).to_bytes(),
         issued_at: grant.issue.at.0,
         follows: follows.map(|(_, grant)| grant.to_bytes()).unwrap_or_default(),
-        // One that was issued while the time was unknown has a date that is too early.
-        follows_at: state.revocations.get(revocation).map_or(0, |it| it.issue.at.max(grant.not_before).0),
+        follows_at: state.revocations.get(revocation).map_or(0, |it| issued_by(it, grant.not_before).0),
         missions: (!named.is_empty()).then(|| tags.concat().into()),
         is_held,
         after_revocation,

@@ -29,6 +29,7 @@ use super::turn::Turn;
 use crate::guide;
 use crate::state::{Change, Cutoff, OperatorIndex, State};
 use session::brake;
+pub(super) use session::call::REOPENING_GAP;
 use session::call::{BACKLOG_MAX, Call, Outcome, SoFar, Step, Task};
 use session::dispatch::{RowsAhead, dispatch};
 use session::queue::Queue;
