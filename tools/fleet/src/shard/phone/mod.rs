@@ -162,8 +162,9 @@ impl Phone {
         Ok(Some(if self.wanted_mode() == mode { thief_due.map_or(due, |other| other.min(due)) } else { now }))
     }
 
+    /// As the library's own `join`, it stays until a custodian has served it. Otherwise it would have to ask the way again.
     pub(super) fn has_joined(&self) -> bool {
-        self.card.is_some()
+        self.card.is_some() && self.device.as_ref().is_some_and(|it| it.unfinished().is_none())
     }
 
     pub(super) fn meets(&self, goal: Goal) -> bool {
