@@ -20,7 +20,7 @@ use crate::state::{Change, State};
 
 /// A lease whose nonce is this old when the next one comes is renewed ahead of the interval.
 const AGEING: Duration = Duration::from_millis(1_500);
-/// Extra checkpoints keep this far apart, and further with many relays.
+/// Extra checkpoints keep this far apart, and further after one that has answered many relays.
 const EXTRA_SPACING: Duration = Duration::from_millis(20);
 const EXTRA_SPACING_A_RELAY: Duration = Duration::from_micros(100);
 
@@ -339,6 +339,7 @@ impl Leases {
                 leaves.push(merkle::leaf(served.key, served.boot, nonce));
                 waiting.push((*link, nonce, came));
             }
+            let answered = waiting.len() as u32;
             if is_regular || !waiting.is_empty() {
                 let (tree, has_holders) = (Tree::new(leaves), !waiting.is_empty());
                 let saved = Vec::from_iter(std::mem::take(&mut self.newly_saved));
@@ -355,7 +356,7 @@ impl Leases {
                 self.next_regular = now + CHECKPOINT_INTERVAL;
                 self.dismiss_refused(turn);
             } else {
-                self.next_extra = now + EXTRA_SPACING.max(EXTRA_SPACING_A_RELAY * self.links.len() as u32);
+                self.next_extra = now + EXTRA_SPACING.max(EXTRA_SPACING_A_RELAY * answered);
             }
         }
         turn.wake_at(if self.hurry { self.next_extra.min(self.next_regular) } else { self.next_regular });
