@@ -14,6 +14,8 @@ pub struct AddDevices {
     /// [`crate::limits::INVITE_VALIDITY_DEFAULT`] if absent.
     pub invite_valid_ms: Option<u64>,
     pub dry_run: bool,
+    /// See [`crate::Request::ask_for_plan`].
+    pub wants_plan: bool,
     /// Refuses a row that would change a known device.
     pub corrects_nothing: bool,
 }

@@ -20,6 +20,8 @@ pub struct AddGrants {
     /// How many edges a sync may withdraw. If absent, as many as on an ordinary day.
     pub ended_max: Option<usize>,
     pub dry_run: bool,
+    /// See [`crate::Request::ask_for_plan`].
+    pub wants_plan: bool,
     /// A dry run's [`GrantsAdded::fingerprint`]. A sync is refused if it would now withdraw other edges.
     pub shown: Option<Hash>,
 }

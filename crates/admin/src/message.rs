@@ -205,7 +205,7 @@ pub enum Reply {
     Invites(Vec<DeviceInvite>),
     /// The next bytes of a backup.
     Chunk(#[serde(with = "hex")] Vec<u8>),
-    /// A page of a streamed list, of which more follow.
+    /// A page of a streamed list, of which more follow, or a [plan](Request::ask_for_plan).
     Part(Response),
 }
 

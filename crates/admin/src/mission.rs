@@ -93,6 +93,8 @@ pub struct SetMissions {
     pub term_ms: Option<u64>,
     pub reason: String,
     pub dry_run: bool,
+    /// See [`crate::Request::ask_for_plan`].
+    pub wants_plan: bool,
 }
 
 /// Puts devices into one mission, takes them out of one, or both at once.
@@ -106,6 +108,8 @@ pub struct ChangeMembers {
     pub leave: Option<String>,
     pub reason: String,
     pub dry_run: bool,
+    /// See [`crate::Request::ask_for_plan`].
+    pub wants_plan: bool,
     /// A dry run's [`MembersChanged::fingerprint`]. The request is refused if it would now do anything else.
     pub shown: Option<Hash>,
 }
@@ -125,6 +129,8 @@ pub struct SyncRoster {
     pub ends_abruptly: bool,
     pub reason: String,
     pub dry_run: bool,
+    /// See [`crate::Request::ask_for_plan`].
+    pub wants_plan: bool,
     /// As [`ChangeMembers::shown`].
     pub shown: Option<Hash>,
 }

@@ -6,7 +6,7 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use postern_admin::{
-    Cause, Error, ErrorKind, Exchange, Leader, Member, NodeRequest, Request, Response, Step,
+    Cause, Error, ErrorKind, Exchange, Leader, Member, NodeRequest, Plan, Request, Response, Step,
 };
 use postern_wire::{PublicKey, Release, Service, SigningKey};
 
@@ -67,6 +67,9 @@ struct Call<'a> {
     progress: &'a mut dyn FnMut(u64, u64),
     part: &'a mut dyn FnMut(Response),
     chunks: Vec<u8>,
+    /// What the earlier attempts have set out to do, if the request has a plan, and what the present one has.
+    plan: Option<Plan>,
+    newest_plan: Option<Response>,
     /// Why the latest attempt gave no answer.
     trouble: String,
     refusal: Option<Error>,
@@ -195,12 +198,14 @@ impl Client {
 
     fn send(
         &mut self,
-        request: Request,
+        mut request: Request,
         offer: Option<Vec<Vec<u8>>>,
         progress: &mut dyn FnMut(u64, u64),
         part: &mut dyn FnMut(Response),
     ) -> Result<(Response, Vec<u8>), Error> {
         let takes_lone_word = request == Request::Node(NodeRequest::List);
+        request.ask_for_plan();
+        let plan = request.wants_plan().map(|_| Plan::default());
         let (goes_in_parts, frames) = (request.may_go_in_parts(), request.into_frames());
         let (began, left) = (Instant::now(), self.budget.as_ref().map(Budget::left));
         let deadline = began + left.map_or(self.timeout, |left| left.max(REQUEST_TIME_LEAST));
@@ -211,6 +216,8 @@ impl Client {
             progress,
             part,
             chunks: Vec::new(),
+            plan,
+            newest_plan: None,
             trouble,
             refusal: None,
             takes_lone_word,
@@ -226,7 +233,7 @@ impl Client {
             let end = if call.deadline == deadline { began + left } else { call.deadline };
             budget.set(end.saturating_duration_since(Instant::now()));
         }
-        Ok((response?, call.chunks))
+        Ok((call.plan.unwrap_or_default().complete(response?), call.chunks))
     }
 
     fn repeat(&mut self, call: &mut Call, goes_in_parts: bool) -> Result<Response, Error> {
@@ -293,6 +300,7 @@ impl Client {
         }
         call.chunks.clear();
         call.stage = None;
+        call.plan.iter_mut().zip(call.newest_plan.take()).for_each(|(plan, newest)| plan.hear(newest));
         let mut exchange = Exchange::default();
         loop {
             link.socket.set_timeout(SILENCE.min(call.deadline.saturating_duration_since(Instant::now())));
@@ -329,6 +337,10 @@ impl Client {
                 Step::Redirect(_) => return Err(io::Error::other("the leader changed")),
                 Step::Progress { done, total } => (call.progress)(done, total),
                 Step::Chunk(bytes) => call.chunks.extend(bytes),
+                Step::Part(plan) if call.plan.is_some() => {
+                    call.newest_plan = Some(plan);
+                    continue;
+                }
                 Step::Part(response) => (call.part)(response),
                 Step::More => {}
             }

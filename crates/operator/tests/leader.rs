@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use postern_admin::{
-    Action, AuthorityNode, Error, ErrorKind, Leader, NodeRequest, NodeState, ReleaseQuarantine, Reply,
-    Request, Response, Restrict, Selection, SetMissions, Status, Talk,
+    Action, AuthorityNode, EdgesChanged, Error, ErrorKind, Leader, MembersChanged, NodeRequest, NodeState,
+    ReleaseQuarantine, Reply, Request, Response, Restrict, Selection, SetMissions, Status, Talk,
 };
 use postern_net::{Event, Reactor, Routes};
 use postern_operator::{Budget, Client, Contact, Profile};
@@ -113,6 +113,28 @@ fn a_repeat_that_gets_no_further_does_not_put_the_timeout_off() {
         _ => vec![Reply::Done(Response::Done)],
     };
     assert_eq!(answer(vec![node_with_replies(1, 0, replies)], Duration::from_secs(1)), None);
+}
+
+#[test]
+fn a_repeat_answers_with_the_counts_of_the_attempt_that_did_the_work() {
+    let changed = |left, ended, revocation| {
+        let edges = EdgesChanged { ended, ..Default::default() };
+        Response::MembersChanged(MembersChanged { left, edges, revocation, ..Default::default() })
+    };
+    let (zone, address, version) = (String::new(), String::new(), Some("0.5.0".to_owned()));
+    let authority = vec![AuthorityNode { zone, address, state: NodeState::Leading, version }];
+    let replies = move |frames| match frames {
+        0 | 1 => {
+            vec![Reply::Done(Response::Status(Status { authority: authority.clone(), ..Default::default() }))]
+        }
+        2 => vec![
+            Reply::Part(changed(1, 400, None)),
+            Reply::Failed(Error::new(ErrorKind::Unavailable, "pending")),
+        ],
+        _ => vec![Reply::Part(changed(0, 0, None)), Reply::Done(changed(0, 0, Some(7)))],
+    };
+    let (leaving, leader) = (Request::ChangeMembers(Default::default()), node_with_replies(1, 0, replies));
+    assert_eq!(answer_to(leaving, vec![leader], TIMEOUT), Some(changed(1, 400, Some(7))));
 }
 
 #[test]

@@ -100,8 +100,12 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
             );
             let rows =
                 vec![DeviceRow { name, mission, zone: zone.unwrap_or_default(), ..Default::default() }];
-            let add =
-                AddDevices { rows, invite_valid_ms: life.invite_for, dry_run: false, corrects_nothing: true };
+            let add = AddDevices {
+                rows,
+                invite_valid_ms: life.invite_for,
+                corrects_nothing: true,
+                ..Default::default()
+            };
             let invite = admin.ask::<DevicesAdded>(Request::AddDevices(add))?.invites.pop().context(taken)?;
             display.show(&invite, &invite, out)
         }
@@ -145,7 +149,7 @@ fn import(Import { roster, dry_run }: Import, context: &Context) -> Result<()> {
     })?;
     let invites_file = roster.invites_file()?;
     let size = rows.len();
-    let add = AddDevices { rows, invite_valid_ms: roster.life.invite_for, dry_run, corrects_nothing: false };
+    let add = AddDevices { rows, invite_valid_ms: roster.life.invite_for, dry_run, ..Default::default() };
     let answer: DevicesAdded =
         ask_in_bulk(&mut context.admin()?, "Importing", size, Request::AddDevices(add))?;
 

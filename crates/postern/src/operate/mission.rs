@@ -124,7 +124,17 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
 fn set(options: Set, context: &Context) -> Result<()> {
     let Set { missions, talk, members, until, open_ended, term, reason, dry_run, .. } = options;
     let (mut admin, size) = (context.admin()?, missions.len());
-    let request = SetMissions { missions, talk, members, until, open_ended, term_ms: term, reason, dry_run };
+    let request = SetMissions {
+        missions,
+        talk,
+        members,
+        until,
+        open_ended,
+        term_ms: term,
+        reason,
+        dry_run,
+        ..Default::default()
+    };
     let set: MissionsSet = ask_in_bulk(&mut admin, "Granting", size, Request::SetMissions(request))?;
     let mut text = table(HEADINGS, set.missions.iter().take(CHANGES_SHOWN_MAX).map(cells));
     if set.missions.len() > CHANGES_SHOWN_MAX {

@@ -35,6 +35,7 @@ pub(super) fn run(options: Options, context: &Context) -> Result<()> {
     let (mut admin, invites_file, size) = (context.admin()?, roster.invites_file()?, rows.len());
     let outgrown = outgrown_missions(&rows);
     let sync = SyncRoster {
+        wants_plan: true,
         rows,
         invite_valid_ms: roster.life.invite_for,
         leavers_max: max_leavers,

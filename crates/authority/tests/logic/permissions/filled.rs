@@ -226,3 +226,21 @@ fn devices_that_are_added_to_it_share_no_partition_for_that() {
     rig.add_devices("everyone", &["one", "two"]);
     assert_ne!(rig.show("one").device.partition, rig.show("two").device.partition);
 }
+
+#[test]
+fn a_leaving_that_loses_its_leader_is_still_counted_whole() {
+    let (mut rig, mut plan, mut leaving) =
+        (fleet(), Plan::default(), regroup("desk", Some("everyone"), None));
+    leaving.ask_for_plan();
+    let link = rig.send(rig.operator, leaving.clone());
+    while rig.authority.metrics(rig.now).revocation == 0 {
+        rig.step();
+    }
+    let Ok(Step::Part(told)) = Exchange::default().take(&rig.wires.frames[&link][0]) else {
+        panic!("no plan")
+    };
+    plan.hear(told);
+    rig.elect();
+    let Response::MembersChanged(whole) = plan.complete(rig.ask(leaving).unwrap()) else { panic!() };
+    assert_eq!((whole.left, whole.edges.ended), (1, 3));
+}

@@ -154,7 +154,12 @@ pub(super) fn invite_expiry(call: &Call, valid_ms: Option<u64>) -> Result<Time, 
 /// An invite is shown only to the operator who made it, whatever request leads here.
 pub(super) fn invite(call: &Call, device: &Device) -> Option<DeviceInvite> {
     let state = Some(call.state()).filter(|_| device.issue.by == call.operator)?;
-    let relays = state.roster.custodians(device.partition).map(|relay| &relay.address);
+    // A phone dials them in order. Each zone is to take its share of a fleet's joins.
+    let mut relays = Vec::from_iter(state.roster.custodians(device.partition));
+    let first = usize::from(device.id.0[0]) % relays.len().max(1);
+    relays.rotate_left(first);
+    relays.sort_by_key(|relay| *relay.zone != *device.zone);
+    let relays = relays.into_iter().map(|relay| &relay.address);
     let invite = pb::Invite {
         names_key: state.keys.names.as_bytes().to_vec().into(),
         addresses: relays.chain(state.roster.authorities.iter().map(|node| &node.address)).cloned().collect(),
@@ -198,6 +203,7 @@ pub(super) fn add(call: &mut Call, mut rows: DeviceRows, add: AddDevices) -> Out
             format!("{}: {}", check::count(all.len(), "device"), names::of_import(all)),
         )],
     };
+    call.tell_plan(|| Response::DevicesAdded(added.clone()));
     people.log(call, ("device import", invite_expiry), move |_| {
         newcomers.issue(corrections, invite_expiry, audit, |call| hand_out_invites(call, names, added))
     })

@@ -115,7 +115,8 @@ struct Plan {
 }
 
 pub(super) fn add(call: &mut Call, mut rows: GrantRows, add: AddGrants) -> Outcome {
-    let AddGrants { rows: last_rows, mission, regrant, is_by_hand, sync, ended_max, dry_run, shown } = add;
+    let AddGrants { rows: last_rows, mission, regrant, is_by_hand, sync, ended_max, dry_run, shown, .. } =
+        add;
     rows.extend(call, last_rows);
     check::row_count(rows.count)?;
     sync.map_or(Ok(()), check::request_id)?;
@@ -397,6 +398,7 @@ impl Plan {
             changes.push(Change::SyncGrants { cuts, order, now: call.time().early });
             changes.push(call.audit_of_revocation(request, "grant sync", subject, reason));
         }
+        call.tell_plan(|| Response::GrantsAdded(added.clone()));
         let directory = &call.state().directory;
         let cut = |grant: GrantIndex| {
             let key = directory

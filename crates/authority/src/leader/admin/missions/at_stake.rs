@@ -77,15 +77,8 @@ impl Count {
         closing: Option<BTreeSet<GrantIndex>>,
         carriers: BTreeSet<GrantIndex>,
     ) -> Self {
-        let (waiting, left_open) = (closing.is_some().then_some(0), carriers.len());
-        let edges = EdgesChanged {
-            waiting,
-            waiting_on_open: Some(0),
-            untagged: Some(0),
-            holds_untagged: left_open > 0,
-            left_open,
-            ..edges
-        };
+        let waiting = closing.is_some().then_some(0);
+        let edges = EdgesChanged { waiting, waiting_on_open: Some(0), untagged: Some(0), ..edges };
         let mut this = Self { closing: closing.unwrap_or_default(), carriers, asked: None, edges };
         this.ask(call);
         this

@@ -168,7 +168,7 @@ pub(crate) fn change(call: &mut Call, change: ChangeMembers) -> Outcome {
 }
 
 fn change_members(call: &mut Call, change: ChangeMembers) -> Outcome {
-    let ChangeMembers { names, join, leads, leave, reason, dry_run, shown } = change;
+    let ChangeMembers { names, join, leads, leave, reason, dry_run, shown, .. } = change;
     check::reason(&reason)?;
     let (state, mut wanted) = (call.state(), Vec::new());
     if let Some(name) = &leave {
@@ -231,6 +231,7 @@ fn change_members(call: &mut Call, change: ChangeMembers) -> Outcome {
                 return done(Response::MembersChanged(summary));
             }
             check_as_shown(shown, summary.fingerprint)?;
+            call.tell_plan(|| Response::MembersChanged(summary.clone()));
             let left = leave.map(|name| call.state().directory.missions().tag_of_name(&name));
             call.keep_out(devices.iter().filter_map(|device| Some((*device, left?))));
             log(call, regroupings, (action, &reason), move |call, revocation| {
@@ -240,10 +241,9 @@ fn change_members(call: &mut Call, change: ChangeMembers) -> Outcome {
                     devices.iter().map(|it| call.state().directory.devices()[*it].partition).collect();
                 let devices = Vec::from_iter(devices);
                 rearrange::count_kept(call, devices.clone(), move |call, kept| {
-                    let answer = move |mut edges: EdgesChanged| {
-                        edges.ended = edges.ended.saturating_sub(kept.saturating_sub(edges.kept));
+                    let answer = move |edges: EdgesChanged| {
                         done(Response::MembersChanged(MembersChanged {
-                            edges: EdgesChanged { kept, ..edges },
+                            edges: edges.with_kept(kept),
                             revocation,
                             ..summary
                         }))

@@ -97,6 +97,8 @@ fn set_rules(call: &mut Call, set: SetMissions, lane: Lane) -> Outcome {
             let grants = change.rules.iter().any(|(_, rule)| rule.talk != Talk::None);
             let devices =
                 if grants { Vec::from_iter(change.devices(&call.state().directory)) } else { Vec::new() };
+            let foreseen = || MissionsSet { missions: Vec::new(), edges: edges.clone(), revocation: None };
+            call.tell_plan(|| Response::MissionsSet(foreseen()));
             let _claim = claim_missions(call, change.rules.iter().map(|(name, _)| name))?;
             let job = SettingRules { parts: RuleParts::new(call, change), reason: set.reason, _claim };
             job.log(call, move |call, _, logged| {

@@ -77,6 +77,8 @@ pub(crate) fn forecast(
             ending_later: difference.ending_later.len(),
             reopened: difference.count_reopened(directory),
             kept: difference.kept.len(),
+            left_open: carriers.edges.len(),
+            holds_untagged: !carriers.edges.is_empty(),
             ..Default::default()
         };
         let count =

@@ -294,6 +294,7 @@ fn review(call: &mut Call, mut comparison: Comparison, sync: SyncRoster) -> Outc
             return done(Response::DevicesAdded(added));
         }
         check_as_shown(sync.shown, added.members.fingerprint)?;
+        call.tell_plan(|| Response::DevicesAdded(added.clone()));
         carry_out(call, comparison, regroupings, sync, added)
     })
 }

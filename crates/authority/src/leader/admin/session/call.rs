@@ -129,6 +129,7 @@ pub(crate) struct SoFar {
     pub is_unconfirmed: bool,
     /// Whether it has nothing more to log, and only waits for relays.
     pub has_logged_all: bool,
+    pub owes_plan: bool,
     pub lane: Option<Place>,
     pub reassurance: Reassurance,
 }
@@ -141,6 +142,7 @@ impl SoFar {
             is_proven: false,
             is_unconfirmed: false,
             has_logged_all: false,
+            owes_plan: false,
             lane: None,
             reassurance: Reassurance::default(),
         }
@@ -187,6 +189,13 @@ impl<'t> Call<'_, 't> {
 
     pub(crate) fn send(&mut self, reply: &Reply) {
         self.turn.net.send(self.link, &self.state().steps.encode(reply));
+    }
+
+    /// Call it before anything is logged: a repeat could not count what this attempt does.
+    pub(crate) fn tell_plan(&mut self, plan: impl FnOnce() -> Response) {
+        if std::mem::take(&mut self.so_far.owes_plan) {
+            self.send(&Reply::Part(plan()));
+        }
     }
 
     /// Has the task called again at once.

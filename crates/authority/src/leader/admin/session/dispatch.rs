@@ -31,7 +31,8 @@ pub(crate) struct RowsAhead {
     roster: roster_sync::RosterRows,
 }
 
-pub(crate) fn dispatch(call: &mut Call, request: Request, rows: &mut RowsAhead) -> Outcome {
+pub(crate) fn dispatch(call: &mut Call, mut request: Request, rows: &mut RowsAhead) -> Outcome {
+    call.so_far.owes_plan = request.wants_plan().is_some_and(|wanted| *wanted);
     let (state, operator) = (call.state(), call.operator);
     match request {
         Request::Status => done(Response::Status(status::status(call))),
