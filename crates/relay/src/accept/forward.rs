@@ -23,6 +23,7 @@ const LAG_ABROAD: Duration = Duration::from_millis(150);
 const SLOW_FROM: Duration = Duration::from_millis(200);
 /// Senders submit all that is unanswered, so a lag that comes and goes must not make them do that often.
 const RECALL_INTERVAL: Duration = Duration::from_secs(30);
+const LINKS_REVIEW_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Items by the relay that they go to. `None` is this one.
 pub(super) struct Split<T>(pub(super) Vec<(Option<RelayId>, Vec<T>)>);
@@ -149,6 +150,19 @@ impl Accepting<'_> {
     ) {
         self.accepts.forwarded.entry(relay).or_default().insert(route.session);
         self.send_forward(net, relay, route, sender, kind);
+    }
+
+    /// A session may await receipts on any link that has carried its frames, for as long as it lasts.
+    pub(crate) fn end_idle_links(&mut self, net: &mut Sockets) {
+        if self.view.now < self.accepts.review_links_at {
+            return;
+        }
+        self.accepts.review_links_at = self.view.now + LINKS_REVIEW_INTERVAL;
+        self.accepts.forwarded.retain(|_, sessions| {
+            sessions.retain(|session| self.fence.is_open(*session));
+            !sessions.is_empty()
+        });
+        self.peers.end_idle(net, self.view.now, |relay| self.accepts.forwarded.contains_key(relay));
     }
 
     fn submit(&mut self, net: &mut Sockets, route: Route, sender: DeviceId, mut submit: pb::Submit) {

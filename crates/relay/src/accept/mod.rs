@@ -43,6 +43,7 @@ pub(crate) struct Accepts {
     /// For each peer, the sessions whose frames its link has carried.
     forwarded: IdMap<RelayId, IdSet<LinkId>>,
     may_recall_at: BootTime,
+    review_links_at: BootTime,
     third_copies: ThirdCopies,
     signals: IdMap<ServerLink, Signals>,
     /// Those of them with copies that have had no signal. A turn looks at no others.

@@ -24,17 +24,22 @@ struct Position {
 }
 
 impl Giving {
+    pub(super) fn has_room(&self) -> bool {
+        self.unsent.len() < TESTIMONIES_MAX
+    }
+
     pub(super) fn add(&mut self, testimony: pb::Testimony) {
         self.unsent.push_back(testimony);
-        if self.sent.len() + self.unsent.len() > TESTIMONIES_MAX && self.sent.pop_front().is_none() {
-            self.unsent.pop_front();
-            self.next = Position::default();
+        if self.sent.len() + self.unsent.len() > TESTIMONIES_MAX {
+            self.sent.pop_front();
         }
     }
 
     pub(super) fn forget_after(&mut self, kept: u64) {
-        self.start_over();
-        self.unsent.retain(|testimony| testimony.revocation <= kept);
+        if self.sent.iter().chain(&self.unsent).any(|testimony| testimony.revocation > kept) {
+            self.start_over();
+            self.unsent.retain(|testimony| testimony.revocation <= kept);
+        }
     }
 
     /// For a new link, whose leader may have logged none of them.

@@ -8,21 +8,20 @@ use bytes::Bytes;
 use postern_gate::{Gate, subjects};
 use postern_wire::limits::{REPORT_BUNDLES_A_DEVICE_MAX, REPORT_BUNDLES_MAX};
 use postern_wire::pb::{self, MeasureKind};
-use postern_wire::{BootTime, DeviceId, GrantId, IdMap, Place, Time, TimeBounds};
+use postern_wire::{BootTime, DeviceId, GrantId, IdMap, Partition, Place, Time, TimeBounds};
 
 use super::edge::{Examined, Scope, Tally};
 use super::giving::Giving;
 use super::handed::Handed;
-use super::unpurged::Unpurged;
+use super::unpurged::{REPEATED_AT_START, Unpurged};
 use crate::custody::{Custody, Directory, ReadAhead, Reader, StoredBundle};
 use crate::replicas::Replicas;
 use crate::view::View;
 
-/// The last boot may have died before it testified. The authority ignores a repeat.
-const REPEATED_AT_START: usize = 8;
 /// A few milliseconds.
 const STEP_COST: usize = 200_000;
 const EDGE_COST: usize = 100;
+const SEAT_COST: usize = 4;
 const BUNDLE_COST: usize = 4;
 const HANDOVER_COST: usize = 10;
 const READS_A_STEP: usize = 2_000;
@@ -53,6 +52,8 @@ struct Summons {
     holds_up_purges: bool,
     /// A directory number that has every grant which it names.
     directory: Option<u64>,
+    /// The partitions of its mailboxes, if this relay knows them all. Otherwise it speaks for all that it keeps.
+    concerned: Option<BTreeSet<Partition>>,
 }
 
 struct Draft {
@@ -149,17 +150,18 @@ impl Testifier {
         self.summoned.retain(|summons| summons.revocation.number <= kept);
         self.draft.take_if(|draft| draft.summons.revocation.number > kept);
         self.giving.forget_after(kept);
-        self.unpurged.forget_if(custody, |number| number > kept);
+        self.unpurged.forget(custody, kept + 1..);
     }
 
     /// The authority has logged this relay's testimony.
     pub(crate) fn take_logged(&mut self, custody: &mut Custody, revocation: u64) {
-        self.unpurged.forget_if(custody, |number| number == revocation);
+        self.unpurged.forget(custody, revocation..=revocation);
     }
 
-    /// Whether ended edges must stay as they are.
-    pub(crate) fn is_busy(&self, custody: &Custody) -> bool {
-        self.holding_up_purges().next().is_some() || self.unpurged.holds_up_purges(custody)
+    /// The first revocation whose ended edges must stay as they are. So must those of all later ones.
+    pub(crate) fn holds_up_purges_from(&mut self, custody: &Custody) -> u64 {
+        let noted = self.unpurged.holds_up_purges_from(custody);
+        self.holding_up_purges().map(|it| it.revocation.number).chain(noted).min().unwrap_or(u64::MAX)
     }
 
     /// The edge whose bundles are half counted. No receipt may free any of them.
@@ -199,10 +201,10 @@ impl Testifier {
             if self.draft.is_none() {
                 let ready =
                     self.summoned.iter_mut().position(|it| it.is_ready(sources, custody.directory(), time));
-                let Some(ready) = ready else { break };
-                self.draft =
-                    Some(Draft::new(self.summoned.remove(ready), sources, custody.directory(), time));
-                budget = budget.saturating_sub(EDGE_COST * sources.replicas.iter().count());
+                let Some(ready) = ready.filter(|_| self.giving.has_room()) else { break };
+                let draft = Draft::new(self.summoned.remove(ready), sources, custody.directory(), time);
+                let seats: usize = draft.evidence.seats.iter().map(|it| it.partitions.len()).sum();
+                (self.draft, budget) = (Some(draft), budget.saturating_sub(EDGE_COST + SEAT_COST * seats));
             }
             let Some(draft) = self.draft.take_if(|draft| draft.advance(sources, custody, time, &mut budget))
             else {
@@ -223,6 +225,7 @@ impl Summons {
             kept_in: None,
             holds_up_purges: true,
             directory: None,
+            concerned: None,
         }
     }
 
@@ -260,7 +263,11 @@ impl Summons {
         // A leaver's other edges have stayed open.
         let was_whole = is_kept && !self.has_leavers();
         let mut alike = BTreeMap::<_, Vec<_>>::new();
-        for (partition, replica) in sources.replicas.iter() {
+        let kept = |partition: &Partition| Some((*partition, sources.replicas.get(*partition)?));
+        let all = self.concerned.is_none().then(|| sources.replicas.iter());
+        for (partition, replica) in
+            self.concerned.iter().flatten().filter_map(kept).chain(all.into_iter().flatten())
+        {
             let tenure = super::tenure(sources.view, partition).unwrap_or(0);
             let after_purge =
                 !is_kept && (self.is_repeat || self.revocation.number <= replica.purged_through());
@@ -291,7 +298,10 @@ impl Mailbox {
 }
 
 impl Draft {
-    fn new(summons: Summons, sources: &Sources, directory: &Directory, time: TimeBounds) -> Self {
+    fn new(mut summons: Summons, sources: &Sources, directory: &Directory, time: TimeBounds) -> Self {
+        let of_grants = ended_grants(&summons.revocation).map(|it| Some(directory.edge(it)?.partition));
+        let of_devices = ended_devices(&summons.revocation).map(|it| Some(directory.card(it)?.partition));
+        summons.concerned = of_grants.chain(of_devices).collect();
         let mut recipients = BTreeMap::<_, Vec<_>>::new();
         for grant in ended_grants(&summons.revocation).collect::<BTreeSet<_>>() {
             if let Some(edge) = directory.edge(grant) {

@@ -6,7 +6,7 @@ use postern_gate::{Lease, LeaseError, subjects};
 use postern_wire::pb::{self, MeasureKind};
 use postern_wire::{BootTime, DeviceId, GrantId, Hash, KnownNodes, Signable, Time, WireError};
 
-use super::Ledger;
+use super::{Ledger, Purge};
 use crate::custody::{Custody, SignedKind, SignedRecords};
 use crate::effect::{Effect, Effects};
 use crate::fence::{Fence, Fencing, Sockets};
@@ -132,11 +132,9 @@ impl Applying<'_> {
         }
         self.ledger.saved = self.ledger.applied();
         let edges = self.custody.directory().edges();
-        self.ledger.purges = edges
-            .filter(|edge| self.ledger.gate.ended(&edge.terms).is_some())
-            .map(|edge| edge.id())
-            .collect();
-        self.ledger.purges_since = (!self.ledger.purges.is_empty()).then_some(Time(0));
+        let ended = edges.filter(|edge| self.ledger.gate.ended(&edge.terms).is_some());
+        let ended = ended.map(|edge| edge.id()).collect();
+        self.queue_purge(self.ledger.gate.revocations.number(), Time(0), ended);
         Ok(())
     }
 
@@ -302,6 +300,9 @@ impl Applying<'_> {
             .iter_mut()
             .chain([&mut self.ledger.saved])
             .for_each(|progress| progress.revocation = progress.revocation.min(kept));
+        // Their revocations have new numbers, and are testified to again.
+        let latest = self.ledger.gate.revocations.number();
+        self.ledger.purges.iter_mut().filter(|it| it.revocation > kept).for_each(|it| it.revocation = latest);
         self.effects.push_back(Effect::RevocationsCut(kept));
     }
 
@@ -327,21 +328,26 @@ impl Applying<'_> {
             .abandon_uploads(|sender| self.ledger.gate.revocations.is_device_revoked(sender));
         let known = |grant: &GrantId| self.custody.directory().edge(*grant).is_some();
         let lanes = ended.into_iter().chain(discarded).flat_map(|grant| [grant, grant.other_lane()]);
-        self.ledger.purges.extend(lanes.filter(known));
-        if !self.ledger.purges.is_empty() {
-            self.ledger.purges_since.get_or_insert(Time(revocation.issued_at));
-        }
+        let edges = lanes.filter(known).collect();
+        self.queue_purge(revocation.number, Time(revocation.issued_at), edges);
     }
 
-    pub(crate) fn purge_step(&mut self) {
+    fn queue_purge(&mut self, revocation: u64, since: Time, edges: Vec<GrantId>) {
+        self.ledger.purges.extend((!edges.is_empty()).then_some(Purge { revocation, since, edges }));
+    }
+
+    /// Purges for the revocations before `held_from`, so that a stream of further ones puts none off.
+    pub(crate) fn purge_step(&mut self, held_from: u64) {
         let slice = Slice::begin();
-        while !slice.is_over() && !self.ledger.purges.is_empty() {
-            self.ledger.purges.pop_if(|grant| self.custody.mail_mut().purge_some(*grant));
-        }
-        // A relay that hears of a revocation late has that much less time.
-        if let Some(since) = self.ledger.purges_since.take_if(|_| self.ledger.purges.is_empty()) {
-            let ago = self.ledger.gate.time(self.now).map_or(Duration::MAX, |time| time.early - since);
-            self.custody.mail_mut().plan_erasure(ago);
+        while !slice.is_over()
+            && let Some(purge) = self.ledger.purges.front_mut().filter(|it| it.revocation < held_from)
+        {
+            purge.edges.pop_if(|grant| self.custody.mail_mut().purge_some(*grant));
+            // A relay that hears of a revocation late has that much less time.
+            if let Some(Purge { since, .. }) = self.ledger.purges.pop_front_if(|it| it.edges.is_empty()) {
+                let ago = self.ledger.gate.time(self.now).map_or(Duration::MAX, |time| time.early - since);
+                self.custody.mail_mut().plan_erasure(ago);
+            }
         }
     }
 

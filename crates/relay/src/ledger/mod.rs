@@ -4,6 +4,8 @@ mod apply;
 mod loss;
 mod recall;
 
+use std::collections::VecDeque;
+
 use postern_gate::{Gate, Lease, RevocationList};
 use postern_store::SyncPoint;
 use postern_wire::{BootId, BootTime, GrantId, KeyRing, KnownNodes, PassKey, RelayId, Time, pb};
@@ -45,10 +47,14 @@ pub(crate) struct Ledger {
     saving: Unsynced<Progress>,
     /// When the latest retirement of signing keys is durable.
     retired_at: Option<SyncPoint>,
-    /// Edges that have ended, and are not purged yet.
-    purges: Vec<GrantId>,
-    /// When the first of them ended.
-    purges_since: Option<Time>,
+    purges: VecDeque<Purge>,
+}
+
+/// Edges that have ended by that revocation, and are not purged yet.
+struct Purge {
+    revocation: u64,
+    since: Time,
+    edges: Vec<GrantId>,
 }
 
 /// How far the relay has followed the authority.
@@ -88,8 +94,7 @@ impl Ledger {
             saved: Progress::default(),
             saving: Unsynced::default(),
             retired_at: None,
-            purges: Vec::new(),
-            purges_since: None,
+            purges: VecDeque::new(),
         }
     }
 

@@ -15,6 +15,10 @@ use crate::route::ServerLink;
 use crate::view::View;
 
 const PING_INTERVAL: Duration = Duration::from_secs(1);
+/// A link that only forwards is idle once it has carried no request for this long. Ten pings cost what a handshake does.
+const IDLE_AFTER: Duration = Duration::from_secs(20);
+/// An idle link stays only for receipts, which a sender may still await on it.
+const IDLE_PING_INTERVAL: Duration = Duration::from_secs(10);
 /// A link that carries requests is pinged after this much silence.
 const BUSY_PING_INTERVAL: Duration = Duration::from_millis(100);
 /// On top of three round trips: silence that makes others look for another way.
@@ -42,6 +46,10 @@ struct Peer {
     link: Option<Outbound>,
     /// It shares a partition with this relay, so its link is kept up.
     is_co_custodian: bool,
+    /// It has no partition, and if it loses the authority it can ask the way only of a peer that dials it.
+    is_ward: bool,
+    /// When it was last sent a request, or its link was asked for.
+    wanted_at: BootTime,
     /// Attempts since it last answered.
     failures: u32,
     /// When it last answered or, if it never has, when it was first dialled.
@@ -52,6 +60,15 @@ struct Peer {
 impl Peer {
     fn silence(&self, now: BootTime) -> Duration {
         self.silent_since.map_or(Duration::ZERO, |since| now - since)
+    }
+
+    /// One that is down or refuses is watched until it is well, so that no sender has to find that out.
+    fn is_idle(&self, now: BootTime) -> bool {
+        let is_at_rest =
+            |link: &Outbound| link.is_ready && !(link.is_in_use || link.awaits_pong || link.is_refusing);
+        !(self.is_co_custodian || self.is_ward)
+            && now - self.wanted_at >= IDLE_AFTER
+            && self.link.as_ref().is_some_and(is_at_rest)
     }
 }
 
@@ -337,12 +354,31 @@ impl Peers {
         co_custodians.iter().for_each(|relay| self.all.entry(*relay).or_default().is_co_custodian = true);
     }
 
+    pub(crate) fn set_wards(&mut self, wards: &IdSet<RelayId>) {
+        self.all.iter_mut().for_each(|(relay, peer)| peer.is_ward = wards.contains(relay));
+        wards.iter().for_each(|relay| self.all.entry(*relay).or_default().is_ward = true);
+    }
+
     pub(super) fn show(&mut self, shown: Option<pb::Shown>) {
         self.shown = shown;
     }
 
-    pub(crate) fn keep_dialling(&mut self, relay: RelayId) {
-        self.all.entry(relay).or_default();
+    pub(crate) fn keep_dialling(&mut self, relay: RelayId, now: BootTime) {
+        self.all.entry(relay).or_default().wanted_at = now;
+    }
+
+    /// Ends the idle links on which nobody awaits anything. Their peers are dialled again when they are next needed.
+    pub(crate) fn end_idle(
+        &mut self,
+        net: &mut Sockets,
+        now: BootTime,
+        is_awaited: impl Fn(&RelayId) -> bool,
+    ) {
+        let idle = self.all.extract_if(|relay, peer| peer.is_idle(now) && !is_awaited(relay));
+        for link in idle.filter_map(|(_, peer)| peer.link) {
+            self.dialled.remove(&link.socket.id());
+            net.reset(link.socket.id());
+        }
     }
 
     /// Dials the relay, unless it has a link or has failed just now. A boot without a checkpoint talks to no peer.
@@ -357,6 +393,7 @@ impl Peers {
             let socket = net.dial_peer(&member.address, member.key, knock);
             self.dialled.insert(socket.id(), relay);
             peer.silent_since.get_or_insert(view.now);
+            peer.wanted_at = view.now;
             let is_in_zone = view.layout.members.get(&view.own).is_some_and(|own| own.zone == member.zone);
             let link = peer.link.insert(Outbound {
                 socket,
@@ -468,6 +505,7 @@ impl Peers {
         self.prepare_to_dial_all(net, view);
         let (now, mut to_dial, mut dead) = (view.now, Vec::new(), Vec::new());
         for (relay, peer) in &mut self.all {
+            let interval = if peer.is_idle(now) { IDLE_PING_INTERVAL } else { PING_INTERVAL };
             let Some(link) = &mut peer.link else {
                 to_dial.push(*relay);
                 continue;
@@ -480,9 +518,12 @@ impl Peers {
                 link.has_skipped = false;
                 link.ask(net, Request::Skipped(pb::Resubmit {}));
             }
+            if link.is_in_use {
+                peer.wanted_at = now;
+            }
             let is_quiet = link.is_in_use && now - link.heard_at >= BUSY_PING_INTERVAL;
             let is_in_doubt = link.pings[0] >= link.pings[1] + SURPRISE;
-            if !link.awaits_pong && (is_quiet || is_in_doubt || now - link.pinged_at >= PING_INTERVAL) {
+            if !link.awaits_pong && (is_quiet || is_in_doubt || now - link.pinged_at >= interval) {
                 link.ping(net, now, self.shown.as_ref());
             }
         }

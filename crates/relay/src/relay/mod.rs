@@ -278,6 +278,7 @@ impl Relay {
         self.apply().fencing().fence_expiring(net);
         self.pass_on_effects(net);
         self.accept().end_outages();
+        self.accept().end_idle_links(net);
         self.accept().send_owed_receipts(net);
         self.sessions.send_receipt_copies(net, &mut self.peers);
         self.deliver().tick_sessions(net);
@@ -290,9 +291,8 @@ impl Relay {
         recording.tick(net, |device| sessions.links_of(device).is_empty());
         self.pass_on_effects(net);
         // Testimony is about what ended edges hold.
-        if !self.evidence.testifier().is_busy(&self.custody) {
-            self.apply().purge_step();
-        }
+        let held_from = self.evidence.testifier().holds_up_purges_from(&self.custody);
+        self.apply().purge_step(held_from);
         let early = self.view().gate.time(self.now).map(|time| time.early);
         self.custody.tick(self.now, early, self.peers.shortest_round_trip());
         if let Some(early) = early {

@@ -108,7 +108,7 @@ impl Repairing<'_> {
                 is_offered: true,
                 missed_since: None,
             });
-            self.peers.keep_dialling(peer);
+            self.peers.keep_dialling(peer, self.view.now);
             self.merges.wake();
         }
     }

@@ -114,8 +114,7 @@ impl Repairing<'_> {
         self.note_partitions_left();
         let sources = self.replicas.iter().flat_map(|(partition, _)| self.view.sources(partition));
         self.peers.set_co_custodians(&sources.collect());
-        // One that has lost the authority can ask the way only of a peer that dials it.
-        self.view.layout.idle_wards(self.view.own).for_each(|relay| self.peers.keep_dialling(relay));
+        self.peers.set_wards(&self.view.layout.idle_wards(self.view.own).collect());
         self.merges.hand_off = HandOff::default();
     }
 

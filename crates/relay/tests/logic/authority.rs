@@ -101,6 +101,8 @@ pub(crate) struct Authority {
     pub written_off: Vec<u32>,
     /// Like the first.
     pub further_partitions: usize,
+    /// The first relay alone keeps the first partition, and the other two keep a second.
+    pub is_split: bool,
     /// How many of the three nodes do not sign for it.
     pub missing_nodes: usize,
     /// Its placement is the true one, which they have all signed.
@@ -242,6 +244,14 @@ impl Authority {
             ..Default::default()
         };
         placement.partitions.resize(1 + self.further_partitions, placement.partitions[0].clone());
+        if self.is_split {
+            let kept_by = |custodians: Vec<u32>| pb::Custody {
+                since: vec![1; custodians.len()],
+                custodians,
+                ..Default::default()
+            };
+            placement.partitions = vec![kept_by(vec![0]), kept_by(vec![1, 2])];
+        }
         placement.partitions.extend(self.elsewhere.map(|_| pb::Custody::default()));
         let statement = Statement::of_placement(&placement.encode_to_vec(), &placement.authorities);
         placement.countersignatures =

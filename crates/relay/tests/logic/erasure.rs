@@ -2,6 +2,7 @@
 
 use postern_wire::Envelope;
 use postern_wire::pb::MeasureKind;
+use postern_wire::pb::feed_reply::Kind as Reply;
 
 use crate::authority::{RECIPIENTS, SENDER};
 use crate::rig::{NEXT_DAY, Rig, acknowledge, envelope, place};
@@ -89,4 +90,15 @@ fn a_relay_that_gets_no_lease_again_erases_too() {
     rig.restart(0);
     rig.members[0].is_cut_from_authority = true;
     assert_erased_within(&mut rig, 155);
+}
+
+#[test]
+fn a_later_revocation_that_awaits_its_testimony_puts_no_erasure_off() {
+    let mut rig = loaded(5);
+    rig.logs_testimony = false;
+    [STOLEN, 99].into_iter().for_each(|device| rig.authority.order(MeasureKind::RevokeDevice, device));
+    rig.run(STEPS_A_SECOND);
+    assert!((0..3).all(|relay| rig.report(relay).bundles == 205));
+    (0..3).for_each(|relay| rig.tell_feed(relay, Reply::Testified(1)));
+    assert_erased_within(&mut rig, 35);
 }

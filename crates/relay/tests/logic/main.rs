@@ -13,6 +13,7 @@ mod expiry;
 mod floods;
 mod floor;
 mod forgeries;
+mod forwarding;
 mod frame_sizes;
 mod full_disks;
 mod gaps;

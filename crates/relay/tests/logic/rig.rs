@@ -107,6 +107,8 @@ pub(crate) struct Member {
     /// The frames of its answers to a recall.
     pub recalled: Vec<pb::Recalled>,
     pub testimony: Option<pb::Testimony>,
+    /// The revocation of each testimony that it has sent.
+    pub testified: Vec<u64>,
     pub inspection: Option<pb::Inspection>,
     /// The feed links that it has dialled.
     pub feeds: usize,
@@ -185,6 +187,7 @@ impl Member {
             impostor: None,
             recalled: Vec::new(),
             testimony: None,
+            testified: Vec::new(),
             inspection: None,
             feeds: 0,
             first_feed_frames: BTreeMap::new(),
@@ -396,6 +399,11 @@ impl Rig {
         let (now, member) = (self.now(), &mut self.members[relay]);
         let (&link, _) = member.ends.iter().find(|(_, end)| matches!(end, End::Lease)).unwrap();
         member.deliver(now, link, &pb::LeaseReply { kind: Some(kind) });
+    }
+
+    /// Whichever end has dialled them.
+    pub(crate) fn peer_links(&self, relay: usize) -> usize {
+        self.members[relay].ends.values().filter(|end| matches!(end, End::Peer(_))).count()
     }
 
     /// Breaks the links between two relays, and loses what is on them.
@@ -638,6 +646,7 @@ impl Rig {
                     }
                     _ => None,
                 };
+                member.testified.extend(testified.map(|it| it.revocation));
                 if let Some(testimony) = testified.filter(|_| self.logs_testimony) {
                     let logged = pb::feed_reply::Kind::Testified(testimony.revocation);
                     member.deliver(now, link, &pb::FeedReply { kind: Some(logged) });

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use postern_store::{Config, MemoryDisk};
 use postern_wire::{Envelope, GrantId, Header, Place, Receipt, Skip, SkipReason, Time, pb};
 
 use crate::authority::{RECIPIENTS, SENDER};
@@ -397,4 +398,21 @@ fn relays_that_all_crash_before_their_testimony_is_logged_still_vouch() {
             assert!(is_logged || waiting(evidence) == (0, 1));
         }
     }
+}
+
+#[test]
+fn each_of_many_revocations_costs_one_short_testimony_and_a_few_bytes_of_disk() {
+    const COUNT: u64 = 1_000;
+    let mut rig = Rig::cold(MemoryDisk::new(0), Config::default());
+    rig.authority.further_partitions = 7;
+    rig.run(2 * STEPS_A_SECOND);
+    let before = rig.members[0].disk.used_bytes();
+    for _ in 0..2 {
+        (0..COUNT / 2).for_each(|_| rig.authority.revoke_edge(EDGE));
+        rig.run(2 * STEPS_A_SECOND);
+    }
+    let member = &rig.members[0];
+    assert!(member.testified.iter().copied().eq(1..=COUNT), "{:?}", member.testified);
+    assert_eq!(member.testimony.as_ref().unwrap().evidence.as_ref().unwrap().seats[0].partitions, [0]);
+    assert!(member.disk.used_bytes() - before < 1_200 * COUNT, "{}", member.disk.used_bytes() - before);
 }
