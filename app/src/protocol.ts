@@ -79,6 +79,7 @@ export interface Entry {
   attachment?: Attachment;
   notice?: { reason: string; count: number; at_least: boolean };
   late?: true;
+  urgent?: true;
 }
 
 export interface Attachment {

@@ -32,8 +32,21 @@ export default {
 
     const [order, ...others] = await team.mail();
     assert.deepEqual([order.message, others], [{ text: "Leave by the north road", ask_ack: true }, []]);
+    assert.equal(order.urgent, true);
     await team.desk("send", "--to", ana.name, "--ack", order.id);
     await ana.sees(`Acknowledged: ${ben.name} and ${team.hq}`);
+  },
+
+  async "an urgent text from the command asks to be acknowledged, and stays marked"(team) {
+    const ana = await team.member("ana");
+    await ana.open(team.hq);
+    await team.desk("send", "--to", ana.name, "No news");
+    const [{ id }] = await team.desk("send", "--to", ana.name, "--urgent", "Leave now");
+    await ana.tap("I have read this");
+    await ana.sees("Your acknowledgement: Sent, not yet delivered");
+    assert.deepEqual(await ana.page.locator("article:has(.urgent) .text").allTextContents(), ["Leave now"]);
+    const [ack] = await team.mail();
+    assert.deepEqual([ack.message, ack.urgent], [{ ack: id }, undefined]);
   },
 
   async "replies quote what they answer, to and from the command"(team) {

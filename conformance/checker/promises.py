@@ -39,10 +39,14 @@ def custody(history: History) -> Findings:
         )
         is_due = history.is_releasable(copy, end, end) and not may_lack_part
         yield unless(copy.deliveries or not is_due, copy, "was accepted, and never came")
+    # A history need not say what its recipients were shown.
+    shows_urgency = any("urgent" in event for event in history.events["delivered"])
     for event in history.events["delivered"]:
         found = history.copy_of(event)
         genuine = found and (found.sent["from"], found.sent["digest"]) == (event["from"], event["digest"])
         yield unless(genuine, "nobody sent this:", event)
+        if found and shows_urgency and event.get("urgent", False) != (found.sent.get("lane") in ("urgent", "alert")):
+            yield f"{found} came with another urgency"
 
 
 def is_out_of_quarantine(history: History, copy: Copy | None, at: int) -> bool:

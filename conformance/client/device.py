@@ -63,10 +63,12 @@ class Device:
         self.collect()
         self.run_until(lambda: self.caught_up)
 
-    def send(self, to: list[str], payload: bytes, valid_s: float = 3600, files: Sequence[Sealed] = ()) -> str:
+    def send(
+        self, to: list[str], payload: bytes, valid_s: float = 3600, files: Sequence[Sealed] = (), urgent: bool = False
+    ) -> str:
         """Waits until the bundle is accepted, and gives its id."""
         self.run_until(lambda: all(map(self.identity.grant_to, to)))
-        bundle = self.outbox.queue(to, payload, valid_s, files)
+        bundle = self.outbox.queue(to, payload, valid_s, files, urgent)
         self.run_until(lambda: self.outbox.is_answered)
         return bundle
 

@@ -16,6 +16,8 @@ SKIPS_MAX = 64
 VERSION = 3
 NO_LINEAGE = bytes(8)
 CLOSELY_TIMED, FOR_MISSION, OF_FILE, MARKED = 1, 2, 4, 8
+# In the byte of the sender's epoch.
+URGENT = 0x80
 UNKNOWN, EXPIRED, UNOPENABLE, NOT_MEMBER = range(4)
 STRETCH_BUNDLES = 256
 
@@ -162,6 +164,10 @@ class Header:
     @property
     def is_version_1(self) -> bool:
         return self.version == 1
+
+    @property
+    def is_urgent(self) -> bool:
+        return bool(self.key_epochs[0] & URGENT)
 
     @property
     def lineage(self) -> bytes:

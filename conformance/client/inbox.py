@@ -230,7 +230,7 @@ class Inbox:
             edge.told += 1
             self.files.expect(header, files)
             self.bundles.append(Bundle(header.bundle.hex(), edge.sender, payload))
-            self._tell("delivered", edge, id=header.bundle.hex(), digest=sha256(payload).hex())
+            self._tell("delivered", edge, id=header.bundle.hex(), digest=sha256(payload).hex(), urgent=header.is_urgent)
 
     def _skip_ancestors(self, edge: Edge, header: Header) -> None:
         position, last = header.position, header.position.seq - 1

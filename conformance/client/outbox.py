@@ -10,7 +10,19 @@ from dataclasses import dataclass, field, replace
 import device_pb2 as pb
 
 from .files import Sealed, Uploads, listing, mark
-from .formats import CHUNK_BYTES, NO_LINEAGE, VERSION, Envelope, Header, Position, Receipt, cut, seal_body, sha256
+from .formats import (
+    CHUNK_BYTES,
+    NO_LINEAGE,
+    URGENT,
+    VERSION,
+    Envelope,
+    Header,
+    Position,
+    Receipt,
+    cut,
+    seal_body,
+    sha256,
+)
 from .identity import Identity
 from .link import Link, now
 from .recorder import Recorder
@@ -132,7 +144,9 @@ class Outbox:
         is_unaccepted = any(edge.unaccepted for edge in self.edges.values())
         return not (self._endings or self._claims or self._files.unstored or is_unaccepted)
 
-    def queue(self, to: list[str], payload: bytes, valid_s: float, files: Sequence[Sealed] = ()) -> str:
+    def queue(
+        self, to: list[str], payload: bytes, valid_s: float, files: Sequence[Sealed] = (), urgent: bool = False
+    ) -> str:
         me = self.identity
         grants = {name: grant for name in to if (grant := me.grant_to(name))}
         if missing := set(to) - set(grants):
@@ -145,7 +159,7 @@ class Outbox:
         for name, grant in grants.items():
             card = me.cards[grant.recipient]
             edge = self.edges.setdefault(grant.grant, Edge(Sealer(me.network, me.signing_key, card.sealing_key)))
-            epochs = bytes([me.cards[me.id].key_epoch & 0xFF, card.key_epoch & 0xFF])
+            epochs = bytes([me.cards[me.id].key_epoch & 0x7F | URGENT * urgent, card.key_epoch & 0xFF])
             header = Header(epochs, grant.grant, edge.tip, expires_at, edge.horizon, len(body), body_hash, queued_after)
             edge.horizon = max(edge.horizon, expires_at)
             copy = Copy(name, edge.seal_next(replace(header, version=self.version), key), body, key)
@@ -156,6 +170,7 @@ class Outbox:
         self.payload_keys.append(key)
         bundle = body_hash[:16].hex()
         fields = {"from": me.name_of(me.id), "to": to, "n": len(self.payload_keys), "digest": sha256(payload).hex()}
+        fields |= {"lane": "urgent"} if urgent else {}
         self.recorder.note("sent", fields, id=bundle, due_at=now(), expires_at=expires_at * 1000)
         return bundle
 
@@ -213,7 +228,9 @@ class Outbox:
         if not expired and len(body) > CHUNK_BYTES:
             grants, start = [copy.envelope.header.grant for copy in copies], min(copy.next_chunk for copy in copies)
             for index, data in list(enumerate(cut(body, CHUNK_BYTES)))[start:]:
-                link.send(pb.FromDevice(upload=pb.Upload(bundle=header.bundle, index=index, data=data, grants=grants)))
+                chunk = pb.Upload(bundle=header.bundle, index=index, data=data, grants=grants)
+                chunk.is_hurried = header.is_urgent
+                link.send(pb.FromDevice(upload=chunk))
         submit = pb.Submit(body=b"" if expired or len(body) > CHUNK_BYTES else body, repeat=True)
         for copy in copies:
             self._last_ticket += 1

@@ -59,7 +59,8 @@ class Incident:
     def _send(self, device: Device, draw: random.Random) -> None:
         if to := list(filter(device.identity.grant_to, draw.sample(self.peers[device.name], draw.randint(1, 3)))):
             size = draw.choices([50, 5000, 60_000], [12, 7, 1])[0]
-            device.outbox.queue(to, MARKER + draw.randbytes(size), draw.choices([2, 6, 3600], [1, 1, 8])[0])
+            payload = MARKER + draw.randbytes(size)
+            device.outbox.queue(to, payload, draw.choices([2, 6, 3600], [1, 1, 8])[0], urgent=payload[-1] < 64)
 
     def _abuse(self, thief: Thief, name: str, draw: random.Random) -> None:
         while self.stolen[name] == "stall" and name not in self.revocations and not self.over.is_set():

@@ -137,6 +137,13 @@ def test_a_file_is_owed_and_gated_but_has_no_place_in_an_order_or_a_verdict():
     assert broken(more=file + EDGE_REVOKED + rest) == {"P2"}
 
 
+def test_a_bundle_is_shown_as_urgent_only_if_it_was_sent_so():
+    queued, accepted = sent(9, 55)
+    rest = [accepted, handed(9, 60), delivered(9, 60.1) | {"urgent": True}]
+    assert not broken(more=[queued | {"lane": "urgent"}, *rest])
+    assert broken(more=[queued, *rest]) == {"P1"}
+
+
 PLANTED = {
     "order to a leaver": ("missions", ordered(*CAME)),
     "order from a leaver": ("missions", ordered(*CAME, leaver="a")),

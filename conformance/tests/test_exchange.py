@@ -40,6 +40,22 @@ def test_rust_sends_to_python_in_several_runs_and_takes_its_receipts(add):
     python.run_until(lambda: not rust.run("outbox", "--sync"))
 
 
+def test_urgency_goes_both_ways_and_passes_only_other_edges(cluster, add):
+    rust = add("rust")
+    python = add("python", sends_to=[rust], hears=[rust])
+    other = add("python", sends_to=[rust])
+    reports = [other.send([rust.name], b"report") for _ in range(3)]
+    orders = [python.send([rust.name], os.urandom(20_000), urgent=urgent) for urgent in (False, True)]
+    *bundles, _ = rust.receive()
+    assert [each["id"] for each in bundles] == orders + reports
+    assert [each["id"] for each in bundles if each.get("urgent")] == orders[1:]
+
+    ids = [rust.run("send", *marks, "--to", python.name, "order")[0]["id"] for marks in ([], ["--urgent"])]
+    python.catch_up()
+    came = cluster.recorder.find("delivered", device=python.name)
+    assert [(each["id"], each["urgent"]) for each in came] == [(ids[0], False), (ids[1], True)]
+
+
 def test_files_go_both_ways(cluster, add, tmp_path):
     rust = add("rust")
     python = add("python", sends_to=[rust], hears=[rust])

@@ -46,7 +46,7 @@ def submit(cluster, device, envelope, body):
 def test_a_thief_who_stalls_or_asks_every_relay_gets_nothing_after_the_commit(cluster, add, verb, subject):
     phone = add("python")
     sender = add("python", sends_to=[phone])
-    orders = {sender.send([phone.name], os.urandom(12_000)) for _ in range(20)}
+    orders = {sender.send([phone.name], os.urandom(12_000), urgent=number == 10) for number in range(20)}
     thief = Thief(phone, cluster.relays)
     thief.grab(patience=30)
     assert {each["id"] for each in handed_after(cluster, phone.name, 0)} == orders

@@ -184,3 +184,14 @@ def test_files_are_attached_put_off_saved_and_declined(net, tmp_path):
     while len(ends) < 2 and (told := hq.next_events(seconds(PATIENCE))):
         ends |= {it.file.bundle: it.file.state for it in told if it.is_file_state_changed() and it.file.outcome}
     assert ends == {sent[0].id: FileState.DELIVERED, sent[1].id: FileState.DECLINED}
+
+
+def test_urgency_reaches_the_recipient(net):
+    net.pair("hq", "ana")
+    hq, ana = load(net, "hq"), load(net, "ana")
+    hq.send(["ana"], b"advance", HOUR)
+    hq.send(["ana"], b"halt", HOUR, urgent=True)
+    hq.send_all([Outgoing(to=["ana"], payload=b"leave", valid_for=HOUR, urgent=True)])
+    hq.sync(seconds(PATIENCE))
+    ana.sync(seconds(PATIENCE))
+    assert [(it.payload, it.urgent) for it in bundles(ana)] == [(b"advance", False), (b"halt", True), (b"leave", True)]

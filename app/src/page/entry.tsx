@@ -53,6 +53,7 @@ export function EntryView({ chat, shown, onReply }: { chat: Chat; shown: Shown; 
   return (
     <article class={isOwn ? "own" : asks ? "asks" : ""} data-number={number} tabindex={-1}>
       <b class={!isOwn && chat.kind === "mission" ? "sender" : "unseen"}>{isOwn ? t("entry.you") : isolated(from)}</b>
+      {entry.urgent && <p class="flag urgent">{t("entry.urgent")}</p>}
       {asks && (
         <p class="flag">
           <Icon name="flag" />

@@ -58,6 +58,8 @@ pub(crate) struct Entry {
     pub notice: Option<Notice>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub late: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub urgent: bool,
     /// The bundle with which this device has acknowledged it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub own_ack: Option<BundleId>,
@@ -147,11 +149,12 @@ impl History {
     }
 
     pub(crate) fn add_sent(&mut self, chat: &Chat, id: BundleId, message: Message, at: Time) -> Result<()> {
-        self.add(chat, &Entry { at, id: Some(id), message, ..Entry::default() }).map(drop)
+        self.add(chat, &Entry { at, id: Some(id), urgent: message.ask_ack, message, ..Entry::default() })
+            .map(drop)
     }
 
     pub(crate) fn add_received(&mut self, bundle: Bundle, message: Option<Message>, now: Time) -> Result<()> {
-        let Bundle { id, from, payload, mission, sent_at, late, .. } = bundle;
+        let Bundle { id, from, payload, mission, sent_at, late, urgent, .. } = bundle;
         let extension = match &message {
             None => Some(extension_of(&payload)),
             Some(message) => (clip(&message.text, TEXT_CHARS_MAX) != message.text).then_some("txt"),
@@ -164,11 +167,12 @@ impl History {
         {
             return Ok(());
         }
+        message.ask_ack |= urgent;
         let chat = mission.map_or_else(|| Chat::with(&from), |name| Chat { kind: Kind::Mission, name });
         let attachment = extension.map(|it| Attachment { bytes: payload.len(), extension: it.into() });
         let (at, id, from) = (sent_at.unwrap_or(now), Some(id), Some(from));
         let place =
-            self.add(&chat, &Entry { at, id, from, message, attachment, late, ..Entry::default() })?;
+            self.add(&chat, &Entry { at, id, from, message, attachment, late, urgent, ..Entry::default() })?;
         extension.map_or(Ok(()), |_| self.0.put(&numbered(Table::Payloads, place), payload.into()))
     }
 

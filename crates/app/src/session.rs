@@ -216,12 +216,13 @@ impl Session {
             .inspect_err(|_| self.must_reopen = true)
     }
 
+    /// One that asks to be acknowledged is urgent.
     pub(crate) fn send(&mut self, chat: &Chat, message: Message) -> Answer<()> {
         if message.text.chars().count() > TEXT_CHARS_MAX {
             return Err(Refusal::TooLong);
         }
         let (payload, time) = (message.to_payload(), self.time());
-        self.queue(chat, &payload, |history, id| history.add_sent(chat, id, message, time))
+        self.queue(chat, &payload, message.ask_ack, |history, id| history.add_sent(chat, id, message, time))
     }
 
     /// It goes to the entry's sender alone.
@@ -230,13 +231,16 @@ impl Session {
         let entry = self.history.entry(&conversation, number)?.ok_or(Refusal::Failed)?;
         let (id, sender) = entry.id.zip(entry.from.as_deref().map(Chat::with)).ok_or(Refusal::Failed)?;
         let payload = Message { ack: Some(id), ..Message::default() }.to_payload();
-        self.queue(&sender, &payload, |history, id| history.note_own_ack(conversation, (number, entry), id))
+        self.queue(&sender, &payload, false, |history, id| {
+            history.note_own_ack(conversation, (number, entry), id)
+        })
     }
 
     fn queue(
         &mut self,
         chat: &Chat,
         payload: &[u8],
+        urgent: bool,
         keep: impl FnOnce(&mut History, BundleId) -> Result<()>,
     ) -> Answer<()> {
         let can_write = match chat.kind {
@@ -248,7 +252,7 @@ impl Session {
         }
         let now = self.at.now;
         Ok(self.change(|device, history| {
-            let id = send(device, now, chat, payload)?.id;
+            let id = send(device, now, chat, payload, urgent)?.id;
             history.transact(|history| keep(history, id))?;
             note_recipients(device, history, id)
         })?)
@@ -300,12 +304,18 @@ fn open_device(
     Ok(device)
 }
 
-fn send(device: &mut Device, now: BootTime, Chat { kind, name }: &Chat, payload: &[u8]) -> Result<Sent> {
+fn send(
+    device: &mut Device,
+    now: BootTime,
+    Chat { kind, name }: &Chat,
+    payload: &[u8],
+    urgent: bool,
+) -> Result<Sent> {
     let to = match kind {
         Kind::Mission => Recipients::Mission(name),
         Kind::Contact => Recipients::Names(std::slice::from_ref(name)),
     };
-    Ok(device.send_all(now, &[Draft::new(to, payload, Expiry::After(VALID_FOR))])?[0])
+    Ok(device.send_all(now, &[Draft { urgent, ..Draft::new(to, payload, Expiry::After(VALID_FOR)) }])?[0])
 }
 
 fn note_recipients(device: &mut Device, history: &mut History, id: BundleId) -> Result<()> {

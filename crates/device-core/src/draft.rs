@@ -17,6 +17,8 @@ pub struct Draft<'a> {
     pub idempotency_key: Option<&'a str>,
     /// They follow the bundle, and hold up no other.
     pub files: &'a [Attachment],
+    /// Its edge goes ahead of others and of all files, and its recipient is told. It passes nothing on its own edge.
+    pub urgent: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -28,7 +30,7 @@ pub enum Expiry {
 
 impl<'a> Draft<'a> {
     pub fn new(to: Recipients<'a>, payload: &'a [u8], expiry: Expiry) -> Self {
-        Self { to, payload, expiry, idempotency_key: None, files: &[] }
+        Self { to, payload, expiry, idempotency_key: None, files: &[], urgent: false }
     }
 }
 

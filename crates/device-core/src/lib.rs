@@ -21,6 +21,7 @@ mod per_edge;
 mod records;
 mod released;
 mod scheduler;
+mod spacing;
 pub mod store;
 mod timing;
 mod transaction;

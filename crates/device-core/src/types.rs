@@ -73,7 +73,7 @@ pub struct Outgoing<'a> {
     pub payload: &'a [u8],
     pub valid_for: Duration,
     /// Sending again with the same key queues nothing, and returns the first bundle. With other content,
-    /// recipients or validity it is refused. With [failover](Settings::failover) on, a
+    /// recipients, validity or urgency it is refused. With [failover](Settings::failover) on, a
     /// [ticket](crate::Ticket) takes its place.
     pub idempotency_key: Option<&'a str>,
 }
@@ -266,6 +266,9 @@ pub struct Bundle {
     /// As they were when the bundle came.
     #[serde(default, deserialize_with = "crate::added_later::added_later")]
     pub files: Vec<IncomingFile>,
+    /// Its sender has marked it so. No relay can change that.
+    #[serde(default, deserialize_with = "crate::added_later::added_later")]
+    pub urgent: bool,
 }
 
 impl fmt::Debug for Bundle {

@@ -14,9 +14,10 @@ use postern_wire::{BootTime, Message, pb};
 
 use crate::budget::FRAME_OVERHEAD_BYTES;
 use crate::scheduler::Scheduler;
+use crate::spacing::Spacing;
 
 const PING_EVERY_BYTES: u64 = 8 << 10;
-/// Two chunks fill a slow link, and keep an urgent bundle waiting for no more than those two.
+/// Two chunks fill a slow link.
 const WINDOW_BYTES_MIN: u64 = 20 << 10;
 const WINDOW_BYTES_MAX: u64 = 4 << 20;
 /// The window grows for as long as it adds less than this to the round trip.
@@ -55,6 +56,8 @@ pub(crate) struct Uplink {
     arrived_bytes: u64,
     pings: VecDeque<Unanswered>,
     window: u64,
+    spacing: Spacing,
+    is_reserved: bool,
     /// The shortest seen.
     round_trip: Option<Duration>,
     is_answered: bool,
@@ -83,6 +86,8 @@ impl Uplink {
             arrived_bytes: 0,
             pings: VecDeque::new(),
             window: WINDOW_BYTES_MIN,
+            spacing: Spacing::default(),
+            is_reserved: false,
             round_trip: None,
             is_answered: false,
             lull: connect,
@@ -126,6 +131,21 @@ impl Uplink {
         self.in_flight() < self.window
     }
 
+    /// For what is in no hurry.
+    pub(crate) fn has_spare_room(&self) -> bool {
+        !self.is_reserved && self.in_flight() < self.spacing.narrow(self.now, self.window)
+    }
+
+    /// When it may have more of that, though nothing has come.
+    pub(crate) fn spare_room_at(&self) -> Option<BootTime> {
+        self.spacing.pause_end(self.now)
+    }
+
+    /// Keeps the window free for an urgent bundle that awaits an answer. A budget is shared out by its scheduler alone.
+    pub(crate) fn reserve(&mut self, is_reserved: bool) {
+        self.is_reserved = is_reserved && !self.has_budget();
+    }
+
     pub(crate) fn ping(&mut self) {
         self.ping_with(self.sent_bytes);
     }
@@ -164,7 +184,11 @@ impl Uplink {
             let round_trip = self.now - if is_early { sent_at } else { sent_at.max(self.opened_at()) };
             self.note_round_trip(round_trip);
             let arrived = bytes - std::mem::replace(&mut self.arrived_bytes, bytes);
-            if round_trip > self.round_trip.unwrap_or_default().min(self.handshake) + QUEUE_DELAY_MAX {
+            let least = self.round_trip();
+            if arrived > 0 {
+                self.spacing.note_arrival(self.now, arrived, sent_at + least, least);
+            }
+            if round_trip > least + QUEUE_DELAY_MAX {
                 self.window = self.window.saturating_sub(arrived / 2).max(WINDOW_BYTES_MIN);
             } else if was_full {
                 self.window = (self.window + arrived).min(WINDOW_BYTES_MAX);
@@ -214,6 +238,10 @@ impl Uplink {
     /// Whether all that was sent is known to have arrived.
     pub(crate) fn is_settled(&self) -> bool {
         self.in_flight() == 0 && self.pings.is_empty()
+    }
+
+    pub(crate) fn round_trip(&self) -> Duration {
+        self.round_trip.unwrap_or_default().min(self.handshake)
     }
 
     /// The silence that this link has lately needed.

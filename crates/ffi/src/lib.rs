@@ -85,7 +85,7 @@ impl Device {
 
     /// Returns once the bundle is on this device's disk. It needs no connection. The arguments are the fields of `Outgoing`:
     /// give `valid_for` or `deadline`, and with `mission` leave `to` empty.
-    #[uniffi::method(default(valid_for = None, idempotency_key = None, mission = None, deadline = None, attach = []))]
+    #[uniffi::method(default(valid_for = None, idempotency_key = None, mission = None, deadline = None, attach = [], urgent = false))]
     #[expect(clippy::too_many_arguments, reason = "other languages name them, and leave most out")]
     pub fn send(
         &self,
@@ -96,22 +96,37 @@ impl Device {
         mission: Option<String>,
         deadline: Option<u64>,
         attach: Vec<String>,
+        urgent: bool,
     ) -> Result<Sent> {
-        let bundle = Outgoing { to, payload, valid_for, idempotency_key, mission, deadline, attach };
+        let bundle = Outgoing { to, payload, valid_for, idempotency_key, mission, deadline, attach, urgent };
         Ok(self.call(|client| client.send_with_files(bundle.draft()?, &bundle.attach))?.into())
     }
 
     /// Fixes a bundle's id, time and recipients, and queues nothing. Record the ticket's text and the payload where a
     /// standby can read them, and then call `send_prepared`. It needs failover on, and the time.
-    pub fn prepare(&self, to: Vec<String>, payload: Vec<u8>, deadline: u64) -> Result<Ticket> {
+    #[uniffi::method(default(urgent = false))]
+    pub fn prepare(&self, to: Vec<String>, payload: Vec<u8>, deadline: u64, urgent: bool) -> Result<Ticket> {
         let to = device::Recipients::Names(&to);
-        Ok(self.call(|client| client.prepare(to, &payload, device::Time(deadline)))?.into())
+        Ok(self
+            .call(|client| client.prepare(to, &payload, device::Time(deadline)))?
+            .with_urgency(urgent)
+            .into())
     }
 
     /// The same for an order to those who were in the mission at the last connection.
-    pub fn prepare_for_mission(&self, mission: String, payload: Vec<u8>, deadline: u64) -> Result<Ticket> {
+    #[uniffi::method(default(urgent = false))]
+    pub fn prepare_for_mission(
+        &self,
+        mission: String,
+        payload: Vec<u8>,
+        deadline: u64,
+        urgent: bool,
+    ) -> Result<Ticket> {
         let to = device::Recipients::Mission(&mission);
-        Ok(self.call(|client| client.prepare(to, &payload, device::Time(deadline)))?.into())
+        Ok(self
+            .call(|client| client.prepare(to, &payload, device::Time(deadline)))?
+            .with_urgency(urgent)
+            .into())
     }
 
     /// Queues the bundle of a ticket's text, unless this store has. It reaches each recipient once, whichever copies of the

@@ -15,7 +15,16 @@ impl Device {
         valid_for: Duration,
         idempotency_key: Option<String>,
     ) -> Result<Sent> {
-        self.send(Vec::new(), payload, Some(valid_for), idempotency_key, Some(mission), None, Vec::new())
+        self.send(
+            Vec::new(),
+            payload,
+            Some(valid_for),
+            idempotency_key,
+            Some(mission),
+            None,
+            Vec::new(),
+            false,
+        )
     }
 
     /// `send` with `deadline`.
@@ -27,7 +36,7 @@ impl Device {
         deadline: u64,
         idempotency_key: Option<String>,
     ) -> Result<Sent> {
-        self.send(to, payload, None, idempotency_key, None, Some(deadline), Vec::new())
+        self.send(to, payload, None, idempotency_key, None, Some(deadline), Vec::new(), false)
     }
 
     /// `send` with `mission` and `deadline`.
@@ -39,6 +48,15 @@ impl Device {
         deadline: u64,
         idempotency_key: Option<String>,
     ) -> Result<Sent> {
-        self.send(Vec::new(), payload, None, idempotency_key, Some(mission), Some(deadline), Vec::new())
+        self.send(
+            Vec::new(),
+            payload,
+            None,
+            idempotency_key,
+            Some(mission),
+            Some(deadline),
+            Vec::new(),
+            false,
+        )
     }
 }

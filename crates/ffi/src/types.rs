@@ -58,7 +58,7 @@ pub struct Outgoing {
     #[uniffi(default = None)]
     pub valid_for: Option<std::time::Duration>,
     /// Sending again with the same key queues nothing, and returns the first bundle. With other content,
-    /// recipients or validity it is refused.
+    /// recipients, validity or urgency it is refused.
     #[uniffi(default = None)]
     pub idempotency_key: Option<String>,
     /// Makes it an order, to those who are in the mission when the device next connects.
@@ -70,6 +70,9 @@ pub struct Outgoing {
     /// Paths of files that follow the bundle. They are copied, and may change once it is queued.
     #[uniffi(default)]
     pub attach: Vec<String>,
+    /// Its edge goes ahead of others and of all files, and its recipient is told. It passes nothing on its own edge.
+    #[uniffi(default = false)]
+    pub urgent: bool,
 }
 
 #[uniffi::remote(Record)]
@@ -157,6 +160,8 @@ pub enum Event {
         late: bool,
         /// Each has `File` events from now on.
         files: Vec<IncomingFile>,
+        /// Its sender has marked it so. No relay can change that.
+        urgent: bool,
     },
     /// Stands in the place of bundles that will not come, and is confirmed like one.
     Skipped {
@@ -217,6 +222,7 @@ impl Event {
                 sent_at,
                 late,
                 files,
+                urgent,
             }) => Self::Bundle {
                 number,
                 id: id.to_string(),
@@ -228,6 +234,7 @@ impl Event {
                 sent_at: sent_at.map(|time| time.0),
                 late,
                 files: list(files),
+                urgent,
             },
             device::Event::Skipped(device::Skipped { number, from, count, reason, ids, at_least }) => {
                 let ids = ids.iter().map(ToString::to_string).collect();
@@ -270,6 +277,7 @@ impl Outgoing {
         };
         Ok(device::Draft {
             idempotency_key: self.idempotency_key.as_deref(),
+            urgent: self.urgent,
             ..device::Draft::new(to, &self.payload, expiry)
         })
     }

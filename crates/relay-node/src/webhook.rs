@@ -79,7 +79,7 @@ impl Webhook {
                 ready.send(()).ok();
                 postern_http::look_up_ahead(&url.0.replace(PLACEHOLDER, "token"));
                 for asked in calls {
-                    let outcome = call(&agent, &url, &asked.token);
+                    let outcome = call(&agent, &url, &asked);
                     report.send((index, asked, outcome)).ok();
                     wake();
                 }
@@ -117,7 +117,11 @@ impl Webhook {
 }
 
 /// Returns how long the service keeps the wake, which may be less than it was asked to (RFC 8030, 5.2).
-fn call(agent: &Agent, url: &WakeUrl, token: &str) -> Result<Duration, (WakeFailure, String)> {
+fn call(
+    agent: &Agent,
+    url: &WakeUrl,
+    WakeCall { token, is_urgent, .. }: &WakeCall,
+) -> Result<Duration, (WakeFailure, String)> {
     // It may have come from a peer.
     if !is_wake_token(token) {
         return Err((WakeFailure::UnknownToken(None), "a token is malformed".into()));
@@ -125,7 +129,7 @@ fn call(agent: &Agent, url: &WakeUrl, token: &str) -> Result<Duration, (WakeFail
     let request = agent.post(url.0.replace(PLACEHOLDER, token));
     let sent = request
         .header("TTL", WAKE_LIFE.as_secs())
-        .header("Urgency", "high")
+        .header("Urgency", if *is_urgent { "high" } else { "normal" })
         .header("Topic", "mail")
         .send(&[]);
     let mut response = sent.map_err(|error| (WakeFailure::Other, error.to_string()))?;

@@ -26,6 +26,8 @@ pub(crate) const CLOSELY_TIMED: u8 = 1;
 pub(crate) const FOR_MISSION: u8 = 2;
 const ATTACHED: u8 = 4;
 pub(crate) const MARKED: u8 = 8;
+/// In the byte of the sender's epoch. Release 0.4.0 refuses a new flag, but carries this bit and covers it with its tag.
+const URGENT: u8 = 0x80;
 
 /// A sender that can place the moment of queueing within this span knows it closely.
 pub const CLOSE_SPAN: Duration = Duration::from_secs(2);
@@ -82,7 +84,7 @@ impl Place {
 pub struct Header {
     pub version: u8,
     pub suite: u8,
-    /// The low bytes of the two devices' key epochs.
+    /// The low bits of the two devices' key epochs. The sender's shares its byte with the [urgency](Self::is_urgent).
     pub sender_epoch: u8,
     pub recipient_epoch: u8,
     pub grant: GrantId,
@@ -142,6 +144,14 @@ impl Header {
     /// `None` if its sender has left it at zero, as at the start of a run whose predecessor is accepted.
     pub fn predecessors_lineage(&self) -> Option<Lineage> {
         Some(self.follows).filter(|it| *it != Lineage::default())
+    }
+
+    pub fn is_urgent(&self) -> bool {
+        self.sender_epoch & URGENT != 0
+    }
+
+    pub fn with_urgency(self, is_urgent: bool) -> Self {
+        Self { sender_epoch: self.sender_epoch & !URGENT | if is_urgent { URGENT } else { 0 }, ..self }
     }
 
     pub fn lane(&self) -> Lane {

@@ -59,6 +59,7 @@ fn write(folder: &Path, file: u64, bundles: u64) -> std::io::Result<()> {
             from,
             digest: id,
             late: false,
+            urgent: false,
         })?;
     }
     writer.write(&Event::<&str>::Settled { at: START + 10 * bundles, timed_out: false })?;

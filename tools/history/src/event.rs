@@ -8,6 +8,7 @@ use crate::Account;
 pub type Micros = u64;
 
 pub const FILES_LANE: &str = "bulk";
+pub const URGENT_LANE: &str = "urgent";
 
 /// One observation. `S` is any string type, so that a recorder can borrow its names.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -24,6 +25,7 @@ pub enum Event<S = String> {
         expires_at: Micros,
         digest: S,
         /// A file is on [`FILES_LANE`]. It has lines and an id of its own, which its pieces are handed over under.
+        /// A bundle on any other lane is urgent.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         lane: Option<S>,
     },
@@ -58,6 +60,8 @@ pub enum Event<S = String> {
         /// The application was told that it may be behind a later one.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         late: bool,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        urgent: bool,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         lane: Option<S>,
     },

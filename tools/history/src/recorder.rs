@@ -35,6 +35,7 @@ impl<'a> Recorder<'a> {
             Event::Sent { at, id, from, to, n, expires_at, digest, lane, .. } => {
                 let (id, digest) = (Id::of(id.as_ref()), fingerprint(digest.as_ref()));
                 self.records.files.extend(is_of_files(lane).then_some(id));
+                self.records.urgent.extend((lane.is_some() && !is_of_files(lane)).then_some(id));
                 for to in to {
                     let ends = self.ends(from, to);
                     self.records.sent.push(Sent {
@@ -77,7 +78,8 @@ impl<'a> Recorder<'a> {
                 let id = id.as_ref().map(|id| Id::of(id.as_ref()));
                 self.records.handovers.push(Handover { ends, at: *at, relay, id });
             }
-            Event::Delivered { at, id, device, from, digest, late, .. } => {
+            Event::Delivered { at, id, device, from, digest, late, urgent, .. } => {
+                self.records.shows_urgency |= urgent;
                 let (ends, id) = (self.ends(from, device), Id::of(id.as_ref()));
                 self.records.deliveries.push(Delivery {
                     ends,
@@ -85,6 +87,7 @@ impl<'a> Recorder<'a> {
                     id,
                     digest: fingerprint(digest.as_ref()),
                     late: *late,
+                    urgent: *urgent,
                 });
             }
             Event::Skipped { at, device, from, count, reason, ids, at_least, lane } => {

@@ -69,6 +69,7 @@ pub(crate) struct Delivery {
     pub(crate) id: Id,
     pub(crate) digest: u64,
     pub(crate) late: bool,
+    pub(crate) urgent: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -206,6 +207,9 @@ pub(crate) struct Records {
     pub(crate) notices: Vec<Notice>,
     pub(crate) facts: Vec<(Micros, Fact)>,
     pub(crate) files: HashSet<Id>,
+    pub(crate) urgent: HashSet<Id>,
+    /// A history need not say what its recipients were shown.
+    pub(crate) shows_urgency: bool,
 }
 
 impl Records {
@@ -221,6 +225,8 @@ impl Records {
             all.notices.extend(part.notices);
             all.facts.extend(part.facts);
             all.files.extend(part.files);
+            all.urgent.extend(part.urgent);
+            all.shows_urgency |= part.shows_urgency;
         }
         all
     }

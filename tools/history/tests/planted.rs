@@ -911,3 +911,20 @@ fn a_file_is_owed_and_gated_but_has_no_place_in_an_order_or_a_verdict() {
     begun().breaks(&["P1"]);
     begun().revoke(30.0, json!({"devices": ["b"]})).handed(40.0, "map").breaks(&["P2"]);
 }
+
+#[test]
+fn an_urgent_bundle_keeps_its_place_and_its_mark_and_is_gated() {
+    let begun = || {
+        let halt = json!({"due_at": 0, "id": "halt", "from": "a", "to": ["b"], "n": 9, "expires_at": micros(FAR), "digest": "halt", "lane": "urgent"});
+        let story = Story::new().sent(2.0, "advance", FAR).line("sent", 3.0, halt);
+        story.line("accepted", 4.0, json!({"id": "halt", "to": ["b"]}))
+    };
+    let got_urgent = |story: Story, at, id| {
+        let line = json!({"id": id, "device": "b", "from": "a", "digest": id, "urgent": true});
+        story.handed(at, id).line("delivered", at, line)
+    };
+    got_urgent(begun().got(5.0, "advance"), 6.0, "halt").passes();
+    got_urgent(begun(), 5.0, "halt").got(6.0, "advance").breaks(&["P5"]);
+    got_urgent(got_urgent(begun(), 5.0, "advance"), 6.0, "halt").breaks(&["origin"]);
+    begun().revoke(30.0, json!({"devices": ["b"]})).handed(40.0, "halt").breaks(&["P2"]);
+}

@@ -62,6 +62,7 @@ const QUICK: &[&str] = &[
     "sim: stored answer checked against the disks",
     "sim: sync done",
     "sim: sync out of bytes",
+    "sim: urgent bundle delivered",
     "sim: whole authority wiped",
     "store: sorting",
     "store: the disk is full",

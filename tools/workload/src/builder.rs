@@ -118,6 +118,11 @@ impl Builder {
         self.event(&Event::Send(Send { t, from, to, bytes, valid_s, count, lane: Lane::Normal }))
     }
 
+    pub fn send_urgent(&mut self, from: &str, to: &[&str], bytes: u32) -> &mut Self {
+        let (t, from, to) = (self.t, from.into(), owned(to));
+        self.event(&Event::Send(Send { t, from, to, bytes, valid_s: 86_400, count: 1, lane: Lane::Urgent }))
+    }
+
     pub fn send_file(&mut self, from: &str, to: &[&str], bytes: u32) -> &mut Self {
         let (t, from, to) = (self.t, from.into(), owned(to));
         self.event(&Event::Send(Send { t, from, to, bytes, valid_s: 86_400, count: 1, lane: Lane::Bulk }))

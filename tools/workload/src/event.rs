@@ -91,6 +91,7 @@ pub struct Send {
 pub enum Lane {
     #[default]
     Normal,
+    Urgent,
     /// The bytes are a file, attached to a small bundle.
     Bulk,
 }

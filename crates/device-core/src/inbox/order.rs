@@ -322,6 +322,7 @@ pub(super) fn bundle_item(
         .transpose()?
         .flatten();
     let sent_at = Some(header.queued_after).filter(|time| *time > Time(0));
+    let urgent = header.is_urgent();
     Ok(move |number| {
         InboxItem::Bundle(Bundle {
             number,
@@ -334,6 +335,7 @@ pub(super) fn bundle_item(
             sent_at,
             late,
             files,
+            urgent,
         })
     })
 }

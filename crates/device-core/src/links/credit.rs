@@ -9,9 +9,10 @@ use std::time::Duration;
 use postern_wire::BootTime;
 use postern_wire::pb::from_device::Kind;
 
+use crate::spacing::Spacing;
 use crate::uplink::Uplink;
 
-/// A link that shakes hands faster than this empties any buffer in a few seconds, and is left unlimited.
+/// A link that shakes hands faster than this is left unlimited, until its mail shows its [`Speed`].
 const SLOW_HANDSHAKE: Duration = Duration::from_millis(400);
 /// More than a chunk, so that the next is always on its way.
 const WINDOW_BYTES_MIN: u64 = 20 << 10;
@@ -21,9 +22,28 @@ const FIRST_WINDOW_BYTES: u64 = 28 << 10;
 /// its repeat has crossed the queue, which with the usual window is a minute of silence.
 const SLOWEST_CONNECT: Duration = Duration::from_millis(1_500);
 const SLOWEST_WINDOW_BYTES_MIN: u64 = 3 << 10;
+/// A frame this long came as fast as the link allows, if more mail was waiting.
+const FULL_FRAME_BYTES: u64 = 2 << 10;
+/// So many of those in a row, each at under 500 kbit/s, show a slow link.
+const SLOW_FRAMES: u32 = 2;
+const SLOW_BYTE: Duration = Duration::from_micros(16);
+/// A link that brings this much within a slow handshake empties any buffer in a few seconds.
+const FAST_BYTES: u64 = 512 << 10;
+
+/// Of a link with a quick handshake.
+#[derive(Default, Clone, Copy, PartialEq)]
+enum Speed {
+    #[default]
+    Unknown,
+    MayBeSlow,
+    Fast,
+}
 
 #[derive(Default)]
 pub(super) struct Credit {
+    speed: Speed,
+    slow_frames: u32,
+    spacing: Spacing,
     connect: Duration,
     received_bytes: u64,
     granted: Option<u64>,
@@ -46,6 +66,33 @@ impl Credit {
 
     pub(super) fn count(&mut self, frame_bytes: usize) {
         self.received_bytes += (size_of::<u32>() + frame_bytes) as u64;
+    }
+
+    /// For a frame of mail, which the device `was_awaiting` or not.
+    pub(super) fn note_mail(&mut self, frame_bytes: usize, was_awaiting: bool, uplink: &Uplink) {
+        let bytes = frame_bytes as u64;
+        let took = self.spacing.note_arrival(uplink.now, bytes, uplink.opened_at(), uplink.round_trip());
+        // The frames of one record of the transport come at once.
+        if bytes < FULL_FRAME_BYTES || took.is_zero() {
+            return;
+        }
+        let is_slow = was_awaiting && took > SLOW_BYTE * frame_bytes as u32;
+        self.slow_frames = if is_slow { self.slow_frames + 1 } else { 0 };
+        if self.slow_frames >= SLOW_FRAMES {
+            self.speed = Speed::MayBeSlow;
+        }
+    }
+
+    /// A file would fill the buffers before its first chunk has shown the speed.
+    pub(super) fn expect_files(&mut self) {
+        if self.speed == Speed::Unknown {
+            self.speed = Speed::MayBeSlow;
+        }
+    }
+
+    /// When there may be a new limit, though nothing has come.
+    pub(super) fn renew_at(&self, now: BootTime) -> Option<BootTime> {
+        self.granted.and(self.spacing.pause_end(now))
     }
 
     /// What the relay may still start to send. `None` if no mail is on its way, and none will be sent.
@@ -75,7 +122,7 @@ impl Credit {
         let limit = self.link_limit(now, handshake.max(2 * self.connect)).min(affordable);
         let step = self.window_min() / 5;
         let is_due = match self.granted {
-            None => limit < u64::MAX,
+            None | Some(u64::MAX) => limit < u64::MAX,
             Some(granted) => {
                 limit.saturating_sub(granted) >= step
                     || granted.saturating_sub(affordable) >= step
@@ -89,15 +136,20 @@ impl Credit {
     /// A handshake takes two round trips or more, so a window of what came during one keeps growing until
     /// the link is full.
     fn link_limit(&mut self, now: BootTime, handshake: Duration) -> u64 {
-        if handshake < SLOW_HANDSHAKE {
+        if handshake < SLOW_HANDSHAKE && self.speed != Speed::MayBeSlow {
             return u64::MAX;
         }
+        let handshake = handshake.max(SLOW_HANDSHAKE);
         if self.history.back().is_none_or(|(_, bytes)| *bytes < self.received_bytes) {
             self.history.push_back((now, self.received_bytes));
         }
         while self.history.pop_front_if(|(at, _)| now - *at > handshake).is_some() {}
         let recent = self.history.front().map_or(0, |(_, bytes)| self.received_bytes - bytes);
+        if recent >= FAST_BYTES {
+            self.speed = Speed::Fast;
+        }
         let first = if self.connect < SLOWEST_CONNECT { FIRST_WINDOW_BYTES } else { 0 };
-        first.max(self.received_bytes + (recent + recent / 2).max(self.window_min()))
+        first
+            .max(self.received_bytes + self.spacing.narrow(now, (recent + recent / 2).max(self.window_min())))
     }
 }

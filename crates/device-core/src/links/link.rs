@@ -245,6 +245,7 @@ impl Link {
         self.uplink.scheduler.begin_turn(&mut parts.tx, budget, self.serving && self.synced)?;
         self.submitter.has_time =
             self.lease.is_some() && !self.is_doubted() && !parts.tx.clock.disputes(parts.directory.anchor());
+        self.submitter.is_greeting = self.unanswered.is_some_and(|since| now - since <= WELCOME_TIME_MAX);
         self.submitter.begin_turn(&mut parts.sender())?;
         if self.serving {
             let is_trusted = !self.is_stale() && !self.is_doubted();
@@ -260,6 +261,7 @@ impl Link {
         }
         let Parts { tx, outbox, .. } = parts;
         due = earliest(due, self.uplink.scheduler.end_turn(tx)?);
+        due = earliest(due, earliest(self.uplink.spare_room_at(), self.credit.renew_at(now)));
         if std::mem::take(&mut self.flushes_next_turn) {
             self.flush_through = self.receipts_through;
         }
@@ -364,6 +366,9 @@ impl Link {
         } else if asks {
             let remembered = || directory.handshake_with(self.target.key).unwrap_or_default();
             let handshake = if self.peer.is_some() { self.uplink.link_handshake() } else { remembered() };
+            if self.files.fetcher.wants_pieces(inbox) {
+                self.credit.expect_files();
+            }
             if let Some(limit) = self.credit.renew(tx.now, handshake, bytes) {
                 self.uplink.send(Kind::Credit(limit));
             }

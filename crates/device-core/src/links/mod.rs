@@ -86,6 +86,8 @@ impl Links {
             }
             if matches!(input, Input::Parcels(..) | Input::Frame(Frame::Download(_), _)) {
                 link.uplink.scheduler.note_turn(Source::Mail);
+                let was_awaiting = link.is_awaiting() || matches!(input, Input::Frame(..));
+                link.credit.note_mail(*bytes, was_awaiting, &link.uplink);
             }
             let was_uploading = matches!(input, Input::Frame(Frame::Pong(_), _)) && !link.uplink.has_room();
             if link.serving && (*bytes >= LARGE_FRAME_BYTES || was_uploading) {

@@ -26,6 +26,8 @@ pub(super) struct Lines {
     own: BTreeSet<u64>,
     /// The numbers of those that wait for a directory which is newer than they are.
     unaddressed: BTreeSet<u64>,
+    /// The last urgent bundle that this process has put among those.
+    last_urgent: u64,
 }
 
 #[derive(Default)]
@@ -156,6 +158,9 @@ impl Lines {
     /// Neither this bundle nor a later one is decided before a relay has answered a greeting from after now.
     pub(super) fn await_directory(&mut self, tx: &mut Transaction, sent: &SentBundle) -> Result<()> {
         self.unaddressed.insert(sent.number);
+        if sent.is_urgent {
+            self.last_urgent = sent.number;
+        }
         tx.records.put(&records::unaddressed().number(sent.number), &(sent.number, sent.id()))
     }
 
@@ -167,6 +172,10 @@ impl Lines {
 
     pub(super) fn is_unaddressed(&self, number: u64) -> bool {
         self.unaddressed.contains(&number)
+    }
+
+    pub(super) fn has_urgent_unaddressed(&self) -> bool {
+        self.is_unaddressed(self.last_urgent)
     }
 
     pub(super) fn latest_unaddressed(&self) -> Option<u64> {

@@ -86,6 +86,7 @@ pub(crate) struct Stored {
     questions: Vec<(Subject, Option<Time>)>,
     outcomes: u64,
     file_copies: Vec<FileCopy>,
+    last_urgent: Vec<(GrantId, u64)>,
 }
 
 impl Stored {
@@ -96,6 +97,7 @@ impl Stored {
             questions: store.all(&records::questions())?,
             outcomes: store.find(&records::outcome_count())?.unwrap_or(0),
             file_copies: SentFiles::read(store)?,
+            last_urgent: store.all(&records::last_urgent())?,
         })
     }
 }
@@ -109,6 +111,7 @@ impl Outbox {
     /// The edges follow, `all` or those that have changed.
     pub(crate) fn reload(&mut self, all: bool, stored: Stored) {
         self.edges.reload(all);
+        self.edges.urgency.load(stored.last_urgent);
         self.readings.reload(all, stored.waiting.iter().filter_map(|it| it.recalled_from));
         self.outcomes.reload(stored.outcomes);
         self.files.reload(stored.file_copies);

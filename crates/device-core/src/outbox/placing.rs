@@ -265,6 +265,7 @@ fn place(
         mission: sent.mission,
         ..Header::default()
     }
+    .with_urgency(sent.is_urgent)
     .queued_within(sign_in_turn(s.tx, sent, grant)?);
     let header = s.edges.position(s.tx, header)?;
     let Some(envelope) = envelop(s.tx, s.directory, header, sent.key_if(is_whole)?) else { return Ok(None) };

@@ -1,4 +1,4 @@
-//! Submits the outbox on one link. Edges take turns, a bundle or a chunk at a time.
+//! Submits the outbox on one link. Edges take turns, a bundle or a chunk at a time, and hurried ones go first.
 
 mod turns;
 
@@ -30,7 +30,7 @@ const TICKET_NAME_BITS: u32 = 28;
 /// Bounds what a failover has to send again.
 const UNANSWERED_BYTES_MAX: u64 = 32 << 20;
 /// An edge with nothing under way may send a body this small past a full window.
-const URGENT_BYTES_MAX: u32 = 2 << 10;
+const PROMPT_BYTES_MAX: u32 = 2 << 10;
 /// How many turns an edge waits for others to reach the same bundle, so that its body is sent once.
 const DEFERRALS_MAX: u8 = 16;
 const RETRY_MIN: Duration = Duration::from_millis(50);
@@ -56,6 +56,8 @@ pub(crate) struct Submitter {
     pub is_serving: bool,
     /// Whether its relay has borne out the time by which bundles were dated.
     pub has_time: bool,
+    /// Whether its link has asked for the directory, which orders wait for.
+    pub is_greeting: bool,
     /// A long body is being asked about or uploaded. Questions about others would use up a budget.
     is_uploading: bool,
     rota: Rota,
@@ -89,6 +91,8 @@ struct Lane {
     /// Since when the relay has said that any custodian would refuse.
     refused_everywhere_at: Option<BootTime>,
     is_testing: bool,
+    /// What it sends next is urgent, or ahead of an urgent position.
+    is_hurried: bool,
     strikes: u32,
     retry_at: BootTime,
     last_turn: u64,
@@ -218,6 +222,12 @@ impl Submitter {
         groups.retain(|_, group| !awaited.contains(&self.head(group[0]).envelope.header().bundle()));
         // Those who joined its mission late can take an order past the limit of one frame.
         groups.values_mut().for_each(|group| group.truncate(RECIPIENTS_MAX));
+        // An answer would come behind whatever is sent meanwhile, and the urgent bundle behind that again.
+        let probing = self.lanes.iter().filter(|(_, lane)| lane.probe.is_some()).map(|(grant, _)| grant);
+        uplink.reserve(
+            probing.chain(unproven.keys()).any(|grant| self.lanes[grant].is_hurried)
+                || self.is_greeting && s.lines.has_urgent_unaddressed(),
+        );
         let groups = self.candidates(
             &uplink.scheduler,
             groups.into_values().collect(),
@@ -225,27 +235,31 @@ impl Submitter {
         );
         let mut groups: Vec<_> = groups.into_iter().enumerate().collect();
         let place = |grant: &GrantId| (self.lanes[grant].last_turn, self.rota.rank(*grant));
-        groups
-            .sort_by_key(|(_, group)| (group.source == Source::Retries, group.lanes.iter().map(place).min()));
+        groups.sort_by_key(|(_, group)| {
+            (group.source == Source::Retries, !group.is_hurried, group.lanes.iter().map(place).min())
+        });
         let is_ready = |group: &[GrantId]| group.iter().any(|grant| self.lanes[grant].is_uploading());
         self.is_uploading = self.lanes.values().any(|lane| lane.probe.is_some())
             || groups.iter().any(|(_, group)| is_ready(&group.lanes));
         let turns = self.turns;
-        let mut deferred = Vec::new();
-        for (age_rank, candidate @ Candidate { lanes: group, source, .. }) in &groups {
+        let (mut deferred, mut has_hurried) = (Vec::new(), false);
+        for (age_rank, candidate @ Candidate { lanes: group, source, is_hurried, .. }) in &groups {
             if self.tickets.len() >= TICKETS_MAX || self.unanswered_bytes >= UNANSWERED_BYTES_MAX {
                 break;
             }
             let (lane, head) = (&self.lanes[&group[0]], self.head(group[0]));
-            let is_urgent = lane.sent.is_empty() && head.envelope.header().body_bytes <= URGENT_BYTES_MAX;
+            let is_prompt = lane.sent.is_empty() && head.envelope.header().body_bytes <= PROMPT_BYTES_MAX;
+            let has_room =
+                if *is_hurried { uplink.has_room() } else { !has_hurried && uplink.has_spare_room() };
             let others_follow =
                 *age_rank > 0 && group.len() < head.queued.into() && lane.deferrals < DEFERRALS_MAX;
-            if others_follow && !is_urgent {
+            if others_follow && !is_prompt && !is_hurried {
                 deferred.push(group[0]);
-            } else if is_urgent || uplink.has_room() {
+            } else if is_prompt || has_room {
                 let served = self.affordable(&mut uplink.scheduler, group, *source);
                 if !served.is_empty() {
                     self.serve(s, uplink, (&served, candidate))?;
+                    has_hurried |= is_hurried;
                 }
             }
         }
@@ -259,7 +273,7 @@ impl Submitter {
         &mut self,
         s: &mut Sender,
         uplink: &mut Uplink,
-        (group, Candidate { lanes: waiting, source, is_first_in_line }): (&[GrantId], &Candidate),
+        (group, Candidate { lanes: waiting, source, is_first_in_line, is_hurried }): (&[GrantId], &Candidate),
     ) -> Result<()> {
         self.turns += 1;
         let head = self.head(group[0]);
@@ -312,7 +326,8 @@ impl Submitter {
                     .map(|grant| (s.directory.edge(*grant).recipient_partition, grant.to_bytes()))
                     .collect();
                 let grants = by_partition.into_values().collect();
-                uplink.send(Kind::Upload(pb::Upload { bundle: bundle.to_bytes(), index, data, grants }));
+                let (bundle, is_hurried) = (bundle.to_bytes(), *is_hurried);
+                uplink.send(Kind::Upload(pb::Upload { bundle, index, data, grants, is_hurried }));
                 lanes.iter().for_each(|grant| {
                     self.lane(*grant).head.iter_mut().for_each(|head| head.chunk = Some(index + 1))
                 });
@@ -590,6 +605,7 @@ impl Lane {
         {
             return Ok(None);
         }
+        self.is_hurried = s.edges.urgency.hurries(grant, self.next);
         let passed = s.tx.clock.passed(s.tx.now);
         self.head.take_if(|head| {
             let header = head.envelope.header();
@@ -632,6 +648,7 @@ impl Lane {
             };
             self.head = Some(Head { envelope, number: sent.number, queued: sent.queued, repeat, chunk });
         }
+        self.is_hurried |= self.head.as_ref().is_some_and(|head| head.envelope.header().is_urgent());
         // On an edge that 0.1.0 has used, a recipient may take the start of a run for proof that its predecessor is
         // accepted, if the envelope is marked or of an earlier version.
         let is_early = |it: &Header| {

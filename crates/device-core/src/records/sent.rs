@@ -37,6 +37,8 @@ pub(crate) struct SentBundle {
     /// Its body leaves the list out if no recipient could take them.
     #[serde(deserialize_with = "added_later")]
     pub lists_files: bool,
+    #[serde(deserialize_with = "added_later")]
+    pub is_urgent: bool,
 }
 
 #[derive(Serialize, Deserialize)]

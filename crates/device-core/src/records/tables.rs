@@ -109,6 +109,8 @@ tables! {
     idempotency = b"y": BundleId;
     /// No copy that has a position and may still come expires before this.
     first_expiry = b"Z": Time;
+    /// By grant: the `seq` of its last urgent position, if that has had to wait behind others.
+    last_urgent = b"!": (GrantId, u64);
     /// With failover: the time of queueing of the newest bundle or ticket, and that of the newest ticket.
     last_signed_time = b"}": Time;
     last_prepared = b";": Time;

@@ -183,6 +183,7 @@ fn convert(s: &mut Sender, lists: &Lists, old: Bundle) -> Result<()> {
     let mut sent = SentBundle {
         files: 0,
         lists_files: false,
+        is_urgent: false,
         number: old.number,
         dates: Dates {
             queued_after: old.queued_after,

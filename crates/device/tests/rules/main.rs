@@ -33,3 +33,4 @@ mod stage;
 mod storage;
 mod tickets;
 mod told;
+mod urgency;

@@ -627,7 +627,7 @@ impl Phone {
         while let said @ [_, ..] = &self.answer_watches()[..] {
             for frame in said.iter().cloned() {
                 match frame {
-                    Up::Upload(pb::Upload { bundle, index, data, mut grants }) => chunks
+                    Up::Upload(pb::Upload { bundle, index, data, mut grants, .. }) => chunks
                         .push(Down::Download(pb::Download { grant: grants.remove(0), bundle, index, data })),
                     Up::Submit(submit) => {
                         let is_whole = envelope(&submit).wrapped_key().is_some();

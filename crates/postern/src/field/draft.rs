@@ -37,6 +37,10 @@ pub(super) struct Draft {
     /// Send this file's bytes, or standard input's for -
     #[arg(long)]
     file: Option<PathBuf>,
+    /// Go ahead of other senders' mail and of all files, and wake the phone at once. Your earlier bundles to the same
+    /// recipient still come first
+    #[arg(long)]
+    urgent: bool,
     #[command(flatten)]
     marks: Marks,
 }
@@ -75,6 +79,7 @@ pub(super) struct Ready {
     pub(super) paths: Vec<String>,
     pub(super) valid_for: Duration,
     pub(super) deadline: Option<Time>,
+    pub(super) urgent: bool,
     /// What is left of it.
     pub(super) timeout: Duration,
     /// Whether the outbox had anything queued.
@@ -84,7 +89,7 @@ pub(super) struct Ready {
 impl Draft {
     /// For an order, it also asks who is in the mission now.
     pub(super) fn open(self, context: &Context) -> Result<Ready> {
-        let Self { mut words, mission, valid_for, valid_until, file, marks } = self;
+        let Self { mut words, mission, valid_for, valid_until, file, urgent, marks } = self;
         let paths = words.take_paths(file.is_some())?;
         if let Some(path) = paths.iter().find(|path| !Path::new(path).is_file()) {
             bail!(bad_input(format!("{path:?} is no file")));
@@ -109,7 +114,7 @@ impl Draft {
             if mission.is_some() { contacts::refresh(&device, context)? } else { context.timeout() };
         let deadline = valid_until.map(authority_time);
         deadline.map(|at| check_deadline(&device, at, context.timeout())).transpose()?;
-        Ok(Ready { device, to, mission, payload, paths, valid_for, deadline, timeout, has_earlier })
+        Ok(Ready { device, to, mission, payload, paths, valid_for, deadline, urgent, timeout, has_earlier })
     }
 }
 

@@ -18,7 +18,8 @@ pub(crate) struct Options {
 }
 
 pub(crate) fn run(Options { draft }: Options, context: &Context) -> Result<()> {
-    let Ready { device, to, mission, payload, paths, valid_for, deadline, .. } = draft.open(context)?;
+    let Ready { device, to, mission, payload, paths, valid_for, deadline, urgent, .. } =
+        draft.open(context)?;
     if !paths.is_empty() {
         return Err(bad_input("a ticket cannot have files"));
     }
@@ -27,7 +28,7 @@ pub(crate) fn run(Options { draft }: Options, context: &Context) -> Result<()> {
     }
     let deadline = deadline.or(device.time().map(|now| now + valid_for)).ok_or(Error::TimeUnknown)?;
     let to = mission.as_deref().map_or(Recipients::Names(&to), Recipients::Mission);
-    let ticket = device.prepare(to, &payload, deadline)?;
+    let ticket = device.prepare(to, &payload, deadline)?.with_urgency(urgent);
     let (text, recipients) = (ticket.to_string(), Vec::from_iter(ticket.recipients()));
     let described = json!({"ticket": text, "id": ticket.id(), "expires_at": ticket.expires_at(), "recipients": recipients});
     context.out.result(&described, text)

@@ -78,6 +78,8 @@ enum Line<'a> {
         sent_at: Option<Time>,
         #[serde(skip_serializing_if = "std::ops::Not::not")]
         late: bool,
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        urgent: bool,
         #[serde(skip_serializing_if = "Vec::is_empty")]
         files: Vec<Row<'a>>,
     },
@@ -359,6 +361,7 @@ fn render<'e>(event: &'e Event, options: &Options, out: Output) -> Option<(Line<
                 mission: mission.as_deref(),
                 sent_at: sent_at.filter(|_| mission.is_some()),
                 late: bundle.late,
+                urgent: bundle.urgent,
                 files: bundle.files.iter().map(Row::from).collect(),
             };
             (line, if out.json { String::new() } else { describe(bundle, options.save.is_some()) })
@@ -419,7 +422,7 @@ fn render_delay(delay: Delay) -> (Line<'static>, String) {
 }
 
 fn describe(
-    Bundle { id, from, seq, payload, mission, sent_at, late, files, .. }: &Bundle,
+    Bundle { id, from, seq, payload, mission, sent_at, late, files, urgent, .. }: &Bundle,
     saved: bool,
 ) -> String {
     let message = Message::read(payload);
@@ -433,6 +436,9 @@ fn describe(
         if *late { format!("{seq} (late: it may be older than what came before)") } else { seq.to_string() };
     // Before the colon, where no text can pose as them.
     let mut marks = message.map(|message| describe_marks(&message, *id)).unwrap_or_default();
+    if *urgent {
+        marks.insert_str(0, ", URGENT");
+    }
     if !files.is_empty() {
         let (bytes, hint) =
             (files.iter().map(|it| it.info.bytes).sum(), if saved { "" } else { " for --save to fetch" });

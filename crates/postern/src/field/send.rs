@@ -26,7 +26,7 @@ pub(crate) struct Options {
     #[arg(long, value_name = "KEY")]
     idempotency_key: Option<String>,
     /// In place of --to: what `prepare` has printed for this text, or @FILE for a file that holds it
-    #[arg(long, group = "recipients", conflicts_with_all = ["valid_for", "valid_until", "idempotency_key", "attach"])]
+    #[arg(long, group = "recipients", conflicts_with_all = ["valid_for", "valid_until", "idempotency_key", "attach", "urgent"])]
     ticket: Option<String>,
 }
 
@@ -40,7 +40,7 @@ fn read_ticket(text: String) -> Result<Ticket> {
 
 pub(crate) fn run(Options { draft, idempotency_key, ticket }: Options, context: &Context) -> Result<()> {
     let ticket = ticket.map(read_ticket).transpose()?;
-    let Ready { device, to, mission, payload, paths, valid_for, deadline, timeout, has_earlier } =
+    let Ready { device, to, mission, payload, paths, valid_for, deadline, urgent, timeout, has_earlier } =
         draft.open(context)?;
     let (payload, idempotency_key) = (&payload[..], idempotency_key.as_deref());
     let sent = if let Some(ticket) = &ticket {
@@ -51,7 +51,7 @@ pub(crate) fn run(Options { draft, idempotency_key, ticket }: Options, context: 
         let plain =
             postern_device::Draft::new(to, payload, deadline.map_or(Expiry::After(valid_for), Expiry::At));
         let _sealing = (!paths.is_empty()).then(|| progress("Sealing", None));
-        device.send_with_files(postern_device::Draft { idempotency_key, ..plain }, &paths)?
+        device.send_with_files(postern_device::Draft { idempotency_key, urgent, ..plain }, &paths)?
     };
     let began = Instant::now();
     let deliveries = device.wait_accepted(sent.id, timeout)?;

@@ -31,7 +31,13 @@ fn a_lapsed_grant_takes_no_header_and_no_chunk_and_leaves_no_gap() {
     for (bundle, index) in (0..6).flat_map(|bundle| (0..CHUNKS_MAX as u32).map(move |index| (bundle, index)))
     {
         let (bundle, grants) = (vec![bundle; 16].into(), vec![header.grant.to_bytes()]);
-        sender.send(Request::Upload(pb::Upload { bundle, index, data: data.clone(), grants }));
+        sender.send(Request::Upload(pb::Upload {
+            bundle,
+            index,
+            data: data.clone(),
+            grants,
+            is_hurried: false,
+        }));
     }
     let lasting = Header { expires_at: header.expires_at + CENTURY, ..header };
     for (header, reason) in [(header, Reason::GrantLapsed), (lasting, Reason::ValidityTooLong)] {

@@ -153,7 +153,13 @@ fn garbage_on_any_port_costs_only_its_connection() {
             let index = [0, 1, u32::MAX][dice.below(3) as usize];
             enrolled.send(match round % 7 {
                 0 => Request::Submit(pb::Submit { envelopes, body, ..Default::default() }),
-                1 => Request::Upload(pb::Upload { bundle, index, data: junk, grants: vec![grant] }),
+                1 => Request::Upload(pb::Upload {
+                    bundle,
+                    index,
+                    data: junk,
+                    grants: vec![grant],
+                    is_hurried: false,
+                }),
                 2 => Request::Collect(pb::Collect {
                     kept_runs: Vec::new(),
                     kept_through: Vec::new(),

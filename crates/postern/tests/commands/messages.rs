@@ -19,3 +19,19 @@ fn an_order_is_acknowledged_and_answered() {
     let messages = Vec::from_iter(events.iter().filter_map(|event| event.get("message").cloned()));
     assert_eq!(messages, [json!({"ack": id}), json!({"text": "Gone", "reply_to": id})]);
 }
+
+#[test]
+fn an_urgent_bundle_is_shown_so_in_its_place_also_from_a_ticket() {
+    let desk = Desk::with_devices(&["hq", "ana"]);
+    desk.json("--home hq send --urgent --to ana Leave");
+    let shown = desk.run("--home ana recv").exits(0).stdout;
+    assert!(shown.contains("hq #1, URGENT: Leave"), "{shown}");
+
+    desk.json("--home hq send --to ana Advance");
+    desk.json("--home hq settings --failover on");
+    let ticket = desk.json("--home hq prepare --urgent --to ana Halt");
+    desk.json(&format!("--home hq send --ticket {} Halt", text(&ticket["ticket"])));
+    let events = desk.list("--home ana recv");
+    let marks = Vec::from_iter(events[..2].iter().map(|event| json!([event["seq"], event["urgent"]])));
+    assert_eq!(marks, [json!([2, null]), json!([3, true])]);
+}

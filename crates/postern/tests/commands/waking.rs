@@ -106,13 +106,16 @@ fn a_burst_draws_one_call_with_the_token_alone_and_the_gate_decides_who_is_woken
             &host,
             "topic: mail",
             "ttl: 86400",
-            "urgency: high"
+            "urgency: normal"
         ]]
     );
 
     assert_eq!(desk.collect("asleep").len(), 10);
     desk.send("hq", "asleep", "next");
     endpoint.await_calls("asleep", 2);
+    desk.json("--home hq send --urgent --to asleep leave");
+    endpoint.await_calls("asleep", 3);
+    assert!(endpoint.requests.lock().unwrap()[2].contains(&"urgency: high".into()));
     desk.json("resume --device suspended --yes");
     endpoint.await_calls("suspended", 1);
     assert_eq!(["stolen", "silenced"].map(|token| endpoint.calls(token)), [0, 0]);

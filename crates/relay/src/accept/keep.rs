@@ -214,7 +214,11 @@ impl Accepting<'_> {
             partitions.iter().flat_map(|partition| self.view.co_custodians(*partition)).collect();
         co_custodians.sort_unstable();
         co_custodians.dedup();
-        let origin = Origin { sender, lane: self.lane(grants.first().copied()), route: Some(route) };
+        let origin = Origin {
+            sender,
+            lane: self.lane(grants.first().copied(), upload.is_hurried),
+            route: Some(route),
+        };
         co_custodians.into_iter().for_each(|peer| self.send_chunk(net, peer, origin, key, upload.index));
         Ok(())
     }

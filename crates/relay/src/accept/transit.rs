@@ -1,15 +1,18 @@
 //! Which of a bundle's frames go to a peer at once, and which wait their turn as [bulk](crate::links::Bulk).
 
+use std::cell::LazyCell;
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use postern_wire::limits::CHUNKS_MAX;
 use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::peer_request::Kind as Request;
-use postern_wire::{DeviceId, Envelope, GrantId, Header, RelayId, WireError, chunk_count, pb};
+use postern_wire::{BundleId, DeviceId, Envelope, GrantId, Header, RelayId, WireError, chunk_count, pb};
 
 use super::Accepting;
 use crate::custody::{BodyKey, body_key};
 use crate::fence::Sockets;
-use crate::links::{Frame, Lane, Origin};
+use crate::links::{Bulk, Frame, Lane, Origin};
 use crate::route::Route;
 
 /// A longer body is bulk.
@@ -19,19 +22,46 @@ pub(super) fn is_bulk(envelope: &Envelope) -> bool {
     envelope.header().body_bytes as usize > PROMPT_BODY_BYTES_MAX && envelope.wrapped_key().is_some()
 }
 
-fn first_edge(frame: &FromDevice) -> Option<GrantId> {
+/// The frame's first edge, its bundle, and whether that is in a hurry.
+fn subject(frame: &FromDevice) -> Option<(GrantId, BundleId, bool)> {
     match frame {
-        FromDevice::Submit(submit) => Some(Header::parse(&submit.envelopes.first()?.envelope).ok()?.grant),
-        FromDevice::Upload(upload) => GrantId::parse(upload.grants.first()?).ok(),
-        _ => None,
+        FromDevice::Upload(upload) => {
+            let edge = GrantId::parse(upload.grants.first()?).ok()?;
+            Some((edge, BundleId::parse(&upload.bundle).ok()?, upload.is_hurried))
+        }
+        _ => submitted(frame).next().map(|header| (header.grant, header.bundle(), header.is_urgent())),
     }
+}
+
+fn submitted(frame: &FromDevice) -> impl Iterator<Item = Header> {
+    let envelopes = if let FromDevice::Submit(submit) = frame { &submit.envelopes[..] } else { &[] };
+    envelopes.iter().filter_map(|it| Header::parse(&it.envelope).ok())
+}
+
+/// Hurries what waits on the edges of an urgent bundle.
+fn clear_the_way(bulk: &mut Bulk, sender: DeviceId, edges: impl Iterator<Item = GrantId>) {
+    let edges = LazyCell::new(|| BTreeSet::from_iter(edges));
+    let is_ahead = |header: Header| edges.contains(&header.grant);
+    bulk.hurry_ahead(sender, |request| match request {
+        Request::Copy(copy) => copy.envelopes.iter().filter_map(|it| Header::parse(it).ok()).any(is_ahead),
+        Request::Forward(forward) => {
+            forward.frame.iter().flat_map(|it| &it.kind).flat_map(submitted).any(is_ahead)
+        }
+        _ => false,
+    });
 }
 
 impl Accepting<'_> {
     /// The one place that picks a lane for what a device sends.
-    pub(super) fn lane(&self, edge: Option<GrantId>) -> Lane {
+    pub(super) fn lane(&self, edge: Option<GrantId>, is_urgent: bool) -> Lane {
         let is_file = edge.is_some_and(|edge| self.custody.directory().is_for_files(edge));
-        if is_file { Lane::Files } else { Lane::Ordinary }
+        if is_file {
+            Lane::Files
+        } else if is_urgent {
+            Lane::Urgent
+        } else {
+            Lane::Ordinary
+        }
     }
 
     /// `envelopes` are those of the copy, each with the acceptance that it counts towards.
@@ -43,7 +73,10 @@ impl Accepting<'_> {
         envelopes: &[(Envelope, Option<u64>)],
     ) {
         let bulky = envelopes.iter().find(|(envelope, _)| is_bulk(envelope));
-        let lane = self.lane(bulky.map(|(envelope, _)| envelope.header().grant));
+        let headers = envelopes.iter().map(|(envelope, _)| envelope.header());
+        let urgent = headers.clone().next().filter(|header| header.is_urgent());
+        let urgent_sender = urgent.and_then(|it| Some(self.custody.directory().edge(it.grant)?.terms.sender));
+        let lane = self.lane(bulky.map(|(envelope, _)| envelope.header().grant), urgent.is_some());
         let (quorum, acceptances) = (&mut self.accepts.quorum, envelopes.iter().map(|(_, number)| *number));
         let bulky = bulky.and_then(|(envelope, _)| {
             let header = envelope.header();
@@ -55,6 +88,9 @@ impl Accepting<'_> {
                 .flatten()
                 .for_each(|it| quorum.count_copy(it, false, &mut self.accepts.senders));
         };
+        if let Some(sender) = urgent_sender {
+            clear_the_way(&mut link.bulk, sender, headers.map(|header| header.grant));
+        }
         let request = Request::Copy(copy);
         let waits = |(key, is_inline): &(BodyKey, bool)| {
             if *is_inline { link.answers_marks() } else { link.bulk.has_chunks_of(key) }
@@ -66,7 +102,7 @@ impl Accepting<'_> {
         let route = quorum.await_turn(peer, acceptances.clone().flatten());
         let frame = Frame { request, acceptances: acceptances.collect() };
         if is_inline {
-            link.bulk.push_frame(self.view.now, Origin { sender: key.0, lane, route }, frame);
+            link.bulk.push_frame(self.view.now, Origin { sender: key.0, lane, route }, key.1, frame);
         } else {
             link.bulk.push_behind(&key, frame);
         }
@@ -101,8 +137,12 @@ impl Accepting<'_> {
         sender: DeviceId,
         kind: FromDevice,
     ) {
-        let origin = Origin { sender, lane: self.lane(first_edge(&kind)), route: Some(route) };
+        let (edge, bundle, is_urgent) = subject(&kind).unwrap_or_default();
+        let origin = Origin { sender, lane: self.lane(Some(edge), is_urgent), route: Some(route) };
         let Some(link) = self.peers.link(peer) else { return };
+        if is_urgent && matches!(kind, FromDevice::Submit(_)) {
+            clear_the_way(&mut link.bulk, sender, submitted(&kind).map(|header| header.grant));
+        }
         let waits = !link.is_in_zone()
             && link.answers_marks()
             && match &kind {
@@ -120,7 +160,7 @@ impl Accepting<'_> {
         let request =
             Request::Forward(pb::Forward { session: route.session.0, sender: sender.to_bytes(), frame });
         if waits {
-            link.bulk.push_frame(self.view.now, origin, request.into());
+            link.bulk.push_frame(self.view.now, origin, bundle, request.into());
             self.send_bulk(net, peer);
         } else {
             link.ask(net, request);

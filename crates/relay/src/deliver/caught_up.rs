@@ -125,9 +125,12 @@ impl Delivering<'_> {
             }
         }
         let care = self.sessions.cutoffs.care_for(device);
-        let Some(session) = self.sessions.wake(link) else { return Ok(()) };
-        let stream =
-            session.stream.get_or_insert_with(|| Stream::of(device, care, self.custody, self.view, &collect));
+        self.sessions.wake(link);
+        let Some(session) = self.sessions.all.get_mut(&link) else { return Ok(()) };
+        let leads = &self.sessions.leads;
+        let stream = session
+            .stream
+            .get_or_insert_with(|| Stream::of(device, care, self.custody, leads, self.view, &collect));
         stream.envelope_version = collect.envelope_version.max(1);
         stream.unblock();
         self.fence.shorten(link, &collect);

@@ -5,7 +5,7 @@
 //! 3. `stream` reads its mailbox in `order`, and hands each bundle to the fence with a permit.
 //!    If the disk is behind, a long mailbox waits in `line`, and `load` tells the device so. If the thread is, `overload` does.
 //!    `cutoffs` keeps bundles that are about to expire from ending each of the device's links.
-//!    `fetch` adds the pieces of the files that it asks for.
+//!    `fetch` adds the pieces of the files that it asks for, and `leads` bounds what urgent edges gain.
 //! 4. `caught_up` says when nothing is missing, by `comparing` the mailbox with the co-custodians.
 //! 5. `receipts` frees what it has acknowledged, and tells the co-custodians.
 
@@ -17,6 +17,7 @@ mod directory_sync;
 mod fetch;
 mod forgetful;
 mod greeting;
+mod leads;
 mod line;
 mod load;
 mod order;
@@ -37,6 +38,7 @@ use postern_wire::{DeviceId, Entropy, GrantId, IdMap, LinkId, RelayId};
 
 use self::cutoffs::Cutoffs;
 use self::forgetful::Forgetful;
+use self::leads::Leads;
 use self::line::Line;
 use self::load::Load;
 use self::overload::Overload;
@@ -64,6 +66,7 @@ pub(crate) struct Sessions {
     debts: Debts,
     cutoffs: Cutoffs,
     idle_receipts: Ration,
+    leads: Leads,
     line: Line,
     load: Load,
     overload: Overload,

@@ -105,6 +105,7 @@ impl Delivering<'_> {
         if self.sessions.unreviewed.is_empty() {
             self.sessions.unreviewed.extend(self.sessions.all.keys());
             self.sessions.cutoffs.forget_old(self.view.now);
+            self.sessions.leads.forget_old(self.view.now);
             self.begin_load_round();
         }
         let (troubled, left) = (self.troubled_partitions(), self.sessions.unreviewed.len());

@@ -19,6 +19,7 @@ use postern_wire::{
 use super::Delivering;
 use super::cutoffs::Care;
 use super::fetch::WantedFiles;
+use super::leads::Leads;
 use super::order::{Order, Rank};
 use super::rotation::Rotation;
 use crate::custody::run_key;
@@ -65,6 +66,8 @@ pub(super) struct Flow {
     /// Reads from before the last rewind are thrown away.
     rewinds: u32,
     is_in_rotation: bool,
+    /// An urgent bundle may be yet to be read, and the edge has not used up its lead.
+    is_hurried: bool,
     /// How many more records it may read from the disk without waiting in line.
     prompt_reads: u8,
     pub(super) blocked: Option<Reason>,
@@ -141,6 +144,7 @@ struct Context<'a, 'net> {
     custody: &'a mut Custody,
     fence: &'a mut Fence,
     handed: &'a mut u64,
+    leads: &'a mut Leads,
     evidence: &'a mut Evidence,
     /// Only bundles that were queued before this may go.
     cleared_until: Time,
@@ -156,6 +160,7 @@ impl Stream {
         device: DeviceId,
         care: Care,
         custody: &Custody,
+        leads: &Leads,
         view: View,
         collect: &pb::Collect,
     ) -> Self {
@@ -163,12 +168,12 @@ impl Stream {
         let kept = collect.kept_runs.iter().copied().zip(collect.kept_through.iter().copied()).collect();
         let mut stream =
             Self { frugal_from, kept, notes, ..Self::new(custody.directory().list_incoming(device), care) };
-        stream.open_some(custody, view);
+        stream.open_some(custody, leads, view);
         stream
     }
 
     /// Starts the next edges on which something waits. An arrival may have started one already.
-    fn open_some(&mut self, custody: &Custody, view: View) {
+    fn open_some(&mut self, custody: &Custody, leads: &Leads, view: View) {
         let unexpired = Stamp {
             expires_at: Time(u64::MAX),
             received_at: Time(u64::MAX),
@@ -193,8 +198,12 @@ impl Stream {
             self.prefetch = custody.mail().plan_drain(due());
         }
         let prompt_reads = if self.is_short() { PROMPT_READS_MAX } else { 0 };
+        let time = view.gate.time(view.now).unwrap_or_default().late;
         for (grant, queue) in waiting {
             self.flows.entry(grant).or_default().prompt_reads = prompt_reads;
+            if queue.has_urgent(time) && leads.has_some_left(&custody.directory()[grant]) {
+                self.hurry(grant);
+            }
             self.start(grant);
             if self.kept.is_empty() {
                 continue;
@@ -227,9 +236,9 @@ impl Stream {
         self.unopened.is_empty() && self.unblocking.is_empty()
     }
 
-    fn go_on_looking(&mut self, custody: &Custody, view: View) {
+    fn go_on_looking(&mut self, custody: &Custody, leads: &Leads, view: View) {
         if !self.unopened.is_empty() {
-            self.open_some(custody, view);
+            self.open_some(custody, leads, view);
         } else if !self.unblocking.is_empty() {
             self.unblock_some();
             self.retry_at = view.now + BLOCKED_RETRY_INTERVAL;
@@ -300,6 +309,13 @@ impl Stream {
             flow.rewind(rank);
         }
         flow.join(&mut self.rotation, grant);
+    }
+
+    fn hurry(&mut self, grant: GrantId) {
+        let flow = self.flows.entry(grant).or_default();
+        if !std::mem::replace(&mut flow.is_hurried, true) && flow.is_in_rotation {
+            self.rotation.hurry(grant);
+        }
     }
 
     /// Makes sure that a wanted file is streamed. It goes ahead of those that were asked for later.
@@ -498,19 +514,28 @@ impl Stream {
             is_last,
             queued_after: (!entry.is_shrunk()).then(|| entry.queued_after()),
         };
+        let hurries = |place| edge.queue.as_deref().is_some_and(|it| it.hurries(&place, context.time().late));
+        let is_hurried = flow.is_hurried && hurries(rank.place);
+        flow.is_hurried = is_hurried && (!is_last || hurries(rank.next().place));
+        if is_hurried {
+            let bytes = at.bytes() + second.map_or(0, |body| body.bytes());
+            context.leads.take(context.view.now, edge, bytes, flow.planned == Rank::default());
+            flow.is_hurried &= context.leads.has_some_left(edge);
+            self.rotation.count_hurried(bytes);
+        }
         (flow.planned, flow.next_chunk) =
             if is_last { (rank.next(), None) } else { (rank, Some(next_chunk)) };
         flow.pieces += 1;
-        let reader =
-            if flow.prompt_reads > 0 { Reader::Session(context.link) } else { Reader::Drain(context.link) };
-        if flow.prompt_reads == 0 {
+        let drains = flow.prompt_reads == 0 && !is_hurried;
+        let reader = if drains { Reader::Drain(context.link) } else { Reader::Session(context.link) };
+        if drains {
             [Some(at), second]
                 .into_iter()
                 .flatten()
                 .for_each(|at| context.custody.mail_mut().prefetch(&mut self.prefetch, at));
         }
         if self.reading.push(&mut context.custody.mail_mut(), reader, piece, at, second) {
-            context.drained += u32::from(flow.prompt_reads == 0);
+            context.drained += u32::from(drains);
             flow.prompt_reads = flow.prompt_reads.saturating_sub(1);
         }
         if brings_chunk {
@@ -684,6 +709,7 @@ impl Flow {
     fn join(&mut self, rotation: &mut Rotation, grant: GrantId) {
         match self.lane {
             _ if std::mem::replace(&mut self.is_in_rotation, true) => {}
+            Lane::Main if self.is_hurried => rotation.push_hurried(grant),
             Lane::Main => rotation.push(grant, self.prompt_reads > 0),
             Lane::Files => rotation.push_files(grant),
         }
@@ -771,6 +797,11 @@ impl Delivering<'_> {
     /// Passes a newly kept bundle on to its recipient, if that is collecting here.
     pub(crate) fn stream(&mut self, grant: GrantId, place: Place) {
         let is_piece = self.custody.directory().is_for_files(grant);
+        let time = self.view.gate.time(self.view.now).unwrap_or_default().late;
+        let is_hurried = self.custody.directory().edge(grant).is_some_and(|edge| {
+            edge.queue.as_deref().is_some_and(|it| it.hurries(&place, time))
+                && self.sessions.leads.has_some_left(edge)
+        });
         let Some((stream, queue)) = self.stream_of(grant) else { return };
         if is_piece {
             return stream
@@ -780,6 +811,9 @@ impl Delivering<'_> {
                 .for_each(|rank| stream.include_file(grant, rank));
         }
         stream.note_arrival(grant);
+        if is_hurried {
+            stream.hurry(grant);
+        }
         match stream.flows.entry(grant).or_default().order.as_mut().and_then(|order| order.add(queue, place))
         {
             Some(rank) => stream.include(grant, rank),
@@ -824,7 +858,7 @@ impl Delivering<'_> {
         stream.is_paused &= !replica.is_whole();
         let cleared_until = self.evidence.cleared_until(self.view, device, partition);
         stream.is_in_line = false;
-        stream.go_on_looking(self.custody, self.view);
+        stream.go_on_looking(self.custody, &self.sessions.leads, self.view);
         if !stream.is_paused || stream.complete_before.is_some() {
             let (line, before) = (&mut self.sessions.line, stream.ahead_bytes(net, link));
             let may_drain = is_called
@@ -840,6 +874,7 @@ impl Delivering<'_> {
                 custody: self.custody,
                 fence: self.fence,
                 handed: &mut self.sessions.handed,
+                leads: &mut self.sessions.leads,
                 evidence: self.evidence,
                 cleared_until,
                 is_short_of_memory: self.sessions.load.is_short_of_memory(),
@@ -851,6 +886,9 @@ impl Delivering<'_> {
             stream.note_progress(context);
             line.charge(device, context.drained);
             self.sessions.load.add(stream.ahead_bytes(net, link).saturating_sub(before));
+            if !stream.rotation.has_mail() && stream.has_looked_at_all() {
+                self.sessions.leads.renew(device);
+            }
             if stream.is_in_line {
                 let bundles = if stream.rotation.has_mail() { stream.bundles } else { u32::MAX.into() };
                 line.join(self.view.now, device, link, bundles);

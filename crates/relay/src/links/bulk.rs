@@ -1,18 +1,21 @@
 //! The bulk that waits for one link's [`Window`]. All other frames pass it.
 //!
-//! Each sender has a line in each [`Lane`], and the lines take turns. So nobody waits for another's backlog, and a
-//! sender gains a bounded share by its choice of lane. A long body waits on the disk, and is read as its turns come.
+//! Each sender has a line in each [`Lane`], and the lines take turns. So nobody waits for another's backlog. An urgent line
+//! has a few turns ahead of all, and then those of its sender's ordinary line. A long body waits on the disk, and is read
+//! as its turns come.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use postern_wire::pb::peer_request::Kind as Request;
-use postern_wire::{BootTime, DeviceId, RelayId, pb};
+use postern_wire::{BootTime, BundleId, DeviceId, Pace, RelayId, pb};
 
 use super::window::Window;
 use crate::custody::{BodyKey, Custody, ReadAhead, Reader, chunk_data};
+use crate::pacing::Allowances;
 use crate::route::Route;
+use crate::work;
 
 /// Of frames that wait in memory. It is what one device may have unanswered.
 const FRAME_BYTES_MAX: usize = 32 << 20;
@@ -22,11 +25,15 @@ const NEWS_INTERVAL: Duration = Duration::from_millis(250);
 
 /// While other bulk waits, all files together get one turn in this many.
 const FILES_SHARE: u32 = 8;
+/// The pieces that each sender's urgent line may have out of turn: 256 KiB a minute.
+const URGENT_LEAD: Pace = Pace { interval: Duration::from_millis(3_750), burst: 16 };
 
 /// How soon bulk is wanted. It is this relay's own choice, so a new lane needs nothing of the peer.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Lane {
-    Hurried,
+    Urgent,
+    /// Its recipient waits for it at the far end.
+    Awaited,
     Ordinary,
     Files,
 }
@@ -34,8 +41,8 @@ pub(crate) enum Lane {
 impl Lane {
     fn pieces_a_turn(self) -> u32 {
         match self {
-            Self::Hurried => 4,
-            Self::Ordinary | Self::Files => 1,
+            Self::Awaited => 4,
+            Self::Urgent | Self::Ordinary | Self::Files => 1,
         }
     }
 }
@@ -63,7 +70,15 @@ impl From<Request> for Frame {
 
 enum Load {
     Body(BodyKey),
-    Frame { frame: Box<Frame>, route: Option<Route>, since: BootTime },
+    Frame { frame: Box<Frame>, bundle: BundleId, route: Option<Route>, since: BootTime },
+}
+
+impl Load {
+    fn bundle(&self) -> BundleId {
+        match self {
+            Self::Body((_, bundle)) | Self::Frame { bundle, .. } => *bundle,
+        }
+    }
 }
 
 struct Body {
@@ -94,10 +109,13 @@ struct Lines {
     /// Lines of files have a rota of their own, and this many turns of the other have passed since its last.
     files_rota: VecDeque<DeviceId>,
     files_passed_over: u32,
+    /// Senders whose urgent lines may have some of their lead left.
+    leading: VecDeque<DeviceId>,
+    leads: Allowances,
 }
 
 impl Lines {
-    fn push(&mut self, Origin { sender, lane, .. }: Origin, load: Load) {
+    fn push(&mut self, sender: DeviceId, lane: Lane, load: Load) {
         let line = self.all.entry((sender, lane)).or_default();
         match lane {
             _ if !line.is_empty() => {}
@@ -105,10 +123,66 @@ impl Lines {
             _ => self.rota.push_back((sender, lane)),
         }
         line.push_back(load);
+        if lane == Lane::Urgent && !self.leading.contains(&sender) {
+            self.leading.push_back(sender);
+        }
+    }
+
+    /// A body's frames stay in their order, and so in one line: the urgent one, from when any of them is urgent.
+    fn push_frame(&mut self, sender: DeviceId, mut lane: Lane, load: Load) {
+        let is_of_body = |bundle| bundle == load.bundle();
+        let has_body = |line: &VecDeque<Load>| line.iter().rev().map(Load::bundle).any(is_of_body);
+        if self.all.get(&(sender, Lane::Urgent)).is_some_and(has_body) {
+            lane = Lane::Urgent;
+        } else if lane == Lane::Urgent {
+            self.move_loads(sender, (Lane::Ordinary, lane), is_of_body);
+        }
+        self.push(sender, lane, load);
+    }
+
+    fn move_loads(
+        &mut self,
+        sender: DeviceId,
+        (from, to): (Lane, Lane),
+        is_picked: impl Fn(BundleId) -> bool,
+    ) {
+        let Some(line) = self.all.get_mut(&(sender, from)) else { return };
+        let picked: VecDeque<_>;
+        (picked, *line) = work::counted(line.drain(..)).partition(|load| is_picked(load.bundle()));
+        self.remove_if_empty((sender, from));
+        picked.into_iter().for_each(|load| self.push(sender, to, load));
+    }
+
+    fn remove_if_empty(&mut self, name: (DeviceId, Lane)) {
+        if self.all.get(&name).is_some_and(VecDeque::is_empty) {
+            self.all.remove(&name);
+            self.rota.retain(|other| *other != name);
+        }
+    }
+
+    fn take_lead(&mut self, now: BootTime, has_more: impl Fn(&BodyKey) -> bool) -> Option<Load> {
+        while let Some(sender) = self.leading.pop_front() {
+            let line = self.all.get_mut(&(sender, Lane::Urgent));
+            if let Some(line) = line.filter(|_| self.leads.spend(sender, URGENT_LEAD, now)) {
+                let load = take_piece(line, has_more);
+                self.remove_if_empty((sender, Lane::Urgent));
+                self.leading.push_back(sender);
+                return load;
+            }
+        }
+        None
     }
 
     /// The load whose turn it is. A body keeps its place if it `has_more` than one piece.
-    fn take_turn(&mut self, has_more: impl Fn(&BodyKey) -> bool) -> Option<Load> {
+    fn take_turn(&mut self, now: BootTime, has_more: impl Fn(&BodyKey) -> bool) -> Option<Load> {
+        if let Some(load) = self.take_lead(now, &has_more) {
+            return Some(load);
+        }
+        while let Some(&(sender, Lane::Ordinary)) = self.rota.front()
+            && self.all.contains_key(&(sender, Lane::Urgent))
+        {
+            self.rota.rotate_left(1);
+        }
         self.files_passed_over = self.files_passed_over.saturating_add(1);
         if self.pieces_taken == 0
             && (self.rota.is_empty() || self.files_passed_over >= FILES_SHARE)
@@ -119,10 +193,7 @@ impl Lines {
         }
         let name @ (sender, lane) = *self.rota.front()?;
         let line = self.all.get_mut(&name)?;
-        let load = match line.front()? {
-            Load::Body(key) if has_more(key) => Load::Body(*key),
-            _ => line.pop_front()?,
-        };
+        let load = take_piece(line, has_more)?;
         self.pieces_taken += 1;
         if line.is_empty() {
             self.all.remove(&name);
@@ -137,6 +208,13 @@ impl Lines {
             self.pieces_taken = 0;
         }
         Some(load)
+    }
+}
+
+fn take_piece(line: &mut VecDeque<Load>, has_more: impl Fn(&BodyKey) -> bool) -> Option<Load> {
+    match line.front()? {
+        Load::Body(key) if has_more(key) => Some(Load::Body(*key)),
+        _ => line.pop_front(),
     }
 }
 
@@ -156,9 +234,10 @@ impl Bulk {
         self.frame_bytes > FRAME_BYTES_MAX
     }
 
-    pub(crate) fn push_frame(&mut self, now: BootTime, origin: Origin, frame: Frame) {
+    pub(crate) fn push_frame(&mut self, now: BootTime, origin: Origin, bundle: BundleId, frame: Frame) {
         self.frame_bytes += frame.request.encoded_len();
-        self.lines.push(origin, Load::Frame { frame: Box::new(frame), route: origin.route, since: now });
+        let load = Load::Frame { frame: Box::new(frame), bundle, route: origin.route, since: now };
+        self.lines.push_frame(origin.sender, origin.lane, load);
     }
 
     /// The chunk must be in this relay's store.
@@ -179,13 +258,16 @@ impl Bulk {
             body.next = body.next.min(index);
         }
         (body.origin.route, body.end) = (origin.route, body.end.max(index + 1));
+        if origin.lane == Lane::Urgent {
+            self.move_up(key, Lane::Urgent);
+        }
         self.line_up(key);
     }
 
     fn line_up(&mut self, key: BodyKey) {
         if let Some(body) = self.bodies.get_mut(&key).filter(|body| !body.is_in_line) {
             body.is_in_line = true;
-            self.lines.push(body.origin, Load::Body(key));
+            self.lines.push(key.0, body.origin.lane, Load::Body(key));
         }
     }
 
@@ -201,13 +283,33 @@ impl Bulk {
 
     /// Returns whether the body is on its way. Somebody at the far end waits for it.
     pub(crate) fn hurry(&mut self, key: BodyKey) -> bool {
-        let Some(body) = self.bodies.get_mut(&key).filter(|body| is_on_its_way(body, &self.window)) else {
-            return false;
-        };
-        if std::mem::replace(&mut body.origin.lane, Lane::Hurried) != Lane::Hurried && body.is_in_line {
-            self.lines.push(body.origin, Load::Body(key));
+        let is_coming = self.bodies.get(&key).is_some_and(|body| is_on_its_way(body, &self.window));
+        if is_coming {
+            self.move_up(key, Lane::Awaited);
         }
-        true
+        is_coming
+    }
+
+    /// An urgent bundle cannot be delivered before the earlier ones of its edges. `is_ahead` picks those by their envelopes.
+    pub(crate) fn hurry_ahead(&mut self, sender: DeviceId, is_ahead: impl Fn(&Request) -> bool) {
+        let Some(line) = self.lines.all.get(&(sender, Lane::Ordinary)) else { return };
+        let ahead = BTreeSet::from_iter(work::counted(line.iter()).filter_map(|load| match load {
+            Load::Frame { frame, bundle, .. } => is_ahead(&frame.request).then_some(*bundle),
+            Load::Body(key) => {
+                self.bodies.get(key)?.envelopes.iter().any(|it| is_ahead(&it.request)).then_some(key.1)
+            }
+        }));
+        self.lines.move_loads(sender, (Lane::Ordinary, Lane::Urgent), |bundle| ahead.contains(&bundle));
+        for bundle in ahead {
+            self.bodies.entry((sender, bundle)).and_modify(|body| body.origin.lane = Lane::Urgent);
+        }
+    }
+
+    fn move_up(&mut self, key @ (sender, bundle): BodyKey, lane: Lane) {
+        if let Some(body) = self.bodies.get_mut(&key).filter(|body| lane < body.origin.lane) {
+            let from = std::mem::replace(&mut body.origin.lane, lane);
+            self.lines.move_loads(sender, (from, lane), |other| other == bundle);
+        }
     }
 
     /// The peer has had more of the body from elsewhere, or has missed a chunk. It says so of each one that it `got`
@@ -253,7 +355,8 @@ impl Bulk {
             if self.reading.bytes() >= self.window.room(now).min(READ_AHEAD_BYTES) {
                 return due;
             }
-            match self.lines.take_turn(|key| self.bodies.get(key).is_some_and(|it| it.next + 1 < it.end)) {
+            match self.lines.take_turn(now, |key| self.bodies.get(key).is_some_and(|it| it.next + 1 < it.end))
+            {
                 Some(Load::Body(key)) => {
                     self.read_next_chunk(custody, peer, key);
                     self.take_envelopes(&key, &mut due);

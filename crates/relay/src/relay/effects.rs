@@ -18,7 +18,7 @@ impl Relay {
         match effect {
             Effect::BundleKept(grant, place) => {
                 self.deliver().stream(grant, place);
-                self.wake().bundle_kept(grant);
+                self.wake().bundle_kept(grant, place);
                 self.merges.bundle_kept(self.now);
             }
             Effect::ChunkCopied(key) => self.repair().chunk_copied(net, key),

@@ -13,6 +13,8 @@ pub(super) struct Waiting {
     pub(super) held: Vec<GrantId>,
     /// Each with the run and the number of its last bundle.
     pub(super) releasable: Vec<(GrantId, u64, u64)>,
+    /// Some of the releasable mail is.
+    pub(super) is_urgent: bool,
 }
 
 impl Waiting {
@@ -65,7 +67,10 @@ impl Look {
                 untagged_at: None,
             };
             match view.gate.check(view.now, &directory[grant].terms, stamp) {
-                Verdict::Release(_) => self.found.releasable.push((grant, last.run, last.seq)),
+                Verdict::Release(_) => {
+                    self.found.releasable.push((grant, last.run, last.seq));
+                    self.found.is_urgent |= queue.has_urgent(late);
+                }
                 Verdict::Wait(_) => self.found.held.push(grant),
                 Verdict::Notice(_) | Verdict::Refuse(_) => {}
             }

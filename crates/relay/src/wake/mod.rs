@@ -4,6 +4,8 @@
 //! through tells the others. So a burst draws one call, and a custodian that cannot call is made up for. One that
 //! has more calls to make than fit into its shift says so, and the others wait for as long as its calls go through.
 //!
+//! Urgent mail ends the quiet that follows a call, and its call goes ahead of others.
+//!
 //! Mail can also need a call with no bundle arriving: after a restart, when the gate stops holding it back, and when
 //! the push service has dropped the last wake. A round of all mailboxes finds those.
 
@@ -14,7 +16,7 @@ mod tokens;
 use std::time::Duration;
 
 use postern_wire::pb::peer_request::Kind as ToPeer;
-use postern_wire::{BootTime, DeviceId, GrantId, IdMap, Partition, RelayId, pb};
+use postern_wire::{BootTime, DeviceId, GrantId, IdMap, Partition, Place, RelayId, pb};
 
 pub use self::endpoint::WakeFailure;
 use self::endpoint::{Endpoint, Setback};
@@ -39,6 +41,10 @@ const SETTLE: Duration = Duration::from_secs(1);
 /// How long after a call more mail draws none: while the phone stays away, and once it has collected.
 const QUIET: Duration = Duration::from_secs(300);
 const QUIET_AFTER_COLLECTING: Duration = Duration::from_secs(5);
+/// After an urgent call, more urgent mail draws none for this long. That doubles while the phone stays away.
+const URGENT_QUIET: Duration = Duration::from_secs(5);
+/// An urgent call goes ahead of those that have been due for less than this.
+const URGENT_LEAD: Duration = Duration::from_secs(120);
 /// For mail that the gate holds back.
 const LOOK_AGAIN: Duration = Duration::from_secs(2);
 const SCAN_INTERVAL: Duration = Duration::from_millis(250);
@@ -53,6 +59,7 @@ pub struct WakeCall {
     /// For reporting the result. It is not for the webhook.
     pub device: DeviceId,
     pub token: String,
+    pub is_urgent: bool,
 }
 
 #[derive(Default)]
@@ -66,6 +73,10 @@ struct Sleeper {
     called_at: Option<BootTime>,
     collected_at: Option<BootTime>,
     caught_up_at: Option<BootTime>,
+    /// Some of the mail that no call has told of is urgent.
+    has_urgent: bool,
+    /// How long after the last call urgent mail draws none.
+    urgent_quiet: Duration,
     /// From a call until one has gone through.
     setback: Option<Setback>,
 }
@@ -76,6 +87,8 @@ pub(crate) struct Wakes {
     /// The next call last.
     due: Vec<DeviceId>,
     scan_at: BootTime,
+    /// When an urgent call may be due that is not in that list.
+    urgent_at: Option<BootTime>,
     /// What has come of calls, until the partition's other custodians are told.
     untold: Vec<(Partition, ToPeer)>,
     /// A call has gone through while first calls were still due. Peers hear of that at `tell_peers_at`.
@@ -121,8 +134,17 @@ impl Sleeper {
 
     /// The last call has done its work, or cannot have told of what waits now.
     fn end_quiet_soon(&mut self) {
-        self.not_before =
-            self.woken_at.map_or(self.not_before, |at| self.not_before.min(at + QUIET_AFTER_COLLECTING));
+        self.urgent_quiet = self.urgent_quiet.min(QUIET_AFTER_COLLECTING);
+        self.shorten_quiet(QUIET_AFTER_COLLECTING);
+    }
+
+    fn shorten_quiet(&mut self, to: Duration) {
+        self.not_before = self.woken_at.map_or(self.not_before, |at| self.not_before.min(at + to));
+    }
+
+    fn note_call(&mut self, is_urgent: bool) {
+        let quiet = (2 * self.urgent_quiet).clamp(URGENT_QUIET, QUIET);
+        (self.has_urgent, self.urgent_quiet) = (false, if is_urgent { quiet } else { Duration::ZERO });
     }
 }
 
@@ -137,7 +159,7 @@ impl Wakes {
 }
 
 impl Waking<'_> {
-    pub(crate) fn bundle_kept(&mut self, grant: GrantId) {
+    pub(crate) fn bundle_kept(&mut self, grant: GrantId, place: Place) {
         if !self.custody.notes().is_empty()
             && let Some(edge) = self.custody.directory().edge(grant)
         {
@@ -147,7 +169,20 @@ impl Waking<'_> {
                 return;
             }
             self.wakes.looks.entry(edge.terms.recipient).and_modify(|(look, _)| look.note_arrival(grant));
-            self.note_mail(edge.terms.recipient, edge.partition);
+            let (device, time) =
+                (edge.terms.recipient, self.view.gate.time(self.view.now).unwrap_or_default());
+            let is_urgent = edge.queue.as_deref().is_some_and(|queue| queue.hurries(&place, time.late));
+            self.note_mail(device, edge.partition);
+            self.note_urgency(device, is_urgent);
+        }
+    }
+
+    fn note_urgency(&mut self, device: DeviceId, is_urgent: bool) {
+        if is_urgent && let Some(sleeper) = self.wakes.sleepers.get_mut(&device) {
+            sleeper.has_urgent = true;
+            sleeper.shorten_quiet(sleeper.urgent_quiet);
+            let due_at = (*sleeper.mail_since.get_or_insert(self.view.now)).max(sleeper.not_before) + SETTLE;
+            self.wakes.urgent_at = self.wakes.urgent_at.into_iter().chain([due_at]).min();
         }
     }
 
@@ -188,6 +223,7 @@ impl Waking<'_> {
             _ if mail.releasable.is_empty() => {}
             Some(held) if mail.releasable.iter().any(|(grant, ..)| held.binary_search(grant).is_ok()) => {
                 self.note_mail(device, partition).end_quiet_soon();
+                self.note_urgency(device, mail.is_urgent);
             }
             _ if is_dropped => _ = self.note_mail(device, partition),
             Some(_) => {}
@@ -199,6 +235,7 @@ impl Waking<'_> {
                     if sleeper.woken_at.is_none() && !quiet.is_zero() {
                         (sleeper.woken_at, sleeper.not_before) = (Some(now), now + quiet.min(QUIET));
                     }
+                    self.note_urgency(device, mail.is_urgent);
                 }
             }
         }
@@ -225,7 +262,8 @@ impl Waking<'_> {
     pub(crate) fn next_call(&mut self) -> Option<WakeCall> {
         let (now, slice) = (self.view.now, Slice::begin());
         self.continue_round(slice);
-        if !self.wakes.has_first_calls_due() && now >= self.wakes.scan_at {
+        let has_urgent = self.wakes.urgent_at.is_some_and(|at| at <= now);
+        if (has_urgent || !self.wakes.has_first_calls_due()) && now >= self.wakes.scan_at {
             self.scan();
         }
         if self.wakes.endpoint.is_paused(now) {
@@ -257,13 +295,14 @@ impl Waking<'_> {
             Some(token) if !mail.releasable.is_empty() && !is_paused => {
                 self.wakes.endpoint.begin_call(&mut sleeper.setback, token, now);
                 sleeper.called_at = Some(now);
-                return Some(WakeCall { device, token: token.into() });
+                sleeper.note_call(mail.is_urgent);
+                return Some(WakeCall { device, token: token.into(), is_urgent: mail.is_urgent });
             }
             Some(_) if !mail.releasable.is_empty() => sleeper.not_before = now + LOOK_AGAIN,
             Some(_) if !mail.held.is_empty() => {
                 (sleeper.not_before, sleeper.setback) = (now + LOOK_AGAIN, None)
             }
-            _ => (sleeper.mail_since, sleeper.setback) = (None, None),
+            _ => (sleeper.mail_since, sleeper.setback, sleeper.has_urgent) = (None, None, false),
         }
         None
     }
@@ -282,12 +321,16 @@ impl Waking<'_> {
         endpoint.count_unwoken(sleepers.values().filter_map(|sleeper| sleeper.setback.as_ref()), now);
         let place_in_line = |(device, sleeper): (&DeviceId, &Sleeper)| {
             let at = sleeper.due_at(self.view, self.peers, self.wakes).filter(|at| *at <= now)?;
+            let rank = if sleeper.has_urgent { at } else { at + URGENT_LEAD };
             // First calls, then retries, and last those of tokens that may be dead.
-            Some((sleeper.setback.as_ref().map(Setback::is_unknown_token), at, *device))
+            Some((sleeper.setback.as_ref().map(Setback::is_unknown_token), rank, *device))
         };
         let mut line = Vec::from_iter(self.wakes.sleepers.iter().filter_map(place_in_line));
         line.sort_unstable();
         self.wakes.due = line.into_iter().rev().map(|(.., device)| device).collect();
+        let urgent = self.wakes.sleepers.values().filter(|sleeper| sleeper.has_urgent);
+        self.wakes.urgent_at =
+            urgent.filter_map(|it| it.due_at(self.view, self.peers, self.wakes)).filter(|at| *at > now).min();
     }
 
     /// Whether the endpoint has asked any custodian not to call this token for now.
@@ -320,7 +363,11 @@ impl Waking<'_> {
         let sleeper = self.wakes.sleepers.get(&device);
         self.wakes.endpoint.call_went_through(sleeper.and_then(|it| it.setback.as_ref()), self.view.now);
         self.wakes.untold.extend(sleeper.map(|it| (it.partition, news)));
+        // It has come since the call began.
+        let has_urgent =
+            self.wakes.sleepers.get_mut(&device).is_some_and(|it| std::mem::take(&mut it.has_urgent));
         self.woken(device, life);
+        self.note_urgency(device, has_urgent);
     }
 
     pub(crate) fn peer_is_waking(&mut self, peer: RelayId) {
@@ -364,6 +411,9 @@ impl Waking<'_> {
             self.record_call(device, life);
         }
         if let Some(sleeper) = self.wakes.sleepers.get_mut(&device) {
+            if sleeper.has_urgent {
+                sleeper.note_call(true);
+            }
             *sleeper = Sleeper {
                 mail_since: is_overtaken.then_some(now),
                 not_before: now + if has_come { QUIET_AFTER_COLLECTING } else { QUIET },

@@ -43,7 +43,7 @@ fn upload(rig: &mut Rig, device: Device, header: &Header, body: &[u8]) {
     for (index, data) in (0..).zip(body.chunks(CHUNK_BYTES)) {
         let (bundle, grants) = (header.bundle().to_bytes(), vec![header.grant.to_bytes()]);
         let data = Bytes::copy_from_slice(data);
-        rig.send(device, FromDevice::Upload(pb::Upload { bundle, index, data, grants }));
+        rig.send(device, FromDevice::Upload(pb::Upload { bundle, index, data, grants, is_hurried: false }));
         rig.run(4);
     }
 }

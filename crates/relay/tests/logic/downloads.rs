@@ -18,7 +18,13 @@ pub(crate) fn half_downloaded() -> (Rig, Envelope, Device) {
         let (bundle, grants) = (first.header().bundle().to_bytes(), vec![first.header().grant.to_bytes()]);
         rig.send(
             sender,
-            FromDevice::Upload(pb::Upload { bundle, index, data: data.to_vec().into(), grants }),
+            FromDevice::Upload(pb::Upload {
+                bundle,
+                index,
+                data: data.to_vec().into(),
+                grants,
+                is_hurried: false,
+            }),
         );
         rig.run(5);
     }

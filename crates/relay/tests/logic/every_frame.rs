@@ -82,6 +82,7 @@ fn hostile(kind: &FromDevice, device: u8, count: u64, entropy: &mut Entropy) -> 
             _ => on_branch(100, 2 + any(BRANCH)),
         })),
         FromDevice::Upload(_) => FromDevice::Upload(pb::Upload {
+            is_hurried: false,
             bundle: u128::from(count / 2).to_be_bytes().to_vec().into(),
             index: (count % 2) as u32,
             data: vec![0; [1, 16_400][any(2) as usize]].into(),

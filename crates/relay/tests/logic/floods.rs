@@ -47,7 +47,13 @@ fn tiny_uploads_count_as_whole_chunks() {
     let (sender, body) = (rig.connect(0, SENDER), [1; CHUNK_BYTES + 1]);
     let upload = |bundle: Bytes, data: &[u8]| {
         let grants = vec![vec![EDGE; 16].into()];
-        FromDevice::Upload(pb::Upload { bundle, index: 0, data: Bytes::copy_from_slice(data), grants })
+        FromDevice::Upload(pb::Upload {
+            bundle,
+            index: 0,
+            data: Bytes::copy_from_slice(data),
+            grants,
+            is_hurried: false,
+        })
     };
     let next_chunk_after_one = |rig: &mut Rig, body: &[u8]| {
         let envelope = envelope(EDGE, place(1), body, NEXT_DAY);
@@ -80,8 +86,13 @@ fn uploads_that_take_turns_past_the_limit_all_finish() {
         for index in 0..CHUNKS as u32 {
             for header in left.iter().map(|envelope| envelope.header()) {
                 let (data, grants) = (vec![header.place.seq as u8; CHUNK_BYTES], vec![vec![EDGE; 16].into()]);
-                let upload =
-                    pb::Upload { bundle: header.bundle().to_bytes(), index, data: data.into(), grants };
+                let upload = pb::Upload {
+                    bundle: header.bundle().to_bytes(),
+                    index,
+                    data: data.into(),
+                    grants,
+                    is_hurried: false,
+                };
                 rig.send(sender, FromDevice::Upload(upload));
             }
             rig.run(2);

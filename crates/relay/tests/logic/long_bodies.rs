@@ -22,7 +22,13 @@ fn submitted() -> (Rig, Device) {
             (envelope.header().bundle().to_bytes(), vec![envelope.header().grant.to_bytes()]);
         rig.send(
             sender,
-            FromDevice::Upload(pb::Upload { bundle, index, data: data.to_vec().into(), grants }),
+            FromDevice::Upload(pb::Upload {
+                bundle,
+                index,
+                data: data.to_vec().into(),
+                grants,
+                is_hurried: false,
+            }),
         );
     }
     rig.submit(sender, &[envelope], &[]);

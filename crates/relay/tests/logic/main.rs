@@ -37,5 +37,6 @@ mod sorting;
 mod stopping;
 mod testimony;
 mod two_survivors;
+mod urgency;
 mod waking;
 mod witnesses;

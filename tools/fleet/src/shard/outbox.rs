@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use postern_device::{Delivery, Device, Draft, Error, Outgoing, State};
-use postern_history::{Event, FILES_LANE};
+use postern_history::{Event, FILES_LANE, URGENT_LANE};
 use postern_wire::limits::PAYLOAD_BYTES_MAX;
 use postern_wire::{BootTime, BundleId, IdMap};
 use postern_workload::Lane;
@@ -85,6 +85,7 @@ impl Outbox {
         let names = || to.iter().map(String::as_str).collect();
         let file_bytes =
             (batch.lane == Lane::Bulk).then(|| std::mem::replace(&mut batch.bytes, CAPTION_BYTES));
+        let urgent = batch.lane == Lane::Urgent;
         // One byte over the limit is refused just as four gigabytes are.
         let mut bytes = vec![0; (batch.bytes as usize).min(PAYLOAD_BYTES_MAX + 1)];
         for _ in 0..batch.count {
@@ -98,7 +99,9 @@ impl Outbox {
                 .and_then(|made| {
                     file = made.as_ref().map(|(it, digest)| (it.id(), *digest));
                     let files = made.map(|(it, _)| it);
-                    author.device.send(BootTime::now(), Draft { files: files.as_slice(), ..outgoing.into() })
+                    author
+                        .device
+                        .send(BootTime::now(), Draft { files: files.as_slice(), urgent, ..outgoing.into() })
                 });
             let (id, expires_at) = match &sent {
                 Ok(sent) if author.device.knows_time() => (Hex::of(sent.id.0), sent.expires_at.0 * 1_000),
@@ -118,7 +121,7 @@ impl Outbox {
                 n,
                 expires_at,
                 digest,
-                lane: None,
+                lane: urgent.then_some(URGENT_LANE),
             });
             if let (Ok(sent), Some((file, digest))) = (&sent, file) {
                 self.files.add(sent.id, &to, file);

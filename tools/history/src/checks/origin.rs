@@ -22,6 +22,12 @@ fn each_edge(edge: &Edge, finding: &mut Finding) {
             Some(parcel) if parcel.sent.digest != delivery.digest => {
                 finding.violation(|| format!("{} was delivered with another digest", edge.describe(parcel)));
             }
+            Some(parcel)
+                if edge.context.records.shows_urgency
+                    && edge.context.records.urgent.contains(&delivery.id) != delivery.urgent =>
+            {
+                finding.violation(|| format!("{} was delivered with another urgency", edge.describe(parcel)));
+            }
             Some(_) => {}
         }
     }

@@ -66,7 +66,7 @@ impl World {
         };
         let ticket =
             match self.try_call(host, &draft, |device, now| device.prepare(now, to, &draft.payload, end))? {
-                Ok(ticket) => ticket.to_string(),
+                Ok(ticket) => ticket.with_urgency(draft.urgent).to_string(),
                 // It has not heard of any member yet.
                 Err(Error::BadInput(_)) if draft.audience == Audience::Mission => return None,
                 Err(error) => {

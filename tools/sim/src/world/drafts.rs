@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use postern_device::{Attachment, Device, Error, Expiry, Recipients, Sent};
-use postern_history::Event;
+use postern_history::{Event, URGENT_LANE};
 use postern_wire::limits::CHUNK_PLAIN_BYTES;
 use postern_wire::{BootTime, BundleId, Hash, Time};
 
@@ -24,6 +24,7 @@ pub(crate) struct Draft {
     pub(crate) payload: Vec<u8>,
     pub(crate) term: Term,
     pub(crate) key: Option<String>,
+    pub(crate) urgent: bool,
 }
 
 #[derive(Clone, PartialEq)]
@@ -49,7 +50,15 @@ impl Draft {
             Term::Until(end) => Expiry::At(end),
         };
         let plain = postern_device::Draft::new(to, &self.payload, expiry);
-        device.send(now, postern_device::Draft { idempotency_key: self.key.as_deref(), files, ..plain })
+        device.send(
+            now,
+            postern_device::Draft {
+                idempotency_key: self.key.as_deref(),
+                files,
+                urgent: self.urgent,
+                ..plain
+            },
+        )
     }
 }
 
@@ -60,8 +69,9 @@ impl World {
         let long = self.dice.percent(self.mix.long_bodies);
         let bytes = if long { self.dice.within(chunk - 20..3 * chunk) } else { self.dice.spread(10..1_500) };
         let mut payload = [MARKER, &self.dice.bytes::<8>()].concat();
+        let urgent = u16::from(payload[MARKER.len()]) < self.urgent_share;
         payload.resize(payload.len() + bytes as usize, b'.');
-        Draft { audience, payload, term: Term::For(validity), key: None }
+        Draft { audience, payload, term: Term::For(validity), key: None, urgent }
     }
 
     pub(crate) fn named(&self, phones: &[HostId]) -> Audience {
@@ -141,7 +151,8 @@ impl World {
         }
         let (id, digest) = (sent.id.to_string(), Hash::of(&[&draft.payload]).to_string());
         let (n, expires_at) = (sent.number, sent.expires_at.0 * MS);
-        self.observer.record(Event::Sent { lane: None, at, due_at: at, id, from, to, n, expires_at, digest });
+        let lane = draft.urgent.then(|| URGENT_LANE.into());
+        self.observer.record(Event::Sent { lane, at, due_at: at, id, from, to, n, expires_at, digest });
         match draft.term {
             Term::For(validity) => self.note_date(host, sent.id, sent.expires_at, validity),
             Term::Until(end) if end == sent.expires_at => {}

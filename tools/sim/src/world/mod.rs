@@ -63,6 +63,8 @@ pub(crate) struct World {
     pub(crate) undated: Undated,
     pub(crate) cancellations: Cancellations,
     files: Files,
+    /// How many bundles in 256 are urgent.
+    urgent_share: u16,
     agenda: Agenda<Task>,
     steps: u64,
 }
@@ -74,6 +76,7 @@ impl World {
         Self {
             mix: Mix { has_tiny_stores: !files.may_be_large(), ..Mix::draw(&mut dice, faults) },
             files,
+            urgent_share: if may_have_files { [0, 16, 64, 128, 256][(seed % 5) as usize] } else { 0 },
             net: Internet::new(Paths::new(&mut dice), frame_budget(seed), Dice::new(!seed)),
             hosts: Vec::new(),
             consensus: Consensus::default(),

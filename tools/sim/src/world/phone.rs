@@ -205,8 +205,20 @@ impl World {
         match event {
             Event::Bundle(bundle) => {
                 let (id, digest) = (bundle.id.to_string(), Hash::of(&[&bundle.payload]).to_string());
-                let (from, late) = (bundle.from, bundle.late);
-                self.observer.record(Line::Delivered { at, id, device, from, digest, late, lane: None });
+                let (from, late, urgent) = (bundle.from, bundle.late, bundle.urgent);
+                if urgent {
+                    trace::count("urgent bundle delivered");
+                }
+                self.observer.record(Line::Delivered {
+                    at,
+                    id,
+                    device,
+                    from,
+                    digest,
+                    late,
+                    urgent,
+                    lane: None,
+                });
                 confirmed = Some(bundle.number);
                 self.consider_files(host, &bundle.files);
             }

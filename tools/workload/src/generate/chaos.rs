@@ -22,6 +22,8 @@ use crate::{Builder, HostileMode, Layout, Workload, WorkloadError};
 const RELAYS_PER_ZONE: usize = 4;
 const ROUND_MS: u64 = 60_000;
 const ROUND_MS_MIN: u64 = 10_000;
+const URGENT_BYTES: [u32; 5] = [200, 1_000, 300, 9_000, 60_000];
+const URGENT_RECIPIENTS_MAX: usize = 8;
 
 /// Draws one round's script.
 struct Round<'a, 'r> {
@@ -57,6 +59,7 @@ pub(super) fn write(dir: &Path, size: Size, seed: u64) -> Result<Workload, Workl
         round.draw_node_faults();
         round.draw_device_faults(&spared);
         round.draw_revocations(victims, &spared);
+        round.plan_urgent_orders(&spared);
         let script = round.script;
         traffic.write_phase(&mut work, &format!("round-{number}"), length_ms, rng.random(), script);
         work.await_repair(300);
@@ -164,6 +167,27 @@ impl<'a> Round<'a, '_> {
     }
 
     /// The victims are an honest device and one of each hostile kind.
+    /// Four a second, from the leaders in turn.
+    fn plan_urgent_orders(&mut self, spared: &[usize]) {
+        let (population, times) = (self.population, (0..self.length_ms).step_by(250));
+        let orders = population.leaders().into_iter().cycle().zip(URGENT_BYTES.into_iter().cycle());
+        for (t, (leader, bytes)) in times.zip(orders) {
+            let members = population.recipients[leader].iter().filter(|device| spared.contains(device));
+            let to =
+                Vec::from_iter(members.take(URGENT_RECIPIENTS_MAX).map(|device| population.name(*device)));
+            if !to.is_empty() {
+                self.script.at(t, move |work| work.send_urgent(population.name(leader), &to, bytes));
+            }
+        }
+    }
+
+    fn race_revocation(&mut self, revoked_at: u64, from: &'a str, to: &'a str) {
+        for (before_ms, bytes) in [0, 3, 10, 30, 300].into_iter().zip(URGENT_BYTES) {
+            self.script
+                .at(revoked_at.saturating_sub(before_ms), move |work| work.send_urgent(from, &[to], bytes));
+        }
+    }
+
     fn draw_revocations(&mut self, victims: Vec<usize>, spared: &[usize]) {
         let modes = [None, Some(HostileMode::Greedy), Some(HostileMode::Stall)];
         for (device, mode) in victims.into_iter().zip(modes) {
@@ -172,6 +196,10 @@ impl<'a> Round<'a, '_> {
             if let Some(mode) = mode {
                 self.script.at(stretch.start, move |work| work.hostile(&name, mode));
             }
+            let reaches = |leader: &usize| self.population.recipients[*leader].contains(&device);
+            if let Some(leader) = self.population.leaders().into_iter().find(reaches) {
+                self.race_revocation(stretch.end, self.population.name(leader), name[0]);
+            }
             self.script.at(stretch.end, move |work| work.revoke_devices(&name));
             self.script.at(self.length_ms, move |work| work.offline(&name));
         }
@@ -179,6 +207,7 @@ impl<'a> Round<'a, '_> {
         let from = *spared.choose(self.rng).expect("most devices are spared");
         let edge = [(self.population.name(from), self.population.name(self.population.recipients[from][0]))];
         let stretch = self.stretch(20_000);
+        self.race_revocation(stretch.start, edge[0].0, edge[0].1);
         self.script.at(stretch.start, move |work| work.revoke_edges(&edge));
         self.script.at(stretch.end, move |work| work.grant(&edge, 30 * 86_400));
     }

@@ -1,6 +1,7 @@
 //! The outgoing edges: which one a name leads to, and how far each has got.
 
 mod runs;
+mod urgency;
 mod version1;
 
 use std::collections::BTreeSet;
@@ -9,6 +10,7 @@ use std::ops::RangeInclusive;
 use postern_wire::{Envelope, GrantId, Place, Time};
 use runs::Runs;
 pub(super) use runs::{Proof, first_number, names};
+use urgency::Urgency;
 
 use crate::directory::Directory;
 use crate::per_edge::PerEdge;
@@ -27,6 +29,7 @@ pub(crate) struct Edges {
     /// Those of them on which custodians have been asked about such a position.
     questioned: BTreeSet<GrantId>,
     runs: Runs,
+    pub(super) urgency: Urgency,
     withdrawals: u64,
     /// Read from the store when it is first needed.
     first_expiry: Option<Time>,
@@ -105,11 +108,13 @@ impl Edges {
     pub(super) fn let_go(&mut self, tx: &mut Transaction, grant: GrantId, oldest: &[Entry]) -> Result<()> {
         let Some(last) = oldest.last() else { return Ok(()) };
         self.sending.get_mut(grant).settled = last.seq;
+        self.urgency.forget_through(tx, grant, last.seq)?;
         tx.records.delete_between(&entry_key(grant, 0), &entry_key(grant, last.seq))
     }
 
     /// Forgets the positions that are not accepted, and gives no more.
     pub(super) fn refuse(&mut self, tx: &mut Transaction, grant: GrantId) -> Result<()> {
+        self.urgency.forget_through(tx, grant, u64::MAX)?;
         let sending = self.sending.get_mut(grant);
         (sending.refused, sending.tip.seq) = (true, sending.accepted);
         self.unaccepted.remove(&grant);

@@ -205,6 +205,9 @@ impl Edges {
         )?;
         let sending = self.sending.get_mut(grant);
         (sending.tip, sending.horizon) = (place, sending.horizon.max(header.expires_at));
+        if header.is_urgent() {
+            self.urgency.note(tx, grant, place.seq, place.seq == sending.accepted + 1)?;
+        }
         self.runs.set_tip(&header, tx.now);
         self.unaccepted.insert(grant);
         Ok(())

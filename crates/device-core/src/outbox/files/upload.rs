@@ -75,7 +75,7 @@ impl Uploader {
     /// Returns when a refused copy is to be tried again.
     pub(crate) fn pump(&mut self, s: &mut Sender, uplink: &mut Uplink) -> Result<Option<BootTime>> {
         self.follow_copies(s)?;
-        while uplink.has_room()
+        while uplink.has_spare_room()
             && let Some(mut load) = self
                 .load
                 .take()
@@ -318,6 +318,7 @@ impl Load {
             BTreeMap::from_iter(grants.map(|it| (s.directory.edge(it).recipient_partition, it)));
         let (body, start) = (&self.piece.body, index as usize * CHUNK_BYTES);
         uplink.send(Kind::Upload(pb::Upload {
+            is_hurried: false,
             bundle: BundleId(self.piece.hash.first_half()).to_bytes(),
             index,
             data: body.slice(start..body.len().min(start + CHUNK_BYTES)),

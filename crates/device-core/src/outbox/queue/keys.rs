@@ -16,7 +16,7 @@ use crate::{Attachment, Error, Recipients, Result, Sent};
 const DEADLINE_SLACK: Duration = Duration::from_secs(2);
 
 const KEY_TAKEN: Error = Error::BadInput(
-    "that idempotency key belongs to another bundle, with other content, recipients or validity",
+    "that idempotency key belongs to another bundle, with other content, recipients, validity or urgency",
 );
 
 /// The hashes to list the bundle under, and what it asks for. An order is known by its key with its mission, and takes
@@ -45,6 +45,7 @@ pub(super) fn find_first(
     intent: &Intent,
     to: Recipients,
     payload: &[u8],
+    is_urgent: bool,
 ) -> Result<Option<Sent>> {
     let mut listed =
         keys.iter().filter_map(|hash| tx.records.find(&records::idempotency().id(&hash.0)).transpose());
@@ -69,6 +70,7 @@ pub(super) fn find_first(
         }
         Recipients::Mission(_) => true,
     };
-    let is_same = sent.keys.first() == keys.first() && has_same_intent && has_same_names;
+    let is_same =
+        sent.keys.first() == keys.first() && has_same_intent && has_same_names && sent.is_urgent == is_urgent;
     if is_same { Ok(Some(sent.summary())) } else { Err(KEY_TAKEN) }
 }

@@ -41,7 +41,7 @@ const NEEDS_TICKET: Error = Error::BadInput(
 
 pub(crate) fn queue(
     s: &mut Sender,
-    Draft { to, payload, expiry, idempotency_key: key, files }: Draft,
+    Draft { to, payload, expiry, idempotency_key: key, files, urgent }: Draft,
 ) -> Result<Sent> {
     let (valid_for, basis) = match expiry {
         Expiry::After(valid_for) => (valid_for, Basis::Validity),
@@ -51,7 +51,7 @@ pub(crate) fn queue(
     Attachment::check_count(files.len())?;
     let (keys, intent) = key.map(|key| keys::describe(s.tx, key, to, (payload, files), valid_for)).unzip();
     if let Some((keys, intent)) = keys.as_ref().zip(intent.as_ref()) {
-        match keys::find_first(s.tx, keys, intent, to, payload)? {
+        match keys::find_first(s.tx, keys, intent, to, payload, urgent)? {
             Some(first) => {
                 return files.iter().try_for_each(|it| staging::discard(s.tx, it.staging)).map(|()| first);
             }
@@ -66,7 +66,7 @@ pub(crate) fn queue(
         false => PayloadKey::seal(payload, &mut s.tx.entropy),
     };
     let dates = dating::date(s.tx, valid_for, basis)?;
-    let mut sent = store(s, (&key, &body), dates, (mission, names.len()), keys.zip(intent))?;
+    let mut sent = store(s, (&key, &body), dates, (mission, names.len()), keys.zip(intent), urgent)?;
     if !files.is_empty() {
         (sent.files, sent.lists_files) = (files.len() as u16, lists_files);
         staging::give_to(s.tx, sent.id(), files)?;
@@ -137,6 +137,7 @@ fn store(
     dates: Dates,
     (mission, recipients): (Option<MissionTag>, usize),
     keyed: Option<(Vec<Hash>, Intent)>,
+    is_urgent: bool,
 ) -> Result<SentBundle> {
     if s.tx.records.0.room()? < (body.len() + recipients * COPY_BYTES) as u64 {
         return Err(Error::DiskFull);
@@ -163,6 +164,7 @@ fn store(
         intent,
         files: 0,
         lists_files: false,
+        is_urgent,
     };
     s.tx.records.file_under(sent.id(), sent.number)?;
     save(s.tx, &sent)?;

@@ -31,6 +31,7 @@ const PREFIX: &str = "ticket1";
 pub struct Ticket {
     id: BundleId,
     terms: Terms,
+    is_urgent: bool,
 }
 
 /// The payload's key depends on these, so the id proves that none has changed.
@@ -63,6 +64,11 @@ impl Ticket {
 
     pub fn expires_at(&self) -> Time {
         self.terms.expires_at
+    }
+
+    /// As [`Draft::urgent`](crate::Draft::urgent). Set it before the ticket is recorded.
+    pub fn with_urgency(self, is_urgent: bool) -> Self {
+        Self { is_urgent, ..self }
     }
 
     pub fn recipients(&self) -> impl Iterator<Item = &str> {
@@ -115,10 +121,14 @@ pub(crate) fn prepare(s: &mut Sender, to: Recipients, payload: &[u8], deadline: 
     let (copies, salt) = (copies.collect(), s.tx.entropy.bytes());
     let terms =
         Terms { salt, queued_after, queued_by, signed_at, ends_at, expires_at: deadline, mission, copies };
-    Ok(Ticket { id: terms.seal(s.tx, payload)?.0, terms })
+    Ok(Ticket { id: terms.seal(s.tx, payload)?.0, terms, is_urgent: false })
 }
 
-pub(crate) fn queue_prepared(s: &mut Sender, Ticket { id, terms }: &Ticket, payload: &[u8]) -> Result<Sent> {
+pub(crate) fn queue_prepared(
+    s: &mut Sender,
+    Ticket { id, terms, is_urgent }: &Ticket,
+    payload: &[u8],
+) -> Result<Sent> {
     let (sealed_as, key, body) = terms.seal(s.tx, payload)?;
     if sealed_as != *id {
         return Err(Error::BadInput("the ticket was made for another payload, or by another device"));
@@ -142,7 +152,7 @@ pub(crate) fn queue_prepared(s: &mut Sender, Ticket { id, terms }: &Ticket, payl
         basis: Basis::Ticket,
         is_repeat,
     };
-    let sent = store(s, (&key, &body), dates, (mission, terms.copies.len()), None)?;
+    let sent = store(s, (&key, &body), dates, (mission, terms.copies.len()), None, *is_urgent)?;
     // This directory may be older than the ticket's, and take a member for one who has left.
     let is_known = |grant: &GrantId| s.directory.find_edge(*grant).is_some();
     if mission.is_some() || !terms.copies.iter().flat_map(|it| &it.meant_for).all(is_known) {

@@ -127,6 +127,7 @@ pub(super) struct Candidate {
     pub lanes: Vec<GrantId>,
     pub source: Source,
     pub is_first_in_line: bool,
+    pub is_hurried: bool,
 }
 
 impl Submitter {
@@ -171,8 +172,12 @@ impl Submitter {
         groups: Vec<Vec<GrantId>>,
         unproven: &[GrantId],
     ) -> Vec<Candidate> {
-        let candidate =
-            |lanes: Vec<_>| Candidate { source: self.source_of(&lanes), lanes, is_first_in_line: false };
+        let candidate = |lanes: Vec<_>| Candidate {
+            source: self.source_of(&lanes),
+            is_hurried: lanes.iter().any(|grant| self.lanes[grant].is_hurried),
+            lanes,
+            is_first_in_line: false,
+        };
         let mut all = Vec::from_iter(groups.into_iter().map(candidate));
         // They must not hold others up, by their age or by a body that is half uploaded.
         all.retain(|it| !scheduler.yields(it.source));
@@ -181,7 +186,7 @@ impl Submitter {
         for source in SOURCES {
             let first = all.iter_mut().filter(|it| it.source == source).min_by_key(|it| {
                 let is_uploading = it.lanes.iter().any(|grant| self.lanes[grant].is_uploading());
-                (!is_uploading, it.lanes.iter().map(|grant| self.rota.rank(*grant)).min())
+                (!is_uploading, it.lanes.iter().map(|grant| self.rota.rank(*grant)).min(), !it.is_hurried)
             });
             first.into_iter().for_each(|first| first.is_first_in_line = true);
         }

@@ -185,7 +185,13 @@ impl Raw {
     fn upload(&mut self, header: &Header, body: &Bytes, from: u32) {
         for (chunk, index) in body.chunks(CHUNK_BYTES).zip(0..).skip(from as usize) {
             let (bundle, grants) = (header.bundle().to_bytes(), vec![header.grant.to_bytes()]);
-            self.send(Request::Upload(pb::Upload { bundle, index, data: body.slice_ref(chunk), grants }));
+            self.send(Request::Upload(pb::Upload {
+                bundle,
+                index,
+                data: body.slice_ref(chunk),
+                grants,
+                is_hurried: false,
+            }));
         }
     }
 }

@@ -84,6 +84,19 @@ fn a_phone_on_the_last_release_gets_the_text_and_the_sender_hears_that_it_takes_
 
 #[test]
 #[ignore = "needs the last release"]
+fn relays_and_phones_on_the_last_release_carry_an_urgent_bundle() {
+    let site = Site::found(&["hq", "old", "new"]);
+    for words in ["advance", "--urgent halt", "rest"] {
+        site.run(Release::Present, &format!("--home hq send --to old --to new {words}")).exits(0);
+    }
+    let events = site.run(Release::Last, "--json --home old recv").exits(0).objects();
+    assert_eq!(told(&events, "hq"), ["advance", "halt", "rest"]);
+    let events = site.run(Release::Present, "--json --home new recv").exits(0).objects();
+    assert_eq!(Vec::from_iter(events[..3].iter().map(|event| event["urgent"] == true)), [false, true, false]);
+}
+
+#[test]
+#[ignore = "needs the last release"]
 fn phones_on_the_last_release_join_send_and_are_cut_off_as_before() {
     let site = Site::found(&[]);
     let desk = &site.desk;

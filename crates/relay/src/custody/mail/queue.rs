@@ -23,7 +23,7 @@ pub(crate) struct Entry {
     queued_s: u32,
     /// How many milliseconds from `expires_s` it counts as sent. A flag says on which side.
     sent_apart: u32,
-    /// Three flags, the envelope's version, and one more than the index of a body that is apart.
+    /// Four flags, the envelope's version, and one more than the index of a body that is apart.
     packed: u32,
     fingerprint: Fingerprint,
 }
@@ -41,7 +41,8 @@ const VERSION: u32 = 3 << VERSION_SHIFT;
 const _: () = assert!(ENVELOPE_VERSION <= 3);
 /// An expiry is no bound on the time of sending: a phone that does not know the time counts from its last contact.
 const SENT_AFTER_EXPIRY: u32 = 1 << 27;
-const FLAGS: u32 = SHRUNK | OUTLIVES_ANCESTORS | VERSION | SENT_AFTER_EXPIRY;
+const URGENT: u32 = 1 << 26;
+const FLAGS: u32 = SHRUNK | OUTLIVES_ANCESTORS | VERSION | SENT_AFTER_EXPIRY | URGENT;
 
 impl Entry {
     pub(crate) fn new(
@@ -55,6 +56,7 @@ impl Entry {
         let expires_s = header.expires_at.0.div_ceil(1000).try_into().unwrap_or(u32::MAX);
         let packed = flag(shrunk, SHRUNK)
             | SENT_AFTER_EXPIRY
+            | flag(header.is_urgent() && !shrunk, URGENT)
             | flag(header.horizon <= header.expires_at, OUTLIVES_ANCESTORS)
             | u32::from(header.version) << VERSION_SHIFT;
         let queued_s = (header.queued_after.0 / 1000).try_into().unwrap_or(u32::MAX);
@@ -241,6 +243,21 @@ impl Span {
     }
 }
 
+/// The highest `seq` and the latest expiry among the urgent bundles that a queue has had since it was last empty.
+#[derive(Default)]
+struct Urgent {
+    through: u64,
+    until: Time,
+}
+
+impl Urgent {
+    fn note(&mut self, seq: u64, entry: &Entry) {
+        if entry.packed & URGENT != 0 {
+            (self.through, self.until) = (self.through.max(seq), self.until.max(entry.expires_by()));
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Queue {
     /// In the order of their places.
@@ -264,12 +281,22 @@ pub(crate) struct Queue {
     latest_sent_at: Time,
     /// If not, all that is held lies on one line of descent.
     may_have_forked: bool,
+    urgent: Urgent,
 }
 
 impl Queue {
     /// Whether more than headers wait.
     pub(crate) fn has_bodies(&self) -> bool {
         self.bundles > self.shrunk
+    }
+
+    /// Whether that place is urgent, or ahead of one that is.
+    pub(crate) fn hurries(&self, place: &Place, time: Time) -> bool {
+        place.seq <= self.urgent.through && time < self.urgent.until
+    }
+
+    pub(crate) fn has_urgent(&self, time: Time) -> bool {
+        self.spans.front().is_some_and(|span| self.hurries(&span.start, time))
     }
 
     pub(crate) fn spans(&self) -> usize {
@@ -424,6 +451,10 @@ impl Queue {
 
     /// The place must be free.
     pub(crate) fn insert(&mut self, place: Place, entry: Entry) {
+        if self.spans.is_empty() {
+            self.urgent = Urgent::default();
+        }
+        self.urgent.note(place.seq, &entry);
         self.expiry_due =
             if self.spans.is_empty() { entry.expires_by() } else { self.expiry_due.min(entry.expires_by()) };
         self.next_expiry_due = self.next_expiry_due.min(entry.expires_by());
@@ -461,6 +492,7 @@ impl Queue {
             self.next_expiry_due = self.next_expiry_due.min(entry.expires_by());
             self.latest_sent_at = self.latest_sent_at.max(entry.sent_at());
             span.push(*entry);
+            self.urgent.note(span.last().seq, entry);
         }
     }
 

@@ -25,7 +25,16 @@ impl Phone {
             let pieces = pieces.collect::<Result<Vec<_>, _>>()?;
             let digest = Hex::of(Hash::of(&Vec::from_iter(pieces.iter().map(|it| &it[..]))).first_half());
             let (id, digest) = (id.as_str(), digest.as_str());
-            world.observer.record(Event::Delivered { at, id, device, from, digest, late: false, lane });
+            world.observer.record(Event::Delivered {
+                at,
+                id,
+                device,
+                from,
+                digest,
+                late: false,
+                urgent: false,
+                lane,
+            });
         } else {
             let (reason, ids) = (file.state.code(), vec![id.as_str()]);
             world.observer.record(Event::Skipped {

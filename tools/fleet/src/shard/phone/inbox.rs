@@ -146,7 +146,16 @@ impl Phone {
         let (id, digest) = (Hex::of(bundle.id.0), Hex::of(payload::digest(&bundle.payload)));
         let (id, digest) = (id.as_str(), digest.as_str());
         let (device, from, late) = (&*self.name, bundle.from.as_str(), bundle.late);
-        world.observer.record(Event::Delivered { at, id, device, from, digest, late, lane: None });
+        world.observer.record(Event::Delivered {
+            at,
+            id,
+            device,
+            from,
+            digest,
+            late,
+            urgent: bundle.urgent,
+            lane: None,
+        });
         self.coming_files.extend(bundle.files.iter().map(|file| file.id));
         world.observer.phase_of(at).delivered += 1;
         let Some(session) = &mut self.session else { return };
