@@ -5,6 +5,7 @@
 //! again. Every request is safe to repeat after a broken link or a redirect.
 
 mod attested;
+mod deed;
 mod device;
 mod error;
 mod exchange;

@@ -55,16 +55,36 @@ pub struct OperatorInfo {
 pub struct AuditQuery {
     pub operator: Option<String>,
     pub since: Option<Time>,
+    /// Only entries with higher numbers, and then the oldest first.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub after: Option<u64>,
     /// As [`crate::SearchQuery::search`], in an entry's texts and one of its devices. A whole name means that device alone.
     pub search: Option<String>,
     pub paging: Paging,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct AuditLine {
+    /// Counts from 1, with no gap but at a restore. The entries since the backup then get new, far higher numbers.
+    #[serde(default)]
+    pub number: u64,
+    #[serde(flatten)]
+    pub entry: AuditEntry,
+}
+
+impl std::ops::Deref for AuditLine {
+    type Target = AuditEntry;
+
+    fn deref(&self) -> &AuditEntry {
+        &self.entry
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct AuditEntry {
     pub at: Time,
     pub operator: String,
-    /// Such as `grant add`.
+    /// Such as `grant add`, or `refused`.
     pub action: String,
     pub subject: String,
     pub reason: String,

@@ -65,7 +65,7 @@ responses!(
     Quarantine(Page<QuarantinedEdge>),
     Operator(OperatorInfo),
     Operators(Vec<OperatorInfo>),
-    Audit(Page<AuditEntry>),
+    Audit(Page<AuditLine>),
     RelayInvites(Vec<RelayInvite>),
     Relays(Vec<RelayInfo>),
     Relay(RelayInfo),

@@ -8,8 +8,9 @@ export function auditPage(page) {
   const list = pagedList(page, {
     placeholder: "Search names, missions and reasons",
     load: (search, paging) => ask({ audit: { search, paging } }),
-    headings: ["When", "Operator", "Action", "Subject", "Number", "Reason"],
+    headings: ["Entry", "When", "Operator", "Action", "Subject", "Revocation", "Reason"],
     cells: (entry) => [
+      String(entry.number),
       time(entry.at),
       entry.operator,
       entry.action,

@@ -2,13 +2,17 @@
 
 use std::time::{Duration, Instant};
 
-use postern_admin::{CommitState, Error, ErrorKind, Page, Paging, Request, RevocationStatus, Status};
+use postern_admin::{
+    AuditLine, AuditQuery, CommitState, Error, ErrorKind, Page, Paging, Request, RevocationStatus, Status,
+};
 use postern_wire::{Entropy, RequestId, Time, TimeBounds};
 
 use crate::{Answer, Client, authority_time};
 
 /// Shorter than the silence after which the client looks for another leader.
 const COMMIT_WAIT: Duration = Duration::from_millis(250);
+/// Each look costs the authority a log entry, as each checkpoint does.
+const AUDIT_PAUSE: Duration = Duration::from_millis(500);
 const STATUS_PAUSE: Duration = Duration::from_millis(100);
 
 /// What it means that no status can be had.
@@ -61,6 +65,19 @@ impl Client {
                 return Ok(status);
             }
             std::thread::sleep(STATUS_PAUSE);
+        }
+    }
+
+    /// Returns the first page that has an entry, or an empty one after `patience`.
+    pub fn await_audit(&mut self, query: &AuditQuery, patience: Duration) -> Result<Page<AuditLine>, Error> {
+        let deadline = Instant::now() + patience;
+        loop {
+            let page: Page<AuditLine> = self.ask(Request::Audit(query.clone()))?;
+            let left = deadline.saturating_duration_since(Instant::now());
+            if !page.items.is_empty() || left.is_zero() {
+                return Ok(page);
+            }
+            std::thread::sleep(AUDIT_PAUSE.min(left));
         }
     }
 

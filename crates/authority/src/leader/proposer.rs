@@ -23,6 +23,7 @@ pub(super) struct Proposer {
     /// When each unapplied proposal was made.
     in_flight: VecDeque<BootTime>,
     outbox: Vec<Command>,
+    passengers: Vec<Change>,
     statements: Vec<Statement>,
 }
 
@@ -34,6 +35,7 @@ impl Proposer {
             applied: 0,
             in_flight: VecDeque::new(),
             outbox: Vec::new(),
+            passengers: Vec::new(),
             statements: Vec::new(),
         };
         proposer.propose(
@@ -46,11 +48,17 @@ impl Proposer {
         proposer
     }
 
-    pub(super) fn propose(&mut self, now: BootTime, changes: Vec<Change>) -> Ticket {
+    pub(super) fn propose(&mut self, now: BootTime, mut changes: Vec<Change>) -> Ticket {
+        changes.splice(..0, self.passengers.drain(..));
         let Ticket(serial) = self.next_ticket();
         self.outbox.push(Command::encode(&Entry { reign: self.reign, serial, changes }));
         self.in_flight.push_back(now);
         Ticket(serial)
+    }
+
+    /// It goes with the next proposal, and so costs no sync.
+    pub(super) fn send_along(&mut self, change: Change) {
+        self.passengers.push(change);
     }
 
     /// Once this is applied, no other leader can have been at work before now.

@@ -12,6 +12,8 @@ use super::table::Table;
 
 const BACKDATING: &str = "time unknown";
 const RANKS_A_MILLISECOND: u64 = 1024;
+/// Keeps numbers below 2^53, which JavaScript reads exactly.
+const NUMBERS_A_MILLISECOND: u64 = 1_000;
 /// Of a subject on a card. Only a list of very many names is longer.
 const SUBJECT_BYTES_MAX: usize = 4_096;
 
@@ -19,15 +21,52 @@ const SUBJECT_BYTES_MAX: usize = 4_096;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct AuditOrder(Arc<BTreeMap<(u64, [u8; 16]), u32>>);
 
+/// Where the entries' numbers jump. A reader's cursor may be from a lost log, and must hide no entry of this one.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Jumps {
+    /// An entry's index, and its number. Those after it count on from there.
+    made: Vec<(u32, u64)>,
+    /// How many entries the log had when it was found to be old. It has yet to learn the time.
+    due_at: Option<u32>,
+}
+
 pub(crate) struct Audit {
     pub(super) entries: Table<AuditEntry>,
     pub(super) order: AuditOrder,
+    pub(super) jumps: Jumps,
 }
 
 impl Audit {
     /// With their indexes.
     pub(crate) fn newest_first(&self) -> impl Iterator<Item = (u32, &AuditEntry)> {
         self.order.0.values().rev().map(|index| (*index, self.entry(*index)))
+    }
+
+    /// The indexes of the entries whose numbers are higher, in the order of those.
+    pub(crate) fn after(&self, number: u64) -> Vec<u32> {
+        let all = self.entries.len() as u32;
+        let first = (0..all).rev().take_while(|index| self.number(*index) > number).last().unwrap_or(all);
+        let listed = self.order.0.values().rev().copied().filter(|index| *index >= first);
+        let mut indexes = Vec::from_iter(listed.take((all - first) as usize));
+        indexes.sort_unstable();
+        indexes
+    }
+
+    pub(crate) fn number(&self, index: u32) -> u64 {
+        let (from, number) = self.jumps.made.iter().rfind(|(from, _)| *from <= index).unwrap_or(&(0, 1));
+        number.saturating_add(u64::from(index - from))
+    }
+
+    pub(super) fn note_closing(&mut self) {
+        self.jumps.due_at.get_or_insert(self.entries.len() as u32);
+    }
+
+    /// No lost log has counted as far as a number that is drawn from the time.
+    pub(super) fn note_reopening(&mut self, now: Time) {
+        if let Some(from) = self.jumps.due_at.take() {
+            let number = now.0.saturating_mul(NUMBERS_A_MILLISECOND).max(self.number(from));
+            self.jumps.made.push((from, number));
+        }
     }
 
     pub(crate) fn entry(&self, index: u32) -> &AuditEntry {

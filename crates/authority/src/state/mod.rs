@@ -142,6 +142,7 @@ pub(crate) struct Version4 {
 /// The same for version 5.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Version5 {
+    audit_jumps: audit::Jumps,
     versions_read: directory::VersionsRead,
     saved_checkpoints: BTreeMap<RelayId, u64>,
 }
@@ -176,7 +177,8 @@ impl State {
         image.operators.limits = image.operator_limits;
         image.operators.reinstate_root();
         image.roster.newly_dropped = image.version_4.newly_dropped_witnesses;
-        let audit = Audit { entries: image.audit, order: image.audit_order };
+        let audit =
+            Audit { entries: image.audit, order: image.audit_order, jumps: image.version_5.audit_jumps };
         audit.is_sound().then_some(()).ok_or(FormatError::Dangling)?;
         let mut keys = Keys::open(image.keys, image.invite_epoch, image.next_key)?;
         keys.retire_before(image.roster.oldest_signer);
@@ -248,6 +250,7 @@ impl State {
             clearances: self.clearances.clone(),
             restore: self.restore.clone(),
             version_5: Version5 {
+                audit_jumps: self.audit.jumps.clone(),
                 versions_read: self.directory.versions_read.clone(),
                 saved_checkpoints: self.saved_checkpoints.clone(),
             },
@@ -290,6 +293,13 @@ impl State {
             let before = (self.directory.devices().len(), self.directory.grants().len());
             apply(self, change);
             self.touched.note(change, &self.directory, before);
+            match change {
+                // A released snapshot has no jumps.
+                _ if version < 5 => {}
+                Change::Close => self.audit.note_closing(),
+                Change::Reopen { until, .. } => self.audit.note_reopening(*until),
+                _ => {}
+            }
         }
         self.directory.is_replaying_release = false;
         self.directory.write_long_lists(&self.operators);

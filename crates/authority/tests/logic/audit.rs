@@ -1,4 +1,4 @@
-//! A search for a person finds that person's entries, and no others.
+//! A search for a person finds that person's entries, and no others. A cursor misses none.
 
 use postern_admin::*;
 use postern_wire::RequestId;
@@ -6,12 +6,12 @@ use postern_wire::RequestId;
 use crate::requests::{DAY_MS, ask, device, device_rows, grant_rows};
 use crate::rig::{Rig, seconds};
 
-fn found(rig: &mut Rig, words: &str) -> Vec<AuditEntry> {
+fn found(rig: &mut Rig, words: &str) -> Vec<AuditLine> {
     ask!(rig, Request::Audit(AuditQuery { search: Some(words.into()), ..Default::default() }) => Audit).items
 }
 
 fn actions(rig: &mut Rig, words: &str) -> Vec<String> {
-    found(rig, words).into_iter().rev().map(|entry| entry.action).collect()
+    found(rig, words).into_iter().rev().map(|line| line.entry.action).collect()
 }
 
 fn revocations(rig: &mut Rig, words: &str) -> Vec<u64> {
@@ -178,4 +178,59 @@ fn a_reason_that_mentions_a_longer_name_is_not_about_the_shorter_one() {
         assert_eq!(revocations(&mut rig, name), [number], "{name}");
         assert_eq!(actions(&mut rig, name), ["device import", "revoke"], "{name}");
     }
+}
+
+fn after(rig: &mut Rig, number: u64) -> Vec<AuditLine> {
+    ask!(rig, Request::Audit(AuditQuery { after: Some(number), ..Default::default() }) => Audit).items
+}
+
+#[test]
+fn a_cursor_misses_nothing_across_a_new_leader_or_restores_of_one_backup() {
+    let mut rig = Rig::new(1);
+    rig.add_devices("ridge", &["ana"]);
+    let (backup, first) = (rig.backup(), after(&mut rig, 0));
+    rig.elect();
+    rig.add_devices("ridge", &["ben"]);
+    let mut read = [first.clone(), after(&mut rig, first.len() as u64)].concat();
+    assert!(read.iter().map(|line| line.number).eq(1..=read.len() as u64));
+    assert_eq!((&read, &*read.last().unwrap().subject), (&after(&mut rig, 0), "ben"));
+
+    // Relays give back no entry on what was adopted, so the second log is shorter than the first.
+    for name in ["cem", "dora"] {
+        rig.take_over(Some(&backup));
+        rig.run(seconds(2));
+        rig.add_devices("ridge", &[name]);
+        read = after(&mut rig, read.last().unwrap().number);
+        assert_eq!([&first[..], &read].concat(), after(&mut rig, 0));
+        assert!(read.last().unwrap().number < 1 << 53);
+    }
+}
+
+#[test]
+fn refusals_are_named_up_to_a_bound_for_each_key_and_then_counted() {
+    let mut rig = Rig::new(1);
+    let [kim, lee, gone] = ["kim", "lee", "gone"].map(|name| {
+        let (name, key) = (name.into(), rig.new_key());
+        let add = AddOperator { name, key, role: Role::Revoker, valid_ms: DAY_MS, missions: Vec::new() };
+        ask!(rig, Request::AddOperator(add) => Operator).key
+    });
+    rig.ask(Request::RevokeOperator { name: "gone".into(), reason: String::new() }).unwrap();
+    let (stranger, cursor) = (rig.new_key(), after(&mut rig, 0).len() as u64);
+    for key in [[kim; 25].as_slice(), &[gone; 3], &[stranger, lee]].concat() {
+        rig.ask_as(key, Request::AddDevices(device_rows("ridge", &["ana"]))).unwrap_err();
+    }
+    rig.ask_as(lee, Request::ShowDevice { name: "nobody".into(), replacement: None }).unwrap_err();
+    rig.run(seconds(3_601));
+
+    let lines = after(&mut rig, cursor);
+    assert!(lines.iter().all(|line| line.action == "refused") && lines[0].reason.contains("needs issuer"));
+    let said = Vec::from_iter(lines.iter().map(|line| (&*line.operator, &*line.subject)));
+    assert_eq!(said[..20], [("kim", "device add: ana"); 20]);
+    let rest = [
+        ("gone", "any request"),
+        ("lee", "device add: ana"),
+        ("kim", "5 more requests in the last hour"),
+        ("gone", "2 more requests in the last hour"),
+    ];
+    assert_eq!(said[20..], rest);
 }

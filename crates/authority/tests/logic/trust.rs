@@ -26,7 +26,7 @@ fn rotate(rig: &mut Rig, retire_older: bool) -> SigningKey {
 
 fn audited(rig: &mut Rig) -> Vec<String> {
     let entries = ask!(rig, Request::Audit(AuditQuery::default()) => Audit).items;
-    entries.into_iter().map(|entry| entry.action).collect()
+    entries.into_iter().map(|line| line.entry.action).collect()
 }
 
 impl Leak {

@@ -1,5 +1,6 @@
 //! The commands, run as a user or a script runs them, against real clusters.
 
+mod audit;
 mod browser;
 mod cancelling;
 mod console;

@@ -28,6 +28,7 @@ use super::reign::Reign;
 use super::turn::Turn;
 use crate::guide;
 use crate::state::{Change, Cutoff, OperatorIndex, State};
+use audit::refusals::{Refusal, Refusals};
 use session::brake;
 pub(super) use session::call::REOPENING_GAP;
 use session::call::{BACKLOG_MAX, Call, Outcome, SoFar, Step, Task};
@@ -40,6 +41,7 @@ pub(super) struct Sessions {
     /// Imports that were being staged when their links ended.
     abandoned: Vec<u64>,
     node_requests: Vec<(LinkId, NodeRequest)>,
+    refusals: Refusals,
 }
 
 struct Session {
@@ -53,6 +55,9 @@ struct Session {
     rows: Result<RowsAhead, Error>,
     /// What the request under way cuts off, while the brake may be set or lifted for it.
     cutoff: Option<Cutoff>,
+    /// The request under way in the audit trail's words, unless it only looks.
+    deed: Option<String>,
+    refusal: Option<Refusal>,
 }
 
 enum Phase {
@@ -92,6 +97,8 @@ impl Sessions {
                 let braked = brake::hold_up_in_doubt(turn, reign, key, &frame);
                 let error = session::closed::qualify_refusal(error, braked.is_some());
                 session.phase = Phase::Braking(braked.unwrap_or_default(), error);
+            } else if let Phase::Refusing(_, error) = &session.phase {
+                session.refusal = Some(Refusal::of_key(error));
             }
             return;
         };
@@ -118,7 +125,7 @@ impl Sessions {
         for import in self.abandoned.drain(..) {
             reign.log.propose(turn.now, vec![Change::Discard { import }]);
         }
-        let mut wanted_proof = None;
+        let (mut wanted_proof, mut refusals) = (None, Vec::new());
         for (&link, session) in &mut self.sessions {
             if reign.log.is_stalled(turn.now) {
                 guide::point_to_leader(turn.net, link, Service::Admin, None);
@@ -131,12 +138,14 @@ impl Sessions {
                 turn.wake_at(turn.now);
             }
             self.node_requests.extend(session.for_node.take().map(|request| (link, request)));
+            refusals.extend(session.operator.zip(session.refusal.take()));
             match session.phase {
                 Phase::Idle if session.can_start(turn, link) => turn.wake_at(turn.now),
                 Phase::Proving(ticket, _) => wanted_proof = wanted_proof.max(Some(ticket)),
                 _ => {}
             }
         }
+        self.refusals.record(turn, reign, refusals);
         if wanted_proof == Some(reign.log.next_ticket()) {
             reign.log.propose(turn.now, Vec::new());
         }
@@ -154,6 +163,8 @@ impl Session {
             for_node: None,
             rows: Ok(RowsAhead::default()),
             cutoff: None,
+            deed: None,
+            refusal: None,
         }
     }
 
@@ -245,6 +256,7 @@ impl Session {
         lane: Option<Place>,
     ) {
         self.cutoff = (!reign.opening().is_open()).then(|| Cutoff::of(&request)).flatten();
+        self.deed = request.deed();
         let request = turn.state.steps.in_network_time(request);
         // A status says whose view it is, and must be there to look at while the log is stuck.
         let is_proven =
@@ -330,6 +342,11 @@ impl Session {
         if let Some(cutoff) = self.cutoff.take() {
             error = brake::turn_away(turn, reign, self.key, cutoff, error);
             self.so_far.is_proven = false;
+        }
+        if let Some(deed) =
+            self.deed.take_if(|_| matches!(error.kind, ErrorKind::Forbidden | ErrorKind::Refused))
+        {
+            (self.refusal, self.so_far.is_proven) = (Some(Refusal::of_request(deed, &error)), false);
         }
         self.answer(turn, reign, link, Reply::Failed(error).encode());
     }

@@ -28,6 +28,7 @@ impl Memory {
         let paging = Paging { limit: Some(1_000), ..Default::default() };
         let mut audit = ask!(rig, Request::Audit(AuditQuery { paging, ..Default::default() }) => Audit).items;
         audit.retain(|entry| !entry.operator.starts_with('('));
+        let audit = audit.into_iter().map(|line| line.entry).collect();
         let missions = ask!(rig, Request::ListMissions(SearchQuery::default()) => Missions).items;
         let devices = ask!(rig, Request::ListDevices(DeviceQuery::default()) => Devices).items;
         let memberships = devices.into_iter().map(|it| (it.name, it.missions)).collect();

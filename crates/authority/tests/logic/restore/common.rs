@@ -30,7 +30,7 @@ fn two_zones_but(rig: &Rig, spared: usize) -> Vec<usize> {
 fn operators_entries(rig: &mut Rig) -> Vec<AuditEntry> {
     let mut entries = ask!(rig, Request::Audit(AuditQuery::default()) => Audit).items;
     entries.retain(|entry| !entry.operator.starts_with('('));
-    entries
+    entries.into_iter().map(|line| line.entry).collect()
 }
 
 #[test]

@@ -49,7 +49,7 @@ pub(crate) fn find<T: Send + 'static>(
     is_found: fn(&State, &Finder, &T) -> bool,
     then: impl Fn(&mut Call, &Finder, Vec<T>) -> Outcome + Send + 'static,
 ) -> Outcome {
-    if search.is_empty() {
+    if search.is_empty() || rows.is_empty() {
         return then(call, &Finder::default(), rows);
     }
     let (mut census, mut finder) = (Census::new(search), None);

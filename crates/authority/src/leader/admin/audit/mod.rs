@@ -1,10 +1,11 @@
 //! The audit trail.
 
 pub(super) mod finder;
+pub(super) mod refusals;
 pub(super) mod search;
 
 use postern_admin::limits::NAME_BYTES_MAX;
-use postern_admin::{AuditEntry, AuditQuery, NodeRequest, Response};
+use postern_admin::{AuditEntry, AuditLine, AuditQuery, NodeRequest, Response};
 use postern_names::is_same_name;
 use postern_wire::pb;
 
@@ -20,7 +21,7 @@ const BEFORE_NAMES: [&str; 3] = [", ", ": ", " to "];
 
 pub(super) fn list(call: &mut Call, query: AuditQuery) -> Outcome {
     let (state, search) = (call.state(), Search::new(query.search.as_deref())?);
-    let AuditQuery { operator, since, paging, .. } = query;
+    let AuditQuery { operator, since, after, paging, .. } = query;
     let since = since.map(|since| state.steps.earliest_stamp(since, false));
     let is_own = |entry: &AuditEntry| operator.as_ref().is_none_or(|it| is_same_name(&entry.operator, it));
     if let Some(name) = &operator
@@ -29,19 +30,17 @@ pub(super) fn list(call: &mut Call, query: AuditQuery) -> Outcome {
     {
         return Err(check::not_found("operator", name));
     }
-    let wanted =
-        state.audit.newest_first().filter(|(_, it)| since.is_none_or(|at| it.at >= at) && is_own(it));
-    finder::find(
-        call,
-        search,
-        wanted.map(|(index, _)| index).collect(),
-        is_found,
-        move |call, finder, found| {
-            done(Response::Audit(
-                paging.page(found.into_iter(), |index| describe(call.state(), finder, index)),
-            ))
-        },
-    )
+    let mut wanted = match after {
+        Some(number) => state.audit.after(number),
+        None => state.audit.newest_first().map(|(index, _)| index).collect(),
+    };
+    wanted.retain(|index| {
+        let entry = state.audit.entry(*index);
+        since.is_none_or(|at| entry.at >= at) && is_own(entry)
+    });
+    finder::find(call, search, wanted, is_found, move |call, finder, found| {
+        done(Response::Audit(paging.page(found.into_iter(), |index| describe(call.state(), finder, index))))
+    })
 }
 
 fn is_found(state: &State, finder: &Finder, index: &u32) -> bool {
@@ -57,7 +56,7 @@ fn is_found(state: &State, finder: &Finder, index: &u32) -> bool {
     )
 }
 
-fn describe(state: &State, finder: &Finder, index: u32) -> AuditEntry {
+fn describe(state: &State, finder: &Finder, index: u32) -> AuditLine {
     let mut entry = state.audit.entry(index).clone();
     let names = names::names(state, &measures(state, &entry), finder, NAMES_IN_A_ROW);
     // One name is the subject itself, unless the request also named devices that it left as they were.
@@ -75,7 +74,7 @@ fn describe(state: &State, finder: &Finder, index: u32) -> AuditEntry {
             entry.subject += &format!("; they include {}", hits.join(", "));
         }
     }
-    entry
+    AuditLine { number: state.audit.number(index), entry }
 }
 
 fn measures(state: &State, entry: &AuditEntry) -> Vec<pb::Measure> {

@@ -1,0 +1,76 @@
+//! Puts what operators were refused into the audit trail. Every relay keeps every entry for good, and a stolen key can
+//! be refused without end. So each key gets only so many entries an hour, and none makes a log entry of its own.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use postern_admin::{AuditEntry, Error};
+use postern_wire::BootTime;
+
+use crate::leader::admin::session::check;
+use crate::leader::reign::Reign;
+use crate::leader::turn::Turn;
+use crate::state::{Change, OperatorIndex};
+
+const HOUR: Duration = Duration::from_secs(3_600);
+const NAMED_AN_HOUR: usize = 20;
+const REASON_CHARS_MAX: usize = 300;
+
+pub(crate) struct Refusal {
+    subject: String,
+    reason: String,
+    named_an_hour: usize,
+}
+
+impl Refusal {
+    pub(crate) fn of_request(deed: String, error: &Error) -> Self {
+        let first_row = error.rows.first().map(|row| format!(": {}", row.message)).unwrap_or_default();
+        let reason = error.message.chars().chain(first_row.chars()).take(REASON_CHARS_MAX).collect();
+        Self { subject: deed, reason, named_an_hour: NAMED_AN_HOUR }
+    }
+
+    /// Of a key that is revoked or has expired, whose requests are not read.
+    pub(crate) fn of_key(error: &Error) -> Self {
+        Self { named_an_hour: 1, ..Self::of_request("any request".into(), error) }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Refusals(BTreeMap<OperatorIndex, Hour>);
+
+struct Hour {
+    end: BootTime,
+    named: usize,
+    unnamed: usize,
+}
+
+impl Refusals {
+    /// Also gives the counts of the hours that are over.
+    pub(crate) fn record(&mut self, turn: &Turn, reign: &mut Reign, new: Vec<(OperatorIndex, Refusal)>) {
+        // An old log may be wrong about the key. And what bears an operator's name must bear the true time.
+        if !reign.opening().is_open() || reign.lacks_time() {
+            return;
+        }
+        let mut note = |operator, subject, reason| {
+            let at = turn.state.directory.dates().fresh(reign.timekeeping().time(turn).late);
+            let (operator, action) = (turn.state.operators.name(operator).to_owned(), "refused".to_owned());
+            let entry = AuditEntry { at, operator, action, subject, reason, revocation: None };
+            reign.log.send_along(Change::Audit(entry, None));
+        };
+        for (operator, hour) in self.0.extract_if(.., |_, hour| hour.end <= turn.now) {
+            if hour.unnamed > 0 {
+                let subject = format!("{} in the last hour", check::count(hour.unnamed, "more request"));
+                note(operator, subject, String::new());
+            }
+        }
+        for (operator, Refusal { subject, reason, named_an_hour }) in new {
+            let hour = self.0.entry(operator).or_insert(Hour { end: turn.now + HOUR, named: 0, unnamed: 0 });
+            if hour.named < named_an_hour {
+                hour.named += 1;
+                note(operator, subject, reason);
+            } else {
+                hour.unnamed += 1;
+            }
+        }
+    }
+}
