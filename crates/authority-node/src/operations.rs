@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
-use std::io::{self, Read};
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,7 +19,7 @@ use crate::node::{Node, Raft, read_metrics};
 use crate::rpc::probe;
 use crate::types::{Peer, node_id};
 
-const CHUNK_BYTES: u64 = 128 << 10;
+const CHUNK_BYTES: usize = 128 << 10;
 const BACKLOG_BYTES_MAX: usize = 2 << 20;
 const RETRY_AFTER: Duration = Duration::from_millis(10);
 const SAVE_TIME_MAX: Duration = Duration::from_secs(10);
@@ -166,15 +166,12 @@ async fn back_up(node: &Node, raft: &Raft, link: LinkId) -> io::Result<()> {
         raft.trigger().snapshot().await.map_err(io::Error::other)?;
         sleep(RETRY_AFTER).await;
     }
-    let mut file = node.snapshots.open()?.ok_or(io::ErrorKind::NotFound)?.snapshot;
-    loop {
-        let mut chunk = Vec::new();
-        if block_in_place(|| (&mut file).take(CHUNK_BYTES).read_to_end(&mut chunk))? == 0 {
-            return Ok(());
-        }
+    let backup = block_in_place(|| node.snapshots.as_backup())?;
+    for chunk in backup.chunks(CHUNK_BYTES).map(Vec::from) {
         node.host.run(move |host| host.logic.answer_node(&mut host.reactor, link, &Reply::Chunk(chunk)));
         while node.host.ask(move |host| host.reactor.backlog(link)).await? > BACKLOG_BYTES_MAX {
             sleep(RETRY_AFTER).await;
         }
     }
+    Ok(())
 }

@@ -1,7 +1,6 @@
 //! Making and restoring nodes' folders.
 
 use std::collections::BTreeSet;
-use std::fs::File;
 use std::net::{Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
@@ -108,18 +107,26 @@ pub fn prepare(from: &Path, node: &NewNode) -> Result<Contact, Error> {
 
 /// Puts a backup in the place of a stopped node's data, which is set aside. When the node starts, it
 /// waits for both others and goes on from whichever of the three has the newest state.
-pub fn restore(dir: &Path, backup: &Path) -> Result<(), Error> {
+///
+/// Returns false if the backup is not encrypted to this node, which was no member then. The node is left empty.
+pub fn restore(dir: &Path, backup: &Path, root: Option<&SigningKey>) -> Result<bool, Error> {
     let folder = Folder::read(dir)?;
+    if root.is_some_and(|root| root.public() != folder.genesis.root) {
+        return Err(Error::BadInput("that is not this network's root key".into()));
+    }
     let _lock = folder.lock()?;
     Site { dir, data: &folder.data() }.mount()?;
-    let file = File::open(backup).map_err(|error| Error::bad_file(backup, error))?;
-    let checked =
-        storage::check_backup(file, folder.genesis.root).map_err(|error| Error::bad_file(backup, error))?;
+    let read = storage::read_backup(backup, folder.genesis.root, root.unwrap_or(&folder.key));
+    let Some(checked) = read.map_err(|error| Error::bad_file(backup, error))? else {
+        storage::abandon(&folder.data())?;
+        return Ok(false);
+    };
     // A node may have been replaced since the backup was taken, or since the folder was copied.
     if let Some(backups) = checked.roster() {
         write_roster(dir, &folder.roster.clone().or_newer(backups))?;
     }
-    Ok(storage::restore(&folder.data(), checked)?)
+    storage::restore(&folder.data(), checked)?;
+    Ok(true)
 }
 
 fn create(folder: &Folder) -> Result<(), Error> {

@@ -9,6 +9,7 @@ mod log_writer;
 mod machine;
 mod record;
 mod room;
+mod sealed_backup;
 mod snapshot_file;
 #[cfg(test)]
 mod tests;
@@ -23,7 +24,7 @@ use postern_net::create_folder;
 use postern_wire::PublicKey;
 
 pub(crate) use self::backup::{
-    BackupSummary, begin_history, check_backup, drop_backup, keep_as_backup, restore,
+    BackupSummary, begin_history, drop_backup, keep_as_backup, read_backup, restore,
 };
 pub(crate) use self::damage::Damage;
 use self::files::{BACKUP, DRAFT_PREFIX, LOG, SNAPSHOT, set_aside};

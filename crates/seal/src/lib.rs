@@ -4,6 +4,7 @@
 //! [`Sealer`], which does public-key work once for a stretch of a run, as the recipient's [`Opener`] does.
 //! No type that holds a key has `Debug`.
 
+mod backup;
 mod body;
 mod kem;
 mod keys;

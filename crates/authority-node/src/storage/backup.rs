@@ -1,15 +1,15 @@
 //! A backup in `data/`. While it is there the node has no log, whatever other files a crash has left.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, Cursor, Read, Seek};
 use std::path::Path;
 
 use postern_authority::{Contact, Restored, Snapshot};
-use postern_wire::PublicKey;
+use postern_wire::{PublicKey, SigningKey};
 
 use super::files::{BACKUP, LOG, SNAPSHOT, publish, set_aside};
 use super::log_file::{self, Log};
-use super::snapshot_file;
+use super::{sealed_backup, snapshot_file};
 use crate::roster::Roster;
 use crate::types::{LogId, Membership, SnapshotMeta, Vote};
 
@@ -33,8 +33,14 @@ impl Backup {
     }
 }
 
-pub(crate) fn check_backup(file: File, root: PublicKey) -> io::Result<Backup> {
-    let (meta, state) = snapshot_file::load(&file, root)?;
+/// An operator's file. `None` if it was not encrypted to that key.
+pub(crate) fn read_backup(file: &Path, root: PublicKey, key: &SigningKey) -> io::Result<Option<Backup>> {
+    let snapshot = sealed_backup::open(std::fs::read(file)?, root, key)?;
+    snapshot.map(|bytes| check_backup(Cursor::new(bytes), root)).transpose()
+}
+
+fn check_backup(file: impl Read + Seek, root: PublicKey) -> io::Result<Backup> {
+    let (meta, state) = snapshot_file::load(file, root)?;
     Ok(Backup { state, root, meta })
 }
 

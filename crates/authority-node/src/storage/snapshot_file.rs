@@ -1,4 +1,4 @@
-//! A snapshot, which is also a backup: its format, a heading, the logic's bytes in blocks, and an
+//! A snapshot: its format, a heading, the logic's bytes in blocks, and an
 //! empty record that marks the end.
 
 use std::fs::File;
@@ -23,7 +23,7 @@ const UNSYNCED_BYTES_MAX: usize = 4 << 20;
 #[derive(Clone)]
 pub(crate) struct SnapshotFile {
     data: PathBuf,
-    root: PublicKey,
+    pub(super) root: PublicKey,
     current: Arc<Mutex<Current>>,
 }
 
@@ -127,7 +127,7 @@ pub(super) fn write(
     Ok(draft)
 }
 
-pub(super) fn load(file: &File, root: PublicKey) -> io::Result<(SnapshotMeta, Restored)> {
+pub(super) fn load(file: impl Read + Seek, root: PublicKey) -> io::Result<(SnapshotMeta, Restored)> {
     let (meta, mut blocks) = read_heading(file, root)?;
     let restored = postern_authority::Snapshot::read(&mut blocks);
     // Only what passes every checksum can be blamed on its format.
@@ -135,18 +135,23 @@ pub(super) fn load(file: &File, root: PublicKey) -> io::Result<(SnapshotMeta, Re
     Ok((meta, restored.map_err(|error| io::Error::new(io::ErrorKind::Unsupported, error.to_string()))?))
 }
 
-fn read_heading(
-    mut file: &File,
+fn read_heading<F: Read + Seek>(
+    mut file: F,
     root: PublicKey,
-) -> io::Result<(SnapshotMeta, BlockReader<BufReader<&File>>)> {
+) -> io::Result<(SnapshotMeta, BlockReader<BufReader<F>>)> {
     file.rewind()?;
     let mut file = BufReader::new(file);
     read_format(&mut file, FORMAT, VERSION)?;
     let (its_root, meta): (PublicKey, _) = read_value(&mut file)?.ok_or_else(|| damaged("cut short"))?;
-    if its_root != root {
+    check_network(its_root, root)?;
+    Ok((meta, BlockReader { file, block: Cursor::default(), end: None }))
+}
+
+pub(super) fn check_network(found: PublicKey, root: PublicKey) -> io::Result<()> {
+    if found != root {
         return Err(io::Error::new(io::ErrorKind::Unsupported, "belongs to another network"));
     }
-    Ok((meta, BlockReader { file, block: Cursor::default(), end: None }))
+    Ok(())
 }
 
 struct BlockWriter<'a> {

@@ -10,6 +10,7 @@ use serde_json::json;
 
 use super::certifier::{Certifier, RootKey};
 use crate::context::Context;
+use crate::exit::bad_input;
 use crate::files::{ensure_absent, read_root};
 use crate::human;
 use crate::output::{progress, shell_word};
@@ -62,13 +63,16 @@ pub(crate) enum Command {
         #[arg(long)]
         key: PublicKey,
     },
-    /// Save the authority's state, secret keys included, to a file that only you can read
+    /// Save the authority's state to a file that only its nodes and the root key can decrypt
     Backup { file: PathBuf },
     /// Put a backup into a stopped node's folder. Do the same on all three
     Restore {
         file: PathBuf,
         #[arg(long)]
         dir: PathBuf,
+        /// Needed only if all three nodes have been replaced since the backup
+        #[arg(long, value_name = "FILE")]
+        root_key: Option<PathBuf>,
     },
     /// Give the authority a new signing key
     RotateKey {
@@ -151,8 +155,12 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
             let text = format!("Saved {size} to {}. It holds the authority's secret keys.", file.display());
             out.result(&json!({"file": file, "bytes": backup.len()}), text)
         }
-        Command::Restore { file, dir } => {
-            postern_authority_node::restore(&dir, &file)?;
+        Command::Restore { file, dir, root_key } => {
+            let root = root_key.map(|path| postern_net::read_key(&path)).transpose().map_err(bad_input)?;
+            if !postern_authority_node::restore(&dir, &file, root.as_ref())? {
+                let text = "This node was no member when the backup was taken, and cannot decrypt it. Its data is set aside, and it will copy a restored node's. If that goes for all three, repeat this with --root-key.";
+                return out.result(&json!({"dir": dir, "state": "emptied"}), text);
+            }
             let text = "Restored. Start the nodes once all three are restored; they deliver again once every relay has given back what came later. Repeat any revocation that was not committed.";
             out.result(&json!({"dir": dir, "state": "restored"}), text)
         }

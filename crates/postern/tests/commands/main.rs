@@ -1,6 +1,7 @@
 //! The commands, run as a user or a script runs them, against real clusters.
 
 mod audit;
+mod backups;
 mod browser;
 mod cancelling;
 mod console;
