@@ -16,6 +16,8 @@ def mb: . / 1e6 | round;
   "gate check: \($gate | map("\(.check_ns) ns at \(.grants)") | if . == [] then "?" else join(", ") end)",
   "largest relay: \($storm.relay_rss_bytes_max | mb) MB in the storm, \([.usage[].relay_rss_bytes_max] | max | mb) MB in the whole run",
   "all relays' memory by copies held, directories and sessions included: \(sample_before("connect") | .relay_rss_bytes / .relay_bundles | round) B",
+  ($phase.muster, $phase.redial | values
+    | "\(.name): \(.reconnect | "p99 \(.p99_ms | round) ms, worst \(.max_ms | round), of \(.count)"), \(.reconnects_unfinished) unfinished; delayed with two custodians up \(.delayed_with_two_custodians_up.max_ms | round) at most; accept p99 \(.accept.p99_ms | round); driver lag p99 \(.driver_lag.p99_ms | round); cores: relays \(.relay_cpu | tenths), devices \(.driver_cpu | tenths)"),
   (select($phase.purge) |
     "accept p99: \(purge_cost(.accept))",
     "live delivery p99: \(purge_cost(.live_delivery))",

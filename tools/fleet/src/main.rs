@@ -35,7 +35,7 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Writes a workload: harrowgate, cold, steady, smoke or chaos.
+    /// Writes a workload: harrowgate, national, cold, steady, smoke or chaos.
     Generate {
         name: Recipe,
         dir: PathBuf,
@@ -44,15 +44,18 @@ enum Command {
         scale: f64,
         #[arg(long, default_value_t = 1)]
         seed: u64,
-        /// Bundles a second, in place of 5,000 times the scale.
+        /// Bundles a second, in place of the rate that the scale gives.
         #[arg(long)]
         rate: Option<f64>,
         /// The length of chaos, steady or the reconnects of cold, such as 5m.
         #[arg(long, value_parser = parse_duration)]
         length: Option<Duration>,
-        /// For harrowgate, cold or steady, in place of the number that the scale gives.
+        /// For all but smoke and chaos, in place of the number that the scale gives.
         #[arg(long)]
         relays_per_zone: Option<usize>,
+        /// The bundles that wait in harrowgate or national, in place of the number that the scale gives.
+        #[arg(long)]
+        backlog: Option<usize>,
     },
     /// Plays a workload on a new cluster, or on one that runs already, and checks the history.
     Run(RunArgs),
@@ -199,8 +202,8 @@ struct Answer {
 
 fn execute(command: Command) -> Result<Option<Answer>> {
     Ok(Some(match command {
-        Command::Generate { name, dir, scale, seed, rate, length, relays_per_zone } => {
-            let size = Size { scale, rate, length, relays_per_zone };
+        Command::Generate { name, dir, scale, seed, rate, length, relays_per_zone, backlog } => {
+            let size = Size { scale, rate, length, relays_per_zone, backlog };
             let workload = postern_workload::generate(name, &dir, size, seed)?;
             let (devices, grants) = (workload.devices.len(), workload.grants.len());
             let text = format!("wrote {}: {devices} devices, {grants} grants", dir.display());

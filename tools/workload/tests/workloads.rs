@@ -97,6 +97,18 @@ fn harrowgate_on_nine_relays_keeps_its_four_faults() {
 }
 
 #[test]
+fn national_has_hubs_and_every_phone_that_is_left_redials() {
+    let dir = tempfile::tempdir().unwrap();
+    let size = Size { backlog: Some(5_000), ..Size::scaled(0.001) };
+    let workload = generate(Recipe::National, dir.path(), size, 7).unwrap();
+    assert_eq!(workload.devices.len(), 400);
+    assert!(workload.grants.iter().filter(|it| it.to == "d00000").count() >= 400 / 3);
+    let events = events(&workload);
+    let redial = events.iter().skip_while(|it| !matches!(it, Event::Phase { name, .. } if name == "redial"));
+    assert_eq!(redial.filter(|it| matches!(it, Event::Online { .. })).count(), 400 - 30);
+}
+
+#[test]
 fn chaos_loses_disks_in_one_zone_between_repairs() {
     let dir = tempfile::tempdir().unwrap();
     let size = Size { rate: Some(5.0), ..Size::scaled(1.0) };

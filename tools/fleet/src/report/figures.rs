@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 use super::{Delay, Latency};
 use crate::clock::Micros;
 
+pub(super) const SECOND: Micros = 1_000_000;
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Figures {
     /// Each wait counts in the phase in which it was due.
@@ -29,6 +31,8 @@ pub(crate) struct PhaseFigures {
     pub setbacks: BTreeMap<String, u64>,
     pub delivered: u64,
     pub accept: Waits,
+    /// Those that took over a second, by the second in which they were due.
+    pub slow_accepts: BTreeMap<u64, u64>,
     /// By the sender's zone, from shares that play one zone each.
     pub accept_by_zone: BTreeMap<String, Waits>,
     pub live_delivery: Waits,
@@ -81,6 +85,7 @@ impl Figures {
             add_counts(&mut own.refused, other.refused);
             add_counts(&mut own.setbacks, other.setbacks);
             own.accept.extend(other.accept.into());
+            add_counts(&mut own.slow_accepts, other.slow_accepts);
             for (zone, waits) in other.accept_by_zone {
                 own.accept_by_zone.entry(zone).or_default().extend(waits.into());
             }
@@ -90,7 +95,16 @@ impl Figures {
     }
 }
 
-fn add_counts(own: &mut BTreeMap<String, u64>, other: BTreeMap<String, u64>) {
+impl PhaseFigures {
+    pub(crate) fn record_accept(&mut self, due: Micros, at: Micros) {
+        self.accept.record(due, at);
+        if at > due + SECOND {
+            *self.slow_accepts.entry(due / SECOND).or_default() += 1;
+        }
+    }
+}
+
+fn add_counts<K: Ord>(own: &mut BTreeMap<K, u64>, other: BTreeMap<K, u64>) {
     other.into_iter().for_each(|(what, count)| *own.entry(what).or_default() += count);
 }
 

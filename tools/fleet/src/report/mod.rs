@@ -70,6 +70,8 @@ pub struct PhaseReport {
     pub unanswered: u64,
     pub delivered: u64,
     pub accept: Latency,
+    /// Sends that took over a second, by the second of the phase in which they were due.
+    pub slow_accepts: BTreeMap<u64, u64>,
     pub accept_by_zone: BTreeMap<String, Latency>,
     pub live_delivery: Latency,
     /// Unfinished ones count with the time that they had waited.

@@ -1,5 +1,6 @@
 //! Turns the shards' figures into each phase's report.
 
+use super::figures::SECOND;
 use super::nodes::{Outage, Sample};
 use super::{Figures, PhaseReport, Reconnect, SlowReconnect, Wait, Waits};
 use crate::clock::Micros;
@@ -61,6 +62,11 @@ pub(crate) fn phase_reports(
             setbacks: own.setbacks,
             delivered: own.delivered,
             accept: own.accept.latency(),
+            slow_accepts: own
+                .slow_accepts
+                .iter()
+                .map(|(due, count)| (due.saturating_sub(phase.start / SECOND), *count))
+                .collect(),
             accept_by_zone: own
                 .accept_by_zone
                 .iter()

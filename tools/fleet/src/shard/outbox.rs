@@ -215,7 +215,7 @@ impl Outbox {
             }
             figures.accepted += 1;
             if waiting.measured {
-                figures.accept.record(waiting.due, at);
+                figures.record_accept(waiting.due, at);
             }
         }
         self.unanswered -= to.len();

@@ -12,7 +12,7 @@ use super::traffic::{Script, Traffic, payload_bytes};
 use crate::FaultAction::{CutAuthority, Heal, Kill, Rollback, Snapshot, Start};
 use crate::{Builder, HostileMode, Layout, Workload, WorkloadError};
 
-const MINUTE_MS: u64 = 60_000;
+pub(super) const MINUTE_MS: u64 = 60_000;
 /// The authority replaces a relay a minute after its death, so the incident starts just after that.
 const LEAD_IN_MS: u64 = 66_000;
 /// A fifth of the reconnects come this soon.
@@ -24,15 +24,15 @@ const DYING: &str = "relay:south:0";
 const ROLLED_BACK: &str = "relay:north:0";
 
 /// What each device does in the story.
-struct Cast {
+pub(super) struct Cast {
     /// Online throughout. They make the live traffic.
-    active: Vec<usize>,
+    pub active: Vec<usize>,
     /// Revoked in the incident.
     stolen: Vec<usize>,
     /// Revoked afterwards, with all relays healthy and nothing else going on.
-    retired: Vec<usize>,
+    pub retired: Vec<usize>,
     /// Offline, like the two groups before. The first of them reconnect in the incident.
-    away: Vec<usize>,
+    pub away: Vec<usize>,
 }
 
 pub(super) fn write(dir: &Path, size: Size, seed: u64) -> Result<Workload, WorkloadError> {
@@ -41,19 +41,38 @@ pub(super) fn write(dir: &Path, size: Size, seed: u64) -> Result<Workload, Workl
     let mut work = Builder::create(dir, Layout::new("harrowgate", seed, relays_per_zone))?;
     let population = Population::enrol(&mut work, size.of(40_000), size.of(1_200), size.of(500_000), rng);
     let cast = Cast::draw(&population, size, rng);
-    let returning = &cast.away[..size.of(10_000)];
-    let doomed = [&cast.stolen[..], &cast.retired].concat();
-    let traffic = Traffic::new(&population, &cast.active, &doomed, size.rate(), rng);
+    let traffic = Traffic::new(&population, &cast.active, &cast.doomed(), size.rate(), rng);
+    let like_load =
+        write_through_recovery(&mut work, (&population, &cast), &traffic, size, Script::default(), rng);
 
-    let purged = size.of(2_000_000);
+    // "steady" and "purge" have the very same sends, so that they differ by the revocation alone.
+    let mut purge = Script::default();
+    purge.at(0, |work| work.revoke_devices(&population.names(&cast.retired)));
+    traffic.write_phase(&mut work, "purge", MINUTE_MS, like_load, purge);
+    work.settle(60);
+    work.finish()
+}
+
+/// `faults` come on top of the incident's own. Returns the seed of the phase "steady".
+pub(super) fn write_through_recovery<'a>(
+    work: &mut Builder,
+    (population, cast): (&'a Population, &'a Cast),
+    traffic: &Traffic<'_>,
+    size: Size,
+    faults: Script<'a>,
+    rng: &mut StdRng,
+) -> u64 {
+    let (returning, relays_per_zone) = (&cast.away[..size.of(10_000)], work.layout().relays_per_zone);
+    let queued = size.backlog.unwrap_or(size.of(20_000_000));
+    let purged = queued / 10;
     let groups = [
         Group { devices: &cast.stolen, queued: purged },
         Group { devices: &cast.retired, queued: purged },
-        Group { devices: &cast.away, queued: size.of(20_000_000) - 2 * purged },
+        Group { devices: &cast.away, queued: queued - 2 * purged },
     ];
     let arrival =
         Arrival { rounds: 4, batch_max: 16, order_share: 0.55, senders: None, bytes: payload_bytes };
-    backlog::write(work.untimed_phase("fill"), &population, &groups, &arrival, rng);
+    backlog::write(work.untimed_phase("fill"), population, &groups, &arrival, rng);
     work.await_repair(600);
 
     work.phase("connect");
@@ -62,38 +81,32 @@ pub(super) fn write(dir: &Path, size: Size, seed: u64) -> Result<Workload, Workl
     }
     work.settle(120);
 
-    // "steady" and "purge" have the very same sends, so that they differ by the revocation alone.
     let like_load = rng.random();
-    traffic.write_phase(&mut work, "steady", MINUTE_MS, like_load, Script::default());
+    traffic.write_phase(work, "steady", MINUTE_MS, like_load, Script::default());
     work.settle(60);
 
     let replaced = format!("relay:west:{}", relays_per_zone - 1);
     let mut lead_in = Script::default();
     lead_in.at(0, |work| work.fault(Kill, &replaced));
     lead_in.at(5_000, |work| work.fault(Snapshot, ROLLED_BACK));
-    traffic.write_phase(&mut work, "lead-in", LEAD_IN_MS, rng.random(), lead_in);
-    let script = incident(&population, &cast.stolen, returning, relays_per_zone, rng);
-    traffic.write_phase(&mut work, "incident", MINUTE_MS + 15_000, rng.random(), script);
+    traffic.write_phase(work, "lead-in", LEAD_IN_MS, rng.random(), lead_in);
+    let script = incident(faults, population, &cast.stolen, returning, relays_per_zone, rng);
+    traffic.write_phase(work, "incident", MINUTE_MS + 15_000, rng.random(), script);
     work.settle(300);
 
     work.phase("recovery").offline(&population.names(returning)).offline(&population.names(&cast.stolen));
     work.fault(Start, &replaced).await_repair(600).settle(120);
-
-    let mut purge = Script::default();
-    purge.at(0, |work| work.revoke_devices(&population.names(&cast.retired)));
-    traffic.write_phase(&mut work, "purge", MINUTE_MS, like_load, purge);
-    work.settle(60);
-    work.finish()
+    like_load
 }
 
 fn incident<'a>(
+    mut script: Script<'a>,
     population: &'a Population,
     stolen: &'a [usize],
     returning: &[usize],
     relays_per_zone: usize,
     rng: &mut StdRng,
 ) -> Script<'a> {
-    let mut script = Script::default();
     // The last relay of the zone is dead, and its partitions have just gone to these.
     for index in 1..=(relays_per_zone / 2).min(3) {
         let relay = format!("relay:west:{}", index % (relays_per_zone - 1));
@@ -132,12 +145,16 @@ fn incident<'a>(
 }
 
 impl Cast {
-    fn draw(population: &Population, size: Size, rng: &mut StdRng) -> Self {
+    pub(super) fn draw(population: &Population, size: Size, rng: &mut StdRng) -> Self {
         let mut away = population.shuffled_members(rng);
         let mut active = population.leaders();
         active.extend(away.drain(..size.of(8_000) - active.len()));
         let stolen = away.drain(..size.of(3_000)).collect();
         let retired = away.drain(..size.of(3_000)).collect();
         Self { active, stolen, retired, away }
+    }
+
+    pub(super) fn doomed(&self) -> Vec<usize> {
+        [&self.stolen[..], &self.retired].concat()
     }
 }

@@ -4,6 +4,7 @@ mod backlog;
 mod chaos;
 mod cold;
 mod harrowgate;
+mod national;
 mod population;
 mod smoke;
 mod steady;
@@ -19,6 +20,8 @@ use crate::{Workload, WorkloadError};
 pub enum Recipe {
     /// The full incident: a mass revocation, a reconnect storm and relay failures at once.
     Harrowgate,
+    /// The incident at ten times the fleet, with hubs. Then a zone fails, and every phone redials.
+    National,
     /// A backlog that arrived a bundle at a time is collected beside live traffic.
     Cold,
     /// Live traffic alone, with a small revocation now and then.
@@ -37,8 +40,10 @@ pub struct Size {
     pub rate: Option<f64>,
     /// The length of `chaos`, `steady` or the reconnects of `cold`, in place of their own.
     pub length: Option<Duration>,
-    /// For `harrowgate`, `steady` and `cold`, in place of the scaled number.
+    /// For all but `smoke` and `chaos`, in place of the scaled number.
     pub relays_per_zone: Option<usize>,
+    /// The bundles that wait in `harrowgate` and `national`, in place of the scaled number.
+    pub backlog: Option<usize>,
 }
 
 /// Bundles a second at scale 1.
@@ -55,14 +60,15 @@ pub fn generate(recipe: Recipe, dir: &Path, size: Size, seed: u64) -> Result<Wor
         (Recipe::Smoke | Recipe::Chaos, Some(_)) => {
             return Err(WorkloadError::Size("smoke and chaos have a fixed number of relays"));
         }
-        (Recipe::Harrowgate, Some(..2)) => {
-            return Err(WorkloadError::Size("the faults of harrowgate need at least 2 relays a zone"));
+        (Recipe::Harrowgate | Recipe::National, Some(..2)) => {
+            return Err(WorkloadError::Size("the faults of the incident need at least 2 relays a zone"));
         }
         (_, Some(0 | 1_001..)) => return Err(WorkloadError::Size("a zone must have 1 to 1,000 relays")),
         _ => {}
     }
     match recipe {
         Recipe::Harrowgate => harrowgate::write(dir, size, seed),
+        Recipe::National => national::write(dir, size, seed),
         Recipe::Cold => cold::write(dir, size, seed),
         Recipe::Steady => steady::write(dir, size, seed),
         Recipe::Smoke => smoke::write(dir, seed),
@@ -72,7 +78,7 @@ pub fn generate(recipe: Recipe, dir: &Path, size: Size, seed: u64) -> Result<Wor
 
 impl Size {
     pub fn scaled(scale: f64) -> Self {
-        Self { scale, rate: None, length: None, relays_per_zone: None }
+        Self { scale, rate: None, length: None, relays_per_zone: None, backlog: None }
     }
 
     fn of(&self, count: usize) -> usize {
@@ -90,11 +96,12 @@ impl FromStr for Recipe {
     fn from_str(name: &str) -> Result<Self, Self::Err> {
         match name {
             "harrowgate" => Ok(Self::Harrowgate),
+            "national" => Ok(Self::National),
             "cold" => Ok(Self::Cold),
             "steady" => Ok(Self::Steady),
             "smoke" => Ok(Self::Smoke),
             "chaos" => Ok(Self::Chaos),
-            _ => Err("the workloads are harrowgate, cold, steady, smoke and chaos"),
+            _ => Err("the workloads are harrowgate, national, cold, steady, smoke and chaos"),
         }
     }
 }

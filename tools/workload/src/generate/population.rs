@@ -50,6 +50,16 @@ impl Population {
         population
     }
 
+    /// Lets each device write to one of the hubs.
+    pub(super) fn add_hubs(&mut self, work: &mut Builder, hubs: &[usize]) {
+        for (device, hub) in (0..self.len()).zip(hubs.iter().copied().cycle()) {
+            if device != hub && !self.recipients[device].contains(&hub) {
+                work.initial_grant(self.name(device), self.name(hub), MONTH);
+                self.recipients[device].push(hub);
+            }
+        }
+    }
+
     pub(super) fn len(&self) -> usize {
         self.names.len()
     }
