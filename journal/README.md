@@ -83,6 +83,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Finding the authority's leader from an operator's command](admin-client.md)
 - [The web console](console.md)
 - [A roster's meaning is declared](declared-rosters.md)
+- [One order reaches the whole fleet](whole-fleet.md)
 - [Long jobs, and what waits for them](long-jobs.md)
 - [A release's preview counts what its time frees](what-a-release-frees.md)
 

@@ -94,4 +94,4 @@ The scenes' controls also passed if the file was refused, so they would have pas
 are in the state, so new missions are now compared with those, and new devices wait for them.
 
 **A mission that outgrows its orders.** Refusing that sync would keep the night's leavers in, and a large mission may be
-there for its edges alone. So the sync and `status` say it.
+there for its edges alone. So the sync and `status` said it, until [orders grew](whole-fleet.md).

@@ -14,7 +14,7 @@ use crate::budget::Budget;
 use crate::identity::enrol;
 use crate::inbox::{Next, open_ahead};
 use crate::links::{Input, Links};
-use crate::outbox::{self, Sender};
+use crate::outbox::{self, Awaiting, Sender};
 use crate::parts::Parts;
 use crate::records::{self, Records};
 use crate::store::BUSY_TIME_MAX;
@@ -538,6 +538,10 @@ impl Device {
         outbox::deliveries(&mut self.parts.tx, id)
     }
 
+    pub fn is_over(&mut self, wait: &mut Awaiting) -> Result<bool> {
+        wait.is_over(&mut self.parts.tx)
+    }
+
     /// All that recipients have not signed for yet, oldest first.
     pub fn outbox(&mut self) -> Result<Vec<Pending>> {
         let wait_on = |grant| if self.must_hang_up { Wait::Connection } else { self.links.wait_on(grant) };
@@ -648,6 +652,7 @@ impl Device {
                 *must_hang_up |= inbox.stop_waiting(tx, directory, &links.held_edges())?;
             }
             outbox::place_waiting(&mut outbox.with(tx, directory))?;
+            outbox::take_step(&mut outbox.with(tx, directory))?;
             if tx.clock.can_date() {
                 outbox.edges.unblock(tx, directory)?;
             }
@@ -766,6 +771,10 @@ impl Node for Device {
             self.links.hang_up(&mut self.parts, net);
         }
         self.report();
+        let due = earliest(
+            due,
+            outbox::next_step_at(&mut self.parts.sender()).filter(|_| self.store_failure.is_none()),
+        );
         let due = earliest(due, self.must_hang_up.then_some(now + BUSY_RETRY));
         earliest(due, self.scrub_if_due(now)).unwrap_or(now + NOTHING_DUE)
     }

@@ -36,7 +36,7 @@ pub use error::{Error, Result};
 pub use files::{
     Attachment, FileDelivery, FileInfo, FileSealer, FileState, IncomingFile, SealedPiece, Staging,
 };
-pub use outbox::Ticket;
+pub use outbox::{Awaiting, Ticket};
 pub use postern_wire::pb::Reason;
 pub use postern_wire::{BundleId, DeviceId, Time};
 pub use store::{MemoryStore, Store};

@@ -1,6 +1,7 @@
 //! What an application hands to a device, and what it gets back.
 
 use std::fmt;
+use std::num::NonZero;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -29,6 +30,10 @@ pub struct Config {
     pub track_delivery: bool,
     /// Threads that may verify and open a long backlog together.
     pub open_threads: usize,
+    /// A bundle with more recipients is sealed in steps of so many, between which other mail goes.
+    pub copies_a_step: NonZero<usize>,
+    /// Threads that may seal such a step together.
+    pub seal_threads: usize,
     /// How long the bundles of a catch-up may wait for the rest, so that one sync serves them all. A
     /// [`Client`](crate::Client) allows a second. A store in memory has nothing to gain.
     pub gather_time: Duration,
@@ -41,6 +46,8 @@ impl Default for Config {
             remember_sent: postern_wire::limits::VALIDITY_MAX,
             track_delivery: true,
             open_threads: 1,
+            copies_a_step: const { NonZero::new(2_000).unwrap() },
+            seal_threads: 1,
             gather_time: Duration::ZERO,
         }
     }

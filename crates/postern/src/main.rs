@@ -108,6 +108,8 @@ enum Command {
     Outbox(field::outbox::Options),
     /// Show the files that are on their way, to and from this device, or decline some
     Files(field::files::Options),
+    /// Count a sent bundle's recipients by state, or list those that lack it
+    Deliveries(field::deliveries::Options),
     /// Show or change this device's stored settings
     Settings(field::settings::Options),
     /// Erase this device's keys and messages
@@ -156,6 +158,7 @@ fn run(command: Command, context: &Context) -> Result<()> {
         Command::Confirm(options) => field::confirm::run(options, context),
         Command::Outbox(options) => field::outbox::run(options, context),
         Command::Files(options) => field::files::run(options, context),
+        Command::Deliveries(options) => field::deliveries::run(options, context),
         Command::Settings(options) => field::settings::run(options, context),
         Command::Wipe(options) => field::wipe::run(options, context),
         Command::Completions { shell } => {

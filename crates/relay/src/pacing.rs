@@ -1,6 +1,7 @@
 //! How much one device may make a relay do. Bundles are not paced here: their limit is a share of the disk.
 
 use std::collections::BTreeSet;
+use std::hash::Hash;
 use std::time::Duration;
 
 use postern_wire::{BootTime, DeviceId, IdMap, IdSet, Pace};
@@ -15,17 +16,17 @@ const SCARCITY_FACTOR: u32 = 100;
 
 /// For each device, until when it has paid for what it was given. Those that owe nothing are forgotten.
 #[derive(Default)]
-pub(crate) struct Allowances {
-    paid_until: IdMap<DeviceId, BootTime>,
+pub(crate) struct Allowances<Payer = DeviceId> {
+    paid_until: IdMap<Payer, BootTime>,
     tidy_at_count: usize,
 }
 
-impl Allowances {
-    pub(crate) fn spend(&mut self, device: DeviceId, pace: Pace, now: BootTime) -> bool {
+impl<Payer: Eq + Hash> Allowances<Payer> {
+    pub(crate) fn spend(&mut self, device: Payer, pace: Pace, now: BootTime) -> bool {
         pace.spend(self.account(device, now), now)
     }
 
-    fn account(&mut self, device: DeviceId, now: BootTime) -> &mut BootTime {
+    fn account(&mut self, device: Payer, now: BootTime) -> &mut BootTime {
         if self.paid_until.len() > self.tidy_at_count {
             self.paid_until.retain(|_, until| *until > now);
             self.tidy_at_count = 2 * self.paid_until.len() + 1_024;
@@ -44,13 +45,13 @@ pub(crate) struct Paces {
 /// Writes that count against no share of the disk. A crowd that uses up the pace for `all` cannot shut out a
 /// device that has written nothing lately.
 #[derive(Default)]
-pub(crate) struct Ration {
-    each: Allowances,
+pub(crate) struct Ration<Payer = DeviceId> {
+    each: Allowances<Payer>,
     all_paid_until: BootTime,
 }
 
-impl Ration {
-    pub(crate) fn spend(&mut self, device: DeviceId, Paces { each, all }: Paces, now: BootTime) -> bool {
+impl<Payer: Eq + Hash> Ration<Payer> {
+    pub(crate) fn spend(&mut self, device: Payer, Paces { each, all }: Paces, now: BootTime) -> bool {
         if all.next_at(self.all_paid_until) > now {
             return self.each.spend(
                 device,
@@ -62,7 +63,7 @@ impl Ration {
     }
 
     /// Gives back some of what the device has spent of its own pace.
-    pub(crate) fn refund(&mut self, device: DeviceId, span: Duration) {
+    pub(crate) fn refund(&mut self, device: Payer, span: Duration) {
         self.each.paid_until.entry(device).and_modify(|until| until.0 = until.0.saturating_sub(span));
     }
 }

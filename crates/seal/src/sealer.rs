@@ -4,12 +4,17 @@ use crate::ratchet::Ratchet;
 use crate::stretch::{Opening, Stretch};
 use crate::{PayloadKey, SealError, SealingPublicKey};
 
+/// Fewer stretches than this do not repay starting a thread.
+const SHARE_MIN: usize = 16;
+
+/// Boxed, so that a map that grows leaves no copy of a secret behind.
+type Begun = Box<(Stretch, Opening, Ratchet)>;
+
 /// Makes one device's envelopes. Its secrets are never stored, and open nothing that it has made already.
 pub struct Sealer {
     network: NetworkId,
     key: SigningKey,
-    /// Boxed, so that a map that grows leaves no copy of a secret behind.
-    latest: IdMap<GrantId, Box<(Stretch, Opening, Ratchet)>>,
+    latest: IdMap<GrantId, Begun>,
 }
 
 impl Sealer {
@@ -24,20 +29,59 @@ impl Sealer {
         key: &PayloadKey,
         recipient: SealingPublicKey,
     ) -> Result<Envelope, SealError> {
-        let stretch = Stretch::of(&header, self.network, self.key.public(), recipient);
-        let mut latest = match self.latest.remove(&header.grant) {
-            Some(latest) if latest.0 == stretch && !latest.2.has_passed(header.step()) => latest,
-            _ => {
-                let (opening, ratchet) = stretch.begin(&self.key).map_err(|_| SealError::BadKey)?;
-                Box::new((stretch, opening, ratchet))
-            }
-        };
-        let (_, opening, ratchet) = &mut *latest;
+        self.seal_in(None, header, key, recipient)
+    }
+
+    /// As [`Self::seal`] for each, with the public-key work on up to so many threads.
+    pub fn seal_all(
+        &mut self,
+        drafts: &[(Header, PayloadKey, SealingPublicKey)],
+        threads: usize,
+    ) -> Vec<Result<Envelope, SealError>> {
+        let mut begun = Vec::from_iter(drafts.iter().map(|_| None));
+        if threads > 1 {
+            let (share, this) = (drafts.len().div_ceil(threads).max(SHARE_MIN), &*self);
+            std::thread::scope(|scope| {
+                for (drafts, begun) in drafts.chunks(share).zip(begun.chunks_mut(share)) {
+                    let work = move || {
+                        for ((header, _, recipient), begun) in drafts.iter().zip(begun) {
+                            *begun = this.new_stretch(header, *recipient).and_then(Result::ok);
+                        }
+                    };
+                    // Whatever gets no thread is done in its turn.
+                    std::thread::Builder::new().spawn_scoped(scope, work).ok();
+                }
+            });
+        }
+        let all = drafts.iter().zip(begun);
+        all.map(|((header, key, recipient), begun)| self.seal_in(begun, *header, key, *recipient)).collect()
+    }
+
+    /// `None` if the edge's latest will do.
+    fn new_stretch(&self, header: &Header, recipient: SealingPublicKey) -> Option<Result<Begun, SealError>> {
+        let stretch = Stretch::of(header, self.network, self.key.public(), recipient);
+        let latest = self.latest.get(&header.grant);
+        latest.is_none_or(|latest| latest.0 != stretch || latest.2.has_passed(header.step())).then(|| {
+            let (opening, ratchet) = stretch.begin(&self.key).map_err(|_| SealError::BadKey)?;
+            Ok(Box::new((stretch, opening, ratchet)))
+        })
+    }
+
+    fn seal_in(
+        &mut self,
+        begun: Option<Begun>,
+        header: Header,
+        key: &PayloadKey,
+        recipient: SealingPublicKey,
+    ) -> Result<Envelope, SealError> {
+        if let Some(begun) = begun.map(Ok).or_else(|| self.new_stretch(&header, recipient)) {
+            self.latest.insert(header.grant, begun?);
+        }
+        let (_, opening, ratchet) =
+            &mut **self.latest.get_mut(&header.grant).expect("it has a stretch by now");
         let secret = ratchet.take(header.step());
-        let envelope = Envelope::new(header, opening, &secret.mask(&header, key.as_bytes()), |covered| {
+        Ok(Envelope::new(header, opening, &secret.mask(&header, key.as_bytes()), |covered| {
             secret.tag(covered)
-        });
-        self.latest.insert(header.grant, latest);
-        Ok(envelope)
+        }))
     }
 }

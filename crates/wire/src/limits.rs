@@ -5,7 +5,8 @@ use std::time::Duration;
 use crate::Pace;
 
 pub const PAYLOAD_BYTES_MAX: usize = 16 << 20;
-pub const RECIPIENTS_MAX: usize = 1_000;
+pub const RECIPIENTS_MAX: usize = 1_000_000;
+pub const ENVELOPES_A_FRAME_MAX: usize = 1_000;
 pub const VALIDITY_MAX: Duration = Duration::from_secs(30 * 24 * 3600);
 /// What a relay allows on top, since a bundle that was dated by a wrong clock cannot be signed again.
 pub const VALIDITY_CLOCK_SLACK: Duration = Duration::from_secs(25 * 3600);
@@ -119,7 +120,7 @@ const _: () = {
         LEASE_AGE_MAX.as_millis() * (100 + CLOCK_DRIFT_PERCENT as u128) < LEASE_WAIT_OUT.as_millis() * 100
     );
     // One frame holds a bundle for the most recipients.
-    assert!(RECIPIENTS_MAX * 320 + CHUNK_BYTES < DEVICE_FRAME_BYTES_MAX);
+    assert!(ENVELOPES_A_FRAME_MAX * 320 + CHUNK_BYTES < DEVICE_FRAME_BYTES_MAX);
 };
 
 /// How many cancelled bundles of one edge its custodians remember, beyond as many as wait on it.

@@ -1,7 +1,8 @@
 use std::fmt;
 
 use crate::limits::{
-    EDGE_QUEUE_BUNDLES_MAX, EDGE_QUEUE_BYTES_MAX, PAYLOAD_BYTES_MAX, RECIPIENTS_MAX, VALIDITY_MAX,
+    EDGE_QUEUE_BUNDLES_MAX, EDGE_QUEUE_BYTES_MAX, ENVELOPES_A_FRAME_MAX, PAYLOAD_BYTES_MAX, RECIPIENTS_MAX,
+    VALIDITY_MAX,
 };
 use crate::pb::Reason;
 
@@ -28,7 +29,12 @@ impl fmt::Display for Reason {
             Self::PayloadTooLarge => {
                 return write!(f, "the payload is over the limit of {} MiB", PAYLOAD_BYTES_MAX >> 20);
             }
-            Self::TooManyRecipients => return write!(f, "over the limit of {RECIPIENTS_MAX} recipients"),
+            Self::TooManyRecipients => {
+                return write!(
+                    f,
+                    "over the limit of {RECIPIENTS_MAX} recipients, or {ENVELOPES_A_FRAME_MAX} in one frame"
+                );
+            }
             Self::ValidityTooLong => {
                 return write!(
                     f,

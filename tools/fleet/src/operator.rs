@@ -1,14 +1,16 @@
 //! Plays the operator: grants and revocations, each at its time and in order, on a thread of their own.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use postern_admin::limits::RULE_TERM_DEFAULT;
 use postern_admin::{
-    AddGrants, CommitState, ErrorKind, GrantRow, GrantsAdded, Request, Restrict, Restricted,
-    RevocationStatus, Selection, Target, Validity,
+    AddGrants, ChangeMembers, CommitState, ErrorKind, Fill, GrantRow, GrantsAdded, MembersChanged,
+    MissionsSet, Request, Restrict, Restricted, RevocationStatus, Selection, SetMissions, Talk, Target,
+    Validity,
 };
 use postern_history::{Event, Subjects};
 use postern_operator::{Answer, Client, new_request_id};
@@ -16,7 +18,7 @@ use postern_workload::Edge;
 
 use crate::clock::{self, Micros};
 use crate::lock;
-use crate::order::Order;
+use crate::order::{Order, mission_of};
 use crate::report::RevocationTime;
 use crate::shared::{Shared, Ticket};
 
@@ -176,6 +178,27 @@ impl Desk {
         }
         Ok((request, status, is_new))
     }
+}
+
+/// Makes the mission of an alert's audience, whose rule grants the `edges`.
+pub(crate) fn fill_mission(
+    shared: &Shared,
+    client: &mut Client,
+    fill: Fill,
+    leads: &BTreeSet<String>,
+    edges: &[[&String; 2]],
+) -> Result<()> {
+    let (mission, asked_at) = (mission_of(&fill.to_string()), clock::now());
+    let (talk, members, names) = (Some(Talk::Announce), Some(fill), leads.iter().cloned().collect());
+    let set = SetMissions { missions: vec![mission.clone()], talk, members, ..Default::default() };
+    let join = ChangeMembers { names, join: Some(mission), leads: Some(true), ..Default::default() };
+    let _: MissionsSet = insist(shared, client, &Request::SetMissions(set))?;
+    let _: MembersChanged = insist(shared, client, &Request::ChangeMembers(join))?;
+    let (at, expires_at) = (clock::now(), asked_at + clock::micros(RULE_TERM_DEFAULT));
+    for edges in edges.chunks(LINE_EDGES_MAX) {
+        shared.record(Event::Granted { asked_at, at, edges: edges.into(), expires_at });
+    }
+    Ok(())
 }
 
 /// Leaves out, with a warning, the edges that the authority refuses, such as those of a revoked device.

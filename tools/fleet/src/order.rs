@@ -60,7 +60,7 @@ pub(crate) enum Action {
         abrupt: bool,
     },
     Send {
-        to: Vec<String>,
+        to: Addressees,
         bytes: u32,
         valid_s: u64,
         count: u32,
@@ -78,6 +78,17 @@ pub(crate) enum Action {
     },
     /// Undoes the device's faults and slow link, and brings it online.
     Recover,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Addressees {
+    Names(Vec<String>),
+    Mission(String),
+}
+
+/// The mission that is made for an alert's audience.
+pub(crate) fn mission_of(audience: &str) -> String {
+    format!("alerts to {}", audience.replace(':', " "))
 }
 
 /// Each includes that all tasks are done.

@@ -30,6 +30,7 @@ pub enum Event {
         abrupt: bool,
     },
     Send(Send),
+    Alert(Alert),
     Grant {
         #[serde(default, deserialize_with = "whole")]
         t: u64,
@@ -102,6 +103,19 @@ impl Lane {
     }
 }
 
+/// One order to every other device of the audience.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Alert {
+    #[serde(default, deserialize_with = "whole")]
+    pub t: u64,
+    pub from: String,
+    /// `all`, or `zone:NAME`.
+    pub audience: String,
+    pub bytes: u32,
+    #[serde(deserialize_with = "whole")]
+    pub valid_s: u64,
+}
+
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Fault {
     #[serde(default, deserialize_with = "whole")]
@@ -148,6 +162,7 @@ impl Event {
             | Self::Revoke { t, .. }
             | Self::Hostile { t, .. }
             | Self::Link { t, .. }
+            | Self::Alert(Alert { t, .. })
             | Self::Send(Send { t, .. })
             | Self::Fault(Fault { t, .. }) => Some(*t),
         }

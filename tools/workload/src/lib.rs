@@ -10,7 +10,7 @@ mod target;
 
 pub use builder::Builder;
 pub use error::WorkloadError;
-pub use event::{Edge, Event, Fault, FaultAction, HostileMode, Lane, Send};
+pub use event::{Alert, Edge, Event, Fault, FaultAction, HostileMode, Lane, Send};
 pub use generate::{Recipe, Size, generate};
 pub use reader::{Events, Workload};
 pub use roster::{Device, Grant, Layout};

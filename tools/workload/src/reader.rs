@@ -74,6 +74,13 @@ impl Workload {
             | Event::Link { devices, .. } => self.check_names(devices),
             Event::Send(send) if send.to.is_empty() => Err("a send needs a recipient".into()),
             Event::Send(send) => self.check_names(send.to.iter().chain([&send.from])),
+            Event::Alert(alert) => {
+                self.check_names([&alert.from]).and(match alert.audience.strip_prefix("zone:") {
+                    Some(zone) => self.check_zone(&zone.into()),
+                    None if alert.audience == "all" => Ok(()),
+                    None => Err("an alert's audience is all or zone:NAME".into()),
+                })
+            }
             Event::Grant { edges, .. } => self.check_edges(edges),
             Event::Revoke { devices, edges, .. } if devices.is_empty() && edges.is_empty() => {
                 Err("a revocation needs devices or edges".into())

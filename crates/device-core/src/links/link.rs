@@ -450,7 +450,7 @@ impl Link {
     }
 
     pub(super) fn has_submitted(&self, outbox: &Outbox) -> bool {
-        self.submitter.is_done(&outbox.edges, &self.uplink.scheduler)
+        self.submitter.is_done(&outbox.edges, &self.uplink.scheduler) && !outbox.has_steps_left()
     }
 
     /// Whether a short connection has nothing more to ask about what became of bundles.

@@ -56,8 +56,8 @@ pub(super) fn change(s: &mut Sender, id: CopyId, edit: impl FnOnce(&mut SentCopy
         }
     }
     let has_settled = before.stage != Stage::Settled && copy.stage == Stage::Settled;
-    sent.queued -= u16::from(has_left_queue);
-    sent.unsettled -= u16::from(has_settled);
+    sent.queued -= u32::from(has_left_queue);
+    sent.unsettled -= u32::from(has_settled);
     if sent.queued == 0 && sent.key.take().is_some() {
         s.tx.needs_scrub = true;
         s.tx.records.delete(&records::bodies().id(&id.bundle.0))?;

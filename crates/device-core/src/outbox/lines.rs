@@ -3,8 +3,11 @@
 //! Each start, greeting and order has the waiting copies decided. A lead can have hundreds of orders for each of hundreds
 //! of members who have not joined, and none of those occasions changes anything for them. So they are *parked*, and only
 //! their expiry or news of their name has them decided again.
+//!
+//! If such an occasion concerns more lines than one [step](super::stepping) takes, the rest are *put off*. News of a name
+//! never is, since the next process would not come to it by itself.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use postern_names::name_key;
 use postern_wire::Time;
@@ -21,6 +24,8 @@ pub(super) struct Lines {
     awaiting_checkpoint: BTreeSet<String>,
     due: BTreeMap<String, Pass>,
     is_routine_due: bool,
+    /// Some may have had their pass since.
+    put_off: VecDeque<String>,
     next_expiry: Option<Time>,
     /// The numbers of the waiting bundles that this process has queued, and so no backup can have held.
     own: BTreeSet<u64>,
@@ -33,7 +38,16 @@ pub(super) struct Lines {
 #[derive(Default)]
 struct Line {
     first_unparked: Option<u64>,
+    last: u64,
     next_expiry: Option<Time>,
+    is_put_off: bool,
+}
+
+impl Line {
+    fn routine_pass(&self, passed: Time) -> Option<Pass> {
+        let from = if self.next_expiry.is_some_and(|at| at <= passed) { 0 } else { self.first_unparked? };
+        Some(Pass { from, through: u64::MAX, skips_parked: true })
+    }
 }
 
 /// The numbers of the bundles to decide in one line. The pass goes further for as long as no copy stays.
@@ -69,12 +83,14 @@ impl Lines {
     pub(super) fn keep(&mut self, name: &str, number: u64, is_parked: bool, expiry: Option<Time>) {
         let line = self.all.entry(name_key(name).into_owned()).or_default();
         line.first_unparked = least(line.first_unparked, (!is_parked).then_some(number));
+        line.last = line.last.max(number);
         (line.next_expiry, self.next_expiry) =
             (least(line.next_expiry, expiry), least(self.next_expiry, expiry));
     }
 
     pub(super) fn note_empty(&mut self, name: &str) {
         self.all.remove(name);
+        self.due.remove(name);
         self.awaiting_checkpoint.remove(name);
         if self.all.is_empty() {
             (self.own, self.next_expiry) = Default::default();
@@ -82,24 +98,58 @@ impl Lines {
     }
 
     /// What a pass covers is forgotten, unless it is [kept](Self::keep).
-    pub(super) fn take_due(&mut self, passed: Time) -> BTreeMap<String, Pass> {
-        let has_passed = |at: Option<Time>| at.is_some_and(|at| at <= passed);
-        if std::mem::take(&mut self.is_routine_due) || has_passed(self.next_expiry) {
-            let start =
-                |line: &Line| if has_passed(line.next_expiry) { Some(0) } else { line.first_unparked };
-            let starts = self.all.iter().filter_map(|(name, line)| Some((name.clone(), start(line)?)));
-            for (name, from) in Vec::from_iter(starts) {
-                self.look(&name, Pass { from, through: u64::MAX, skips_parked: true });
-            }
+    pub(super) fn take_due(&mut self, passed: Time, step: usize) -> BTreeMap<String, Pass> {
+        if std::mem::take(&mut self.is_routine_due) || self.next_expiry.is_some_and(|at| at <= passed) {
+            self.begin_routine(passed, step);
             self.next_expiry =
                 self.all.values().filter_map(|it| it.next_expiry).filter(|at| *at > passed).min();
         }
         for (name, pass) in self.due.iter().filter(|(_, pass)| pass.through == u64::MAX) {
             let line = self.all.entry(name.clone()).or_default();
-            *line = Line { first_unparked: None, next_expiry: line.next_expiry.filter(|_| pass.from > 0) };
+            *line = Line { next_expiry: line.next_expiry.filter(|_| pass.from > 0), ..Line::default() };
             self.awaiting_checkpoint.remove(name);
         }
         std::mem::take(&mut self.due)
+    }
+
+    fn begin_routine(&mut self, passed: Time, step: usize) {
+        let mut alike = BTreeMap::<_, Vec<_>>::new();
+        for (name, line) in self.all.iter_mut().filter(|(_, line)| !line.is_put_off) {
+            if let Some(pass) = line.routine_pass(passed) {
+                alike.entry((pass.from, line.last)).or_default().push((name, line, pass));
+            }
+        }
+        // Whoever has other mail than the crowd goes first.
+        let (mut alike, mut at_once) = (Vec::from_iter(alike.into_values()), Vec::new());
+        alike.sort_by_key(Vec::len);
+        for (name, line, pass) in alike.into_iter().flatten() {
+            if at_once.len() < step {
+                at_once.push((name.clone(), pass));
+            } else if self.unaddressed.first().is_none_or(|first| pass.from < *first) {
+                line.is_put_off = true;
+                self.put_off.push_back(name.clone());
+            }
+        }
+        at_once.into_iter().for_each(|(name, pass)| self.look(&name, pass));
+    }
+
+    pub(super) fn has_put_off(&self) -> bool {
+        !self.put_off.is_empty()
+    }
+
+    /// Makes up to so many of the lines that are put off due, and returns their names.
+    pub(super) fn resume(&mut self, count: usize, passed: Time) -> Vec<String> {
+        let mut names = Vec::from_iter(self.put_off.drain(..count.min(self.put_off.len())));
+        names.retain(|name| self.hurry(name, passed));
+        names
+    }
+
+    /// Makes the line due if it is put off, and returns whether it was.
+    pub(super) fn hurry(&mut self, name: &str, passed: Time) -> bool {
+        let pass = self.all.get_mut(&*name_key(name)).and_then(|line| {
+            std::mem::take(&mut line.is_put_off).then(|| line.routine_pass(passed)).flatten()
+        });
+        pass.inspect(|pass| self.look(name, *pass)).is_some()
     }
 
     fn look(&mut self, name: &str, new: Pass) {

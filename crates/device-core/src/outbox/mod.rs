@@ -1,7 +1,7 @@
 //! Sending. Each recipient's *copy* of a bundle has one record, which only [`copies::change`] alters. By its stage:
 //!
 //! 1. [`queue`] seals the bundle, and each copy waits in its recipient's [line](lines).
-//! 2. [`placing`] gives it a position on an [edge](edges), or gives it up.
+//! 2. [`placing`] gives it a position on an [edge](edges), or gives it up. Very many go by [`stepping`].
 //! 3. [`submit`] sends it, and [`custody`] follows what relays and the authority say of its edge.
 //! 4. [`fate`] learns what became of it, from a receipt or from the custodians.
 //!
@@ -9,6 +9,7 @@
 //!
 //! A part's state is private. The steps are functions that borrow the parts through a [`Sender`].
 
+mod awaiting;
 mod bundles;
 mod copies;
 mod custody;
@@ -20,12 +21,14 @@ mod listing;
 mod outcomes;
 mod placing;
 mod queue;
+mod stepping;
 mod submit;
 
 use std::collections::BTreeSet;
 
 use postern_wire::{GrantId, Time};
 
+pub use awaiting::Awaiting;
 pub(crate) use bundles::{deliveries, sent};
 pub(crate) use copies::add as add_copy;
 pub(crate) use custody::{affirm, follow_edges, sweep};
@@ -39,6 +42,8 @@ use outcomes::Outcomes;
 pub(crate) use placing::place_waiting;
 pub use queue::Ticket;
 pub(crate) use queue::{address_orders, follow_correction, missions, prepare, queue, queue_prepared};
+use stepping::Window;
+pub(crate) use stepping::{next_step_at, take_step};
 pub(crate) use submit::Submitter;
 
 use crate::Result;
@@ -53,6 +58,7 @@ pub(crate) struct Outbox {
     pub readings: Readings,
     pub files: SentFiles,
     lines: Lines,
+    window: Window,
     questions: Questions,
 }
 
@@ -65,6 +71,7 @@ pub(crate) struct Sender<'a> {
     readings: &'a mut Readings,
     files: &'a mut SentFiles,
     lines: &'a mut Lines,
+    window: &'a mut Window,
     questions: &'a mut Questions,
 }
 
@@ -104,8 +111,8 @@ impl Stored {
 
 impl Outbox {
     pub(crate) fn with<'a>(&'a mut self, tx: &'a mut Transaction, directory: &'a Directory) -> Sender<'a> {
-        let Self { edges, outcomes, readings, files, lines, questions } = self;
-        Sender { tx, directory, edges, outcomes, readings, files, lines, questions }
+        let Self { edges, outcomes, readings, files, lines, window, questions } = self;
+        Sender { tx, directory, edges, outcomes, readings, files, lines, window, questions }
     }
 
     /// The edges follow, `all` or those that have changed.
@@ -137,6 +144,10 @@ impl Outbox {
 
     pub(crate) fn is_cancelling(&self) -> bool {
         self.questions.has(Topic::TakeBack)
+    }
+
+    pub(crate) fn has_steps_left(&self) -> bool {
+        self.lines.has_put_off()
     }
 
     pub(crate) fn needs_checkpoint(&self) -> bool {

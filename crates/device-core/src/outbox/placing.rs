@@ -1,5 +1,6 @@
 //! Gives each waiting copy its position, gives it up, or says what it waits for.
 
+use postern_seal::{PayloadKey, SealingPublicKey};
 use postern_wire::limits::VALIDITY_MAX;
 use postern_wire::{GrantId, Header, MissionTag, Time};
 
@@ -36,11 +37,17 @@ enum Cause {
 /// For a copy that is being queued. It skips the line if nothing stands in its way.
 pub(super) fn place_or_wait(s: &mut Sender, sent: &SentBundle, id: CopyId, name: &str) -> Result<()> {
     let (waiting, can_date) = (s.edges.address(s.directory, name), s.tx.clock.can_date());
-    let is_next = can_date && !s.lines.has(name) && !s.lines.awaits_members(sent.number);
+    let is_stepped = await_step(s, sent, name);
+    let is_next = can_date && !is_stepped && !s.lines.has(name) && !s.lines.awaits_members(sent.number);
     if let Some(grant) = waiting.meant_for.filter(|grant| is_next && !s.directory.is_held(*grant))
-        && let Some(placed) = place(s, sent, id, true, grant)?
+        && let Some(seq) = place(s, sent, id, true, grant)?
     {
-        return copies::add(s, sent, id, &SentCopy::new(name, State::Queued, placed));
+        return copies::add(
+            s,
+            sent,
+            id,
+            &SentCopy::new(name, State::Queued, Stage::Placed { grant, seq, is_unanswered: false }),
+        );
     }
     if waiting.meant_for.is_none() || !can_date {
         s.lines.await_checkpoint(name);
@@ -49,10 +56,59 @@ pub(super) fn place_or_wait(s: &mut Sender, sent: &SentBundle, id: CopyId, name:
     copies::add(s, sent, id, &SentCopy::new(name, State::Queued, Stage::Waiting(waiting)))
 }
 
+/// For a new copy. Returns whether its bundle goes in [steps](super::stepping). If not, it waits for no other's steps.
+pub(super) fn await_step(s: &mut Sender, sent: &SentBundle, name: &str) -> bool {
+    let is_stepped = sent.recipients as usize > s.tx.config.copies_a_step.get();
+    match is_stepped {
+        true => s.lines.look_at_the_unparked(),
+        false => _ = s.lines.hurry(name, s.passed()),
+    }
+    is_stepped
+}
+
+/// Places the first copy of each of these lines if it can go whole, and seals those together. Returns their edges.
+pub(super) fn place_firsts(s: &mut Sender, names: &[String]) -> Result<Vec<GrantId>> {
+    let (mut going, mut drafts, mut placed) = (Vec::new(), Vec::new(), Vec::new());
+    for name in names {
+        let rows = lines::read(s.tx, name, 0, 2)?;
+        if let Some(&InLine { copy: id, .. }) = rows.first()
+            && let Some(sent) = dated(s.tx, id.bundle)?
+            && let copy @ SentCopy { state: State::Queued, stage: Stage::Waiting(waiting), .. } =
+                copies::get(s, id)?
+            && let Decision::Go(grant) = decide(s, &sent, id, &copy, &waiting)?
+            && let Some((header, recipient)) = next_header(s, &sent, grant)?
+            && let Some(key) = sent.key_if(true)?
+        {
+            drafts.push((header, PayloadKey::from_bytes(key), recipient));
+            going.push((sent, id, (rows.len() == 1).then_some(name)));
+        }
+    }
+    let envelopes = s.tx.me.sealer.seal_all(&drafts, s.tx.config.seal_threads);
+    for ((sent, id, emptied), envelope) in going.into_iter().zip(envelopes) {
+        let Ok(envelope) = envelope else { continue };
+        let Header { grant, place, .. } = *envelope.header();
+        s.edges.append(s.tx, id, &envelope, false)?;
+        note_placed(s, &sent, id, (grant, place.seq))?;
+        emptied.into_iter().for_each(|name| s.lines.note_empty(name));
+        placed.push(grant);
+    }
+    Ok(placed)
+}
+
+fn note_placed(s: &mut Sender, sent: &SentBundle, id: CopyId, (grant, seq): (GrantId, u64)) -> Result<()> {
+    s.edges.raise_horizon(grant, sent.dates.latest_expiry());
+    let is_own = s.lines.is_own(sent.number);
+    change(s, id, |it| {
+        it.stage = Stage::Placed { grant, seq, is_unanswered: false };
+        // The custodians have vouched for one that has ended otherwise.
+        it.is_inherited |= it.state == State::Unknown || it.state == State::Queued && !is_own;
+    })
+}
+
 /// Decides the copies for which anything has happened.
 pub(crate) fn place_waiting(s: &mut Sender) -> Result<()> {
     let passed = s.passed();
-    for (name, pass) in s.lines.take_due(passed) {
+    for (name, pass) in s.lines.take_due(passed, s.tx.config.copies_a_step.get()) {
         let mut is_first = lines::read(s.tx, &name, 0, 1)?.iter().all(|first| first.number >= pass.from);
         let mut next = pass.from;
         'line: while let rows @ [.., last] = &lines::read(s.tx, &name, next, READ_AT_ONCE)?[..] {
@@ -117,13 +173,8 @@ fn step(s: &mut Sender, row @ &InLine { copy: id, number, .. }: &InLine, is_firs
     let cause = match decide(s, &sent, id, &copy, &waiting)? {
         // Even if it has expired. Say that a backup holds A and B without positions, and the phone has since sent both. If
         // the restored phone left A out, B could arrive ahead of the notice for A.
-        Decision::Go(grant) if is_first && let Some(placed) = place(s, &sent, id, is_queued, grant)? => {
-            s.edges.raise_horizon(grant, sent.dates.latest_expiry());
-            // The custodians have vouched for one that has ended otherwise.
-            let is_inherited = copy.state == State::Unknown || is_queued && !s.lines.is_own(number);
-            let edit =
-                |it: &mut SentCopy| (it.stage, it.is_inherited) = (placed, it.is_inherited || is_inherited);
-            return change(s, id, edit).map(|()| true);
+        Decision::Go(grant) if is_first && let Some(seq) = place(s, &sent, id, is_queued, grant)? => {
+            return note_placed(s, &sent, id, (grant, seq)).map(|()| true);
         }
         Decision::GiveUp(_) if !is_queued => return settle(s, id, |state| state).map(|()| true),
         Decision::GiveUp(word) if let Some(word) = last_word(s, &sent, id, &copy.name, &waiting, word)? => {
@@ -241,18 +292,28 @@ fn bar(s: &Sender, sent: &SentBundle, waiting: &Waiting, edge: &Edge) -> Option<
     })
 }
 
-/// Stores the envelope, or only its header unless it `is_whole`. `None` if the recipient has no usable key.
+/// Stores the envelope, or only its header unless it `is_whole`, and returns its number. `None` if the recipient has no usable key.
 fn place(
     s: &mut Sender,
     sent: &SentBundle,
     id: CopyId,
     is_whole: bool,
     grant: GrantId,
-) -> Result<Option<Stage>> {
+) -> Result<Option<u64>> {
+    let Some((header, _)) = next_header(s, sent, grant)? else { return Ok(None) };
+    let Some(envelope) = envelop(s.tx, s.directory, header, sent.key_if(is_whole)?) else { return Ok(None) };
+    s.edges.append(s.tx, id, &envelope, false)?;
+    Ok(Some(header.place.seq))
+}
+
+/// With the recipient's key, if it has one.
+fn next_header(
+    s: &mut Sender,
+    sent: &SentBundle,
+    grant: GrantId,
+) -> Result<Option<(Header, SealingPublicKey)>> {
     let recipient = s.directory.peer(s.directory.edge(grant).recipient);
-    if recipient.keys.is_none() {
-        return Ok(None);
-    }
+    let Some((_, key)) = recipient.keys else { return Ok(None) };
     let header = Header {
         version: sent.envelope_version(),
         sender_epoch: s.directory.key_epoch(),
@@ -267,8 +328,5 @@ fn place(
     }
     .with_urgency(sent.is_urgent)
     .queued_within(sign_in_turn(s.tx, sent, grant)?);
-    let header = s.edges.position(s.tx, header)?;
-    let Some(envelope) = envelop(s.tx, s.directory, header, sent.key_if(is_whole)?) else { return Ok(None) };
-    s.edges.append(s.tx, id, &envelope, false)?;
-    Ok(Some(Stage::Placed { grant, seq: header.place.seq, is_unanswered: false }))
+    Ok(Some((s.edges.position(s.tx, header)?, SealingPublicKey(key))))
 }

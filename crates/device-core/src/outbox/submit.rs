@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use postern_wire::limits::{CHUNK_BYTES, RECIPIENTS_MAX, UNANSWERED_MAX};
+use postern_wire::limits::{CHUNK_BYTES, ENVELOPES_A_FRAME_MAX, UNANSWERED_MAX};
 use postern_wire::pb::from_device::Kind;
 use postern_wire::pb::{self, Reason};
 use postern_wire::{BootTime, BundleId, Envelope, GrantId, Hash, Header, Place, chunk_count};
@@ -24,7 +24,7 @@ use crate::{Error, Result, State, records};
 use turns::{Candidate, Rota};
 
 const TICKETS_MAX: usize = 4_096;
-const _: () = assert!(TICKETS_MAX + RECIPIENTS_MAX <= UNANSWERED_MAX);
+const _: () = assert!(TICKETS_MAX + ENVELOPES_A_FRAME_MAX <= UNANSWERED_MAX);
 /// Four bytes on the wire.
 const TICKET_NAME_BITS: u32 = 28;
 /// Bounds what a failover has to send again.
@@ -115,7 +115,7 @@ struct Head {
     envelope: Envelope,
     number: u64,
     /// How many recipients still need the body.
-    queued: u16,
+    queued: u32,
     repeat: bool,
     /// The next chunk of a long body, or `None` if only the relay knows it.
     chunk: Option<u32>,
@@ -220,8 +220,7 @@ impl Submitter {
         // A body waits for the edges that await a pong, so that it is sent once.
         let awaited = BTreeSet::from_iter(unproven.values());
         groups.retain(|_, group| !awaited.contains(&self.head(group[0]).envelope.header().bundle()));
-        // Those who joined its mission late can take an order past the limit of one frame.
-        groups.values_mut().for_each(|group| group.truncate(RECIPIENTS_MAX));
+        groups.values_mut().for_each(|group| group.truncate(ENVELOPES_A_FRAME_MAX));
         // An answer would come behind whatever is sent meanwhile, and the urgent bundle behind that again.
         let probing = self.lanes.iter().filter(|(_, lane)| lane.probe.is_some()).map(|(grant, _)| grant);
         uplink.reserve(
@@ -252,7 +251,7 @@ impl Submitter {
             let has_room =
                 if *is_hurried { uplink.has_room() } else { !has_hurried && uplink.has_spare_room() };
             let others_follow =
-                *age_rank > 0 && group.len() < head.queued.into() && lane.deferrals < DEFERRALS_MAX;
+                *age_rank > 0 && group.len() < head.queued as usize && lane.deferrals < DEFERRALS_MAX;
             if others_follow && !is_prompt && !is_hurried {
                 deferred.push(group[0]);
             } else if is_prompt || has_room {

@@ -23,9 +23,9 @@ pub(crate) struct SentBundle {
     pub key: Option<[u8; 32]>,
     /// Its body was sealed for envelopes of version 3. An older one goes out in version 2.
     pub commits_to_key: bool,
-    pub recipients: u16,
-    pub queued: u16,
-    pub unsettled: u16,
+    pub recipients: u32,
+    pub queued: u32,
+    pub unsettled: u32,
     /// For an order.
     pub mission: Option<MissionTag>,
     pub joiners: Joiners,
@@ -101,7 +101,7 @@ pub(crate) struct Intent {
 #[derive(Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct CopyId {
     pub bundle: BundleId,
-    pub index: u16,
+    pub index: u32,
 }
 
 /// All that is known of a bundle's copy for one recipient.

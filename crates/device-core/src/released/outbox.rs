@@ -30,9 +30,9 @@ struct Bundle {
     body_bytes: u32,
     body_hash: Hash,
     key: Option<[u8; 32]>,
-    recipients: u16,
-    queued: u16,
-    unsettled: u16,
+    recipients: u32,
+    queued: u32,
+    unsettled: u32,
     idempotency: Option<Hash>,
     #[serde(deserialize_with = "added_later")]
     commits_to_key: bool,
@@ -95,7 +95,7 @@ impl Gathering {
         };
         for source in &sources[sources.partition_point(|it| Some(*it) <= last)..] {
             let Some(old) = readable(s.tx.records.find(&source.key()))? else { continue };
-            copies = copies.saturating_sub(old.recipients.into());
+            copies = copies.saturating_sub(old.recipients as usize);
             convert(s, lists, old)?;
             if copies == 0 {
                 return s.tx.records.put(&last_converted(), source).map(|()| false);
@@ -267,7 +267,7 @@ fn add_absentees(
     for name in directory.edges().filter_map(|edge| directory.recipient_of(edge.grant)) {
         let hash = s.tx.me.blind(&format!("recipient\0{bundle}\0{}", name_key(name))).0;
         let mut bits = hash[8..16].chunks(2).map(|it| usize::from(u16::from_be_bytes([it[0], it[1]])));
-        if sent.recipients < u16::MAX
+        if sent.recipients < u16::MAX.into()
             && s.live_grant_to(name).is_some()
             && bits.all(|bit| filter[bit / 8 % filter.len()] & 1 << (bit % 8) != 0)
             && known.insert(name_key(name).into_owned())

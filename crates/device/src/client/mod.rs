@@ -18,8 +18,8 @@ use postern_wire::{BootId, BootTime, BundleId, DeviceId, Entropy, Hash, Time, pb
 
 use crate::store::BUSY_TIME_MAX;
 use crate::{
-    Cancellation, Cancelled, Clocks, Config, Contact, Delay, Delivery, Device, Draft, Error, Event, Mode,
-    Pending, Recipients, Result, Sent, Settings, SqliteStore, State, Status, Store, Ticket, ToMission,
+    Awaiting, Cancellation, Cancelled, Clocks, Config, Contact, Delay, Delivery, Device, Draft, Error, Event,
+    Mode, Pending, Recipients, Result, Sent, Settings, SqliteStore, Status, Store, Ticket, ToMission,
 };
 use worker::{Session, Shared};
 
@@ -64,11 +64,11 @@ impl Options {
 
 impl Default for Options {
     fn default() -> Self {
-        let open_threads =
-            std::thread::available_parallelism().map_or(1, |cores| cores.get().min(OPEN_THREADS_MAX));
+        let seal_threads = std::thread::available_parallelism().map_or(1, usize::from);
+        let open_threads = seal_threads.min(OPEN_THREADS_MAX);
         Self {
             store_key: None,
-            config: Config { open_threads, gather_time: GATHER_TIME, ..Config::default() },
+            config: Config { open_threads, seal_threads, gather_time: GATHER_TIME, ..Config::default() },
             routes: BTreeMap::new(),
             tunnel: Tunnel::default(),
             boot_id: None,
@@ -231,13 +231,25 @@ impl Client {
         self.write(|device| device.send_all(BootTime::now(), bundles))
     }
 
-    /// Connects if need be, and waits until the bundle is queued for no recipient, or the time is over.
+    /// Connects if need be, and returns whether a relay has told of the latest grants in time. Unlike a sync, it waits
+    /// for no receipts. The link stays up.
+    pub fn wait_for_contacts(&self, timeout: Duration) -> Result<bool> {
+        self.stay(Mode::SendOnly)?;
+        let synced = self.shared.wait_for(timeout, |state| match state.device.status() {
+            Status { revoked: true, .. } => Err(Error::Revoked),
+            Status { synced, .. } => Ok(synced.then_some(())),
+        });
+        Ok(synced?.is_some())
+    }
+
+    /// Connects if need be, and waits until the bundle is queued for no recipient, or the time is over. An order does not
+    /// wait for members who have not joined.
     /// The link stays up until [`go_offline`](Self::go_offline).
     pub fn wait_accepted(&self, id: BundleId, timeout: Duration) -> Result<Vec<Delivery>> {
         self.stay(Mode::SendOnly)?;
+        let mut acceptance = Awaiting::acceptance(id);
         self.shared.wait_for(timeout, |state| {
-            let is_decided =
-                state.device.deliveries(id)?.iter().all(|delivery| delivery.state != State::Queued);
+            let is_decided = state.device.is_over(&mut acceptance)?;
             if state.device.is_revoked() && !is_decided {
                 Err(Error::Revoked)
             } else {
@@ -256,7 +268,12 @@ impl Client {
             device.cancellations(id, to)
         })?;
         self.stay(Mode::SendOnly)?;
-        self.shared.wait_for(timeout.saturating_sub(BootTime::now() - start), |state| {
+        let (mut blocks, time_left) =
+            (Awaiting::cancellation(id), || timeout.saturating_sub(BootTime::now() - start));
+        self.shared.wait_for(time_left(), |Session { device, .. }| {
+            Ok((!to.is_empty() || device.is_revoked() || device.is_over(&mut blocks)?).then_some(()))
+        })?;
+        self.shared.wait_for(time_left(), |state| {
             match state.device.cancellations(id, to) {
                 Err(Error::Busy) => {}
                 latest => answers = latest?,

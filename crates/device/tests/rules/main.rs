@@ -10,6 +10,7 @@ mod branches;
 mod budgets;
 mod contacts;
 mod corrections;
+mod crowds;
 mod custodians_word;
 mod damage;
 mod doubts;

@@ -51,7 +51,7 @@ fn a_watch_is_repeated_while_a_receipt_is_owed() {
 #[test]
 fn limits_are_refused_by_name_and_the_edge_carries_on() {
     let (authority, mut alice, _, _) = pair();
-    let (bob, many) = (["bob".to_owned()], (0..1001).map(|index| index.to_string()).collect::<Vec<_>>());
+    let (bob, many) = (["bob".to_owned()], (0..1_000_001).map(|index| index.to_string()).collect::<Vec<_>>());
     let fine = Outgoing { to: &bob, payload: b"", valid_for: HOUR, idempotency_key: None };
     for (outgoing, reason) in [
         (Outgoing { payload: &vec![0; PAYLOAD_BYTES_MAX + 1], ..fine }, Reason::PayloadTooLarge),

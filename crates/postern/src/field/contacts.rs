@@ -40,13 +40,21 @@ pub(crate) fn run(context: &Context) -> Result<()> {
 
 /// Fetches the latest grants if a relay is in reach. Returns what is left of the timeout.
 pub(super) fn refresh(device: &Client, context: &Context) -> Result<Duration> {
+    refresh_by(device, context, |timeout| {
+        Ok(device.sync(SyncLimits { timeout, bytes: None, collect: false })? == Synced::Done)
+    })
+}
+
+pub(super) fn refresh_by(
+    device: &Client,
+    context: &Context,
+    is_fresh: impl Fn(Duration) -> postern_device::Result<bool>,
+) -> Result<Duration> {
     let began = Instant::now();
     loop {
         let (left, traffic) =
             (context.timeout().saturating_sub(began.elapsed()), device.status().traffic_bytes);
-        if device.sync(SyncLimits { timeout: left.min(REFRESH_TIME_MAX), bytes: None, collect: false })?
-            == Synced::Done
-        {
+        if is_fresh(left.min(REFRESH_TIME_MAX))? {
             break;
         } else if left <= REFRESH_TIME_MAX || device.status().traffic_bytes < traffic + FLOWING_BYTES {
             context

@@ -110,8 +110,12 @@ impl Draft {
             )));
         }
         let has_earlier = device.status().queued;
-        let timeout =
-            if mission.is_some() { contacts::refresh(&device, context)? } else { context.timeout() };
+        // Not by a sync, which would first fetch the last order's receipt from every member.
+        let timeout = if mission.is_some() {
+            contacts::refresh_by(&device, context, |it| device.wait_for_contacts(it))?
+        } else {
+            context.timeout()
+        };
         let deadline = valid_until.map(authority_time);
         deadline.map(|at| check_deadline(&device, at, context.timeout())).transpose()?;
         Ok(Ready { device, to, mission, payload, paths, valid_for, deadline, urgent, timeout, has_earlier })

@@ -3,6 +3,7 @@
 pub(crate) mod cancel;
 pub(crate) mod confirm;
 pub(crate) mod contacts;
+pub(crate) mod deliveries;
 mod draft;
 pub(crate) mod files;
 pub(crate) mod join;

@@ -13,6 +13,7 @@ use crate::files::read_some;
 use crate::output::progress;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
+const CAUSES_SHOWN_MAX: usize = 1_000;
 
 #[derive(clap::Args)]
 #[command(
@@ -92,7 +93,7 @@ pub(crate) fn run(Options { draft, idempotency_key, ticket }: Options, context: 
             if is_sure { "will" } else { "may" },
             failed.len(),
             deliveries.len(),
-            causes.collect::<String>()
+            causes.take(CAUSES_SHOWN_MAX).collect::<String>()
         );
     }
     match waiting {

@@ -1,18 +1,14 @@
 //! `device sync`.
 
-use std::collections::BTreeMap;
-
 use anyhow::Result;
-use postern_admin::{DevicesAdded, Error, ErrorKind, Request, RosterRow, SyncRoster};
-use postern_names::name_key;
+use postern_admin::{DevicesAdded, Error, ErrorKind, Request, SyncRoster};
 use postern_operator::sheet::Roster;
-use postern_wire::limits::RECIPIENTS_MAX;
 use serde_json::json;
 
 use super::roster_file::{RosterFile, describe_people, summary};
 use super::{ask_in_bulk, mission};
 use crate::context::Context;
-use crate::human::{self, count};
+use crate::human::count;
 use crate::options::Caution;
 
 #[derive(clap::Args)]
@@ -33,7 +29,6 @@ pub(super) fn run(options: Options, context: &Context) -> Result<()> {
     let Options { roster, max_leavers, max_ended, caution } = options;
     let Roster { rows, ends_abruptly, .. } = roster.read(context, Ok)?;
     let (mut admin, invites_file, size) = (context.admin()?, roster.invites_file()?, rows.len());
-    let outgrown = outgrown_missions(&rows);
     let sync = SyncRoster {
         wants_plan: true,
         rows,
@@ -57,12 +52,6 @@ pub(super) fn run(options: Options, context: &Context) -> Result<()> {
         mission::with_consent(ask, true, |it: &DevicesAdded| (&it.members, describe(it)), &caution, context)?;
 
     let mut text = describe(&synced);
-    if !outgrown.is_empty() {
-        let (most, names) = (human::number(RECIPIENTS_MAX as u64), human::some_of(&outgrown, outgrown.len()));
-        text += &format!(
-            "\nAn order has at most {most} recipients, so one to all members is refused in: {names}"
-        );
-    }
     let saved = if caution.dry_run { None } else { invites_file.save(&synced.invites, &mut text)? };
     let (members, edges) = (&synced.members, &synced.members.edges);
     let own = json!({
@@ -70,7 +59,7 @@ pub(super) fn run(options: Options, context: &Context) -> Result<()> {
         "changes": members.changes, "new_missions": members.new_missions, "objection": members.objection,
         "ended": edges.ended, "waiting": edges.waiting, "waiting_on_open": edges.waiting_on_open,
         "left_open": edges.left_open, "untagged": edges.untagged, "untagged_edges": edges.untagged_edges,
-        "reopened": edges.reopened, "kept": edges.kept, "outgrown_missions": outgrown
+        "reopened": edges.reopened, "kept": edges.kept
     });
     mission::conclude(
         &mut admin,
@@ -86,15 +75,6 @@ pub(super) fn run(options: Options, context: &Context) -> Result<()> {
     }
     let message = "these rows have brought no phone back, and the rest of the file is applied";
     Err(Error { row_count: rows.len(), rows, ..Error::new(ErrorKind::Refused, message) }.into())
-}
-
-/// Those with more members than one order reaches, besides its sender.
-fn outgrown_missions(rows: &[RosterRow]) -> Vec<String> {
-    let mut sizes = BTreeMap::new();
-    for RosterRow { device: row, .. } in rows.iter().filter(|it| !it.device.has_left) {
-        sizes.entry(name_key(&row.mission)).or_insert((&row.mission, 0)).1 += 1;
-    }
-    sizes.into_values().filter(|(_, size)| *size > RECIPIENTS_MAX + 1).map(|(name, _)| name.clone()).collect()
 }
 
 fn describe(synced: &DevicesAdded) -> String {

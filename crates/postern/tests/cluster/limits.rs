@@ -7,7 +7,7 @@ use std::time::Duration;
 use postern_device::{Event, Skip};
 use postern_net::Client;
 use postern_seal::PayloadKey;
-use postern_wire::limits::{DEVICE_FRAME_BYTES_MAX, PAYLOAD_BYTES_MAX, RECIPIENTS_MAX, VALIDITY_MAX};
+use postern_wire::limits::{DEVICE_FRAME_BYTES_MAX, ENVELOPES_A_FRAME_MAX, PAYLOAD_BYTES_MAX, VALIDITY_MAX};
 use postern_wire::pb::from_device::Kind as Request;
 use postern_wire::pb::{self, Reason};
 use postern_wire::{Entropy, Envelope, Hash, Service, SigningKey};
@@ -19,13 +19,8 @@ fn the_command_refuses_each_limit_by_name() {
     let site = Site::launch();
     let file = site.path("payload");
     std::fs::write(&file, "x".repeat(PAYLOAD_BYTES_MAX + 1)).unwrap();
-    let crowd: String = (0..RECIPIENTS_MAX).map(|number| format!("--to n{number} ")).collect();
     let send_file = format!("send --to b --file {}", file.display());
-    for (line, limit) in [
-        (&send_file[..], "16 MiB"),
-        (&format!("send {crowd}--to b word"), "1000"),
-        ("send --to b --valid-for 31d word", "30 days"),
-    ] {
+    for (line, limit) in [(&send_file[..], "16 MiB"), ("send --to b --valid-for 31d word", "30 days")] {
         let ran = site.a.run(line);
         assert!(ran.code == Some(2) && ran.errors.replace(',', "").contains(limit), "{limit}: {ran:?}");
     }
@@ -48,7 +43,8 @@ fn relays_refuse_each_limit_by_name() {
     assert_eq!(sender.seal_and_submit(&mut chain, b"late"), Err(Reason::ValidityTooLong));
 
     let envelope = Envelope::new(chain.header, &[0; _], &[0; _], |_| [0; _]);
-    let envelopes = vec![pb::Ticketed { ticket: 1, envelope: envelope.bytes().clone() }; RECIPIENTS_MAX + 1];
+    let envelopes =
+        vec![pb::Ticketed { ticket: 1, envelope: envelope.bytes().clone() }; ENVELOPES_A_FRAME_MAX + 1];
     let mut crowded = Raw::connect(&site.a, &relays(&site.cluster)[1]);
     crowded.send(Request::Submit(pb::Submit { envelopes, ..Default::default() }));
     assert_eq!(crowded.answer().unwrap().reason(), Reason::TooManyRecipients);

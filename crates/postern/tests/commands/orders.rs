@@ -147,3 +147,28 @@ fn an_outsider_writes_to_a_mission_but_gives_no_orders_in_its_name() {
     desk.json("mission join red driver");
     assert_eq!(missions_shown("inside"), [Value::Null, "red".into()]);
 }
+
+#[test]
+fn one_order_goes_to_a_large_fleet_and_waits_for_nobody_to_join() {
+    let desk = two_missions();
+    desk.write(
+        "more.csv",
+        (0..2_100).fold("device,mission\n".to_owned(), |rows, it| rows + &format!("d{it},far\n")),
+    );
+    desk.json("device import more.csv");
+    desk.json("mission set everyone --members all --talk announce");
+    desk.json("mission join everyone hq --lead");
+    desk.list("--home hq recv");
+    let sent = desk.run("--home hq --json --timeout 1h send --mission everyone leave").exits(3).object();
+    let id = text(&sent["id"]);
+    assert_eq!(desk.list("--home ana recv")[0]["mission"], "everyone");
+    desk.run("--home ana send --mission everyone stay").exits(2);
+    desk.json(&format!("--home hq cancel {id} --to cy"));
+
+    let counted = || desk.json(&format!("--home hq deliveries {id}"))["states"].take();
+    let expected = json!({"accepted": 1, "cancelled": 1, "delivered": 1, "queued": 2_100});
+    eventually("hq has the receipt", || counted() == expected);
+    let missing = desk.list(&format!("--home hq deliveries {id} --missing"));
+    assert!(missing.len() == 2_102 && missing.iter().all(|it| it["to"] != "ana"));
+    desk.run(&format!("--home hq --timeout 1 deliveries {id} --follow")).exits(3).says("2,100 queued");
+}

@@ -398,16 +398,3 @@ fn a_grant_whose_row_has_ended_by_the_mapping_is_withdrawn() {
     assert_eq!(desk.json("grant sync grants.csv --mapping grants.toml --yes")["withdrawn"], 1);
     assert_eq!(desk.collect("b"), [""; 0]);
 }
-
-#[test]
-fn a_mission_that_outgrows_its_orders_is_reported() {
-    let desk = Desk::with_devices(&[]);
-    let roster = |size| format!("{HEADER}hq,ridge,yes\n{}", members("member-", size, "ridge"));
-    assert_eq!(sync(&desk, &roster(1_000), &[])["outgrown_missions"], json!([]));
-    desk.json("mission set ridge --talk leads");
-    let is_noted = || desk.json("status")["notes"].to_string().contains("mission_outgrown");
-    assert!(!is_noted());
-    desk.write("roster.csv", roster(1_001));
-    desk.run("device sync roster.csv --yes").exits(0).says("one to all members is refused in: ridge");
-    assert!(is_noted());
-}

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use postern_wire::limits::RECIPIENTS_MAX;
+use postern_wire::limits::ENVELOPES_A_FRAME_MAX;
 use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::{self, Reason};
 use postern_wire::{DeviceId, Envelope, GrantId, LinkId, RelayId, WireError};
@@ -167,7 +167,7 @@ impl Accepting<'_> {
 
     fn submit(&mut self, net: &mut Sockets, route: Route, sender: DeviceId, mut submit: pb::Submit) {
         let mut split = Split(Vec::new());
-        let is_too_wide = submit.envelopes.len() > RECIPIENTS_MAX;
+        let is_too_wide = submit.envelopes.len() > ENVELOPES_A_FRAME_MAX;
         for pb::Ticketed { ticket, envelope } in std::mem::take(&mut submit.envelopes) {
             let parsed = if is_too_wide {
                 Err(Reason::TooManyRecipients)
@@ -207,7 +207,7 @@ impl Accepting<'_> {
         mut upload: pb::Upload,
     ) -> Result<(), WireError> {
         let mut split = Split(Vec::new());
-        for bytes in std::mem::take(&mut upload.grants).into_iter().take(RECIPIENTS_MAX) {
+        for bytes in std::mem::take(&mut upload.grants).into_iter().take(ENVELOPES_A_FRAME_MAX) {
             let grant = GrantId::parse(&bytes)?;
             if let Ok(to) = self.way_to(net, route, sender, grant) {
                 split.add(to, grant);

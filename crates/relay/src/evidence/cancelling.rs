@@ -46,12 +46,18 @@ use crate::route::{Route, ServerLink};
 use crate::unsynced::Unsynced;
 use crate::view::View;
 
-const INQUIRIES_MAX: usize = 8_192;
+const INQUIRIES_MAX: usize = 16_384;
 /// Each inquiry is a write at three custodians and a question to the authority. One sender cannot hold all that
 /// may be open.
 const INQUIRIES: Paces = Paces {
     each: Pace { interval: Duration::from_millis(2), burst: 2_048 },
     all: Pace { interval: Duration::from_micros(500), burst: 4_096 },
+};
+/// An order to a whole fleet takes an inquiry on each of its edges, and operators decide how many those are. So each edge
+/// has one now and then that its sender's pace does not count, for as long as half of the room is free.
+const INQUIRIES_OF_EDGES: Paces = Paces {
+    each: Pace { interval: Duration::from_secs(60), burst: 3 },
+    all: Pace { interval: Duration::from_micros(25), burst: 8_192 },
 };
 const PATIENCE: Duration = Duration::from_secs(5);
 /// At their pace, questions take several times the patience to fill it.
@@ -89,6 +95,7 @@ pub(super) struct Inquiries {
     first_asked: IdMap<(GrantId, BundleId), BootTime>,
     count: u64,
     ration: Ration,
+    edges_ration: Ration<GrantId>,
     /// This relay's statements, until its fence is on the disk, each with the link of the peer that asked.
     unsynced: Unsynced<(Option<ServerLink>, pb::Statement)>,
 }
@@ -169,11 +176,17 @@ impl Recording<'_> {
         let edge = self.custody.directory().edge(grant)?;
         let (device, partition) = (edge.terms.recipient, edge.partition);
         let early = self.view.gate.time(self.view.now)?.early;
-        if !self.evidence.inquiries.ration.spend(edge.terms.sender, INQUIRIES, self.view.now) {
+        let Inquiries { open, ration, edges_ration, unsynced, .. } = &mut self.evidence.inquiries;
+        let is_within_pace = ration.spend(edge.terms.sender, INQUIRIES, self.view.now);
+        if !(is_within_pace
+            || open.len().max(unsynced.len()) < INQUIRIES_MAX / 2
+                && edges_ration.spend(grant, INQUIRIES_OF_EDGES, self.view.now))
+        {
             return None;
         }
         let queue = edge.queue.as_deref();
-        let despite_receipts = self.evidence.inquiries.is_persistent((grant, bundle), self.view.now);
+        let despite_receipts =
+            is_within_pace && self.evidence.inquiries.is_persistent((grant, bundle), self.view.now);
         if !despite_receipts && queue.is_some_and(|queue| is_signed_for(queue, &cancel)) {
             return None;
         }

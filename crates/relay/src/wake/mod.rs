@@ -16,7 +16,7 @@ mod tokens;
 use std::time::Duration;
 
 use postern_wire::pb::peer_request::Kind as ToPeer;
-use postern_wire::{BootTime, DeviceId, GrantId, IdMap, Partition, Place, RelayId, pb};
+use postern_wire::{BootTime, DeviceId, GrantId, IdMap, Pace, Partition, Place, RelayId, pb};
 
 pub use self::endpoint::WakeFailure;
 use self::endpoint::{Endpoint, Setback};
@@ -36,6 +36,8 @@ pub const WAKE_LIFE: Duration = Duration::from_secs(24 * 3600);
 /// Where a service keeps wakes for less, the time between them doubles up to this, since the phone may be off for weeks.
 const REPEAT_AFTER_MAX: Duration = Duration::from_secs(3600);
 const SHIFT: Duration = Duration::from_secs(5);
+/// An order to a whole fleet wakes its phones no faster than a relay serves them at ease.
+const CALLS: Pace = Pace { interval: Duration::from_millis(2), burst: 500 };
 /// A phone that is collecting has signed for the bundle by then.
 const SETTLE: Duration = Duration::from_secs(1);
 /// How long after a call more mail draws none: while the phone stays away, and once it has collected.
@@ -89,6 +91,7 @@ pub(crate) struct Wakes {
     scan_at: BootTime,
     /// When an urgent call may be due that is not in that list.
     urgent_at: Option<BootTime>,
+    calls_paid_until: BootTime,
     /// What has come of calls, until the partition's other custodians are told.
     untold: Vec<(Partition, ToPeer)>,
     /// A call has gone through while first calls were still due. Peers hear of that at `tell_peers_at`.
@@ -270,9 +273,11 @@ impl Waking<'_> {
             self.wakes.due.clear();
         }
         while !slice.is_over()
+            && CALLS.next_at(self.wakes.calls_paid_until) <= now
             && let Some(device) = self.wakes.due.pop()
         {
             if let Some(call) = self.call_for(device) {
+                CALLS.spend(&mut self.wakes.calls_paid_until, now);
                 return Some(call);
             }
         }

@@ -499,3 +499,20 @@ fn a_false_receipt_at_any_custodian_holds_up_the_answer_only_for_some_seconds() 
         assert_eq!(answers, [None, None, None, None, None, Some(false)]);
     }
 }
+
+#[test]
+fn a_sender_past_its_pace_is_still_answered_about_an_edge_of_which_it_has_not_asked() {
+    let (mut rig, order) = with_order();
+    let other = *envelope(RECIPIENTS[1], place(1), b"orders", NEXT_DAY).header();
+    submit(&mut rig, other);
+    let sender = rig.connect(0, SENDER);
+    for header in [&order; 3_000].into_iter().chain([&other]) {
+        rig.send(sender, FromDevice::Cancel(request(header)));
+    }
+    rig.run(100);
+    let answered = Vec::from_iter(rig.told(sender).into_iter().filter_map(|frame| match frame {
+        ToDevice::CancelAnswer(answer) => answer.cancel,
+        _ => None,
+    }));
+    assert!(answered.len() < 2_100 && answered.contains(&request(&other)), "{} answers", answered.len());
+}

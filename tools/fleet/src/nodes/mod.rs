@@ -4,7 +4,7 @@ mod cuts;
 mod faults;
 mod sampler;
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,6 +25,8 @@ pub(crate) struct Foresight {
     pub events: u64,
     /// Bundles of the untimed phases, counted by recipient.
     pub backlog: u64,
+    /// The senders of alerts, by audience.
+    pub announcers: BTreeMap<String, BTreeSet<String>>,
     faults: HashSet<(FaultAction, Target)>,
 }
 
@@ -46,6 +48,7 @@ impl Foresight {
             foresight.events += 1;
             match event? {
                 Event::Fault(fault) => _ = foresight.faults.insert((fault.action, fault.target)),
+                Event::Alert(it) => _ = foresight.announcers.entry(it.audience).or_default().insert(it.from),
                 Event::Phase { timed: is_timed, .. } => timed = is_timed,
                 Event::Send(send) if !timed => {
                     foresight.backlog += u64::from(send.count) * send.to.len() as u64

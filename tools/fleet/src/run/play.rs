@@ -5,12 +5,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use postern_history::{Event as Line, Subjects};
-use postern_workload::{Event, Fault, Send, Target};
+use postern_workload::{Alert, Event, Fault, Send, Target};
 
 use super::Run;
 use crate::clock::{self, Micros};
 use crate::operator::{Errand, Revocation};
-use crate::order::{Action, Goal, Order};
+use crate::order::{Action, Addressees, Goal, Order, mission_of};
 use crate::report::{Phase, Wait};
 
 /// Timed events are handed out between this and twice this before they are due.
@@ -100,8 +100,16 @@ impl Run<'_> {
                 self.assign(&devices, due, Action::Offline { abrupt })?
             }
             Event::Send(Send { from, to, bytes, valid_s, count, lane, .. }) => {
-                let action = Action::Send { to, bytes, valid_s, count, lane };
+                let action = Action::Send { to: Addressees::Names(to), bytes, valid_s, count, lane };
                 self.shared.crew.tell(self.index_of(&from)?, |slot| Order::Task { due, slot, action });
+            }
+            Event::Alert(Alert { from, audience, bytes, valid_s, .. }) => {
+                let to = Addressees::Mission(mission_of(&audience));
+                self.assign(
+                    &[from],
+                    due,
+                    Action::Send { to, bytes, valid_s, count: 1, lane: Default::default() },
+                )?
             }
             Event::Hostile { t, devices, mode } => {
                 self.assign(&devices, due, Action::Hostile(mode))?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use postern_admin::{AddDevices, DeviceRow, DevicesAdded, RelayInfo, Request};
+use postern_admin::{AddDevices, DeviceRow, DevicesAdded, Fill, RelayInfo, Request};
 use postern_operator::Client;
 use postern_workload::Workload;
 
@@ -89,7 +89,7 @@ impl<'w> Run<'w> {
             sampler: Sampler::start(&nodes.cluster, shared.crew.worker_pids()),
             faults: Faults::start(shared.clone(), nodes, layout.seed, options.freezer),
         });
-        enrol(workload, &shared, &mut admin, &mut setup)?;
+        enrol(workload, &foresight, &shared, &mut admin, &mut setup)?;
         Ok(Self {
             workload,
             events: workload.events()?.peekable(),
@@ -163,7 +163,13 @@ fn invite(
 }
 
 /// Grants come last, since their validity runs from the import.
-fn enrol(workload: &Workload, shared: &Shared, admin: &mut Client, setup: &mut Setup) -> Result<()> {
+fn enrol(
+    workload: &Workload,
+    foresight: &Foresight,
+    shared: &Shared,
+    admin: &mut Client,
+    setup: &mut Setup,
+) -> Result<()> {
     let everyone = |action: &dyn Fn(usize) -> Action| {
         let began = Instant::now();
         for device in 0..workload.devices.len() {
@@ -181,6 +187,17 @@ fn enrol(workload: &Workload, shared: &Shared, admin: &mut Client, setup: &mut S
             workload.grants.iter().map(|grant| ((grant.from.clone(), grant.to.clone()), grant.valid_for));
         operator::grant(shared, admin, rows.collect())?;
     }
+    let mut announcing = Vec::new();
+    for (audience, leads) in &foresight.announcers {
+        let fill: Fill = audience.parse().map_err(anyhow::Error::msg)?;
+        let members = workload.devices.iter().filter(|it| fill.covers(&it.zone) || leads.contains(&it.name));
+        let edges = members.flat_map(|member| leads.iter().map(move |lead| [lead, &member.name]));
+        let edges = Vec::from_iter(edges.filter(|[from, to]| from != to));
+        if shared.share.leads() {
+            operator::fill_mission(shared, admin, fill, leads, &edges)?;
+        }
+        announcing.extend(edges);
+    }
     shared.meeting.meet(true)?;
     setup.import_grants_s = began.elapsed().as_secs_f64();
 
@@ -188,7 +205,9 @@ fn enrol(workload: &Workload, shared: &Shared, admin: &mut Client, setup: &mut S
     let edges = workload
         .grants
         .iter()
-        .filter_map(|grant| Some((workload.index_of(&grant.from)?, workload.index_of(&grant.to)?)));
+        .map(|grant| [&grant.from, &grant.to])
+        .chain(announcing)
+        .filter_map(|[from, to]| Some((workload.index_of(from)?, workload.index_of(to)?)));
     for (from, to) in edges.filter(|(from, to)| from != to).collect::<HashSet<_>>() {
         grants[from as usize] += 1;
         grants[to as usize] += 1;

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use postern_device::{Delivery, Device, Draft, Error, Outgoing, State};
+use postern_device::{Delivery, Device, Draft, Error, Expiry, Recipients, State};
 use postern_history::{Event, FILES_LANE, URGENT_LANE};
 use postern_wire::limits::PAYLOAD_BYTES_MAX;
 use postern_wire::{BootTime, BundleId, IdMap};
@@ -13,6 +13,7 @@ use super::World;
 use super::files::{self, UnansweredFiles};
 use super::observer::Observer;
 use crate::clock::{self, Micros};
+use crate::order::Addressees;
 use crate::payload;
 use crate::recorder::Hex;
 
@@ -23,7 +24,7 @@ const CAPTION_BYTES: u32 = 64;
 #[derive(Clone)]
 pub(super) struct Batch {
     pub due: Micros,
-    pub to: Vec<String>,
+    pub to: Addressees,
     pub bytes: u32,
     pub valid_s: u64,
     pub count: u32,
@@ -78,11 +79,11 @@ impl Outbox {
     }
 
     pub(super) fn send(&mut self, mut batch: Batch, author: Author<'_>, world: &mut World) {
-        batch.to.sort_unstable();
-        batch.to.dedup();
-        let (to, due, valid_for): (Rc<[String]>, _, _) =
-            (batch.to.into(), batch.due, Duration::from_secs(batch.valid_s));
-        let names = || to.iter().map(String::as_str).collect();
+        let (mut to, mission) = match batch.to {
+            Addressees::Names(names) => (sorted(names), None),
+            Addressees::Mission(mission) => (Rc::default(), Some(mission)),
+        };
+        let (due, valid_for) = (batch.due, Duration::from_secs(batch.valid_s));
         let file_bytes =
             (batch.lane == Lane::Bulk).then(|| std::mem::replace(&mut batch.bytes, CAPTION_BYTES));
         let urgent = batch.lane == Lane::Urgent;
@@ -91,7 +92,8 @@ impl Outbox {
         for _ in 0..batch.count {
             payload::fill(&mut bytes, due, &mut rand::rng());
             let at = clock::now();
-            let outgoing = Outgoing { to: &to, payload: &bytes, valid_for, idempotency_key: None };
+            let recipients = mission.as_deref().map_or(Recipients::Names(&to), Recipients::Mission);
+            let draft = Draft::new(recipients, &bytes, Expiry::After(valid_for));
             let mut file = None;
             let sent = file_bytes
                 .map(|bytes| files::make_up(author.device, bytes, due))
@@ -99,10 +101,13 @@ impl Outbox {
                 .and_then(|made| {
                     file = made.as_ref().map(|(it, digest)| (it.id(), *digest));
                     let files = made.map(|(it, _)| it);
-                    author
-                        .device
-                        .send(BootTime::now(), Draft { files: files.as_slice(), urgent, ..outgoing.into() })
+                    author.device.send(BootTime::now(), Draft { files: files.as_slice(), urgent, ..draft })
                 });
+            if let (Some(_), Ok(sent)) = (&mission, &sent) {
+                to =
+                    sorted(author.device.deliveries(sent.id).into_iter().flatten().map(|it| it.to).collect());
+            }
+            let names = || to.iter().map(String::as_str).collect();
             let (id, expires_at) = match &sent {
                 Ok(sent) if author.device.knows_time() => (Hex::of(sent.id.0), sent.expires_at.0 * 1_000),
                 // The library's date is only a guess for now, so the bundle is held to what was asked.
@@ -159,7 +164,7 @@ impl Outbox {
                         Error::Revoked => "sender_revoked".into(),
                         other => other.to_string(),
                     };
-                    *figures.refused.entry(reason.clone()).or_default() += to.len() as u64;
+                    *figures.refused.entry(reason.clone()).or_default() += to.len().max(1) as u64;
                     world.observer.record(Event::Refused {
                         at: clock::now(),
                         id,
@@ -226,4 +231,10 @@ impl Outbox {
         }
         to
     }
+}
+
+fn sorted(mut names: Vec<String>) -> Rc<[String]> {
+    names.sort_unstable();
+    names.dedup();
+    names.into()
 }

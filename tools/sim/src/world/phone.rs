@@ -98,7 +98,12 @@ impl World {
         let seed = self.dice.within(0..u64::MAX);
         let Some(phone) = self.phone(host) else { return };
         // Half of them gather a catch-up's parcels, as a client on SQLite does.
-        let config = Config { gather_time: std::time::Duration::from_secs(seed % 2), ..Config::default() };
+        let mut config =
+            Config { gather_time: std::time::Duration::from_secs(seed % 2), ..Config::default() };
+        // To these, two recipients are what a whole fleet is to others.
+        if seed.is_multiple_of(3) {
+            config.copies_a_step = std::num::NonZero::<usize>::MIN;
+        }
         let open = |store: &MemoryStore| {
             Device::open(Box::new(store.clone()), config, Entropy::from_seed(seed), clocks)
         };

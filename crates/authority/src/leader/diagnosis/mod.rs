@@ -8,7 +8,6 @@ mod devices;
 pub(super) mod disks;
 mod ends;
 mod links;
-mod missions;
 mod naming;
 mod network;
 mod relays;
@@ -103,7 +102,6 @@ pub(super) fn diagnose(view: View) -> Findings {
     };
     problems.extend(trailing_problems(view, &survey, is_counted));
     devices::add_forgetful(view, &mut problems, &mut notes);
-    notes.extend(missions::outgrown(view));
     if problems.is_empty() && survey.copies.known {
         problems.extend(relays::missed_copies(view, &survey));
     }

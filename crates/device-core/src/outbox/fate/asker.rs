@@ -20,8 +20,11 @@ use crate::timing::{backoff, earliest};
 use crate::transaction::Transaction;
 use crate::uplink::Uplink;
 
-/// With the wait for their answers, that stays within the pace at which relays take them.
-const IN_FLIGHT_MAX: usize = 256;
+/// With the wait for their answers, that stays within the pace at which relays take any questions.
+const IN_FLIGHT: usize = 256;
+/// They take one question for each edge faster. So each answer about a bundle with more recipients than that lets one more
+/// go, until one meets silence.
+const EARNED_MAX: usize = 4_096 - IN_FLIGHT;
 const PATIENCE: Duration = Duration::from_secs(1);
 const REST_MIN: Duration = Duration::from_millis(500);
 const REST_MAX: Duration = Duration::from_secs(8);
@@ -82,7 +85,6 @@ struct Attempt {
 }
 
 struct Flight {
-    subject: Subject,
     sent_at: BootTime,
     until: BootTime,
     /// The link's bytes up to the question's end.
@@ -94,7 +96,10 @@ pub(crate) struct Asker {
     attempts: BTreeMap<Subject, Attempt>,
     by_handle: BTreeMap<Handle, BTreeSet<Subject>>,
     line: BTreeSet<Rank>,
-    flights: Vec<Flight>,
+    flights: BTreeMap<Subject, Flight>,
+    earned: usize,
+    /// When the earliest of those left that have been answered since the last turn.
+    answered_from: Option<BootTime>,
     resting: BTreeSet<(BootTime, Subject)>,
     /// The marks for which the custodians have no room.
     refused: BTreeSet<Subject>,
@@ -122,15 +127,20 @@ impl Asker {
             self.line_up(s, subject);
         }
         let now = s.tx.now;
-        for flight in
-            self.flights.iter_mut().filter(|it| it.until <= now && it.through > uplink.arrived_bytes())
-        {
+        let answered = self.answered_from.take().zip(self.answered_at);
+        for flight in self.flights.values_mut() {
+            // The answers to those that left with an answered one, or later, may be on a slow link.
+            if let Some((_, at)) = answered.filter(|(from, _)| *from <= flight.sent_at) {
+                flight.until = flight.until.max(at + PATIENCE / 2);
+            }
             // It may be waiting behind a transfer.
-            flight.until = now + PATIENCE;
+            if flight.until <= now && flight.through > uplink.arrived_bytes() {
+                flight.until = now + PATIENCE;
+            }
         }
-        let is_over = |it: &mut Flight| it.until <= now || !s.questions.is_open(it.subject);
-        for flight in Vec::from_iter(self.flights.extract_if(.., is_over)) {
-            self.take_silence(s, flight)?;
+        let is_over = |subject: &Subject, it: &mut Flight| it.until <= now || !s.questions.is_open(*subject);
+        for (subject, flight) in Vec::from_iter(self.flights.extract_if(.., is_over)) {
+            self.take_silence(s, subject, flight.sent_at)?;
         }
         if is_trusted && self.look_at <= now && !s.questions.has(Topic::Overdue) {
             self.look_at = now + vouching::find_overdue(s)?;
@@ -147,12 +157,12 @@ impl Asker {
         only_urgent: bool,
     ) -> Result<Option<BootTime>> {
         s.questions.take_news(false).into_iter().for_each(|subject| self.begin(s, subject));
-        let (first, mut marks) = (self.flights.len(), Vec::new());
+        let (mut asked, mut marks) = (Vec::new(), Vec::new());
         while let Some(&(.., subject @ Subject { topic, .. })) = self.line.first() {
             if !s.questions.is_open(subject) {
                 self.forget(subject);
                 continue;
-            } else if self.flights.len() >= IN_FLIGHT_MAX
+            } else if self.flights.len() + asked.len() >= IN_FLIGHT + self.earned
                 || only_urgent && !topic.is_urgent()
                 || !uplink.scheduler.admits(Source::Questions, topic.exchange_bytes())
             {
@@ -162,8 +172,7 @@ impl Asker {
             let Some(question) = self.word(s, subject)? else { continue };
             uplink.scheduler.expect(topic.exchange_bytes());
             uplink.scheduler.note_turn(Source::Questions);
-            let until = s.tx.now + PATIENCE + 2 * uplink.link_handshake();
-            self.flights.push(Flight { subject, sent_at: s.tx.now, until, through: 0 });
+            asked.push(subject);
             match question {
                 Question::Fate(cancel) => uplink.send(Kind::Cancel(cancel)),
                 Question::Mark(mark) => marks.push(mark),
@@ -172,11 +181,15 @@ impl Asker {
         for give_ups in marks.chunks(GIVE_UPS_A_FRAME_MAX) {
             uplink.send(Kind::GiveUps(pb::GiveUps { give_ups: give_ups.into() }));
         }
-        if self.flights.len() > first {
-            self.flights[first..].iter_mut().for_each(|it| it.through = uplink.sent_bytes());
+        if !asked.is_empty() {
+            let (sent_at, through) = (s.tx.now, uplink.sent_bytes());
+            let until = sent_at + PATIENCE + 2 * uplink.link_handshake();
+            self.flights
+                .extend(asked.into_iter().map(|subject| (subject, Flight { sent_at, until, through })));
             uplink.ping();
         }
-        let due = earliest(self.flights.iter().map(|it| it.until).min(), self.resting.first().map(|it| it.0));
+        let due =
+            earliest(self.flights.values().map(|it| it.until).min(), self.resting.first().map(|it| it.0));
         let may_look = self.was_trusted == Some(true) && !s.questions.has(Topic::Overdue);
         let look_at =
             vouching::until_overdue(s)?.filter(|_| may_look).map(|wait| self.look_at.max(s.tx.now + wait));
@@ -209,12 +222,13 @@ impl Asker {
         Ok(None)
     }
 
-    fn take_silence(&mut self, s: &mut Sender, Flight { subject, sent_at, .. }: Flight) -> Result<()> {
+    fn take_silence(&mut self, s: &mut Sender, subject: Subject, sent_at: BootTime) -> Result<()> {
         let Some(attempt) = self.attempts.get_mut(&subject).filter(|_| s.questions.is_open(subject)) else {
             self.forget(subject);
             return Ok(());
         };
         // It may have been past the relay's pace.
+        self.earned = 0;
         if self.answered_at >= Some(sent_at) {
             self.line_up(s, subject);
             return Ok(());
@@ -284,10 +298,9 @@ impl Asker {
 
     fn note_answer(&mut self, s: &mut Sender, subject: Subject) {
         (self.answered_at, self.is_in_vain, s.questions.silent_links) = (Some(s.tx.now), false, 0);
-        // The answers to those that left with it, or later, may be on a slow link.
-        let sent_at = self.flights.iter().find(|it| it.subject == subject).map(|it| it.sent_at);
-        for flight in self.flights.iter_mut().filter(|it| sent_at.is_some_and(|at| at <= it.sent_at)) {
-            flight.until = flight.until.max(s.tx.now + PATIENCE / 2);
+        self.answered_from = earliest(self.answered_from, self.flights.get(&subject).map(|it| it.sent_at));
+        if subject.copy.index as usize >= IN_FLIGHT && !subject.topic.is_mark() {
+            self.earned = EARNED_MAX.min(self.earned + 1);
         }
         if !s.questions.is_open(subject) {
             self.forget(subject);
@@ -326,7 +339,7 @@ impl Asker {
     fn forget(&mut self, subject: Subject) {
         if self.attempts.contains_key(&subject) {
             self.set_question(subject, None);
-            self.flights.retain(|it| it.subject != subject);
+            self.flights.remove(&subject);
         }
         let Some(Attempt { rank, rests_until, .. }) = self.attempts.remove(&subject) else { return };
         rank.into_iter().for_each(|rank| _ = self.line.remove(&rank));
@@ -339,7 +352,7 @@ impl Asker {
             has_work: !self.line.is_empty()
                 || self.awaits_answers(tx, outbox, false)
                 || self.awaits_marks(outbox),
-            awaited_bytes: self.flights.iter().map(|it| it.subject.topic.exchange_bytes()).sum(),
+            awaited_bytes: self.flights.keys().map(|it| it.topic.exchange_bytes()).sum(),
         }
     }
 
@@ -369,9 +382,7 @@ impl Asker {
         };
         let line = self.line.iter().take_while(|(silences, ..)| *silences < SILENCES_AWAITED);
         let mut line = line.filter(|(_, _, silent_at, _)| !(is_spent && is_in_a_row(tx, *silent_at)));
-        questions.has_news()
-            || self.flights.iter().any(|it| is_awaited(&it.subject))
-            || line.any(|it| is_awaited(&it.3))
+        questions.has_news() || self.flights.keys().any(is_awaited) || line.any(|it| is_awaited(&it.3))
     }
 
     /// A reason to try another custodian.

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use postern_wire::limits::{CHUNK_BYTES, RECIPIENTS_MAX};
+use postern_wire::limits::{CHUNK_BYTES, ENVELOPES_A_FRAME_MAX};
 use postern_wire::pb::from_device::Kind;
 use postern_wire::pb::{self, Reason};
 use postern_wire::{BootTime, BundleId, Header, Place, chunk_count};
@@ -150,7 +150,7 @@ impl Uploader {
         let (seq, chunk) =
             group.iter().map(|(_, it)| (it.next, it.chunk)).min().expect("the first is among them");
         group.retain(|(_, it)| it.next == seq && it.chunk.is_some() == chunk.is_some() && !it.is_asking);
-        let copies = Vec::from_iter(group.into_iter().map(|(id, _)| id).take(RECIPIENTS_MAX));
+        let copies = Vec::from_iter(group.into_iter().map(|(id, _)| id).take(ENVELOPES_A_FRAME_MAX));
         if copies.is_empty() {
             return Ok(None);
         }
@@ -197,7 +197,7 @@ impl Uploader {
             }
             // TCP can bring one answer to both copies of a process that was rolled back, so a ticket names its piece.
             self.ticket_count += 1;
-            let name = (header.place.run as u32 ^ seq) ^ u32::from(id.copy.index) << 16;
+            let name = (header.place.run as u32 ^ seq) ^ id.copy.index << 16;
             let ticket = FILE_TICKET | u64::from(self.ticket_count) << 32 | u64::from(name);
             let bytes = if envelopes.is_empty() { piece.body.len() as u64 } else { 0 };
             self.tickets

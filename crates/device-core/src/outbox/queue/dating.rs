@@ -105,7 +105,7 @@ pub(crate) fn may_come_unmarked(
 
 /// The network's time turns out to have been set since the device last heard it.
 pub(crate) fn follow_correction(s: &mut Sender, correction: Correction) -> Result<()> {
-    let (mut edges, mut unsent) = (Vec::new(), BTreeMap::<BundleId, u16>::new());
+    let (mut edges, mut unsent) = (Vec::new(), BTreeMap::<BundleId, u32>::new());
     for grant in s.edges.unaccepted().clone() {
         let entries = never_submitted(s, grant)?;
         entries.iter().for_each(|entry| *unsent.entry(entry.copy.bundle).or_default() += 1);
@@ -113,7 +113,7 @@ pub(crate) fn follow_correction(s: &mut Sender, correction: Correction) -> Resul
     }
     for row in s.tx.records.all(&records::lines())? {
         let was_submitted = copies::get(s, row.copy)?.waiting_mut().is_some_and(|it| it.was_submitted);
-        *unsent.entry(row.copy.bundle).or_default() += u16::from(!was_submitted);
+        *unsent.entry(row.copy.bundle).or_default() += u32::from(!was_submitted);
     }
     for (bundle, count) in unsent.clone() {
         // A bundle has one expiry, which stays if a relay may hold one of its copies.

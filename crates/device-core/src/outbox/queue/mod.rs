@@ -32,6 +32,8 @@ use crate::{Attachment, Draft, Error, Expiry, Reason, Recipients, Result, Sent};
 
 /// The records that each recipient's copy takes.
 const COPY_BYTES: usize = 1_024;
+/// Each piece of a file takes an envelope for each of them, and files do not go in steps.
+const FILE_RECIPIENTS_MAX: usize = 1_000;
 
 /// Refusing on the primary too shows the mistake on an ordinary day, and not in the middle of a takeover.
 const NEEDS_TICKET: Error = Error::BadInput(
@@ -60,6 +62,9 @@ pub(crate) fn queue(
         }
     }
     let (mission, names) = recipients(s, to)?;
+    if !files.is_empty() && names.len() > FILE_RECIPIENTS_MAX {
+        return Err(Error::BadInput("a bundle with files has 1,000 recipients at most"));
+    }
     let lists_files = !files.is_empty() && names.iter().any(|name| may_take_files(s, name));
     let (key, body) = match lists_files {
         true => listing::seal(payload, files.iter().map(|it| &it.listed), &mut s.tx.entropy)?,
@@ -143,7 +148,7 @@ fn store(
         return Err(Error::DiskFull);
     }
     s.tx.counters.sent += 1;
-    let ((keys, intent), recipients) = (keyed.unzip(), recipients as u16);
+    let ((keys, intent), recipients) = (keyed.unzip(), recipients as u32);
     let sent = SentBundle {
         number: s.tx.counters.sent,
         joiners: if mission.is_some() && dates.basis != Basis::Ticket {

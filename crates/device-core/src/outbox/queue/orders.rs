@@ -80,7 +80,7 @@ fn add_joiners(s: &mut Sender, mut sent: SentBundle, mission: MissionTag) -> Res
     let known = copies_of(s.tx, sent.id())?.into_iter();
     let known = BTreeSet::from_iter(known.filter_map(|copy| s.edges.grant_to(s.directory, &copy.name)));
     let joiners = members(s, mission)?.into_iter().filter(|(_, grant)| !known.contains(grant));
-    for (index, (name, _)) in (sent.recipients..u16::MAX).zip(joiners) {
+    for (index, (name, _)) in (sent.recipients..u32::MAX).zip(joiners) {
         (sent.recipients, sent.queued, sent.unsettled) = (index + 1, sent.queued + 1, sent.unsettled + 1);
         // It was not queued for this grant, so it goes only if it followed the edge's last revocation.
         let copy = SentCopy::new(&name, State::Queued, Stage::Waiting(Waiting::default()));

@@ -17,6 +17,7 @@ use postern_wire::{BundleId, GrantId, Hash, MissionTag, Time};
 use serde::{Deserialize, Serialize};
 
 use super::{check, dating, recipients, store, time_left};
+use crate::outbox::placing::await_step;
 use crate::outbox::{Sender, copies, place_waiting, sent};
 use crate::records::{self, Basis, CopyId, Dates, SentCopy, Stage, Waiting};
 use crate::transaction::Transaction;
@@ -166,7 +167,9 @@ pub(crate) fn queue_prepared(
             CopyId { bundle: *id, index },
             &SentCopy::new(name, State::Queued, Stage::Waiting(waiting)),
         )?;
-        s.lines.look_at_copy(name, sent.number);
+        if !await_step(s, &sent, name) {
+            s.lines.look_at_copy(name, sent.number);
+        }
     }
     place_waiting(s).map(|()| sent.summary())
 }

@@ -86,7 +86,9 @@ impl Phone {
     ) -> Result<Self> {
         let invite = pb::Invite::from_text(invite)?;
         world.tap.names_key = Some(NamesKey::parse(&invite.names_key)?);
-        let config = Config { track_delivery, remember_sent: Duration::ZERO, ..Config::default() };
+        let seal_threads = rayon::current_num_threads();
+        let config =
+            Config { track_delivery, seal_threads, remember_sent: Duration::ZERO, ..Config::default() };
         let machine = Machine {
             storage: Storage::new(home)?,
             snapshot: None,

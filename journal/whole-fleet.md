@@ -1,0 +1,58 @@
+# One order reaches the whole fleet
+
+## The problem
+
+An order had at most 1,000 recipients, so one to a fleet of 40,000 was refused. A mission of all devices would also have had to be kept up by hand, and no mission's key could have stopped its own stolen phone, which is then "in another mission too".
+
+## The mission
+
+| option | why, or why not |
+| --- | --- |
+| Log a membership for each device | Every card is signed again. Each place that goes by a device's missions is wrong until it is given an exception: scopes, renewals, syncs, and who is a leaver |
+| **Keep only leads on record, and work the others out from the roster** | Chosen. Only permits, a grant's tags and the lists must learn of them. A leaver is out in the revocation of her leaving |
+
+- **Only a lead's grants name the mission.** Otherwise any member with an edge to a neighbour could give her the fleet's orders, and every grant in the network would be signed again.
+- **A mission's key can stop a lead's phone, but not replace it.** The new invite would reach the fleet.
+- **The edges are tended from the members' ends.** From the lead's, one entry would make them all. A look at a lead starts a sweep of all devices instead.
+- We first told an announcing edge from an ordinary one by its lack of a way back. Two leads have one, as a test showed.
+
+`bench/announce mission`, on 3 relays. One run each, on 12 shared cores at a load of about 150. In brackets is the longest wait for `status`.
+
+| seconds | 40,000 | 400,000 |
+| --- | --- | --- |
+| The first lead joins | 1.9 (0.25) | 16.5 (0.27) |
+| A device is added, or leaves | 0.1 | 0.1 |
+| A roster with 1% changed | 0.9 (0.14) | 6.1 (0.18) |
+| The lead moves between other missions | 0.5 (0.22) | 3.5 (1.6) |
+| The lead leaves | 3.3 (0.33) | 70 (4.1) |
+| She returns; her phone is replaced | 4.0 (0.51); 2.2 (0.53) | Not reached |
+
+At 400,000 the leaving's answer was that of a repeat, with no edge counted, and the benchmark stopped there. `Difference` takes all of one device's edges in one step, and they go into one revocation.
+
+## The order
+
+The submitter looks at every edge with an unaccepted position in every poll, so it must never have a whole fleet's. The copies therefore stay in their lines, where they were durable and in order already, and 2,000 are placed at a time as relays accept.
+
+| option | why, or why not |
+| --- | --- |
+| Only raise the limit | One transaction seals everything on one core, and each poll and each wait reads every copy. Not built |
+| Store the audience as one list, and make each copy at its step | Fewer writes. But cancelling, expiry, listing and a restore would each need a second path. Not built |
+| **Put off the routine pass over the lines** | Chosen. Every start comes to that pass by itself, so nothing new is stored. The simulator gives a third of its phones a step of one |
+
+Relays took 500 cancellations a second from a sender. Each edge now has one a minute besides, which only operators can multiply.
+
+`bench/announce order`, one run each. The machine was too busy for more, or for timing each change alone. The desk's commands at 40,000 ran under a profiler.
+
+| seconds | 10,000, 3 relays, load 150 | 40,000, 6 relays, load 80 or more | aim at 40,000 |
+| --- | --- | --- | --- |
+| From a store in memory: accepted; on 99% of the connected | 2.3; 2.3 | 6.8; 6.5 | 3; 4 |
+| Others' accept p99, and as usual | 0.52; 0.04 | 1.1; 0.52 | Twice |
+| `postern send`, twice | 2.9; 2.5 | 11.3; 11.2 | 3 |
+| `postern cancel` | 1.5 | 7.3 | 1.5, to make 400,000 in 15 |
+
+## What is left
+
+We had expected the sealing to bound an order. The curves take about a seventh of the desk's 10 s of CPU. The rest is a flat profile on one thread: SQLite's B-trees, and look-ups by name.
+So the next things to try are taking the lines in the order of their grants, and then the audience as one list.
+
+A relay keeps a body once, but frees it with its last envelope. A later step may then upload it again, and a body of one chunk goes with each frame of 1,000 envelopes.
