@@ -403,12 +403,7 @@ impl Device {
     /// Bounds the memory of events that nobody reads, by dropping the oldest. The inbox and the outcomes lose nothing.
     pub fn keep_latest_events(&mut self, count: usize) {
         let Parts { tx, outbox, .. } = &mut self.parts;
-        for event in tx.events.keep_latest(count) {
-            if let Event::Delivery(delivery) = event {
-                // What cannot be read now comes after the next start.
-                outbox.outcomes.show_later(tx, &delivery).ok();
-            }
-        }
+        tx.events.keep_latest(count).into_iter().for_each(|number| outbox.outcomes.show_later(number));
     }
 
     /// Stores how far [`next_event`](Self::next_event) has shown the inbox, so that a later process can confirm that far.

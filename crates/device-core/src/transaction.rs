@@ -30,7 +30,12 @@ pub(crate) struct Transaction {
 impl Transaction {
     /// The application sees it only if the transaction commits.
     pub(crate) fn emit(&mut self, event: Event) {
-        self.events.0.push_back((self.counters.inbox, event));
+        self.emit_stored(event, None);
+    }
+
+    /// For an event that may also be the stored outcome with that number.
+    pub(crate) fn emit_stored(&mut self, event: Event, outcome: Option<u64>) {
+        self.events.0.push_back(Unread { follows: self.counters.inbox, event, outcome });
     }
 
     /// For when another copy has collected. A standby finds that once, as it starts. Returns that takeover's number, or 0.
@@ -43,21 +48,28 @@ impl Transaction {
     }
 }
 
-/// Those that the application has not read, each with the number of the inbox item that it follows.
+/// Those that the application has not read.
 #[derive(Default)]
-pub(crate) struct Events(VecDeque<(u64, Event)>);
+pub(crate) struct Events(VecDeque<Unread>);
+
+struct Unread {
+    /// The number of an item of the inbox.
+    follows: u64,
+    event: Event,
+    outcome: Option<u64>,
+}
 
 impl Events {
     pub(crate) fn next_follows(&self) -> Option<u64> {
-        self.0.front().map(|(item, _)| *item)
+        self.0.front().map(|it| it.follows)
     }
 
     pub(crate) fn pop(&mut self) -> Option<Event> {
-        self.0.pop_front().map(|(_, event)| event)
+        self.0.pop_front().map(|it| it.event)
     }
 
     pub(crate) fn withdraw(&mut self, event: &Event) {
-        self.0.retain(|(_, other)| other != event);
+        self.0.retain(|it| it.event != *event);
     }
 
     pub(crate) fn count(&self) -> usize {
@@ -68,12 +80,13 @@ impl Events {
         self.0.truncate(count);
     }
 
-    /// Returns the others, but for a revocation, which stays.
-    pub(crate) fn keep_latest(&mut self, count: usize) -> Vec<Event> {
+    /// Returns the numbers of the outcomes among the others. A revocation stays.
+    pub(crate) fn keep_latest(&mut self, count: usize) -> Vec<u64> {
         let dropped = Vec::from_iter(self.0.drain(..self.0.len().saturating_sub(count)));
-        if let Some(revoked) = dropped.iter().find(|(_, event)| *event == Event::Revoked) {
-            self.0.push_front(revoked.clone());
+        let outcomes = dropped.iter().filter_map(|it| it.outcome).collect();
+        if let Some(revoked) = dropped.into_iter().find(|it| it.event == Event::Revoked) {
+            self.0.push_front(revoked);
         }
-        dropped.into_iter().map(|(_, event)| event).collect()
+        outcomes
     }
 }

@@ -1,6 +1,8 @@
 //! Finds a name in any spelling.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
+use std::hash::BuildHasher;
+use std::marker::PhantomData;
 
 use unicode_normalization::UnicodeNormalization;
 
@@ -9,19 +11,46 @@ use crate::{lowercase, name_key};
 /// A map from names. It can hold *twins*: names that release 0.1.0 kept apart, and that have one key now.
 /// Each twin answers only to its own spelling, in any case.
 #[derive(Clone)]
-pub struct NameIndex<T> {
-    by_lowercase: BTreeMap<Box<str>, T>,
+pub struct NameIndex<T, Map = BTreeMap<Box<str>, T>> {
+    by_lowercase: Map,
     /// The keys of `by_lowercase` that are not their own [`name_key`], by that.
     unusual: BTreeMap<Box<str>, Vec<Box<str>>>,
+    values: PhantomData<T>,
 }
 
-impl<T> Default for NameIndex<T> {
-    fn default() -> Self {
-        Self { by_lowercase: BTreeMap::new(), unusual: BTreeMap::new() }
+/// What an index is kept in. A hash map has no order, and is several times as fast with very many names.
+pub trait NameMap<T>: Default {
+    fn get(&self, name: &str) -> Option<&T>;
+    fn insert(&mut self, name: Box<str>, value: T) -> Option<T>;
+}
+
+impl<T> NameMap<T> for BTreeMap<Box<str>, T> {
+    fn get(&self, name: &str) -> Option<&T> {
+        self.get(name)
+    }
+
+    fn insert(&mut self, name: Box<str>, value: T) -> Option<T> {
+        self.insert(name, value)
     }
 }
 
-impl<T> NameIndex<T> {
+impl<T, S: BuildHasher + Default> NameMap<T> for HashMap<Box<str>, T, S> {
+    fn get(&self, name: &str) -> Option<&T> {
+        self.get(name)
+    }
+
+    fn insert(&mut self, name: Box<str>, value: T) -> Option<T> {
+        self.insert(name, value)
+    }
+}
+
+impl<T, Map: NameMap<T>> Default for NameIndex<T, Map> {
+    fn default() -> Self {
+        Self { by_lowercase: Map::default(), unusual: BTreeMap::new(), values: PhantomData }
+    }
+}
+
+impl<T, Map: NameMap<T>> NameIndex<T, Map> {
     /// Replaces only what [`Self::spelled`] finds.
     pub fn insert(&mut self, name: &str, value: T) {
         let (lower, key) = (lowercase(name), name_key(name));
@@ -32,7 +61,7 @@ impl<T> NameIndex<T> {
 
     /// For a name as it was stored.
     pub fn spelled(&self, name: &str) -> Option<&T> {
-        self.by_lowercase.get(&*lowercase(name))
+        self.by_lowercase.get(&lowercase(name))
     }
 
     /// `None` also for a spelling that could mean either of two twins.
@@ -50,7 +79,9 @@ impl<T> NameIndex<T> {
         let unusual = self.unusual.get(&*key).into_iter().flatten().map(|lower| &**lower);
         unusual.chain([&*key]).filter_map(|lower| self.by_lowercase.get(lower)).collect()
     }
+}
 
+impl<T> NameIndex<T> {
     /// All whose names' keys begin with this one's. It may give others too.
     pub fn beginning_with(&self, start: &str) -> impl Iterator<Item = &T> {
         let start = Box::<str>::from(name_key(start));
@@ -75,7 +106,7 @@ mod tests {
 
     #[test]
     fn twins_answer_to_their_own_spellings_and_others_to_any() {
-        let mut index = NameIndex::default();
+        let mut index = NameIndex::<_>::default();
         ["Zoë Straße", "Zoë Strasse", "Weiß"].into_iter().for_each(|name| index.insert(name, name));
         assert_eq!(index.get("WEISS"), Some(&"Weiß"));
         assert_eq!(index.get("zoë straße"), Some(&"Zoë Straße"));

@@ -10,7 +10,7 @@ use icu_properties::props::{BidiControl, DefaultIgnorableCodePoint, GeneralCateg
 use icu_properties::{CodePointMapData, CodePointSetData};
 use unicode_normalization::UnicodeNormalization;
 
-pub use index::NameIndex;
+pub use index::{NameIndex, NameMap};
 pub use looks::Looks;
 
 /// The same for all spellings of one name: Unicode's compatibility caseless match, without invisible characters.

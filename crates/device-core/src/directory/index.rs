@@ -3,17 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use postern_names::NameIndex;
-use postern_wire::{DeviceId, GrantId, Time};
+use postern_wire::{DeviceId, GrantId, IdMap, Time};
 use smallvec::SmallVec;
 
 use super::Directory;
 use crate::records::{Edge, Peer};
 
+type Grants = SmallVec<[GrantId; 1]>;
+
 #[derive(Default)]
 pub(super) struct EdgeIndex {
-    by_peer: BTreeSet<(DeviceId, GrantId)>,
+    by_peer: IdMap<DeviceId, SmallVec<[GrantId; 2]>>,
     /// The outgoing ones, whether or not they are in force.
-    by_name: NameIndex<SmallVec<[GrantId; 1]>>,
+    by_name: NameIndex<Grants, IdMap<Box<str>, Grants>>,
     /// The incoming ones whose sender has been replaced or revoked, by its name.
     from_former_phones: BTreeMap<String, BTreeSet<GrantId>>,
 }
@@ -22,11 +24,6 @@ impl Directory {
     /// Every grant that has ever led to the name.
     pub(crate) fn grants_to(&self, name: &str) -> &[GrantId] {
         self.index.by_name.get(name).map_or(&[], |grants| grants)
-    }
-
-    /// The same for each name, in their order.
-    pub(crate) fn grants_by_name(&self) -> impl Iterator<Item = &[GrantId]> {
-        self.index.by_name.values().map(|grants| &grants[..])
     }
 
     /// `None` unless the edge is outgoing, and its recipient's card has come.
@@ -63,8 +60,7 @@ impl Directory {
         if is_renamed {
             return self.index_all();
         }
-        let edges = self.index.by_peer.range((id, GrantId([0; 16]))..=(id, GrantId([u8::MAX; 16])));
-        let grants = Vec::from_iter(edges.map(|(_, grant)| *grant));
+        let grants = self.index.by_peer.get(&id).map_or_else(Vec::new, |grants| grants.to_vec());
         grants.iter().for_each(|grant| self.index_edge(*grant));
         grants
     }
@@ -92,7 +88,10 @@ impl Directory {
     fn index_edge(&mut self, grant: GrantId) {
         let &Edge { sender, recipient, .. } = self.edge(grant);
         let is_outgoing = sender == self.own_id;
-        self.index.by_peer.insert((if is_outgoing { recipient } else { sender }, grant));
+        let of_peer = self.index.by_peer.entry(if is_outgoing { recipient } else { sender }).or_default();
+        if !of_peer.contains(&grant) {
+            of_peer.push(grant);
+        }
         if let Some(former) = self.peers.get(&sender).filter(|peer| peer.revoked && !is_outgoing) {
             self.index.from_former_phones.entry(former.name.clone()).or_default().insert(grant);
         }

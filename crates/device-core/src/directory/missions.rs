@@ -166,7 +166,7 @@ fn mission_name(tx: &mut Transaction, mission: MissionTag) -> Result<String> {
 
 /// By any spelling of its name.
 pub(crate) fn find_mission(tx: &mut Transaction, name: &str) -> Result<Option<MissionTag>> {
-    let (known, mut index) = (tx.records.all(&records::mission_names())?, NameIndex::default());
+    let (known, mut index) = (tx.records.all(&records::mission_names())?, NameIndex::<_>::default());
     known.iter().for_each(|name| index.insert(name, name));
     Ok(index.get(name).map(|spelling| tx.me.names.mission_tag(spelling)))
 }

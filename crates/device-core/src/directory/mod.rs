@@ -11,8 +11,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use postern_wire::{
-    DEVICE_VERSION, DeviceId, GrantId, KeyRing, Message, PublicKey, Signable, Time, UNSTATED_DEVICE_VERSION,
-    pb,
+    DEVICE_VERSION, DeviceId, GrantId, IdMap, KeyRing, Message, PublicKey, Signable, Time,
+    UNSTATED_DEVICE_VERSION, pb,
 };
 
 use index::EdgeIndex;
@@ -35,7 +35,7 @@ pub(crate) struct Directory {
     card: Option<(pb::Signed, pb::DeviceCard)>,
     bulletin: pb::Bulletin,
     retirement: Option<pb::Retirement>,
-    peers: BTreeMap<DeviceId, Peer>,
+    peers: IdMap<DeviceId, Peer>,
     changed_peers: BTreeSet<DeviceId>,
     edges: PerEdge<Edge>,
     index: EdgeIndex,
@@ -64,7 +64,7 @@ impl Directory {
             card: None,
             bulletin: pb::Bulletin::default(),
             retirement: None,
-            peers: BTreeMap::new(),
+            peers: IdMap::default(),
             changed_peers: BTreeSet::new(),
             edges: PerEdge::default(),
             index: EdgeIndex::default(),

@@ -4,7 +4,7 @@
 use std::mem::discriminant;
 
 use super::bundles::{forget, save, sent_bundle};
-use super::{Sender, edges, files, lines};
+use super::{Sender, edges, files};
 use crate::records::{self, Caveat, CopyId, InLine, SentBundle, SentCopy, Stage, Subject, TakeBack, Topic};
 use crate::{Delivery, Event, Result, State};
 
@@ -95,7 +95,7 @@ fn tell(s: &mut Sender, id: CopyId, before: &SentCopy, copy: &SentCopy) -> Resul
     }
     let delivery = Delivery { id: id.bundle, to: copy.name.clone(), state: copy.shown() };
     if delivery.state != State::Accepted {
-        s.outcomes.keep(s.tx, &delivery)?;
+        return s.outcomes.tell(s.tx, delivery);
     } else if before.state == State::Held {
         s.outcomes.confirm(s.tx, &Delivery { state: State::Held, ..delivery.clone() })?;
     }
@@ -117,7 +117,7 @@ fn write(s: &mut Sender, sent: &SentBundle, id: CopyId, before: &SentCopy, copy:
     }
     match [before, copy].map(|it| in_line(sent, id, it)) {
         [old, Some(new)] if old.as_ref() != Some(&new) => s.lines.add(s.tx, &new, sent.dates.expires_at)?,
-        [Some(old), None] => lines::remove(s.tx, &old)?,
+        [Some(old), None] => s.lines.remove(s.tx, &old)?,
         _ => {}
     }
     let subject = |topic| Subject::new(topic, sent, id);

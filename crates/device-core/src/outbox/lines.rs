@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use postern_names::name_key;
-use postern_wire::Time;
+use postern_wire::{IdMap, Time};
 
 use crate::Result;
 use crate::records::{self, InLine, Key, SentBundle};
@@ -19,7 +19,7 @@ use crate::transaction::Transaction;
 #[derive(Default)]
 pub(super) struct Lines {
     /// By [`name_key`], so that what waits under two spellings stays in order.
-    all: BTreeMap<String, Line>,
+    all: IdMap<String, Line>,
     /// Those that lack a grant or a date. Only a newer checkpoint can tell whether the directory merely lags.
     awaiting_checkpoint: BTreeSet<String>,
     due: BTreeMap<String, Pass>,
@@ -35,8 +35,13 @@ pub(super) struct Lines {
     last_urgent: u64,
 }
 
+/// The bundle's number and the copy's index.
+type RowId = (u64, u32);
+
 #[derive(Default)]
 struct Line {
+    /// In order. The store keeps their rows by bundle, so that an order's are written and deleted side by side.
+    rows: VecDeque<RowId>,
     first_unparked: Option<u64>,
     last: u64,
     next_expiry: Option<Time>,
@@ -44,6 +49,14 @@ struct Line {
 }
 
 impl Line {
+    fn add(&mut self, row: &InLine) {
+        if let Err(place) = self.rows.binary_search(&id_of(row)) {
+            // Most lines of a crowd never have another.
+            self.rows.reserve_exact(usize::from(self.rows.is_empty()));
+            self.rows.insert(place, id_of(row));
+        }
+    }
+
     fn routine_pass(&self, passed: Time) -> Option<Pass> {
         let from = if self.next_expiry.is_some_and(|at| at <= passed) { 0 } else { self.first_unparked? };
         Some(Pass { from, through: u64::MAX, skips_parked: true })
@@ -67,25 +80,52 @@ fn least<T: Ord>(known: Option<T>, new: Option<T>) -> Option<T> {
 impl Lines {
     pub(super) fn reload(&mut self, waiting: Vec<InLine>, unaddressed: BTreeSet<u64>) {
         (self.all, self.next_expiry) = Default::default();
-        waiting
-            .iter()
-            .for_each(|it| self.keep(&it.name, it.number, it.parked_until.is_some(), it.parked_until));
+        for row in &waiting {
+            self.note(&row.name, row.number, row.parked_until.is_some(), row.parked_until).add(row);
+        }
         self.awaiting_checkpoint.retain(|name| self.all.contains_key(name));
         (self.unaddressed, self.is_routine_due) = (unaddressed, true);
     }
 
     pub(super) fn add(&mut self, tx: &mut Transaction, row: &InLine, expires_at: Time) -> Result<()> {
-        self.keep(&row.name, row.number, row.parked_until.is_some(), Some(expires_at));
-        tx.records.put(&key(tx, &row.name, row.number).number(row.copy.index), row)
+        self.note(&row.name, row.number, row.parked_until.is_some(), Some(expires_at)).add(row);
+        tx.records.put(&key(id_of(row)), row)
+    }
+
+    pub(super) fn remove(&mut self, tx: &mut Transaction, row: &InLine) -> Result<()> {
+        if let Some(Line { rows, .. }) = self.all.get_mut(&*name_key(&row.name))
+            && let Ok(place) = rows.binary_search(&id_of(row))
+        {
+            rows.remove(place);
+        }
+        tx.records.delete(&key(id_of(row)))
+    }
+
+    /// A name's copies, from the bundle with this number on.
+    pub(super) fn read(
+        &self,
+        tx: &mut Transaction,
+        name: &str,
+        from: u64,
+        count: usize,
+    ) -> Result<Vec<InLine>> {
+        let Some(Line { rows, .. }) = self.all.get(&*name_key(name)) else { return Ok(Vec::new()) };
+        let first = rows.partition_point(|(number, _)| *number < from);
+        rows.range(first..).take(count).map(|id| tx.records.get(&key(*id))).collect()
     }
 
     /// For a copy that stays in line.
     pub(super) fn keep(&mut self, name: &str, number: u64, is_parked: bool, expiry: Option<Time>) {
+        self.note(name, number, is_parked, expiry);
+    }
+
+    fn note(&mut self, name: &str, number: u64, is_parked: bool, expiry: Option<Time>) -> &mut Line {
         let line = self.all.entry(name_key(name).into_owned()).or_default();
         line.first_unparked = least(line.first_unparked, (!is_parked).then_some(number));
         line.last = line.last.max(number);
         (line.next_expiry, self.next_expiry) =
             (least(line.next_expiry, expiry), least(self.next_expiry, expiry));
+        line
     }
 
     pub(super) fn note_empty(&mut self, name: &str) {
@@ -93,7 +133,7 @@ impl Lines {
         self.due.remove(name);
         self.awaiting_checkpoint.remove(name);
         if self.all.is_empty() {
-            (self.own, self.next_expiry) = Default::default();
+            (self.all, self.own, self.next_expiry) = Default::default();
         }
     }
 
@@ -106,7 +146,9 @@ impl Lines {
         }
         for (name, pass) in self.due.iter().filter(|(_, pass)| pass.through == u64::MAX) {
             let line = self.all.entry(name.clone()).or_default();
-            *line = Line { next_expiry: line.next_expiry.filter(|_| pass.from > 0), ..Line::default() };
+            let (rows, next_expiry) =
+                (std::mem::take(&mut line.rows), line.next_expiry.filter(|_| pass.from > 0));
+            *line = Line { rows, next_expiry, ..Line::default() };
             self.awaiting_checkpoint.remove(name);
         }
         std::mem::take(&mut self.due)
@@ -116,13 +158,19 @@ impl Lines {
         let mut alike = BTreeMap::<_, Vec<_>>::new();
         for (name, line) in self.all.iter_mut().filter(|(_, line)| !line.is_put_off) {
             if let Some(pass) = line.routine_pass(passed) {
-                alike.entry((pass.from, line.last)).or_default().push((name, line, pass));
+                alike.entry((pass.from, line.last)).or_default().push((
+                    line.rows.front().copied(),
+                    name,
+                    line,
+                    pass,
+                ));
             }
         }
         // Whoever has other mail than the crowd goes first.
         let (mut alike, mut at_once) = (Vec::from_iter(alike.into_values()), Vec::new());
         alike.sort_by_key(Vec::len);
-        for (name, line, pass) in alike.into_iter().flatten() {
+        alike.iter_mut().for_each(|lines| lines.sort_unstable_by_key(|(first, ..)| *first));
+        for (_, name, line, pass) in alike.into_iter().flatten() {
             if at_once.len() < step {
                 at_once.push((name.clone(), pass));
             } else if self.unaddressed.first().is_none_or(|first| pass.from < *first) {
@@ -238,15 +286,10 @@ impl Lines {
     }
 }
 
-fn key(tx: &Transaction, name: &str, number: u64) -> Key<InLine> {
-    records::lines().id(&tx.me.blind(&name_key(name)).first_half()).number(number)
+fn id_of(row: &InLine) -> RowId {
+    (row.number, row.copy.index)
 }
 
-pub(super) fn remove(tx: &mut Transaction, row: &InLine) -> Result<()> {
-    tx.records.delete(&key(tx, &row.name, row.number).number(row.copy.index))
-}
-
-/// A name's copies, from the bundle with this number on.
-pub(super) fn read(tx: &mut Transaction, name: &str, from: u64, count: usize) -> Result<Vec<InLine>> {
-    tx.records.between(&key(tx, name, from), &key(tx, name, u64::MAX), count)
+fn key((number, index): RowId) -> Key<InLine> {
+    records::lines().number(number).number(index)
 }

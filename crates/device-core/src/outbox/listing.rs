@@ -16,10 +16,8 @@ pub(crate) fn contacts(s: &mut Sender) -> Result<Vec<Contact>> {
     let directory = s.directory;
     let mut reach =
         BTreeMap::from_iter(s.tx.records.all(&records::reach())?.into_iter().map(|it| (it.grant, it)));
-    let live = directory
-        .grants_by_name()
-        .filter_map(|grants| s.edges.choose(directory, grants))
-        .filter(|grant| s.edges.is_live(directory, *grant) && !directory.is_held(*grant));
+    let is_live = |grant| directory.recipient_of(grant).and_then(|name| s.live_grant_to(name)) == Some(grant);
+    let live = directory.edges().map(|edge| edge.grant).filter(|it| is_live(*it) && !directory.is_held(*it));
     let contacts = live
         .map(|grant| (grant, reach.remove(&grant)))
         .filter(|(_, reach)| !reach.as_ref().is_some_and(|reach| has_lapsed(directory, reach)));
@@ -29,7 +27,9 @@ pub(crate) fn contacts(s: &mut Sender) -> Result<Vec<Contact>> {
         let (name, missions) = (peer.name.clone(), missions.unwrap_or_default());
         Contact { name, missions, until, has_joined: peer.keys.is_some() }
     };
-    Ok(contacts.map(describe).collect())
+    let mut contacts = Vec::from_iter(contacts.map(describe));
+    contacts.sort_by_cached_key(|it| it.name.to_lowercase());
+    Ok(contacts)
 }
 
 /// `on_link` says what an edge's unaccepted positions wait for.

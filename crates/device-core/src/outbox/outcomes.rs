@@ -7,7 +7,7 @@ use postern_wire::BundleId;
 
 use crate::records::{self, Key, Outcome};
 use crate::transaction::Transaction;
-use crate::{Delivery, Result};
+use crate::{Delivery, Event, Result};
 
 /// An application may never confirm. So an outcome goes once it is old and this many have followed it.
 const OUTCOMES_KEPT: u64 = 100_000;
@@ -42,10 +42,13 @@ impl Outcomes {
     }
 
     /// Replaces the copy's earlier outcome, as when a late receipt settles `Unknown`.
-    pub(crate) fn keep(&mut self, tx: &mut Transaction, delivery: &Delivery) -> Result<()> {
-        if tx.config.remember_sent.is_zero() {
-            return Ok(());
-        }
+    pub(crate) fn tell(&mut self, tx: &mut Transaction, delivery: Delivery) -> Result<()> {
+        let number = (!tx.config.remember_sent.is_zero()).then(|| self.keep(tx, &delivery)).transpose()?;
+        tx.emit_stored(Event::Delivery(delivery), number);
+        Ok(())
+    }
+
+    fn keep(&mut self, tx: &mut Transaction, delivery: &Delivery) -> Result<u64> {
         let index = outcome_index(tx, delivery.id, &delivery.to);
         if let Some(earlier) = tx.records.find(&index)? {
             tx.records.delete(&records::outcomes().number(earlier))?;
@@ -55,7 +58,7 @@ impl Outcomes {
         let outcome = Outcome { number, at: tx.clock.counted(tx.now), id, to, state };
         tx.records.put(&records::outcomes().number(number), &outcome)?;
         tx.records.put(&records::outcome_count(), &number)?;
-        tx.records.put(&index, &number)
+        tx.records.put(&index, &number).map(|()| number)
     }
 
     pub(crate) fn all(&self, tx: &mut Transaction) -> Result<Vec<Delivery>> {
@@ -87,18 +90,12 @@ impl Outcomes {
         Ok(None)
     }
 
-    /// For an event that was dropped unread. If it is an outcome, and still stands, it comes from the store instead.
-    pub(crate) fn show_later(&mut self, tx: &mut Transaction, dropped: &Delivery) -> Result<()> {
-        let Some(number) = tx.records.find(&outcome_index(tx, dropped.id, &dropped.to))? else {
-            return Ok(());
-        };
-        if tx.records.get(&records::outcomes().number(number))?.state == dropped.state {
-            match self.unshown.back_mut() {
-                Some(last) if *last.end() + 1 == number => *last = *last.start()..=number,
-                _ => self.unshown.push_back(number..=number),
-            }
+    /// For one whose event was dropped unread. If it still stands, it comes from the store instead.
+    pub(crate) fn show_later(&mut self, number: u64) {
+        match self.unshown.back_mut() {
+            Some(last) if *last.end() + 1 == number => *last = *last.start()..=number,
+            _ => self.unshown.push_back(number..=number),
         }
-        Ok(())
     }
 
     /// An outcome that has changed since the application saw it stays. Returns whether one has gone.

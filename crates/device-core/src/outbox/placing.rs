@@ -4,11 +4,11 @@ use postern_seal::{PayloadKey, SealingPublicKey};
 use postern_wire::limits::VALIDITY_MAX;
 use postern_wire::{GrantId, Header, MissionTag, Time};
 
+use super::Sender;
 use super::bundles::{envelop, sent_bundle};
 use super::copies::{self, change, settle};
 use super::fate::{give_up, last_word, was_given_up};
 use super::queue::{dated, may_come_unmarked, sign_in_turn};
-use super::{Sender, lines};
 use crate::directory::takes_orders;
 use crate::records::{Basis, CopyId, Edge, InLine, SentBundle, SentCopy, Stage, Waiting};
 use crate::transaction::Transaction;
@@ -70,7 +70,7 @@ pub(super) fn await_step(s: &mut Sender, sent: &SentBundle, name: &str) -> bool 
 pub(super) fn place_firsts(s: &mut Sender, names: &[String]) -> Result<Vec<GrantId>> {
     let (mut going, mut drafts, mut placed) = (Vec::new(), Vec::new(), Vec::new());
     for name in names {
-        let rows = lines::read(s.tx, name, 0, 2)?;
+        let rows = s.lines.read(s.tx, name, 0, 2)?;
         if let Some(&InLine { copy: id, .. }) = rows.first()
             && let Some(sent) = dated(s.tx, id.bundle)?
             && let copy @ SentCopy { state: State::Queued, stage: Stage::Waiting(waiting), .. } =
@@ -109,9 +109,9 @@ fn note_placed(s: &mut Sender, sent: &SentBundle, id: CopyId, (grant, seq): (Gra
 pub(crate) fn place_waiting(s: &mut Sender) -> Result<()> {
     let passed = s.passed();
     for (name, pass) in s.lines.take_due(passed, s.tx.config.copies_a_step.get()) {
-        let mut is_first = lines::read(s.tx, &name, 0, 1)?.iter().all(|first| first.number >= pass.from);
+        let mut is_first = s.lines.read(s.tx, &name, 0, 1)?.iter().all(|first| first.number >= pass.from);
         let mut next = pass.from;
-        'line: while let rows @ [.., last] = &lines::read(s.tx, &name, next, READ_AT_ONCE)?[..] {
+        'line: while let rows @ [.., last] = &s.lines.read(s.tx, &name, next, READ_AT_ONCE)?[..] {
             next = last.number + 1;
             for row in rows {
                 if row.number > pass.through && !is_first {
@@ -137,7 +137,7 @@ pub(crate) fn place_waiting(s: &mut Sender) -> Result<()> {
 fn fold_expired(s: &mut Sender, name: &str) -> Result<()> {
     let is_unjoined = |it: &GrantId| s.directory.peer(s.directory.edge(*it).recipient).keys.is_none();
     let Some(grant) = s.live_grant_to(name).filter(is_unjoined) else { return Ok(()) };
-    while let [first, second] = &lines::read(s.tx, name, 0, 2)?[..]
+    while let [first, second] = &s.lines.read(s.tx, name, 0, 2)?[..]
         && let Some(expiry) = awaits_notice(s, first)?
         && awaits_notice(s, second)?.is_some()
         && s.edges.pass_over(grant, expiry)
@@ -168,7 +168,7 @@ fn step(s: &mut Sender, row @ &InLine { copy: id, number, .. }: &InLine, is_firs
         }
     };
     let copy = copies::get(s, id)?;
-    let Stage::Waiting(waiting) = copy.stage else { return lines::remove(s.tx, row).map(|()| true) };
+    let Stage::Waiting(waiting) = copy.stage else { return s.lines.remove(s.tx, row).map(|()| true) };
     let is_queued = copy.state == State::Queued;
     let cause = match decide(s, &sent, id, &copy, &waiting)? {
         // Even if it has expired. Say that a backup holds A and B without positions, and the phone has since sent both. If

@@ -101,7 +101,7 @@ tables! {
     copies = b"a": SentCopy;
     /// By grant and sequence number.
     entries = b"n": Entry;
-    /// By the hash of the name's key, the bundle's number and the copy's index.
+    /// By the bundle's number and the copy's index.
     lines = b"@": InLine;
     /// By the bundle's number, the copy's index and the topic, each with when a link last had no answer.
     questions = b"6": (Subject, Option<Time>);

@@ -7,7 +7,7 @@ use outbox::Gathering;
 use crate::outbox::deliveries;
 use crate::parts::Parts;
 use crate::records::FORMAT;
-use crate::{Error, Event, Result, State, records};
+use crate::{Error, Result, State, records};
 
 const STEP_COPIES_MAX: usize = 4_096;
 
@@ -56,8 +56,7 @@ fn leave_format_1(Parts { tx, outbox, .. }: &mut Parts) -> Result<()> {
     for bundle in bundles {
         for delivery in deliveries(tx, bundle.id())? {
             if !matches!(delivery.state, State::Queued | State::Accepted | State::Delivered) {
-                outbox.outcomes.keep(tx, &delivery)?;
-                tx.emit(Event::Delivery(delivery));
+                outbox.outcomes.tell(tx, delivery)?;
             }
         }
     }

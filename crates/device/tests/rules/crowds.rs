@@ -136,6 +136,8 @@ fn it_is_sealed_for_nobody_who_leaves_before_their_step() {
     alice.stored(&first);
     let parcels = parcels_on(members[index].0, &accept_the_rest(&mut alice));
     assert!(parcels.iter().all(|parcel| shrunk(parcel) == *parcel));
-    let states = Vec::from_iter(alice.device.deliveries(sent.id).unwrap().into_iter().map(|it| it.state));
+    let mut all = alice.device.deliveries(sent.id).unwrap();
+    all.sort_by_key(|it| it.to.clone());
+    let states = Vec::from_iter(all.into_iter().map(|it| it.state));
     assert!((0..MEMBERS).all(|it| (states[it] == State::Accepted) == (it != index)), "{states:?}");
 }

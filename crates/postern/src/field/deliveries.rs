@@ -35,9 +35,10 @@ pub(crate) fn run(Options { id, missing, follow }: Options, context: &Context) -
     let timeout = if follow { time_left().min(LOOK_INTERVAL) } else { time_left() };
     let synced = device.sync(SyncLimits { timeout, bytes: None, collect: false })?;
     loop {
-        let all = device.deliveries(id)?;
+        let mut all = device.deliveries(id)?;
         let counts = count_states(&all);
         if missing {
+            all.sort_by_cached_key(|it| it.to.to_lowercase());
             let rows = all.iter().filter(|it| it.state != State::Delivered);
             let rows =
                 Vec::from_iter(rows.map(|it| BTreeMap::from([("to", &*it.to), ("state", it.state.code())])));

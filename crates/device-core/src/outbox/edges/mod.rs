@@ -159,12 +159,7 @@ impl Edges {
 
     /// The latest, whether or not it is in force.
     pub(super) fn grant_to(&self, directory: &Directory, name: &str) -> Option<GrantId> {
-        self.choose(directory, directory.grants_to(name))
-    }
-
-    /// Among the grants to one name.
-    pub(super) fn choose(&self, directory: &Directory, grants: &[GrantId]) -> Option<GrantId> {
-        grants.iter().copied().max_by_key(|&grant| {
+        directory.grants_to(name).iter().copied().max_by_key(|&grant| {
             let edge = directory.edge(grant);
             // One with the number 0 is from before a retirement, and may have been planted.
             (edge.number > 0, self.is_live(directory, grant), edge.not_before, grant)

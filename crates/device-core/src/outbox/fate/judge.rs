@@ -2,10 +2,10 @@
 
 use postern_wire::{Place, Receipt, SkipReason};
 
+use crate::outbox::Sender;
 use crate::outbox::bundles::sent_bundle;
 use crate::outbox::copies::{self, change, or_unknown, settle};
 use crate::outbox::edges::{entries, names};
-use crate::outbox::{Sender, lines};
 use crate::records::{Entry, Sending, Stage};
 use crate::{Result, State};
 
@@ -92,7 +92,7 @@ fn answer_by_receipt(s: &mut Sender, receipt @ &Receipt { grant, place, .. }: &R
 fn settle_recalled(s: &mut Sender, receipt @ &Receipt { grant, place, .. }: &Receipt) -> Result<()> {
     let (name, mut covered) = (s.directory.recipient_of(grant).unwrap_or_default(), Vec::new());
     for row in
-        lines::read(s.tx, name, 0, usize::MAX)?.into_iter().filter(|it| it.recalled_from == Some(grant))
+        s.lines.read(s.tx, name, 0, usize::MAX)?.into_iter().filter(|it| it.recalled_from == Some(grant))
     {
         let mut copy = copies::get(s, row.copy)?;
         let recalled = copy.waiting_mut().and_then(|it| it.recalled);

@@ -17,11 +17,11 @@ use std::time::Duration;
 use postern_wire::{GrantId, Time, pb};
 
 use super::asker::{Question, Wording};
+use crate::outbox::Sender;
 use crate::outbox::bundles::sent_bundle;
 use crate::outbox::copies::{self, change, or_unknown, settle};
 use crate::outbox::custody::settle_ended;
 use crate::outbox::edges::{entries, entry_key};
-use crate::outbox::{Sender, lines};
 use crate::records::{self, CopyId, SentBundle, SentCopy, Stage, Subject, Topic, Waiting};
 use crate::{Result, State};
 
@@ -182,7 +182,7 @@ fn decide_edge(
         return Ok(());
     }
     let placed = entries(s.tx, grant, 0..=u64::MAX)?.into_iter().map(|it| (it.copy, true));
-    let waiting = lines::read(s.tx, s.directory.recipient_of(grant).unwrap_or_default(), 0, usize::MAX)?;
+    let waiting = s.lines.read(s.tx, s.directory.recipient_of(grant).unwrap_or_default(), 0, usize::MAX)?;
     for (id, is_placed) in placed.chain(waiting.into_iter().map(|it| (it.copy, false))) {
         let Some(sent) = s.tx.records.find(&records::sent_bundles().id(&id.bundle.0))? else { continue };
         let subject = Subject::new(Topic::Vouch, &sent, id);

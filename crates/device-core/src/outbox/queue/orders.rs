@@ -26,7 +26,11 @@ pub(crate) fn has_lapsed(directory: &Directory, reach: &Reach) -> bool {
 pub(super) fn audience_of(s: &mut Sender, mission: &str) -> Result<(MissionTag, Vec<String>)> {
     const NOBODY: Error = Error::BadInput("this device knows of nobody in that mission whom it may reach");
     let mission = find_mission(s.tx, mission)?.ok_or(NOBODY)?;
-    let names = Vec::from_iter(members(s, mission)?.into_iter().map(|(name, _)| name));
+    let mut names = Vec::from_iter(members(s, mission)?.into_iter().map(|(name, _)| name.to_owned()));
+    // A crowd stays in the order in which the store has its edges.
+    if names.len() <= s.tx.config.copies_a_step.get() {
+        sort(&mut names);
+    }
     if names.is_empty() { Err(NOBODY) } else { Ok((mission, names)) }
 }
 
@@ -34,25 +38,30 @@ pub(crate) fn missions(s: &mut Sender) -> Result<Vec<(String, Vec<String>)>> {
     let mut missions = Vec::new();
     for name in s.tx.records.all(&records::mission_names())? {
         let members = members(s, s.tx.me.names.mission_tag(&name))?;
+        let mut members = Vec::from_iter(members.into_iter().map(|(member, _)| member.to_owned()));
         if !members.is_empty() {
-            missions.push((name, members.into_iter().map(|(member, _)| member).collect()));
+            sort(&mut members);
+            missions.push((name, members));
         }
     }
     Ok(missions)
 }
 
-/// Those whom an order would reach now, in the order of their names.
-fn members(s: &mut Sender, mission: MissionTag) -> Result<Vec<(String, GrantId)>> {
+fn sort(names: &mut [String]) {
+    names.sort_by_cached_key(|name| name_key(name).into_owned());
+}
+
+/// Those whom an order would reach now, in the order of their grants.
+fn members<'a>(s: &mut Sender<'a>, mission: MissionTag) -> Result<Vec<(&'a str, GrantId)>> {
     let mut members = Vec::new();
     for grant in audience(s.tx, mission)?.into_iter().filter(|grant| !s.directory.is_held(*grant)) {
         if let Some(name) = s.directory.recipient_of(grant)
             && s.live_grant_to(name) == Some(grant)
             && !has_lapsed(s.directory, &s.tx.records.get(&records::reach().id(&grant.0))?)
         {
-            members.push((name.to_owned(), grant));
+            members.push((name, grant));
         }
     }
-    members.sort_by_cached_key(|(name, _)| name_key(name).into_owned());
     Ok(members)
 }
 
@@ -77,13 +86,17 @@ pub(crate) fn address_orders(s: &mut Sender, through: u64) -> Result<()> {
 }
 
 fn add_joiners(s: &mut Sender, mut sent: SentBundle, mission: MissionTag) -> Result<()> {
-    let known = copies_of(s.tx, sent.id())?.into_iter();
-    let known = BTreeSet::from_iter(known.filter_map(|copy| s.edges.grant_to(s.directory, &copy.name)));
-    let joiners = members(s, mission)?.into_iter().filter(|(_, grant)| !known.contains(grant));
+    let (known, members) = (copies_of(s.tx, sent.id())?, members(s, mission)?);
+    if known.iter().map(|copy| &copy.name).eq(members.iter().map(|(name, _)| name)) {
+        return Ok(());
+    }
+    let known =
+        BTreeSet::from_iter(known.iter().filter_map(|copy| s.edges.grant_to(s.directory, &copy.name)));
+    let joiners = members.into_iter().filter(|(_, grant)| !known.contains(grant));
     for (index, (name, _)) in (sent.recipients..u32::MAX).zip(joiners) {
         (sent.recipients, sent.queued, sent.unsettled) = (index + 1, sent.queued + 1, sent.unsettled + 1);
         // It was not queued for this grant, so it goes only if it followed the edge's last revocation.
-        let copy = SentCopy::new(&name, State::Queued, Stage::Waiting(Waiting::default()));
+        let copy = SentCopy::new(name, State::Queued, Stage::Waiting(Waiting::default()));
         copies::add(s, &sent, CopyId { bundle: sent.id(), index }, &copy)?;
     }
     save(s.tx, &sent)
