@@ -18,6 +18,7 @@ mod restraint;
 mod schedule;
 mod secret;
 mod strangers;
+mod tempo;
 mod tunnel;
 mod waker;
 

@@ -34,6 +34,8 @@ const SHORT_RECORD_BYTES: usize = 1_350;
 const SHORT_RECORDS: usize = 24;
 /// Between two signs of life to a device whose frame is still arriving.
 const SIGN_OF_LIFE_INTERVAL: Duration = Duration::from_millis(100);
+/// A phone that has just connected waits for several answers in a row, so its frames are never held.
+const SETTLING_TIME: Duration = Duration::from_secs(1);
 /// Finds nodes that vanished without a word. Devices have pings for that.
 const KEEPALIVE: Duration = Duration::from_secs(30);
 /// A waiting operator sends nothing, so only a probe shows that the leader's machine has rebooted.
@@ -79,6 +81,7 @@ pub(crate) struct Link {
     pub(crate) service: Option<Service>,
     expected_key: Option<PublicKey>,
     open: bool,
+    pub(crate) opened_at: BootTime,
     pub(crate) ending: Ending,
     pub(crate) deadline: Option<BootTime>,
 
@@ -113,6 +116,7 @@ pub(crate) struct Link {
     pub(crate) unqueued: Option<Unqueued>,
     pub(crate) scheduled: bool,
     pub(crate) dirty: bool,
+    pub(crate) is_gathering: bool,
 }
 
 impl Link {
@@ -156,6 +160,7 @@ impl Link {
             service: None,
             expected_key: None,
             open: false,
+            opened_at: BootTime::default(),
             ending: Ending::No,
             deadline: None,
             inbound: BytesMut::new(),
@@ -180,6 +185,7 @@ impl Link {
             unqueued: None,
             scheduled: false,
             dirty: false,
+            is_gathering: false,
         }
     }
 
@@ -449,8 +455,17 @@ impl Link {
 
     pub(crate) fn wants_write(&self) -> bool {
         let closing = matches!(self.ending, Ending::Flushing | Ending::Notified);
-        let pending = self.transport.wants_write() || self.open && (closing || !self.outbound.is_empty());
+        let pending = self.open && (closing || !self.outbound.is_empty()) || self.transport.wants_write();
         self.writable && !self.write_failed && !self.held && pending
+    }
+
+    /// Whether what it has to write may wait for more. A full record would gain nothing by that.
+    pub(crate) fn may_gather(&self, now: BootTime) -> bool {
+        let is_settled = self.serves_device() && !self.is_stranger && now - self.opened_at >= SETTLING_TIME;
+        is_settled
+            && self.ending == Ending::No
+            && self.sealed_bytes == 0
+            && self.outbound.len() < RECORD_BYTES_MAX
     }
 
     /// Writes this turn's share. Returns whether that emptied the backlog.

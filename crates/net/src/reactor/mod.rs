@@ -24,6 +24,8 @@ use crate::listener::Listener;
 use crate::resolver::Resolver;
 use crate::schedule::{Class, SLICE, Schedule};
 use crate::strangers::Strangers;
+use crate::tempo::Tempo;
+use crate::transport::RECORD_BYTES_MAX;
 use crate::waker::Waker;
 use crate::{Certificate, Identity, Restraint, Routes, Tunnel};
 
@@ -96,6 +98,11 @@ pub struct Reactor {
     turn_began: BootTime,
     /// Its length, less the wait that followed.
     last_turn: Duration,
+    tempo: Tempo,
+    /// Devices whose frames wait for more, and since when.
+    gathering: VecDeque<(BootTime, LinkId)>,
+    /// A device has taken a large write in this turn, and is likely to be due more.
+    is_streaming: bool,
     dirty: Vec<LinkId>,
     dirty_devices: VecDeque<LinkId>,
     connected: VecDeque<LinkId>,
@@ -141,6 +148,9 @@ impl Reactor {
             interrupted: IdMap::default(),
             turn_began: BootTime::now(),
             last_turn: Duration::ZERO,
+            tempo: Tempo::default(),
+            gathering: VecDeque::new(),
+            is_streaming: false,
             dirty: Vec::new(),
             dirty_devices: VecDeque::new(),
             connected: VecDeque::new(),
@@ -176,7 +186,7 @@ impl Reactor {
             && self.dirty.is_empty()
             && (self.dirty_devices.is_empty() || self.restraint.holds_all())
             && self.connected.is_empty()
-            && self.drained.is_empty()
+            && !mem::take(&mut self.is_streaming)
             && self.failed.is_empty();
         let timers = self
             .deadlines
@@ -186,7 +196,11 @@ impl Reactor {
             .chain(self.writes_due.first());
         let until = timers.fold(until, |until, &(at, _)| until.min(at));
         let until = self.listener.as_ref().and_then(|it| it.door.next_at()).map_or(until, |at| until.min(at));
-        let timeout = if idle { (until - turn_ended).min(WAIT_MAX) } else { Duration::ZERO };
+        let until = self.gathering.front().map_or(until, |(since, _)| until.min(*since + self.tempo.hold()));
+        let rest = if idle { (until - turn_ended).min(WAIT_MAX) } else { Duration::ZERO };
+        let pause = rest.min(self.turn_began + self.tempo.turn_interval() - turn_ended);
+        std::thread::sleep(pause);
+        let timeout = if self.drained.is_empty() { rest - pause } else { Duration::ZERO };
         let mut readiness =
             self.readiness.take().unwrap_or_else(|| Events::with_capacity(READINESS_EVENTS_MAX));
         match self.poll.poll(&mut readiness, Some(timeout)) {
@@ -199,6 +213,7 @@ impl Reactor {
         self.start_due_attempts(now);
         self.resume_due_writes(now);
         self.schedule.begin_turn(now);
+        self.tempo.begin_turn(now, (now - turn_ended).min(pause + timeout));
         self.last_turn = (turn_ended - self.turn_began).saturating_sub(now - turn_ended);
         self.turn_began = now;
         Ok(())
@@ -245,13 +260,24 @@ impl Reactor {
         for id in mem::take(&mut self.dirty) {
             self.write(id);
         }
+        let now = BootTime::now();
+        self.end_gathering(now);
         if self.restraint.holds_all() {
             return;
         }
-        let end = BootTime::now() + SLICE;
+        let end = now + SLICE;
         for _ in 0..self.dirty_devices.len() {
             let Some(id) = self.dirty_devices.pop_front_if(|_| BootTime::now() < end) else { break };
             self.write(id);
+        }
+    }
+
+    fn end_gathering(&mut self, now: BootTime) {
+        while let Some((_, id)) = self.gathering.pop_front_if(|(since, _)| now - *since >= self.tempo.hold()) {
+            if let Some(link) = self.links.get_mut(&id) {
+                link.is_gathering = false;
+                self.dirty_devices.extend((!mem::replace(&mut link.dirty, true)).then_some(id));
+            }
         }
     }
 
@@ -295,7 +321,9 @@ impl Reactor {
         if matches!(self.restraint, Restraint::Unqueued) && link.serves_device() {
             link.unqueued.get_or_insert_default();
         }
+        let is_large = link.serves_device() && link.backlog() >= RECORD_BYTES_MAX;
         if !link.held && link.write() {
+            self.is_streaming |= is_large;
             self.drained.push_back(id);
         }
         if let (false, Some(unqueued)) = (link.writable, &link.unqueued) {
@@ -338,7 +366,13 @@ impl Reactor {
             link.scheduled = true;
             self.schedule.push(link.class(), id);
         }
-        if !link.dirty && link.wants_write() {
+        if link.dirty || !link.wants_write() {
+            return;
+        }
+        if !self.tempo.hold().is_zero() && link.may_gather(self.turn_began) {
+            let is_new = !mem::replace(&mut link.is_gathering, true);
+            self.gathering.extend(is_new.then_some((self.turn_began, id)));
+        } else {
             link.dirty = true;
             if link.is_one_of_many() { self.dirty_devices.push_back(id) } else { self.dirty.push(id) }
         }
@@ -378,7 +412,12 @@ impl Reactor {
         }
         let (wanted, now) = (link.ending == Ending::No, BootTime::now());
         if link.bytes_read > read_before && opened.is_none() {
+            if link.serves_device() && !link.is_stranger {
+                self.tempo.note_device(link.heard_at);
+            }
             link.note_heard(now);
+        } else if opened.is_some() {
+            link.opened_at = now;
         }
         self.visiting = Some((id, now));
         let has_news = was_away || link.bytes_read > read_before;
