@@ -13,24 +13,19 @@ const PERIOD_MIN: Duration = Duration::from_millis(250);
 pub(super) struct Beats {
     period: Duration,
     left: u8,
-    /// The count of bytes written to the link, and when it was first seen.
-    quiet_since: (u64, BootTime),
 }
 
 impl Beats {
     pub(super) fn every(period: Duration) -> Self {
-        Self { period: period.max(PERIOD_MIN), left: BEATS_A_PING, ..Self::default() }
+        Self { period: period.max(PERIOD_MIN), left: BEATS_A_PING }
     }
 
-    pub(super) fn are_ordered(&self) -> bool {
-        self.left > 0
+    pub(super) fn next_at(&self, quiet_since: BootTime) -> Option<BootTime> {
+        (self.left > 0).then(|| quiet_since + self.period)
     }
 
-    pub(super) fn take_due(&mut self, now: BootTime, written: u64) -> bool {
-        if written != self.quiet_since.0 {
-            self.quiet_since = (written, now);
-        }
-        let is_due = self.are_ordered() && now - self.quiet_since.1 >= self.period;
+    pub(super) fn take_due(&mut self, now: BootTime, quiet_since: BootTime) -> bool {
+        let is_due = self.next_at(quiet_since).is_some_and(|at| at <= now);
         self.left -= u8::from(is_due);
         is_due
     }

@@ -157,15 +157,16 @@ impl Delivering<'_> {
     /// The partitions whose caught-up devices can no longer be kept current.
     pub(super) fn troubled_partitions(&self) -> IdSet<Partition> {
         let is_closed = self.view.gate.open(self.view.now).is_err();
-        self.replicas
-            .iter()
-            .map(|(partition, _)| partition)
-            .filter(|partition| {
-                is_closed
-                    || self.is_isolated(*partition)
-                    || self.has_missed_since(*partition, BootTime::default())
-            })
-            .collect()
+        let is_any_silent = !self.peers.do_co_custodians_answer(self.view.now, ISOLATION_PATIENCE);
+        if !(is_closed || is_any_silent || self.replicas.has_missed_lately(self.view.now)) {
+            return IdSet::default();
+        }
+        let is_troubled = |partition: &Partition| {
+            is_closed
+                || is_any_silent && self.is_isolated(*partition)
+                || self.has_missed_since(*partition, BootTime::default())
+        };
+        self.replicas.iter().map(|(partition, _)| partition).filter(is_troubled).collect()
     }
 
     /// Whether the other two custodians could be accepting bundles behind this relay's back.
@@ -191,9 +192,10 @@ impl Delivering<'_> {
         let sessions = self
             .sessions
             .all
-            .values_mut()
-            .filter(|session| session.served().is_some_and(|(_, own)| own == partition));
-        for session in sessions {
+            .iter_mut()
+            .filter(|(_, session)| session.served().is_some_and(|(_, own)| own == partition));
+        for (link, session) in sessions {
+            self.sessions.reviews.hasten(*link);
             session
                 .stream
                 .iter_mut()

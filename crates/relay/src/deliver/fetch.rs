@@ -76,9 +76,12 @@ impl WantedFiles {
         self.all.remove(&(lane, rank.time));
     }
 
+    pub(super) fn is_idle(&self) -> bool {
+        self.unanswered.is_none() && self.all.is_empty() && !self.has_dropped_receipt
+    }
+
     pub(super) fn is_review_due(&self, now: BootTime) -> bool {
-        (self.unanswered.is_some() || !self.all.is_empty() || self.has_dropped_receipt)
-            && self.review_at <= now
+        !self.is_idle() && self.review_at <= now
     }
 
     /// Returns what has changed, and forgets the files that have ended.

@@ -1,6 +1,6 @@
 //! A bundle's way out, from its recipient's Hello to the receipt:
 //!
-//! 1. `session` takes the device's frames, `greeting` finds out who it is, and `serving` gives it its turns.
+//! 1. `session` takes the device's frames, `greeting` finds out who it is, and `serving` and `reviews` give it its turns.
 //! 2. `directory_sync` and `reminders` bring its grants and its own receipts up to date.
 //! 3. `stream` reads its mailbox in `order`, and hands each bundle to the fence with a permit.
 //!    If the disk is behind, a long mailbox waits in `line`, and `load` tells the device so. If the thread is, `overload` does.
@@ -24,6 +24,7 @@ mod order;
 mod overload;
 mod receipts;
 mod reminders;
+mod reviews;
 mod rotation;
 mod serving;
 mod session;
@@ -34,7 +35,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use postern_gate::subjects;
 use postern_wire::pb::{self, MeasureKind};
-use postern_wire::{DeviceId, Entropy, GrantId, IdMap, LinkId, RelayId};
+use postern_wire::{DeviceId, Entropy, GrantId, IdMap, IdSet, LinkId, RelayId};
+use smallvec::SmallVec;
 
 use self::cutoffs::Cutoffs;
 use self::forgetful::Forgetful;
@@ -42,6 +44,7 @@ use self::leads::Leads;
 use self::line::Line;
 use self::load::Load;
 use self::overload::Overload;
+use self::reviews::Reviews;
 use self::session::Session;
 use self::stranded::Stranded;
 use crate::custody::Custody;
@@ -58,11 +61,12 @@ use crate::view::View;
 pub(crate) struct Sessions {
     all: IdMap<LinkId, Box<Session>>,
     /// Oldest first.
-    by_device: IdMap<DeviceId, Vec<LinkId>>,
+    by_device: IdMap<DeviceId, SmallVec<[LinkId; 2]>>,
     /// Those with something to do at the end of this turn.
     awake: VecDeque<LinkId>,
-    /// What is left of the present round through all sessions.
-    unreviewed: Vec<LinkId>,
+    reviews: Reviews,
+    /// The devices whose last session has ended since the last tick.
+    departed: IdSet<DeviceId>,
     debts: Debts,
     cutoffs: Cutoffs,
     idle_receipts: Ration,

@@ -43,7 +43,7 @@ impl Session {
 impl Sessions {
     /// For a receipt that has come from a peer.
     pub(crate) fn remind(&mut self, device: DeviceId, grant: GrantId, wanted: Wanted) {
-        for link in self.links_of(device).to_vec() {
+        for link in self.by_device.get(&device).cloned().unwrap_or_default() {
             if let Some(session) = self.wake(link) {
                 session.reminders.want(grant, wanted);
             }

@@ -1,19 +1,15 @@
-//! Whose session is served when. No turn serves or looks at more than a fixed number, and a device that has cost
+//! Whose session is served when. No turn serves more than a fixed number, and a device that has cost
 //! too much work rests.
 
 use std::time::Duration;
 
-use postern_wire::limits::{DEVICE_SILENCE_MAX, HANDSHAKE_TIME_MAX};
-use postern_wire::pb::to_device::Kind as ToDevice;
-use postern_wire::{BootTime, DeviceId, IdSet, LinkId, Partition, Reading};
+use postern_wire::{BootTime, DeviceId, LinkId, Reading};
 
 use super::stream::Stream;
 use super::{Delivering, Sessions};
 use crate::fence::Sockets;
 use crate::work;
 
-/// With 40,000 sessions a round takes half a second, so those that wait for the disk still hear of it in time.
-const REVIEWS_A_TICK: usize = 4_096;
 /// What it costs to serve a session that has next to nothing to do.
 const SERVING_STEPS: usize = 32;
 /// A frame or a serving that takes no more is not charged for. The event loop shares those out by itself.
@@ -69,7 +65,12 @@ impl Sessions {
 
 impl Delivering<'_> {
     /// `is_called` says that its turn in the line has come. The end of a rest wakes a session again.
-    pub(crate) fn serve(&mut self, net: &mut Sockets, link: LinkId, is_called: bool) -> Option<()> {
+    pub(crate) fn serve(&mut self, net: &mut Sockets, link: LinkId, is_called: bool) {
+        self.serve_in_order(net, link, is_called);
+        self.sessions.review_unless_settled(link);
+    }
+
+    fn serve_in_order(&mut self, net: &mut Sockets, link: LinkId, is_called: bool) -> Option<()> {
         work::count(SERVING_STEPS);
         let session = self.sessions.all.get_mut(&link)?;
         let served = session.served().filter(|(device, _)| !self.sessions.debts.is_resting(*device))?;
@@ -102,25 +103,7 @@ impl Delivering<'_> {
         self.sessions.end_rests(net, self.view.now);
         self.sessions.overload.measure(self.view.now, net.delay(self.view.now));
         self.follow_time(net);
-        if self.sessions.unreviewed.is_empty() {
-            self.sessions.unreviewed.extend(self.sessions.all.keys());
-            self.sessions.cutoffs.forget_old(self.view.now);
-            self.sessions.leads.forget_old(self.view.now);
-            self.begin_load_round();
-        }
-        let (troubled, left) = (self.troubled_partitions(), self.sessions.unreviewed.len());
-        for link in
-            work::counted(self.sessions.unreviewed.split_off(left.saturating_sub(REVIEWS_A_TICK)).into_iter())
-        {
-            if self.sessions.is_behind(self.view.now) {
-                self.tell_to_stay(net, link);
-            }
-            self.review_load(net, link);
-            self.review(net, link, &troubled);
-        }
-        if self.sessions.unreviewed.is_empty() {
-            self.sessions.load.end_round();
-        }
+        self.review_some(net);
     }
 
     /// Devices date bundles by counting on from their Welcome. When the time is set, they have to greet again.
@@ -136,34 +119,6 @@ impl Delivering<'_> {
             Vec::from_iter(self.sessions.all.keys().copied())
                 .into_iter()
                 .for_each(|link| self.reset(net, link));
-        }
-    }
-
-    /// Ends a session that is silent, and wakes one that waits for time to pass.
-    fn review(&mut self, net: &mut Sockets, link: LinkId, troubled: &IdSet<Partition>) {
-        let Some(session) = self.sessions.all.get_mut(&link) else { return };
-        let patience = if session.served().is_some() { DEVICE_SILENCE_MAX } else { HANDSHAKE_TIME_MAX };
-        // On the slowest links one chunk can take that long to arrive.
-        let is_uploading = || {
-            session.served().is_some() && net.heard_at(link).is_some_and(|at| self.view.now - at < patience)
-        };
-        if self.view.now - session.heard_at >= patience && !is_uploading() {
-            return self.reset(net, link);
-        }
-        let Some((device, partition)) = session.served() else { return };
-        if session.beats.are_ordered() && session.beats.take_due(self.view.now, self.fence.written(link)) {
-            self.fence.tell(net, link, ToDevice::Beat(true));
-        }
-        let has_trouble =
-            troubled.contains(&partition) || self.view.gate.revocations.is_device_suspended(device);
-        let is_waiting = session.request.as_ref().is_some_and(|request| has_trouble || !request.is_met());
-        let has_work = |stream: &mut Stream| {
-            stream.follow_cancellations(device, self.custody)
-                | stream.retry_blocked(self.view.now)
-                | stream.files.is_review_due(self.view.now)
-        };
-        if session.stream.as_mut().is_some_and(has_work) || is_waiting {
-            self.sessions.wake(link);
         }
     }
 }

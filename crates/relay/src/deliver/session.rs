@@ -6,7 +6,7 @@ use bytes::Bytes;
 use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::to_device::Kind as ToDevice;
 use postern_wire::pb::{self, Reason};
-use postern_wire::{BootTime, DeviceId, GrantId, LinkId, Partition, PublicKey, WireError};
+use postern_wire::{BootTime, DeviceId, GrantId, IdSet, LinkId, Partition, PublicKey, WireError};
 
 use super::beats::Beats;
 use super::caught_up::Request;
@@ -104,6 +104,7 @@ impl Sessions {
             is_awake: false,
         };
         self.all.insert(link, Box::new(session));
+        self.reviews.hasten(link);
     }
 
     pub(crate) fn owns(&self, link: LinkId) -> bool {
@@ -111,17 +112,24 @@ impl Sessions {
     }
 
     pub(crate) fn remove(&mut self, link: LinkId) {
+        self.reviews.forget(link);
         let Some((device, _)) = self.all.remove(&link).and_then(|session| session.served()) else { return };
         self.line.leave(device, link);
         let links = self.by_device.entry(device).or_default();
         links.retain(|other| *other != link);
         if links.is_empty() {
             self.by_device.remove(&device);
+            self.departed.insert(device);
         }
     }
 
+    pub(crate) fn take_departed(&mut self) -> IdSet<DeviceId> {
+        self.departed.retain(|device| !self.by_device.contains_key(device));
+        std::mem::take(&mut self.departed)
+    }
+
     pub(crate) fn links_of(&self, device: DeviceId) -> &[LinkId] {
-        self.by_device.get(&device).map_or(&[], Vec::as_slice)
+        self.by_device.get(&device).map_or(&[], |links| links)
     }
 
     /// When the newest of the device's TLS links opened.
@@ -222,6 +230,7 @@ impl Delivering<'_> {
             (_, FromDevice::Ping(ping)) => {
                 if ping.beat_ms > 0 {
                     session.beats = Beats::every(Duration::from_millis(ping.beat_ms.into()));
+                    self.sessions.reviews.hasten(link);
                 }
                 self.fence.tell(net, link, ToDevice::Pong(ping))
             }

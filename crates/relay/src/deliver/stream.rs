@@ -282,6 +282,14 @@ impl Stream {
         !(self.rotation.is_empty() && self.unopened.is_empty())
     }
 
+    pub(super) fn is_idle(&self) -> bool {
+        let waits = self.is_in_line || self.waiting_since.is_some() || self.wants_comparison;
+        !(waits || self.has_more())
+            && [&self.unblocking, &self.blocked, &self.behind].iter().all(|edges| edges.is_empty())
+            && self.reading.is_empty()
+            && self.files.is_idle()
+    }
+
     pub(super) fn ahead_bytes(&self, net: &Sockets, link: LinkId) -> usize {
         self.reading.bytes() + net.backlog(link)
     }

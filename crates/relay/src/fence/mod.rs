@@ -5,7 +5,10 @@
 mod outlet;
 mod sockets;
 
+use std::time::Duration;
+
 use postern_gate::{EXPIRY_MARGIN, Gate, Lease, Permitted};
+use postern_wire::limits::LEASE_AGE_MAX;
 use postern_wire::pb::to_device::Kind as ToDevice;
 use postern_wire::{BootTime, BundleId, GrantId, IdMap, LinkId, Time, pb};
 
@@ -14,6 +17,9 @@ use crate::custody::Directory;
 use crate::effect::{Effect, Effects};
 
 pub(crate) use self::sockets::Sockets;
+
+/// How often outlets forget what has left, while nothing in any of them is near its end.
+const TIDY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A timer that has the kernel kill the process, even a frozen one, and with it every connection.
 pub trait DeadMan {
@@ -30,11 +36,14 @@ pub(crate) struct Fence {
     dead_man: Box<dyn DeadMan>,
     /// The timer's deadline. While there is one, connections may hold released bytes.
     kill_at: Option<BootTime>,
+    tidy_at: BootTime,
+    next_tick: BootTime,
 }
 
 impl Fence {
     pub(crate) fn new(dead_man: Box<dyn DeadMan>) -> Self {
-        Self { outlets: IdMap::default(), exposed_until: None, dead_man, kill_at: None }
+        let (outlets, tidy_at, next_tick) = Default::default();
+        Self { outlets, exposed_until: None, dead_man, kill_at: None, tidy_at, next_tick }
     }
 
     pub(crate) fn open(&mut self, link: LinkId) {
@@ -59,8 +68,13 @@ impl Fence {
         self.outlets.get(&link).map_or(0, Outlet::credit_left)
     }
 
-    pub(crate) fn written(&self, link: LinkId) -> u64 {
-        self.outlets.get(&link).map_or(0, Outlet::written)
+    pub(crate) fn date_writes(&mut self, next_tick: BootTime) {
+        self.next_tick = next_tick;
+    }
+
+    /// The tick that follows the last write to the link.
+    pub(crate) fn quiet_since(&self, link: LinkId) -> BootTime {
+        self.outlets.get(&link).map_or(self.next_tick, |outlet| outlet.quiet_since)
     }
 
     /// How many bytes have been written to the link, and how many of those have left this host.
@@ -72,6 +86,7 @@ impl Fence {
     pub(crate) fn tell(&mut self, net: &mut Sockets, link: LinkId, frame: ToDevice) {
         if let Some(outlet) = self.outlets.get_mut(&link) {
             outlet.tell(net, frame);
+            outlet.quiet_since = self.next_tick;
         }
     }
 
@@ -86,6 +101,7 @@ impl Fence {
     ) {
         if let Some(outlet) = self.outlets.get_mut(&link) {
             outlet.hand_over(net, now, bundle, permitted);
+            outlet.quiet_since = self.next_tick;
             self.exposed_until = self.exposed_until.into_iter().chain(outlet.deadline()).min();
         }
     }
@@ -193,6 +209,11 @@ impl Fencing<'_> {
     /// Like [`Self::fence_all`], for connections with bytes that are about to expire.
     pub(crate) fn fence_expiring(&mut self, net: &mut Sockets) {
         let late = self.gate.time(self.now).unwrap_or_default().late;
+        let is_any_near = self.fence.exposed_until.is_some_and(|until| until <= late + LEASE_AGE_MAX);
+        if !is_any_near && self.now < self.fence.tidy_at {
+            return;
+        }
+        self.fence.tidy_at = self.now + TIDY_INTERVAL;
         let tidy = |outlet: &mut Outlet| {
             outlet.tidy(net, self.now, late);
             outlet.deadline()

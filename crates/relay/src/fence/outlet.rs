@@ -41,6 +41,7 @@ pub(super) struct Outlet {
     /// The earliest `until` among them.
     deadline: Option<Time>,
     forget_at: BootTime,
+    pub(super) quiet_since: BootTime,
 }
 
 impl Outlet {
@@ -53,6 +54,7 @@ impl Outlet {
             exposures: VecDeque::new(),
             deadline: None,
             forget_at: BootTime::default(),
+            quiet_since: BootTime::default(),
         }
     }
 

@@ -272,6 +272,12 @@ impl Peers {
         link.is_some_and(|link| link.is_ready && link.overdue(now) < patience)
     }
 
+    pub(crate) fn do_co_custodians_answer(&self, now: BootTime, patience: Duration) -> bool {
+        self.all
+            .iter()
+            .all(|(relay, peer)| !peer.is_co_custodian || self.answers_within(*relay, now, patience))
+    }
+
     /// A revoked relay is never dialled, so its silence is never measured.
     pub(crate) fn is_given_up(&self, view: View, relay: RelayId) -> bool {
         view.gate.revocations.is_relay_revoked(relay)

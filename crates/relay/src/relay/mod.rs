@@ -270,6 +270,7 @@ impl Relay {
 
     fn tick(&mut self, net: &mut Sockets) {
         self.next_tick = self.now + TICK;
+        self.fence.date_writes(self.next_tick);
         self.sync_wait.follow(self.custody.store(), self.now);
         self.withdraw_while_disk_hangs(net);
         let (mut following, peers) = self.following_and_peers();
@@ -287,8 +288,8 @@ impl Relay {
         self.wake().tick(net);
         self.repair().tick(net);
         self.ledger.follow_disk(&self.custody);
-        let (mut recording, sessions) = self.recording_and_sessions();
-        recording.tick(net, |device| sessions.links_of(device).is_empty());
+        let departed = self.sessions.take_departed();
+        self.record().tick(net, |device| departed.contains(&device));
         self.pass_on_effects(net);
         // Testimony is about what ended edges hold.
         let held_from = self.evidence.testifier().holds_up_purges_from(&self.custody);
@@ -303,6 +304,7 @@ impl Relay {
     /// Must come before this relay's statements leave: after *maybe*, no socket may send the bundle again.
     fn take_back_cancelled(&mut self, net: &mut Sockets) {
         for device in self.custody.take_newly_fenced() {
+            self.sessions.review_soon(device);
             let is_cancelled = |grant, bundle| self.custody.notes().is_cancelled(device, grant, bundle);
             for link in self.sessions.links_of(device) {
                 self.fence.take_back(net, *link, is_cancelled, &mut self.effects);

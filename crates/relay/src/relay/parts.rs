@@ -2,7 +2,7 @@
 
 use super::Relay;
 use crate::accept::Accepting;
-use crate::deliver::{Delivering, Sessions};
+use crate::deliver::Delivering;
 use crate::evidence::Recording;
 use crate::ledger::Applying;
 use crate::links::{Following, Peers};
@@ -94,18 +94,13 @@ impl Relay {
     }
 
     pub(super) fn record(&mut self) -> Recording<'_> {
-        self.recording_and_sessions().0
-    }
-
-    pub(super) fn recording_and_sessions(&mut self) -> (Recording<'_>, &Sessions) {
-        let recording = Recording {
+        Recording {
             evidence: &mut self.evidence,
             view: self.ledger.view(self.now),
             replicas: &self.replicas,
             custody: &mut self.custody,
             peers: &mut self.peers,
             effects: &mut self.effects,
-        };
-        (recording, &self.sessions)
+        }
     }
 }

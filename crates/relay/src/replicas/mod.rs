@@ -219,6 +219,8 @@ pub(crate) struct Replicas {
     generations: u64,
     /// When each peer last made this relay fall behind in all that they share.
     behind_since: BTreeMap<RelayId, BootTime>,
+    /// No replica remembers a miss after this.
+    misses_end_at: BootTime,
 }
 
 impl Replicas {
@@ -229,6 +231,10 @@ impl Replicas {
     /// Whether nothing can be accepted without this relay, as far as it knows, and it has all that was before.
     pub(crate) fn is_paired(&self, view: View, partition: Partition) -> bool {
         self.get(partition).is_some_and(|replica| replica.is_paired(view, partition))
+    }
+
+    pub(crate) fn has_missed_lately(&self, now: BootTime) -> bool {
+        now < self.misses_end_at
     }
 
     /// What this relay can say for its copy, and a number that changes if that may have stopped being true.
@@ -446,6 +452,7 @@ impl Replicas {
                     missed_since: Some(view.now),
                 });
                 replica.missed_at = Some(view.now);
+                self.misses_end_at = view.now + MISS_REMEMBERED;
             }
         }
     }

@@ -1,0 +1,122 @@
+//! Which sessions a tick looks at. Most only wait for mail, and are looked at once a second.
+
+use std::time::Duration;
+
+use postern_wire::limits::{DEVICE_SILENCE_MAX, HANDSHAKE_TIME_MAX};
+use postern_wire::pb::to_device::Kind as ToDevice;
+use postern_wire::{BootTime, DeviceId, IdMap, IdSet, LinkId, Partition};
+
+use super::session::Session;
+use super::stream::Stream;
+use super::{Delivering, Sessions};
+use crate::fence::Sockets;
+use crate::work;
+
+/// With 40,000 sessions a round takes half a second, so those that wait for the disk still hear of it in time.
+const REVIEWS_A_TICK: usize = 4_096;
+const SETTLED_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Reviews {
+    /// Apart from the sessions, so that finding those that are due touches no others.
+    due: IdMap<LinkId, BootTime>,
+    /// What is left of the present round.
+    left: Vec<LinkId>,
+    /// The last revocation for which all were looked at.
+    revocation: u64,
+}
+
+impl Reviews {
+    pub(super) fn hasten(&mut self, link: LinkId) {
+        self.due.insert(link, BootTime::default());
+    }
+
+    pub(super) fn forget(&mut self, link: LinkId) {
+        self.due.remove(&link);
+    }
+}
+
+impl Session {
+    /// Whether it waits for nothing but mail.
+    fn is_settled(&self) -> bool {
+        self.served().is_some()
+            && self.reminders.is_idle()
+            && self.request.as_ref().is_none_or(|request| request.is_met())
+            && self.stream.as_ref().is_none_or(Stream::is_idle)
+    }
+}
+
+impl Sessions {
+    pub(crate) fn review_soon(&mut self, device: DeviceId) {
+        self.by_device.get(&device).into_iter().flatten().for_each(|link| self.reviews.hasten(*link));
+    }
+
+    pub(super) fn review_unless_settled(&mut self, link: LinkId) {
+        if self.all.get(&link).is_some_and(|session| !session.is_settled()) {
+            self.reviews.hasten(link);
+        }
+    }
+}
+
+impl Delivering<'_> {
+    pub(super) fn review_some(&mut self, net: &mut Sockets) {
+        let (now, troubled) = (self.view.now, self.troubled_partitions());
+        if self.sessions.reviews.left.is_empty() {
+            self.begin_reviews(!troubled.is_empty());
+        }
+        let left = &mut self.sessions.reviews.left;
+        for link in work::counted(left.split_off(left.len().saturating_sub(REVIEWS_A_TICK)).into_iter()) {
+            if self.sessions.is_behind(now) {
+                self.tell_to_stay(net, link);
+            }
+            self.review_load(net, link);
+            self.review(net, link, &troubled);
+        }
+        if self.sessions.reviews.left.is_empty() {
+            self.sessions.load.end_round();
+        }
+    }
+
+    fn begin_reviews(&mut self, is_troubled: bool) {
+        let (now, revocation) = (self.view.now, self.view.gate.revocations.number());
+        let concerns_all = std::mem::replace(&mut self.sessions.reviews.revocation, revocation) != revocation
+            || is_troubled
+            || self.sessions.is_behind(now);
+        let Reviews { due, left, .. } = &mut self.sessions.reviews;
+        left.extend(due.iter().filter(|(_, at)| concerns_all || **at <= now).map(|(link, _)| *link));
+        self.sessions.cutoffs.forget_old(now);
+        self.sessions.leads.forget_old(now);
+        self.begin_load_round();
+    }
+
+    /// Ends a session that is silent, and wakes one that waits for time to pass.
+    fn review(&mut self, net: &mut Sockets, link: LinkId, troubled: &IdSet<Partition>) {
+        let (now, Some(session)) = (self.view.now, self.sessions.all.get_mut(&link)) else { return };
+        let patience = if session.served().is_some() { DEVICE_SILENCE_MAX } else { HANDSHAKE_TIME_MAX };
+        // On the slowest links one chunk can take that long to arrive.
+        let is_uploading =
+            || session.served().is_some() && net.heard_at(link).is_some_and(|at| now - at < patience);
+        if now - session.heard_at >= patience && !is_uploading() {
+            return self.reset(net, link);
+        }
+        let Some((device, partition)) = session.served() else { return };
+        if session.beats.take_due(now, self.fence.quiet_since(link)) {
+            self.fence.tell(net, link, ToDevice::Beat(true));
+        }
+        let due = if session.is_settled() && net.backlog(link) == 0 { now + SETTLED_INTERVAL } else { now };
+        let beat_at = session.beats.next_at(self.fence.quiet_since(link));
+        self.sessions.reviews.due.insert(link, beat_at.map_or(due, |at| at.min(due)));
+
+        let has_trouble =
+            troubled.contains(&partition) || self.view.gate.revocations.is_device_suspended(device);
+        let is_waiting = session.request.as_ref().is_some_and(|request| has_trouble || !request.is_met());
+        let has_work = |stream: &mut Stream| {
+            stream.follow_cancellations(device, self.custody)
+                | stream.retry_blocked(now)
+                | stream.files.is_review_due(now)
+        };
+        if session.stream.as_mut().is_some_and(has_work) || is_waiting {
+            self.sessions.wake(link);
+        }
+    }
+}
