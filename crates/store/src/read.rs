@@ -1,6 +1,7 @@
 //! Reading records back. Neighbours that are wanted together share one read, which then waits in the queue of
 //! its urgency.
 
+mod fetched;
 mod prefetch;
 mod queue;
 mod span;
@@ -10,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use postern_wire::BootTime;
 
+use self::fetched::{Content, Fetched};
 pub use self::prefetch::Prefetch;
 use self::queue::{Oldest, Queue};
 use self::span::{Wanted, join_neighbours};
@@ -56,6 +58,7 @@ pub(crate) struct Reads {
     /// Not queued yet, so that neighbours can share a read.
     wanted: [Vec<Wanted>; URGENCIES.len()],
     queues: [Queue; URGENCIES.len()],
+    fetched: Fetched,
     cancelled: u64,
     /// When drains began to read with no lull, and when they last did.
     draining: Option<(BootTime, BootTime)>,
@@ -64,8 +67,8 @@ pub(crate) struct Reads {
 
 impl Default for Reads {
     fn default() -> Self {
-        let (wanted, cancelled, draining, oldest) = Default::default();
-        Self { wanted, queues: WINDOW_READS_MIN.map(Queue::new), cancelled, draining, oldest }
+        let (wanted, fetched, cancelled, draining, oldest) = Default::default();
+        Self { wanted, queues: WINDOW_READS_MIN.map(Queue::new), fetched, cancelled, draining, oldest }
     }
 }
 
@@ -75,12 +78,17 @@ impl Reads {
     }
 
     pub(crate) fn prefetch(&mut self, log: &mut Log, plan: &mut Prefetch, asked_for: Location) {
-        plan.advance(asked_for, |at| {
-            let is_in_memory = log.tail.get(Location { bytes: 0, ..at }).is_some();
+        plan.advance(asked_for, |extent| {
+            let at = extent.location();
+            // What is in memory may not be in the file yet.
+            let last = Location { offset: at.offset + at.bytes, bytes: 0, ..at };
+            let is_in_memory = log.tail.get(last).is_some();
             let segment = log.segments.get_mut(&at.segment).filter(|it| it.live_bytes > 0 && !is_in_memory);
             let Some(segment) = segment else { return false };
-            segment.pins += 1;
-            self.wanted[Urgency::Drain as usize].push(Wanted { at, token: None });
+            if self.fetched.expect(at, extent.records) {
+                segment.pins += 1;
+                self.wanted[Urgency::Drain as usize].push(Wanted { at, token: None });
+            }
             true
         });
     }
@@ -95,7 +103,21 @@ impl Reads {
         if let Some(record) = log.tail.get(at) {
             return Some(Bytes::copy_from_slice(record));
         }
-        log.segment(at.segment).pins += 1;
+        let segment = log.segment(at.segment);
+        let fetched = self.fetched.take(at, |content, start| match content {
+            // Damage is left for a read of its own to find.
+            Content::Read(data) => record::read(&data[start..], segment.stem.salt, at.offset)
+                .map(|record| Some(Bytes::copy_from_slice(record))),
+            Content::Awaited(_) if urgency == Urgency::Prompt => None,
+            Content::Awaited(waiting) => {
+                waiting.push((at, token));
+                Some(None)
+            }
+        });
+        if let Some(answer) = fetched.flatten() {
+            return answer;
+        }
+        segment.pins += 1;
         self.wanted[urgency as usize].push(Wanted { at, token: Some(token) });
         None
     }
@@ -143,6 +165,7 @@ impl Reads {
     pub(crate) fn adapt(&mut self, log: &mut Log) {
         self.queues.iter_mut().for_each(|queue| queue.adapt(log.now));
         self.submit_all(log);
+        self.fetched.forget_old(log.now);
         self.oldest.follow(&self.queues, log.now);
     }
 
@@ -168,15 +191,24 @@ impl Reads {
     pub(crate) fn answer(&mut self, log: &mut Log, queue: usize, number: u64, outcome: Outcome) {
         let span = self.queues[queue].finish(number);
         let data = outcome.inspect_err(|error| tracing::error!(%error)).unwrap_or_default();
+        let from = |at: Location| data.get((at.offset - span.first().offset) as usize..).unwrap_or_default();
+        let mut waiting = Vec::new();
         for &Wanted { at, token } in &span.0 {
-            let segment = log.segment(at.segment);
-            segment.pins -= 1;
-            let Some(token) = token else { continue };
-            let frame = data.get((at.offset - span.first().offset) as usize..).unwrap_or_default();
+            if let Some(token) = token {
+                waiting.push((at, token));
+            } else {
+                let extent = from(at).get(..at.framed_bytes() as usize).map(|it| data.slice_ref(it));
+                waiting.extend(self.fetched.arrive(log.now, at, extent));
+            }
+        }
+        let segment = log.segment(span.first().segment);
+        segment.pins -= span.0.len() as u32;
+        let salt = segment.stem.salt;
+        for (at, token) in waiting {
             // A record that is kept for long must not hold on to its neighbours' bytes.
-            let own =
-                |body| if span.0.len() == 1 { data.slice_ref(body) } else { Bytes::copy_from_slice(body) };
-            let record = record::read(frame, segment.stem.salt, at.offset).map(own);
+            let is_alone = at.framed_bytes() == data.len() as u64;
+            let own = |body| if is_alone { data.slice_ref(body) } else { Bytes::copy_from_slice(body) };
+            let record = record::read(from(at), salt, at.offset).map(own);
             if record.is_none() {
                 log.note_damage(at.segment);
             }

@@ -273,7 +273,8 @@ impl Reactor {
     }
 
     fn end_gathering(&mut self, now: BootTime) {
-        while let Some((_, id)) = self.gathering.pop_front_if(|(since, _)| now - *since >= self.tempo.hold()) {
+        while let Some((_, id)) = self.gathering.pop_front_if(|(since, _)| now - *since >= self.tempo.hold())
+        {
             if let Some(link) = self.links.get_mut(&id) {
                 link.is_gathering = false;
                 self.dirty_devices.extend((!mem::replace(&mut link.dirty, true)).then_some(id));

@@ -1,4 +1,4 @@
-//! Reading a drain's extents into the kernel's cache, each with one read, before its records are asked for.
+//! Reading a drain's extents, each with one read, before its records are asked for.
 
 use std::cmp::Reverse;
 
@@ -27,13 +27,13 @@ impl Prefetch {
     }
 
     /// Offers `fetch` each extent that has come due. It says whether it reads it.
-    pub(super) fn advance(&mut self, asked_for: Location, mut fetch: impl FnMut(Location) -> bool) {
+    pub(super) fn advance(&mut self, asked_for: Location, mut fetch: impl FnMut(&Extent) -> bool) {
         self.read_bytes += asked_for.framed_bytes();
         let horizon = self.read_bytes + AHEAD_BYTES;
         while let Some(extent) =
             self.extents.pop_if(|it| it.rank < self.read_bytes || it.rank.max(self.fetched_bytes) < horizon)
         {
-            if fetch(extent.location()) {
+            if fetch(&extent) {
                 self.fetched_bytes += extent.bytes();
             }
         }
