@@ -53,6 +53,8 @@ struct SegmentPass {
     data: Option<Bytes>,
     position: usize,
     intact: u64,
+    /// See [`Segment::freed`]. In rising order.
+    freed: Vec<u32>,
 }
 
 fn is_worth_patience(segment: &Segment) -> bool {
@@ -87,7 +89,9 @@ impl Cleaner {
         let sweep = self.choose_sweep(log, space, reads);
         let Some(id) = sweep.or_else(|| self.choose_scrub(log, reads)) else { return };
         let sweeping = sweep.is_some();
-        self.pass = Some(SegmentPass { segment: id, sweeping, data: None, position: 0, intact: 0 });
+        let mut freed = if sweeping { std::mem::take(&mut log.segment(id).freed) } else { Vec::new() };
+        freed.sort_unstable();
+        self.pass = Some(SegmentPass { segment: id, sweeping, data: None, position: 0, intact: 0, freed });
         let segment = log.segment(id);
         let load = segment.read(0, segment.end);
         segment.pins += 1;
@@ -211,7 +215,8 @@ impl Cleaner {
             return true;
         };
         let start = pass.position;
-        let (records, more) = pass.next_batch(segment.stem.salt);
+        let (mut records, more) = pass.next_batch(segment.stem.salt);
+        records.retain(|(at, _)| pass.freed.binary_search(&at.offset).is_err());
         self.credit_bytes -= (pass.position - start) as i64;
         if pass.sweeping && !records.is_empty() {
             log.emit(Event::Sweep(records));

@@ -24,7 +24,7 @@ const MOVED_AHEAD_BYTES_MAX: usize = 512 << 10;
 pub enum Event {
     /// `record` is `None` if it is damaged or unreadable.
     Read { token: u64, record: Option<Bytes> },
-    /// Intact records, live or not, that are being cleaned. Append what is still needed, in
+    /// Intact records that are being cleaned, and may be live. Append what is still needed, in
     /// this order, and free its old location. The records may share one large buffer: copy what you keep.
     Sweep(Vec<(Location, Bytes)>),
     /// Sorting has copied these records. For each, at once give up the original or [decline](crate::Store::decline_copy) the copy.
@@ -159,6 +159,7 @@ impl Log {
         let segment = self.segments.get_mut(&at.segment).expect("a segment stays while it has a live record");
         segment.live_bytes = (segment.live_bytes.checked_sub(at.framed_bytes())).expect("one free a record");
         segment.dead_bytes += at.framed_bytes();
+        segment.freed.extend((!at.segment.is_of_run()).then_some(at.offset));
         if segment.live_bytes == 0 {
             self.next_chores = BootTime::default();
         }

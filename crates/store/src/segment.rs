@@ -64,6 +64,8 @@ pub(crate) struct Segment {
     pub dead_bytes: u64,
     /// Whose secrets are among the dead.
     pub buried: Vec<Subject>,
+    /// In the journal: the offsets of the dead, which a sweep need not show.
+    pub freed: Vec<u32>,
     pub holds_purged: bool,
     /// What has taken the place of any of its records is durable at this point.
     pub superseded_at: SyncPoint,
@@ -103,6 +105,7 @@ impl Segment {
             live_bytes: 0,
             dead_bytes: 0,
             buried: Vec::new(),
+            freed: Vec::new(),
             holds_purged: false,
             superseded_at: SyncPoint::default(),
             is_condemned: false,
