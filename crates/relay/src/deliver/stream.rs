@@ -150,7 +150,7 @@ struct Context<'a, 'net> {
     cleared_until: Time,
     has_current_directory: bool,
     is_short_of_memory: bool,
-    /// Whether edges that are not prompt may read, and how many records they have asked the disk for.
+    /// Whether edges that are not prompt may read, and how many records they have asked for.
     may_drain: bool,
     drained: u32,
 }
@@ -542,8 +542,8 @@ impl Stream {
                 .flatten()
                 .for_each(|at| context.custody.mail_mut().prefetch(&mut self.prefetch, at));
         }
+        context.drained += u32::from(drains);
         if self.reading.push(&mut context.custody.mail_mut(), reader, piece, at, second) {
-            context.drained += u32::from(drains);
             flow.prompt_reads = flow.prompt_reads.saturating_sub(1);
         }
         if brings_chunk {

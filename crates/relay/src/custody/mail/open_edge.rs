@@ -75,15 +75,16 @@ impl OpenEdge<'_> {
         let Edge { queue: Some(queue), partition, terms, .. } = self.edge else {
             return 0;
         };
-        let (mut bundles, mut shrunk, mut bytes, mut shelf_bytes) = (0, 0, 0, 0);
+        let (mut bundles, mut shrunk, mut bytes, mut shelf_bytes, mut own_bytes) = (0, 0, 0, 0, 0);
         remove(queue, &mut |entry: Entry| {
             bundles += 1;
             shrunk += u64::from(entry.is_shrunk());
             bytes += weight(self.bodies, &entry);
-            self.usage.envelopes.refund(terms.sender, entry.at);
+            own_bytes += u64::from(entry.at.bytes());
             self.store.give_up_secret(entry.at, subject(terms.grant));
             shelf_bytes += release(self.bodies, self.store, free, &entry, *partition);
         });
+        self.usage.envelopes.refund_all(terms.sender, bundles, own_bytes);
         queue.bundles -= bundles;
         queue.shrunk -= shrunk;
         queue.bytes -= bytes;

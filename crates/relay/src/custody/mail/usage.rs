@@ -66,6 +66,12 @@ impl Accounts {
         self.add(sender, bytes + records * RECORD_OVERHEAD_BYTES);
     }
 
+    pub(super) fn refund_all(&mut self, sender: DeviceId, records: u64, bytes: u64) {
+        if records > 0 {
+            self.subtract(sender, bytes + records * RECORD_OVERHEAD_BYTES);
+        }
+    }
+
     pub(super) fn refund(&mut self, sender: DeviceId, at: Location) {
         self.subtract(sender, cost(at));
     }
