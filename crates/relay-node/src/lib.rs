@@ -8,6 +8,7 @@ mod folder;
 mod keeper;
 mod known_nodes;
 mod log_pipe;
+mod memory;
 mod metrics;
 mod supervisor;
 mod webhook;

@@ -77,7 +77,7 @@ fn supervise(log: &LogPipe, signals: &Receiver<i32>) -> Result<()> {
 fn spawn(log: &LogPipe) -> io::Result<Child> {
     let mut arguments = env::args_os();
     // This very program, even if an upgrade has replaced its file.
-    Command::new("/proc/self/exe")
+    crate::memory::prepare(&mut Command::new("/proc/self/exe"))
         .arg0(arguments.next().unwrap_or_default())
         .args(arguments)
         .env(WORKER_VARIABLE, process::id().to_string())

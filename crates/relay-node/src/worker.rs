@@ -22,7 +22,7 @@ use crate::dead_man::{Deadline, FreezerWatch};
 use crate::disk_watch::{self, DiskWatch};
 use crate::folder::Folder;
 use crate::webhook::Webhook;
-use crate::{metrics, supervisor};
+use crate::{memory, metrics, supervisor};
 
 const METRICS_INTERVAL: Duration = Duration::from_millis(500);
 const PORT_WAIT: Duration = Duration::from_secs(30);
@@ -34,6 +34,7 @@ const HELPERS_MAX: usize = 3;
 
 /// Runs until SIGTERM or SIGINT.
 pub(crate) fn run(dir: &Path, Folder { config, key, identity }: Folder) -> Result<()> {
+    memory::allow_huge_pages().context("cannot choose the size of memory pages")?;
     let mount = Site { dir, data: &config.data }.await_mount()?;
     // Until the first socket is opened, a thread can take a copy of the descriptor table for itself.
     let mut reactor = Reactor::new(&key, config.routes)?;
@@ -42,7 +43,7 @@ pub(crate) fn run(dir: &Path, Folder { config, key, identity }: Folder) -> Resul
         reactor.accept_wss(Certificate::watch(files, keep_clear_of_sockets)?);
     }
     let waker = reactor.waker();
-    let hooks = ThreadHooks { start: keep_clear_of_sockets, tidy: return_memory };
+    let hooks = ThreadHooks { start: keep_clear_of_sockets, tidy: memory::give_back };
     let mut disk = FileDisk::open(&config.data, hooks, Arc::new(move || waker.wake()))?;
     let note = disk_watch::read_note(dir)?;
     note.iter().for_each(|note| disk.set_opening(note.mark));
@@ -140,7 +141,7 @@ fn serve(
         if now >= metrics_due {
             monitor.publish(metrics::snapshot(relay, &reactor, &longest_turn, started, now));
             metrics_due = now + METRICS_INTERVAL;
-            return_memory();
+            memory::give_back();
             freezer_watch.iter().try_for_each(FreezerWatch::check)?;
         }
         longest_turn.note(reactor.turn_began(), BootTime::now());
@@ -153,11 +154,6 @@ fn serve(
         check(relay)?;
     }
     Ok(())
-}
-
-/// Left alone, the allocator keeps for each thread what a burst has freed, which can be most of a relay's memory.
-fn return_memory() {
-    mimalloc::collect(true);
 }
 
 fn check(relay: &Relay) -> Result<()> {
