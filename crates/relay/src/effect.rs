@@ -23,7 +23,7 @@ pub(crate) enum Effect {
     /// A peer knows that bundles of the edge were sent earlier than they seemed.
     Reordered(GrantId),
     /// A new run for this recipient need not wait any longer.
-    RunVouchedFor(DeviceId),
+    RunVouchedFor(DeviceId, GrantId),
     /// A receipt was news. `collector` is the custodian to which the recipient has just given it, if known.
     ReceiptKept {
         grant: GrantId,

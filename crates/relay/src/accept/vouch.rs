@@ -31,7 +31,7 @@ impl Accepting<'_> {
             && self.view.is_surely_co_custodian(edge.partition, peer)
             && self.replicas.openings_mut(edge.partition).is_some_and(|openings| openings.vouch(grant, run))
         {
-            self.effects.push_back(Effect::RunVouchedFor(edge.terms.recipient));
+            self.effects.push_back(Effect::RunVouchedFor(edge.terms.recipient, grant));
         }
     }
 }

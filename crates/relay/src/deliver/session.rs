@@ -176,8 +176,8 @@ impl Sessions {
         self.wake_collector(device);
     }
 
-    pub(crate) fn unblock(&mut self, device: DeviceId) {
-        self.wake_collector(device).into_iter().for_each(Stream::unblock);
+    pub(crate) fn unblock(&mut self, device: DeviceId, grant: GrantId) {
+        self.wake_collector(device).into_iter().for_each(|stream| stream.unblock_edge(grant));
     }
 
     pub(crate) fn directory_changed(&mut self, device: DeviceId, edge: Option<GrantId>) {

@@ -385,6 +385,16 @@ impl Stream {
         self.unblock_some();
     }
 
+    /// A hub can have thousands of edges that wait for a peer's word, and each word frees only one. An edge that
+    /// waits behind this one is tried again within [`BLOCKED_RETRY_INTERVAL`].
+    pub(super) fn unblock_edge(&mut self, grant: GrantId) {
+        if let Some(flow) = self.flows.get_mut(&grant)
+            && flow.blocked.take().is_some()
+        {
+            flow.join(&mut self.rotation, grant);
+        }
+    }
+
     fn unblock_some(&mut self) {
         for grant in take_some(&mut self.unblocking) {
             let flow = self.flows.entry(grant).or_default();

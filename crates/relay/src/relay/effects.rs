@@ -23,7 +23,7 @@ impl Relay {
             }
             Effect::ChunkCopied(key) => self.repair().chunk_copied(net, key),
             Effect::Reordered(grant) => self.deliver().reorder(grant),
-            Effect::RunVouchedFor(device) => self.sessions.unblock(device),
+            Effect::RunVouchedFor(device, grant) => self.sessions.unblock(device, grant),
             Effect::CaughtUp(device) => self.wake().caught_up(device),
             Effect::ReceiptKept { grant, recipient, wanted, collector } => {
                 self.wake().receipt_kept(recipient);
