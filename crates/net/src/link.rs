@@ -396,6 +396,17 @@ impl Link {
         Some((self.inbound.split_to(length).freeze(), arrival))
     }
 
+    /// The whole frames that have been read and not handed up.
+    pub(crate) fn coming_frames(&self) -> impl Iterator<Item = &[u8]> {
+        let mut left = &self.inbound[..];
+        std::iter::from_fn(move || {
+            let (length, rest) = left.split_first_chunk()?;
+            let frame;
+            (frame, left) = rest.split_at_checked(u32::from_be_bytes(*length) as usize)?;
+            Some(frame)
+        })
+    }
+
     pub(crate) fn note_heard(&mut self, now: BootTime) {
         self.heard_at = Some(now);
         self.owes_sign_of_life = self.open && self.serves_device();

@@ -96,6 +96,10 @@ impl Proofs {
         Self { checker, network, tag_keys: IdMap::default(), copies_waiting: 0, merged_waiting: 0 }
     }
 
+    pub(crate) fn warm(&self, devices: impl Iterator<Item = PublicKey>) {
+        devices.filter_map(|device| self.tag_keys.get(&device)).for_each(postern_sys::prefetch);
+    }
+
     /// False also if the key has yet to be agreed on.
     pub(crate) fn is_tagged_by(&self, device: PublicKey, batch: &pb::Acknowledgement) -> bool {
         self.tag_keys.get(&device).is_some_and(|key| key.has_tagged(batch))

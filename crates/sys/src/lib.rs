@@ -16,6 +16,7 @@ mod kill_timer;
 mod lock_file;
 #[cfg(target_os = "linux")]
 mod nftables;
+mod prefetch;
 #[cfg(target_os = "linux")]
 mod raw;
 #[cfg(target_os = "linux")]
@@ -32,6 +33,7 @@ pub use folder::create_folder;
 #[cfg(target_os = "linux")]
 pub use kill_timer::KillTimer;
 pub use lock_file::{Lock, LockFile, Process};
+pub use prefetch::prefetch;
 #[cfg(target_os = "linux")]
 pub use raw::{
     Received, exit_at_once, received, require_hops_left, sendable_bytes, unacknowledged_bytes, unread_bytes,

@@ -22,6 +22,7 @@ mod nodes;
 mod pace;
 mod pack;
 mod pass;
+mod peek;
 mod place;
 mod placement_patch;
 mod reason;
@@ -58,6 +59,7 @@ pub use nodes::{Floor, KnownNodes, Statement, UnprovenNodes, are_most, digest_of
 pub use pace::Pace;
 pub use pack::{Packer, Unpacker};
 pub use pass::{DialNonce, Knock, Pass, PassCheck, PassKey};
+pub use peek::first_field;
 pub use place::Place;
 pub use prost::{Message, decode_length_delimiter};
 pub use receipt::{Receipt, Skip, SkipReason};

@@ -169,6 +169,9 @@ pub trait Node {
         peer: PublicKey,
     );
 
+    /// Shows frames that are about to come. It is a chance to warm caches, and may be left out.
+    fn foresee(&self, _link: LinkId, _frames: &[&[u8]]) {}
+
     fn frame(&mut self, net: &mut dyn Network, now: BootTime, link: LinkId, frame: Bytes);
 
     /// The link's backlog has fallen to 0.

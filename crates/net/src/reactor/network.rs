@@ -12,6 +12,7 @@ use crate::schedule::Class;
 
 /// How long a closed link has to send its last frames and see the peer hang up.
 const CLOSE_TIME_MAX: Duration = Duration::from_secs(3);
+const FORESEEN_MAX: usize = 32;
 
 impl Reactor {
     /// [`deliver`](Self::deliver), then [`settle`](Self::settle). Pass in what the last turn returned, or
@@ -24,10 +25,26 @@ impl Reactor {
     /// Waits, no longer than until `due`, and gives the node one batch of events.
     pub fn deliver(&mut self, node: &mut (impl Node + ?Sized), due: BootTime) -> io::Result<()> {
         self.wait(due)?;
+        let mut foreseen = (None, 0);
         while let Some(event) = self.next_event_judging(&mut Some(&mut *node)) {
+            if let Event::Frame { link, .. } = event {
+                let is_shown = foreseen.0 == Some(link) && foreseen.1 > 1;
+                foreseen = (Some(link), if is_shown { foreseen.1 - 1 } else { self.show_coming(link, node) });
+            }
             event.give_to(node, self);
         }
         Ok(())
+    }
+
+    /// Returns how many frames it has shown.
+    fn show_coming(&self, id: LinkId, node: &(impl Node + ?Sized)) -> usize {
+        let mut frames = [&[][..]; FORESEEN_MAX];
+        let coming = self.links.get(&id).into_iter().flat_map(|link| link.coming_frames());
+        let count = frames.iter_mut().zip(coming).map(|(slot, frame)| *slot = frame).count();
+        if count > 1 {
+            node.foresee(id, &frames[..count]);
+        }
+        count
     }
 
     /// Polls the node and writes what it has sent. Returns when it is next due.

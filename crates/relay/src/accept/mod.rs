@@ -29,7 +29,7 @@ use self::copies::Signals;
 use self::outages::Outages;
 use self::quorum::Quorum;
 use self::third_copy::ThirdCopies;
-use crate::custody::{Custody, Directory, Wanted};
+use crate::custody::{Custody, Directory, Edge, Wanted};
 use crate::effect::Effects;
 use crate::fence::{Fence, Sockets};
 use crate::links::Peers;
@@ -78,6 +78,10 @@ impl Accepts {
     /// How many envelopes this boot has answered as stored.
     pub(crate) fn stored(&self) -> u64 {
         self.quorum.stored()
+    }
+
+    pub(crate) fn warm(&self, edges: &[&Edge]) {
+        edges.iter().filter_map(|edge| self.ends.get(&edge.id())).for_each(postern_sys::prefetch);
     }
 
     pub(crate) fn receipt_kept(&mut self, grant: GrantId, wanted: Wanted, collector: Option<RelayId>) {

@@ -17,7 +17,8 @@ use crate::links::Peers;
 use crate::pacing::Paces;
 use crate::proofs::Origin;
 
-const RECEIPTS_PER_FRAME: usize = 1_024;
+/// The edges of so many stay in the processor's cache while the peer works on them.
+const RECEIPTS_PER_FRAME: usize = 128;
 /// For receipts that free nothing here. If one is turned down, its bundles draw it again when they come.
 const IDLE_RECEIPTS: Paces = Paces {
     each: Pace { interval: Duration::from_millis(10), burst: 4_096 },
@@ -37,6 +38,10 @@ impl Delivering<'_> {
         let may_delete = self.view.gate.open(self.view.now).is_ok()
             && !self.view.gate.revocations.is_device_suspended(device);
         let late = self.view.gate.time(self.view.now).unwrap_or_default().late;
+        if batch.receipts.len() > 1 {
+            let receipts = batch.receipts.iter().take(RECEIPTS_PER_FRAME).flat_map(|it| Receipt::parse(it));
+            self.custody.directory().warm(receipts.map(|receipt| receipt.grant));
+        }
         let (mut outcome, mut of_files) = (Ok(()), Vec::new());
         let news = retain_news(batch, |bytes| {
             let receipt = Receipt::parse(bytes).map_err(|error| outcome = Err(error)).ok()?;
@@ -77,7 +82,7 @@ impl Delivering<'_> {
     ) -> Result<(), WireError> {
         let pb::ReceiptCopies { receipts: signed, pass_on, spans } = copies;
         let receipts = signed.iter().map(|bytes| Receipt::parse(bytes)).collect::<Result<Vec<_>, _>>()?;
-        self.custody.directory().warm(receipts.iter().map(|receipt| receipt.grant));
+        self.warm_for_copies(&receipts);
         let (mut left, mut signed) = (&receipts[..], signed.into_iter());
         let (mut genuine, mut claims, mut needs_merge) = (Vec::new(), Vec::new(), false);
         let untagged_rest = pb::TaggedSpan { receipts: u32::MAX, tags: Bytes::new() };
@@ -106,6 +111,13 @@ impl Delivering<'_> {
         needs_merge |= self.proofs.check(Origin::Copies { peer, pass_on }, claims, self.view.now).is_none();
         self.effects.extend(needs_merge.then_some(Effect::FellBehind { peer, partition: None }));
         Ok(())
+    }
+
+    fn warm_for_copies(&self, receipts: &[Receipt]) {
+        let directory = self.custody.directory();
+        let edges = directory.warm(receipts.iter().map(|receipt| receipt.grant));
+        let cards = Vec::from_iter(edges.iter().filter_map(|edge| directory.card(edge.terms.recipient)));
+        self.proofs.warm(cards.into_iter().filter_map(|card| card.key));
     }
 
     /// A device's tag counts only for its own edges.

@@ -3,17 +3,19 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use postern_sys::prefetch;
 use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::to_device::Kind as ToDevice;
 use postern_wire::pb::{self, Reason};
 use postern_wire::{BootTime, DeviceId, GrantId, IdSet, LinkId, Partition, PublicKey, WireError};
+use smallvec::SmallVec;
 
 use super::beats::Beats;
 use super::caught_up::Request;
 use super::directory_sync::UnsentPapers;
 use super::stream::Stream;
 use super::{Delivering, Sessions};
-use crate::custody::{ReceiptFeed, Wanted};
+use crate::custody::{Edge, ReceiptFeed, Wanted};
 use crate::fence::Sockets;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -170,6 +172,14 @@ impl Sessions {
     pub(super) fn wake_collector(&mut self, device: DeviceId) -> Option<&mut Stream> {
         let link = *self.links_of(device).iter().find(|link| self.all[*link].stream.is_some())?;
         self.wake(link)?.stream.as_mut()
+    }
+
+    pub(crate) fn warm(&self, edges: &[&Edge]) {
+        let link_of = |edge: &&Edge| Some((edge.id(), *self.links_of(edge.terms.recipient).last()?));
+        let links: SmallVec<[_; 32]> = edges.iter().filter_map(link_of).collect();
+        let sessions = || links.iter().filter_map(|(grant, link)| Some((grant, &**self.all.get(link)?)));
+        sessions().for_each(|(_, session)| prefetch(session));
+        sessions().filter_map(|(grant, it)| it.stream.as_ref()?.flows.get(grant)).for_each(prefetch);
     }
 
     pub(crate) fn wake_device(&mut self, device: DeviceId) {

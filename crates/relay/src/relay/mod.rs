@@ -2,6 +2,7 @@
 //! `frames` says who gets each frame, `effects` who gets each effect, and `parts` what each may borrow.
 
 mod effects;
+mod foresight;
 mod frames;
 mod parts;
 mod report;
@@ -409,6 +410,10 @@ impl Node for Relay {
             _ => net.reset(link),
         }
         self.pass_on_effects(net);
+    }
+
+    fn foresee(&self, link: LinkId, frames: &[&[u8]]) {
+        self.warm_for(link, frames);
     }
 
     fn frame(&mut self, net: &mut dyn Network, now: BootTime, link: LinkId, frame: Bytes) {

@@ -189,17 +189,6 @@ impl Directory {
         self.edges.get(&grant)?.queue.as_deref()
     }
 
-    /// Brings these edges into the processor's cache. In a loop this short, the misses overlap.
-    pub(crate) fn warm(&self, grants: impl Iterator<Item = GrantId>) {
-        for edge in grants.filter_map(|grant| self.edges.get(&grant)) {
-            let queue = edge.queue.as_deref();
-            let oldest = queue.and_then(|queue| queue.iter().next());
-            let receipt =
-                queue.and_then(|queue| queue.receipts.iter().next_back()).map(|(run, held)| (run, held.at));
-            std::hint::black_box((edge.partition, queue.map(|queue| queue.bytes), oldest, receipt));
-        }
-    }
-
     pub(crate) fn card(&self, device: DeviceId) -> Option<&Card> {
         self.devices.get(&device)?.card.as_ref()
     }

@@ -22,6 +22,7 @@ mod rivals;
 mod sorting;
 mod sweep;
 mod usage;
+mod warming;
 mod write_off;
 
 use std::collections::BTreeSet;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut};
 use postern_store::Location;
+use postern_sys::prefetch;
 use postern_wire::{ENVELOPE_VERSION, GrantId, Header, Place, Time, TimeBounds, pb};
 use smallvec::{SmallVec, smallvec};
 
@@ -301,6 +302,16 @@ impl Queue {
 
     pub(crate) fn spans(&self) -> usize {
         self.spans.len()
+    }
+
+    pub(super) fn warm_parts(&self) {
+        self.spans.front().into_iter().for_each(prefetch);
+        prefetch::<super::receipts::Receipts>(&self.receipts);
+    }
+
+    pub(super) fn warm_ends(&self) {
+        self.spans.front().and_then(|span| span.entries.front()).into_iter().for_each(prefetch);
+        self.receipts.warm_last();
     }
 
     pub(crate) fn is_acknowledged(&self, place: &Place) -> bool {

@@ -120,6 +120,7 @@ impl ReceiptFeed {
     }
 
     fn start_batch(&mut self, writer: &mut MailWriter, reader: Reader, count_max: usize) {
+        writer.mail.directory.warm(self.edges.keys().take(count_max).map(|(grant, ..)| *grant));
         let mut picked = Vec::new();
         while picked.len() < count_max
             && let Some((key @ (grant, ..), wanted)) = self.edges.pop_first()

@@ -115,6 +115,13 @@ impl Receipts {
         self.by_run.get(&key)
     }
 
+    pub(super) fn warm_last(&self) {
+        if let Some((key, held)) = self.by_run.last_key_value() {
+            postern_sys::prefetch(key);
+            postern_sys::prefetch(held);
+        }
+    }
+
     pub(super) fn location_mut(&mut self, key: RunKey) -> Option<&mut Location> {
         self.by_run.get_mut(&key).map(|held| &mut held.at)
     }
@@ -362,7 +369,7 @@ impl Receipts {
 
 /// Only the recipient chooses what goes in, so a collision that it contrives can harm only itself.
 fn term((first, run): RunKey, seq: u64) -> u128 {
-    let hash = Hash::of(&[&first.to_be_bytes(), &run.to_be_bytes(), &seq.to_be_bytes()]);
+    let hash = Hash::of(&[[first, run, seq].map(u64::to_be_bytes).as_flattened()]);
     u128::from_be_bytes(hash.first_half())
 }
 
