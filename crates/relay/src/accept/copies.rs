@@ -7,7 +7,7 @@ use postern_wire::pb::peer_reply::Kind as Reply;
 use postern_wire::{Envelope, Header, Partition, WireError, pb};
 
 use super::Accepting;
-use super::keep::Batch;
+use super::keep::{Batch, Batches};
 use crate::custody::{Arrival, Kept, body_key};
 use crate::effect::Effect;
 use crate::fence::Sockets;
@@ -32,7 +32,7 @@ impl Accepting<'_> {
         copy: pb::Copy,
     ) -> Result<(), WireError> {
         let arrival = Arrival::of_copy(&copy);
-        let (mut refused, mut onward, mut on_one_line) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut refused, mut onward, mut on_one_line) = (Vec::new(), Batches::new(), Vec::new());
         for (index, bytes) in (1..).zip(&copy.envelopes) {
             let envelope = Envelope::parse(bytes.clone())?;
             self.custody.mail_mut().open_lane(envelope.header().grant);
@@ -75,7 +75,7 @@ impl Accepting<'_> {
                 _ => {}
             }
         }
-        self.send_copies(net, onward, &Arrival { repeat: true, ..arrival });
+        self.send_copies(net, &onward, &Arrival { repeat: true, ..arrival });
 
         let sync_point = self.custody.sync_point();
         let signals = self.accepts.signals.entry(link).or_default();

@@ -7,6 +7,7 @@ use postern_wire::limits::ENVELOPES_A_FRAME_MAX;
 use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::{self, Reason};
 use postern_wire::{DeviceId, Envelope, GrantId, LinkId, RelayId, WireError};
+use smallvec::SmallVec;
 
 use super::Accepting;
 use crate::custody::Wanted;
@@ -26,13 +27,18 @@ const RECALL_INTERVAL: Duration = Duration::from_secs(30);
 const LINKS_REVIEW_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Items by the relay that they go to. `None` is this one.
-pub(super) struct Split<T>(pub(super) Vec<(Option<RelayId>, Vec<T>)>);
+pub(super) struct Split<T>(pub(super) SmallVec<[(Option<RelayId>, Items<T>); 1]>);
+type Items<T> = SmallVec<[T; 1]>;
 
 impl<T> Split<T> {
+    pub(super) fn new() -> Self {
+        Self(SmallVec::new())
+    }
+
     pub(super) fn add(&mut self, to: Option<RelayId>, item: T) {
         match self.0.iter_mut().find(|(relay, _)| *relay == to) {
             Some((_, items)) => items.push(item),
-            None => self.0.push((to, vec![item])),
+            None => self.0.push((to, [item].into())),
         }
     }
 }
@@ -166,7 +172,7 @@ impl Accepting<'_> {
     }
 
     fn submit(&mut self, net: &mut Sockets, route: Route, sender: DeviceId, mut submit: pb::Submit) {
-        let mut split = Split(Vec::new());
+        let mut split = Split::new();
         let is_too_wide = submit.envelopes.len() > ENVELOPES_A_FRAME_MAX;
         for pb::Ticketed { ticket, envelope } in std::mem::take(&mut submit.envelopes) {
             let parsed = if is_too_wide {
@@ -206,7 +212,7 @@ impl Accepting<'_> {
         sender: DeviceId,
         mut upload: pb::Upload,
     ) -> Result<(), WireError> {
-        let mut split = Split(Vec::new());
+        let mut split = Split::new();
         for bytes in std::mem::take(&mut upload.grants).into_iter().take(ENVELOPES_A_FRAME_MAX) {
             let grant = GrantId::parse(&bytes)?;
             if let Ok(to) = self.way_to(net, route, sender, grant) {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use postern_wire::pb::{self, Reason};
 use postern_wire::{BundleId, DeviceId, Envelope, GrantId, Header, Partition, RelayId, WireError};
+use smallvec::SmallVec;
 
 use super::Accepting;
 use super::admit::Write;
@@ -23,12 +24,14 @@ const SIGNAL_PATIENCE: Duration = Duration::from_millis(150);
 pub(super) struct Batch {
     pub(super) peer: RelayId,
     pub(super) pass_on: bool,
-    pub(super) envelopes: Vec<(Envelope, Option<u64>)>,
+    pub(super) envelopes: SmallVec<[(Envelope, Option<u64>); 1]>,
 }
+
+pub(super) type Batches = SmallVec<[Batch; 2]>;
 
 impl Batch {
     pub(super) fn add(
-        batches: &mut Vec<Self>,
+        batches: &mut Batches,
         peer: RelayId,
         pass_on: bool,
         envelope: &Envelope,
@@ -37,7 +40,7 @@ impl Batch {
         let item = (envelope.clone(), acceptance);
         match batches.iter_mut().find(|batch| (batch.peer, batch.pass_on) == (peer, pass_on)) {
             Some(batch) => batch.envelopes.push(item),
-            None => batches.push(Self { peer, pass_on, envelopes: vec![item] }),
+            None => batches.push(Self { peer, pass_on, envelopes: [item].into() }),
         }
     }
 }
@@ -62,7 +65,7 @@ impl Accepting<'_> {
             repeat: submit.repeat,
             from_member: envelopes.iter().all(|(_, envelope)| self.is_members_order(envelope.header())),
         };
-        let mut batches = Vec::new();
+        let mut batches = Batches::new();
         for (ticket, envelope) in envelopes {
             let shrunk = (envelope.header().expires_at <= time.early).then(|| envelope.shrunk());
             let envelope = shrunk.as_ref().unwrap_or(envelope);
@@ -112,7 +115,7 @@ impl Accepting<'_> {
                 }
             }
         }
-        self.send_copies(net, batches, &arrival);
+        self.send_copies(net, &batches, &arrival);
     }
 
     /// Sends the receipts that may cover it. Later ones are for a Watch, which can keep to the sender's budget.
@@ -142,7 +145,7 @@ impl Accepting<'_> {
         partition: Partition,
         envelope: &Envelope,
         arrival: &Arrival,
-        batches: &mut Vec<Batch>,
+        batches: &mut Batches,
     ) {
         let number = self.accepts.quorum.next_number();
         let pass_on = self.peers.has_unhealthy_co_custodian(self.view, partition);
@@ -168,8 +171,8 @@ impl Accepting<'_> {
         self.accepts.quorum.begin(route, ticket, awaited, &mut self.accepts.senders);
     }
 
-    pub(super) fn send_copies(&mut self, net: &mut Sockets, batches: Vec<Batch>, arrival: &Arrival) {
-        for Batch { peer, pass_on, envelopes } in batches {
+    pub(super) fn send_copies(&mut self, net: &mut Sockets, batches: &[Batch], arrival: &Arrival) {
+        for &Batch { peer, pass_on, ref envelopes } in batches {
             let on_one_line = envelopes.iter().all(|(envelope, _)| self.can_vouch_for(envelope.header()));
             let opens_run = envelopes.iter().any(|(envelope, _)| self.doubts(envelope.header()));
             let Arrival { body, shared, received_at, repeat, from_member } = *arrival;
@@ -185,7 +188,7 @@ impl Accepting<'_> {
                 opens_run,
                 from_member,
             };
-            self.send_copy(net, peer, copy, &envelopes);
+            self.send_copy(net, peer, copy, envelopes);
         }
     }
 

@@ -1,14 +1,15 @@
 //! A busy relay holds back the third copy of a bundle whose recipient is collecting. Most are acknowledged
 //! within moments, and then the third custodian never has to receive or write them.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use postern_wire::{BootTime, Envelope, GrantId, Partition, RelayId, TimeBounds};
 
 use super::Accepting;
-use super::keep::Batch;
+use super::keep::{Batch, Batches};
 use crate::custody::Arrival;
 use crate::fence::Sockets;
 
@@ -20,7 +21,6 @@ const BUSY_ACCEPTS: usize = 16;
 const DETOUR_MAX: Duration = Duration::from_millis(20);
 
 struct Held {
-    until: BootTime,
     peer: RelayId,
     envelope: Envelope,
     body: Bytes,
@@ -28,9 +28,20 @@ struct Held {
     from_member: bool,
 }
 
-/// By when each is next looked at, and its acceptance.
 #[derive(Default)]
-pub(super) struct ThirdCopies(BTreeMap<(BootTime, u64), Held>);
+pub(super) struct ThirdCopies {
+    /// Each with the end of its hold, and its acceptance. Both rise. `None` once it has been sent.
+    held: VecDeque<(BootTime, u64, Option<Held>)>,
+    /// When each acceptance is late.
+    hedges: BinaryHeap<Reverse<(BootTime, u64)>>,
+}
+
+impl ThirdCopies {
+    fn take(&mut self, acceptance: u64) -> Option<Held> {
+        let index = self.held.binary_search_by_key(&acceptance, |(_, number, _)| *number).ok()?;
+        self.held[index].2.take()
+    }
+}
 
 impl Accepting<'_> {
     /// The custodian whose copy can wait, if any.
@@ -43,7 +54,7 @@ impl Accepting<'_> {
         let is_plain = !arrival.shared && !arrival.repeat && !arrival.body.is_empty();
         if !is_plain
             || self.accepts.quorum.under_way() < BUSY_ACCEPTS
-            || self.accepts.third_copies.0.len() >= HELD_MAX
+            || self.accepts.third_copies.held.len() >= HELD_MAX
         {
             return None;
         }
@@ -77,45 +88,61 @@ impl Accepting<'_> {
         let expected = times.fold(quorum.own_fsync_time(now), Option::max).unwrap_or_default();
         let hedge_at = now + (expected + expected / 4 + DETOUR_MAX).min(HOLD_TIME);
         let held = Held {
-            until: now + HOLD_TIME,
             peer,
             envelope: envelope.clone(),
             body: arrival.body.clone(),
             received_at: arrival.received_at,
             from_member: arrival.from_member,
         };
-        self.accepts.third_copies.0.insert((hedge_at, acceptance), held);
+        self.accepts.third_copies.held.push_back((now + HOLD_TIME, acceptance, Some(held)));
+        self.accepts.third_copies.hedges.push(Reverse((hedge_at, acceptance)));
     }
 
     /// Sends the copies of bundles that are late in being stored, or whose receipt has not come in time.
     pub(crate) fn send_third_copies(&mut self, net: &mut Sockets) {
         let now = self.view.now;
-        while let Some(due) = self.accepts.third_copies.0.first_entry().filter(|held| held.key().0 <= now) {
-            let ((_, acceptance), held) = due.remove_entry();
-            let header = held.envelope.header();
-            if !self.accepts.quorum.is_open(acceptance) {
-                let queue = self.custody.directory().queue(header.grant);
-                if queue.is_none_or(|queue| queue.is_acknowledged(&header.place)) {
-                    continue;
-                } else if now < held.until {
-                    self.accepts.third_copies.0.insert((held.until, acceptance), held);
-                    continue;
-                }
-                self.accepts.ends.entry(header.grant).and_modify(|ends| ends.collector = None);
+        while let Some(&Reverse((at, acceptance))) = self.accepts.third_copies.hedges.peek()
+            && at <= now
+        {
+            self.accepts.third_copies.hedges.pop();
+            if self.accepts.quorum.is_open(acceptance)
+                && let Some(held) = self.accepts.third_copies.take(acceptance)
+            {
+                self.send_third_copy(net, acceptance, &held);
             }
-            let mut batches = Vec::new();
-            Batch::add(&mut batches, held.peer, false, &held.envelope, Some(acceptance));
-            self.send_copies(
-                net,
-                batches,
-                &Arrival {
-                    body: &held.body,
-                    shared: false,
-                    received_at: held.received_at,
-                    repeat: false,
-                    from_member: held.from_member,
-                },
-            );
         }
+        let ended = self.accepts.third_copies.held.iter().take_while(|(until, ..)| *until <= now);
+        self.custody
+            .directory()
+            .warm(ended.filter_map(|(.., it)| Some(it.as_ref()?.envelope.header().grant)));
+        while let Some((_, acceptance, held)) =
+            self.accepts.third_copies.held.pop_front_if(|(until, ..)| *until <= now)
+        {
+            let Some(held) = held else { continue };
+            let header = held.envelope.header();
+            if self
+                .custody
+                .directory()
+                .queue(header.grant)
+                .is_some_and(|it| !it.is_acknowledged(&header.place))
+            {
+                self.accepts.ends.entry(header.grant).and_modify(|ends| ends.collector = None);
+                self.send_third_copy(net, acceptance, &held);
+            }
+        }
+        if self.accepts.third_copies.held.is_empty() {
+            self.accepts.third_copies = ThirdCopies::default();
+        }
+    }
+
+    fn send_third_copy(&mut self, net: &mut Sockets, acceptance: u64, held: &Held) {
+        let Held { peer, ref envelope, ref body, received_at, from_member } = *held;
+        let mut batches = Batches::new();
+        Batch::add(&mut batches, peer, false, envelope, Some(acceptance));
+        self.send_copies(
+            net,
+            &batches,
+            &Arrival { body, shared: false, received_at, repeat: false, from_member },
+        );
     }
 }

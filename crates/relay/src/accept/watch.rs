@@ -33,7 +33,7 @@ impl Accepting<'_> {
             // A relay of an earlier release takes it for a plain Watch.
             after = vec![u64::MAX; grants.len()];
         }
-        let (mut split, mut cuts) = (Split(Vec::new()), Vec::new());
+        let (mut split, mut cuts) = (Split::new(), Vec::new());
         for (bytes, after) in grants.into_iter().zip(after.into_iter().chain(std::iter::repeat(0))) {
             let grant = GrantId::parse(&bytes)?;
             let Ok(nearest) = self.way_to(net, route, sender, grant) else { continue };
