@@ -2,12 +2,11 @@
 //!
 //! Each lane has a pace. A caller that turns out to be welcome gives its turn back, so only refused ones use it up.
 
-use std::collections::BTreeMap;
-
 use postern_wire::limits::{CALLERS_WAITING_MAX, LAST_HANDSHAKES, STRANGER_HANDSHAKES};
 use postern_wire::{BootTime, Knock, LinkId, Pace, Service};
 use rustls::server::Acceptor;
 
+use crate::line::{Line, Source};
 use crate::tunnel::WSS_ALPN;
 
 /// Several times a usual ClientHello. A longer one is taken for a stranger's, unread.
@@ -62,8 +61,7 @@ impl Wish {
 
 #[derive(Default)]
 struct Queue {
-    /// With when each was accepted. Ids rise, so the oldest is first.
-    waiting: BTreeMap<LinkId, BootTime>,
+    waiting: Line,
     paid_until: BootTime,
 }
 
@@ -71,20 +69,20 @@ struct Queue {
 pub(crate) struct Door([Queue; LANES.len()]);
 
 impl Door {
-    pub(crate) fn line_up(&mut self, lane: Lane, link: LinkId, accepted_at: BootTime) {
-        self.0[lane as usize].waiting.insert(link, accepted_at);
+    pub(crate) fn line_up(&mut self, lane: Lane, link: LinkId, source: Source, accepted_at: BootTime) {
+        self.0[lane as usize].waiting.join(link, source, accepted_at);
     }
 
     /// A caller whose turn has come, and when it was accepted.
     pub(crate) fn let_in(&mut self, now: BootTime) -> Option<(LinkId, BootTime)> {
         LANES.into_iter().zip(&mut self.0).find_map(|(lane, queue)| {
-            let first = queue.waiting.first_entry()?;
-            lane.pace().spend(&mut queue.paid_until, now).then(|| first.remove_entry())
+            let is_due = queue.waiting.len() > 0 && lane.pace().spend(&mut queue.paid_until, now);
+            is_due.then(|| queue.waiting.call_next())?
         })
     }
 
     pub(crate) fn next_at(&self) -> Option<BootTime> {
-        let busy = LANES.into_iter().zip(&self.0).filter(|(_, queue)| !queue.waiting.is_empty());
+        let busy = LANES.into_iter().zip(&self.0).filter(|(_, queue)| queue.waiting.len() > 0);
         busy.map(|(lane, queue)| lane.pace().next_at(queue.paid_until)).min()
     }
 
@@ -93,7 +91,7 @@ impl Door {
     }
 
     pub(crate) fn remove(&mut self, link: LinkId) {
-        self.0.iter_mut().for_each(|queue| _ = queue.waiting.remove(&link));
+        self.0.iter_mut().for_each(|queue| _ = queue.waiting.remove(link));
     }
 
     pub(crate) fn waiting(&self) -> usize {
@@ -104,9 +102,9 @@ impl Door {
         self.waiting() > CALLERS_WAITING_MAX
     }
 
-    /// The oldest of the longest lane.
+    /// Of the longest lane.
     pub(crate) fn first_to_go(&self) -> Option<LinkId> {
-        self.0.iter().max_by_key(|queue| queue.waiting.len())?.waiting.keys().next().copied()
+        self.0.iter().max_by_key(|queue| queue.waiting.len())?.waiting.first_to_go()
     }
 }
 
@@ -118,9 +116,9 @@ mod tests {
     fn only_refused_callers_use_up_a_lane_and_only_their_own() {
         let (mut door, now) = (Door::default(), BootTime(std::time::Duration::from_secs(100)));
         let burst = u64::from(STRANGER_HANDSHAKES.burst);
-        (0..2 * burst).for_each(|link| door.line_up(Lane::Strangers, LinkId(link), now));
+        (0..2 * burst).for_each(|link| door.line_up(Lane::Strangers, LinkId(link), Source::default(), now));
         assert_eq!(std::iter::from_fn(|| door.let_in(now)).count() as u64, burst);
-        door.line_up(Lane::Peers, LinkId(9_000), now);
+        door.line_up(Lane::Peers, LinkId(9_000), Source::default(), now);
         assert_eq!(door.first_to_go(), Some(LinkId(burst)));
         assert_eq!(door.let_in(now), Some((LinkId(9_000), now)));
         door.refund(Lane::Strangers);

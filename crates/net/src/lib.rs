@@ -10,6 +10,7 @@ mod door;
 mod failures;
 mod handshakes;
 mod helpers;
+mod line;
 mod link;
 mod listener;
 mod reactor;

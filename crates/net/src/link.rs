@@ -14,6 +14,7 @@ use socket2::{SockRef, TcpKeepalive};
 use crate::dial::{Arrivals, Attempts, BeginArrivals, Dial};
 use crate::door::Lane;
 use crate::handshakes::{Errand, Handshakes, Received};
+use crate::line::Source;
 use crate::restraint::Unqueued;
 use crate::schedule::Class;
 use crate::transport::noise::Noise;
@@ -70,6 +71,7 @@ pub(crate) struct Link {
     /// Accepted, and not trusted yet.
     pub(crate) is_stranger: bool,
     pub(crate) entry: Entry,
+    pub(crate) source: Source,
     /// The one that pays for its handshake, until that is refunded.
     pub(crate) lane: Option<Lane>,
     /// The same for the handshake of the tunnel that it came in.
@@ -120,13 +122,14 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    pub(crate) fn accepted(socket: TcpStream) -> Self {
+    pub(crate) fn accepted(socket: TcpStream, source: Source) -> Self {
         Self {
             socket: Some(socket),
             writable: true,
             is_accepted: true,
             is_stranger: true,
             entry: Entry::Unsorted,
+            source,
             ..Self::new(Box::new(Noise::unsorted()))
         }
     }
@@ -152,6 +155,7 @@ impl Link {
             unproven_address: None,
             is_stranger: false,
             entry: Entry::LetIn(Class::Stranger),
+            source: Source::default(),
             lane: None,
             tunnel_lane: None,
             transport,

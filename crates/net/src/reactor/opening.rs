@@ -88,9 +88,10 @@ impl Reactor {
             Room::None => return Err(ErrorKind::QuotaExceeded.into()),
         };
         let id = new_id();
-        let socket = watch(&self.poll, id, listener.socket.accept()?.0)?;
+        let (socket, address) = listener.socket.accept()?;
+        let socket = watch(&self.poll, id, socket)?;
         listener.handshakes.insert(id, now);
-        self.insert(id, Link::accepted(socket), now);
+        self.insert(id, Link::accepted(socket, address.ip().into()), now);
         self.strangers.add(id, now);
         if let Some(oldest) = displaced {
             self.fail(oldest, io::Error::other("it made way for a newer caller"));

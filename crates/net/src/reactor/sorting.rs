@@ -138,7 +138,7 @@ impl Reactor {
             }
         };
         (link.entry, link.lane) = (Entry::Waiting, Some(lane));
-        listener.door.line_up(lane, id, listener.handshakes.remove(&id).unwrap_or_default());
+        listener.door.line_up(lane, id, link.source, listener.handshakes.remove(&id).unwrap_or_default());
         if let Some(oldest) = listener.door.first_to_go().filter(|_| listener.door.is_overfull()) {
             self.fail(oldest, io::Error::other("too many callers are waiting"));
         }
