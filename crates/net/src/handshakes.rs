@@ -1,4 +1,4 @@
-//! Has helper threads do the public-key work of callers' handshakes.
+//! Has helper threads do the public-key work of handshakes.
 //!
 //! Only a transport and the bytes that were read for it go to a helper, and only until the link is open. So no helper
 //! ever has a socket, or anything that the fence may have to take back.
@@ -9,8 +9,8 @@ use bytes::BytesMut;
 use postern_wire::LinkId;
 
 use crate::transport::Transport;
-use crate::transport::noise::OpenedCall;
-use crate::{Errands, Helpers};
+use crate::transport::noise::{Noise, OpenedCall};
+use crate::{Errands, Haste, Helpers};
 
 /// Some tens of milliseconds of work. Further callers wait in the kernel.
 const AWAY_MAX: usize = 256;
@@ -31,6 +31,15 @@ pub(crate) struct Received {
 }
 
 impl Errand {
+    /// A dialled link's transport, which has received nothing yet.
+    pub(crate) fn made(transport: io::Result<Box<dyn Transport>>) -> Self {
+        let (transport, outcome) = match transport {
+            Ok(transport) => (transport, Ok(())),
+            Err(error) => (Box::new(Noise::unsorted()) as _, Err(error)),
+        };
+        Self::Received(Box::new(Received { transport, outcome, plain: BytesMut::new(), sealed: Vec::new() }))
+    }
+
     pub(crate) fn receive(mut transport: Box<dyn Transport>, mut sealed: &[u8]) -> Self {
         let mut plain = BytesMut::new();
         loop {
@@ -57,9 +66,14 @@ impl Handshakes {
         Self { errands: helpers.errands(), away: 0 }
     }
 
-    pub(crate) fn begin(&mut self, link: LinkId, step: impl FnOnce() -> Errand + Send + 'static) -> Errand {
+    pub(crate) fn begin(
+        &mut self,
+        link: LinkId,
+        haste: Haste,
+        step: impl FnOnce() -> Errand + Send + 'static,
+    ) -> Errand {
         self.away += 1;
-        self.errands.begin(true, move || (link, step()));
+        self.errands.begin(haste, move || (link, step()));
         Errand::Away
     }
 

@@ -9,6 +9,14 @@ use crate::Waker;
 
 type Job = Box<dyn FnOnce() + Send>;
 
+#[derive(Clone, Copy)]
+pub enum Haste {
+    /// For the node's own dials, so that no crowd of callers can cost it a lease or a peer.
+    First,
+    Urgent,
+    None,
+}
+
 #[derive(Default)]
 struct Jobs {
     urgent: VecDeque<Job>,
@@ -86,10 +94,14 @@ impl Helpers {
 
 impl<T: Send + 'static> Errands<T> {
     /// The job must own no descriptor, since a helper may have a table of its own.
-    pub fn begin(&self, is_urgent: bool, job: impl FnOnce() -> T + Send + 'static) {
+    pub fn begin(&self, haste: Haste, job: impl FnOnce() -> T + Send + 'static) {
         let (done, mut jobs) = (self.done.0.clone(), self.helpers.jobs());
-        let line = if is_urgent { &mut jobs.urgent } else { &mut jobs.others };
-        line.push_back(Box::new(move || _ = done.send(job())));
+        let job = Box::new(move || _ = done.send(job()));
+        match haste {
+            Haste::First => jobs.urgent.push_front(job),
+            Haste::Urgent => jobs.urgent.push_back(job),
+            Haste::None => jobs.others.push_back(job),
+        }
         let is_any_idle = jobs.idle_threads > 0;
         drop(jobs);
         if is_any_idle {

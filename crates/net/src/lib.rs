@@ -28,7 +28,7 @@ use postern_transport as transport;
 pub use client::Client;
 pub use descriptors::grow_descriptor_table;
 pub use dial::{Arrivals, Dial, Routes};
-pub use helpers::{Errands, Helpers};
+pub use helpers::{Errands, Haste, Helpers};
 pub use reactor::{Callers, Event, Reactor};
 pub use restraint::Restraint;
 pub use secret::{create_folder, read_key, write_key, write_secret};

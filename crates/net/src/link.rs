@@ -11,6 +11,7 @@ use postern_wire::limits::DEVICE_FRAME_BYTES_MAX;
 use postern_wire::{BootTime, LinkId, PublicKey, Service};
 use socket2::{SockRef, TcpKeepalive};
 
+use crate::Haste;
 use crate::dial::{Arrivals, Attempts, BeginArrivals, Dial};
 use crate::door::Lane;
 use crate::handshakes::{Errand, Handshakes, Received};
@@ -134,8 +135,8 @@ impl Link {
         }
     }
 
-    pub(crate) fn dialled(dial: &Dial<'_>) -> io::Result<Self> {
-        Ok(Self {
+    pub(crate) fn dialled(dial: &Dial<'_>, transport: Box<dyn Transport>) -> Self {
+        Self {
             attempts: Some(Attempts::new(dial.service, dial.receive_buffer_bytes)),
             // A device is often offline, and its library tells the app.
             awaited_node: (dial.service != Service::Device).then(|| dial.address.into()),
@@ -143,8 +144,8 @@ impl Link {
             expected_key: dial.key,
             begin_arrivals: dial.arrivals,
             read_bytes_max: dial.read_bytes_max.clamp(1, READ_BYTES_MAX),
-            ..Self::new(dial.transport()?)
-        })
+            ..Self::new(transport)
+        }
     }
 
     fn new(transport: Box<dyn Transport>) -> Self {
@@ -276,11 +277,12 @@ impl Link {
             Err(error) if error.kind() == ErrorKind::Interrupted => {}
             Err(error) => self.failure = Some(error),
         }
-        match (records, handshakes.filter(|_| self.is_accepted && !self.open)) {
+        match (records, handshakes.filter(|_| !self.open)) {
             (Some(records), Some(handshakes)) => {
                 let transport = std::mem::replace(&mut self.transport, Box::new(Noise::unsorted()));
                 let records = records.to_vec();
-                self.errand = Some(handshakes.begin(id, move || Errand::receive(transport, &records)));
+                let haste = if self.is_accepted { Haste::Urgent } else { Haste::First };
+                self.errand = Some(handshakes.begin(id, haste, move || Errand::receive(transport, &records)));
             }
             (Some(records), None) => self.failure = self.decrypt_and_date(records, &mut opened).err(),
             (None, _) => {}

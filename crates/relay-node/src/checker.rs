@@ -1,6 +1,6 @@
 //! Checks receipts on the helper threads.
 
-use postern_net::Errands;
+use postern_net::{Errands, Haste};
 use postern_relay::{Check, Checked, Checker};
 use postern_wire::{BootTime, SigningKey};
 
@@ -12,7 +12,8 @@ pub(crate) struct ThreadedChecker {
 impl Checker for ThreadedChecker {
     fn begin(&mut self, check: Check, _: BootTime) {
         let key = self.key.clone();
-        self.errands.begin(check.is_urgent(), move || check.run(&key));
+        let haste = if check.is_urgent() { Haste::Urgent } else { Haste::None };
+        self.errands.begin(haste, move || check.run(&key));
     }
 
     fn next_done(&mut self, _: BootTime) -> Option<Checked> {

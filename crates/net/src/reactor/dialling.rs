@@ -9,8 +9,10 @@ use postern_wire::{BootTime, LinkId};
 use super::Reactor;
 use super::opening::{new_id, watch};
 use crate::dial::Progress;
+use crate::handshakes::Errand;
 use crate::link::Link;
-use crate::{Dial, Tunnel};
+use crate::transport::noise::Noise;
+use crate::{Dial, Haste, Tunnel};
 
 impl Reactor {
     /// Keeps look-ups, which read files, from sharing this thread's sockets. Call it before any is open.
@@ -27,11 +29,7 @@ impl Reactor {
     pub fn dial_as(&mut self, dial: Dial<'_>) -> LinkId {
         let id = new_id();
         let address = self.routes.get(dial.address).map_or(dial.address, String::as_str).to_owned();
-        let link = Link::dialled(&Dial { address: &address, ..dial }).and_then(|mut link| {
-            link.transport = self.tunnel.around(link.transport, &address)?;
-            Ok(link)
-        });
-        match link {
+        match self.new_link(id, &Dial { address: &address, ..dial }) {
             Ok(link) => self.insert(id, link, BootTime::now()),
             Err(error) => {
                 self.failed.push_back((id, error));
@@ -49,6 +47,20 @@ impl Reactor {
             }
         }
         id
+    }
+
+    /// With helpers, its keys are made while it connects.
+    fn new_link(&mut self, id: LinkId, dial: &Dial<'_>) -> io::Result<Link> {
+        let Some(handshakes) = &mut self.handshakes else {
+            return Ok(Link::dialled(dial, self.tunnel.around(dial.transport()?, dial.address)?));
+        };
+        let Dial { approach, service, key, .. } = *dial;
+        let (identity, tunnel, address) =
+            (dial.identity.clone(), self.tunnel.clone(), dial.address.to_owned());
+        let make = move || tunnel.around(identity.approach(approach, service, key)?, &address);
+        let mut link = Link::dialled(dial, Box::new(Noise::unsorted()));
+        link.errand = Some(handshakes.begin(id, Haste::First, move || Errand::made(make())));
+        Ok(link)
     }
 
     pub(super) fn look_up_ahead(&mut self, address: &str) {
@@ -131,7 +143,7 @@ mod tests {
         let (addresses, identity) = ([mute.local_addr().unwrap(), working], reactor.identity.clone());
         for expected in addresses {
             let (id, dial) = (new_id(), Dial::new(&identity, Service::Peer, "node:1", None));
-            reactor.insert(id, Link::dialled(&dial).unwrap(), BootTime::now());
+            reactor.insert(id, Link::dialled(&dial, dial.transport().unwrap()), BootTime::now());
             reactor.start_connecting(id, &addresses, Duration::ZERO);
             while reactor.links[&id].socket.is_none() {
                 reactor.continue_connecting(id);
@@ -156,7 +168,7 @@ mod tests {
         let mut reactor = Reactor::new(&SigningKey::from_seed([1; 32]), Routes::new()).unwrap();
         let working = reactor.listen(([127, 0, 0, 1], 0).into(), &[Service::Peer]).unwrap();
         let (id, identity) = (new_id(), reactor.identity.clone());
-        let link = Link::dialled(&Dial::new(&identity, Service::Peer, "node:1", None)).unwrap();
+        let link = reactor.new_link(id, &Dial::new(&identity, Service::Peer, "node:1", None)).unwrap();
         reactor.insert(id, link, BootTime::now());
         reactor.start_connecting(id, &[silent, refusing, silent, working], Duration::ZERO);
         let event = loop {

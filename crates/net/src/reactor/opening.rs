@@ -36,7 +36,7 @@ impl Reactor {
         self.certificate = Some(certificate);
     }
 
-    /// Without helpers, callers' handshakes run on this thread, as those of dialled links always do.
+    /// Without helpers, handshakes run on this thread.
     pub fn shake_hands_on(&mut self, helpers: &Helpers) {
         self.handshakes = Some(Handshakes::new(helpers));
     }

@@ -6,6 +6,7 @@ use postern_wire::{Admission, BootTime, Call, Knock, LinkId, Node, Precedence, S
 use rustls::ServerConnection;
 
 use super::Reactor;
+use crate::Haste;
 use crate::door::{CLIENT_HELLO_BYTES_MAX, Lane, Wish};
 use crate::handshakes::Errand;
 use crate::link::Entry;
@@ -88,7 +89,9 @@ impl Reactor {
             let identity = self.identity.clone();
             let open = move || OpenedCall::open(&identity, &call).map(Box::new);
             match &mut self.handshakes {
-                Some(handshakes) => link.errand = Some(handshakes.begin(id, move || Errand::Opened(open()))),
+                Some(handshakes) => {
+                    link.errand = Some(handshakes.begin(id, Haste::Urgent, move || Errand::Opened(open())))
+                }
                 None => self.sort_opened_call(id, open(), judge),
             }
         } else if !is_call && let Some(wish) = Wish::parse(bytes, &listener.services) {
