@@ -1,4 +1,5 @@
 mod files;
+mod serving;
 
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use postern_wire::{
     BootTime, BundleId, DeviceId, Entropy, GrantId, LinkId, Message, Network, Node, PublicKey, Service,
     SigningKey, Time, pb,
 };
+pub use serving::{Errand, Page, Served};
 
 use crate::budget::Budget;
 use crate::identity::enrol;
@@ -388,11 +390,15 @@ impl Device {
             Next::Item => return Ok(true),
             Next::Lost(number) => number,
         };
+        self.fetch_again(lost).map(|()| false)
+    }
+
+    fn fetch_again(&mut self, lost: u64) -> Result<()> {
         self.parts.transact(self.parts.tx.now, |Parts { tx, inbox, .. }| inbox.note_lost(tx, lost))?;
         self.parts.tx.events.withdraw(&Event::CaughtUp);
         self.parts.tx.emit(Event::Delayed(Delay::Store));
         (self.must_hang_up, self.reported) = (true, None);
-        Ok(false)
+        Ok(())
     }
 
     /// Whether reading events has left something for a poll to do.

@@ -45,6 +45,20 @@ pub enum Error {
 }
 
 impl Error {
+    pub const KEY_TAKEN: Self = Self::BadInput(
+        "that idempotency key belongs to another bundle, with other content, recipients, validity or urgency",
+    );
+    /// Refusing on the primary too shows the mistake on an ordinary day, and not in the middle of a takeover.
+    pub const NEEDS_TICKET: Self = Self::BadInput(
+        "with failover on, a standby could not know an idempotency key: get a ticket from `prepare`, record it, and \
+         send from that",
+    );
+    pub const PAST_DEADLINE: Self = Self::BadInput("its deadline has passed, so nothing is queued");
+    pub const NO_SUCH_BUNDLE: Self =
+        Self::BadInput("this device has sent no such bundle, or has forgotten it");
+    pub const NOT_SHOWN: Self =
+        Self::BadInput("this store has shown no item with that number, so nothing is erased");
+
     /// For stored bytes that do not decode.
     pub fn damaged(cause: impl std::fmt::Display) -> Self {
         Self::Damaged(cause.to_string())

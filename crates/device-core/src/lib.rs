@@ -30,13 +30,13 @@ mod uplink;
 mod utc;
 mod words;
 
-pub use device::Device;
+pub use device::{Device, Errand, Page, Served};
 pub use draft::{Draft, Expiry};
 pub use error::{Error, Result};
 pub use files::{
     Attachment, FileDelivery, FileInfo, FileSealer, FileState, IncomingFile, SealedPiece, Staging,
 };
-pub use outbox::{Awaiting, Ticket};
+pub use outbox::{Awaiting, Progress, Ticket};
 pub use postern_wire::pb::Reason;
 pub use postern_wire::{BundleId, DeviceId, Time};
 pub use store::{MemoryStore, Store};

@@ -55,6 +55,7 @@ impl Parts {
                 events: Events::default(),
                 needs_scrub: true,
                 was_overtaken: false,
+                signs_once_confirmed: false,
             },
             outbox: Outbox::default(),
             inbox: Inbox::default(),

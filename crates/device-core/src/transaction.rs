@@ -25,9 +25,16 @@ pub(crate) struct Transaction {
     pub needs_scrub: bool,
     /// This process has found that another copy of the device has collected.
     pub was_overtaken: bool,
+    /// Whatever the settings say.
+    pub signs_once_confirmed: bool,
 }
 
 impl Transaction {
+    /// Whether receipts wait for the application.
+    pub(crate) fn signs_late(&self) -> bool {
+        self.settings.failover || self.signs_once_confirmed
+    }
+
     /// The application sees it only if the transaction commits.
     pub(crate) fn emit(&mut self, event: Event) {
         self.emit_stored(event, None);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use postern_wire::Time;
 
-use crate::{Bundle, Contact, Event, Pending, Sent};
+use crate::{Bundle, Contact, Event, Pending, Progress, Result, Sent, Served};
 
 pub(crate) trait InUtc {
     fn in_utc(self, offset: Duration) -> Self;
@@ -25,6 +25,19 @@ impl InUtc for Sent {
 impl InUtc for Pending {
     fn in_utc(self, offset: Duration) -> Self {
         Self { sent: self.sent.in_utc(offset), ..self }
+    }
+}
+
+impl InUtc for Progress {
+    fn in_utc(self, offset: Duration) -> Self {
+        Self { sent: self.sent.in_utc(offset), ..self }
+    }
+}
+
+impl InUtc for Result<Served> {
+    fn in_utc(self, offset: Duration) -> Self {
+        let Ok(Served::Sent(progress)) = self else { return self };
+        Ok(Served::Sent(progress.in_utc(offset)))
     }
 }
 

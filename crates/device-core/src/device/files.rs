@@ -48,6 +48,10 @@ impl Device {
         ReceivedFiles::all(&mut self.parts.tx)
     }
 
+    pub fn file(&mut self, number: u64) -> Result<Option<IncomingFile>> {
+        ReceivedFiles::find(&mut self.parts.tx, number)
+    }
+
     /// While they are put off, files wait at the relays and bundles come as ever. They are not at each start.
     pub fn put_files_off(&mut self, is_put_off: bool) {
         self.parts.inbox.files.is_put_off = is_put_off;
@@ -73,7 +77,7 @@ impl Device {
         Ok(outbox.files.next_outcome(tx)?.map(Event::FileDelivery))
     }
 
-    fn change<T>(&mut self, work: impl FnOnce(&mut Parts) -> Result<T>) -> Result<T> {
+    pub(super) fn change<T>(&mut self, work: impl FnOnce(&mut Parts) -> Result<T>) -> Result<T> {
         self.parts.transact(self.parts.tx.now, work)
     }
 }

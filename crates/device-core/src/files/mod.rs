@@ -166,7 +166,7 @@ pub struct IncomingFile {
 }
 
 /// A sent file's state for one recipient.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileDelivery {
     pub bundle: BundleId,
     /// Its place in the bundle's list, from 0.

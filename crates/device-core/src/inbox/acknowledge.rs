@@ -38,8 +38,8 @@ impl Unacknowledged {
         if inbox.lacks_names() {
             roll_call::note_answer(tx, &header)?;
         }
-        let (number, limits) = (tx.counters.inbox, inbox.receipt_limits());
-        if !tx.settings.failover && !limits.contains_key(&header.grant) && !inbox.lacks_names() {
+        let (number, limits) = (tx.counters.inbox, inbox.receipt_limits(tx));
+        if !tx.signs_late() && !limits.contains_key(&header.grant) && !inbox.lacks_names() {
             self.make_due(header, None);
             return Ok(());
         }
@@ -75,7 +75,7 @@ impl Unacknowledged {
     }
 
     fn take_confirmed(&mut self, tx: &mut Transaction, inbox: &mut Inbox, uplink: &mut Uplink) -> Result<()> {
-        let limits = inbox.receipt_limits();
+        let limits = inbox.receipt_limits(tx);
         if self.limits != limits {
             (self.limits, self.sent_through) = (limits, 0);
         }

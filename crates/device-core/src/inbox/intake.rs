@@ -183,7 +183,7 @@ impl Intake {
 
     /// Unless the inbox is empty, `extra` must be left beside the room for sending.
     fn take_room(&mut self, tx: &mut Transaction, body_bytes: u64, extra: u64) -> Result<bool> {
-        let bytes = body_bytes + if tx.settings.failover { 2 * RECORDS_BYTES } else { RECORDS_BYTES };
+        let bytes = body_bytes + if tx.signs_late() { 2 * RECORDS_BYTES } else { RECORDS_BYTES };
         // A short bundle does not wait for a long one that may not be coming.
         let (is_short, coming) = (body_bytes <= CHUNK_BYTES as u64, std::mem::take(&mut self.coming));
         let promised = self.promised(tx)?.iter().filter(|(grant, _)| !is_short || coming.contains_key(grant));

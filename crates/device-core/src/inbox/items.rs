@@ -6,7 +6,7 @@ use super::tally::Count;
 use crate::directory::Directory;
 use crate::records::{self, InboxItem, Label};
 use crate::transaction::Transaction;
-use crate::{Delivery, Error, Result, Skip, Skipped};
+use crate::{Delivery, Error, Event, Result, Skip, Skipped};
 
 pub(super) fn notice(
     tx: &mut Transaction,
@@ -138,7 +138,19 @@ impl InboxItem {
         match self {
             Self::Bundle(bundle) => bundle.number,
             Self::Skipped(skipped) => skipped.number,
-            Self::Outcome(number, _) => *number,
+            Self::Outcome(number, _) | Self::FileEnd(number, _) | Self::FileOutcome(number, _) => *number,
+        }
+    }
+}
+
+impl From<InboxItem> for Event {
+    fn from(item: InboxItem) -> Self {
+        match item {
+            InboxItem::Bundle(bundle) => Self::Bundle(bundle),
+            InboxItem::Skipped(skipped) => Self::Skipped(skipped),
+            InboxItem::Outcome(_, outcome) => Self::Delivery(outcome),
+            InboxItem::FileEnd(_, file) => Self::File(file),
+            InboxItem::FileOutcome(_, outcome) => Self::FileDelivery(outcome),
         }
     }
 }

@@ -50,8 +50,9 @@ impl Inbox {
     }
 
     /// By edge, the sequence number from which on nothing may be signed for.
-    pub(super) fn receipt_limits(&self) -> BTreeMap<GrantId, u64> {
-        least(self.lost.values().filter_map(Lost::header).map(|it| (it.grant, it.place.seq)))
+    pub(super) fn receipt_limits(&self, tx: &Transaction) -> BTreeMap<GrantId, u64> {
+        let lost = self.lost.values().filter_map(Lost::header).map(|it| (it.grant, it.place.seq));
+        least(lost.chain(self.files.kept_for_standby(tx)))
     }
 
     /// By edge and run, the first sequence number that is to come again.

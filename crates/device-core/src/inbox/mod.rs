@@ -12,6 +12,7 @@ mod lateness;
 mod lost;
 mod open;
 mod order;
+mod pages;
 mod repeats;
 mod roll_call;
 mod runs;
@@ -31,6 +32,7 @@ pub(crate) use files::{Fetcher, ReceivedFiles, StoredFiles};
 pub(crate) use intake::Intake;
 use items::{Read, notice};
 pub(crate) use open::{Parcel, open_ahead};
+pub(crate) use pages::add_file_outcome;
 use tally::Count;
 
 pub(crate) use items::{add_outcome, save_shown, unconfirmed};
@@ -117,13 +119,9 @@ impl Inbox {
 
     /// The item that [`look_ahead`](Self::look_ahead) has just found, with its number.
     pub(crate) fn show_item(&mut self) -> Option<(u64, Event)> {
-        let (number, event) = match self.read_ahead.pop_front()? {
-            InboxItem::Bundle(bundle) => (bundle.number, Event::Bundle(bundle)),
-            InboxItem::Skipped(skipped) => (skipped.number, Event::Skipped(skipped)),
-            InboxItem::Outcome(number, outcome) => (number, Event::Delivery(outcome)),
-        };
-        self.shown = number;
-        Some((number, event))
+        let item = self.read_ahead.pop_front()?;
+        self.shown = item.number();
+        Some((self.shown, item.into()))
     }
 
     pub(crate) fn forget_read_ahead(&mut self) {
@@ -142,16 +140,19 @@ impl Inbox {
     /// application remembers.
     pub(crate) fn confirm(&mut self, tx: &mut Transaction, through: u64) -> Result<()> {
         if through > self.shown {
-            if through > items::stored_shown(tx)?.max(tx.records.0.mark()?) && through > self.confirmed(tx)? {
-                return Err(Error::BadInput(
-                    "this store has shown no item with that number, so nothing is erased",
-                ));
-            }
+            self.check_shown(tx, through)?;
             self.read_ahead.clear();
         }
         self.forget_lost(tx, through)?;
         self.confirmed = None;
         items::erase(tx, through)
+    }
+
+    fn check_shown(&mut self, tx: &mut Transaction, number: u64) -> Result<()> {
+        let is_shown = number <= self.shown
+            || number <= items::stored_shown(tx)?.max(tx.records.0.mark()?)
+            || number <= self.confirmed(tx)?;
+        if is_shown { Ok(()) } else { Err(Error::NOT_SHOWN) }
     }
 
     /// For one that has been given a number. The inbox is confirmed in its order, so it goes only if it is the first item.

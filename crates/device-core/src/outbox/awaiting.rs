@@ -33,6 +33,10 @@ impl Awaiting {
         }
     }
 
+    pub(crate) fn bundle(&self) -> BundleId {
+        self.next.bundle
+    }
+
     pub(crate) fn is_over(&mut self, tx: &mut Transaction) -> Result<bool> {
         let Some(sent) = tx.records.find(&records::sent_bundles().id(&self.next.bundle.0))? else {
             return Ok(true);

@@ -65,6 +65,11 @@ impl Outcomes {
         Ok(tx.records.all(&records::outcomes())?.into_iter().map(Outcome::delivery).collect())
     }
 
+    pub(crate) fn take_oldest(&mut self, tx: &mut Transaction, count: usize) -> Result<Vec<Delivery>> {
+        let oldest = tx.records.between(&records::outcomes(), &records::outcomes(), count)?;
+        oldest.into_iter().map(|outcome| self.remove(tx, &outcome).map(|()| outcome.delivery())).collect()
+    }
+
     pub(crate) fn has_unshown(&mut self, tx: &mut Transaction) -> Result<bool> {
         Ok(self.first_unshown(tx)?.is_some())
     }

@@ -104,6 +104,8 @@ pub(crate) struct ReceivedFile {
     pub was_spoiled: bool,
     /// The number of its end, or 0.
     pub end: u64,
+    /// The number of the inbox item that tells of its end, or 0.
+    pub item: u64,
 }
 
 /// A receipt for all of a file. No parcel would draw it again, so it is kept until it has gone out on two links.

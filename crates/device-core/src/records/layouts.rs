@@ -10,7 +10,7 @@ use postern_wire::{
 use serde::{Deserialize, Serialize};
 
 use crate::added_later::added_later;
-use crate::{Bundle, Delivery, Skipped};
+use crate::{Bundle, Delivery, FileDelivery, IncomingFile, Skipped};
 
 /// A store without a format record has format 1.
 pub(crate) const FORMAT: u8 = 5;
@@ -234,6 +234,9 @@ pub(crate) enum InboxItem {
     Skipped(Skipped),
     /// The end of a sent copy, for a reader that confirms everything by number.
     Outcome(u64, Delivery),
+    /// The same for a received file, and for a sent one.
+    FileEnd(u64, IncomingFile),
+    FileOutcome(u64, FileDelivery),
 }
 
 /// What it takes to name a bundle of the inbox whose own record is lost, or to fetch it again.

@@ -179,6 +179,8 @@ tables! {
     ended_files = b"/e": (u64, u64);
     /// By the file's number.
     file_receipts = b"/a": FileReceipt;
+    /// Those that are signed for only once they are removed: by number, with their bundles' edges and positions.
+    unsigned_files = b"/u": (u64, (GrantId, u64));
 }
 
 /// The letters of `sent_bundles`, `copies` and `bodies`. Reading one as a whole finds only earlier releases' bundles.

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::sync::mpsc::sync_channel;
 use std::time::Duration;
 
+use bytes::Bytes;
 use postern_wire::limits::PIECE_BYTES;
 
 use super::Client;
@@ -100,6 +101,15 @@ impl Client {
         self.lock()?.device.files()
     }
 
+    pub fn file(&self, number: u64) -> Result<Option<IncomingFile>> {
+        self.lock()?.device.file(number)
+    }
+
+    /// A piece of a delivered file, from 0. `None` past the last.
+    pub fn read_piece(&self, number: u64, index: u32) -> Result<Option<Bytes>> {
+        self.lock()?.device.read_piece(number, index)
+    }
+
     /// While they are put off, files wait at the relays and bundles come as ever. They are not at each start.
     pub fn put_files_off(&self, is_put_off: bool) -> Result<()> {
         self.change(|state| state.device.put_files_off(is_put_off))
@@ -108,7 +118,7 @@ impl Client {
     /// Copies a delivered file out of the store.
     pub fn read_file(&self, number: u64, mut to: impl Write) -> Result<()> {
         for index in 0.. {
-            let Some(piece) = self.lock()?.device.read_piece(number, index)? else { break };
+            let Some(piece) = self.read_piece(number, index)? else { break };
             to.write_all(&piece)?;
         }
         Ok(())

@@ -1,6 +1,7 @@
 //! The blocking interface for applications.
 
 mod files;
+mod serving;
 mod syncs;
 mod worker;
 

@@ -91,8 +91,7 @@ impl Fetcher {
             (1..file.shown.info.pieces()).contains(&file.pieces)
                 && self.asked.contains_key(&(file.lane, file.shown.id))
         };
-        for (number, file) in stored.coming.iter().filter(|(_, file)| is_begun(file) && !tx.settings.failover)
-        {
+        for (number, file) in stored.coming.iter().filter(|(_, file)| is_begun(file) && !tx.signs_late()) {
             if self.signed.insert(*number, file.pieces) != Some(file.pieces) {
                 due.push(file.sign(tx, file.pieces, None));
             }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 pub(crate) use fetch::Fetcher;
 use pieces::Arriving;
 use postern_wire::limits::VALIDITY_MAX;
-use postern_wire::{BundleId, Header, Lane, Lineage, Place, Receipt, Skip, SkipReason, Time};
+use postern_wire::{BundleId, GrantId, Header, Lane, Lineage, Place, Receipt, Skip, SkipReason, Time};
 
 use super::Inbox;
 use crate::directory::Directory;
@@ -30,25 +30,27 @@ pub(crate) struct ReceivedFiles {
     pub is_put_off: bool,
 }
 
-/// Both by the file's number.
+/// All by the file's number.
 #[derive(Default)]
 pub(crate) struct StoredFiles {
     coming: BTreeMap<u64, ReceivedFile>,
     receipts: BTreeMap<u64, FileReceipt>,
+    unsigned: BTreeMap<u64, (GrantId, u64)>,
 }
 
 impl StoredFiles {
     pub(crate) fn read(store: &mut Records) -> Result<Self> {
         let receipts = store.all(&records::file_receipts())?.into_iter().map(|it| (it.number, it)).collect();
+        let unsigned = store.all(&records::unsigned_files())?.into_iter().collect();
         let numbers = store.all(&records::coming_files())?.into_iter();
         let coming =
             numbers.map(|number| Ok((number, store.get(&records::received_files().number(number))?)));
-        Ok(Self { coming: coming.collect::<Result<_>>()?, receipts })
+        Ok(Self { coming: coming.collect::<Result<_>>()?, receipts, unsigned })
     }
 }
 
 impl ReceivedFile {
-    fn save(&self, tx: &mut Transaction) -> Result<()> {
+    pub(super) fn save(&self, tx: &mut Transaction) -> Result<()> {
         tx.records.put(&records::received_files().number(self.shown.number), self)
     }
 
@@ -100,12 +102,25 @@ impl ReceivedFiles {
                 last_piece,
                 was_spoiled: false,
                 end: 0,
+                item: 0,
             };
+            if tx.signs_late() {
+                tx.records
+                    .put(&records::unsigned_files().number(number), &(number, (grant, header.place.seq)))?;
+                self.stored.unsigned.insert(number, (grant, header.place.seq));
+            }
             file.save(tx)?;
             tx.records.put(&records::coming_files().number(number), &number)?;
             Ok(self.stored.coming.entry(number).or_insert(file).shown.clone())
         };
         (0..).zip(files).map(expect).collect()
+    }
+
+    /// The edges and positions of bundles that must not be signed for yet, since only they tell a standby of their files.
+    /// A file that never comes then keeps back its edge's later receipts, so an application has to ask for this.
+    pub(super) fn kept_for_standby(&self, tx: &Transaction) -> impl Iterator<Item = (GrantId, u64)> {
+        let are_wanted = tx.settings.failover && tx.signs_once_confirmed;
+        self.stored.unsigned.values().copied().take_while(move |_| are_wanted)
     }
 
     /// For a state that is no end.
@@ -134,7 +149,8 @@ impl ReceivedFiles {
         let receipt = FileReceipt { number, signed, until: file.expires_at + VALIDITY_MAX, was_sent: false };
         tx.records.put(&records::file_receipts().number(number), &receipt)?;
         self.stored.receipts.insert(number, receipt);
-        Ok(())
+        let was_unsigned = self.stored.unsigned.remove(&number);
+        was_unsigned.map_or(Ok(()), |_| tx.records.delete(&records::unsigned_files().number(number)))
     }
 
     fn drop_receipt(&mut self, tx: &mut Transaction, number: u64) -> Result<()> {
@@ -149,6 +165,10 @@ impl ReceivedFiles {
 
     pub(crate) fn next_end(&mut self, tx: &mut Transaction) -> Result<Option<IncomingFile>> {
         let Some(number) = self.ends.next(tx, records::ended_files)? else { return Ok(None) };
+        Self::find(tx, number)
+    }
+
+    pub(crate) fn find(tx: &mut Transaction, number: u64) -> Result<Option<IncomingFile>> {
         Ok(tx.records.find(&records::received_files().number(number))?.map(|file| file.shown))
     }
 
@@ -181,7 +201,7 @@ impl Inbox {
         file.save(tx)?;
         tx.records.delete(&records::coming_files().number(number))?;
         let skip = match state {
-            FileState::Delivered if tx.settings.failover => return Ok(()),
+            FileState::Delivered if tx.signs_late() => return Ok(()),
             FileState::Delivered => return self.files.sign_off(tx, &file, None),
             FileState::Declined => SkipReason::Declined,
             FileState::Expired => SkipReason::Expired,
@@ -202,7 +222,8 @@ impl Inbox {
     pub(crate) fn remove_file(&mut self, tx: &mut Transaction, number: u64) -> Result<()> {
         self.end_file(tx, number, FileState::Declined)?;
         let Some(file) = tx.records.find(&records::received_files().number(number))? else { return Ok(()) };
-        if file.shown.state == FileState::Delivered && tx.settings.failover {
+        let is_unsigned = tx.signs_late() || self.files.stored.unsigned.contains_key(&number);
+        if file.shown.state == FileState::Delivered && is_unsigned {
             self.files.sign_off(tx, &file, None)?;
         }
         tx.records.delete(&records::ended_files().number(file.end))?;

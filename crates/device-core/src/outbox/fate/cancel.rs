@@ -23,7 +23,7 @@ use crate::{Cancellation, Cancelled, Error, Result, State};
 fn chosen(s: &mut Sender, bundle: BundleId, to: &[String]) -> Result<(Vec<(CopyId, SentCopy)>, SentBundle)> {
     let (all, wanted) = (copies_of(s.tx, bundle)?, BTreeSet::from_iter(to.iter().map(|name| name_key(name))));
     if all.is_empty() {
-        return Err(Error::BadInput("this device has sent no such bundle, or has forgotten it"));
+        return Err(Error::NO_SUCH_BUNDLE);
     } else if !wanted.is_subset(&all.iter().map(|it| name_key(&it.name)).collect()) {
         return Err(Error::BadInput("the bundle was not sent to that name"));
     }

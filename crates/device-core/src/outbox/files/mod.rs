@@ -122,6 +122,12 @@ pub(crate) fn unfinished(tx: &mut Transaction) -> Result<Vec<FileDelivery>> {
     ids.into_iter().filter_map(|id| find_delivery(tx, id).transpose()).collect()
 }
 
+pub(crate) fn take_oldest_outcomes(tx: &mut Transaction, count: usize) -> Result<Vec<FileDelivery>> {
+    let oldest = tx.records.between(&records::file_outcomes(), &records::file_outcomes(), count)?;
+    let take = |(number, id)| confirm_outcome(tx, number).and_then(|()| find_delivery(tx, id)).transpose();
+    oldest.into_iter().filter_map(take).collect()
+}
+
 pub(crate) fn confirm_outcome(tx: &mut Transaction, number: u64) -> Result<()> {
     tx.records.delete(&records::file_outcomes().number(number))
 }

@@ -20,7 +20,7 @@ use crate::{Error, Result};
 pub(crate) fn time_left(tx: &Transaction, deadline: Time) -> Result<Duration> {
     match deadline + tx.clock.utc_offset() - tx.clock.counted(tx.now) {
         _ if !tx.clock.can_date() => Err(Error::TimeUnknown),
-        Duration::ZERO => Err(Error::BadInput("its deadline has passed, so nothing is queued")),
+        Duration::ZERO => Err(Error::PAST_DEADLINE),
         left => Ok(left),
     }
 }

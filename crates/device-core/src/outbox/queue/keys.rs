@@ -15,10 +15,6 @@ use crate::{Attachment, Error, Recipients, Result, Sent};
 /// A retry may count its validity down to the same deadline.
 const DEADLINE_SLACK: Duration = Duration::from_secs(2);
 
-const KEY_TAKEN: Error = Error::BadInput(
-    "that idempotency key belongs to another bundle, with other content, recipients, validity or urgency",
-);
-
 /// The hashes to list the bundle under, and what it asks for. An order is known by its key with its mission, and takes
 /// the key alone too. Whoever lacks the key cannot test a guess at the payload.
 pub(super) fn describe(
@@ -72,5 +68,5 @@ pub(super) fn find_first(
     };
     let is_same =
         sent.keys.first() == keys.first() && has_same_intent && has_same_names && sent.is_urgent == is_urgent;
-    if is_same { Ok(Some(sent.summary())) } else { Err(KEY_TAKEN) }
+    if is_same { Ok(Some(sent.summary())) } else { Err(Error::KEY_TAKEN) }
 }

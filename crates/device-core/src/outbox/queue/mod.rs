@@ -35,12 +35,6 @@ const COPY_BYTES: usize = 1_024;
 /// Each piece of a file takes an envelope for each of them, and files do not go in steps.
 const FILE_RECIPIENTS_MAX: usize = 1_000;
 
-/// Refusing on the primary too shows the mistake on an ordinary day, and not in the middle of a takeover.
-const NEEDS_TICKET: Error = Error::BadInput(
-    "with failover on, a standby could not know an idempotency key: get a ticket from `prepare`, record it, and send \
-     from that",
-);
-
 pub(crate) fn queue(
     s: &mut Sender,
     Draft { to, payload, expiry, idempotency_key: key, files, urgent }: Draft,
@@ -57,7 +51,7 @@ pub(crate) fn queue(
             Some(first) => {
                 return files.iter().try_for_each(|it| staging::discard(s.tx, it.staging)).map(|()| first);
             }
-            None if s.tx.settings.failover => return Err(NEEDS_TICKET),
+            None if s.tx.settings.failover => return Err(Error::NEEDS_TICKET),
             None => {}
         }
     }

@@ -1,0 +1,150 @@
+//! A device's calls for a server with many callers. Each does in one transaction what many have asked.
+
+use postern_wire::{BootTime, BundleId};
+
+use super::Device;
+use crate::outbox::{self, Sender};
+use crate::parts::Parts;
+use crate::{Awaiting, Delay, Delivery, Draft, Error, Event, Expiry, Progress, Result, Ticket, inbox};
+
+#[derive(Clone, Copy)]
+pub enum Errand<'a> {
+    Send(Draft<'a>),
+    Prepare(Draft<'a>),
+    SendPrepared(&'a Ticket, &'a [u8]),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Served {
+    Sent(Progress),
+    Prepared(Ticket),
+}
+
+/// From [`Device::read_page`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Page {
+    pub items: Vec<(u64, Event)>,
+    pub delay: Option<Delay>,
+    /// As [`Device::held_senders`].
+    pub held: Vec<String>,
+    pub is_revoked: bool,
+}
+
+impl Device {
+    /// Does these in their order. One that is refused stops no other. After any other failure, none is done.
+    pub fn serve(&mut self, now: BootTime, errands: &[Errand]) -> Result<Vec<Result<Served>>> {
+        self.queue(now, |s| {
+            let serve = |errand: &Errand| match (s.tx.counters.sent, errand.run(s)) {
+                // Storing a bundle begins with counting it, so there is nothing to roll back.
+                (sent, Err(refusal @ (Error::BadInput(_) | Error::Limit(_) | Error::TimeUnknown)))
+                    if sent == s.tx.counters.sent =>
+                {
+                    Ok(Err(refusal))
+                }
+                (_, served) => served.map(Ok),
+            };
+            errands.iter().map(serve).collect()
+        })
+    }
+
+    /// For each wait that is over, or that is marked to end all the same: its bundle's progress.
+    pub fn end_waits(&mut self, waits: &mut [(&mut Awaiting, bool)]) -> Result<Vec<Option<Progress>>> {
+        let ends = self.change(|Parts { tx, .. }| {
+            let end = |(wait, must_end): &mut (&mut Awaiting, bool)| {
+                (*must_end || wait.is_over(tx)?).then(|| outbox::progress(tx, wait)).transpose()
+            };
+            waits.iter_mut().map(end).collect::<Result<Vec<_>>>()
+        });
+        ends.map(|ends| self.in_utc(ends))
+    }
+
+    pub fn progress(&mut self, id: BundleId) -> Result<Progress> {
+        outbox::progress(&mut self.parts.tx, &mut Awaiting::acceptance(id)).map(|it| self.in_utc(it))
+    }
+
+    /// A part of [`deliveries`](Self::deliveries).
+    pub fn some_deliveries(&mut self, id: BundleId, first: u64, count: usize) -> Result<Vec<Delivery>> {
+        outbox::some_deliveries(&mut self.parts.tx, id, first, count)
+    }
+
+    /// How many copies of bundles are queued.
+    pub fn queued(&self) -> u64 {
+        self.parts.tx.counters.queued
+    }
+
+    /// Has this process sign only for what is confirmed or removed, as with [failover](crate::Settings::failover).
+    /// If that is on too, a bundle and those behind it are not signed for until its files are removed.
+    pub fn sign_once_confirmed(&mut self) {
+        self.parts.tx.signs_once_confirmed = true;
+    }
+
+    /// Takes the events that are not stored, and gives the inbox's last number. It shows no item.
+    pub fn take_news(&mut self) -> (Vec<Event>, u64) {
+        (std::iter::from_fn(|| self.parts.tx.events.pop()).collect(), self.parts.tx.counters.inbox)
+    }
+
+    /// The first unconfirmed items behind `after`, which must have been shown. Outcomes and the ends of files become
+    /// items as the page has room for them, so no report waits behind the outcomes of a large order.
+    pub fn read_page(&mut self, after: u64, count: usize) -> Result<Page> {
+        self.refresh()?;
+        let start = self.parts.inbox.page_start(&mut self.parts.tx, after)?;
+        let last = start + count as u64;
+        let numbered = self.change(|Parts { tx, inbox, outbox, .. }| {
+            let room = |numbered: u64| last.saturating_sub(numbered) as usize;
+            if room(tx.counters.inbox) > 0 {
+                inbox.number_file_ends(tx)?;
+            }
+            for outcome in outbox.outcomes.take_oldest(tx, room(tx.counters.inbox))? {
+                inbox::add_outcome(tx, outcome)?;
+            }
+            let outcomes = outbox::files::take_oldest_outcomes(tx, room(tx.counters.inbox))?;
+            outcomes.into_iter().try_for_each(|outcome| inbox::add_file_outcome(tx, outcome))
+        });
+        // They must not keep back the items whose confirmation would make room.
+        numbered.or_else(|error| if error == Error::DiskFull { Ok(()) } else { Err(error) })?;
+        let mut items = Vec::new();
+        if let Some(lost) = self.parts.inbox.read_page(&mut self.parts.tx, start + 1..=last, &mut items)? {
+            self.fetch_again(lost)?;
+        }
+        self.save_shown().ok();
+        let held = self.held_senders().into_iter().map(str::to_owned).collect();
+        Ok(Page { items, delay: self.delay_or(self.inbox_delay()), held, is_revoked: self.is_revoked() })
+    }
+
+    /// As [`confirm`](Self::confirm), and removes the files whose ends are among those items.
+    pub fn confirm_page(&mut self, number: u64) -> Result<()> {
+        let files = self.parts.inbox.files_through(&mut self.parts.tx, number)?;
+        let at_once = self.change(|Parts { tx, inbox, .. }| {
+            inbox.confirm(tx, number)?;
+            files.iter().try_for_each(|file| inbox.remove_file(tx, *file))
+        });
+        if at_once != Err(Error::DiskFull) {
+            return at_once;
+        }
+        self.confirm(number)?;
+        files.iter().try_for_each(|file| self.remove_file(*file))
+    }
+}
+
+impl Errand<'_> {
+    fn run(self, s: &mut Sender) -> Result<Served> {
+        let sent = match self {
+            Self::Send(draft) => outbox::queue(s, draft)?,
+            Self::SendPrepared(ticket, payload) => outbox::queue_prepared(s, ticket, payload)?,
+            Self::Prepare(Draft { files: [_, ..], .. }) => {
+                return Err(Error::BadInput("a ticket cannot have files"));
+            }
+            Self::Prepare(Draft { to, payload, expiry, urgent, .. }) => {
+                let deadline = match expiry {
+                    Expiry::At(deadline) => deadline,
+                    Expiry::After(validity) => {
+                        s.tx.clock.counted(s.tx.now).before(s.tx.clock.utc_offset()) + validity
+                    }
+                };
+                return outbox::prepare(s, to, payload, deadline)
+                    .map(|it| Served::Prepared(it.with_urgency(urgent)));
+            }
+        };
+        outbox::progress(s.tx, &mut Awaiting::acceptance(sent.id)).map(Served::Sent)
+    }
+}

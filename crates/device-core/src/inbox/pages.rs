@@ -1,0 +1,69 @@
+//! The inbox for readers that may die or lose an answer. They read any unconfirmed part of it again, and the ends of
+//! files are among its items, so that one number confirms everything.
+
+use std::ops::RangeInclusive;
+
+use super::items::{self, Read, add_to_inbox};
+use super::{Inbox, READ_AHEAD_BYTES};
+use crate::records::{self, InboxItem};
+use crate::transaction::Transaction;
+use crate::{Event, FileDelivery, Result};
+
+const PAGE_BYTES: usize = 4 << 20;
+
+impl Inbox {
+    /// The last number that a reader who has got this far can do without.
+    pub(crate) fn page_start(&mut self, tx: &mut Transaction, after: u64) -> Result<u64> {
+        self.check_shown(tx, after)?;
+        Ok(after.max(self.confirmed(tx)?))
+    }
+
+    /// Adds items to `page`. Returns the number of one that has turned out to be [lost](super::lost).
+    pub(crate) fn read_page(
+        &mut self,
+        tx: &mut Transaction,
+        numbers: RangeInclusive<u64>,
+        page: &mut Vec<(u64, Event)>,
+    ) -> Result<Option<u64>> {
+        let last = self.first_awaited().map_or(tx.counters.inbox, |number| number - 1).min(*numbers.end());
+        let (mut next, mut bytes, mut lost) = (*numbers.start(), 0, None);
+        while next <= last && bytes < PAGE_BYTES && lost.is_none() {
+            match items::read(tx, next, last, READ_AHEAD_BYTES)? {
+                Read::Lost(number) => lost = Some(number),
+                Read::Items(items) if items.is_empty() => break,
+                Read::Items(items) => page.extend(items.into_iter().map(|item| {
+                    bytes += if let InboxItem::Bundle(bundle) = &item { bundle.payload.len() } else { 0 };
+                    next = item.number() + 1;
+                    (item.number(), item.into())
+                })),
+            }
+        }
+        if let Some((last, _)) = page.last().filter(|(last, _)| *last > self.shown) {
+            (self.shown, self.read_ahead) = (*last, Default::default());
+        }
+        Ok(lost)
+    }
+
+    /// Gives an item to each file that has ended, also if its last one was confirmed by a reader who left the file.
+    pub(crate) fn number_file_ends(&mut self, tx: &mut Transaction) -> Result<()> {
+        let confirmed = self.confirmed(tx)?;
+        for mut file in tx.records.all(&records::received_files())? {
+            if file.shown.state.is_end() && file.item <= confirmed {
+                add_to_inbox(tx, |number| InboxItem::FileEnd(number, file.shown.clone()))?;
+                file.item = tx.counters.inbox;
+                file.save(tx)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The files whose ends are unconfirmed items up to this one.
+    pub(crate) fn files_through(&mut self, tx: &mut Transaction, through: u64) -> Result<Vec<u64>> {
+        let (items, files) = (self.confirmed(tx)? + 1..=through, tx.records.all(&records::received_files())?);
+        Ok(files.iter().filter(|file| items.contains(&file.item)).map(|file| file.shown.number).collect())
+    }
+}
+
+pub(crate) fn add_file_outcome(tx: &mut Transaction, outcome: FileDelivery) -> Result<()> {
+    add_to_inbox(tx, |number| InboxItem::FileOutcome(number, outcome))
+}

@@ -1,0 +1,51 @@
+//! For a server with many callers, such as the gateway. [`Device`] describes these calls.
+
+use std::time::Duration;
+
+use postern_wire::BootTime;
+
+use super::Client;
+use crate::{Awaiting, BundleId, Delivery, Device, Errand, Event, Page, Progress, Result, Served};
+
+impl Client {
+    pub fn serve(&self, errands: &[Errand]) -> Result<Vec<Result<Served>>> {
+        self.write(|device| device.serve(BootTime::now(), errands))
+    }
+
+    pub fn end_waits(&self, waits: &mut [(&mut Awaiting, bool)]) -> Result<Vec<Option<Progress>>> {
+        self.attempt(self.patience, |device| device.end_waits(waits))
+    }
+
+    pub fn progress(&self, id: BundleId) -> Result<Progress> {
+        self.attempt(self.patience, |device| device.progress(id))
+    }
+
+    pub fn some_deliveries(&self, id: BundleId, first: u64, count: usize) -> Result<Vec<Delivery>> {
+        self.attempt(self.patience, |device| device.some_deliveries(id, first, count))
+    }
+
+    pub fn queued(&self) -> u64 {
+        self.look(Device::queued).unwrap_or_default()
+    }
+
+    pub fn sign_once_confirmed(&self) -> Result<()> {
+        self.change(|state| state.device.sign_once_confirmed())
+    }
+
+    /// Waits until there are [news](Device::take_news), or the inbox has grown past `last_item`.
+    pub fn next_news(&self, last_item: u64, timeout: Duration) -> Result<(Vec<Event>, u64)> {
+        let news = self.watch(timeout, |state| {
+            Ok(Some(state.device.take_news())
+                .filter(|(events, item)| !events.is_empty() || *item != last_item))
+        });
+        Ok(news?.unwrap_or((Vec::new(), last_item)))
+    }
+
+    pub fn read_page(&self, after: u64, count: usize) -> Result<Page> {
+        self.write(|device| device.read_page(after, count))
+    }
+
+    pub fn confirm_page(&self, number: u64) -> Result<()> {
+        self.write(|device| device.confirm_page(number))
+    }
+}
