@@ -20,7 +20,7 @@ pub use snapshot::Snapshot;
 /// A node that has published nothing for this long is unhealthy.
 const SILENCE_MAX: Duration = Duration::from_secs(5);
 const PLAIN_TEXT: &str = "text/plain; charset=utf-8";
-const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+pub const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 type Latest = Mutex<Option<(Instant, Arc<Snapshot>)>>;
 

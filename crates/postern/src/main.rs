@@ -110,6 +110,8 @@ enum Command {
     Files(field::files::Options),
     /// Count a sent bundle's recipients by state, or list those that lack it
     Deliveries(field::deliveries::Options),
+    /// Let other programs send and receive as this device, over HTTP
+    Gateway(field::gateway::Options),
     /// Show or change this device's stored settings
     Settings(field::settings::Options),
     /// Erase this device's keys and messages
@@ -159,6 +161,7 @@ fn run(command: Command, context: &Context) -> Result<()> {
         Command::Outbox(options) => field::outbox::run(options, context),
         Command::Files(options) => field::files::run(options, context),
         Command::Deliveries(options) => field::deliveries::run(options, context),
+        Command::Gateway(options) => field::gateway::run(options, context),
         Command::Settings(options) => field::settings::run(options, context),
         Command::Wipe(options) => field::wipe::run(options, context),
         Command::Completions { shell } => {

@@ -7,6 +7,7 @@ mod input;
 mod listen;
 mod problem;
 mod tokens;
+mod whole;
 
 use std::sync::Arc;
 
@@ -23,6 +24,7 @@ pub use crate::input::{Chunks, Json, Path, Query};
 pub use crate::listen::Listen;
 pub use crate::problem::Problem;
 pub use crate::tokens::Tokens;
+pub use crate::whole::Whole;
 
 /// Serves both sets of routes, and their document at `/openapi.json`, with the title of `guarded`.
 ///

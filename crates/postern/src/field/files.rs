@@ -5,9 +5,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use indicatif::ProgressBar;
-use postern_device::{BundleId, Client, FileDelivery, FileInfo, IncomingFile, SyncLimits};
-use postern_wire::Hash;
-use serde::Serialize;
+use postern_device::{Client, IncomingFile, SyncLimits};
+pub(super) use postern_gateway::FileRow as Row;
 
 use crate::context::Context;
 use crate::exit::bad_input;
@@ -23,72 +22,6 @@ pub(crate) struct Options {
     /// Do without the incoming files with these numbers, and tell their senders
     #[arg(long, value_name = "NUMBER", num_args = 1..)]
     decline: Vec<u64>,
-}
-
-/// A file as programs see it, in either direction.
-#[derive(Serialize)]
-pub(super) struct Row<'a> {
-    /// Its bundle's.
-    id: BundleId,
-    /// Not `number`, which confirms the inbox.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    file: Option<u64>,
-    #[serde(flatten)]
-    other_end: End<'a>,
-    name: &'a str,
-    #[serde(rename = "type")]
-    media_type: &'a str,
-    bytes: u64,
-    sha256: Hash,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    accepted_bytes: Option<u64>,
-    received_bytes: u64,
-    state: &'static str,
-}
-
-#[derive(Serialize)]
-#[serde(rename_all = "snake_case")]
-enum End<'a> {
-    From(&'a str),
-    To(&'a str),
-}
-
-impl<'a> Row<'a> {
-    fn new(
-        id: BundleId,
-        other_end: End<'a>,
-        info: &'a FileInfo,
-        received_bytes: u64,
-        state: &'static str,
-    ) -> Self {
-        let &FileInfo { ref name, ref media_type, bytes, sha256 } = info;
-        Self {
-            id,
-            file: None,
-            other_end,
-            name,
-            media_type,
-            bytes,
-            sha256,
-            accepted_bytes: None,
-            received_bytes,
-            state,
-        }
-    }
-}
-
-impl<'a> From<&'a IncomingFile> for Row<'a> {
-    fn from(it: &'a IncomingFile) -> Self {
-        let row = Self::new(it.bundle, End::From(&it.from), &it.info, it.received_bytes, it.state.code());
-        Self { file: Some(it.number), ..row }
-    }
-}
-
-impl<'a> From<&'a FileDelivery> for Row<'a> {
-    fn from(it: &'a FileDelivery) -> Self {
-        let row = Self::new(it.bundle, End::To(&it.to), &it.info, it.received_bytes, it.state.code());
-        Self { accepted_bytes: Some(it.accepted_bytes), ..row }
-    }
 }
 
 pub(crate) fn run(Options { decline }: Options, context: &Context) -> Result<()> {
@@ -111,10 +44,10 @@ pub(crate) fn run(Options { decline }: Options, context: &Context) -> Result<()>
             [
                 human::or_dash(row.file),
                 row.id.to_string(),
-                match row.other_end {
-                    End::From(name) => format!("from {name}"),
-                    End::To(name) => format!("to {name}"),
-                },
+                row.from.map_or_else(
+                    || format!("to {}", row.to.unwrap_or_default()),
+                    |name| format!("from {name}"),
+                ),
                 row.name.into(),
                 human::bytes(row.bytes),
                 human::or_dash(row.accepted_bytes.map(human::bytes)),

@@ -6,6 +6,7 @@ pub(crate) mod contacts;
 pub(crate) mod deliveries;
 mod draft;
 pub(crate) mod files;
+pub(crate) mod gateway;
 pub(crate) mod join;
 pub(crate) mod outbox;
 pub(crate) mod prepare;

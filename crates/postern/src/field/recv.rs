@@ -8,11 +8,11 @@ use postern_device::{
     Bundle, Client, Delay, Delivery, Error, Event, FileDelivery, FileState, IncomingFile, Skipped, State,
     SyncLimits, Synced,
 };
+use postern_gateway::{Line, Numbered};
 use postern_message::Message;
-use postern_wire::{BundleId, Time};
-use serde::Serialize;
+use postern_wire::BundleId;
 
-use super::files::{FLOWING_BYTES, Row, Transfer, path_in};
+use super::files::{FLOWING_BYTES, Transfer, path_in};
 use super::reader::Reader;
 use crate::context::Context;
 use crate::exit::unfinished;
@@ -53,67 +53,6 @@ enum Confirmation {
 
 /// An event, and the number that confirms it.
 type Item = (Option<u64>, Event);
-
-#[derive(Serialize)]
-struct Numbered<'a> {
-    #[serde(flatten)]
-    line: Line<'a>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    number: Option<u64>,
-}
-
-#[derive(Serialize)]
-#[serde(tag = "event", rename_all = "snake_case")]
-enum Line<'a> {
-    Bundle {
-        id: BundleId,
-        from: &'a str,
-        seq: u64,
-        payload_base64: String,
-        #[serde(skip_serializing_if = "Option::is_none")]
-        message: Option<Message>,
-        #[serde(skip_serializing_if = "Option::is_none")]
-        mission: Option<&'a str>,
-        #[serde(skip_serializing_if = "Option::is_none")]
-        sent_at: Option<Time>,
-        #[serde(skip_serializing_if = "std::ops::Not::not")]
-        late: bool,
-        #[serde(skip_serializing_if = "std::ops::Not::not")]
-        urgent: bool,
-        #[serde(skip_serializing_if = "Vec::is_empty")]
-        files: Vec<Row<'a>>,
-    },
-    File {
-        #[serde(flatten)]
-        file: Row<'a>,
-        path: String,
-    },
-    FileSkipped(Row<'a>),
-    FileHeld(Row<'a>),
-    FileOutcome(Row<'a>),
-    Skipped {
-        from: &'a str,
-        count: u64,
-        reason: &'static str,
-        #[serde(skip_serializing_if = "std::ops::Not::not")]
-        at_least: bool,
-    },
-    Held {
-        from: &'a str,
-        count: u64,
-        reason: String,
-    },
-    Outcome {
-        id: BundleId,
-        to: &'a str,
-        state: &'static str,
-    },
-    CaughtUp,
-    Delayed {
-        reason: String,
-    },
-    Revoked,
-}
 
 pub(crate) fn run(options: Options, context: &Context) -> Result<()> {
     let outcome = collect(&options, context);
@@ -350,22 +289,12 @@ fn unnumbered_outcome(item: &Item) -> Option<Delivery> {
 
 /// The event's line for programs and for people, if it has one.
 fn render<'e>(event: &'e Event, options: &Options, out: Output) -> Option<(Line<'e>, String)> {
-    Some(match event {
-        Event::Bundle(bundle @ Bundle { id, from, seq, payload, mission, sent_at, .. }) => {
-            let line = Line::Bundle {
-                id: *id,
-                from,
-                seq: *seq,
-                payload_base64: BASE64_STANDARD.encode(payload),
-                message: Message::read_marked(payload),
-                mission: mission.as_deref(),
-                sent_at: sent_at.filter(|_| mission.is_some()),
-                late: bundle.late,
-                urgent: bundle.urgent,
-                files: bundle.files.iter().map(Row::from).collect(),
-            };
-            (line, if out.json { String::new() } else { describe(bundle, options.save.is_some()) })
-        }
+    let line = Line::of(event, |file| Some(path_in(options.save.as_ref()?, file).display().to_string()))?;
+    let text = match event {
+        Event::Delayed(_) if !options.follow => return None,
+        Event::Joined | Event::JoinRefused { .. } | Event::Revoked => return None,
+        _ if out.json => String::new(),
+        Event::Bundle(bundle) => describe(bundle, options.save.is_some()),
         Event::Skipped(Skipped { from, count: skipped, reason, at_least, .. }) => {
             let what = match (*skipped, at_least) {
                 (0, false) => "notice".into(),
@@ -373,48 +302,26 @@ fn render<'e>(event: &'e Event, options: &Options, out: Output) -> Option<(Line<
                 (_, false) => format!("{} skipped", count(*skipped, "bundle")),
                 (_, true) => format!("at least {} skipped", count(*skipped, "bundle")),
             };
-            let line = Line::Skipped { from, count: *skipped, reason: reason.code(), at_least: *at_least };
-            (line, format!("({from}: {what}: {})", reason.code()))
+            format!("({from}: {what}: {})", reason.code())
         }
         Event::Held { from, count: held, reason } => {
-            let line = Line::Held { from, count: *held, reason: reason.code() };
-            (line, format!("({from}: {} held: {reason})", count(*held, "bundle")))
+            format!("({from}: {} held: {reason})", count(*held, "bundle"))
         }
-        Event::Delivery(Delivery { id, to, state }) if *state != State::Accepted => {
+        Event::Delivery(Delivery { id, to, state }) => {
             let why = super::failure(*state).map(|why| format!(": {why}")).unwrap_or_default();
-            (
-                Line::Outcome { id: *id, to, state: state.code() },
-                format!("(to {to}: {id} {}{why})", state.code()),
-            )
+            format!("(to {to}: {id} {}{why})", state.code())
         }
-        Event::File(file) => render_file(file, options)?,
-        Event::FileDelivery(file @ FileDelivery { to, info, state, outcome: Some(_), .. }) => {
-            (Line::FileOutcome(file.into()), format!("(to {to}: the file {}: {state})", info.name))
+        Event::File(IncomingFile { from, number, info, state, .. }) => match &line {
+            Line::File(whole) => format!("({from}: file {number}, {}: saved as {})", info.name, whole.path),
+            _ => format!("({from}: file {number}, {}: {state})", info.name),
+        },
+        Event::FileDelivery(FileDelivery { to, info, state, .. }) => {
+            format!("(to {to}: the file {}: {state})", info.name)
         }
-        Event::CaughtUp => (Line::CaughtUp, "Caught up.".into()),
-        Event::Delayed(delay) if options.follow => render_delay(*delay),
-        Event::Delayed(_)
-        | Event::Delivery(_)
-        | Event::FileDelivery(_)
-        | Event::Joined
-        | Event::JoinRefused { .. }
-        | Event::Revoked => {
-            return None;
-        }
-    })
-}
-
-fn render_file<'f>(file: &'f IncomingFile, options: &Options) -> Option<(Line<'f>, String)> {
-    let (line, news) = match file.state {
-        FileState::Coming => return None,
-        FileState::Delivered => {
-            let path = path_in(options.save.as_ref()?, file).display().to_string();
-            (Line::File { file: file.into(), path: path.clone() }, format!("saved as {path}"))
-        }
-        state if state.is_end() => (Line::FileSkipped(file.into()), state.to_string()),
-        state => (Line::FileHeld(file.into()), state.to_string()),
+        Event::CaughtUp => "Caught up.".into(),
+        Event::Delayed(delay) => render_delay(*delay).1,
     };
-    Some((line, format!("({}: file {}, {}: {news})", file.from, file.number, file.info.name)))
+    Some((line, text))
 }
 
 fn render_delay(delay: Delay) -> (Line<'static>, String) {

@@ -8,6 +8,7 @@ mod console;
 mod devices;
 mod failover;
 mod files;
+mod gateway;
 mod hosts;
 mod imports;
 mod lists;

@@ -1,0 +1,69 @@
+//! A device with an HTTP face. `docs/gateway.md` is its manual.
+//!
+//! The device's store is the only truth, so the gateway can be killed at any moment.
+
+mod dispatcher;
+mod lines;
+mod order;
+mod problems;
+mod routes;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use postern_device::{Client, Error};
+use postern_http::Server;
+use postern_rest::{Problem, Tokens};
+use tokio::sync::{Semaphore, oneshot};
+
+use crate::dispatcher::Dispatcher;
+pub use crate::lines::{FileRow, Line, Numbered, WholeFile};
+use crate::problems::problem;
+use crate::routes::{Counters, Uploads};
+
+/// Each takes a thread while it waits, and must leave others for the rest.
+const CANCELLATIONS_AT_ONCE: usize = 64;
+
+struct Gateway {
+    device: Arc<Client>,
+    dispatcher: Dispatcher,
+    uploads: Uploads,
+    cancellations: Arc<Semaphore>,
+    counters: Counters,
+    wait_max: Duration,
+}
+
+/// Serves a device that [follows](Client::follow), until it is [stopped](Client::stop) or its store fails for good.
+pub fn serve(
+    device: Arc<Client>,
+    server: Server,
+    tokens: Tokens<()>,
+    wait_max: Duration,
+) -> postern_device::Result<()> {
+    let (tell_end, end) = oneshot::channel();
+    let gateway = Gateway {
+        dispatcher: Dispatcher::start(device.clone(), tell_end)?,
+        device,
+        uploads: Uploads::default(),
+        cancellations: Semaphore::new(CANCELLATIONS_AT_ONCE).into(),
+        counters: Counters::default(),
+        wait_max,
+    };
+    let mut cause = Error::Closed;
+    server.run(routes::all(gateway.into(), tokens), async { cause = end.await.unwrap_or(Error::Closed) });
+    if cause == Error::Closed { Ok(()) } else { Err(cause) }
+}
+
+impl Gateway {
+    /// Every call of the device can block. It runs to its end even if the caller leaves.
+    async fn call<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&Client) -> postern_device::Result<T> + Send + 'static,
+    ) -> Result<T, Problem> {
+        let device = self.device.clone();
+        tokio::task::spawn_blocking(move || call(&device))
+            .await
+            .unwrap_or(Err(Error::Closed))
+            .map_err(problem)
+    }
+}

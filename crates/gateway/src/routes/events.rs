@@ -1,0 +1,169 @@
+//! Reading and confirming the inbox.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::http::{HeaderMap, header};
+use axum::response::{IntoResponse, Response};
+use futures_util::{StreamExt, stream};
+use postern_device::Page;
+use postern_rest::{Json, Problem, Query, Whole};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout_at};
+use utoipa::{IntoParams, ToSchema};
+
+use super::State;
+use crate::problems::DeviceFailure;
+use crate::{Gateway, Line, Numbered};
+
+const EVENTS_MAX: usize = 1_000;
+/// Keeps proxies from closing a quiet stream, and shows that its reader has gone.
+const HEARTBEAT: Duration = Duration::from_secs(15);
+const STREAM: &str = "text/event-stream";
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Reading {
+    /// Reads on behind this number, which this gateway has given, without confirming it.
+    after: Option<Whole>,
+    /// A page also ends after 4 MiB of payloads.
+    #[param(minimum = 1, maximum = 1000, default = 1000)]
+    limit: Option<usize>,
+    /// How many seconds to wait for a first event.
+    #[param(maximum = 30, default = 5)]
+    wait: Option<u64>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Events<'a> {
+    /// Each has a number: `bundle`, `skipped`, `outcome`, `file`, `file_skipped` and `file_outcome`.
+    events: Vec<Numbered<'a>>,
+    #[serde(flatten)]
+    status: Status,
+}
+
+#[derive(PartialEq, Serialize, ToSchema)]
+struct Status {
+    /// Why mail may be waiting that the gateway has not got, such as `unreachable` or `revoked`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    delayed: Option<String>,
+    /// The senders whose mail relays keep back.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    held: Vec<String>,
+}
+
+impl<'a> From<&'a Page> for Events<'a> {
+    fn from(page: &'a Page) -> Self {
+        let events = page.items.iter().filter_map(|(number, event)| {
+            let line = Line::of(event, |file| Some(format!("/v1/files/{}", file.number)))?;
+            Some(Numbered { line, number: Some(*number) })
+        });
+        Self { events: events.collect(), status: page.into() }
+    }
+}
+
+impl From<&Page> for Status {
+    fn from(page: &Page) -> Self {
+        let delayed = if page.is_revoked { Some("revoked".into()) } else { page.delay.map(|it| it.code()) };
+        Self { delayed, held: page.held.clone() }
+    }
+}
+
+/// Read reports, notices and outcomes
+///
+/// Each call begins with the first event that is not confirmed. With `Accept: text/event-stream` it goes on for good:
+/// each unnamed server-sent event holds one `Event`, and one named `status` holds `Status` whenever that changes.
+#[utoipa::path(get, path = "/v1/events", params(Reading),
+    responses(
+        (status = 200, description = "They are empty if the wait is over.",
+            content((Events = "application/json"), ("text/event-stream"))),
+        (status = 409, description = "`not_shown`: this gateway has not given that number."),
+        DeviceFailure,
+    ))]
+pub(super) async fn read_events(
+    gateway: State,
+    Query(Reading { after, limit, wait }): Query<Reading>,
+    headers: HeaderMap,
+) -> Result<Response, Problem> {
+    let (limit, wait) = (limit.unwrap_or(EVENTS_MAX), gateway.wait(wait)?);
+    if !(1..=EVENTS_MAX).contains(&limit) {
+        return Err(Problem::bad_input(format!("`limit` is from 1 to {EVENTS_MAX}")));
+    }
+    let mut reader = Reader { gateway: gateway.0, after: after.unwrap_or_default().0, limit, told: None };
+    if !headers.get(header::ACCEPT).is_some_and(|wanted| wanted.as_bytes().starts_with(STREAM.as_bytes())) {
+        return Ok(Json(Events::from(&reader.next_page(wait, |_| false).await?)).into_response());
+    }
+    // The first is read here, so that its failure has a status. A later one breaks the stream off.
+    let first = reader.next_lines().await?;
+    let rest = stream::try_unfold(reader, async |mut reader| {
+        reader.next_lines().await.map(|lines| Some((lines, reader))).map_err(|problem| problem.message)
+    });
+    let body = Body::from_stream(stream::iter([Ok(first)]).chain(rest));
+    Ok(([(header::CONTENT_TYPE, STREAM)], body).into_response())
+}
+
+struct Reader {
+    gateway: Arc<Gateway>,
+    after: u64,
+    limit: usize,
+    told: Option<Status>,
+}
+
+impl Reader {
+    async fn next_page(&self, wait: Duration, is_news: impl Fn(&Page) -> bool) -> Result<Page, Problem> {
+        let Self { ref gateway, after, limit, .. } = *self;
+        let (mut news, deadline) = (gateway.dispatcher.news(), Instant::now() + wait);
+        loop {
+            news.mark_unchanged();
+            let page = gateway.call(move |device| device.read_page(after, limit)).await?;
+            let is_over = !page.items.is_empty() || is_news(&page) || deadline <= Instant::now();
+            if is_over || !matches!(timeout_at(deadline, news.changed()).await, Ok(Ok(()))) {
+                gateway.counters.events.add(page.items.len());
+                return Ok(page);
+            }
+        }
+    }
+
+    async fn next_lines(&mut self) -> Result<Vec<u8>, Problem> {
+        let page = self.next_page(HEARTBEAT, |page| self.told != Some(page.into())).await?;
+        self.after = page.items.last().map_or(self.after, |(number, _)| *number);
+        let (Events { events, status }, mut lines) = (Events::from(&page), Vec::new());
+        events.iter().for_each(|event| add_event(&mut lines, "", event));
+        if self.told.as_ref() != Some(&status) {
+            add_event(&mut lines, "event: status\n", self.told.insert(status));
+        }
+        Ok(if lines.is_empty() { b":\n\n".into() } else { lines })
+    }
+}
+
+fn add_event(lines: &mut Vec<u8>, head: &str, data: &impl Serialize) {
+    lines.extend(head.bytes().chain(*b"data: "));
+    serde_json::to_writer(&mut *lines, data).expect("it has only strings as keys");
+    lines.extend(b"\n\n");
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Confirmation {
+    /// Of the last event that you have stored, with its file if it is a `file`.
+    number: Whole,
+}
+
+/// Confirm events
+///
+/// It erases those up to and including that number, and the files of `file` events. Repeating it is safe.
+#[utoipa::path(post, path = "/v1/confirm", request_body = Confirmation,
+    responses(
+        (status = 200, description = "This gateway gives them no more.", body = Confirmation),
+        (status = 409, description = "`not_shown`: this gateway has not given that number, so nothing is erased."),
+        DeviceFailure,
+    ))]
+pub(super) async fn confirm(
+    gateway: State,
+    Json(Confirmation { number }): Json<Confirmation>,
+) -> Result<Json<Confirmation>, Problem> {
+    gateway.call(move |device| device.confirm_page(number.0)).await?;
+    Ok(Json(Confirmation { number }))
+}

@@ -1,0 +1,68 @@
+//! The files that received bundles have listed.
+
+use axum::body::Body;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use futures_util::{StreamExt, stream};
+use postern_device::FileState;
+use postern_rest::{Json, Path, Problem, Whole};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use super::State;
+use crate::FileRow;
+use crate::problems::{DeviceFailure, refusal};
+
+#[derive(Serialize, ToSchema)]
+struct Files<'a> {
+    files: Vec<FileRow<'a>>,
+}
+
+/// List incoming files, and how far each has got
+#[utoipa::path(get, path = "/v1/files",
+    responses((status = 200, description = "Those that are not erased.", body = Files), DeviceFailure))]
+pub(super) async fn list_files(gateway: State) -> Result<Response, Problem> {
+    let files = gateway.call(|device| device.files()).await?;
+    Ok(Json(Files { files: files.iter().map(FileRow::from).collect() }).into_response())
+}
+
+/// Download a file
+#[utoipa::path(get, path = "/v1/files/{file}", params(("file" = Whole, Path)),
+    responses(
+        (status = 200, description = "Its size and hash have been checked.", content(("application/octet-stream"))),
+        (status = 404, description = "`not_found`: no file has that number, or it is erased."),
+        (status = 409, description = "`not_whole`: it has yet to come, or never will."),
+        DeviceFailure,
+    ))]
+pub(super) async fn download(gateway: State, Path(Whole(number)): Path<Whole>) -> Result<Response, Problem> {
+    let file = gateway.call(move |device| device.file(number)).await?;
+    let file = file.ok_or_else(|| Problem::not_found("no file has that number, or it is erased"))?;
+    if file.state != FileState::Delivered {
+        return Err(refusal("not_whole", format!("the file is {}", file.state)));
+    }
+    let read = move |index| {
+        let gateway = gateway.clone();
+        async move { gateway.call(move |device| Ok(device.read_piece(number, index)?.unwrap_or_default())).await }
+    };
+    // The first is read here, so that its failure has a status. A later one leaves the answer short of its length.
+    let first = read(0).await?;
+    let pieces = stream::iter([Ok(first)]).chain(stream::iter(1..file.info.pieces()).then(read));
+    // Its type is only its sender's word, so no browser is to act on it.
+    let headers = [
+        (header::CONTENT_TYPE, "application/octet-stream".into()),
+        (header::CONTENT_LENGTH, file.info.bytes.to_string()),
+    ];
+    Ok((headers, Body::from_stream(pieces.map(|piece| piece.map_err(|it| it.message)))).into_response())
+}
+
+/// Do without a file
+///
+/// It is erased. If it is still coming, its sender hears that it was declined.
+#[utoipa::path(delete, path = "/v1/files/{file}", params(("file" = Whole, Path)),
+    responses((status = 204, description = "The gateway has no such file now."), DeviceFailure))]
+pub(super) async fn remove_file(
+    gateway: State,
+    Path(Whole(number)): Path<Whole>,
+) -> Result<StatusCode, Problem> {
+    gateway.call(move |device| device.remove_file(number)).await.map(|()| StatusCode::NO_CONTENT)
+}

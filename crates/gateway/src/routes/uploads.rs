@@ -1,0 +1,129 @@
+//! Streams files into the device's store, for a bundle that is sent next.
+
+use std::collections::HashMap;
+use std::io::{self, Read};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use axum::body::{Body, Bytes};
+use postern_device::Attachment;
+use postern_rest::{Chunks, Json, Problem, Query};
+use postern_wire::limits::FILE_BYTES_MAX;
+use serde::{Deserialize, Serialize};
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+use utoipa::{IntoParams, ToSchema};
+
+use super::State;
+use crate::problems::{DeviceFailure, problem, refusal};
+
+/// Each takes two threads and up to 8 MiB.
+const AT_ONCE: usize = 32;
+/// The device keeps a file that no bundle has taken for at least as long.
+const KEPT_FOR: Duration = Duration::from_secs(600);
+const KEPT_MAX: usize = 100_000;
+
+/// One that has been sent stays listed, so that its request can be repeated.
+pub(crate) struct Uploads {
+    turns: Arc<Semaphore>,
+    finished: Mutex<HashMap<String, (Attachment, Instant)>>,
+}
+
+impl Default for Uploads {
+    fn default() -> Self {
+        Self { turns: Semaphore::new(AT_ONCE).into(), finished: Mutex::default() }
+    }
+}
+
+impl Uploads {
+    pub(crate) fn find(&self, upload: &str) -> Result<Attachment, Problem> {
+        let found = self.finished().get(upload).filter(|(_, at)| at.elapsed() < KEPT_FOR).cloned();
+        let why = "an upload lasts for ten minutes, or until the gateway stops; upload the file again";
+        found.map(|(file, _)| file).ok_or_else(|| refusal("unknown_upload", why))
+    }
+
+    fn make_room(&self) -> Result<(), Problem> {
+        let mut finished = self.finished();
+        if finished.len() >= finished.capacity().min(KEPT_MAX) {
+            finished.retain(|_, (_, at)| at.elapsed() < KEPT_FOR);
+        }
+        if finished.len() >= KEPT_MAX {
+            return Err(Problem::busy(format!("the limit is {KEPT_MAX} uploads in ten minutes")));
+        }
+        Ok(())
+    }
+
+    fn finished(&self) -> MutexGuard<'_, HashMap<String, (Attachment, Instant)>> {
+        self.finished.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Label {
+    /// Up to 255 bytes, with no slash or control character.
+    name: String,
+    /// A media type without parameters.
+    #[serde(rename = "type")]
+    #[param(default = "application/octet-stream")]
+    media_type: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Upload {
+    /// For one bundle's `files`. It lasts for ten minutes, or until the gateway stops.
+    upload: String,
+}
+
+/// Upload a file of up to 1 GiB
+#[utoipa::path(post, path = "/v1/uploads", params(Label), request_body(content(("application/octet-stream"))),
+    responses(
+        (status = 200, description = "It is sealed, and on the gateway's disk.", body = Upload),
+        (status = 409, description = "`refused`: the name or the type will not do."),
+        (status = 429, description = "`busy` also means that 32 uploads are under way."),
+        DeviceFailure,
+    ))]
+pub(super) async fn upload(
+    gateway: State,
+    Query(Label { name, media_type }): Query<Label>,
+    body: Body,
+) -> Result<Json<Upload>, Problem> {
+    gateway.uploads.make_room()?;
+    let turn = gateway.uploads.turns.clone().try_acquire_owned();
+    let turn =
+        turn.map_err(|_| Problem::busy(format!("{AT_ONCE} uploads are under way, which is the limit")))?;
+    let mut content =
+        Content { chunks: Chunks::new(body, FILE_BYTES_MAX), unread: Bytes::new(), failure: None };
+    let attached = gateway.call(move |device| {
+        let (_turn, media_type) = (turn, media_type.as_deref().unwrap_or("application/octet-stream"));
+        let attached = device.attach(&mut content, &name, media_type);
+        Ok(attached.map_err(|error| content.failure.unwrap_or_else(|| problem(error))))
+    });
+    let file = attached.await??;
+    let upload = file.id().to_string();
+    gateway.uploads.finished().insert(upload.clone(), (file, Instant::now()));
+    Ok(Json(Upload { upload }))
+}
+
+/// A request's body, for a thread that may block.
+struct Content {
+    chunks: Chunks,
+    unread: Bytes,
+    failure: Option<Problem>,
+}
+
+impl Read for Content {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        while self.unread.is_empty() {
+            match Handle::current().block_on(self.chunks.next()) {
+                Ok(Some(chunk)) => self.unread = chunk,
+                Ok(None) => return Ok(0),
+                Err(problem) => return Err(io::Error::other(self.failure.insert(problem).message.clone())),
+            }
+        }
+        let taken = self.unread.split_to(into.len().min(self.unread.len()));
+        into[..taken.len()].copy_from_slice(&taken);
+        Ok(taken.len())
+    }
+}

@@ -1,0 +1,210 @@
+//! `postern gateway`, as a program with an HTTP client meets it. `bench/gateway/drill.mjs` kills it under load.
+
+use std::io::{BufRead, BufReader, Read};
+
+use serde_json::{Value, json};
+use ureq::http::{Request, Response};
+use ureq::{Agent, AsSendBody, Body, SendBody};
+
+use crate::support::{Desk, Running, column, eventually, text};
+
+struct Gateway {
+    process: Running,
+    url: String,
+}
+
+impl Gateway {
+    fn start(desk: &Desk, home: &str) -> Self {
+        desk.write("tokens", "# Dispatch\nother\n\nsecret\n");
+        let line = format!("--json --home {home} gateway --listen 127.0.0.1:0 --token-file tokens");
+        let mut process = Running::start(desk.command(&line));
+        Self { url: text(&process.next_object()["url"]).into(), process }
+    }
+
+    fn raw(&self, line: &str, (name, value): (&str, &str), body: impl AsSendBody) -> Response<Body> {
+        let (method, path) = line.split_once(' ').unwrap();
+        let request = Request::builder().method(method).uri(format!("{}{path}", self.url));
+        let request = request.header("authorization", "Bearer secret").header(name, value).body(body);
+        let agent = Agent::config_builder().http_status_as_error(false).proxy(None).build().new_agent();
+        agent.run(request.unwrap()).unwrap()
+    }
+
+    fn ask(&self, line: &str, header: (&str, &str), body: impl AsSendBody) -> (u16, Value) {
+        let mut answer = self.raw(line, header, body);
+        (answer.status().as_u16(), answer.body_mut().read_json().unwrap())
+    }
+
+    fn get(&self, path: &str) -> Value {
+        self.ask(&format!("GET {path}"), ANY, ()).1
+    }
+
+    fn post(&self, path: &str, body: Value) -> Value {
+        self.ask(&format!("POST {path}"), ANY, body.to_string()).1
+    }
+
+    /// The first that are not confirmed.
+    fn events(&self, count: usize) -> Vec<Value> {
+        let mut events = Vec::new();
+        eventually("the events have come", || {
+            events = self.get("/v1/events")["events"].as_array().unwrap().clone();
+            events.len() >= count
+        });
+        events
+    }
+
+    fn confirm(&self, event: &Value) {
+        assert_eq!(self.post("/v1/confirm", json!({"number": event["number"]}))["number"], event["number"]);
+    }
+
+    /// Whatever it has signed so far reaches the relays before this bundle does.
+    fn pass_a_bundle_to(&self, name: &str) {
+        assert_eq!(self.post("/v1/bundles?wait=30", order(name, "mark"))["state"], "accepted");
+    }
+}
+
+const ANY: (&str, &str) = ("accept", "*/*");
+
+fn order(to: &str, text: &str) -> Value {
+    json!({"to": [to], "message": {"text": text}})
+}
+
+fn unsigned(desk: &Desk, home: &str) -> usize {
+    desk.list(&format!("--home {home} recv"));
+    desk.list(&format!("--home {home} outbox")).len()
+}
+
+#[test]
+fn it_needs_a_token_and_off_loopback_tls() {
+    let desk = Desk::bare();
+    let start =
+        |address| desk.run(&format!("--home hq gateway --listen {address} --token-file tokens")).exits(2);
+    start("127.0.0.1:0").says("tokens");
+    desk.write("tokens", "# None yet\n");
+    start("127.0.0.1:0").says("no token");
+    desk.write("tokens", "short\n");
+    start("0.0.0.0:0").says("line 1: off loopback");
+    desk.write("tokens", "0123456789abcdef\n");
+    start("0.0.0.0:0").says("needs TLS");
+}
+
+#[test]
+fn a_key_sends_once_across_a_kill_and_a_refusal_stops_no_other_order() {
+    let desk = Desk::with_devices(&["hq", "ana", "ben"]);
+    let keyed = |gateway: &Gateway, key: &str, text: &str| {
+        gateway.ask("POST /v1/bundles?wait=30", ("idempotency-key", key), order("ana", text).to_string())
+    };
+    let first = keyed(&Gateway::start(&desk, "hq"), "first", "hold");
+    assert_eq!((first.0, &first.1["states"]), (200, &json!({"accepted": 1})));
+    let gateway = &Gateway::start(&desk, "hq");
+    std::thread::scope(|scope| {
+        for n in 0..20 {
+            scope.spawn(|| assert_eq!(keyed(gateway, "first", "hold"), first));
+            scope.spawn(|| assert_eq!(keyed(gateway, "first", "leave").1["code"], "key_taken"));
+            scope.spawn(move || assert_eq!(keyed(gateway, &format!("key {}", n / 2), "go").0, 200));
+        }
+    });
+    assert_eq!(desk.collect("ana"), [&["hold"][..], &["go"; 10]].concat());
+
+    let asking = json!({"text": "all", "ask_ack": true});
+    let sent =
+        gateway.post("/v1/bundles?wait=30", json!({"mission": "red", "message": asking, "urgent": true}));
+    let (path, got) = (format!("/v1/bundles/{}", text(&sent["id"])), &desk.list("--home ana recv")[0]);
+    assert_eq!((&got["message"], &got["urgent"]), (&asking, &json!(true)));
+    eventually("one has signed", || gateway.get(&path)["states"] == json!({"accepted": 1, "delivered": 1}));
+    let missing = gateway.get(&format!("{path}/recipients?missing=true"));
+    assert_eq!(missing, json!({"recipients": [{"to": "ben", "state": "accepted"}]}));
+    let cancelled = gateway.ask(&format!("POST {path}/cancel?wait=30"), ANY, "");
+    assert_eq!(cancelled, (200, json!({"answers": {"cancelled": 1, "too_late": 1}})));
+    assert!(desk.collect("ben").is_empty());
+
+    assert_eq!(gateway.raw("GET /readyz", ANY, ()).status(), 200);
+    let metrics = gateway.raw("GET /metrics", ANY, ()).body_mut().read_to_string().unwrap();
+    assert!(metrics.contains("postern_gateway_sends_total 41\n"), "{metrics}");
+    desk.json("revoke --device hq --yes");
+    eventually("it hears of its revocation", || gateway.get("/v1/events")["delayed"] == "revoked");
+    assert_eq!(gateway.get("/readyz")["code"], "not_ready");
+    assert_eq!(keyed(gateway, "last", "go").0, 403);
+}
+
+#[test]
+fn an_event_comes_again_and_is_not_signed_for_until_it_is_confirmed() {
+    let desk = Desk::with_devices(&["hq", "ana"]);
+    let gateway = Gateway::start(&desk, "hq");
+    let stream = gateway.raw("GET /v1/events", ("accept", "text/event-stream"), ()).into_body().into_reader();
+    let data =
+        BufReader::new(stream).lines().filter_map(|line| line.unwrap().strip_prefix("data: ")?.parse().ok());
+    ["one", "two"].iter().for_each(|report| desk.send("ana", "hq", report));
+    let events = Vec::from_iter(data.filter(|data: &Value| data["event"].is_string()).take(2));
+    assert_eq!(column(&events, "payload_base64"), ["b25l", "dHdv"]);
+    assert_eq!(gateway.events(2), events);
+    assert_eq!(gateway.get("/v1/events?after=1")["events"], json!([events[1]]));
+    assert_eq!(gateway.get("/v1/events?after=3")["code"], "not_shown");
+    assert_eq!(gateway.post("/v1/confirm", json!({"number": 3}))["code"], "not_shown");
+    gateway.pass_a_bundle_to("ana");
+    assert_eq!(unsigned(&desk, "ana"), 2);
+
+    drop(gateway);
+    let gateway = Gateway::start(&desk, "hq");
+    gateway.confirm(&events[0]);
+    eventually("the first is signed for", || unsigned(&desk, "ana") == 1);
+    let rest = gateway.events(2);
+    assert_eq!((&rest[0], &rest[1]["state"]), (&events[1], &json!("delivered")));
+    gateway.confirm(&rest[1]);
+    assert_eq!(gateway.get("/v1/events?wait=0")["events"], json!([]));
+}
+
+#[test]
+fn a_standby_gets_the_file_of_a_report_that_was_confirmed_without_it() {
+    let desk = Desk::with_devices(&["hq", "ana"]);
+    desk.json("--home hq settings --failover on");
+    desk.copy("hq", "standby");
+    desk.write("photo.jpg", "pixels");
+    desk.json("--home ana send --to hq --attach photo.jpg -- report");
+    let primary = Gateway::start(&desk, "hq");
+    primary.confirm(&primary.events(2)[0]);
+    let keyed = primary.ask("POST /v1/bundles", ("idempotency-key", "a"), order("ana", "hold").to_string());
+    assert_eq!(keyed.1["code"], "needs_ticket");
+    let ticket = primary.post("/v1/tickets", order("ana", "hold"));
+    let prepared = json!({"ticket": ticket["ticket"], "message": {"text": "hold"}});
+    assert_eq!(primary.post("/v1/bundles?wait=30", prepared.clone())["id"], ticket["id"]);
+    drop(primary);
+
+    let standby = Gateway::start(&desk, "standby");
+    let events = standby.events(2);
+    assert_eq!(column(&events, "event"), ["bundle", "file"]);
+    let download = format!("GET {}", text(&events[1]["path"]));
+    assert_eq!(standby.raw(&download, ANY, ()).body_mut().read_to_string().unwrap(), "pixels");
+    assert_eq!(standby.post("/v1/bundles?wait=30", prepared)["id"], ticket["id"]);
+    assert_eq!(desk.collect("ana"), ["hold"]);
+    standby.confirm(&events[1]);
+    eventually("the report is signed for", || unsigned(&desk, "ana") == 0);
+}
+
+#[test]
+fn a_file_streams_through_two_gateways_in_less_memory_than_it_has() {
+    const BYTES: u64 = 160 << 20;
+    let desk = Desk::with_devices(&["hq", "ana"]);
+    let [hq, ana] = ["hq", "ana"].map(|home| Gateway::start(&desk, home));
+    let content = SendBody::from_owned_reader(std::io::repeat(7).take(BYTES));
+    let upload = hq.ask("POST /v1/uploads?name=map.png&type=image/png", ANY, content).1;
+    let with_file = json!({"to": ["ana"], "message": {}, "files": [upload["upload"]]});
+    let send = |key| hq.ask("POST /v1/bundles", ("idempotency-key", key), with_file.to_string()).1;
+    assert_eq!(text(&send("a")["id"]), send("a")["id"]);
+    assert_eq!(send("b")["code"], "refused");
+
+    let file = &ana.events(2)[1];
+    assert_eq!([&file["event"], &file["name"], &file["type"]], ["file", "map.png", "image/png"]);
+    let (path, mut got) = (text(&file["path"]), Vec::new());
+    ana.raw(&format!("GET {path}"), ANY, ()).into_body().into_reader().read_to_end(&mut got).unwrap();
+    assert!(got == vec![7; BYTES as usize]);
+    ana.confirm(file);
+    assert_eq!(ana.get(path)["code"], "not_found");
+    let ends = hq.events(2);
+    assert_eq!(column(&ends, "state"), ["delivered"; 2]);
+    assert!(column(&ends, "event").contains(&"file_outcome"));
+    for gateway in [hq, ana] {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", gateway.process.child.id())).unwrap();
+        let peak_kb = status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap();
+        assert!(peak_kb.parse::<u64>().unwrap() << 10 < BYTES, "{peak_kb} kB");
+    }
+}

@@ -1,0 +1,115 @@
+// A dispatch service on the gateway's HTTP API, with no library. It can be killed at any moment, and so can the gateway.
+//
+//   GATEWAY=http://127.0.0.1:7470 TOKEN=... node dispatch.mjs DIR [--tickets]
+//
+// It sends each line of DIR/orders.jsonl, such as {"key": "order-1", "to": "ana", "text": "Hold the bridge"}. It records
+// reports and outcomes in DIR/journal.jsonl, and stores photos in DIR/photos. A gateway with a standby needs --tickets.
+
+import fs from "node:fs";
+import { pipeline } from "node:stream/promises";
+import { setTimeout as sleep } from "node:timers/promises";
+
+process.chdir(process.argv[2]);
+const usesTickets = process.argv.includes("--tickets");
+const parseLines = (text) => text.split("\n").filter(Boolean).map((line) => JSON.parse(line));
+
+// The journal stands for your database: records with unique keys, on disk before anything relies on them.
+const journal = fs.openSync("journal.jsonl", "a+");
+const written = fs.readFileSync(journal);
+const whole = written.subarray(0, written.lastIndexOf("\n") + 1);
+fs.ftruncateSync(journal, whole.length);
+const records = new Map(parseLines(whole.toString()).map((record) => [record.key, record]));
+fs.mkdirSync("photos", { recursive: true });
+flush(".");
+
+function record(...candidates) {
+  for (const entry of candidates) {
+    if (records.has(entry.key)) continue;
+    records.set(entry.key, entry);
+    fs.appendFileSync(journal, JSON.stringify(entry) + "\n");
+  }
+  fs.fdatasyncSync(journal);
+}
+
+function flush(path) {
+  const file = fs.openSync(path, "r");
+  fs.fsyncSync(file);
+  fs.closeSync(file);
+}
+
+// Every call here is safe to repeat, so it is repeated until the gateway has answered it.
+async function call(path, { body, headers, read = (answer) => answer.json() } = {}) {
+  const request = {
+    method: body ? "POST" : "GET",
+    headers: { authorization: `Bearer ${process.env.TOKEN}`, "content-type": "application/json", ...headers },
+    body: JSON.stringify(body),
+  };
+  for (;;) {
+    let refusal;
+    try {
+      const answer = await fetch(process.env.GATEWAY + path, request);
+      if (answer.ok) return await read(answer);
+      const text = await answer.text();
+      if (answer.status < 500 && answer.status !== 429) refusal = text;
+    } catch (error) {
+      console.error(`${path}: ${error.cause?.message ?? error.message}`);
+    }
+    if (refusal) throw new Error(`${path}: ${refusal}`);
+    await sleep(200);
+  }
+}
+
+async function send({ key, to, text }) {
+  const message = { text };
+  let request = { body: { to: [to], message }, headers: { "idempotency-key": key } };
+  if (usesTickets) {
+    if (!records.has(`ticket ${key}`)) {
+      record({ key: `ticket ${key}`, ...(await call("/v1/tickets", { body: request.body })) });
+    }
+    request = { body: { ticket: records.get(`ticket ${key}`).ticket, message } };
+  }
+  const { id } = await call("/v1/bundles", request);
+  record({ key: `sent ${key}`, id });
+}
+
+// Each recipient's orders go one by one, to keep their order. Sending one again also has a standby tell its outcome.
+async function dispatch() {
+  const lines = new Map();
+  for (const order of parseLines(fs.readFileSync("orders.jsonl", "utf8"))) {
+    const id = records.get(`sent ${order.key}`)?.id;
+    if (records.has(`outcome ${id} delivered`)) continue;
+    lines.set(order.to, (lines.get(order.to) ?? Promise.resolve()).then(() => send(order)));
+  }
+  await Promise.all(lines.values());
+}
+
+// Its name is only its sender's word, so it is stored under its hash.
+async function storePhoto({ path, sha256 }) {
+  await call(path, { read: (answer) => pipeline(answer.body, fs.createWriteStream("photo.part")) });
+  flush("photo.part");
+  fs.renameSync("photo.part", `photos/${sha256}`);
+  flush("photos");
+}
+
+// What is stored but not yet confirmed comes again, and from a standby under another number.
+function keyOf(event) {
+  if (event.event === "bundle") return `report ${event.from} ${event.id}`;
+  if (event.event === "file") return `photo ${event.from} ${event.id} ${event.name} ${event.sha256}`;
+  if (event.event === "outcome") return `outcome ${event.id} ${event.state}`;
+  return `notice ${JSON.stringify(event)}`;
+}
+
+async function collect() {
+  for (;;) {
+    const { events } = await call("/v1/events?wait=30");
+    if (events.length === 0) continue;
+    const entries = events.map((event) => ({ key: keyOf(event), ...event }));
+    for (const entry of entries) {
+      if (entry.event === "file" && !records.has(entry.key)) await storePhoto(entry);
+    }
+    record(...entries);
+    await call("/v1/confirm", { body: { number: events.at(-1).number } });
+  }
+}
+
+await Promise.all([dispatch(), collect()]);
