@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
-use std::os::fd::BorrowedFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
 use mio::net::TcpStream;
@@ -36,6 +36,7 @@ pub trait Arrivals: Send {
     fn hand_up(&mut self, bytes: usize) -> Option<BootTime>;
 }
 
+pub(crate) type PrepareSocket = fn(BorrowedFd<'_>, SocketAddr) -> io::Result<()>;
 pub(crate) type BeginArrivals = fn(BorrowedFd<'_>) -> io::Result<Box<dyn Arrivals>>;
 
 #[derive(Clone, Copy)]
@@ -49,6 +50,8 @@ pub struct Dial<'a> {
     pub approach: Approach,
     /// `SO_RCVBUF`, for playing a device on a poor link.
     pub receive_buffer_bytes: Option<usize>,
+    /// Gets each socket before it connects to that address.
+    pub prepare_socket: Option<PrepareSocket>,
     /// Dates frames by their arrival, so that a busy reader does not make them look late. Called before the first write.
     pub arrivals: Option<BeginArrivals>,
     /// Lowers what is read in one turn, for a thread on which one link's frames hold up many others.
@@ -64,6 +67,7 @@ impl<'a> Dial<'a> {
             key,
             approach: Approach::Plain,
             receive_buffer_bytes: None,
+            prepare_socket: None,
             arrivals: None,
             read_bytes_max: READ_BYTES_MAX,
         }
@@ -84,6 +88,7 @@ pub(crate) struct Attempts {
     last_error: Option<io::Error>,
     service: Service,
     receive_buffer_bytes: Option<usize>,
+    prepare_socket: Option<PrepareSocket>,
 }
 
 pub(crate) enum Progress {
@@ -92,9 +97,13 @@ pub(crate) enum Progress {
 }
 
 impl Attempts {
-    pub(crate) fn new(service: Service, receive_buffer_bytes: Option<usize>) -> Self {
+    pub(crate) fn new(
+        service: Service,
+        receive_buffer_bytes: Option<usize>,
+        prepare_socket: Option<PrepareSocket>,
+    ) -> Self {
         let (untried, tried, racing, next_at, last_error) = Default::default();
-        Self { untried, tried, racing, next_at, last_error, service, receive_buffer_bytes }
+        Self { untried, tried, racing, next_at, last_error, service, receive_buffer_bytes, prepare_socket }
     }
 
     /// Keeps the resolver's order within each family, and lets the families take turns. They replace the untried ones.
@@ -127,7 +136,9 @@ impl Attempts {
         }
         while let Some(address) = self.untried.pop_front_if(|_| now >= self.next_at) {
             self.tried.push(address);
-            match connect(address, self.service, self.receive_buffer_bytes).and_then(&mut watch) {
+            match connect(address, self.service, self.receive_buffer_bytes, self.prepare_socket)
+                .and_then(&mut watch)
+            {
                 Ok(socket) => {
                     self.racing.push(socket);
                     self.next_at = now + ATTEMPT_DELAY;
@@ -147,6 +158,7 @@ fn connect(
     address: SocketAddr,
     service: Service,
     receive_buffer_bytes: Option<usize>,
+    prepare_socket: Option<PrepareSocket>,
 ) -> io::Result<TcpStream> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
     socket.set_nonblocking(true)?;
@@ -158,6 +170,7 @@ fn connect(
     if let Some(bytes) = receive_buffer_bytes {
         socket.set_recv_buffer_size(bytes)?;
     }
+    prepare_socket.map_or(Ok(()), |prepare| prepare(socket.as_fd(), address))?;
     match socket.connect(&address.into()) {
         Err(error) if error.raw_os_error() != Some(rustix::io::Errno::INPROGRESS.raw_os_error()) => {
             Err(error)
@@ -174,7 +187,7 @@ mod tests {
     fn the_families_take_turns() {
         let [a, b, c, x, y] =
             ["[::1]:1", "[::1]:2", "[::1]:3", "127.0.0.1:1", "127.0.0.1:2"].map(|text| text.parse().unwrap());
-        let mut attempts = Attempts::new(Service::Device, None);
+        let mut attempts = Attempts::new(Service::Device, None, None);
         attempts.set_addresses(&[a, b, c, x, y], BootTime::default());
         assert_eq!(attempts.untried, [a, x, b, y, c]);
     }

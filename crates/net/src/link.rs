@@ -137,7 +137,7 @@ impl Link {
 
     pub(crate) fn dialled(dial: &Dial<'_>, transport: Box<dyn Transport>) -> Self {
         Self {
-            attempts: Some(Attempts::new(dial.service, dial.receive_buffer_bytes)),
+            attempts: Some(Attempts::new(dial.service, dial.receive_buffer_bytes, dial.prepare_socket)),
             // A device is often offline, and its library tells the app.
             awaited_node: (dial.service != Service::Device).then(|| dial.address.into()),
             service: Some(dial.service),

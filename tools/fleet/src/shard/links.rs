@@ -12,7 +12,7 @@ use postern_proxy::{Exchange, Line, Speed};
 use postern_wire::limits::DEVICE_SILENCE_MAX;
 use postern_wire::{Approach, BootTime, IdMap, LinkId, Network, PublicKey, Service, Unpacker};
 
-use super::arrivals;
+use super::{arrivals, source};
 use crate::clock::{self, Micros};
 use crate::order::Slot;
 
@@ -165,6 +165,7 @@ impl Network for Air<'_> {
         let dial = Dial::new(&self.radio.identity, service, detour.as_deref().unwrap_or(address), key);
         let link = self.links.reactor.dial_as(Dial {
             approach,
+            prepare_socket: Some(source::choose),
             arrivals: Some(arrivals::begin),
             read_bytes_max: READ_BYTES_MAX,
             ..dial

@@ -6,6 +6,7 @@ mod links;
 mod observer;
 mod outbox;
 mod phone;
+mod source;
 mod tap;
 mod tasks;
 mod thief;
@@ -31,6 +32,9 @@ use crate::order::{Brief, Goal, Note, Order, Slot};
 
 /// Beyond this many waiting tasks the shard takes no more orders.
 const TASKS_MAX: usize = 16_384;
+/// Phones that tasks stir in one turn, and that alarms do. A relay drops a caller that connects and stays silent, so a
+/// shard that has fallen behind must finish its dials before it begins more.
+const TURN_PHONES_MAX: usize = 128;
 const GOAL_PERIOD: Duration = Duration::from_millis(10);
 const STRAGGLERS_MAX: usize = 3;
 
@@ -110,6 +114,7 @@ impl Shard {
             }
             self.end_jobs()?;
             let tasks_due = self.start_tasks()?;
+            self.ring_alarms();
             self.poll_phones()?;
             self.report_goal()?;
 
@@ -180,14 +185,19 @@ impl Shard {
         }
     }
 
-    fn poll_phones(&mut self) -> Result<()> {
-        let now = BootTime::now();
-        while let Some(&Reverse((at, slot))) = self.alarms.peek().filter(|Reverse((at, _))| *at <= now) {
+    fn ring_alarms(&mut self) {
+        let (now, most) = (BootTime::now(), self.stirred.len() + TURN_PHONES_MAX);
+        while self.stirred.len() < most
+            && let Some(&Reverse((at, slot))) = self.alarms.peek().filter(|Reverse((at, _))| *at <= now)
+        {
             self.alarms.pop();
             if self.phones[slot as usize].alarm.take_if(|alarm| *alarm == at).is_some() {
                 self.stir(slot);
             }
         }
+    }
+
+    fn poll_phones(&mut self) -> Result<()> {
         for slot in std::mem::take(&mut self.stirred) {
             let phone = &mut self.phones[slot as usize];
             phone.stirred = false;

@@ -50,7 +50,9 @@ impl Shard {
         let mut allowance = TURN_BUNDLES_MAX;
         while let Some(task) = self.tasks.front() {
             match task.due {
-                _ if allowance == 0 => return Ok(BootTime::now()),
+                _ if allowance == 0 || self.stirred.len() >= super::TURN_PHONES_MAX => {
+                    return Ok(BootTime::now());
+                }
                 Some(due) if due > clock::now() => {
                     return Ok(BootTime::now() + clock::until(due).min(JOB_PERIOD));
                 }
