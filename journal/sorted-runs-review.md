@@ -10,4 +10,5 @@ The order of copying, naming and freeing held. Four faults lay where older code 
 | The remains of a run's last record escaped erasure | Only the opening that found the damage condemned the file. It also wrote a new index, which hid the damage from the next | A condemned run gets no new index | Wiping every run's end at each start, at a sync for each padded file |
 | Zeros passed for padding in a run with no index | Any length of zeros did | No more than padding can take, a 32nd of the file | A closing frame, which is exact but changes the format |
 
-Zeros that begin just at a record in the last 32nd of such a file still go unseen. The index normally follows the file at once.
+Zeros that began just at a record in the last 32nd of such a file still went unseen. So the number in a run's file name is now where its records end, and not the file's length.
+That is exact, and unlike a closing frame it lies where no damage to the contents reaches it.

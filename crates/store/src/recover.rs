@@ -9,7 +9,7 @@ use crate::disk::{Disk, JobError, Lane, Op, Outcome};
 use crate::error::OpenError;
 use crate::format::index::{Builder, Index};
 use crate::format::name::{Name, Stem};
-use crate::format::{PADDING_ONE_IN, VERSION, record};
+use crate::format::{VERSION, record};
 use crate::segment::{Phase, Residue, Segment};
 use crate::witness::Line;
 use crate::{Config, Location, Mark, SegmentId};
@@ -277,9 +277,8 @@ impl Opener<'_> {
             // Opening, in which the time stands at zero, need not wait for that index.
             segment.index_at = BootTime(Duration::from_nanos(1));
         }
-        let rest = &data[segment.end as usize..];
-        let is_padded = || rest.len() <= data.len() / PADDING_ONE_IN && rest.iter().all(|byte| *byte == 0);
-        if end.is_some_and(|end| segment.end < end) || segment.stem.id.is_of_run() && !is_padded() {
+        let end = end.or(segment.stem.id.is_of_run().then_some(segment.stem.capacity.into()));
+        if end.is_some_and(|end| segment.end < end) {
             holes.push(segment.end as usize);
             segment.is_condemned = true;
         }

@@ -262,7 +262,7 @@ impl Sorter {
                     }
                 }
                 let Some(run) = run else { return pass.stage = Stage::PICKING };
-                let Some((draft, is_created)) = space.file_for_run(log, run.stem) else {
+                let Some((draft, is_created)) = space.file_for_run(log, run.data.len() as u64) else {
                     return self.end(log, false);
                 };
                 self.next_file = run.stem.id.next();

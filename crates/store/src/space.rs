@@ -168,10 +168,10 @@ impl Space {
     }
 
     /// The name under which a run's file is written, and whether that is a spare's. `None` if the journal needs the room.
-    pub(crate) fn file_for_run(&mut self, log: &mut Log, stem: Stem) -> Option<(FileName, bool)> {
+    pub(crate) fn file_for_run(&mut self, log: &mut Log, bytes: u64) -> Option<(FileName, bool)> {
         let config = &log.config;
         let kept_max = 2 * config.sort_bytes / u64::from(config.segment_bytes);
-        let is_full_size = stem.capacity == config.segment_bytes;
+        let is_full_size = bytes == u64::from(config.segment_bytes);
         if is_full_size {
             self.kept_for_runs = (self.kept_for_runs + 1).min(kept_max as i64);
             self.keeping_until = log.now + YOUTHS_OF_KEEPING * config.youth;
@@ -182,8 +182,7 @@ impl Space {
         {
             return Some((Name::Spare(spare.number).file(), true));
         }
-        let leaves_room =
-            self.unused_bytes(log) >= u64::from(stem.capacity) + 2 * u64::from(log.config.segment_bytes);
+        let leaves_room = self.unused_bytes(log) >= bytes + 2 * u64::from(log.config.segment_bytes);
         leaves_room.then(|| (Name::Draft(log.random()).file(), false))
     }
 

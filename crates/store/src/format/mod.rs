@@ -7,6 +7,3 @@ pub(crate) mod record;
 
 /// The store refuses a folder of a later version. Format 1 had no runs, and other indexes.
 pub(crate) const VERSION: u32 = 2;
-
-/// Zeros follow the last record of a run's file for at most one of its bytes in this many.
-pub(crate) const PADDING_ONE_IN: usize = 32;

@@ -12,7 +12,8 @@ pub(crate) struct Stem {
     /// Secret and random, though the files of one line or run share its upper half. It seeds the checks, so that
     /// neither what a recycled file held before nor bytes chosen by a user can pass for a record.
     pub salt: u64,
-    /// The length of the file before its first record, which exposes a cut-off end.
+    /// In the journal, the length of the file before its first record. In a run, where its last record ends. Either
+    /// exposes a lost end.
     pub capacity: u32,
 }
 

@@ -8,14 +8,16 @@ use bytes::{Bytes, BytesMut};
 use super::{Abridge, Copied, STEP_BYTES};
 use crate::disk::{Op, Work};
 use crate::extent::{Extent, Reach, extents};
+use crate::format::index;
 use crate::format::name::Stem;
 use crate::format::record::{self, HEADER_BYTES};
-use crate::format::{PADDING_ONE_IN, index};
 use crate::{Location, SegmentId};
 
 const REACH: Reach = Reach { gap_bytes: 32 << 10, bytes: STEP_BYTES as u64 };
 /// One search for extents takes no more.
 const RECORDS_AT_ONCE: usize = 1 << 16;
+/// Zeros follow the last record of a file for at most one of its bytes in this many.
+const PADDING_ONE_IN: usize = 32;
 
 pub(super) struct RunFile {
     pub stem: Stem,
@@ -135,16 +137,16 @@ impl State {
             placed.push((from, to, label.len()));
         }
         placed.first()?;
+        stem.capacity = data.len() as u32;
         if data.len() >= capacity - capacity / PADDING_ONE_IN {
             data.resize(data.len().max(capacity), 0);
         }
-        stem.capacity = data.len() as u32;
         let data = data.freeze();
         let copied = |(from, to, label_bytes): (Location, Location, usize)| {
             let start = to.offset as usize + HEADER_BYTES;
             Copied { from, to, label: data.slice(start..start + label_bytes) }
         };
         let copies = placed.into_iter().map(copied).collect();
-        Some(RunFile { stem, index: index.finish(stem, stem.capacity.into()), copies, data })
+        Some(RunFile { stem, index: index.finish(stem, data.len() as u64), copies, data })
     }
 }

@@ -327,8 +327,12 @@ fn few_sorted(disk: &MemoryDisk, config: &Config) -> (Owner, FileName) {
     let mut owner = Owner::open(disk.clone(), config);
     owner.sorts = true;
     owner.pass(SORTING_TIME);
+    (owner, longest_run(disk))
+}
+
+fn longest_run(disk: &MemoryDisk) -> FileName {
     let runs = disk.files().into_iter().filter(|(name, _)| name.starts_with('3') && name.ends_with(".log"));
-    (owner, runs.min_by_key(|(_, bytes)| Reverse(*bytes)).unwrap().0)
+    runs.min_by_key(|(_, bytes)| Reverse(*bytes)).unwrap().0
 }
 
 #[test]
@@ -387,13 +391,16 @@ fn remove_index(disk: &MemoryDisk, log: &str) {
 /// Blocks that the medium cannot read come back as zeros.
 #[test]
 fn zeros_do_not_pass_for_padding_in_a_run_that_has_no_index_yet() {
-    for records_left in [0, 5] {
-        let disk = MemoryDisk::new(1);
-        let (_, file) = few_sorted(&disk, &small());
-        disk.edit(&file, |data| data[records_left * FRAME_BYTES..].fill(0)).unwrap();
+    let disk = MemoryDisk::new(1);
+    let mut owner = scattered(&disk);
+    owner.sorts = true;
+    owner.pass(SORTING_TIME);
+    let (file, records) = (longest_run(&disk), Config::tiny().segment_bytes as usize / FRAME_BYTES);
+    for lost in [0, 1, 5, records - 5, records] {
+        let disk = disk.snapshot();
+        disk.edit(&file, |data| data[(records - lost) * FRAME_BYTES..].fill(0)).unwrap();
         remove_index(&disk, &file);
-        let owner = Owner::open(disk, &small());
-        assert!((owner.held.len() as u64) < FEW);
-        assert_eq!(owner.recovery.damaged, 1, "{records_left}");
+        let owner = Owner::on(&disk);
+        assert_eq!((owner.held.len() + lost, owner.recovery.damaged), (RECORDS as usize, (lost > 0).into()));
     }
 }
