@@ -5,6 +5,7 @@ mod authority;
 mod calls;
 mod cancelling;
 mod cards;
+mod conversion;
 mod cutoffs;
 mod downloads;
 mod erasure;
