@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use postern_store::{
-    Abridge, Completion, Config, Contents, Disk, Event, FileName, Lane, Location, Mark, MemoryDisk, Op,
+    Abridger, Completion, Config, Contents, Disk, Event, FileName, Lane, Location, Mark, MemoryDisk, Op,
     Store, Urgency,
 };
 use postern_wire::{BootTime, Entropy};
@@ -19,7 +19,7 @@ const MAILBOX_MEAN: u64 = 625;
 const RECORD_BYTES: usize = 717;
 /// As for a relay's envelopes, of which three in ten have a shared body.
 const LABEL_BYTES: usize = 130;
-const ABRIDGED_BYTES: usize = 30;
+const ABRIDGED_BYTES: usize = 18;
 const TURN: Duration = Duration::from_millis(4);
 
 struct Counting(MemoryDisk, Arc<AtomicU64>);
@@ -68,8 +68,17 @@ impl Disk for Counting {
 /// With how far a walk has come.
 struct Mailboxes(Vec<Vec<Location>>, usize);
 
+#[derive(Default)]
+struct Shortening;
+
+impl Abridger for Shortening {
+    fn abridge(&mut self, label: &[u8], out: &mut Vec<u8>) {
+        out.extend(&label[..ABRIDGED_BYTES]);
+    }
+}
+
 impl Contents for Mailboxes {
-    const ABRIDGE: Abridge = |_, label, out| out.extend(&label[..ABRIDGED_BYTES]);
+    type Abridger = Shortening;
 
     fn rewind(&mut self) {
         self.1 = 0;

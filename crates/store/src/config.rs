@@ -18,7 +18,7 @@ pub struct Config {
     pub clean_patience: Duration,
     /// A record that has lived this long is likely to stay, and is sorted into a run.
     pub youth: Duration,
-    /// What sorting holds in memory. With less than a segment, nothing is sorted.
+    /// The most that is sorted into one run from the journal. With less than a segment, nothing is sorted.
     pub sort_bytes: u64,
     /// Less than this stays in the journal.
     pub run_bytes_min: u64,

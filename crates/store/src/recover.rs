@@ -1,23 +1,35 @@
 //! Opening a folder in whatever state it was left.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::Duration;
+mod inspection;
 
-use postern_wire::BootTime;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::mpsc;
 
-use crate::disk::{Disk, JobError, Lane, Op, Outcome};
+use self::inspection::Inspection;
+use crate::disk::{Disk, JobError, Lane, Op, Work};
 use crate::error::OpenError;
-use crate::format::index::{Builder, Index};
+use crate::format::VERSION;
 use crate::format::name::{Name, Stem};
-use crate::format::{VERSION, record};
-use crate::segment::{Phase, Residue, Segment};
+use crate::segment::{Phase, Segment};
 use crate::witness::Line;
 use crate::{Config, Location, Mark, SegmentId};
 
-/// Index files that are being read while an earlier one is gone through. On a cold disk the reading takes as long as the rest.
-const READ_AHEAD: usize = 8;
+/// Files are read and gone through by the threads of all these.
+const LANES: [Lane; 3] = [Lane::Read, Lane::PromptRead, Lane::Bulk];
 /// An offset behind every record.
 const SEGMENT_END: u32 = u32::MAX;
+
+/// What the owner makes of one file's labels. A disk thread fills it.
+pub trait Digest: Default + Send + 'static {
+    /// Takes the file's next intact record.
+    fn add(&mut self, at: Location, label: &[u8]);
+}
+
+impl Digest for Vec<(Location, Box<[u8]>)> {
+    fn add(&mut self, at: Location, label: &[u8]) {
+        self.push((at, label.into()));
+    }
+}
 
 impl From<JobError> for OpenError {
     fn from(error: JobError) -> Self {
@@ -39,6 +51,19 @@ pub struct Recovery {
     pub is_unbroken: bool,
     /// A witness shows that something durable has been lost, and [`crate::Store::forget_loss`] has not been called since.
     pub is_old: bool,
+}
+
+impl Recovery {
+    fn report(&mut self, name: Name, problem: &str) {
+        tracing::error!(file = &*name.file(), "a file is damaged: {problem}");
+        self.damaged += 1;
+    }
+
+    fn report_gap(&mut self, stem: Stem, offset: u32, problem: &str) {
+        self.report(Name::Log(stem), problem);
+        let gap = Location { segment: stem.id, offset, bytes: 0 };
+        self.last_gap = self.last_gap.max((!stem.id.is_of_run()).then_some(gap));
+    }
 }
 
 /// The folder's files, with their lengths.
@@ -72,16 +97,6 @@ impl Listing {
     }
 }
 
-struct Opener<'a> {
-    disk: &'a mut dyn Disk,
-    visit: &'a mut dyn FnMut(Location, &[u8]),
-    recovery: Recovery,
-    /// How many it has begun.
-    jobs: u64,
-    /// Those that ended while it waited for another.
-    finished: BTreeMap<u64, Outcome>,
-}
-
 /// What the folder holds.
 pub(crate) struct Found {
     pub segments: BTreeMap<SegmentId, Segment>,
@@ -93,22 +108,20 @@ pub(crate) struct Found {
     pub line: Option<Line>,
 }
 
-pub(crate) fn recover(
-    disk: &mut dyn Disk,
-    config: &Config,
-    visit: &mut dyn FnMut(Location, &[u8]),
-) -> Result<Found, OpenError> {
+/// The digests of runs come first, and then the journal's in its order.
+pub(crate) fn recover<D: Digest>(disk: &mut dyn Disk, config: &Config) -> Result<(Found, Vec<D>), OpenError> {
     let listing = Listing::read(disk, config)?;
     let (witnessed, opening, mut records_witnessed) = (disk.recall_mark(), disk.recall_opening(), 0);
-    let visit = &mut |at, label: &[u8]| {
-        records_witnessed += u64::from(witnessed.is_some_and(|it| it.covers(at)));
-        visit(at, label);
-    };
-    let mut opener =
-        Opener { disk, visit, recovery: Recovery::default(), jobs: 0, finished: BTreeMap::new() };
-    opener.tidy(&listing)?;
-    let segments = opener.segments(&listing)?;
-    let mut recovery = opener.recovery;
+    let (mut recovery, mut segments, mut digests) = (tidy(disk, &listing)?, BTreeMap::new(), Vec::new());
+    for file in inspect_all(disk, &listing, witnessed)? {
+        recovery.records += file.segment.records;
+        recovery.damaged += file.found.damaged;
+        recovery.torn += file.found.torn;
+        recovery.last_gap = recovery.last_gap.max(file.found.last_gap);
+        records_witnessed += file.records_witnessed;
+        segments.insert(file.segment.stem.id, file.segment);
+        digests.push(file.digest);
+    }
     let is_reached = |mark: Mark, records| {
         mark.records == records && segments.get(&mark.segment).is_some_and(|it| it.stem.salt == mark.salt)
     };
@@ -133,166 +146,61 @@ pub(crate) fn recover(
         end: last.end,
         records: last.records,
     });
-    Ok(Found { segments, spares: listing.spares, recovery, mark, line })
+    Ok((Found { segments, spares: listing.spares, recovery, mark, line }, digests))
 }
 
-impl Opener<'_> {
-    fn begin(&mut self, ops: Vec<Op>) -> u64 {
-        self.jobs += 1;
-        self.disk.submit(Lane::Read, self.jobs, ops);
-        self.jobs
+fn tidy(disk: &mut dyn Disk, listing: &Listing) -> Result<Recovery, JobError> {
+    let mut recovery = Recovery::default();
+    let mut ops: Vec<_> = listing.litter.iter().map(|name| Op::Shred { file: name.file() }).collect();
+    for &stem in listing.indexes.keys().filter(|stem| !listing.logs.contains_key(stem)) {
+        recovery.report_gap(stem, SEGMENT_END, "it is missing");
+        ops.push(Op::Shred { file: Name::Index(stem).file() });
     }
-
-    fn finish(&mut self, job: u64) -> Outcome {
-        loop {
-            if let Some(outcome) = self.finished.remove(&job) {
-                return outcome;
-            }
-            let completion = self.disk.wait();
-            self.finished.insert(completion.job, completion.outcome);
-        }
+    let to = Name::Format(VERSION).file();
+    match listing.version {
+        Some(VERSION) => {}
+        Some(earlier) => ops.push(Op::Rename { file: Name::Format(earlier).file(), to }),
+        None => ops.push(Op::Create { file: to, bytes: 0, prewrite: false }),
     }
+    ops.push(Op::SyncFolder);
+    disk.submit(Lane::Read, 0, ops);
+    disk.wait().outcome.map(|_| recovery)
+}
 
-    fn run(&mut self, ops: Vec<Op>) -> Outcome {
-        let job = self.begin(ops);
-        self.finish(job)
+fn inspect_all<D: Digest>(
+    disk: &mut dyn Disk,
+    listing: &Listing,
+    witnessed: Option<Mark>,
+) -> Result<Vec<Inspection<D>>, OpenError> {
+    let stems = Vec::from_iter(listing.logs.keys().copied());
+    if let Some(twins) = stems.array_windows().find(|[one, other]| one.id == other.id) {
+        let [one, other] = twins.map(|stem| Name::Log(stem).file());
+        return Err(OpenError::Disk(format!("{one} and {other} are from different stores")));
     }
-
-    fn report(&mut self, name: Name, problem: &str) {
-        tracing::error!(file = &*name.file(), "a file is damaged: {problem}");
-        self.recovery.damaged += 1;
+    let (hand_back, handed_back) = mpsc::channel();
+    let mut lanes = LANES.into_iter().cycle();
+    let mut go_on = |disk: &mut dyn Disk, mut file: Inspection<D>| {
+        let (mut ops, hand_back) = (file.next_read(), hand_back.clone());
+        ops.push(Work::op(move |read| {
+            file.take(read);
+            _ = hand_back.send(file);
+        }));
+        disk.submit(lanes.next().expect("they never end"), 0, ops);
+    };
+    for (&stem, &bytes) in &listing.logs {
+        let mut segment = Segment::new(stem, Phase::Sealed, bytes);
+        // Even an empty index is a file to remove with its segment.
+        segment.index_bytes = listing.indexes.get(&stem).map_or(0, |&bytes| bytes.max(1));
+        go_on(disk, Inspection::new(segment, witnessed));
     }
-
-    fn report_gap(&mut self, stem: Stem, offset: u32, problem: &str) {
-        self.report(Name::Log(stem), problem);
-        let gap = Location { segment: stem.id, offset, bytes: 0 };
-        self.recovery.last_gap = self.recovery.last_gap.max((!stem.id.is_of_run()).then_some(gap));
-    }
-
-    fn tidy(&mut self, listing: &Listing) -> Result<(), JobError> {
-        let mut ops: Vec<_> = listing.litter.iter().map(|name| Op::Shred { file: name.file() }).collect();
-        for &stem in listing.indexes.keys().filter(|stem| !listing.logs.contains_key(stem)) {
-            self.report_gap(stem, SEGMENT_END, "it is missing");
-            ops.push(Op::Shred { file: Name::Index(stem).file() });
-        }
-        let to = Name::Format(VERSION).file();
-        match listing.version {
-            Some(VERSION) => {}
-            Some(earlier) => ops.push(Op::Rename { file: Name::Format(earlier).file(), to }),
-            None => ops.push(Op::Create { file: to, bytes: 0, prewrite: false }),
-        }
-        ops.push(Op::SyncFolder);
-        self.run(ops).map(drop)
-    }
-
-    fn segments(&mut self, listing: &Listing) -> Result<BTreeMap<SegmentId, Segment>, OpenError> {
-        let mut found: Vec<_> =
-            listing.logs.iter().map(|(&stem, &bytes)| Segment::new(stem, Phase::Sealed, bytes)).collect();
-        if let Some([one, other]) = found.array_windows().find(|[one, other]| one.stem.id == other.stem.id) {
-            return Err(OpenError::Disk(format!(
-                "{} and {} are from different stores",
-                one.file, other.file
-            )));
-        }
-        for segment in &mut found {
-            // Even an empty index is a file to remove with its segment.
-            segment.index_bytes = listing.indexes.get(&segment.stem).map_or(0, |&bytes| bytes.max(1));
-        }
-        found.sort_by_key(|segment| !segment.stem.id.is_of_run());
-        let mut reads = VecDeque::new();
-        for at in 0..found.len() {
-            for ahead in found[at..].iter().take(READ_AHEAD).skip(reads.len()) {
-                reads.push_back(
-                    self.begin(Vec::from_iter((ahead.index_bytes > 0).then(|| ahead.read_index()))),
-                );
-            }
-            let (segment, read) = (&mut found[at], reads.pop_front().expect("each segment has its read"));
-            match Index::read(&self.finish(read)?, segment.stem) {
-                Some(stub) if stub.is_stub => self.scan(segment, stub.last().map(|(at, _)| at.end()))?,
-                Some(index) => self.follow_index(segment, index),
-                None => self.scan(segment, None)?,
-            }
-            // A run's file was written to its end.
-            if !segment.stem.id.is_of_run() {
-                segment.residue = Residue::Dangerous;
-            } else if segment.is_condemned {
-                // A new index would hide from the next opening that there is something to wipe.
-                segment.unwritten_index = None;
-            }
-            self.recovery.records += segment.records;
-        }
-        Ok(found.into_iter().map(|segment| (segment.stem.id, segment)).collect())
-    }
-
-    fn follow_index(&mut self, segment: &mut Segment, index: Index) {
-        let mut rebuilt = (segment.file_bytes < index.file_bytes).then(Builder::default);
-        let file_bytes = segment.file_bytes;
-        for (at, label) in index.filter(|(at, _)| at.end() <= file_bytes) {
-            segment.add(at);
-            (self.visit)(at, label);
-            if let Some(rebuilt) = &mut rebuilt {
-                rebuilt.push(at, label.len(), &[label]);
-            }
-        }
-        if let Some(rebuilt) = rebuilt {
-            self.report_gap(segment.stem, SEGMENT_END, "its end is cut off");
-            // No wipe of its end would reach what is left of a run's last record.
-            segment.is_condemned |= segment.stem.id.is_of_run();
-            segment.unwritten_index = Some(rebuilt.finish(segment.stem, file_bytes));
+    let mut done = Vec::new();
+    while done.len() < stems.len() {
+        disk.wait().outcome?;
+        match handed_back.try_recv().expect("each job that succeeds hands one back") {
+            file if file.is_done() => done.push(file),
+            file => go_on(disk, file),
         }
     }
-
-    /// `end` is where its records end, if a stub says so.
-    fn scan(&mut self, segment: &mut Segment, end: Option<u64>) -> Result<(), JobError> {
-        if segment.index_bytes > 0 && end.is_none() {
-            self.report(Name::Index(segment.stem), "it fails its checksum");
-        }
-        // After a failed sync the cache can hold what the medium does not, so only the medium is believed.
-        let file = segment.file.clone();
-        let read = segment.read(0, segment.file_bytes);
-        let data = match end {
-            Some(_) => self.run(vec![read])?,
-            None => self.run(vec![Op::Sync { file: file.clone() }, Op::Uncache { file }, read])?,
-        };
-
-        let mut index = Builder::default();
-        let (mut position, mut settled, mut holes) = (0, 0, Vec::new());
-        while let Some(frame) = record::find(&data, segment.stem.salt, position) {
-            if !frame.intact || frame.offset as usize > position {
-                holes.push(position);
-            }
-            settled = settled.max(frame.header.settled as usize);
-            position = frame.body().end;
-            if frame.is_record() {
-                let at =
-                    Location { segment: segment.stem.id, offset: frame.offset, bytes: frame.header.bytes };
-                let label = &data[frame.body()][..frame.header.label_bytes as usize];
-                segment.add(at);
-                index.push(at, label.len(), &[label]);
-                (self.visit)(at, label);
-            }
-        }
-        segment.unwritten_index = Some(index.finish(segment.stem, segment.file_bytes));
-        if end.is_some() {
-            // Opening, in which the time stands at zero, need not wait for that index.
-            segment.index_at = BootTime(Duration::from_nanos(1));
-        }
-        let end = end.or(segment.stem.id.is_of_run().then_some(segment.stem.capacity.into()));
-        if end.is_some_and(|end| segment.end < end) {
-            holes.push(segment.end as usize);
-            segment.is_condemned = true;
-        }
-
-        // The last crash cannot have torn a run, or a segment that had an index.
-        let is_damage =
-            |hole: &&usize| **hole < settled || segment.index_bytes > 0 || segment.stem.id.is_of_run();
-        if segment.file_bytes < segment.stem.capacity.into() {
-            self.report_gap(segment.stem, SEGMENT_END, "its end is cut off");
-        } else if let Some(&hole) = holes.iter().rfind(is_damage) {
-            self.report_gap(segment.stem, hole as u32, "a record fails its checksum");
-        } else if !holes.is_empty() {
-            self.recovery.torn += 1;
-        }
-        Ok(())
-    }
+    done.sort_by_cached_key(|file| (!file.segment.stem.id.is_of_run(), file.segment.stem.id));
+    Ok(done)
 }

@@ -28,6 +28,8 @@ use crate::{Location, Mark, SegmentId};
 
 /// A commit waits behind no more of a run than this.
 const STEP_BYTES: usize = 1 << 20;
+/// Only a batch is in memory. Each goes through the same stretch of the journal, which is new, and so mostly cached.
+const BATCHES_A_SORT: u64 = 4;
 const WALK_PAUSE: Duration = Duration::from_millis(1);
 const GIVING_WAY_PAUSE: Duration = Duration::from_millis(50);
 /// After each job it rests as long as the job took, which leaves others half of any disk. A job that takes longer than
@@ -36,13 +38,16 @@ const CROWDED: Duration = Duration::from_millis(20);
 const RESTS_A_JOB_MAX: f64 = 4.0;
 const REST_MAX: Duration = Duration::from_secs(1);
 
-/// Appends what a run's index has in place of a label. It is also given the label before that in the same file, or
-/// nothing. [`crate::Store::open`] shows a file's abridged labels in order and without holes, or else its whole ones.
-pub type Abridge = fn(previous: &[u8], label: &[u8], out: &mut Vec<u8>);
+/// Makes one file's index short. A [`crate::Digest`] is shown the file's abridged labels in order and without holes, or
+/// else its whole ones.
+pub trait Abridger: Default + 'static {
+    /// Appends what the index has in place of the file's next label.
+    fn abridge(&mut self, label: &[u8], out: &mut Vec<u8>);
+}
 
 /// The owner's index of the records that belong in runs.
 pub trait Contents {
-    const ABRIDGE: Abridge;
+    type Abridger: Abridger;
 
     fn rewind(&mut self);
 
@@ -79,16 +84,12 @@ struct Pass {
     is_walked: bool,
     has_written: bool,
     batch: Batch,
-    /// Takes in the last read, ahead of the next job.
-    intake: Option<Op>,
+    picked: Picked,
     stage: Stage,
 }
 
 enum Stage {
-    Picking {
-        records: Vec<Location>,
-        bytes: u64,
-    },
+    Picking,
     /// With the read that is under way.
     Reading(Option<Extent>),
     LayingOut,
@@ -100,8 +101,30 @@ enum Stage {
     },
 }
 
-impl Stage {
-    const PICKING: Self = Self::Picking { records: Vec::new(), bytes: 0 };
+/// For the next batch.
+#[derive(Default)]
+struct Picked {
+    records: Vec<Location>,
+    bytes: u64,
+    /// The records and bytes of those that fill whole files.
+    in_whole_files: (usize, u64),
+}
+
+impl Picked {
+    fn push(&mut self, at: Location, file_bytes: u32) {
+        if self.bytes - self.in_whole_files.1 + at.framed_bytes() > file_bytes.into() {
+            self.in_whole_files = (self.records.len(), self.bytes);
+        }
+        self.records.push(at);
+        self.bytes += at.framed_bytes();
+    }
+
+    /// A short file cannot be recycled, so only a run's last is one.
+    fn take_whole_files(&mut self) -> Vec<Location> {
+        let (records, bytes) = std::mem::take(&mut self.in_whole_files);
+        self.bytes -= bytes;
+        self.records.drain(..records).collect()
+    }
 }
 
 impl Sorter {
@@ -148,47 +171,50 @@ impl Sorter {
     }
 
     fn begin(&mut self, log: &mut Log, space: &Space, contents: &mut impl Contents) {
-        let Some((source, batch_bytes)) = self.chooser.choose(log, space) else { return };
+        let Some((source, sort_bytes)) = self.chooser.choose(log, space) else { return };
         contents.rewind();
         self.pass = Some(Pass {
             source,
             line: Line::of(log.random()),
-            batch_bytes,
+            batch_bytes: sort_bytes.min(log.config.sort_bytes / BATCHES_A_SORT),
             erasures: log.erasures,
             is_walked: false,
             has_written: false,
             batch: Batch::default(),
-            intake: None,
-            stage: Stage::PICKING,
+            picked: Picked::default(),
+            stage: Stage::Picking,
         });
     }
 
     fn end(&mut self, log: &mut Log, is_done: bool) {
         let Some(pass) = self.pass.take() else { return };
         self.chooser.note_end(log, &pass.source, is_done);
-        log.submit(Lane::Sort, Job::Discard, vec![pass.batch.begin(Vec::new())]);
+        log.submit(Lane::Sort, Job::Discard, vec![pass.batch.free()]);
     }
 
     fn advance<C: Contents>(&mut self, log: &mut Log, contents: &mut C) {
         let Some(pass) = &mut self.pass else { return };
-        let mut ops = Vec::from_iter(pass.intake.take());
+        let mut ops = Vec::new();
         match &mut pass.stage {
-            Stage::Picking { .. } if pass.is_walked => return self.end(log, true),
-            Stage::Picking { records, bytes } => {
+            Stage::Picking if pass.is_walked => return self.end(log, true),
+            Stage::Picking => {
+                let (picked, is_full) =
+                    (&mut pass.picked, |it: &Picked| it.in_whole_files.1 >= pass.batch_bytes);
                 pass.is_walked = contents.walk(|at| {
                     if pass.source.has(at) {
-                        records.push(at);
-                        *bytes += at.framed_bytes();
+                        picked.push(at, log.config.segment_bytes);
                     }
-                    *bytes >= pass.batch_bytes
+                    is_full(picked)
                 });
-                if pass.is_walked && !pass.has_written && *bytes < log.config.run_bytes_min {
+                if pass.is_walked && !pass.has_written && picked.bytes < log.config.run_bytes_min {
                     return self.end(log, true);
-                } else if !pass.is_walked && *bytes < pass.batch_bytes {
+                } else if !pass.is_walked && !is_full(picked) {
                     return self.next_step = log.now + WALK_PAUSE;
                 }
                 tracing::debug!("sorting");
-                ops.push(pass.batch.begin(std::mem::take(records)));
+                let records =
+                    if pass.is_walked { std::mem::take(picked).records } else { picked.take_whole_files() };
+                ops.push(pass.batch.begin(records));
                 (pass.stage, pass.has_written) = (Stage::Reading(None), true);
             }
             Stage::Reading(_) | Stage::LayingOut => {
@@ -199,11 +225,14 @@ impl Sorter {
                     let segment = log.segment(span.segment);
                     (segment.pins, segment.sorting_until) = (segment.pins + 1, sorting_until);
                     segment.is_being_sorted = true;
-                    ops.push(segment.read(span.start, span.bytes()));
+                    ops.extend([
+                        segment.read(span.start, span.bytes()),
+                        pass.batch.take_in(span, segment.stem.salt),
+                    ]);
                     pass.stage = Stage::Reading(Some(span));
                 } else {
                     let (id, salt) = (self.next_file, pass.line.salt(log.random()));
-                    ops.push(pass.batch.lay_out(id, salt, log.config.segment_bytes, C::ABRIDGE));
+                    ops.push(pass.batch.lay_out::<C::Abridger>(id, salt, log.config.segment_bytes));
                     pass.stage = Stage::LayingOut;
                 }
             }
@@ -251,9 +280,6 @@ impl Sorter {
                 tracing::error!(%error);
                 self.end(log, false);
             }
-            (Stage::Reading(Some(span)), Ok(data)) => {
-                pass.intake = Some(pass.batch.take_in(span, log.segment(span.segment).stem.salt, data));
-            }
             (Stage::LayingOut, Ok(_)) => {
                 let (damaged, run) = pass.batch.take_results();
                 for id in damaged {
@@ -261,7 +287,7 @@ impl Sorter {
                         log.note_damage(id);
                     }
                 }
-                let Some(run) = run else { return pass.stage = Stage::PICKING };
+                let Some(run) = run else { return pass.stage = Stage::Picking };
                 let Some((draft, is_created)) = space.file_for_run(log, run.data.len() as u64) else {
                     return self.end(log, false);
                 };

@@ -15,7 +15,7 @@ use crate::erase::Eraser;
 use crate::error::OpenError;
 use crate::log::{Event, Job, Log};
 use crate::read::{Prefetch, ReadLoad, Reads, Urgency};
-use crate::recover::{Found, Recovery, recover};
+use crate::recover::{Digest, Found, Recovery, recover};
 use crate::segment::Subject;
 use crate::sort::{Contents, Sorter};
 use crate::space::{Activity, Room, Space};
@@ -36,16 +36,25 @@ pub struct Store {
 }
 
 impl Store {
-    /// Shows `visit` the label of every intact record: first the runs', then the journal's in the order of appending.
-    /// All of them are durable,
-    /// and count as live until freed. Damage leaves holes in that order, and so can a power loss among
-    /// the records that were not durable yet.
+    /// Like [`Self::open_digesting`], but shows `visit` each label.
     pub fn open(
-        mut disk: Box<dyn Disk>,
+        disk: Box<dyn Disk>,
         config: Config,
         mut visit: impl FnMut(Location, &[u8]),
     ) -> Result<(Self, Recovery), OpenError> {
-        let Found { segments, spares, recovery, mark, line } = recover(&mut *disk, &config, &mut visit)?;
+        let (store, recovery, files) = Self::open_digesting::<Vec<_>>(disk, config)?;
+        files.into_iter().flatten().for_each(|(at, label)| visit(at, &label));
+        Ok((store, recovery))
+    }
+
+    /// Digests the labels of each file's intact records: first the runs', then the journal's in the order of appending.
+    /// All of them are durable, and count as live until freed. Damage leaves holes in that order, and so can a power
+    /// loss among the records that were not durable yet.
+    pub fn open_digesting<D: Digest>(
+        mut disk: Box<dyn Disk>,
+        config: Config,
+    ) -> Result<(Self, Recovery, Vec<D>), OpenError> {
+        let (Found { segments, spares, recovery, mark, line }, digests) = recover(&mut *disk, &config)?;
         let (mut log, mut space) = (Log::new(disk, config, segments, line), Space::new(spares));
         let first = log.tail.segment();
         space.add_segment(&mut log, first);
@@ -70,7 +79,7 @@ impl Store {
         }
         loop {
             store.tend_files();
-            let Some((job, outcome)) = store.log.await_job() else { return Ok((store, recovery)) };
+            let Some((job, outcome)) = store.log.await_job() else { return Ok((store, recovery, digests)) };
             store.complete(job, outcome);
             if let Some(Event::Failed(error)) = store.log.next_event() {
                 return Err(OpenError::Disk(error));

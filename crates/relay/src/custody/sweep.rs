@@ -38,7 +38,7 @@ impl Custody {
     }
 
     fn begin_leaving(&mut self) -> Option<(Vec<SegmentId>, Rewriting)> {
-        let edges = self.directory().edges().len() as u64;
+        let edges = self.directory().count_edges() as u64;
         let thin = self.store.take_thin_segments(RECORDS_PER_EDGE_MIN * edges);
         let left = (!thin.is_empty()).then(|| self.begin_rewriting(&lies_in(&thin)))?;
         Some((thin, left))

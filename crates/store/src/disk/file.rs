@@ -172,6 +172,7 @@ impl Shared {
                 Next::Idle => continue,
                 Next::Closed => return,
             };
+            let computes = ops.iter().any(|op| matches!(op, Op::Work(_)));
             let outcome = quick.or_else(|| cached.read(&ops)).map_or_else(
                 || {
                     queue.step_away();
@@ -185,7 +186,7 @@ impl Shared {
                 },
                 Ok,
             );
-            if lane == Lane::Sort || outcome.as_ref().is_ok_and(|data| !data.is_empty()) {
+            if computes || outcome.as_ref().is_ok_and(|data| !data.is_empty()) {
                 tidy_at.get_or_insert_with(|| Instant::now() + TIDY_DELAY);
             }
             unannounced += usize::from(done.send(Completion { job, outcome }).is_ok());
@@ -265,7 +266,9 @@ struct Runner<'a> {
 
 impl Runner<'_> {
     fn run(mut self, ops: Vec<Op>) -> Outcome {
-        ops.iter().try_fold(Bytes::new(), |_, op| self.apply(op).map_err(|error| JobError::new(op, error)))
+        ops.iter().try_fold(Bytes::new(), |last, op| {
+            self.apply(op, &last).map_err(|error| JobError::new(op, error))
+        })
     }
 
     fn path(&self, file: &str) -> PathBuf {
@@ -289,7 +292,7 @@ impl Runner<'_> {
         }
     }
 
-    fn apply(&mut self, op: &Op) -> io::Result<Bytes> {
+    fn apply(&mut self, op: &Op, last_read: &[u8]) -> io::Result<Bytes> {
         match op {
             Op::Create { file, bytes, prewrite } => {
                 self.check_folder()?;
@@ -318,10 +321,10 @@ impl Runner<'_> {
                     _ => {}
                 }
                 self.open = None;
-                return self.apply(&Op::Remove { file: file.clone() });
+                return self.apply(&Op::Remove { file: file.clone() }, &[]);
             }
             Op::SyncFolder => File::open(self.folder)?.sync_all()?,
-            Op::Work(work) => work.run(),
+            Op::Work(work) => work.run(last_read),
         }
         Ok(Bytes::new())
     }

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use bytes::Bytes;
 use postern_wire::Entropy;
 
 use super::volatile::Folder;
@@ -26,7 +27,8 @@ struct State {
     written: Written,
     folder: Folder,
     entropy: Entropy,
-    jobs: Vec<(u64, VecDeque<Op>)>,
+    /// Each with what its last operation has read.
+    jobs: Vec<(u64, VecDeque<Op>, Bytes)>,
     completions: VecDeque<Completion>,
     stalled: bool,
     syncs_fail: bool,
@@ -81,7 +83,7 @@ impl MemoryDisk {
     /// The process dies with its jobs at random points. Drop the store, and open a new one.
     pub fn kill(&self) {
         let mut state = self.state();
-        let ops: usize = state.jobs.iter().map(|(_, ops)| ops.len()).sum();
+        let ops: usize = state.jobs.iter().map(|(_, ops, _)| ops.len()).sum();
         for _ in 0..state.entropy.below(ops as u64 + 1) {
             state.step();
         }
@@ -188,17 +190,20 @@ impl State {
             return false;
         }
         let drawn = self.entropy.below(self.jobs.len() as u64) as usize;
-        let (job, ops) = &mut self.jobs[drawn];
+        let (job, ops, last_read) = &mut self.jobs[drawn];
         let outcome = ops.pop_front().map_or(Ok(Default::default()), |op| {
             let result = match op {
                 Op::Sync { .. } if self.syncs_fail => Err(io::Error::other("the medium failed")),
-                _ => self.folder.apply(&op, self.capacity),
+                _ => self.folder.apply(&op, last_read, self.capacity),
             };
             result.map_err(|error| JobError::new(&op, error))
         });
-        if outcome.is_err() || ops.is_empty() {
-            self.completions.push_back(Completion { job: *job, outcome });
-            self.jobs.swap_remove(drawn);
+        match outcome {
+            Ok(read) if !ops.is_empty() => *last_read = read,
+            outcome => {
+                self.completions.push_back(Completion { job: *job, outcome });
+                self.jobs.swap_remove(drawn);
+            }
         }
         true
     }
@@ -241,7 +246,7 @@ impl Disk for MemoryDisk {
                 _ => {}
             }
         }
-        state.jobs.push((job, ops.into()));
+        state.jobs.push((job, ops.into(), Bytes::new()));
     }
 
     fn poll(&mut self) -> Option<Completion> {

@@ -75,16 +75,18 @@ pub enum Op {
     Work(Work),
 }
 
-/// A computation that would take the store's owner too long. It touches no file.
-pub struct Work(Cell<Option<Box<dyn FnOnce() + Send>>>);
+/// A computation that would take the store's owner too long. It is given what the operation before it has read.
+pub struct Work(Cell<Option<Computation>>);
+
+type Computation = Box<dyn FnOnce(&[u8]) + Send>;
 
 impl Work {
-    pub(crate) fn new(work: impl FnOnce() + Send + 'static) -> Self {
-        Self(Cell::new(Some(Box::new(work))))
+    pub(crate) fn op(work: impl FnOnce(&[u8]) + Send + 'static) -> Op {
+        Op::Work(Self(Cell::new(Some(Box::new(work)))))
     }
 
-    fn run(&self) {
-        self.0.take().into_iter().for_each(|work| work());
+    fn run(&self, read: &[u8]) {
+        self.0.take().into_iter().for_each(|work| work(read));
     }
 }
 

@@ -55,7 +55,7 @@ impl Folder {
         }
     }
 
-    pub(super) fn apply(&mut self, op: &Op, capacity: u64) -> io::Result<Bytes> {
+    pub(super) fn apply(&mut self, op: &Op, last_read: &[u8], capacity: u64) -> io::Result<Bytes> {
         match op {
             Op::Create { file, bytes, .. } => {
                 if self.files.contains_key(file) {
@@ -89,7 +89,7 @@ impl Folder {
                 self.remove(file);
             }
             Op::SyncFolder => self.unsynced.clear(),
-            Op::Work(work) => work.run(),
+            Op::Work(work) => work.run(last_read),
         }
         Ok(Bytes::new())
     }

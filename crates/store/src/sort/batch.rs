@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::{Bytes, BytesMut};
 
-use super::{Abridge, Copied, STEP_BYTES};
+use super::{Abridger, Copied, STEP_BYTES};
 use crate::disk::{Op, Work};
 use crate::extent::{Extent, Reach, extents};
 use crate::format::index;
@@ -13,7 +13,7 @@ use crate::format::name::Stem;
 use crate::format::record::{self, HEADER_BYTES};
 use crate::{Location, SegmentId};
 
-const REACH: Reach = Reach { gap_bytes: 32 << 10, bytes: STEP_BYTES as u64 };
+const REACH: Reach = Reach { gap_bytes: 32 << 10, bytes: 2 * STEP_BYTES as u64 };
 /// One search for extents takes no more.
 const RECORDS_AT_ONCE: usize = 1 << 16;
 /// Zeros follow the last record of a file for at most one of its bytes in this many.
@@ -55,29 +55,34 @@ impl Batch {
         self.0.lock().expect("nothing panics under this lock")
     }
 
-    fn op(&self, work: impl FnOnce(&mut State) + Send + 'static) -> Op {
+    fn op(&self, work: impl FnOnce(&mut State, &[u8]) + Send + 'static) -> Op {
         let batch = Self(self.0.clone());
-        Op::Work(Work::new(move || work(&mut batch.state())))
+        Work::op(move |read| work(&mut batch.state(), read))
     }
 
-    /// Frees the last batch's memory, and plans the reads of these records.
+    /// Plans the reads of these records, into the last batch's memory.
     pub(super) fn begin(&self, records: Vec<Location>) -> Op {
-        self.op(move |state| {
-            *state = State::default();
+        self.op(move |state, _| {
+            *state = State { data: std::mem::take(&mut state.data), ..State::default() };
             state.plan(&records);
         })
+    }
+
+    pub(super) fn free(&self) -> Op {
+        self.op(|state, _| *state = State::default())
     }
 
     pub(super) fn next_read(&self) -> Option<Extent> {
         self.state().unread.pop_front()
     }
 
-    pub(super) fn take_in(&self, span: Extent, salt: u64, data: Bytes) -> Op {
-        self.op(move |state| state.take_in(span, salt, &data))
+    /// It must follow the span's read.
+    pub(super) fn take_in(&self, span: Extent, salt: u64) -> Op {
+        self.op(move |state, read| state.take_in(span, salt, read))
     }
 
-    pub(super) fn lay_out(&self, id: SegmentId, salt: u64, capacity: u32, abridge: Abridge) -> Op {
-        self.op(move |state| state.file = state.lay_out(Stem { id, salt, capacity }, abridge))
+    pub(super) fn lay_out<A: Abridger>(&self, id: SegmentId, salt: u64, capacity: u32) -> Op {
+        self.op(move |state, _| state.file = state.lay_out(Stem { id, salt, capacity }, A::default()))
     }
 
     /// The segments that were found damaged, and the next file unless all are out.
@@ -94,7 +99,10 @@ impl State {
             end += from.bytes as usize;
             Slot { from, start: end - from.bytes as usize, label_bytes: None }
         }));
-        self.data = vec![0; end];
+        if self.data.len() < end {
+            // Batches differ by up to a file, and what is never touched takes no memory.
+            self.data = vec![0; end + end / 4];
+        }
         self.on_disk = records.iter().copied().zip(0..).collect();
         self.on_disk.sort_unstable_by_key(|(at, _)| at.place());
         let spans = |some: &[(Location, u32)]| extents(some.iter().map(|(at, _)| *at), REACH);
@@ -118,10 +126,10 @@ impl State {
     }
 
     /// A file that is nearly full is padded to the size of a spare. Any other is as long as its records.
-    fn lay_out(&mut self, mut stem: Stem, abridge: Abridge) -> Option<RunFile> {
+    fn lay_out(&mut self, mut stem: Stem, mut abridger: impl Abridger) -> Option<RunFile> {
         let capacity = stem.capacity as usize;
         let (mut data, mut index) = (BytesMut::with_capacity(capacity), index::Builder::default());
-        let (mut placed, mut previous, mut abridged) = (Vec::new(), &[][..], Vec::new());
+        let (mut placed, mut abridged) = (Vec::new(), Vec::new());
         while let Some(&Slot { from, start, label_bytes }) = self.slots.get(self.laid_out)
             && (data.is_empty() || data.len() + from.framed_bytes() as usize <= capacity)
         {
@@ -132,7 +140,7 @@ impl State {
             record::write(&mut data, stem.salt, to.offset, to.offset, label_bytes, &[record]);
             let label = &record[..label_bytes as usize];
             abridged.clear();
-            abridge(std::mem::replace(&mut previous, label), label, &mut abridged);
+            abridger.abridge(label, &mut abridged);
             index.push(to, abridged.len(), &[&abridged]);
             placed.push((from, to, label.len()));
         }

@@ -11,19 +11,23 @@ use crate::space::{Room, Space};
 use crate::witness::Line;
 use crate::{Location, Mark, SegmentId};
 
-/// Less than a full batch is sorted once it has waited this long.
+/// Less than a full sort is sorted once it has waited this long.
 const YOUTHS_OF_WAITING: u32 = 10;
 /// A segment that sorting has not come to by then is indexed and cleaned like any other.
 const YOUTHS_OF_SORTING: u32 = 15;
 const LOOKS_A_YOUTH: u32 = 4;
 /// One byte in this many may stay in the journal, where each record costs a read.
 const UNSORTED_ONE_IN: u64 = 128;
-/// A merge must make its largest run this many times larger, which bounds how often a record is written.
-const GROWTH: u64 = 7;
-/// A run of so many full batches is merged no further. Its mailboxes then take a disk as long to read as to find.
-const FINAL_BATCHES: u64 = 4;
+/// Each run costs a mailbox a read, and runs are merged only when they are more than this. A store has one more for
+/// so many full sorts, so that a backlog of fifty which pours in is merged only once.
+const RUNS: RangeInclusive<u64> = 7..=10;
+const SORTS_A_RUN: u64 = 2;
+/// A run of so many full sorts is merged no further, since the journal waits during a merge.
+const FINAL_SORTS: u64 = 6;
+/// With fewer to choose from, a merge would gain little for what it writes.
+const MERGEABLE_MIN: usize = 5;
 /// Old copies go only some time after the new ones are written, and must not fill the disk meanwhile.
-const FREE_BATCHES_MIN: u64 = 4;
+const FREE_SORTS_MIN: u64 = 4;
 
 type Place = (SegmentId, u64);
 
@@ -67,31 +71,31 @@ impl Chooser {
         }
     }
 
-    /// Also returns the size of a batch.
+    /// Also returns how much the disk has room to sort at once.
     pub(super) fn choose(&mut self, log: &mut Log, space: &Space) -> Option<(Source, u64)> {
         if log.now < self.next_look {
             return None;
         }
         self.next_look = log.now + log.config.youth / LOOKS_A_YOUTH;
         let free_bytes = space.free_bytes(log);
-        let batch_bytes = log.config.sort_bytes.min(free_bytes / FREE_BATCHES_MIN);
-        if batch_bytes < log.config.segment_bytes.into() || space.room(log) == Room::Full {
+        let sort_bytes = log.config.sort_bytes.min(free_bytes / FREE_SORTS_MIN);
+        if sort_bytes < log.config.segment_bytes.into() || space.room(log) == Room::Full {
             log.sorting_time = Duration::ZERO;
             return None;
         }
         log.sorting_time = YOUTHS_OF_SORTING * log.config.youth;
         let source =
-            self.choose_from_journal(log, batch_bytes).or_else(|| self.choose_runs(log, free_bytes))?;
-        Some((source, batch_bytes))
+            self.choose_from_journal(log, sort_bytes).or_else(|| self.choose_runs(log, free_bytes))?;
+        Some((source, sort_bytes))
     }
 
-    fn choose_from_journal(&mut self, log: &Log, batch_bytes: u64) -> Option<Source> {
+    fn choose_from_journal(&mut self, log: &Log, sort_bytes: u64) -> Option<Source> {
         let (ripe, sorted) = (self.ends[0]?, self.sorted_before.unwrap_or((SegmentId(0), 0)));
         let mut unsorted = 0;
         for (&id, segment) in log.segments.range(sorted.0..=ripe.0) {
             let within = |(other, offset): Place, otherwise| if other == id { offset } else { otherwise };
             let bytes = segment.live_bytes.min(within(ripe, segment.end) - within(sorted, 0));
-            if unsorted > 0 && unsorted + bytes > batch_bytes {
+            if unsorted > 0 && unsorted + bytes > sort_bytes {
                 return Some(Source::Journal { before: (id, 0) });
             }
             unsorted += bytes;
@@ -105,7 +109,7 @@ impl Chooser {
         (waited >= YOUTHS_OF_WAITING * log.config.youth).then_some(Source::Journal { before: ripe })
     }
 
-    /// As many of the smallest as [`GROWTH`] allows.
+    /// So many of the smallest as make the largest of them grow the most, which keeps down how often a record is written.
     fn choose_runs(&mut self, log: &Log, free_bytes: u64) -> Option<Source> {
         let files = Vec::from_iter(log.runs().map(|it| (Line::of(it.stem.salt), it.stem.id, it.live_bytes)));
         self.merged.retain(|line| files.iter().any(|(other, ..)| other == line));
@@ -113,15 +117,23 @@ impl Chooser {
             .filter(|run| !self.merged.contains(&run[0].0))
             .map(|run| (run.iter().map(|(.., bytes)| bytes).sum(), run[0].1..=run[run.len() - 1].1))
             .collect();
-        runs.retain(|(bytes, _)| (1..FINAL_BATCHES * log.config.sort_bytes).contains(bytes));
+        runs.retain(|(bytes, _)| *bytes > 0);
+        let sorts = runs.iter().map(|(bytes, _)| bytes).sum::<u64>() / log.config.sort_bytes;
+        let are_too_many = runs.len() as u64 > (sorts / SORTS_A_RUN).clamp(*RUNS.start(), *RUNS.end());
+        runs.retain(|(bytes, _)| *bytes < FINAL_SORTS * log.config.sort_bytes);
         runs.sort_by_key(|(bytes, _)| *bytes);
         // Besides a batch, a merge leaves one file of each run partly copied.
-        runs.truncate((free_bytes / FREE_BATCHES_MIN / u64::from(log.config.segment_bytes)) as usize);
-        let mut total: u64 = runs.iter().map(|(bytes, _)| bytes).sum();
-        while let Some((largest, _)) = runs.pop_if(|(largest, _)| total < GROWTH * *largest) {
-            total -= largest;
+        runs.truncate((free_bytes / FREE_SORTS_MIN / u64::from(log.config.segment_bytes)) as usize);
+        if !are_too_many || runs.len() < MERGEABLE_MIN {
+            return None;
         }
-        runs.first()?;
+        let mut total = 0;
+        let growths = runs.iter().map(|(largest, _)| {
+            total += largest;
+            1_000 * total / largest
+        });
+        let (_, count) = growths.zip(1..).max()?;
+        runs.truncate(count);
         tracing::debug!("merging runs");
         Some(Source::Runs(runs.into_iter().map(|(_, files)| files).collect()))
     }

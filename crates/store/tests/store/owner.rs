@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use postern_store::{
-    Abridge, Config, Contents, Copied, Disk, Event, Location, MemoryDisk, Recovery, Room, Store, Subject,
+    Abridger, Config, Contents, Copied, Disk, Event, Location, MemoryDisk, Recovery, Room, Store, Subject,
     SyncPoint, Urgency,
 };
 use postern_wire::BootTime;
@@ -34,8 +34,17 @@ fn key_of(record: &[u8]) -> u64 {
 /// With the group and the key that the walk has come to.
 struct Index<'a>(&'a BTreeMap<u64, Location>, &'a mut (u64, u64), &'a Cell<u64>);
 
+#[derive(Default)]
+struct Verbatim;
+
+impl Abridger for Verbatim {
+    fn abridge(&mut self, label: &[u8], out: &mut Vec<u8>) {
+        out.extend(label);
+    }
+}
+
 impl Contents for Index<'_> {
-    const ABRIDGE: Abridge = |_, label, out| out.extend(label);
+    type Abridger = Verbatim;
 
     fn rewind(&mut self) {
         *self.1 = (0, 0);
@@ -204,10 +213,12 @@ impl Owner {
         }
     }
 
+    /// Like a relay, it takes a turn at each tick and whenever the store wants one.
     pub(crate) fn pass(&mut self, time: Duration) {
         let end = self.now + time;
         while self.now < end {
-            self.now = self.now + TICK;
+            let (soonest, tick) = (self.now + Duration::from_millis(1), self.now + TICK);
+            self.now = self.store.due().map_or(tick, |due| due.clamp(soonest, tick));
             self.turn();
         }
     }

@@ -9,8 +9,7 @@ use crate::owner::{GROUPS, Owner, STOLEN, contents, subject};
 const RECORD_BYTES: usize = 100;
 const FRAME_BYTES: usize = 24 + RECORD_BYTES;
 const RECORDS: u64 = 6_000;
-/// The owner takes only twenty turns a second, and a turn starts one job.
-const SORTING_TIME: Duration = Duration::from_secs(60);
+const SORTING_TIME: Duration = Duration::from_secs(30);
 
 /// Reads each group as a drain does, and returns the most reads of the disk that one has needed.
 fn reads_a_group(owner: &mut Owner) -> u64 {
@@ -62,7 +61,10 @@ fn a_trickle_stays_sorted_and_is_seldom_moved() {
         owner.pass(Duration::from_millis(200));
     }
     owner.pass(Duration::from_secs(3));
-    assert!(reads_a_group(&mut owner) <= 7 + 7, "runs of two sizes, and too few of either to merge");
+    assert!(
+        reads_a_group(&mut owner) <= 7 + 2,
+        "one for each run, and two where a group goes on in the next file"
+    );
     assert!(owner.store.sorted_bytes() <= 5 * RECORDS * RECORD_BYTES as u64);
     assert_whole(&mut owner);
 }
@@ -133,6 +135,51 @@ fn a_sorted_backlog_is_not_walked() {
     owner.looks.set(0);
     owner.pass(Duration::from_secs(30));
     assert_eq!(owner.looks.get(), 0);
+}
+
+#[test]
+fn a_backlog_is_walked_once_for_each_run_and_not_for_each_batch() {
+    let (disk, config) = (MemoryDisk::new(1), Config { segment_bytes: 4 << 10, ..Config::tiny() });
+    Owner::open(disk.clone(), &config).fill(0..RECORDS, RECORD_BYTES);
+    let mut owner = Owner::open(disk, &config);
+    owner.sorts = true;
+    while owner.store.sorted_bytes() < RECORDS * RECORD_BYTES as u64 {
+        owner.pass(Duration::from_millis(50));
+    }
+    let walks = owner.looks.get() / RECORDS;
+    assert!(walks < 10, "{walks} walks for 9 sorts of 4 batches");
+}
+
+/// What is sorted in a second beside live commits, of which every other one takes `slow_ms`. At full pace a write is due
+/// every 16 ms, as on a relay.
+fn sorted_beside_commits(slow_ms: u64) -> u64 {
+    let disk = MemoryDisk::new(1);
+    drop(scattered(&disk));
+    let mut owner = Owner::open(disk.clone(), &Config { clean_bytes_per_second: 2 << 20, ..Config::tiny() });
+    owner.sorts = true;
+    disk.stall(true);
+    let (end, mut key) = (owner.now + Duration::from_secs(1), RECORDS);
+    while owner.now < end {
+        key += 1;
+        let point = owner.put(key, RECORD_BYTES);
+        owner.free(key);
+        while owner.store.durable() < point {
+            owner.turn();
+            for _ in 0..if key % 2 == 0 { slow_ms } else { 1 } {
+                owner.now = owner.now + Duration::from_millis(1);
+                owner.turn();
+            }
+            disk.finish();
+            owner.turn();
+        }
+    }
+    owner.store.sorted_bytes()
+}
+
+#[test]
+fn sorting_gives_way_to_slow_commits_but_goes_on() {
+    let (beside_quick, beside_slow) = (sorted_beside_commits(1), sorted_beside_commits(15));
+    assert!((1..=beside_quick / 3).contains(&beside_slow), "{beside_slow} of {beside_quick}");
 }
 
 /// The thousandths of four seconds in which a disk is at work whose jobs take so long.
@@ -272,6 +319,7 @@ fn a_file_that_is_missing_or_has_lost_its_end_shows_at_the_next_start() {
     for (is_run, harm) in [false, true].into_iter().flat_map(|it| (0..3).map(move |harm| (it, harm))) {
         let (mut disk, config) = (MemoryDisk::new(1), Config { scrub_bytes_per_second: 1 << 20, ..small() });
         let mut owner = few_scattered(&disk);
+        owner.sorts = is_run;
         owner.pass(if is_run { SORTING_TIME } else { Duration::from_secs(1) });
         let files = disk.files().into_iter().map(|(name, _)| name);
         let file = files.filter(|it| it.ends_with(".log") && it.starts_with('3') == is_run).nth(5).unwrap();

@@ -91,7 +91,6 @@ mod tests {
 
     use super::super::{Entry, Expiry, LettingGo, Mail, RECENT_RUNS};
     use super::*;
-    use crate::custody::record::{SignedKind, SignedRecord};
     use crate::work::steps_taken;
 
     const RECIPIENT: DeviceId = DeviceId([9; 16]);
@@ -140,8 +139,8 @@ mod tests {
             let (grant, recipient) = (GrantId([edge; 16]).to_bytes(), RECIPIENT.to_bytes());
             let grant = pb::Grant { sender: grant.clone(), grant, recipient, ..Default::default() };
             let signed = pb::Signed { payload: grant.encode_to_vec().into(), ..Default::default() };
-            let write = |store: &mut Store| SignedRecord::write(store, SignedKind::Grant, &signed);
-            writer.mail.directory.add_grant(writer.store, &signed, write).unwrap();
+            let news = pb::Directory { grants: vec![signed], ..Default::default() };
+            writer.adopt(&news).unwrap();
         }
         let share = EDGE_RECEIPTS_ASSURED as u64;
         (1..=share).for_each(|run| assert!(is_news(&mut writer, &receipt(1, run, run))));

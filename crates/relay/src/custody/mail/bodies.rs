@@ -65,7 +65,8 @@ impl Wait {
 
 #[derive(Default)]
 pub(crate) struct Bodies {
-    all: Slab<Body>,
+    /// Boxed, or to grow would take a long turn.
+    all: Slab<Box<Body>>,
     by_key: BTreeMap<BodyKey, usize>,
     loose: BTreeMap<usize, Wait>,
     loose_chunks: IdMap<DeviceId, usize>,
@@ -76,7 +77,7 @@ pub(crate) struct Bodies {
 
 impl Bodies {
     pub(crate) fn find(&self, key: &BodyKey) -> Option<(usize, &Body)> {
-        self.by_key.get(key).map(|&index| (index, &self.all[index]))
+        self.by_key.get(key).map(|&index| (index, self.get(index)))
     }
 
     pub(crate) fn get(&self, index: usize) -> &Body {
@@ -90,7 +91,7 @@ impl Bodies {
     ) -> impl Iterator<Item = &Body> {
         let start = last.map_or(Included((sender, BundleId([0; _]))), |last| Excluded((sender, last)));
         let own = self.by_key.range((start, Included((sender, BundleId([u8::MAX; _])))));
-        counted(own).map(|(_, index)| &self.all[*index])
+        counted(own).map(|(_, index)| self.get(*index))
     }
 
     pub(crate) fn chunk(&self, key: &BodyKey, chunk: u32) -> Option<Location> {
@@ -163,7 +164,7 @@ impl Bodies {
 
     fn attach(&mut self, key: BodyKey, at: Location, wait: Wait) {
         let empty = || Body { key, chunks: SmallVec::new(), bytes: 0, claims: SmallVec::new() };
-        let index = *self.by_key.entry(key).or_insert_with(|| self.all.insert(empty()));
+        let index = *self.by_key.entry(key).or_insert_with(|| self.all.insert(empty().into()));
         self.accounts.charge(key.0, at);
         self.all[index].chunks.push(at);
         self.all[index].bytes += record::chunk_data_bytes(at);
@@ -245,7 +246,7 @@ impl Bodies {
 
     fn unloose(&mut self, index: usize) {
         if self.loose.remove(&index).is_some() {
-            let Body { key: (sender, _), ref chunks, .. } = self.all[index];
+            let Body { key: (sender, _), ref chunks, .. } = *self.all[index];
             match self.loose_chunks(sender) - chunks.len() {
                 0 => self.loose_chunks.remove(&sender),
                 left => self.loose_chunks.insert(sender, left),

@@ -11,6 +11,7 @@ use postern_wire::{
 
 use super::queue::Queue;
 use super::record::{SignedKind, SignedRecord};
+use super::tables::{Table, push_sparingly};
 use crate::work::Slice;
 use crate::work::{self, counted};
 
@@ -41,6 +42,9 @@ pub(crate) struct Edge {
     pub(crate) record: SignedRecord,
     pub(crate) queue: Option<Box<Queue>>,
 }
+
+/// The allocator's next size is a sixth larger.
+const _: () = assert!(size_of::<Edge>() <= 192);
 
 pub(crate) struct Card {
     pub(crate) number: u64,
@@ -75,8 +79,8 @@ pub(crate) struct Shelf {
 
 #[derive(Default)]
 pub(crate) struct Directory {
-    pub(super) edges: IdMap<GrantId, Edge>,
-    pub(super) devices: IdMap<DeviceId, Device>,
+    pub(super) edges: Table<GrantId, Box<Edge>>,
+    pub(super) devices: Table<DeviceId, Device>,
     pub(super) shelves: IdMap<Partition, Shelf>,
     pub(crate) highest_number: u64,
     /// Of the cards that every relay keeps. They come in the order of their numbers.
@@ -147,16 +151,20 @@ impl Directory {
     }
 
     pub(crate) fn edge(&self, grant: GrantId) -> Option<&Edge> {
-        self.edges.get(&grant)
+        self.edges.get(&grant).map(Box::as_ref)
     }
 
-    pub(crate) fn edges(&self) -> impl ExactSizeIterator<Item = &Edge> {
-        counted(self.edges.values())
+    pub(crate) fn edges(&self) -> impl Iterator<Item = &Edge> {
+        counted(self.edges.iter()).map(|(_, edge)| &**edge)
+    }
+
+    pub(crate) fn count_edges(&self) -> usize {
+        self.edges.len()
     }
 
     /// For a job that goes through them in several turns.
     pub(crate) fn list_devices(&self) -> Vec<DeviceId> {
-        work::listed(self.devices.keys().copied())
+        work::listed(self.devices.iter().map(|(id, _)| *id))
     }
 
     pub(crate) fn number(&self, paper: Paper) -> Option<u64> {
@@ -219,7 +227,7 @@ impl Directory {
             .get(&device)
             .into_iter()
             .flat_map(|device| device.incoming.iter().chain(&device.outgoing));
-        counted(grants).map(|grant| &self.edges[grant])
+        counted(grants).map(|grant| &self[*grant])
     }
 
     pub(crate) fn edges_from(&self, sender: DeviceId) -> impl Iterator<Item = GrantId> {
@@ -236,72 +244,36 @@ impl Directory {
         self.shelves.get(&partition).map_or(&[], |shelf| &shelf.edges)
     }
 
-    /// Keeps the grant unless a newer one is here. `record` is asked for only then. Returns its terms if kept.
-    pub(super) fn add_grant(
-        &mut self,
-        store: &mut Store,
-        signed: &pb::Signed,
-        record: impl FnOnce(&mut Store) -> SignedRecord,
-    ) -> Result<Option<Terms>, WireError> {
-        let grant = pb::Grant::unverified(signed)?;
-        let terms = Terms {
-            grant: GrantId::parse(&grant.grant)?,
-            sender: DeviceId::parse(&grant.sender)?,
-            recipient: DeviceId::parse(&grant.recipient)?,
-            acquaintance: Acquaintance::of(&grant)?,
-            not_after: Time(if self.is_in_force(signed) { grant.not_after } else { 0 }),
-            after_revocation: grant.after_revocation,
-        };
-        self.highest_number = self.highest_number.max(grant.number);
-        let earlier_phones = GrantId::parse(&grant.earlier_phones).ok().map(Box::new);
-        // The upgrade to release 0.4.0 added that to grants, and left their numbers.
-        let says_more = |edge: &Edge| {
-            (grant.number, signed.signer) == (edge.number, edge.record.signer)
-                && earlier_phones.is_some()
-                && edge.earlier_phones.is_none()
-        };
-        match self.edges.get_mut(&terms.grant) {
-            Some(edge)
-                if !says_more(edge)
-                    && !supersedes(
-                        self.oldest_signer,
-                        (grant.number, signed),
-                        (edge.number, &edge.record),
-                    ) =>
-            {
-                return Ok(None);
-            }
-            Some(edge) => {
-                let old = std::mem::replace(&mut edge.record, record(store));
-                edge.record.succeed(store, old);
-                edge.earlier_phones = earlier_phones;
-                (edge.terms, edge.missions, edge.number) = (terms, Missions::of(&grant), grant.number);
-            }
-            None => {
-                let pb::Grant { number, sender_partition, recipient_partition: partition, .. } = grant;
-                let (missions, record) = (Missions::of(&grant), record(store));
-                let edge = Edge {
-                    lane: Lane::Main,
-                    terms,
-                    missions,
-                    earlier_phones,
-                    number,
-                    sender_partition,
-                    partition,
-                    record,
-                    queue: None,
-                };
-                self.edges.insert(terms.grant, edge);
-                self.devices.entry(terms.sender).or_default().outgoing.push(terms.grant);
-                self.devices.entry(terms.recipient).or_default().incoming.push(terms.grant);
-                self.shelves.entry(partition).or_default().edges.push(terms.grant);
-            }
+    /// Keeps the grant unless a newer one is here. Returns its terms if so.
+    pub(super) fn add_grant(&mut self, store: &mut Store, mut new: Box<Edge>) -> Option<Terms> {
+        if new.record.signer < self.oldest_signer {
+            new.terms.not_after = Time(0);
         }
+        let (terms, edition) = (new.terms, (new.number, new.record.signer));
+        self.highest_number = self.highest_number.max(new.number);
+        let Some(edge) = self.edges.get_mut(&terms.grant) else {
+            push_sparingly(&mut self.devices.entry(terms.sender).or_default().outgoing, terms.grant);
+            push_sparingly(&mut self.devices.entry(terms.recipient).or_default().incoming, terms.grant);
+            push_sparingly(&mut self.shelves.entry(new.partition).or_default().edges, terms.grant);
+            self.edges.insert(terms.grant, new);
+            return Some(terms);
+        };
+        let held = (edge.number, edge.record.signer);
+        // The upgrade to release 0.4.0 added that to grants, and left their numbers.
+        let says_more = edition == held && new.earlier_phones.is_some() && edge.earlier_phones.is_none();
+        if !says_more && !supersedes(self.oldest_signer, edition, held) {
+            new.record.free(store);
+            return None;
+        }
+        (new.sender_partition, new.partition, new.queue) =
+            (edge.sender_partition, edge.partition, edge.queue.take());
+        let old = std::mem::replace(&mut **edge, *new);
+        edge.record.succeed(store, old.record);
         if let Some(old) = self.edges.remove(&terms.grant.other_lane()) {
             let new = Edge { queue: old.queue, ..self.edges[&terms.grant].lane_for_files() };
-            self.edges.insert(new.id(), new);
+            self.edges.insert(new.id(), new.into());
         }
-        Ok(Some(terms))
+        Some(terms)
     }
 
     /// Does nothing unless this is the id of a known grant's lane for files, and new.
@@ -310,7 +282,7 @@ impl Directory {
             && let Some(main) = self.edges.get(&id.other_lane()).filter(|it| it.lane == Lane::Main)
         {
             self.shelves.entry(main.partition).or_default().edges.push(id);
-            self.edges.insert(id, main.lane_for_files());
+            self.edges.insert(id, main.lane_for_files().into());
         }
     }
 
@@ -318,7 +290,7 @@ impl Directory {
         self.edge(id).is_some_and(|edge| edge.lane == Lane::Files)
     }
 
-    /// Like [`Self::add_grant`].
+    /// Keeps the card unless a newer one is here. `record` is asked for only then.
     pub(super) fn add_card(
         &mut self,
         store: &mut Store,
@@ -333,7 +305,7 @@ impl Directory {
         }
         let slot = &mut self.devices.entry(id).or_default().card;
         if slot.as_ref().is_some_and(|known| {
-            !supersedes(self.oldest_signer, (card.number, signed), (known.number, &known.record))
+            !supersedes(self.oldest_signer, (card.number, signed.signer), (known.number, known.record.signer))
         }) {
             return Ok(None);
         }
@@ -382,7 +354,7 @@ impl Directory {
             }
         }
         for signed in &news.grants {
-            if let Some(terms) = self.add_grant(store, signed, |_| SignedRecord::unsaved(signed))? {
+            if let Some(terms) = self.add_grant(store, Edge::of(signed, SignedRecord::unsaved(signed))?) {
                 self.save_if_there_is_room(store, Paper::Grant(terms.grant));
                 concerned.extend([terms.sender, terms.recipient].map(|end| (end, Some(terms.grant))));
             }
@@ -421,8 +393,7 @@ impl Directory {
                 && device.outgoing.is_empty()
                 && device.card.as_ref().is_none_or(|card| !kept(card.partition))
         };
-        let cards =
-            self.devices.extract_if(|_, device| is_unneeded(device)).filter_map(|(_, device)| device.card);
+        let cards = self.devices.extract_if(is_unneeded).filter_map(|device| device.card);
         cards.map(|card| card.record.free(store)).count() > 0
     }
 }
@@ -442,13 +413,9 @@ impl Index<GrantId> for Directory {
 
 /// A retired key's number may be forged. Under one number the later key's signature is kept, since the earlier
 /// key may yet be retired.
-fn supersedes(
-    oldest_signer: u32,
-    (number, signed): (u64, &pb::Signed),
-    (held_number, held): (u64, &SignedRecord),
-) -> bool {
-    let rank = |number, signer| (signer >= oldest_signer, number, signer);
-    rank(number, signed.signer) > rank(held_number, held.signer)
+fn supersedes(oldest_signer: u32, new: (u64, u32), held: (u64, u32)) -> bool {
+    let rank = |(number, signer)| (signer >= oldest_signer, number, signer);
+    rank(new) > rank(held)
 }
 
 /// `is_wanted` goes first, since a signature costs a hundred times as much.
@@ -462,6 +429,28 @@ fn keep_signed<T: Signable>(
 }
 
 impl Edge {
+    pub(super) fn of(signed: &pb::Signed, record: SignedRecord) -> Result<Box<Self>, WireError> {
+        let grant = pb::Grant::unverified(signed)?;
+        Ok(Box::new(Self {
+            lane: Lane::Main,
+            terms: Terms {
+                grant: GrantId::parse(&grant.grant)?,
+                sender: DeviceId::parse(&grant.sender)?,
+                recipient: DeviceId::parse(&grant.recipient)?,
+                acquaintance: Acquaintance::of(&grant)?,
+                not_after: Time(grant.not_after),
+                after_revocation: grant.after_revocation,
+            },
+            missions: Missions::of(&grant),
+            earlier_phones: GrantId::parse(&grant.earlier_phones).ok().map(Box::new),
+            number: grant.number,
+            sender_partition: grant.sender_partition,
+            partition: grant.recipient_partition,
+            record,
+            queue: None,
+        }))
+    }
+
     pub(crate) fn id(&self) -> GrantId {
         match self.lane {
             Lane::Main => self.terms.grant,

@@ -107,7 +107,7 @@ mod tests {
         assert!(!writer.forget_cards(&plan));
         let directory = mail.directory();
         let bundles = [0, 1].map(|edge| directory[id(edge)].queue.as_ref().map(|queue| queue.bundles));
-        assert_eq!((bundles, directory.edges().len(), directory.devices.len()), ([Some(1), None], 2, 4));
+        assert_eq!((bundles, directory.count_edges(), directory.devices.len()), ([Some(1), None], 2, 4));
         assert_eq!(directory.shelved(1), [id(1)]);
     }
 }

@@ -21,6 +21,7 @@ mod recovery;
 mod rivals;
 mod sorting;
 mod sweep;
+mod tables;
 mod usage;
 mod warming;
 mod write_off;

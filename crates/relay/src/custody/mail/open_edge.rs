@@ -6,11 +6,12 @@ use smallvec::SmallVec;
 
 use super::directory::{Device, Directory, Shelf};
 use super::receipts::Receipts;
+use super::tables::Table;
 use super::{Bodies, Edge, Entry, Free, Mail, MailWriter, Queue, Usage, release, subject, weight};
 
 pub(super) struct OpenEdge<'a> {
     pub(super) edge: &'a mut Edge,
-    devices: &'a mut IdMap<DeviceId, Device>,
+    devices: &'a mut Table<DeviceId, Device>,
     shelves: &'a mut IdMap<Partition, Shelf>,
     store: &'a mut Store,
     bodies: &'a mut Bodies,

@@ -10,8 +10,10 @@ use postern_sys::prefetch;
 use postern_wire::{ENVELOPE_VERSION, GrantId, Header, Place, Time, TimeBounds, pb};
 use smallvec::{SmallVec, smallvec};
 
-use super::receipts::{PARENT_SEARCH_MAX, Receipts};
+use super::abridged::{get_varint, put_varint};
+use super::receipts::{LazyReceipts, PARENT_SEARCH_MAX};
 use super::rivals::Fingerprint;
+use super::tables::growth;
 use crate::work::{self, Slice, counted};
 
 /// All that a waiting bundle costs in memory.
@@ -72,19 +74,39 @@ impl Entry {
         waited.unwrap_or(received_at.early)
     }
 
-    /// For a run's index: the flags' byte, the three times, and the fingerprint. Stores keep it so.
-    pub(super) fn write(&self, to: &mut Vec<u8>) {
-        to.put_u8((self.packed & FLAGS).to_be_bytes()[0]);
-        [self.expires_s, self.queued_s, self.sent_apart].into_iter().for_each(|time| to.put_u32(time));
-        to.put_slice(&self.fingerprint.0);
+    /// Those that differ least from one bundle to the next.
+    fn times(&self) -> [u32; 3] {
+        [self.expires_s, self.expires_s.wrapping_sub(self.queued_s), self.sent_apart]
     }
 
-    pub(super) fn read(at: Location, from: &mut &[u8]) -> Option<Self> {
-        let mut from = from.split_off(..17)?;
-        let packed = u32::from_be_bytes([from.get_u8(), 0, 0, 0]) & FLAGS;
-        let [expires_s, queued_s, sent_apart, fingerprint] = std::array::from_fn(|_| from.get_u32());
-        let fingerprint = Fingerprint(fingerprint.to_be_bytes());
-        Some(Self { at, expires_s, queued_s, sent_apart, packed, fingerprint })
+    /// For a run's index: the flags' byte, the fingerprint, and each time's difference from the `last` entry's as a
+    /// zigzag varint. Stores keep it so.
+    pub(super) fn write(&self, last: Option<&Self>, to: &mut Vec<u8>) {
+        to.put_u8((self.packed & FLAGS).to_be_bytes()[0]);
+        to.put_slice(&self.fingerprint.0);
+        for (time, last) in self.times().into_iter().zip(last.map(Self::times).unwrap_or_default()) {
+            let difference = time.wrapping_sub(last).cast_signed();
+            put_varint(to, (difference << 1 ^ difference >> 31).cast_unsigned().into());
+        }
+    }
+
+    pub(super) fn read(at: Location, last: Option<&Self>, from: &mut &[u8]) -> Option<Self> {
+        let packed = u32::from_be_bytes([from.try_get_u8().ok()?, 0, 0, 0]) & FLAGS;
+        let fingerprint = Fingerprint(from.try_get_u32().ok()?.to_be_bytes());
+        let mut times = last.map(Self::times).unwrap_or_default();
+        for time in &mut times {
+            let zigzag = get_varint(from)? as u32;
+            *time = time.wrapping_add(zigzag >> 1 ^ (zigzag & 1).wrapping_neg());
+        }
+        let [expires_s, valid_s, sent_apart] = times;
+        Some(Self {
+            at,
+            expires_s,
+            queued_s: expires_s.wrapping_sub(valid_s),
+            sent_apart,
+            packed,
+            fingerprint,
+        })
     }
 
     pub(crate) fn with_body(self, body: Option<usize>) -> Self {
@@ -206,9 +228,8 @@ impl Span {
             self.dips.push((self.last().seq + 1, entry.sent_at()));
         }
         self.may_have_repeats |= entry.may_have_come_before();
-        // Doubling would waste up to half of a relay's memory.
         if self.entries.len() == self.entries.capacity() {
-            self.entries.reserve_exact(self.entries.len() / 8 + 2);
+            self.entries.reserve_exact(growth(self.entries.len()));
         }
         self.entries.push_back(entry);
     }
@@ -263,7 +284,7 @@ impl Urgent {
 pub(crate) struct Queue {
     /// In the order of their places.
     spans: VecDeque<Span>,
-    pub(crate) receipts: Receipts,
+    pub(crate) receipts: LazyReceipts,
     pub(crate) bundles: u64,
     pub(crate) bytes: u64,
     /// How many of `bundles` are only a header.
@@ -491,9 +512,10 @@ impl Queue {
     }
 
     /// Inserts consecutive entries, the first at `start`, which must be behind all that is held.
-    pub(super) fn append(&mut self, start: Place, entries: &[Entry]) {
-        let Some((first, rest)) = entries.split_first() else { return };
-        self.insert(start, *first);
+    pub(super) fn append(&mut self, start: Place, entries: impl ExactSizeIterator<Item = Entry>) {
+        let mut rest = entries;
+        let Some(first) = rest.next() else { return };
+        self.insert(start, first);
         let span = self.spans.back_mut().expect("an entry was just inserted");
         if span.entries.capacity() < span.entries.len() + rest.len() {
             span.entries.reserve_exact(rest.len().max(span.entries.len() / 8));
@@ -502,8 +524,8 @@ impl Queue {
             self.expiry_due = self.expiry_due.min(entry.expires_by());
             self.next_expiry_due = self.next_expiry_due.min(entry.expires_by());
             self.latest_sent_at = self.latest_sent_at.max(entry.sent_at());
-            span.push(*entry);
-            self.urgent.note(span.last().seq, entry);
+            span.push(entry);
+            self.urgent.note(span.last().seq, &entry);
         }
     }
 

@@ -2,7 +2,8 @@
 //! predecessor was collected. Their bytes stay on disk, but for those of the highest.
 
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
-use std::ops::Bound;
+use std::ops::{Bound, Deref, DerefMut};
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use postern_store::Location;
@@ -64,6 +65,25 @@ pub(crate) struct Receipts {
     next_spare: Option<RunKey>,
     /// No later position, reminder or report needs them.
     pub(super) are_for_files: bool,
+}
+
+/// Takes no room until it is changed. An edge that has never been collected from has no receipt.
+#[derive(Default)]
+pub(crate) struct LazyReceipts(Option<Box<Receipts>>);
+
+impl Deref for LazyReceipts {
+    type Target = Receipts;
+
+    fn deref(&self) -> &Receipts {
+        static NONE: LazyLock<Receipts> = LazyLock::new(Receipts::default);
+        self.0.as_deref().unwrap_or_else(|| &NONE)
+    }
+}
+
+impl DerefMut for LazyReceipts {
+    fn deref_mut(&mut self) -> &mut Receipts {
+        self.0.get_or_insert_default()
+    }
 }
 
 /// A peer's summary of one edge, and how far this relay has compared it.

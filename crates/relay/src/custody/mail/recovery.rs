@@ -1,71 +1,58 @@
 //! Rebuilds the mail's index from its records, which come in any order, and some twice.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::mem::take;
 use std::ops::Range;
 
 use postern_store::Location;
 use postern_wire::{
-    BootTime, BundleId, DeviceId, GrantId, Header, IdMap, Partition, Place, Receipt, TimeBounds, WireError,
+    BootTime, DeviceId, GrantId, Header, IdMap, Partition, Place, Receipt, TimeBounds, WireError,
 };
 
-use super::abridged::Listed;
+use super::abridged::{Listed, NamedBody};
 use super::queue::{Entry, Queue};
-use super::receipts::{RunKey, run_key};
-use super::record::{BodyKey, Form, SignedKind, SignedRecord};
-use super::{Bodies, Mail, MailWriter, claim, subject, weight};
+use super::record::{BodyKey, Form, SignedRecord};
+use super::{Bodies, Edge, Mail, MailWriter, claim, subject, weight};
 
-type FoundReceipt = (Receipt, Box<[u8]>, Location);
-
+/// What one file has.
 #[derive(Default)]
 pub(in crate::custody) struct FoundMail {
-    /// In the order in which they were shown. Each queue is built from them at one go, and so has no room to spare.
-    entries: Entries,
-    stretches: IdMap<GrantId, Vec<Stretch>>,
-    /// The one that is still growing.
-    open: Option<(GrantId, Stretch)>,
-    /// What the entries' body indexes stand for until the bodies are known.
-    wanted_bodies: Vec<WantedBody>,
-    wanted_indexes: IdMap<(BundleId, u32), usize>,
-    chunks: BTreeMap<(BodyKey, u32), Location>,
-    /// The highest for each grant and run.
-    receipts: BTreeMap<(GrantId, RunKey), FoundReceipt>,
-    superseded: Vec<Location>,
+    #[expect(clippy::vec_box, reason = "the directory keeps these very boxes")]
+    grants: Vec<Box<Edge>>,
+    cards: Vec<SignedRecord>,
+    chunks: Vec<(BodyKey, u32, Location)>,
+    receipts: Vec<(GrantId, Place, Location, Box<[u8]>)>,
+    envelopes: Envelopes,
 }
 
-/// In blocks, since one vector would be copied whenever it grows.
 #[derive(Default)]
-struct Entries(Vec<Vec<Entry>>);
-
-impl Entries {
-    const BLOCK: usize = 1 << 12;
-
-    /// Returns its index.
-    fn push(&mut self, entry: Entry) -> usize {
-        if self.0.last().is_none_or(|block| block.len() == Self::BLOCK) {
-            self.0.push(Vec::with_capacity(Self::BLOCK));
-        }
-        let last = self.0.len() - 1;
-        self.0[last].push(entry);
-        last * Self::BLOCK + self.0[last].len() - 1
-    }
-
-    fn get(&self, index: usize) -> Entry {
-        self.0[index / Self::BLOCK][index % Self::BLOCK]
-    }
+struct Envelopes {
+    entries: Vec<Entry>,
+    stretches: Vec<Stretch>,
+    last: Option<Listed>,
+    /// What the entries' body indexes stand for.
+    bodies: Vec<NamedBody>,
+    /// For each of those: the last sender under which it was looked up, and the outcome.
+    looked_up: Vec<Option<(DeviceId, Option<usize>)>>,
+    /// How many of the stretches are in their queues.
+    used: usize,
 }
 
-/// Consecutive positions of one run, which were shown one after the other.
+/// The index of its file, and its own there.
+type StretchId = (u32, u32);
+
+/// Consecutive positions of one run, which lie one after the other.
+#[derive(Clone)]
 struct Stretch {
+    grant: GrantId,
     start: Place,
-    entries: Range<usize>,
+    entries: Range<u32>,
+    /// Of the same edge.
+    earlier: Option<StretchId>,
 }
 
-impl Stretch {
-    fn next_place(&self) -> Place {
-        Place { seq: self.start.seq + self.entries.len() as u64, ..self.start }
-    }
-}
+/// An envelope's entry, and whether it has all that it needs.
+type Candidate = (Entry, bool);
 
 /// Of two records of one envelope, the lower is kept. A record is written again when it shrinks, and when its time is
 /// put back. The journal may also have a fresh copy of what is damaged in a run.
@@ -73,108 +60,128 @@ fn rank(entry: &Entry) -> impl Ord + use<> {
     (!entry.is_shrunk(), entry.sent_at(), entry.at.segment().is_of_run(), Reverse(entry.at))
 }
 
-struct WantedBody {
-    bundle: BundleId,
-    bytes: u32,
-    /// The last sender under which it was looked up, and the outcome.
-    found: Option<(DeviceId, Option<usize>)>,
-}
-
-impl WantedBody {
-    fn find(&mut self, bodies: &Bodies, sender: DeviceId) -> Option<usize> {
-        self.found.take_if(|(other, _)| *other != sender);
-        let find = || bodies.find(&(sender, self.bundle)).filter(|(_, body)| body.bytes == self.bytes);
-        self.found.get_or_insert_with(|| (sender, find().map(|(index, _)| index))).1
-    }
-}
-
 impl MailWriter<'_> {
-    /// The grants must be here already. Returns the devices for which an envelope of version 1 waits.
+    /// Takes the grants and cards, and frees those of which a newer one is here.
+    pub(in crate::custody) fn recover_papers(&mut self, file: &mut FoundMail) -> Result<(), WireError> {
+        take(&mut file.grants)
+            .into_iter()
+            .for_each(|edge| _ = self.mail.directory.add_grant(self.store, edge));
+        for record in take(&mut file.cards) {
+            let (signed, mut unkept) = (record.signed(), Some(record));
+            let keep = |_: &mut _| unkept.take().expect("it is asked for once");
+            self.mail.directory.add_card(self.store, &signed, keep)?;
+            unkept.into_iter().for_each(|record| record.free(self.store));
+        }
+        Ok(())
+    }
+
+    /// The papers must be here already. Returns the devices for which an envelope of version 1 waits.
     pub(in crate::custody) fn recover(
         &mut self,
-        mut found: FoundMail,
+        mut files: Vec<FoundMail>,
         now: BootTime,
     ) -> Vec<(DeviceId, Partition)> {
-        found.end_stretch();
-        found.superseded.into_iter().for_each(|at| self.store.free(at));
-        found.stretches.keys().for_each(|id| self.open_lane(*id));
-        for ((key, index), at) in found.chunks {
+        self.recover_bodies(files.iter_mut().flat_map(|file| take(&mut file.chunks)).collect(), now);
+        let receipts = files.iter_mut().flat_map(|file| take(&mut file.receipts)).collect();
+        let undated = self.recover_queues(files.into_iter().map(|file| file.envelopes).collect());
+        self.recover_receipts(receipts);
+        undated
+    }
+
+    /// Of two records of one chunk, the journal's is kept, or else the later.
+    fn recover_bodies(&mut self, mut chunks: Vec<(BodyKey, u32, Location)>, now: BootTime) {
+        chunks.sort_unstable_by_key(|&(key, index, at)| (key, index, at.segment().is_of_run(), Reverse(at)));
+        for (key, index, at) in chunks {
             if !self.mail.bodies.recover(now, key, index, at) {
                 self.store.free(at);
             }
         }
-        let (mut edges, mut undated) = (Vec::from_iter(found.stretches), Vec::new());
-        // Neighbours on the disk share their bodies, which so stay in the processor's cache.
-        edges.sort_by_cached_key(|(_, stretches)| stretches[0].entries.start);
-        for (grant, stretches) in edges {
-            let queue = self.build_queue(grant, stretches, &found.entries, &mut found.wanted_bodies);
-            undated.extend(self.adopt_queue(grant, queue));
-        }
-        let mut receipts: Vec<_> = found.receipts.into_values().collect();
-        // Children first, while the ancestors of a version 1 receipt can still be traced.
-        receipts.sort_unstable_by_key(|(receipt, ..)| Reverse(receipt.place));
-        for (receipt, bytes, at) in receipts {
-            let freed = self
-                .open_edge(receipt.grant)
-                .and_then(|mut edge| edge.take_receipt(&receipt, &bytes, |_| at));
+    }
+
+    fn recover_receipts(&mut self, mut receipts: Vec<(GrantId, Place, Location, Box<[u8]>)>) {
+        // A run's highest first. And children first, while the ancestors of a version 1 receipt can still be traced.
+        receipts.sort_unstable_by_key(|&(grant, place, at, _)| Reverse((grant, place, at)));
+        for (grant, _, at, bytes) in receipts {
+            let receipt = Receipt::parse(&bytes).expect("it was parsed when it was found");
+            let freed =
+                self.open_edge(grant).and_then(|mut edge| edge.take_receipt(&receipt, &bytes, |_| at));
             let Some(freed) = freed else {
                 self.store.free(at);
                 continue;
             };
             for place in freed {
-                self.unindex(receipt.grant, |queue, removed| queue.remove_through(place, u64::MAX, removed));
+                self.unindex(grant, |queue, removed| queue.remove_through(place, u64::MAX, removed));
             }
         }
-        undated
+    }
+
+    /// Each queue is built at one go, and so has no room to spare.
+    fn recover_queues(&mut self, mut files: Vec<Envelopes>) -> Vec<(DeviceId, Partition)> {
+        let mut last = IdMap::with_capacity_and_hasher(self.mail.directory.count_edges(), Default::default());
+        for (number, file) in (0..).zip(&mut files) {
+            for (index, stretch) in (0..).zip(&mut file.stretches) {
+                stretch.earlier = last.insert(stretch.grant, (number, index));
+            }
+        }
+        last.keys().for_each(|id| self.open_lane(*id));
+        let mut grants = Vec::from_iter(last);
+        // In the order of runs, each file is soon used up, and its memory serves for the next queues.
+        grants.sort_by_cached_key(|&(grant, last)| {
+            (self.mail.directory.edge(grant).map(|edge| (edge.partition, edge.terms.recipient)), last)
+        });
+        let recover = |(grant, last)| {
+            let queue = self.build_queue(grant, last, &mut files);
+            self.adopt_queue(grant, queue)
+        };
+        grants.into_iter().filter_map(recover).collect()
     }
 
     /// What has lost its grant or its body is dead or damaged. A merge brings back the latter.
-    fn build_queue(
-        &mut self,
-        grant: GrantId,
-        mut stretches: Vec<Stretch>,
-        entries: &Entries,
-        wanted: &mut [WantedBody],
-    ) -> Queue {
+    fn build_queue(&mut self, grant: GrantId, last: StretchId, files: &mut [Envelopes]) -> Queue {
         let sender = self.mail.directory.edges.get(&grant).map(|edge| edge.terms.sender);
         // Without its grant, no revocation would find the edge.
         if sender.is_none() {
             self.store.erase(subject(grant));
         }
-        stretches.sort_unstable_by_key(|Stretch { start, .. }| Reverse((start.first, start.run, start.seq)));
+        let stretch = |(file, index): StretchId| {
+            (file as usize, files[file as usize].stretches[index as usize].clone())
+        };
+        let mut stretches =
+            Vec::from_iter(std::iter::successors(Some(stretch(last)), |(_, it)| it.earlier.map(stretch)));
+        stretches
+            .sort_unstable_by_key(|(_, Stretch { start, .. })| Reverse((start.first, start.run, start.seq)));
         let mut queue = Queue::default();
-        let mut span = Vec::with_capacity(stretches.iter().map(|stretch| stretch.entries.len()).sum());
-        while let Some(mut start) = stretches.last().map(|stretch| stretch.start) {
-            while let Some(stretch) = stretches.pop_if(|Stretch { start: next, .. }| {
+        let mut span: Vec<Candidate> =
+            Vec::with_capacity(stretches.iter().map(|(_, it)| it.entries.len()).sum());
+        while let Some(mut start) = stretches.last().map(|(_, stretch)| stretch.start) {
+            while let Some((file, stretch)) = stretches.pop_if(|(_, Stretch { start: next, .. })| {
                 (next.first, next.run) == (start.first, start.run)
                     && next.seq <= start.seq + span.len() as u64
             }) {
+                let file = &mut files[file];
                 for (index, found) in ((stretch.start.seq - start.seq) as usize..).zip(stretch.entries) {
-                    let mut entry = entries.get(found);
+                    let mut candidate = file.candidate(found as usize, sender, &self.mail.bodies);
                     let Some(twin) = span.get_mut(index) else {
-                        span.push(entry);
+                        span.push(candidate);
                         continue;
                     };
-                    if rank(&entry) < rank(twin) {
-                        std::mem::swap(twin, &mut entry);
+                    if rank(&candidate.0) < rank(&twin.0) {
+                        std::mem::swap(twin, &mut candidate);
                     }
-                    self.store.free_secret(entry.at, subject(grant));
+                    self.store.free_secret(candidate.0.at, subject(grant));
+                }
+                file.used += 1;
+                if file.used == file.stretches.len() {
+                    *file = Envelopes::default();
                 }
             }
-            let mut whole = 0;
-            for index in 0..span.len() {
-                let entry = span[index];
-                match (sender, entry.body().map(|body| wanted[body].find(&self.mail.bodies, sender?))) {
-                    (None, _) | (_, Some(None)) => {
-                        self.store.free_secret(entry.at, subject(grant));
-                        queue.append(start, &span[whole..index]);
-                        start.seq += (index + 1 - std::mem::replace(&mut whole, index + 1)) as u64;
-                    }
-                    (Some(_), body) => span[index] = entry.with_body(body.flatten()),
-                }
+            for whole in span.split(|(_, is_whole)| !is_whole) {
+                queue.append(start, whole.iter().map(|(entry, _)| *entry));
+                start.seq += whole.len() as u64 + 1;
             }
-            queue.append(start, &span[whole..]);
-            span.clear();
+            for (entry, _) in span.drain(..).filter(|(_, is_whole)| !is_whole) {
+                self.store.free_secret(entry.at, subject(grant));
+            }
         }
         queue
     }
@@ -201,25 +208,17 @@ impl MailWriter<'_> {
         edge.queue = Some(queue.into());
         is_undated.then_some((edge.terms.recipient, edge.partition))
     }
-
-    /// Takes a grant or a card that recovery found, or frees it if a newer one is here.
-    pub(in crate::custody) fn recover_paper(
-        &mut self,
-        kind: SignedKind,
-        record: SignedRecord,
-    ) -> Result<(), WireError> {
-        let (signed, mut unkept) = (record.signed(), Some(record));
-        let keep = |_: &mut _| unkept.take().expect("it is asked for once");
-        match kind {
-            SignedKind::Grant => _ = self.mail.directory.add_grant(self.store, &signed, keep)?,
-            _ => _ = self.mail.directory.add_card(self.store, &signed, keep)?,
-        }
-        unkept.into_iter().for_each(|record| record.free(self.store));
-        Ok(())
-    }
 }
 
 impl FoundMail {
+    pub(in crate::custody) fn add_grant(&mut self, record: SignedRecord) -> Result<(), WireError> {
+        Edge::of(&record.signed(), record).map(|edge| self.grants.push(edge))
+    }
+
+    pub(in crate::custody) fn add_card(&mut self, record: SignedRecord) {
+        self.cards.push(record);
+    }
+
     pub(in crate::custody) fn add_envelope(
         &mut self,
         at: Location,
@@ -227,55 +226,56 @@ impl FoundMail {
         header: &Header,
         received_at: TimeBounds,
     ) {
-        let entry = Entry::new(at, header, received_at, None, form == Form::Shrunk);
-        let body = (form == Form::Apart).then(|| (header.bundle(), header.body_bytes));
-        self.add(Listed { grant: header.grant, place: header.place, entry, body });
+        let bodies = &mut self.envelopes.bodies;
+        let body = (form == Form::Apart).then(|| {
+            let named = (header.bundle(), header.body_bytes);
+            if bodies.last() != Some(&named) {
+                bodies.push(named);
+            }
+            bodies.len() - 1
+        });
+        let entry = Entry::new(at, header, received_at, body, form == Form::Shrunk);
+        self.envelopes.add(Listed { grant: header.grant, place: header.place, entry });
     }
 
     pub(in crate::custody) fn add_abridged(&mut self, at: Location, label: &[u8]) -> Result<(), WireError> {
-        let next = self.open.as_ref().map(|(grant, stretch)| (*grant, stretch.next_place()));
-        self.add(Listed::read(at, label, next).ok_or(WireError::Malformed("record"))?);
-        Ok(())
-    }
-
-    fn add(&mut self, Listed { grant, place, entry, body }: Listed) {
-        let body = body.map(|(bundle, bytes)| {
-            *self.wanted_indexes.entry((bundle, bytes)).or_insert_with(|| {
-                self.wanted_bodies.push(WantedBody { bundle, bytes, found: None });
-                self.wanted_bodies.len() - 1
-            })
-        });
-        let index = self.entries.push(entry.with_body(body));
-        match &mut self.open {
-            Some((open, stretch)) if (*open, stretch.next_place()) == (grant, place) => {
-                stretch.entries.end += 1
-            }
-            _ => {
-                self.end_stretch();
-                self.open = Some((grant, Stretch { start: place, entries: index..index + 1 }));
-            }
-        }
-    }
-
-    fn end_stretch(&mut self) {
-        if let Some((grant, stretch)) = self.open.take() {
-            self.stretches.entry(grant).or_default().push(stretch);
-        }
+        let listed = Listed::read(at, label, self.envelopes.last.as_ref(), &mut self.envelopes.bodies);
+        listed.map(|listed| self.envelopes.add(listed)).ok_or(WireError::Malformed("record"))
     }
 
     pub(in crate::custody) fn add_chunk(&mut self, at: Location, key: BodyKey, index: u32) {
-        self.superseded.extend(self.chunks.insert((key, index), at));
+        self.chunks.push((key, index, at));
     }
 
     pub(in crate::custody) fn add_receipt(&mut self, at: Location, bytes: &[u8]) -> Result<(), WireError> {
-        let receipt = Receipt::parse(bytes)?;
-        let key = (receipt.grant, run_key(&receipt.place));
-        if self.receipts.get(&key).is_some_and(|(known, ..)| known.place.seq > receipt.place.seq) {
-            self.superseded.push(at);
-        } else {
-            self.superseded
-                .extend(self.receipts.insert(key, (receipt, bytes.into(), at)).map(|(.., old)| old));
+        Receipt::parse(bytes)
+            .map(|receipt| self.receipts.push((receipt.grant, receipt.place, at, bytes.into())))
+    }
+}
+
+impl Envelopes {
+    fn add(&mut self, listed @ Listed { grant, place, entry }: Listed) {
+        let is_next =
+            |last: Listed| (last.grant, Place { seq: last.place.seq + 1, ..last.place }) == (grant, place);
+        let (goes_on, index) = (self.last.replace(listed).is_some_and(is_next), self.entries.len() as u32);
+        self.entries.push(entry);
+        match self.stretches.last_mut() {
+            Some(stretch) if goes_on => stretch.entries.end += 1,
+            _ => {
+                self.stretches.push(Stretch { grant, start: place, entries: index..index + 1, earlier: None })
+            }
         }
-        Ok(())
+    }
+
+    /// `sender` is that of its grant, if that is here.
+    fn candidate(&mut self, index: usize, sender: Option<DeviceId>, bodies: &Bodies) -> Candidate {
+        let entry = self.entries[index];
+        let Some((named, sender)) = entry.body().zip(sender) else { return (entry, sender.is_some()) };
+        self.looked_up.resize(self.bodies.len(), None);
+        let ((bundle, bytes), known) = (self.bodies[named], &mut self.looked_up[named]);
+        known.take_if(|(other, _)| *other != sender);
+        let find = || bodies.find(&(sender, bundle)).filter(|(_, body)| body.bytes == bytes);
+        let (_, body) = *known.get_or_insert_with(|| (sender, find().map(|(index, _)| index)));
+        (entry.with_body(body), body.is_some())
     }
 }

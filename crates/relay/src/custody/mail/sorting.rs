@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
-use postern_store::{Abridge, Contents, Copied, Location, Prefetch};
+use postern_store::{Contents, Copied, Location, Prefetch};
 use postern_wire::{BootTime, BundleId, DeviceId, GrantId, Partition, Place};
 
 use super::record::Label;
@@ -33,7 +33,7 @@ struct Walking<'a> {
 }
 
 impl Contents for Walking<'_> {
-    const ABRIDGE: Abridge = abridged::abridge;
+    type Abridger = abridged::Abridging;
 
     fn rewind(&mut self) {
         let devices = self.directory.devices.iter();
