@@ -177,6 +177,7 @@ impl Accepting<'_> {
             let opens_run = envelopes.iter().any(|(envelope, _)| self.doubts(envelope.header()));
             let Arrival { body, shared, received_at, repeat, from_member } = *arrival;
             let copy = pb::Copy {
+                body_was_sent: false,
                 envelopes: envelopes.iter().map(|(envelope, _)| envelope.bytes().clone()).collect(),
                 body: body.clone(),
                 received_at: received_at.late.0,

@@ -55,6 +55,8 @@ pub(super) struct Merge {
     pub(super) effective_epoch: u64,
     /// Something that the peer sent could not be kept.
     is_spoiled: bool,
+    /// An envelope came without a body that had been sent before, and has been freed since.
+    lacks_body: bool,
     bodiless: Bodiless,
     /// It counts on bodies that have yet to begin. A mailbox is compared with their first custodian too, which then
     /// hurries them. It does so only once, or a stream of them might keep it from ending.
@@ -127,6 +129,7 @@ impl Repairing<'_> {
                 stirred_at: self.view.now,
                 effective_epoch: self.view.effective_epoch(),
                 is_spoiled: false,
+                lacks_body: false,
                 bodiless: Bodiless::default(),
                 is_patient: matches!(purpose, Purpose::Mailbox(_)),
                 listed: IdMap::default(),
@@ -235,6 +238,7 @@ impl Repairing<'_> {
             logbooks,
             held_bodies,
             answers_marks: true,
+            keeps_bodies: is_filling && !self.merges.lacking_bodies.remove(&partition),
         };
         link.ask(net, Request::Summary(summary));
         self.merges.unsent.extend(more.then_some(unsent));
@@ -381,7 +385,12 @@ impl Repairing<'_> {
                 if self.custody.mail_mut().take_earlier_arrival(envelope.header(), arrival.received_at) {
                     self.effects.push_back(Effect::Reordered(envelope.header().grant));
                 }
-                match self.custody.mail_mut().keep_merged(self.view.now, &envelope, &arrival) {
+                match self.custody.mail_mut().keep_merged(
+                    self.view.now,
+                    &envelope,
+                    &arrival,
+                    copy.body_was_sent,
+                ) {
                     Ok(kept) => {
                         self.merges.repaired += u64::from(kept != Kept::Known);
                         self.effects.extend(self.replicas.note_kept(
@@ -395,6 +404,10 @@ impl Repairing<'_> {
                     Err(NotKept::BodyMissing { .. }) => {
                         let merge = open.and_then(|id| self.merges.asked.get_mut(&id));
                         let Some((merge, sender)) = merge.zip(sender) else { return Ok(false) };
+                        if copy.body_was_sent {
+                            merge.lacks_body = true;
+                            continue;
+                        }
                         let header = envelope.header();
                         let alone =
                             pb::Copy { envelopes: vec![bytes.clone()], body: Default::default(), ..*copy };
@@ -407,12 +420,16 @@ impl Repairing<'_> {
         Ok(true)
     }
 
-    fn take_end(&mut self, net: &mut Sockets, id: u64, end: pb::MergeEnd) {
+    fn take_end(&mut self, net: &mut Sockets, id: u64, mut end: pb::MergeEnd) {
         if let Some(merge) = self.merges.asked.get_mut(&id).filter(|merge| merge.checks > 0) {
             merge.end = Some(end);
             return;
         }
-        let Some(merge) = self.merges.asked.remove(&id) else { return };
+        let Some(mut merge) = self.merges.asked.remove(&id) else { return };
+        if std::mem::take(&mut merge.lacks_body) {
+            self.merges.lacking_bodies.insert(merge.partition);
+            (end.more, end.complete) = (end.more || end.complete, false);
+        }
         if merge.bodiless.is_empty() || merge.is_spoiled || !(end.complete || end.more) {
             self.end_merge(net, merge, end);
         } else {

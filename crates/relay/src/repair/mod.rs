@@ -50,6 +50,8 @@ pub(crate) struct Merges {
     hand_off: HandOff,
     bodies: bodies::MergedBodies,
     arriving: bodies::ArrivingBodies,
+    /// Their last answers left out a body that was gone from here, so the next must bring every body.
+    lacking_bodies: BTreeSet<Partition>,
     milestones: milestones::Milestones,
     /// Bundles, since the boot.
     repaired: u64,

@@ -155,8 +155,9 @@ impl Repairing<'_> {
         if let (Some(due), Some(replica)) =
             (self.stop_running(merge.partition), self.replicas.get_mut(merge.partition))
         {
-            // Without a delay it keeps its turn, so that a second peer is not asked for the same bundles.
-            replica.schedule(Due { at: if delay.is_zero() { due.at } else { self.view.now + delay }, ..due });
+            // Without a delay it keeps its turn, also in a tie, so that no second peer sends the same bodies.
+            let ahead = BootTime(due.at.0.saturating_sub(Duration::from_nanos(1)));
+            replica.schedule(Due { at: if delay.is_zero() { ahead } else { self.view.now + delay }, ..due });
         }
     }
 

@@ -36,6 +36,8 @@ const AHEAD_BYTES: usize = 256 << 10;
 const PROMPT_ITEMS_MAX: usize = 64;
 /// The edges that one answer asks to hear more of.
 const UNSURE_MAX: usize = 16_384;
+/// A partition with more edges is not put into the disk's order, which would take a long turn.
+const ORDERED_EDGES_MAX: usize = 16_384;
 
 enum Item {
     Bundle(GrantId, Place),
@@ -47,7 +49,7 @@ enum Item {
 
 /// What is being read.
 enum Read {
-    Bundle { shared: bool },
+    Bundle { shared: bool, body_was_sent: bool },
     Chunk(BodyKey, u32),
     Receipt,
 }
@@ -62,6 +64,8 @@ struct Answer {
     unsure: Vec<Bytes>,
     more: bool,
     has_failed: bool,
+    /// See [`Plan::sent_bodies`].
+    sent_bodies: Option<BTreeSet<BodyKey>>,
 }
 
 #[derive(Default)]
@@ -73,6 +77,8 @@ pub(super) struct Serving {
     /// Likewise. The two take turns at the window.
     long: [VecDeque<Answer>; 2],
     first_at_window: usize,
+    /// For the partitions whose last answers said that there is more.
+    sent_bodies: IdMap<Partition, BTreeSet<BodyKey>>,
     /// Absent if the asker answers no marks.
     pub(super) window: Option<Window>,
     /// A slice ended while the link had room for more, and the next turn goes on.
@@ -161,6 +167,8 @@ impl Repairing<'_> {
             serving.partial.insert(summary.merge, theirs);
             return Ok(());
         }
+        let sent = summary.mailbox.is_empty().then(|| serving.sent_bodies.remove(&summary.partition));
+        let sent_bodies = sent.filter(|_| summary.keeps_bodies).map(Option::unwrap_or_default);
         // Both must mean the same custodians. From here on this relay refuses those that were replaced.
         if summary.epoch != self.view.layout.version(summary.partition) {
             send_part(net, link, summary.merge, Part::End(pb::MergeEnd::default()));
@@ -168,15 +176,25 @@ impl Repairing<'_> {
         }
 
         let (directory, partition) = (self.custody.directory(), summary.partition);
-        let grants = if summary.mailbox.is_empty() {
+        let mut grants = if summary.mailbox.is_empty() {
             directory.shelved(partition).to_vec()
         } else {
             directory.list_incoming(DeviceId::parse(&summary.mailbox)?)
         };
+        if summary.keeps_bodies && grants.len() <= ORDERED_EDGES_MAX {
+            // As in runs, so that the answers go through one stretch of each.
+            work::count(grants.len());
+            grants.sort_by_cached_key(|grant| directory[*grant].terms.recipient);
+        }
         let is_for_custodian = self.view.layout.custodian(partition, asker).is_some();
         let coverage = self.replicas.coverage(self.view, partition).filter(|_| is_for_custodian);
         let room = ANSWER_BYTES.max(theirs.bytes * ANSWER_BYTES_PER_SUMMARY_BYTE);
-        let plan = Plan { room, their_bodies: summary.held_bodies.drain(..).collect(), ..Plan::default() };
+        let plan = Plan {
+            room,
+            their_bodies: summary.held_bodies.drain(..).collect(),
+            sent_bodies,
+            ..Plan::default()
+        };
         let question = Question {
             link,
             asker,
@@ -287,10 +305,14 @@ impl Repairing<'_> {
             more: plan.more || !plan.unsure.is_empty(),
             unsure: plan.unsure,
             has_failed: false,
+            sent_bodies: plan.sent_bodies,
         }
     }
 
-    fn end_answer(&self, net: &mut Sockets, link: ServerLink, answer: &mut Answer) {
+    fn end_answer(&mut self, net: &mut Sockets, link: ServerLink, answer: &mut Answer) {
+        if let Some(serving) = self.merges.serving.get_mut(&link).filter(|_| answer.more) {
+            serving.sent_bodies.extend(answer.sent_bodies.take().map(|sent| (answer.partition, sent)));
+        }
         let generation =
             self.replicas.coverage(self.view, answer.partition).map(|(_, generation)| generation);
         // Damage or a new placement since the summary may have taken listed bundles away.
@@ -388,12 +410,15 @@ impl Answer {
                 match custody.directory().queue(grant).and_then(|it| it.get(&place)) {
                     Some(entry) => {
                         let body = custody.mail().small_body(&entry);
+                        let key = body.and(entry.body()).map(|body| custody.mail().bodies().get(body).key);
+                        let body_was_sent =
+                            self.sent_bodies.as_mut().zip(key).is_some_and(|(sent, key)| !sent.insert(key));
                         self.reading.push(
                             &mut custody.mail_mut(),
                             reader,
-                            Read::Bundle { shared: body.is_some() },
+                            Read::Bundle { shared: body.is_some(), body_was_sent },
                             entry.at,
-                            body,
+                            body.filter(|_| !body_was_sent),
                         );
                     }
                     // Since the plan was made it has expired or been revoked, or else its receipt takes its place.
@@ -436,7 +461,7 @@ impl Answer {
                     index,
                     data: chunk_data(&record),
                 })),
-                (Read::Bundle { shared }, _) => {
+                (Read::Bundle { shared, body_was_sent }, _) => {
                     let StoredBundle { envelope, received_at, received_after, is_from_member, body } =
                         StoredBundle::parse(record, body.as_ref());
                     parts.push(Part::Copy(pb::Copy {
@@ -446,6 +471,7 @@ impl Answer {
                         received_after: received_after.0,
                         from_member: is_from_member,
                         shared,
+                        body_was_sent,
                         ..Default::default()
                     }));
                 }
@@ -473,6 +499,10 @@ struct Plan {
     bodies: IdSet<usize>,
     /// Those that the asker has.
     their_bodies: BTreeSet<Bytes>,
+    /// The short shared bodies that have gone to an asker which keeps them.
+    sent_bodies: Option<BTreeSet<BodyKey>>,
+    /// Those that its envelopes name.
+    short_bodies: IdSet<usize>,
 }
 
 impl Plan {
@@ -538,7 +568,12 @@ impl Plan {
                 self.more = true;
                 break;
             }
-            let mut bytes = entry.at.bytes() + custody.mail().small_body(&entry).map_or(0, |at| at.bytes());
+            let short_body = custody.mail().small_body(&entry).zip(entry.body()).filter(|(_, body)| {
+                self.sent_bodies.as_ref().is_none_or(|sent| {
+                    self.short_bodies.insert(*body) && !sent.contains(&custody.mail().bodies().get(*body).key)
+                })
+            });
+            let mut bytes = entry.at.bytes() + short_body.map_or(0, |(at, _)| at.bytes());
             if let Some(body) = long_body
                 .filter(|body| self.bodies.insert(*body))
                 .map(|body| custody.mail().bodies().get(body))

@@ -94,6 +94,52 @@ fn with_peers_that_were_given_different_bodies_under_one_id() {
     assert_becomes_whole_after_a_restart(&mut rig);
 }
 
+/// A relay that has lost its disk, beside two that hold orders to both recipients.
+fn wiped_beside_orders() -> Rig {
+    let mut rig = Rig::new();
+    let sender = rig.connect(0, SENDER);
+    for seq in 1..=BUNDLES {
+        let body = [seq as u8; CHUNK_BYTES];
+        rig.submit(sender, &RECIPIENTS.map(|edge| envelope(edge, place(seq), &body, NEXT_DAY)), &body);
+        rig.run(5);
+    }
+    rig.wipe(2);
+    rig.merge_bytes = 0;
+    rig
+}
+
+fn assert_refilled_with_orders(rig: &mut Rig) {
+    rig.run(500);
+    assert!(rig.is_whole(2));
+    let (repaired, phone) = (rig.report(2).repaired, rig.connect(2, RECIPIENTS[1]));
+    rig.send(phone, collect(1));
+    rig.run(100);
+    let bodies = rig.told(phone).into_iter().filter_map(|told| match told {
+        ToDevice::Parcel(parcel) => Some(parcel.body),
+        _ => None,
+    });
+    assert!(bodies.eq((1..=BUNDLES).map(|seq| vec![seq as u8; CHUNK_BYTES])));
+    assert_eq!(rig.report(2).repaired, repaired, "it was whole without some");
+}
+
+#[test]
+fn and_bring_an_orders_body_once() {
+    let mut rig = wiped_beside_orders();
+    assert_refilled_with_orders(&mut rig);
+    assert!(rig.merge_bytes < BUNDLES as usize * CHUNK_BYTES * 11 / 10, "{}", rig.merge_bytes);
+}
+
+#[test]
+fn and_bring_it_again_if_its_first_recipient_has_freed_it() {
+    let mut rig = wiped_beside_orders();
+    while rig.report(2).bundles == 0 {
+        rig.run(1);
+    }
+    let phone = rig.connect(2, EDGE);
+    rig.send(phone, acknowledge(EDGE, place(BUNDLES)));
+    assert_refilled_with_orders(&mut rig);
+}
+
 #[test]
 fn without_taking_a_grant_that_a_peer_has_made_up() {
     let mut rig = Rig::new();

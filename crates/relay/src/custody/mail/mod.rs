@@ -172,6 +172,17 @@ impl MailWriter<'_> {
         envelope: &Envelope,
         arrival: &Arrival,
     ) -> Result<Kept, NotKept> {
+        self.keep_with(now, envelope, arrival, chunk_count(envelope.header().body_bytes) == 1)
+    }
+
+    /// Unless the arrival `brings_body`, that must be here already.
+    fn keep_with(
+        &mut self,
+        now: BootTime,
+        envelope: &Envelope,
+        arrival: &Arrival,
+        brings_body: bool,
+    ) -> Result<Kept, NotKept> {
         let header = envelope.header();
         let edge = self.mail.directory.edges.get(&header.grant).ok_or(NotKept::UnknownGrant)?;
         let is_known =
@@ -187,16 +198,15 @@ impl MailWriter<'_> {
         let changes_run =
             header.file.is_none() && edge.queue.as_ref().is_none_or(|queue| queue.changes_run(&header.place));
 
-        let has_one_chunk = chunk_count(header.body_bytes) == 1;
         let (form, body, inline) = if envelope.wrapped_key().is_none() {
             (Form::Shrunk, None, &[][..])
-        } else if has_one_chunk && arrival.body.len() != header.body_bytes as usize {
+        } else if brings_body && arrival.body.len() != header.body_bytes as usize {
             return Err(NotKept::WrongBodyLength);
-        } else if has_one_chunk && !arrival.shared {
+        } else if brings_body && !arrival.shared {
             (Form::Inline, None, &arrival.body[..])
         } else {
             let key = (edge.terms.sender, header.bundle());
-            if has_one_chunk {
+            if brings_body {
                 self.mail.bodies.write(self.store, now, key, 0, arrival.body);
             }
             match self.mail.bodies.find(&key) {
@@ -230,8 +240,10 @@ impl MailWriter<'_> {
         now: BootTime,
         envelope: &Envelope,
         arrival: &Arrival,
+        body_was_sent: bool,
     ) -> Result<Kept, NotKept> {
-        match self.keep(now, envelope, arrival) {
+        let brings_body = !body_was_sent && chunk_count(envelope.header().body_bytes) == 1;
+        match self.keep_with(now, envelope, arrival, brings_body) {
             Err(NotKept::WrongBodyLength) => self.keep(now, &envelope.shrunk(), arrival),
             outcome => outcome,
         }
