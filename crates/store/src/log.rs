@@ -52,6 +52,7 @@ pub(crate) enum Job {
         draft: u64,
         stub_bytes: Option<u64>,
     },
+    RebuildIndex(SegmentId),
     MakeSpare(u64),
     Retire {
         segment: SegmentId,

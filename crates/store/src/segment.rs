@@ -57,6 +57,8 @@ pub(crate) struct Segment {
     pub index_bytes: u64,
     /// The finished index, from the last append until it is on disk.
     pub unwritten_index: Option<Bytes>,
+    /// It has only a stub, and a whole index would have to be made from its records.
+    pub is_index_dropped: bool,
     pub index_at: BootTime,
     pub records: u64,
     pub last_record: Option<Location>,
@@ -99,6 +101,7 @@ impl Segment {
             file_bytes,
             index_bytes: 0,
             unwritten_index: None,
+            is_index_dropped: false,
             index_at: BootTime::default(),
             records: 0,
             last_record: None,

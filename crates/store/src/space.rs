@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use postern_wire::BootTime;
 
-use crate::disk::{JobError, Lane, Op, Outcome};
+use crate::disk::{JobError, Lane, Op, Outcome, Work};
 use crate::format::index;
 use crate::format::name::{FileName, Name, Stem};
 use crate::log::{Job, Log, RETRY_PAUSE};
@@ -25,6 +25,8 @@ const YOUTHS_OF_HOARDING: u32 = 6;
 /// Files are kept for runs until the next pass is overdue. Then they go one by one, since each is wiped.
 const YOUTHS_OF_KEEPING: u32 = 15;
 const RETURNED_A_YOUTH: u32 = 3;
+/// An index that would take more of its segment's size does not wait in memory beside a stub. Few are ever needed.
+const WAITING_INDEX_ONE_IN: u64 = 32;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Room {
@@ -63,6 +65,7 @@ pub(crate) struct Space {
     at_budget: bool,
     retry_at: BootTime,
     index_retry_at: BootTime,
+    is_rebuilding_index: bool,
     hurried_until: BootTime,
     hoarding_until: BootTime,
     /// Further files that are kept for runs, since a pass empties as many as it has filled, but only at its end.
@@ -204,7 +207,7 @@ impl Space {
         let Activity { appended, durable, is_disk_needed } = activity;
         let (now, may_index) = (log.now, log.now >= self.index_retry_at);
         let is_out_of_files = self.is_starved || self.disk_full && self.ready_segments(log) < 0;
-        let (mut dead, mut unindexed, mut leaving) = (Vec::new(), Vec::new(), 0);
+        let (mut dead, mut unindexed, mut dropped, mut leaving) = (Vec::new(), Vec::new(), None, 0);
         for (&id, segment) in &mut log.segments {
             if segment.phase == Phase::Sealed && segment.live_bytes == 0 {
                 segment.phase = Phase::Dead(appended);
@@ -224,6 +227,9 @@ impl Space {
                 Phase::Sealed if now < segment.index_at => {}
                 Phase::Sealed if now < segment.sorting_until && segment.index_bytes > 0 => {}
                 Phase::Sealed if may_index && segment.unwritten_index.is_some() => unindexed.push(id),
+                Phase::Sealed if may_index && segment.is_index_dropped && !segment.damaged => {
+                    dropped = Some(id)
+                }
                 _ => {}
             }
         }
@@ -237,6 +243,9 @@ impl Space {
             }
         }
         unindexed.into_iter().for_each(|id| self.write_index(log, id));
+        if let Some(id) = dropped.filter(|_| !self.is_rebuilding_index) {
+            self.rebuild_index(log, id);
+        }
     }
 
     /// Gives the oldest segment without a file a spare, or else a new file.
@@ -388,6 +397,33 @@ impl Space {
         }
     }
 
+    fn rebuild_index(&mut self, log: &mut Log, id: SegmentId) {
+        let segment = log.segment(id);
+        (segment.pins, self.is_rebuilding_index) = (segment.pins + 1, true);
+        let Segment { stem, file_bytes, records, end, .. } = *segment;
+        let rebuild =
+            Work::yielding(move |data| index::rebuild(data, stem, file_bytes, records).unwrap_or_default());
+        let ops = vec![segment.read(0, end), rebuild];
+        log.submit(Lane::Bulk, Job::RebuildIndex(id), ops);
+    }
+
+    pub(crate) fn index_rebuilt(&mut self, log: &mut Log, id: SegmentId, outcome: Outcome) {
+        let segment = log.segment(id);
+        (segment.pins, self.is_rebuilding_index) = (segment.pins - 1, false);
+        match outcome {
+            Ok(index) if !index.is_empty() => {
+                (segment.unwritten_index, segment.is_index_dropped) = (Some(index), false)
+            }
+            Err(error) if !error.is_missing() => self.put_off_indexes(log, &error),
+            _ => log.note_damage(id),
+        }
+    }
+
+    fn put_off_indexes(&mut self, log: &Log, error: &JobError) {
+        tracing::warn!(%error, "an index stays unwritten for now");
+        self.index_retry_at = log.now + 10 * RETRY_PAUSE;
+    }
+
     fn write_index(&mut self, log: &mut Log, id: SegmentId) {
         let draft = log.random();
         let file = Name::Draft(draft).file();
@@ -421,10 +457,12 @@ impl Space {
             Ok(_) => {
                 let whole = || segment.unwritten_index.take().map_or(0, |data| data.len() as u64);
                 segment.index_bytes = stub_bytes.unwrap_or_else(whole);
+                let bytes_max = segment.file_bytes / WAITING_INDEX_ONE_IN;
+                segment.is_index_dropped =
+                    segment.unwritten_index.take_if(|it| it.len() as u64 > bytes_max).is_some();
             }
             Err(error) => {
-                tracing::warn!(%error, "an index stays unwritten for now");
-                self.index_retry_at = log.now + 10 * RETRY_PAUSE;
+                self.put_off_indexes(log, &error);
                 log.submit(Lane::Bulk, Job::Discard, vec![Op::Shred { file: Name::Draft(draft).file() }]);
             }
         }

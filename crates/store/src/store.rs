@@ -333,6 +333,7 @@ impl Store {
             Job::WriteIndex { segment, draft, stub_bytes } => {
                 space.index_written(log, segment, draft, stub_bytes, outcome)
             }
+            Job::RebuildIndex(segment) => space.index_rebuilt(log, segment, outcome),
             Job::MakeSpare(spare) => space.spare_made(log, spare, outcome),
             Job::Retire { segment, spare } => space.retired(log, segment, spare, outcome),
             Job::Shred(segment) => space.shredded(log, segment, outcome),

@@ -324,7 +324,7 @@ impl Runner<'_> {
                 return self.apply(&Op::Remove { file: file.clone() }, &[]);
             }
             Op::SyncFolder => File::open(self.folder)?.sync_all()?,
-            Op::Work(work) => work.run(last_read),
+            Op::Work(work) => return Ok(work.run(last_read)),
         }
         Ok(Bytes::new())
     }

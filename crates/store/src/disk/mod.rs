@@ -78,15 +78,23 @@ pub enum Op {
 /// A computation that would take the store's owner too long. It is given what the operation before it has read.
 pub struct Work(Cell<Option<Computation>>);
 
-type Computation = Box<dyn FnOnce(&[u8]) + Send>;
+type Computation = Box<dyn FnOnce(&[u8]) -> Bytes + Send>;
 
 impl Work {
     pub(crate) fn op(work: impl FnOnce(&[u8]) + Send + 'static) -> Op {
+        Self::yielding(|read| {
+            work(read);
+            Bytes::new()
+        })
+    }
+
+    /// What it returns counts as read.
+    pub(crate) fn yielding(work: impl FnOnce(&[u8]) -> Bytes + Send + 'static) -> Op {
         Op::Work(Self(Cell::new(Some(Box::new(work)))))
     }
 
-    fn run(&self, read: &[u8]) {
-        self.0.take().into_iter().for_each(|work| work(read));
+    fn run(&self, read: &[u8]) -> Bytes {
+        self.0.take().map(|work| work(read)).unwrap_or_default()
     }
 }
 

@@ -89,7 +89,7 @@ impl Folder {
                 self.remove(file);
             }
             Op::SyncFolder => self.unsynced.clear(),
-            Op::Work(work) => work.run(last_read),
+            Op::Work(work) => return Ok(work.run(last_read)),
         }
         Ok(Bytes::new())
     }

@@ -6,6 +6,7 @@ use bytes::{Buf, BufMut, Bytes};
 use prost::{decode_length_delimiter, encode_length_delimiter};
 
 use super::name::Stem;
+use super::record;
 use crate::Location;
 
 /// Format 1 lacks it, and has three little-endian `u32` for the varints, of which the first is the offset.
@@ -44,6 +45,18 @@ pub(crate) fn stub(stem: Stem, file_bytes: u64, last: Option<Location>) -> Bytes
     let mut index = Builder::default();
     last.into_iter().for_each(|at| index.push(at, 0, &[]));
     index.finish(stem, file_bytes | IS_STUB)
+}
+
+/// From a segment's `data`. `None` unless that has so many intact `records`.
+pub(crate) fn rebuild(data: &[u8], stem: Stem, file_bytes: u64, records: u64) -> Option<Bytes> {
+    let (mut index, mut intact) = (Builder::default(), 0);
+    let next = |from| record::find(data, stem.salt, from);
+    for frame in std::iter::successors(next(0), |last| next(last.body().end)).filter(|it| it.is_record()) {
+        let at = Location { segment: stem.id, offset: frame.offset, bytes: frame.header.bytes };
+        index.push(at, frame.header.label_bytes as usize, &[&data[frame.body()]]);
+        intact += 1;
+    }
+    (intact == records).then(|| index.finish(stem, file_bytes))
 }
 
 /// Yields each record's location and label.

@@ -341,6 +341,21 @@ fn a_file_that_is_missing_or_has_lost_its_end_shows_at_the_next_start() {
 }
 
 #[test]
+fn segments_that_sorting_does_not_come_to_get_whole_indexes_which_hide_no_damage() {
+    let disk = MemoryDisk::new(1);
+    let mut owner = few_scattered(&disk);
+    owner.sorts = false;
+    owner.pass(Duration::from_secs(1));
+    let stubs = || disk.files().into_iter().filter(|(name, bytes)| name.ends_with(".index") && *bytes < 32);
+    let (stub, _) = stubs().nth(5).unwrap();
+    disk.edit(&stub.replace(".index", ".log"), |data| data[50] ^= 1).unwrap();
+    owner.pass(Duration::from_secs(10));
+    assert_eq!((stubs().count(), owner.lost.len()), (0, 1));
+    let again = Owner::open(disk, &small());
+    assert_eq!((again.held, again.recovery.damaged), (owner.held, 0));
+}
+
+#[test]
 fn the_files_that_sorting_has_emptied_hold_up_no_start_and_then_come_back() {
     let (disk, config) = (MemoryDisk::new(1), Config { sort_bytes: 1 << 20, ..Config::tiny() });
     drop(scattered(&disk));
