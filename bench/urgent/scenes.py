@@ -24,6 +24,7 @@ from pathlib import Path
 from postern import Device, Outgoing, State
 
 SCENES = ["file", "upload", "bundle", "backlog"]
+ZONES = ["north", "south", "west"]
 # Senders, bundles of each, and their bytes.
 OTHER_MAIL = {"bundle": (1, 1, 16_000_000), "backlog": (20, 500, 1_000)}
 PATIENCE = timedelta(seconds=120)
@@ -37,7 +38,8 @@ def postern(*words: str) -> str:
 
 
 def enrol(name: str, reaches: str | None = None) -> Device:
-    device = Device.join(name, json.loads(postern("device", "add", name))["invite"], PATIENCE)
+    added = json.loads(postern("device", "add", name, "--mission", name, "--zone", random.choice(ZONES)))
+    device = Device.join(name, added["invite"], PATIENCE)
     if reaches:
         postern("grant", "add", name, reaches, "--for", "1d")
     device.sync(PATIENCE)
@@ -60,6 +62,10 @@ class Phone:
             digest, urgent = json.loads(line)
             if not self._arrivals[digest].done():
                 self._arrivals[digest].set_result((time.monotonic(), urgent))
+
+    def close(self) -> None:
+        self._process.stdin.close()
+        self._process.wait()
 
     def arrival(self, content: bytes) -> Arrival:
         return self._arrivals[hashlib.sha256(content).hexdigest()]
@@ -114,12 +120,16 @@ def play(scene: str, name: str, options: argparse.Namespace) -> str:
     assert all(order.result()[1] != options.ordinary for order in came)
     waits = [f"{seconds:.1f}" for seconds in sorted(order.result()[0] - orders[order] for order in came)]
     line = f"{scene:8} {' '.join(waits + [f'>{PATIENCE.seconds}'] * len(late))} s"
-    if file:
-        seconds = file.result(2 * file_s)[0] - began
+    if file and not wait([file], file_s).done:
+        line += "; THE FILE HAS NOT COME"
+    elif file:
+        seconds = file.result()[0] - began
         orders_s = options.orders * 8 / options.kbit_s
         line += (
             f"; the file took {seconds:.0f} s, and with the orders had {(file_s + orders_s) / seconds:.0%} of the link"
         )
+    hq.close()
+    phone.close()
     return line
 
 
@@ -143,7 +153,8 @@ def main() -> None:
         runs = [(scene, f"{scene}-{run}") for scene in options.scenes for run in range(options.runs)]
         with ThreadPoolExecutor(len(runs)) as pool:
             list(pool.map(lambda run: prepare(*run), runs))
-            print(*pool.map(lambda run: play(*run, options), runs), sep="\n")
+            for line in pool.map(lambda run: play(*run, options), runs):
+                print(line)
         cluster.terminate()
         cluster.wait()
 
