@@ -35,11 +35,15 @@ def print_events(device: Device, saved: Path) -> None:
 def main(home: str) -> None:
     device = Device.load(home)
     device.follow()
-    sending = threading.Thread(target=send_lines, args=[device])
-    sending.start()
-    while sending.is_alive():
-        print_events(device, Path(f"{home}.saved"))
-    device.close()
+    has_ended = threading.Event()
+
+    def receive() -> None:
+        while not has_ended.is_set():
+            print_events(device, Path(f"{home}.saved"))
+
+    threading.Thread(target=receive).start()
+    send_lines(device)
+    has_ended.set()
 
 
 if __name__ == "__main__":

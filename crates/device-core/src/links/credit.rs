@@ -12,7 +12,7 @@ use postern_wire::pb::from_device::Kind;
 use crate::spacing::Spacing;
 use crate::uplink::Uplink;
 
-/// A link that shakes hands faster than this is left unlimited, until its mail shows its [`Speed`].
+/// A link that shakes hands faster than this is limited only by what is known of its [`Speed`].
 const SLOW_HANDSHAKE: Duration = Duration::from_millis(400);
 /// More than a chunk, so that the next is always on its way.
 const WINDOW_BYTES_MIN: u64 = 20 << 10;
@@ -30,6 +30,11 @@ const SLOW_BYTE: Duration = Duration::from_micros(16);
 /// A link that brings this much within a slow handshake empties any buffer in a few seconds.
 const FAST_BYTES: u64 = 512 << 10;
 
+/// A connect's two packets take longer at 64 kbit/s, however near the relay is.
+const SLOW_CONNECT: Duration = Duration::from_millis(15);
+/// A link that brings its first window within this time was only distant.
+const FIRST_WINDOW_TIME: Duration = Duration::from_millis(200);
+
 /// Of a link with a quick handshake.
 #[derive(Default, Clone, Copy, PartialEq)]
 enum Speed {
@@ -43,6 +48,7 @@ enum Speed {
 pub(super) struct Credit {
     speed: Speed,
     slow_frames: u32,
+    first_mail_at: Option<BootTime>,
     spacing: Spacing,
     connect: Duration,
     received_bytes: u64,
@@ -72,6 +78,10 @@ impl Credit {
     pub(super) fn note_mail(&mut self, frame_bytes: usize, was_awaiting: bool, uplink: &Uplink) {
         let bytes = frame_bytes as u64;
         let took = self.spacing.note_arrival(uplink.now, bytes, uplink.opened_at(), uplink.round_trip());
+        let is_early = uplink.now - *self.first_mail_at.get_or_insert(uplink.now) < FIRST_WINDOW_TIME;
+        if self.speed == Speed::Unknown && is_early && self.received_bytes >= WINDOW_BYTES_MIN {
+            self.speed = Speed::Fast;
+        }
         // The frames of one record of the transport come at once.
         if bytes < FULL_FRAME_BYTES || took.is_zero() {
             return;
@@ -136,7 +146,11 @@ impl Credit {
     /// A handshake takes two round trips or more, so a window of what came during one keeps growing until
     /// the link is full.
     fn link_limit(&mut self, now: BootTime, handshake: Duration) -> u64 {
-        if handshake < SLOW_HANDSHAKE && self.speed != Speed::MayBeSlow {
+        let is_fast = match self.speed {
+            Speed::Unknown => self.connect < SLOW_CONNECT,
+            known => known == Speed::Fast,
+        };
+        if handshake < SLOW_HANDSHAKE && is_fast {
             return u64::MAX;
         }
         let handshake = handshake.max(SLOW_HANDSHAKE);
