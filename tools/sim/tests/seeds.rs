@@ -91,6 +91,11 @@ fn deliveries_go_on_with_a_zone_down_and_slow_disks_at_the_authority() {
 }
 
 #[test]
+fn a_dead_relay_of_three_is_made_up_for_with_a_zone_down() {
+    assert_eq!(play_twelve(Scene::SecondDeadRelay), [""; 0]);
+}
+
+#[test]
 fn a_slow_relay_holds_nothing_up_after_a_minute_with_a_zone_down() {
     assert_eq!(play_twelve(Scene::SecondSlowRelay), [""; 0]);
 }

@@ -61,14 +61,18 @@ pub(super) fn second_restart(world: &mut World) -> Option<()> {
 }
 
 pub(super) fn second_slow_authority(world: &mut World) -> Option<()> {
-    after_a_zone(world, 0, |world, _| world.consensus.slow_syncs = [Some(2 * SECOND); 3])
+    after_a_zone(world, 2, 0, |world, _| world.consensus.slow_syncs = [Some(2 * SECOND); 3])
 }
 
 pub(super) fn second_slow_relay(world: &mut World) -> Option<()> {
-    after_a_zone(world, 60 * SECOND, |world, relay| {
+    after_a_zone(world, 2, 60 * SECOND, |world, relay| {
         world.relay(relay).disk_stuck = true;
         finish_jobs_every_3_s(world, relay);
     })
+}
+
+pub(super) fn second_dead_relay(world: &mut World) -> Option<()> {
+    after_a_zone(world, 3, 20 * SECOND, |world, relay| world.power_off(relay))
 }
 
 fn finish_jobs_every_3_s(world: &mut World, relay: HostId) {
@@ -80,8 +84,13 @@ fn finish_jobs_every_3_s(world: &mut World, relay: HostId) {
 }
 
 /// A zone goes down, and then `strike` gets a relay of another. After the `grace`, no bundle may wait.
-fn after_a_zone(world: &mut World, grace: Micros, strike: fn(&mut World, HostId)) -> Option<()> {
-    let phones = begin(world, 2)?;
+fn after_a_zone(
+    world: &mut World,
+    relays_a_zone: usize,
+    grace: Micros,
+    strike: fn(&mut World, HostId),
+) -> Option<()> {
+    let phones = begin(world, relays_a_zone)?;
     let zone = world.dice.index(ZONES.len());
     in_zones(world, &world.nodes(), |it| it == zone).into_iter().for_each(|node| world.power_off(node));
     send_every(world, &phones, 4 * SEND_GAP, 15 * SECOND)?;

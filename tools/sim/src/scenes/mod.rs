@@ -35,6 +35,8 @@ pub enum Scene {
     SecondSlowAuthority,
     /// A zone is down, and a relay's syncs take 3 s
     SecondSlowRelay,
+    /// A zone is down, and one of another's three relays dies
+    SecondDeadRelay,
     /// Phones have moved to another zone's relay, which then freezes
     FrozenAbroad,
     /// A busy relay hangs for 6 s
@@ -67,6 +69,7 @@ impl Scene {
             Self::SecondRestart => failover::second_restart(world),
             Self::SecondSlowAuthority => failover::second_slow_authority(world),
             Self::SecondSlowRelay => failover::second_slow_relay(world),
+            Self::SecondDeadRelay => failover::second_dead_relay(world),
             Self::FrozenAbroad => failover::frozen_abroad(world),
             Self::Hang => failover::hang(world),
             Self::SilentDeath => failover::silent_death(world),
