@@ -22,6 +22,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A relay whose thread is behind](busy-threads.md)
 - [Rationing a slow disk](slow-disks.md)
 - [Going round a slow relay, and leaving a silent one sooner](slow-relays.md)
+- [Urgency: a bounded lead for an edge](urgency.md)
 - [Large bodies on thin links between zones](thin-links.md)
 - [Waking phones](waking.md)
 - [The push bridge stores nothing](push-bridge.md)
