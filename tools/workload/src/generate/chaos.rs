@@ -24,6 +24,12 @@ const ROUND_MS: u64 = 60_000;
 const ROUND_MS_MIN: u64 = 10_000;
 const URGENT_BYTES: [u32; 5] = [200, 1_000, 300, 9_000, 60_000];
 const URGENT_RECIPIENTS_MAX: usize = 8;
+const FILE_INTERVAL_MS: u64 = 500;
+/// From none to several pieces. The last still passes a slow link within a round.
+const FILE_BYTES: [u32; 6] = [0, 900, 40_000, 300_000, 1 << 20, 2_500_000];
+const RACING_FILE_BYTES: u32 = 6_000_000;
+/// Before a revocation is asked for.
+const RACING_LEADS_MS: [u64; 4] = [2_000, 300, 100, 0];
 
 /// Draws one round's script.
 struct Round<'a, 'r> {
@@ -31,11 +37,14 @@ struct Round<'a, 'r> {
     zones: &'a [String],
     length_ms: u64,
     rng: &'r mut StdRng,
+    /// Of its own, so that files change no seed's faults.
+    files_rng: &'r mut StdRng,
     script: Script<'a>,
 }
 
 pub(super) fn write(dir: &Path, size: Size, seed: u64) -> Result<Workload, WorkloadError> {
     let rng = &mut StdRng::seed_from_u64(seed);
+    let files_rng = &mut StdRng::seed_from_u64(!seed);
     let layout = Layout::new("chaos", seed, RELAYS_PER_ZONE);
     let zones = layout.zones.clone();
     let mut work = Builder::create(dir, layout)?;
@@ -54,12 +63,19 @@ pub(super) fn write(dir: &Path, size: Size, seed: u64) -> Result<Workload, Workl
         let victims =
             if spared.len() > devices * 3 / 4 { spared.split_off(spared.len() - 3) } else { vec![] };
         let length_ms = length_ms / rounds;
-        let mut round =
-            Round { population: &population, zones: &zones, length_ms, rng, script: Script::default() };
+        let mut round = Round {
+            population: &population,
+            zones: &zones,
+            length_ms,
+            rng,
+            files_rng,
+            script: Script::default(),
+        };
         round.draw_node_faults();
         round.draw_device_faults(&spared);
         round.draw_revocations(victims, &spared);
         round.plan_urgent_orders(&spared);
+        round.draw_files(&spared);
         let script = round.script;
         traffic.write_phase(&mut work, &format!("round-{number}"), length_ms, rng.random(), script);
         work.await_repair(300);
@@ -166,7 +182,28 @@ impl<'a> Round<'a, '_> {
         }
     }
 
-    /// The victims are an honest device and one of each hostile kind.
+    fn send_file(&mut self, t: u64, from: usize, to: &[usize], bytes: u32) {
+        let (from, to) = (self.population.name(from), self.population.names(to));
+        self.script.at(t, move |work| work.send_file(from, &to, bytes));
+    }
+
+    fn draw_files(&mut self, spared: &[usize]) {
+        for t in (0..self.length_ms).step_by(FILE_INTERVAL_MS as usize) {
+            let from = *spared.choose(self.files_rng).expect("most devices are spared");
+            let count = self.files_rng.random_range(1..=3);
+            let to = Vec::from_iter(self.population.recipients[from].sample(self.files_rng, count).copied());
+            let bytes = *FILE_BYTES.choose(self.files_rng).expect("it is not empty");
+            self.send_file(t, from, &to, bytes);
+        }
+    }
+
+    /// So that some are stored, some on their way and some still queued at `revoked_at`.
+    fn race_with_files(&mut self, revoked_at: u64, from: usize, to: usize) {
+        for lead in RACING_LEADS_MS {
+            self.send_file(revoked_at.saturating_sub(lead), from, &[to], RACING_FILE_BYTES);
+        }
+    }
+
     /// Four a second, from the leaders in turn.
     fn plan_urgent_orders(&mut self, spared: &[usize]) {
         let (population, times) = (self.population, (0..self.length_ms).step_by(250));
@@ -188,6 +225,7 @@ impl<'a> Round<'a, '_> {
         }
     }
 
+    /// The victims are an honest device and one of each hostile kind.
     fn draw_revocations(&mut self, victims: Vec<usize>, spared: &[usize]) {
         let modes = [None, Some(HostileMode::Greedy), Some(HostileMode::Stall)];
         for (device, mode) in victims.into_iter().zip(modes) {
@@ -200,6 +238,11 @@ impl<'a> Round<'a, '_> {
             if let Some(leader) = self.population.leaders().into_iter().find(reaches) {
                 self.race_revocation(stretch.end, self.population.name(leader), name[0]);
             }
+            let recipients = &self.population.recipients;
+            if let Some(sender) = recipients.iter().position(|it| it.contains(&device)) {
+                self.race_with_files(stretch.end, sender, device);
+            }
+            self.race_with_files(stretch.end, device, recipients[device][0]);
             self.script.at(stretch.end, move |work| work.revoke_devices(&name));
             self.script.at(self.length_ms, move |work| work.offline(&name));
         }
@@ -208,6 +251,7 @@ impl<'a> Round<'a, '_> {
         let edge = [(self.population.name(from), self.population.name(self.population.recipients[from][0]))];
         let stretch = self.stretch(20_000);
         self.race_revocation(stretch.start, edge[0].0, edge[0].1);
+        self.race_with_files(stretch.start, from, self.population.recipients[from][0]);
         self.script.at(stretch.start, move |work| work.revoke_edges(&edge));
         self.script.at(stretch.end, move |work| work.grant(&edge, 30 * 86_400));
     }
