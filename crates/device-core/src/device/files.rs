@@ -48,13 +48,24 @@ impl Device {
         ReceivedFiles::all(&mut self.parts.tx)
     }
 
+    /// `None` once it is removed.
     pub fn file(&mut self, number: u64) -> Result<Option<IncomingFile>> {
         ReceivedFiles::find(&mut self.parts.tx, number)
     }
 
     /// While they are put off, files wait at the relays and bundles come as ever. They are not at each start.
     pub fn put_files_off(&mut self, is_put_off: bool) {
-        self.parts.inbox.files.is_put_off = is_put_off;
+        self.parts.inbox.files.wishes.set_all(is_put_off);
+    }
+
+    /// The same for one file, until the next call for all.
+    pub fn put_file_off(&mut self, number: u64, is_put_off: bool) {
+        self.parts.inbox.files.wishes.set_one(number, is_put_off);
+    }
+
+    /// Whether it is connected, and knows which contacts can take files by now. If not, it lists files to all of them.
+    pub fn has_current_contacts(&self) -> bool {
+        self.links.is_synced() && !self.must_hang_up && !self.parts.directory.lags()
     }
 
     /// A piece of a delivered file, from 0. `None` past the last.

@@ -87,7 +87,7 @@ pub enum FileState {
     /// The recipient has all of it, and its hash is right.
     Delivered,
     Declined,
-    /// The recipient's release cannot take files.
+    /// The recipient's release could not take files when it was sent.
     Unsupported,
     /// With this and the next three, the recipient has not got all of it and never will.
     Cancelled,
@@ -138,7 +138,7 @@ impl fmt::Display for FileState {
         f.write_str(match self {
             Self::Held => "held by the relays",
             Self::NoRoom => "waiting for room on this device's disk",
-            Self::Unsupported => "not sent, since that device must be updated to take files",
+            Self::Unsupported => "not sent, since its recipient had not been updated to take files",
             Self::Withheld => "withheld, since the edge or the recipient is revoked",
             Self::NotMember => "stopped, since one end has left the mission",
             Self::Restored => "collected before this device was restored",

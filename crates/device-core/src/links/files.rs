@@ -6,7 +6,7 @@ use postern_wire::pb::to_device::Kind as Frame;
 use crate::Result;
 use crate::inbox::Fetcher;
 use crate::outbox::Outbox;
-use crate::outbox::files::{Inquirer, Uploader};
+use crate::outbox::files::{Inquirer, Uploader, follow_cards};
 use crate::parts::Parts;
 use crate::scheduler::{Demand, Source};
 use crate::timing::earliest;
@@ -22,6 +22,7 @@ pub(super) struct FileTraffic {
 impl FileTraffic {
     /// Returns when to be called again.
     pub(super) fn send(&mut self, parts: &mut Parts, uplink: &mut Uplink) -> Result<Option<BootTime>> {
+        follow_cards(&mut parts.sender())?;
         let retry_at = self.uploader.pump(&mut parts.sender(), uplink)?;
         // A piece needs a question first, so requests for receipts would take each of its turns.
         let has_lead = uplink.scheduler.leads(Source::Files)
@@ -55,7 +56,7 @@ impl FileTraffic {
             }
             Frame::Receipts(receipts) => Inquirer::take_receipts(&mut parts.sender(), &receipts.receipts)?,
             Frame::CancelAnswer(answer) => Inquirer::take_fate(&mut parts.sender(), answer)?,
-            Frame::Watched(answer) => self.inquirer.take_watched(answer),
+            Frame::Watched(answer) => self.inquirer.take_watched(&mut parts.sender(), answer)?,
             Frame::Resubmit(_) => {
                 self.uploader.start_over();
                 self.inquirer.start_over();

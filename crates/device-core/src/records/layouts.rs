@@ -86,6 +86,9 @@ pub(crate) struct Counters {
     pub files: u64,
     #[serde(deserialize_with = "added_later")]
     pub file_ends: u64,
+    /// The received file after which the next budget goes on, if the last could not ask for them all.
+    #[serde(deserialize_with = "added_later")]
+    pub files_asked_through: u64,
 }
 
 /// The device at the other end of an edge.

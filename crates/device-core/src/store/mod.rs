@@ -47,6 +47,11 @@ pub trait Store: Send {
         Ok(u64::MAX)
     }
 
+    /// Whether it can take so much, over many transactions.
+    fn has_room_for(&mut self, bytes: u64) -> Result<bool> {
+        Ok(self.room()? >= bytes)
+    }
+
     /// Raises a number that is kept apart from the records, for when a lost page keeps those from being written.
     /// It is a transaction of its own.
     fn raise_mark(&mut self, _number: u64) -> Result<()> {

@@ -119,6 +119,57 @@ fn a_file_resumes_within_a_piece_at_both_ends_and_outlasts_the_relays_restart() 
 }
 
 #[test]
+fn both_ends_hear_of_a_file_that_every_custodian_has_lost() {
+    let desk = Desk::with_devices(&["hq", "a"]);
+    let relays = ["relay-north-0", "relay-south-0", "relay-west-0"];
+    let while_stopped = |work: &dyn Fn(&str, &str)| {
+        relays.iter().for_each(|relay| desk.cluster().kill(relay).unwrap());
+        for relay in relays {
+            work(relay, desk.cluster().node(relay).unwrap().data.to_str().unwrap());
+            desk.cluster().start(relay).unwrap();
+        }
+    };
+    send_in_part(&desk, Recipients::Names(&["a".into()]), 60 * MINUTE);
+    while_stopped(&|relay, data| desk.copy(data, relay));
+    assert_eq!(sync(&desk, "hq", 9 * MIB), Synced::Done);
+    assert_eq!(column(&desk.list("--home hq files"), "state"), ["accepted"]);
+    while_stopped(&|relay, data| {
+        std::fs::remove_dir_all(data).unwrap();
+        desk.copy(relay, data);
+    });
+
+    assert_eq!(desk.collect("a"), ["see"]);
+    eventually("its sender has asked", || {
+        sync(&desk, "hq", 9 * MIB);
+        sync(&desk, "a", 9 * MIB);
+        open(&desk, "a").files().unwrap()[0].state.is_end()
+    });
+    assert_eq!([ends(&desk, "hq", 1), ends(&desk, "a", 1)].concat(), ["damaged"; 2]);
+    await_empty_relays(&desk);
+}
+
+#[test]
+fn small_budgets_get_past_files_that_wait_for_their_sender_and_come_to_an_end() {
+    let desk = Desk::with_devices(&["hq", "a", "b"]);
+    let (hq, to) = (open(&desk, "hq"), ["a".to_owned()]);
+    let files = &Vec::from_iter((0..24).map(|_| hq.attach(&content(MIB / 4)[..], "a", "a/b").unwrap()));
+    let draft = Draft::new(Recipients::Names(&to), b"see", Expiry::After(60 * MINUTE));
+    hq.send(Draft { files, ..draft }).unwrap();
+    drop(hq);
+    eventually("the bundle has come", || {
+        sync(&desk, "hq", 20_000) != Synced::Done && desk.collect("a") == ["see"]
+    });
+    desk.write("note", "short");
+    desk.json("--home b send --to a --attach note see");
+    assert_eq!(desk.collect("a"), ["see"]);
+
+    for _ in 0..2 {
+        assert!((0..30).any(|_| sync(&desk, "a", 2_000) == Synced::Done));
+        assert_eq!(open(&desk, "a").files().unwrap()[24].state, FileState::Delivered);
+    }
+}
+
+#[test]
 fn cancelling_and_revoking_end_a_file_at_both_ends() {
     let desk = Desk::with_devices(&["hq", "a", "b"]);
     let id: BundleId = send_in_part(&desk, Recipients::Names(&["a".into(), "b".into()]), 60 * MINUTE).id;

@@ -1,16 +1,20 @@
 //! Takes a sender's request for receipts to the relays that may have them.
 
+use postern_wire::limits::FETCHED_FILES_MAX;
 use postern_wire::pb::from_device::Kind as FromDevice;
-use postern_wire::{DeviceId, GrantId, Hash, RelayId, WireError, pb};
+use postern_wire::{DeviceId, GrantId, Hash, Place, RelayId, WireError, pb};
 
 use super::Accepting;
 use super::forward::Split;
 use crate::custody::Wanted;
 use crate::fence::Sockets;
 use crate::route::Route;
+use crate::work::counted;
 
 /// About what one Watch can name, so that a survey is no more work.
 const SURVEYED_EDGES_MAX: usize = 20_000;
+/// Bounds the work of looking for the holes in one Watch's files.
+const CHECKED_PIECES_MAX: usize = 20_000;
 
 impl Accepting<'_> {
     /// The sender's own relay always gives one of the answers, and each relay that it asks gives another.
@@ -34,12 +38,22 @@ impl Accepting<'_> {
             after = vec![u64::MAX; grants.len()];
         }
         let (mut split, mut cuts) = (Split::new(), Vec::new());
+        let (mut files, mut checked_pieces) = (Vec::new(), 0);
         for (bytes, after) in grants.into_iter().zip(after.into_iter().chain(std::iter::repeat(0))) {
             let grant = GrantId::parse(&bytes)?;
             let Ok(nearest) = self.way_to(net, route, sender, grant) else { continue };
             match nearest {
                 None if is_survey => digest ^= self.digest_of(grant),
-                None if self.custody.directory().is_for_files(grant) => self.watch_file(route, grant, after),
+                None if self.custody.directory().is_for_files(grant) => {
+                    self.watch_file(route, grant, after);
+                    if checked_pieces < CHECKED_PIECES_MAX
+                        && files.len() < FETCHED_FILES_MAX
+                        && let Some((through, pieces)) = self.kept_of_file(grant, after)
+                    {
+                        checked_pieces += pieces;
+                        files.push(pb::KeptFile { lane: bytes.clone(), run: after, through });
+                    }
+                }
                 None => {
                     self.ask_about_gap(net, route, grant);
                     let queue = self.custody.directory().queue(grant).filter(|_| receipts_max > 0);
@@ -68,9 +82,22 @@ impl Accepting<'_> {
             self.forward(net, relay, route, sender, FromDevice::Watch(part));
         }
         if request != 0 {
-            self.answer_watch(route, pb::Watched { request, answers, cuts, digest });
+            self.answer_watch(route, pb::Watched { request, answers, cuts, digest, files });
         }
         Ok(())
+    }
+
+    /// The piece before the file's first hole, and how many are stored up to there. `None` if a hole would show no loss.
+    fn kept_of_file(&self, lane: GrantId, run: u64) -> Option<(u32, usize)> {
+        let (edge, gate) = (self.custody.directory().edge(lane)?, self.view.gate);
+        gate.open(self.view.now).ok().and(gate.admit(&edge.terms).ok())?;
+        self.replicas.get(edge.partition).filter(|it| it.is_whole())?;
+        let Some(queue) = &edge.queue else { return Some((0, 0)) };
+        let signed = queue.receipts.get((1, run)).map_or(0, |it| it.seq);
+        let first = Place::of_piece(Default::default(), 1);
+        let is_stored = |seq: &u64| queue.get(&Place { run, seq: *seq, ..first }).is_some();
+        let stored = counted((signed + 1..).take(CHECKED_PIECES_MAX)).take_while(is_stored).count();
+        Some((u32::try_from(signed + stored as u64).ok()?, stored))
     }
 
     /// For a survey that is cut short. Anything may have changed beyond its end, so it must agree with no other.

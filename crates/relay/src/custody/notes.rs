@@ -52,6 +52,7 @@ struct Note {
     told_of: u64,
     repeat_after: u32,
     is_cancellation: bool,
+    file_fault: i32,
     acceptance: Box<[u8]>,
     /// `None` if the disk had no room.
     at: Option<Location>,
@@ -118,6 +119,7 @@ impl Note {
             told_of: self.told_of,
             repeat_after: self.repeat_after,
             is_cancellation: self.is_cancellation,
+            file_fault: self.file_fault,
             is_pause: subject == Subject::WakePause,
             is_false_receipt: matches!(subject, Subject::FalseReceipt(_)),
             acceptance: self.acceptance.to_vec().into(),
@@ -183,6 +185,7 @@ impl Notes {
             told_of: new.told_of,
             repeat_after: new.repeat_after,
             is_cancellation: new.is_cancellation,
+            file_fault: new.file_fault,
             acceptance: new.acceptance[..].into(),
             at,
         };
@@ -208,6 +211,10 @@ impl Notes {
     /// Whether its fence is at the wish of the sender's application.
     pub(crate) fn is_cancellation(&self, device: DeviceId, grant: GrantId, bundle: BundleId) -> bool {
         self.get(device, Subject::Cancelled(grant, bundle)).is_some_and(|note| note.is_cancellation)
+    }
+
+    pub(crate) fn file_fault(&self, device: DeviceId, lane: GrantId, file: BundleId) -> i32 {
+        self.get(device, Subject::Cancelled(lane, file)).map_or(0, |note| note.file_fault)
     }
 
     pub(crate) fn acceptance(&self, device: DeviceId, grant: GrantId) -> Option<pb::Acceptance> {

@@ -119,6 +119,7 @@ impl Want {
             lane: lane.to_bytes(),
             file: self.file.to_bytes(),
             cancelled,
+            fault: notes.file_fault(recipient, lane, self.file),
             not_member: matches!(verdict, Verdict::Notice(_))
                 || !cancelled && notes.is_cancelled(recipient, lane, self.file),
             is_held: matches!(verdict, Verdict::Wait(reason) if !reason.concerns_relay()),

@@ -281,6 +281,7 @@ impl Recording<'_> {
             grant: cancel.grant.clone(),
             bundle: cancel.bundle.clone(),
             is_cancellation: cancel.is_cancellation,
+            file_fault: cancel.file_fault,
             ..Default::default()
         };
         let is_saved = fence.until == 0 || self.custody.keep_note(&note).ok()?;

@@ -133,7 +133,7 @@ fn hostile(kind: &FromDevice, device: u8, count: u64, entropy: &mut Entropy) -> 
             take_back: count.is_multiple_of(3),
             has_one_number: count.is_multiple_of(3),
             is_cancellation: count.is_multiple_of(6),
-            needs_no_later_receipts: false,
+            ..Default::default()
         }),
         FromDevice::Acceptance(_) => FromDevice::Acceptance(pb::Acceptance {
             grant: edge_id(),

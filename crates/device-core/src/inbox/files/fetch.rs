@@ -20,6 +20,8 @@ use crate::{Event, FileState, IncomingFile, Result};
 /// What files leave of the disk, for bundles.
 const SPARE_BYTES: u64 = 8 << 20;
 const LOOK_AGAIN: Duration = Duration::from_secs(2);
+/// A link that has gone on from an earlier one's files, and lasts, then asks for those too.
+const ROUND_TIME_MAX: Duration = Duration::from_secs(30);
 const SIGN_AGAIN_MAX: Duration = Duration::from_secs(300);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 /// On a byte budget, so much credit goes with each file that is asked for, and with each receipt that is repeated.
@@ -31,8 +33,8 @@ pub(crate) struct Fetcher {
     request: u32,
     /// Files have been asked for since the last answer.
     is_expecting: bool,
-    /// The last request had to leave some out.
-    has_more: bool,
+    /// The edition of the application's wishes that the requests follow.
+    wishes: u64,
     /// The numbers of the files that the relay has been asked for, by lane and id.
     asked: BTreeMap<(GrantId, BundleId), u64>,
     /// Of the last file that has been looked at, and when to look at those that had to wait.
@@ -116,22 +118,28 @@ impl Fetcher {
         }
         let (files, now, before) = (&inbox.files, tx.now, self.asked.len());
         self.asked.retain(|_, number| files.lacks_pieces(*number));
-        let afresh = files.is_put_off && !self.asked.is_empty()
+        let has_new_wishes =
+            std::mem::replace(&mut self.wishes, files.wishes.edition) != files.wishes.edition;
+        let afresh = has_new_wishes && self.asked.values().any(|number| files.wishes.is_put_off(*number))
             || self.ask_afresh_at.take_if(|at| *at <= now).is_some();
         if afresh {
             self.asked.clear();
         }
         if afresh
-            || self.has_more && !self.is_expecting
+            || has_new_wishes
             || self.look_at.take_if(|at| *at <= now || self.asked.len() < before).is_some()
         {
             self.looked_through = 0;
         }
-        let wanted = if files.is_put_off { Vec::new() } else { self.pick(tx, inbox, count_max)? };
+        let may_ask = afresh || !(uplink.has_budget() && self.is_expecting);
+        let wanted = if may_ask { self.pick(tx, inbox, count_max)? } else { Vec::new() };
         if afresh || !wanted.is_empty() || self.request == 0 && !self.repeated.is_empty() {
             self.request += 1;
             self.is_expecting |= !wanted.is_empty();
             uplink.send(Kind::Fetch(pb::Fetch { request: self.request, files: wanted, afresh }));
+        }
+        if !self.is_expecting && inbox.files.wanted_after(self.looked_through).next().is_none() {
+            tx.counters.files_asked_through = 0;
         }
         Ok(earliest(self.look_at, self.ask_afresh_at))
     }
@@ -143,35 +151,28 @@ impl Fetcher {
         Inbox { files, .. }: &mut Inbox,
         count_max: usize,
     ) -> Result<Vec<pb::WantedFile>> {
-        let from = std::mem::replace(&mut self.looked_through, tx.counters.files) + 1;
-        let mut new = Vec::from_iter(files.stored.coming.range(from..).map(|(number, _)| *number));
-        self.has_more &= from > 1;
-        if new.is_empty() {
-            return Ok(Vec::new());
-        } else if new.len() > count_max {
-            // Or files that their sender does not finish would use up every budget.
-            let start = tx.entropy.below(new.len() as u64) as usize;
-            new.rotate_left(start);
+        // Or files that their sender does not finish would use up every budget.
+        if self.request == 0 && files.wanted_after(0).nth(count_max).is_some() {
+            self.looked_through = self.looked_through.max(tx.counters.files_asked_through);
+            self.look_at = Some(tx.now + ROUND_TIME_MAX);
         }
         let rest = |file: &ReceivedFile| file.shown.info.bytes - file.shown.received_bytes;
-        let promised: u64 = self.asked.values().map(|number| rest(&files.stored.coming[number])).sum();
-        let (mut room, mut wanted) =
-            (tx.records.0.room()?.saturating_sub(promised + SPARE_BYTES), Vec::new());
-        for number in new {
+        let (mut promised, mut wanted) = (None, Vec::new());
+        while wanted.len() < count_max {
+            let Some(number) = files.wanted_after(self.looked_through).next() else { break };
+            self.looked_through = number;
             let file @ &ReceivedFile { lane, mission, shown: IncomingFile { id, .. }, .. } =
                 &files.stored.coming[&number];
             let Some(from) = files.next_piece(number).filter(|_| !self.asked.contains_key(&(lane, id)))
             else {
                 continue;
             };
+            let promised: &mut u64 = promised
+                .get_or_insert_with(|| self.asked.values().map(|it| rest(&files.stored.coming[it])).sum());
+            let fits = tx.records.0.has_room_for(*promised + rest(file) + SPARE_BYTES)?;
             let on_lane = self.asked.range((lane, BundleId([0; _]))..=(lane, BundleId([u8::MAX; _])));
-            let (has_place, fits) =
-                (self.asked.len() < FETCHED_FILES_MAX && on_lane.count() < FILES_MAX, rest(file) <= room);
-            if has_place && fits && wanted.len() >= count_max {
-                self.has_more |= file.shown.state != FileState::Held;
-                continue;
-            } else if has_place && fits {
-                room -= rest(file);
+            if fits && self.asked.len() < FETCHED_FILES_MAX && on_lane.count() < FILES_MAX {
+                *promised += rest(file);
                 self.asked.insert((lane, id), number);
                 let (pieces, mission) =
                     (file.shown.info.pieces(), mission.map(|it| it.to_bytes()).unwrap_or_default());
@@ -197,8 +198,8 @@ impl Fetcher {
 
     /// The same, or it has yet to be asked.
     pub(crate) fn wants_pieces(&self, Inbox { files, .. }: &Inbox) -> bool {
-        let has_new = files.stored.coming.keys().next_back() > Some(&self.looked_through);
-        self.is_expecting || !files.is_put_off && (has_new || self.has_more)
+        let looked_through = if self.wishes == files.wishes.edition { self.looked_through } else { 0 };
+        self.is_expecting || files.wanted_after(looked_through).next().is_some()
     }
 
     /// The number of the file whose next piece this is.
@@ -292,7 +293,12 @@ impl Fetcher {
             let Some(&number) = name.and_then(|name| self.asked.get(&name)) else { continue };
             let Some(next) = inbox.files.next_piece(number) else { continue };
             if news.cancelled {
-                inbox.end_file(tx, number, FileState::Cancelled)?;
+                let end = match news.fault() {
+                    pb::FileFault::None => FileState::Cancelled,
+                    pb::FileFault::Damaged => FileState::Damaged,
+                    pb::FileFault::Unsupported => FileState::Unsupported,
+                };
+                inbox.end_file(tx, number, end)?;
             } else if news.not_member {
                 inbox.end_file(tx, number, FileState::NotMember)?;
             } else if news.signed_through >= next.into() {
@@ -315,6 +321,8 @@ impl Fetcher {
             self.ask_afresh_at = Some(tx.now + LOOK_AGAIN);
         } else if answer.request == self.request && self.request > 0 {
             self.is_expecting = false;
+            let has_more = inbox.files.wanted_after(self.looked_through).next().is_some();
+            tx.counters.files_asked_through = if has_more { self.looked_through } else { 0 };
             self.repeated.drain(..).try_for_each(|number| inbox.files.drop_receipt(tx, number))?;
         }
         Ok(())

@@ -2,6 +2,7 @@
 
 mod fetch;
 mod pieces;
+mod wishes;
 
 use std::collections::BTreeMap;
 
@@ -27,7 +28,7 @@ pub(crate) struct ReceivedFiles {
     /// What this process has of coming files beyond their records.
     arriving: BTreeMap<u64, Arriving>,
     ends: Ends,
-    pub is_put_off: bool,
+    pub wishes: wishes::Wishes,
 }
 
 /// All by the file's number.
@@ -123,6 +124,12 @@ impl ReceivedFiles {
         self.stored.unsigned.values().copied().take_while(move |_| are_wanted)
     }
 
+    /// The numbers of those that are coming, and not put off.
+    fn wanted_after(&self, number: u64) -> impl Iterator<Item = u64> {
+        let later = self.stored.coming.range(number + 1..).map(|(number, _)| *number);
+        later.filter(|number| !self.wishes.is_put_off(*number))
+    }
+
     /// For a state that is no end.
     fn restate(&mut self, tx: &mut Transaction, number: u64, state: FileState) -> Result<()> {
         let Some(file) = self.stored.coming.get_mut(&number).filter(|it| it.shown.state != state) else {
@@ -194,6 +201,7 @@ impl Inbox {
     /// It does nothing to one that has ended.
     fn end_file(&mut self, tx: &mut Transaction, number: u64, state: FileState) -> Result<()> {
         let Some(mut file) = self.files.stored.coming.remove(&number) else { return Ok(()) };
+        self.files.wishes.forget(number);
         if let Some(piece) = self.files.arriving.remove(&number).and_then(|it| it.begun) {
             self.downloads.drop_partial(tx, file.lane, piece)?;
         }

@@ -55,7 +55,7 @@ pub(super) fn word_for_missed(bundle: State) -> Option<FileState> {
 }
 
 fn start(s: &mut Sender, sent: &SentBundle, id: FileCopyId, grant: GrantId) -> Result<()> {
-    if !sent.lists_files || s.directory.version_read_on(grant) < FILES_VERSION {
+    if !sent.lists_files {
         return end(s, id, FileState::Unsupported);
     }
     let passage = Passage {
@@ -99,6 +99,16 @@ fn follow_edge(s: &mut Sender, id: FileCopyId, Passage { grant, mission, .. }: P
     } else {
         Ok(())
     }
+}
+
+/// For a link that has brought the directory. A recipient that is updated later still reads the list, so a fence tells it.
+pub(crate) fn follow_cards(s: &mut Sender) -> Result<()> {
+    let is_too_old =
+        |it: &Passage| !s.directory.lags() && s.directory.version_read_on(it.grant) < FILES_VERSION;
+    let copies = s.files.under_way().filter(|(copy, passage)| copy.is_uploading() && is_too_old(passage));
+    Vec::from_iter(copies.map(|(copy, _)| copy.id))
+        .into_iter()
+        .try_for_each(|id| stop(s, id, FileState::Unsupported))
 }
 
 pub(crate) fn follow_time(s: &mut Sender) -> Result<()> {

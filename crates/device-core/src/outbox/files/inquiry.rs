@@ -29,6 +29,8 @@ const ASK_AGAIN_MAX: Duration = Duration::from_secs(30);
 const WATCH_AGAIN_MAX: Duration = Duration::from_secs(300);
 /// A short connection stays for so many tries of a question.
 const TRIES_AWAITED: u32 = 4;
+/// Relays drop the pieces of a file that has expired, and their clocks may be ahead of this one.
+const EXPIRY_MARGIN: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(crate) struct Inquirer {
@@ -41,6 +43,10 @@ pub(crate) struct Inquirer {
     /// For the last request: how many relays have answered, and until when the others are awaited.
     unanswered: Option<(u32, BootTime)>,
     asked: BTreeMap<FileCopyId, Tries>,
+    /// The accepted pieces that a custodian has lacked, in its answer to the last request.
+    holes: BTreeSet<(FileCopyId, u32)>,
+    /// That request was for all custodians, and not only the nearest.
+    has_asked_everywhere: bool,
 }
 
 #[derive(Default)]
@@ -98,7 +104,12 @@ impl Inquirer {
             let tries = self.asked.entry(copy.id).or_default();
             let pause = backoff(&mut s.tx.entropy, ASK_AGAIN_MIN, ASK_AGAIN_MAX, tries.count);
             (tries.count, tries.next_at) = (tries.count + 1, s.tx.now + pause + uplink.link_handshake());
-            let is_cancellation = matches!(word, FileState::Cancelled | FileState::Damaged);
+            let fault = match word {
+                FileState::Damaged => pb::FileFault::Damaged,
+                FileState::Unsupported => pb::FileFault::Unsupported,
+                _ => pb::FileFault::None,
+            };
+            let is_cancellation = word == FileState::Cancelled || fault != pb::FileFault::None;
             uplink.send(Kind::Cancel(pb::Cancel {
                 grant: passage.grant.other_lane().to_bytes(),
                 run: run_of(copy),
@@ -108,6 +119,7 @@ impl Inquirer {
                 expired_and_queued_after: Some(passage.earliest_signed.0),
                 take_back: is_cancellation || word == FileState::NotMember,
                 is_cancellation,
+                file_fault: fault.into(),
                 ..Default::default()
             }));
             uplink.scheduler.expect(QUESTION_BYTES);
@@ -124,7 +136,9 @@ impl Inquirer {
         } else if self.rounds.next_at <= now {
             (self.watched, self.has_sampled) = Default::default();
         }
-        if self.unwatched(s.files).next().is_none() {
+        if self.suspects_loss() {
+            return self.ask_everywhere(s, uplink);
+        } else if self.unwatched(s.files).next().is_none() {
             return;
         }
         let count = (uplink.scheduler.share(Source::Files) / RECEIPT_BYTES).clamp(1, WATCHED_AT_ONCE);
@@ -140,12 +154,36 @@ impl Inquirer {
         }
         self.has_sampled = uplink.has_budget();
         self.watched.extend(copies.iter().map(|(copy, _)| copy.id));
+        self.request(now, uplink, &copies, false);
+    }
+
+    fn suspects_loss(&self) -> bool {
+        !self.holes.is_empty() && !self.has_asked_everywhere
+    }
+
+    fn ask_everywhere(&mut self, s: &Sender, uplink: &mut Uplink) {
+        let count = (uplink.scheduler.share(Source::Files) / QUESTION_BYTES).max(1) as usize;
+        let copies = self.holes.iter().filter_map(|(id, _)| s.files.open.get(id));
+        let copies = Vec::from_iter(copies.filter_map(|copy| Some((copy, copy.passage?))).take(count));
+        if uplink.scheduler.admits(Source::Files, copies.len() as u64 * QUESTION_BYTES) {
+            self.request(s.tx.now, uplink, &copies, true);
+        }
+    }
+
+    fn request(
+        &mut self,
+        now: BootTime,
+        uplink: &mut Uplink,
+        copies: &[(&FileCopy, Passage)],
+        everywhere: bool,
+    ) {
+        (self.holes, self.has_asked_everywhere) = (BTreeSet::new(), everywhere);
         (self.requests, self.unanswered) =
             (self.requests + 1, Some((0, now + PATIENCE + uplink.link_handshake())));
         let (grants, after) =
             copies.iter().map(|(copy, it)| (it.grant.other_lane().to_bytes(), run_of(copy))).unzip();
         let request = FILE_REQUEST | self.requests;
-        uplink.send(Kind::Watch(pb::Watch { grants, after, request, ..Default::default() }));
+        uplink.send(Kind::Watch(pb::Watch { grants, after, request, everywhere, ..Default::default() }));
         uplink.scheduler.expect(copies.len() as u64 * RECEIPT_BYTES);
         uplink.scheduler.note_turn(Source::Files);
     }
@@ -156,11 +194,19 @@ impl Inquirer {
             .filter(|(copy, _)| !self.has_sampled && awaits_receipt(copy) && !self.watched.contains(&copy.id))
     }
 
-    pub(crate) fn take_watched(&mut self, answer: &pb::Watched) {
-        if answer.request == FILE_REQUEST | self.requests {
-            self.unanswered.iter_mut().for_each(|(count, _)| *count += 1);
-            self.unanswered.take_if(|(count, _)| *count >= answer.answers);
+    /// Any two whole custodians have each accepted piece between them, or its receipt. So one that both lack is lost.
+    pub(crate) fn take_watched(&mut self, s: &mut Sender, answer: &pb::Watched) -> Result<()> {
+        if answer.request != FILE_REQUEST | self.requests {
+            return Ok(());
         }
+        self.unanswered.iter_mut().for_each(|(count, _)| *count += 1);
+        self.unanswered.take_if(|(count, _)| *count >= answer.answers);
+        for hole @ (id, _) in BTreeSet::from_iter(answer.files.iter().filter_map(|kept| hole_in(s, kept))) {
+            if !self.holes.insert(hole) {
+                stop(s, id, FileState::Damaged)?;
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn start_over(&mut self) {
@@ -171,7 +217,8 @@ impl Inquirer {
         let is_awaited =
             self.unanswered.is_some() || self.asked.values().any(|it| it.count == 1 && it.next_at > now);
         Demand {
-            has_work: self.unwatched(files).next().is_some()
+            has_work: self.suspects_loss()
+                || self.unwatched(files).next().is_some()
                 || files.stopping().any(|(copy, ..)| !self.asked.contains_key(&copy.id)),
             awaited_bytes: if is_awaited { QUESTION_BYTES } else { 0 },
         }
@@ -181,6 +228,7 @@ impl Inquirer {
     pub(crate) fn is_done(&self, files: &SentFiles) -> bool {
         let is_in_vain = |id| self.asked.get(id).is_some_and(|it| it.count > TRIES_AWAITED);
         self.unanswered.is_none()
+            && !self.suspects_loss()
             && self.unwatched(files).next().is_none()
             && files.stopping().all(|(copy, ..)| is_in_vain(&copy.id))
     }
@@ -199,6 +247,7 @@ impl Inquirer {
                 change(s, id, |it| it.course = Course::Going)
             }
             None if answer.refusal != 0 => Ok(()),
+            None if word == FileState::Unsupported => end(s, id, word),
             // One who has read of the file signs for it, whichever way it has ended.
             None if took_back
                 && bundle == Some(State::Delivered)
@@ -223,6 +272,15 @@ impl Inquirer {
         }
         Ok(())
     }
+}
+
+/// The accepted piece that the custodian lacks, unless it may have dropped that rightly.
+fn hole_in(s: &Sender, kept: &pb::KeptFile) -> Option<(FileCopyId, u32)> {
+    let (copy, passage) = s.files.find(GrantId::parse(&kept.lane).ok()?, kept.run)?;
+    let lasts =
+        s.passed() + EXPIRY_MARGIN + (passage.queued_after - passage.earliest_signed) < passage.expires_at;
+    let is_due = copy.course == Course::Going && lasts && !s.directory.lags();
+    (is_due && kept.through < copy.accepted).then(|| (copy.id, kept.through + 1))
 }
 
 fn judge(s: &mut Sender, &FileCopy { id, pieces, course, .. }: &FileCopy, receipt: &Receipt) -> Result<()> {

@@ -12,8 +12,8 @@ mod upload;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-pub(crate) use course::follow_time;
 pub(super) use course::{cancel, follow_bundle, follow_edges};
+pub(crate) use course::{follow_cards, follow_time};
 pub(crate) use inquiry::Inquirer;
 use postern_wire::{BundleId, Time};
 pub(crate) use upload::Uploader;
@@ -24,11 +24,16 @@ use crate::records::{self, CopyId, Course, FileCopy, FileCopyId, Passage, Record
 use crate::transaction::Transaction;
 use crate::{Event, FileDelivery, FileState, Result};
 
+/// None of it has left, so this is sure before the custodians have answered. Those of release 0.4.0 never do.
+const NOT_TAKEN: Course = Course::Stopping(FileState::Unsupported);
+
 #[derive(Default)]
 pub(crate) struct SentFiles {
     /// The copies that have not ended.
     open: BTreeMap<FileCopyId, FileCopy>,
     outcomes: Ends,
+    /// A link keeps the directory current, while a bundle is being queued.
+    pub has_current_cards: bool,
 }
 
 impl SentFiles {
@@ -81,6 +86,7 @@ impl FileCopy {
     fn delivery(&self, SentFile { bundle, index, listed, .. }: &SentFile) -> FileDelivery {
         let (state, outcome) = match self.course {
             Course::Ended(state, outcome) => (state, Some(outcome)),
+            NOT_TAKEN => (FileState::Unsupported, None),
             _ if self.accepted < self.pieces => (FileState::Queued, None),
             _ => (FileState::Accepted, None),
         };
@@ -159,7 +165,7 @@ fn change(s: &mut Sender, id: FileCopyId, edit: impl FnOnce(&mut FileCopy)) -> R
     } else if (copy.accepted, copy.received) != (before.accepted, before.received) {
         s.tx.emit(Event::FileDelivery(copy.delivery(&file)));
     }
-    if s.files.of_same_file(id).all(|it| it.accepted == it.pieces)
+    if s.files.of_same_file(id).all(|it| it.accepted == it.pieces || it.course == NOT_TAKEN)
         && let Some(staging) = file.staging.take()
     {
         staging::erase_pieces(s.tx, staging)?;
@@ -174,7 +180,8 @@ fn end(s: &mut Sender, id: FileCopyId, word: FileState) -> Result<()> {
     }
     let outcome = Ends::keep(s.tx, records::file_outcomes, id)?;
     change(s, id, |it| {
-        it.course = Course::Ended(word, outcome);
+        let is_sure = it.course == NOT_TAKEN && word != FileState::Delivered;
+        it.course = Course::Ended(if is_sure { FileState::Unsupported } else { word }, outcome);
         if word == FileState::Delivered {
             (it.accepted, it.received) = (it.pieces, it.pieces);
         }

@@ -80,12 +80,13 @@ pub(crate) fn queue(
     Ok(sent.summary())
 }
 
-/// Only a device that has joined is known not to.
+/// Only a device that has joined is known not to, and only until it may have been updated.
 fn may_take_files(s: &Sender, name: &str) -> bool {
-    s.live_grant_to(name).is_none_or(|grant| {
-        s.directory.peer(s.directory.edge(grant).recipient).keys.is_none()
-            || s.directory.version_read_on(grant) >= FILES_VERSION
-    })
+    !s.files.has_current_cards
+        || s.live_grant_to(name).is_none_or(|grant| {
+            s.directory.peer(s.directory.edge(grant).recipient).keys.is_none()
+                || s.directory.version_read_on(grant) >= FILES_VERSION
+        })
 }
 
 fn check(s: &Sender, to: Recipients, payload: &[u8], valid_for: Duration) -> Result<()> {

@@ -70,7 +70,6 @@ fn a_phone_on_the_last_release_gets_the_text_and_the_sender_hears_that_it_takes_
     desk.collect("new");
     desk.write("photo", pattern(300_000));
     let states = |line: &str| {
-        desk.collect("hq");
         let sent = desk.run(&format!("--json --home hq send {line}")).exits(1).object();
         column(sent["files"].as_array().unwrap(), "state").join(" ")
     };
@@ -80,6 +79,17 @@ fn a_phone_on_the_last_release_gets_the_text_and_the_sender_hears_that_it_takes_
     let events = site.run(Release::Last, "--json --home old recv").exits(0).objects();
     let texts = Vec::from_iter(events.iter().filter_map(payload));
     assert!(texts[0] == b"alone" && texts[1].starts_with(b"both\n\n300000 application/octet-stream "));
+
+    // It is updated before it reads the next list. Its sender has been offline since.
+    assert_eq!(states("--to new old --attach photo late"), "accepted unsupported");
+    let events = desk.list("--home old recv --save in");
+    assert!(events.iter().any(|it| it["event"] == "file_skipped" && it["state"] == "unsupported"));
+    eventually("relays have its new card", || {
+        desk.collect("new");
+        desk.run("--json --home new send --to old --attach photo probe").object()["files"][0]["state"]
+            == "accepted"
+    });
+    assert_eq!(desk.json("--home hq send --to old --attach photo again")["files"][0]["state"], "accepted");
 }
 
 #[test]
