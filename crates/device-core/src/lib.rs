@@ -34,7 +34,8 @@ pub use device::{Device, Errand, Page, Served};
 pub use draft::{Draft, Expiry};
 pub use error::{Error, Result};
 pub use files::{
-    Attachment, FileDelivery, FileInfo, FileSealer, FileState, IncomingFile, SealedPiece, Staging,
+    Attachment, FileDelivery, FileInfo, FileSealer, FileState, IncomingFile, ParkedPieces, SealedPiece,
+    Staging,
 };
 pub use outbox::{Awaiting, Progress, Ticket};
 pub use postern_wire::pb::Reason;

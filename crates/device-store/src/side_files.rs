@@ -4,13 +4,16 @@
 //! is cut. Here it is written once, under a key of its own. Its row holds only that key and the place, so erasing the
 //! row erases the value. A file is synced before the commit that names it, and removed once no row does.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions};
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use bytes::Bytes;
+use rustix::fs::{FlockOperation, flock};
 use serde::{Deserialize, Serialize};
 
 use super::KeyBytes;
@@ -33,55 +36,91 @@ struct Place {
     key: [u8; 32],
 }
 
+/// It is locked for as long as this lasts.
+struct SideFile {
+    number: FileNumber,
+    handle: File,
+}
+
+pub(super) struct Written {
+    file: Arc<SideFile>,
+    place: Vec<u8>,
+}
+
+#[derive(Default)]
 pub(super) struct SideFiles {
     store: PathBuf,
     /// What the keys of the open transaction's last values share, such as those of one body's chunks, and their size.
     series: (KeyBytes, usize),
-    /// The file that the series goes to, and its length.
-    open: Option<(FileNumber, File, u64)>,
+    /// The file that the series goes to.
+    open: Option<Arc<SideFile>>,
+    parking: Weak<SideFile>,
+    unsynced: BTreeMap<FileNumber, Arc<SideFile>>,
     is_folder_unsynced: bool,
 }
 
 impl SideFiles {
     pub(super) fn beside(store: &Path) -> io::Result<Self> {
-        let store = store.canonicalize()?;
-        Ok(Self { store, series: Default::default(), open: None, is_folder_unsynced: false })
+        Ok(Self { store: store.canonicalize()?, ..Self::default() })
     }
 
     /// Returns whether the value belongs in a file.
     pub(super) fn wants(&mut self, key: &[u8], bytes: usize) -> Result<bool> {
         let stem = &key[..key.len().saturating_sub(size_of::<u64>())];
         if self.series.0[..] != *stem {
-            self.series = (stem.into(), 0);
-            self.close()?;
+            (self.series, self.open) = ((stem.into(), 0), None);
+            self.sync_files()?;
         }
         self.series.1 += bytes;
         Ok(self.series.1 >= SERIES_BYTES_MIN)
     }
 
     /// Returns what the value's row is to hold.
-    pub(super) fn write(&mut self, mut value: Vec<u8>) -> Result<(FileNumber, Vec<u8>)> {
-        if self.open.as_ref().is_some_and(|(_, _, length)| *length >= FILE_BYTES_MAX) {
-            self.close()?;
-        }
-        let (number, file, length) = match &mut self.open {
-            Some(open) => open,
-            None => {
-                let number = FileNumber::from_le_bytes(random()?);
-                let mut options = OpenOptions::new();
-                let file =
-                    options.write(true).create_new(true).mode(OWNER_ONLY).open(path(&self.store, number));
-                self.is_folder_unsynced = true;
-                self.open.insert((number, file.map_err(failure)?, 0))
-            }
+    pub(super) fn write(&mut self, value: Vec<u8>) -> Result<(FileNumber, Vec<u8>)> {
+        let open = self.open.take();
+        let written = self.append(open, value)?;
+        self.open = Some(written.file.clone());
+        Ok(self.adopt(&written))
+    }
+
+    /// For a value whose row comes in a later transaction.
+    pub(super) fn park(&mut self, value: Vec<u8>) -> Result<Written> {
+        self.append(self.parking.upgrade(), value).inspect(|it| self.parking = Arc::downgrade(&it.file))
+    }
+
+    /// Makes it a part of the open transaction, and returns what its row is to hold.
+    pub(super) fn adopt(&mut self, Written { file, place }: &Written) -> (FileNumber, Vec<u8>) {
+        self.unsynced.insert(file.number, file.clone());
+        (file.number, place.clone())
+    }
+
+    fn append(&self, file: Option<Arc<SideFile>>, mut value: Vec<u8>) -> Result<Written> {
+        let (offset, file) = match file.map(|it| (it.handle.metadata().map(|file| file.len()), it)) {
+            Some((Ok(length @ ..FILE_BYTES_MAX), file)) => (length, file),
+            _ => (0, self.create()?),
         };
         let key = random()?;
-        let sealed = cipher(&key).seal_in_place_append_tag(only_nonce(), Aad::empty(), &mut value);
-        sealed.expect("a value is far below the cipher's limit");
-        file.write_all(&value).map_err(failure)?;
-        let place = Place { offset: *length, bytes: value.len(), key };
-        *length += value.len() as u64;
-        Ok((*number, postcard::to_stdvec(&place).expect("a place has a known length")))
+        let tag = cipher(&key).seal_in_place_separate_tag(only_nonce(), Aad::empty(), &mut value);
+        let tag = tag.expect("a value is far below the cipher's limit");
+        file.handle.write_all_at(&value, offset).map_err(failure)?;
+        file.handle.write_all_at(tag.as_ref(), offset + value.len() as u64).map_err(failure)?;
+        let place = Place { offset, bytes: value.len() + tag.as_ref().len(), key };
+        Ok(Written { file, place: postcard::to_stdvec(&place).expect("a place has a known length") })
+    }
+
+    fn create(&self) -> Result<Arc<SideFile>> {
+        let (number, mut options) = (FileNumber::from_le_bytes(random()?), OpenOptions::new());
+        let handle = options.write(true).create_new(true).mode(OWNER_ONLY).open(path(&self.store, number));
+        let handle = handle.map_err(failure)?;
+        // `File`'s own locks always fail on Android.
+        flock(&handle, FlockOperation::LockExclusive).map_err(io::Error::from)?;
+        Ok(Arc::new(SideFile { number, handle }))
+    }
+
+    /// Whether rows may yet come for it. Only while writers are kept out, since a new one is not locked at once.
+    pub(super) fn is_in_use(&self, number: FileNumber) -> bool {
+        File::open(path(&self.store, number))
+            .map_or(true, |file| flock(file, FlockOperation::NonBlockingLockShared).is_err())
     }
 
     pub(super) fn read(&self, number: FileNumber, place: &[u8]) -> Result<Bytes> {
@@ -107,7 +146,7 @@ impl SideFiles {
 
     /// Returns once all that was written would survive a power cut.
     pub(super) fn sync(&mut self) -> Result<()> {
-        self.close()?;
+        self.sync_files()?;
         if self.is_folder_unsynced {
             File::open(folder(&self.store)).and_then(|folder| folder.sync_all()).map_err(failure)?;
         }
@@ -116,7 +155,7 @@ impl SideFiles {
     }
 
     pub(super) fn end_transaction(&mut self) {
-        (self.series, self.open, self.is_folder_unsynced) = Default::default();
+        (self.series, self.open, self.unsynced, self.is_folder_unsynced) = Default::default();
     }
 
     /// A name that is cleared away like an unused side file's.
@@ -132,14 +171,14 @@ impl SideFiles {
         remove(&path(&self.store, number))
     }
 
-    fn close(&mut self) -> Result<()> {
-        let Some((number, file, _)) = self.open.take() else { return Ok(()) };
-        file.sync_data().map_err(failure)?;
-        if file.metadata()?.nlink() == 0 {
-            return Err(Error::Io(format!(
-                "{} was removed as it was written",
-                path(&self.store, number).display()
-            )));
+    fn sync_files(&mut self) -> Result<()> {
+        for (number, file) in std::mem::take(&mut self.unsynced) {
+            self.is_folder_unsynced = true;
+            file.handle.sync_data().map_err(failure)?;
+            if file.handle.metadata()?.nlink() == 0 {
+                let path = path(&self.store, number);
+                return Err(Error::Io(format!("{} was removed as it was written", path.display())));
+            }
         }
         Ok(())
     }

@@ -12,6 +12,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use bytes::Bytes;
+use postern_device_core::store::{NOT_PARKED_HERE, Parked};
 
 use super::KeyBytes;
 use super::recent::{Recent, Write};
@@ -249,6 +250,20 @@ impl Store for SqliteStore {
         self.add_to_batch(&Write::Put(key, &value));
         self.unmerged.recent.put(key, value.into());
         Ok(())
+    }
+
+    fn park(&mut self, value: Vec<u8>) -> Result<Parked> {
+        self.table.park(value)
+    }
+
+    fn put_parked(&mut self, key: &[u8], value: &Parked) -> Result<()> {
+        match value {
+            Parked::InMemory(value) => self.put(key, value.clone()),
+            Parked::OnDisk(value) => {
+                self.goes_direct(usize::MAX)?;
+                self.table.put_written(key, value.downcast_ref().ok_or(NOT_PARKED_HERE)?)
+            }
+        }
     }
 
     fn delete(&mut self, from: &[u8], to: &[u8]) -> Result<()> {

@@ -19,11 +19,11 @@ use super::disk::{Disk, MARGIN_BYTES, OWNER_ONLY, folder};
 use super::guard::{checked, guard_of, guard_without_parity};
 use super::log::{self, Log, wait_while_busy, while_busy};
 use super::salvage::salvage;
-use super::side_files::{FileNumber, SideFiles};
+use super::side_files::{FileNumber, SideFiles, Written};
 use super::survey::{bytes, survey};
 use super::{KeyBytes, first_page, spares, wipe};
 use crate::{Error, Result};
-use postern_device_core::store::{BUSY_TIME_MAX, is_piece_of_file};
+use postern_device_core::store::{BUSY_TIME_MAX, Parked, is_piece_of_file};
 
 /// Keeps earlier releases out. The records are brought up to date when a device opens them.
 pub(super) const VERSION: i64 = 5;
@@ -34,6 +34,8 @@ const ROW_OVERHEAD_BYTES: u64 = 250;
 const SHRINK_PAGES: std::ops::RangeInclusive<u64> = 8..=4_096;
 /// Making a file able to shrink copies it through memory.
 const REWRITE_BYTES_MAX: u64 = 64 << 20;
+/// Less does not repay the syncs of a side file.
+const PARKED_BYTES_MIN: usize = 64 << 10;
 /// With this much room, no estimate is close enough to matter.
 const AMPLE_BYTES: u64 = 1 << 30;
 /// The reserve has room for the file to grow by this much, and for the writes that empty it.
@@ -385,7 +387,13 @@ impl Table {
                 .prepare_cached("SELECT 1 FROM records WHERE side_file = ?")
                 .map_err(failure)?;
             let is_unused = |number| Ok((!select.exists([number]).map_err(failure)?).then_some(number));
-            self.watching(|| numbers.into_iter().map(is_unused).collect::<Result<Vec<_>>>())
+            self.watching(|| {
+                numbers
+                    .into_iter()
+                    .filter(|it| !self.side_files.is_in_use(*it))
+                    .map(is_unused)
+                    .collect::<Result<Vec<_>>>()
+            })
         });
         self.roll_back();
         Ok(unused?.into_iter().flatten().try_for_each(|number| self.side_files.remove(number))?)
@@ -717,6 +725,19 @@ impl Table {
         }
         self.room_left = self.room_left.saturating_sub(value.len() as u64);
         let (number, place) = self.side_files.write(value)?;
+        self.put_row(key, place.into(), Some(number))
+    }
+
+    pub(super) fn park(&mut self, value: Vec<u8>) -> Result<Parked> {
+        if self.is_tight || value.len() < PARKED_BYTES_MIN {
+            return Ok(Parked::InMemory(value));
+        }
+        self.room_left = self.room_left.saturating_sub(value.len() as u64);
+        Ok(Parked::OnDisk(Box::new(self.side_files.park(value)?)))
+    }
+
+    pub(super) fn put_written(&mut self, key: &[u8], value: &Written) -> Result<()> {
+        let (number, place) = self.side_files.adopt(value);
         self.put_row(key, place.into(), Some(number))
     }
 

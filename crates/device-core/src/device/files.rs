@@ -7,7 +7,7 @@ use super::Device;
 use crate::inbox::ReceivedFiles;
 use crate::outbox::files::{self, staging};
 use crate::parts::Parts;
-use crate::{Event, FileDelivery, FileSealer, IncomingFile, Result, SealedPiece, Staging};
+use crate::{Event, FileDelivery, FileSealer, IncomingFile, ParkedPieces, Result, SealedPiece, Staging};
 
 impl Device {
     /// Seal each piece with it, [store](Self::store_pieces) them in their order, and give its
@@ -18,7 +18,24 @@ impl Device {
 
     /// All or none, in one transaction.
     pub fn store_pieces(&mut self, pieces: &[SealedPiece]) -> Result<()> {
-        self.change(|Parts { tx, .. }| pieces.iter().try_for_each(|piece| staging::store_piece(tx, piece)))
+        self.change(|Parts { tx, .. }| {
+            pieces.iter().try_for_each(|piece| {
+                staging::park_piece(tx, piece).and_then(|it| staging::store_piece(tx, &it))
+            })
+        })
+    }
+
+    /// With [`Self::store_parked`] it does the same, for more pieces than memory should hold.
+    pub fn park_piece(&mut self, parked: &mut ParkedPieces, piece: &SealedPiece) -> Result<()> {
+        self.change(|Parts { tx, .. }| staging::park_piece(tx, piece)).map(|piece| parked.0.push(piece))
+    }
+
+    pub fn store_parked(&mut self, parked: &mut ParkedPieces) -> Result<()> {
+        self.change(|Parts { tx, .. }| {
+            parked.0.iter().try_for_each(|piece| staging::store_piece(tx, piece))
+        })?;
+        parked.0.clear();
+        Ok(())
     }
 
     /// Erases a file that is not to be sent after all. It does nothing once a bundle lists the file.

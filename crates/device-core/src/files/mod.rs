@@ -13,12 +13,22 @@ pub(crate) use ends::Ends;
 use postern_wire::limits::{FILE_BYTES_MAX, FILE_NAME_BYTES_MAX, PIECE_BYTES};
 use postern_wire::{BundleId, Hash};
 pub(crate) use sealing::RunningHash;
-pub use sealing::{Attachment, FileSealer, SealedPiece, Staging};
+pub use sealing::{Attachment, FileSealer, ParkedPieces, SealedPiece, Staging};
 use serde::{Deserialize, Serialize};
 
+use crate::store::Parked;
 use crate::{Error, Result};
 
 const TOO_LARGE: Error = Error::BadInput("a file has 1 GiB at most");
+
+/// How many pieces wait for one transaction, which shares its syncs among them.
+const PARKED_MAX: usize = 32;
+const PARKED_IN_MEMORY_MAX: usize = 2;
+
+pub(crate) fn fill_a_transaction<'a>(pieces: impl Iterator<Item = &'a Parked> + Clone) -> bool {
+    pieces.clone().count() >= PARKED_MAX
+        || pieces.filter(|it| matches!(it, Parked::InMemory(_))).count() >= PARKED_IN_MEMORY_MAX
+}
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileInfo {

@@ -8,6 +8,7 @@ use postern_wire::{BundleId, Entropy, Hash};
 use super::FileInfo;
 use super::listing::Listed;
 use crate::records::Piece;
+use crate::store::Parked;
 use crate::{Error, Result};
 
 /// Of a file's first pieces.
@@ -49,6 +50,16 @@ pub struct SealedPiece {
     pub(crate) staging: Staging,
     pub(crate) seq: u32,
     pub(crate) piece: Piece,
+}
+
+/// From [`Device::park_piece`](crate::Device::park_piece).
+#[derive(Default)]
+pub struct ParkedPieces(pub(crate) Vec<(Staging, u32, Parked)>);
+
+impl ParkedPieces {
+    pub fn are_due(&self) -> bool {
+        super::fill_a_transaction(self.0.iter().map(|(.., piece)| piece))
+    }
 }
 
 /// A file in the device's store, for one [`Draft`](crate::Draft). If none takes it, it is erased after ten minutes or more.

@@ -15,7 +15,7 @@ use super::{
     Sending, SentBundle, SentCopy, Subject, Turns,
 };
 use super::{FileCopy, FileCopyId, FileReceipt, Piece, ReceivedFile, SentFile, Staged};
-use crate::store::KeyBytes;
+use crate::store::{KeyBytes, Parked};
 use crate::{Error, Result, Settings, Store};
 
 /// The key of a record of type `T`, or the prefix of several.
@@ -309,6 +309,15 @@ impl Records {
     pub(crate) fn put<T: Serialize>(&mut self, key: &Key<T>, record: &T) -> Result<()> {
         let key = self.stored(key)?;
         self.0.put(&key, encode(record))
+    }
+
+    pub(crate) fn park(&mut self, record: &impl Serialize) -> Result<Parked> {
+        self.0.park(encode(record))
+    }
+
+    pub(crate) fn put_parked<T>(&mut self, key: &Key<T>, record: &Parked) -> Result<()> {
+        let key = self.stored(key)?;
+        self.0.put_parked(&key, record)
     }
 
     pub(crate) fn put_edge(&mut self, edge: &Edge, sending: &Sending, receiving: &Receiving) -> Result<()> {

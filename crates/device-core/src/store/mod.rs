@@ -2,6 +2,7 @@
 
 mod memory;
 
+use std::any::Any;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,8 +14,17 @@ use crate::{Error, Result};
 
 pub const BUSY_TIME_MAX: Duration = Duration::from_secs(10);
 
+pub const NOT_PARKED_HERE: Error = Error::BadInput("the value belongs to another store");
+
 /// Every key fits without an allocation.
 pub type KeyBytes = smallvec::SmallVec<[u8; 48]>;
+
+/// A long value that waits for its transaction.
+pub enum Parked {
+    InMemory(Vec<u8>),
+    /// Only the store that has made it can read it.
+    OnDisk(Box<dyn Any + Send>),
+}
 
 /// An ordered map with transactions. Several devices may have one store open, one transaction at a time.
 pub trait Store: Send {
@@ -38,6 +48,17 @@ pub trait Store: Send {
     }
 
     fn put(&mut self, key: &[u8], value: Vec<u8>) -> Result<()>;
+
+    /// Moves a value out of memory, if it can, without a sync. So many can share one later transaction, which is short.
+    /// It too needs a transaction, and writes nothing in that.
+    fn park(&mut self, value: Vec<u8>) -> Result<Parked> {
+        Ok(Parked::InMemory(value))
+    }
+
+    fn put_parked(&mut self, key: &[u8], value: &Parked) -> Result<()> {
+        let Parked::InMemory(value) = value else { return Err(NOT_PARKED_HERE) };
+        self.put(key, value.clone())
+    }
 
     /// Deletes the keys in `from..to`.
     fn delete(&mut self, from: &[u8], to: &[u8]) -> Result<()>;

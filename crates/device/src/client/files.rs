@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io::{Read, Write};
 use std::path::Path;
-use std::sync::mpsc::sync_channel;
+use std::sync::mpsc::{Receiver, sync_channel};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,12 +11,9 @@ use postern_wire::limits::PIECE_BYTES;
 
 use super::Client;
 use crate::{
-    Attachment, BundleId, Device, Draft, Error, FileDelivery, FileInfo, FileSealer, FileState, IncomingFile,
-    Mode, Result, SealedPiece, Sent,
+    Attachment, BundleId, Device, Draft, Error, FileDelivery, FileInfo, FileState, IncomingFile, Mode,
+    ParkedPieces, Result, SealedPiece, Sent,
 };
-
-/// They share their syncs. As many again are being sealed meanwhile.
-const PIECES_A_WRITE: usize = 3;
 
 impl Client {
     /// As [`send`](Self::send), with the files at these paths. They are copied into the store, and may change afterwards.
@@ -51,15 +48,15 @@ impl Client {
     /// Copies a file into the store, for one [`Draft::files`].
     pub fn attach(&self, mut content: impl Read, name: &str, media_type: &str) -> Result<Attachment> {
         let mut sealer = self.lock()?.device.begin_file(name, media_type)?;
-        let (sealed, unstored) = sync_channel::<Vec<SealedPiece>>(0);
+        let (sealed, unstored) = sync_channel(0);
         let stored = std::thread::scope(|scope| {
-            let store =
-                move || unstored.iter().try_for_each(|pieces| self.write(|it| it.store_pieces(&pieces)));
-            let storing = std::thread::Builder::new().spawn_scoped(scope, store)?;
+            let storing = std::thread::Builder::new().spawn_scoped(scope, || self.store_pieces(unstored))?;
+            let mut piece = Vec::with_capacity(PIECE_BYTES);
             let read = loop {
-                match seal_some(&mut sealer, &mut content)
-                    .map(|pieces| !pieces.is_empty() && sealed.send(pieces).is_ok())
-                {
+                piece.clear();
+                let read = content.by_ref().take(PIECE_BYTES as u64).read_to_end(&mut piece);
+                let next = read.map_err(Error::from).and_then(|_| sealer.seal(&piece));
+                match next.map(|next| next.is_some_and(|it| sealed.send(it).is_ok())) {
                     Ok(true) => {}
                     end => break end,
                 }
@@ -69,6 +66,17 @@ impl Client {
         });
         let file = sealer.finish();
         stored.inspect_err(|_| self.discard(&file)).map(|()| file)
+    }
+
+    fn store_pieces(&self, pieces: Receiver<SealedPiece>) -> Result<()> {
+        let mut parked = ParkedPieces::default();
+        for piece in pieces {
+            if parked.are_due() {
+                self.write(|device| device.store_parked(&mut parked))?;
+            }
+            self.write(|device| device.park_piece(&mut parked, &piece))?;
+        }
+        self.write(|device| device.store_parked(&mut parked))
     }
 
     /// Erases an attachment that is not to be sent after all. If that fails, the device does it later.
@@ -159,17 +167,6 @@ fn open(path: &Path) -> Result<(File, &str)> {
     let name = name.ok_or(Error::BadInput("only a plain file whose name is UTF-8 can be attached"))?;
     FileInfo::check_size(metadata.len())?;
     Ok((File::open(path).map_err(|error| io_error(path, error))?, name))
-}
-
-/// Empty at the file's end.
-fn seal_some(sealer: &mut FileSealer, content: &mut impl Read) -> Result<Vec<SealedPiece>> {
-    let mut piece = Vec::with_capacity(PIECE_BYTES);
-    let mut next = || {
-        piece.clear();
-        content.take(PIECE_BYTES as u64).read_to_end(&mut piece)?;
-        sealer.seal(&piece)
-    };
-    std::iter::from_fn(|| next().transpose()).take(PIECES_A_WRITE).collect()
 }
 
 fn io_error(path: &Path, error: std::io::Error) -> Error {

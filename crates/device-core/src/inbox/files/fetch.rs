@@ -232,7 +232,7 @@ impl Fetcher {
             _ if parcel.envelope.wrapped_key().is_none() && parcel.is_cancelled => FileState::Cancelled,
             _ if parcel.envelope.wrapped_key().is_none() => FileState::Expired,
             Opened::Payload(content) if content.payload.len() as u64 == length => {
-                inbox.files.take_piece(tx.now, number, seq, (header.bundle(), content.payload));
+                inbox.files.take_piece(tx, number, seq, (header.bundle(), content.payload))?;
                 return Ok(true);
             }
             Opened::HeaderOnly if chunk_count(header.body_bytes) <= chunk_count(PIECE_BYTES as u32) => {

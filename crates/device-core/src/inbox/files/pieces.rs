@@ -3,18 +3,17 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use postern_wire::limits::PIECE_BYTES;
 use postern_wire::{BootTime, BundleId};
 
 use super::ReceivedFiles;
-use crate::files::RunningHash;
+use crate::files::{RunningHash, fill_a_transaction};
 use crate::inbox::Inbox;
 use crate::records::{self, Key};
+use crate::store::Parked;
 use crate::transaction::Transaction;
 use crate::{Error, Event, FileState, Result};
 
-/// How much a killed process has to fetch again, of all files together.
-const UNSAVED_BYTES_MAX: usize = 3 * PIECE_BYTES;
+/// How much a killed process has to fetch again.
 const UNSAVED_TIME_MAX: Duration = Duration::from_millis(250);
 /// Of the pieces that an earlier process has stored, in one poll.
 const HASHED_AT_ONCE: usize = 8;
@@ -22,7 +21,7 @@ const HASHED_AT_ONCE: usize = 8;
 #[derive(Default)]
 pub(super) struct Arriving {
     /// They follow the stored ones.
-    unsaved: Vec<(BundleId, Bytes)>,
+    unsaved: Vec<(BundleId, Parked)>,
     save_at: Option<BootTime>,
     hash: RunningHash,
     /// The piece whose chunks have come last.
@@ -59,17 +58,19 @@ impl ReceivedFiles {
     /// For the [next](Self::next_piece) one.
     pub(super) fn take_piece(
         &mut self,
-        now: BootTime,
+        tx: &mut Transaction,
         number: u64,
         seq: u32,
         (id, piece): (BundleId, Bytes),
-    ) {
+    ) -> Result<()> {
+        let parked = tx.records.park(&piece)?;
         let arriving = self.arriving.entry(number).or_default();
         if arriving.hash.pieces + 1 == seq {
             arriving.hash.add(&piece);
         }
-        arriving.unsaved.push((id, piece));
-        arriving.save_at.get_or_insert(now + UNSAVED_TIME_MAX);
+        arriving.unsaved.push((id, parked));
+        arriving.save_at.get_or_insert(tx.now + UNSAVED_TIME_MAX);
+        Ok(())
     }
 
     /// The stored pieces that they follow may have been rolled back.
@@ -85,7 +86,7 @@ impl ReceivedFiles {
         arriving.save_at = None;
         for (id, piece) in std::mem::take(&mut arriving.unsaved) {
             (file.pieces, file.last_piece) = (file.pieces + 1, id);
-            tx.records.put(&key(number, file.pieces), &piece)?;
+            tx.records.put_parked(&key(number, file.pieces), &piece)?;
         }
         file.shown.received_bytes = file.shown.info.bytes_in(file.pieces);
         if file.pieces < file.shown.info.pieces() {
@@ -115,11 +116,9 @@ impl Inbox {
         all: bool,
     ) -> Result<Option<BootTime>> {
         let files = &mut self.files;
-        let bytes: usize =
-            files.arriving.values().flat_map(|it| &it.unsaved).map(|(_, piece)| piece.len()).sum();
-        let is_due = |number: u64, at| {
-            all || bytes >= UNSAVED_BYTES_MAX || at <= tx.now || !files.lacks_pieces(number)
-        };
+        let are_many =
+            fill_a_transaction(files.arriving.values().flat_map(|it| &it.unsaved).map(|(_, it)| it));
+        let is_due = |number: u64, at| all || are_many || at <= tx.now || !files.lacks_pieces(number);
         let due =
             files.arriving.iter().filter(|(number, it)| it.save_at.is_some_and(|at| is_due(**number, at)));
         for number in Vec::from_iter(due.map(|(number, _)| *number)) {

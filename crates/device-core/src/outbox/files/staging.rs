@@ -5,6 +5,7 @@ use std::time::Duration;
 use postern_wire::BundleId;
 
 use crate::records::{self, SentFile, Staged};
+use crate::store::Parked;
 use crate::transaction::Transaction;
 use crate::{Attachment, Error, Result, SealedPiece, Staging};
 
@@ -13,17 +14,25 @@ const IDLE_TIME_MAX: Duration = Duration::from_secs(600);
 const GONE: Error =
     Error::BadInput("the file is not whole in the store, or has been sent or discarded; attach it again");
 
-pub(crate) fn store_piece(
+pub(crate) fn park_piece(
     tx: &mut Transaction,
     SealedPiece { staging, seq, piece }: &SealedPiece,
+) -> Result<(Staging, u32, Parked)> {
+    if tx.records.0.room()? < 2 * piece.body.len() as u64 {
+        return Err(Error::DiskFull);
+    }
+    Ok((*staging, *seq, tx.records.park(piece)?))
+}
+
+pub(crate) fn store_piece(
+    tx: &mut Transaction,
+    (staging, seq, piece): &(Staging, u32, Parked),
 ) -> Result<()> {
     let key = records::staged_files().number(staging.0);
     if tx.records.find(&key)?.map_or(0, |it| it.pieces) + 1 != *seq {
         return Err(GONE);
-    } else if tx.records.0.room()? < 2 * piece.body.len() as u64 {
-        return Err(Error::DiskFull);
     }
-    tx.records.put(&records::sealed_pieces().number(staging.0).number(*seq), piece)?;
+    tx.records.put_parked(&records::sealed_pieces().number(staging.0).number(*seq), piece)?;
     tx.records.put(&key, &Staged { staging: staging.0, pieces: *seq, idle_since: None })
 }
 

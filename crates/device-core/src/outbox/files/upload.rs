@@ -24,7 +24,9 @@ use crate::{Error, FileState, Result};
 const TICKETS_MAX: usize = 1_024;
 /// Bounds what a failover has to send again.
 const UNANSWERED_BYTES_MAX: u64 = 16 << 20;
-const PIECES_AHEAD_MAX: u32 = 32;
+const PIECES_AHEAD_MAX: u32 = 64;
+/// Noting progress costs syncs, during which nothing is sent. Without the note, the next link only has to ask.
+const NOTING_INTERVAL: Duration = Duration::from_millis(250);
 /// Sets these apart from the tickets of bundles.
 const FILE_TICKET: u64 = 1 << 63;
 /// An envelope in a frame, with its answer.
@@ -39,6 +41,7 @@ pub(crate) struct Uploader {
     tickets: BTreeMap<u64, Ticket>,
     ticket_count: u32,
     load: Option<Load>,
+    note_at: BootTime,
 }
 
 /// One copy's progress on this link.
@@ -235,7 +238,13 @@ impl Uploader {
 
     /// For when the relay has shown a fresh lease, so that its word is final.
     pub(crate) fn accept_stored(&mut self, s: &mut Sender) -> Result<()> {
+        let is_time = self.note_at <= s.tx.now;
         for (id, cursor) in self.cursors.iter_mut().filter(|(_, it)| !it.stored.is_empty()) {
+            let lacking = s.files.open.get(id).map_or(0, |copy| copy.pieces - copy.accepted);
+            if !is_time && cursor.stored.len() < lacking.min(PIECES_AHEAD_MAX / 2) as usize {
+                continue;
+            }
+            self.note_at = s.tx.now + NOTING_INTERVAL;
             change(s, *id, |copy| {
                 while let Some(&seq) = cursor.stored.first().filter(|seq| **seq <= copy.accepted + 1) {
                     cursor.stored.pop_first();
