@@ -11,7 +11,16 @@ export type Request =
   | { unlock: { secret: string } }
   | { erase: object }
   | { look: { search: string; chat: Chat | null; entries: number } }
-  | { send: { chat: Chat; text: string; reply_to?: string; ask_ack: boolean } }
+  | { send: { chat: Chat; text: string; reply_to?: string; ask_ack: boolean; draft?: number } }
+  | { attach: { draft: number; file: Pick<NamedFile, "name" | "media_type" | "bytes"> } }
+  | { add_piece: { draft: number } }
+  | { detach: { draft: number } }
+  | { stop: { id: string } }
+  | { want_file: { file: number; is_wanted: boolean } }
+  | { fetch_unasked: { is_on: boolean } }
+  | { read_piece: { file: number; index: number } }
+  | { remove_file: { file: number } }
+  | { thumbnail: { chat: Chat; number: number; index: number } }
   | { acknowledge: { chat: Chat; number: number } }
   | { mark_read: { chat: Chat; through: number } }
   | { fetch: { chat: Chat; number: number } }
@@ -33,6 +42,7 @@ export interface Home {
   unsent: number;
   unread: number;
   is_woken: boolean;
+  fetches_unasked: boolean;
   chats: Row[];
   has_more_chats: boolean;
   open: Open | null;
@@ -68,7 +78,22 @@ export interface Shown {
   entry: Entry;
   quote: Entry | null;
   fates: Fate[];
+  files: ShownFile[];
   can_ack: boolean;
+}
+
+export interface ShownFile {
+  state: string;
+  done_bytes: number;
+  fates: Fate[];
+}
+
+export interface NamedFile {
+  name: string;
+  media_type: string;
+  bytes: number;
+  number: number | null;
+  has_thumbnail: boolean;
 }
 
 export interface Entry {
@@ -77,6 +102,7 @@ export interface Entry {
   from?: string;
   message: { text?: string; reply_to?: string; ack?: string; ask_ack?: true };
   attachment?: Attachment;
+  files?: NamedFile[];
   notice?: { reason: string; count: number; at_least: boolean };
   late?: true;
   urgent?: true;

@@ -3,7 +3,7 @@ import axe from "axe-core";
 import { PASSPHRASE } from "./phone.js";
 
 /** By axe's rules, with the contrast of 7:1 that sunlight calls for. And nothing may stick out sideways. */
-async function audit({ page }) {
+export async function audit({ page }) {
   for (const colorScheme of ["dark", "light"]) {
     await page.emulateMedia({ colorScheme });
     await page.evaluate(axe.source);

@@ -4,6 +4,7 @@ import os from "node:os";
 import { after, before, describe, it } from "node:test";
 import { startCluster } from "../tools/local.js";
 import access from "./access.js";
+import files from "./files.js";
 import joining from "./joining.js";
 import lasting from "./lasting.js";
 import networks from "./networks.js";
@@ -15,22 +16,24 @@ describe("the app", { concurrency: Math.min(4, Math.ceil(os.availableParallelism
   before(async () => (cluster = await startCluster("127.0.0.1")));
   after(() => cluster.stop());
 
-  Object.entries({ ...networks, ...lasting, ...joining, ...talking, ...access }).forEach(([name, test], index) => {
-    it(name, { timeout: 300_000 }, async (context) => {
-      const own = name in networks ? await startCluster("127.0.0.1") : null;
-      const starting = Team.start(own ?? cluster, `-${index}`);
-      context.after(() => starting.then((team) => team.stop()).finally(own?.stop));
-      const team = await starting;
-      try {
-        await test(team, context);
-      } catch (error) {
-        for (const { name, page } of team.phones) {
-          context.diagnostic(
-            `${name} shows: ${await page?.innerText("body").then((text) => text.slice(0, 1_000), String)}`,
-          );
+  Object.entries({ ...networks, ...lasting, ...files, ...joining, ...talking, ...access }).forEach(
+    ([name, test], index) => {
+      it(name, { timeout: 300_000 }, async (context) => {
+        const own = name in networks ? await startCluster("127.0.0.1") : null;
+        const starting = Team.start(own ?? cluster, `-${index}`);
+        context.after(() => starting.then((team) => team.stop()).finally(own?.stop));
+        const team = await starting;
+        try {
+          await test(team, context);
+        } catch (error) {
+          for (const { name, page } of team.phones) {
+            context.diagnostic(
+              `${name} shows: ${await page?.innerText("body").then((text) => text.slice(0, 1_000), String)}`,
+            );
+          }
+          throw error;
         }
-        throw error;
-      }
-    });
-  });
+      });
+    },
+  );
 });

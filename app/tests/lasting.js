@@ -6,7 +6,7 @@ import { TARGET } from "../tools/local.js";
 import { PASSPHRASE } from "./phone.js";
 import { sendFile } from "./talking.js";
 
-const installed = (phone) => phone.page.evaluate(() => navigator.serviceWorker.ready);
+export const installed = (phone) => phone.page.evaluate(() => navigator.serviceWorker.ready);
 
 /** Runs in the page. It unlocks as soon as it can, and notes the times. */
 function unlockAtOnce(passphrase) {
@@ -23,12 +23,12 @@ function unlockAtOnce(passphrase) {
 }
 
 /** It takes a restart, since a file that is open may have been granted more than it uses. */
-async function restartOnFullDisk(phone) {
+export async function restartOnFullDisk(phone, freeBytes = 0) {
   await phone.context.close();
   await phone.start(`${phone.site.url}icon.svg`);
   const origin = new URL(phone.site.url).origin;
   const { usage } = await phone.devTools("Storage.getUsageAndQuota", { origin });
-  await phone.devTools("Storage.overrideQuotaForOrigin", { origin, quotaSize: usage });
+  await phone.devTools("Storage.overrideQuotaForOrigin", { origin, quotaSize: usage + freeBytes });
   await phone.page.goto(phone.site.url);
   await phone.unlock();
 }

@@ -11,6 +11,8 @@ const PATIENCE_MS = 90_000;
 
 export class Phone {
   isOnline = true;
+  /** It loses its signal after so many more, in both directions. */
+  bytesLeft = Infinity;
   /** What the page has thrown and not caught. */
   errors = [];
   #sockets = new Set();
@@ -27,9 +29,14 @@ export class Phone {
     const far = net.connect({ port, host: "127.0.0.1", noDelay: true }, () => {
       near.write("HTTP/1.1 200 OK\r\n\r\n");
       near.pipe(far).pipe(near);
+      for (const socket of [near, far]) socket.on("data", ({ length }) => this.#count(length));
     });
     const end = () => [near, far].forEach((socket) => socket.destroy());
     for (const socket of [near, far]) this.#sockets.add(socket.on("error", end));
+  }
+
+  #count(bytes) {
+    if ((this.bytesLeft -= bytes) < 0) this.setOnline(false);
   }
 
   setOnline(isOnline) {
@@ -38,7 +45,8 @@ export class Phone {
   }
 
   /** As a phone's system tells its browser. */
-  async comeOnline() {
+  async comeOnline(bytes = Infinity) {
+    this.bytesLeft = bytes;
     this.setOnline(true);
     await this.page.evaluate(() => dispatchEvent(new Event("online")));
   }
@@ -117,6 +125,12 @@ export class Phone {
     if (asksAck) await this.page.getByRole("checkbox").check();
     await this.page.locator(".composer .main").click();
     await this.page.locator(".own .text", { hasText: text }).or(this.page.getByRole("alert")).first().waitFor();
+  }
+
+  /** Takes contents by their names. */
+  async attach(files) {
+    const [chooser] = await Promise.all([this.page.waitForEvent("filechooser"), this.tap("Add photos or files")]);
+    await chooser.setFiles(Object.entries(files).map(([name, buffer]) => ({ name, mimeType: "", buffer })));
   }
 
   messages() {

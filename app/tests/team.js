@@ -1,6 +1,7 @@
 // One test's share of a cluster: a mission, its desk on the command line, a server of the app, and phones.
 
 import assert from "node:assert/strict";
+import fs from "node:fs";
 import { serveApp } from "../tools/local.js";
 import { Phone } from "./phone.js";
 
@@ -34,6 +35,27 @@ export class Team {
   async mail() {
     const bundles = (await this.desk("recv")).filter(({ event }) => event === "bundle");
     return bundles.map((bundle) => ({ ...bundle, text: String(Buffer.from(bundle.payload_base64, "base64")) }));
+  }
+
+  /** Takes contents by their names. */
+  sendFiles(phone, text, files) {
+    const folder = fs.mkdtempSync(`${this.cluster.dir}/out-`);
+    Object.entries(files).forEach(([name, bytes]) => fs.writeFileSync(`${folder}/${name}`, bytes));
+    return this.desk(
+      "send",
+      "--to",
+      phone.name,
+      "--attach",
+      ...Object.keys(files).map((it) => `${folder}/${it}`),
+      "--",
+      text,
+    );
+  }
+
+  /** The files that have come for the desk, by their names. */
+  async savedFiles() {
+    const files = (await this.desk("recv", "--save", `in${this.suffix}`)).filter(({ event }) => event === "file");
+    return Object.fromEntries(files.map(({ name, path }) => [name, fs.readFileSync(`${this.cluster.dir}/${path}`)]));
   }
 
   async invite(name) {

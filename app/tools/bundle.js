@@ -49,7 +49,9 @@ const page = String(read("src/page/index.html"))
 const kept = [["./", page], ...files].filter(([name]) => name !== "config.json");
 const FILES = Object.fromEntries(kept.map(([name, bytes]) => [name, `sha256-${hash(bytes, "base64")}`]));
 files.set("index.html", page);
-files.set("offline.js", compile("worker/offline.ts", { FILES, RELEASE: hash(JSON.stringify(FILES), "hex"), TEXTS }));
+const RELEASE = hash(JSON.stringify(FILES), "hex");
+const pushTexts = Object.entries(TEXTS).map(([language, texts]) => [language, { "push.body": texts["push.body"] }]);
+files.set("offline.js", compile("worker/offline.ts", { FILES, RELEASE, TEXTS: Object.fromEntries(pushTexts) }));
 
 fs.rmSync(folder, { recursive: true, force: true });
 fs.mkdirSync(folder, { recursive: true });

@@ -2,18 +2,32 @@ import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import type { Chat, Entry } from "../protocol";
 import { ask } from "./engine";
 import { Quote } from "./entry";
+import { FileName } from "./files";
 import { Icon, IconButton, useAction } from "./parts";
-import { isolated, t } from "./words";
+import { isPhoto, withFiles } from "./transfer";
+import { Watched } from "./watched";
+import { isolated, plainName, t } from "./words";
 
-/** What is written and not sent, by conversation. */
-export const drafts = new Map<string, string>();
+interface Draft {
+  text: string;
+  files: File[];
+  /** The share of the files that is in the store, while they are being sent. */
+  stored?: number;
+}
+
+/** What is written and not sent, by conversation. A sending goes on while she looks at another. */
+export const drafts = new Map<string, Watched<Draft>>();
 
 const hasKeyboard = matchMedia("(pointer: fine)");
 
 export function Composer(props: { chat: Chat; answered: Entry | null; onAnswered: () => void; onSent: () => void }) {
   const { chat, answered } = props;
   const key = JSON.stringify(chat);
-  const [text, setText] = useState(drafts.get(key) ?? "");
+  const draft = drafts.get(key) ?? new Watched<Draft>({ text: "", files: [] });
+  drafts.set(key, draft);
+  const { text, files, stored } = draft.use();
+  const [shrinksPhotos, setShrinksPhotos] = useState(true);
+  const chooser = useRef<HTMLInputElement>(null);
   const [asksAck, setAsksAck] = useState(false);
   const field = useRef<HTMLTextAreaElement>(null);
   const { run, problem } = useAction();
@@ -25,15 +39,18 @@ export function Composer(props: { chat: Chat; answered: Entry | null; onAnswered
     box.style.height = text && `${box.scrollHeight + box.offsetHeight - box.clientHeight}px`;
   }, [text]);
 
-  function write(draft: string): void {
-    drafts.set(key, draft);
-    setText(draft);
-  }
+  const edit = (change: Partial<Draft>) => draft.set({ ...draft.value, ...change });
+  const attach = (more?: FileList | null) => edit({ files: [...draft.value.files, ...(more ?? [])] });
+  const without = (gone: File[]) => draft.value.files.filter((file) => !gone.includes(file));
 
   async function send(written: string): Promise<void> {
-    await ask({ send: { chat, text: written.trim(), reply_to: answered?.id, ask_ack: asksAck } });
+    const message = { chat, text: written.trim(), reply_to: answered?.id, ask_ack: asksAck };
+    await withFiles(files, { shrinksPhotos, onProgress: (stored) => edit({ stored }) }, (draft) =>
+      ask({ send: { ...message, draft } }),
+    ).finally(() => edit({ stored: undefined }));
     // She may have typed on meanwhile.
-    write((drafts.get(key) ?? "").replace(written, ""));
+    edit({ text: draft.value.text.replace(written, ""), files: without(files) });
+    setShrinksPhotos(true);
     setAsksAck(false);
     props.onAnswered();
     props.onSent();
@@ -42,7 +59,7 @@ export function Composer(props: { chat: Chat; answered: Entry | null; onAnswered
   function submit(event: Event): void {
     event.preventDefault();
     field.current?.focus();
-    if (text.trim()) run(() => send(text));
+    if ((text.trim() || files.length > 0) && stored === undefined) run(() => send(text));
   }
 
   const label = t("write.to", { name: isolated(chat.name) });
@@ -55,13 +72,53 @@ export function Composer(props: { chat: Chat; answered: Entry | null; onAnswered
           <IconButton icon="close" label={t("write.no_reply")} onClick={props.onAnswered} />
         </div>
       )}
-      {(text || asksAck) && (
+      {files.length > 0 && (
+        <ul>
+          {files.map((file, index) => (
+            <li key={index} class="line">
+              <FileName name={file.name} bytes={file.size} />
+              {stored === undefined && (
+                <IconButton
+                  icon="close"
+                  label={t("write.detach", { name: isolated(plainName(file.name)) })}
+                  onClick={() => edit({ files: without([file]) })}
+                />
+              )}
+            </li>
+          ))}
+        </ul>
+      )}
+      {stored !== undefined && (
+        <label class="fate">
+          {t("write.storing")}
+          <progress value={stored} />
+        </label>
+      )}
+      {files.some(isPhoto) && stored === undefined && (
+        <label class="check">
+          <input type="checkbox" checked={shrinksPhotos} onChange={() => setShrinksPhotos(!shrinksPhotos)} />
+          {t("write.shrink")}
+        </label>
+      )}
+      {(text || asksAck) && stored === undefined && (
         <label class={asksAck ? "check asks" : "check"}>
           <input type="checkbox" checked={asksAck} onChange={() => setAsksAck(!asksAck)} />
           {t("write.ask_ack")}
         </label>
       )}
-      <div class="line">
+      <div class="line writing">
+        <IconButton icon="attach" label={t("write.attach")} onClick={() => chooser.current?.click()} />
+        <input
+          ref={chooser}
+          type="file"
+          multiple
+          hidden
+          onChange={({ currentTarget }) => {
+            attach(currentTarget.files);
+            // Or the same file could not be chosen again.
+            currentTarget.value = "";
+          }}
+        />
         <textarea
           ref={field}
           rows={1}
@@ -71,7 +128,8 @@ export function Composer(props: { chat: Chat; answered: Entry | null; onAnswered
           // A browser may send the text to a server to check it.
           spellcheck={false}
           value={text}
-          onInput={(event) => write(event.currentTarget.value)}
+          onInput={(event) => edit({ text: event.currentTarget.value })}
+          onPaste={({ clipboardData }) => clipboardData?.getData("text") || attach(clipboardData?.files)}
           onKeyDown={(event) => {
             if (event.key === "Enter" && !event.shiftKey && !event.isComposing && hasKeyboard.matches) submit(event);
           }}

@@ -4,7 +4,7 @@ import type { ComponentChildren } from "preact";
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import type { Chat, Home as HomeView, Row } from "../protocol";
 import { Conversation } from "./conversation";
-import { suggest } from "./engine";
+import { ask, suggest } from "./engine";
 import { summaryOf } from "./entry";
 import { linkedInvite, restart } from "./invite";
 import { Dialog, Erase, Icon, IconButton, LanguageChoice, LinkState, useAction } from "./parts";
@@ -124,7 +124,7 @@ export function Home({ home }: { home: HomeView }) {
           <p class="aside">{t("list.choose")}</p>
         )}
       </main>
-      {showsSettings && <Settings isWoken={home.is_woken} onClose={() => setShowsSettings(false)} />}
+      {showsSettings && <Settings home={home} onClose={() => setShowsSettings(false)} />}
     </div>
   );
 }
@@ -198,7 +198,8 @@ function Advice() {
   );
 }
 
-function Settings({ isWoken, onClose }: { isWoken: boolean; onClose: () => void }) {
+function Settings({ home, onClose }: { home: HomeView; onClose: () => void }) {
+  const isWoken = home.is_woken;
   const { run, isBusy, problem } = useAction();
   return (
     <Dialog title={t("settings.title")} onClose={onClose}>
@@ -210,6 +211,14 @@ function Settings({ isWoken, onClose }: { isWoken: boolean; onClose: () => void 
           {t(isBusy ? "wait" : isWoken ? "push.off" : "push.on")}
         </button>
       )}
+      <label class="check">
+        <input
+          type="checkbox"
+          checked={home.fetches_unasked}
+          onChange={() => run(() => ask({ fetch_unasked: { is_on: !home.fetches_unasked } }))}
+        />
+        {t("settings.fetch_unasked")}
+      </label>
       {problem}
       <Install />
       <LanguageChoice />

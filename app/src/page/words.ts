@@ -13,13 +13,16 @@ export function setLanguage(tag: string): void {
 }
 
 /** For a code from the engine. */
-export function tell(group: "link" | "state" | "notice" | "refusal", code: string, values = {}): string {
+export function tell(group: "link" | "state" | "notice" | "refusal" | "file", code: string, values = {}): string {
   const [key, other]: [string, Key] = [`${group}.${code}`, `${group}.other`];
   return t(isKey(key) ? key : other, values);
 }
 
 /** Keeps a name in another script from reordering the sentence around it. */
 export const isolated = (name: string) => `\u2068${name || t("chat.unknown_sender")}\u2069`;
+
+/** Without the marks by which `a\u202egpj.exe` would read as a photo's name. */
+export const plainName = (name: string) => name.replace(/\p{Bidi_Control}/gu, "");
 
 const list = new Intl.ListFormat(locale);
 export const listed = (names: string[]) => list.format(names.map(isolated));

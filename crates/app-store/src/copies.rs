@@ -11,6 +11,8 @@ use crate::format::{HEADER_BYTES, Header};
 const BOTH: [usize; 2] = [0, 1];
 const HEADER: Range<u64> = 0..HEADER_BYTES;
 const COPY_STEP_BYTES: u64 = 1 << 20;
+/// A file starts with this from the first write of an erasing. Zeros there would pass for damage.
+const BEING_ERASED: &[u8] = b"being erased";
 
 pub(crate) struct Copies {
     files: Files,
@@ -23,13 +25,16 @@ impl Copies {
         Self { files, lacks: Default::default() }
     }
 
-    /// `None` if no store was ever finished here.
+    /// `None` if no store was ever finished here. It finishes an erasing that was cut short.
     pub(crate) fn newest_header(&mut self) -> Result<Option<Header>> {
         let (mut headers, mut is_empty) = (Vec::new(), true);
         for file in BOTH {
             is_empty &= self.files[file].size()? <= HEADER_BYTES;
-            let header = self.read(file, HEADER)?.map(|bytes| Header::decode(&bytes)).transpose()?;
-            headers.extend(header.flatten());
+            match self.read(file, HEADER)? {
+                Some(bytes) if bytes.starts_with(BEING_ERASED) => return self.erase().map(|()| None),
+                Some(bytes) => headers.extend(Header::decode(&bytes)?),
+                None => {}
+            }
         }
         match headers.into_iter().max_by_key(|header| header.generation) {
             None if !is_empty => Err(Error::damaged("neither file has a header")),
@@ -161,12 +166,13 @@ impl Copies {
     }
 
     pub(crate) fn erase(&mut self) -> Result<()> {
-        let erased = BOTH.map(|file| {
-            // It may fail on a full disk, which must not keep the file from being emptied.
-            self.write(file, 0, &[0; HEADER_BYTES as usize]).and_then(|()| self.sync(file)).ok();
-            self.cut(file, 0)
-        });
-        erased.into_iter().collect()
+        let mut mark = BEING_ERASED.to_vec();
+        mark.resize(HEADER_BYTES as usize, 0);
+        for file in BOTH {
+            // It may fail on a full disk, which must not keep the files from being emptied.
+            self.write(file, 0, &mark).and_then(|()| self.sync(file)).ok();
+        }
+        [1, 0].map(|file| self.cut(file, 0)).into_iter().collect()
     }
 
     pub(crate) fn write(&mut self, file: usize, at: u64, bytes: &[u8]) -> Result<()> {

@@ -126,6 +126,10 @@ impl Store for Shelf {
         Ok(lock(&self.log).room())
     }
 
+    fn has_room_for(&mut self, bytes: u64) -> Result<bool> {
+        Ok(lock(&self.log).has_room_for(bytes))
+    }
+
     /// Deleted values stay, encrypted, until they are half of the log.
     fn scrub(&mut self) -> bool {
         let mut log = lock(&self.log);

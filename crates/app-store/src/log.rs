@@ -310,6 +310,14 @@ impl Log {
         Ok((placed.into_iter().collect(), end))
     }
 
+    /// It is tried for beforehand, since a file that ran out of room halfway would leave none for mail.
+    pub(crate) fn has_room_for(&mut self, bytes: u64) -> bool {
+        let growth = (self.live_bytes + bytes).saturating_sub(self.end);
+        let steps = (*FREE_POWERS_TRIED.start()..u64::BITS).map(|power| 1 << power);
+        let mut sizes = steps.take_while(|size| *size < growth).chain([growth]);
+        sizes.all(|size| self.copies.can_grow(self.end, size))
+    }
+
     /// Browsers do not tell their free space truly, so it is tried for, and only once it has run out.
     pub(crate) fn room(&mut self) -> u64 {
         if !self.is_tight {

@@ -369,3 +369,28 @@ fn a_move_that_grows_is_refused_unless_both_files_can_follow() {
     let [first, second] = &disk.platters().written;
     assert!(first == second);
 }
+
+#[test]
+fn an_erasing_that_is_cut_short_leaves_the_whole_store_or_none_of_it() {
+    let (before, vault) = Disk::with_vault();
+    (0..12).for_each(|seed| play(&mut vault.shelf(0), seed).unwrap());
+    for (steps, seed) in (0..10).flat_map(|steps| (0..20).map(move |seed| (steps, seed))) {
+        let disk = before.copy();
+        disk.platters().steps_left = Some(steps);
+        Vault::erase(disk.files()).ok();
+        disk.restart(&mut Entropy::from_seed(seed));
+        match Vault::label(disk.files()).unwrap() {
+            Some(_) => {
+                assert!(steps < 2 && all(&mut disk.open().unwrap().shelf(0)) == all(&mut vault.shelf(0)))
+            }
+            None => assert_eq!(disk.used(), 0),
+        }
+    }
+}
+
+#[test]
+fn room_for_a_file_is_known_before_any_write_has_failed() {
+    let (disk, vault) = Disk::with_vault();
+    disk.leave_free(3 << 20);
+    assert_eq!([1 << 20, 4 << 20].map(|bytes| vault.shelf(0).has_room_for(bytes)), [Ok(true), Ok(false)]);
+}

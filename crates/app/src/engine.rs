@@ -98,11 +98,13 @@ impl Engine {
         };
         match (input, self.session(at).map(|(session, sockets)| (&mut session.device, sockets))) {
             (Input::Asked { id, request, .. }, _) => {
+                if !matches!(request, Request::AddPiece { .. } | Request::ReadPiece { .. }) {
+                    self.show_at = at.now;
+                }
                 let answer = self.answer(request, &bytes, at);
                 let (refusal, answer) = (answer.as_ref().err().copied(), answer.unwrap_or_default());
                 self.sockets.outcome.effects.push(Effect::Answer { id, refusal, length: answer.len() });
                 self.sockets.outcome.bytes.extend_from_slice(&answer);
-                self.show_at = at.now;
             }
             (Input::Connected { link }, Ok((device, sockets))) => sockets.connected(device, at.now, link),
             (Input::Received { link, .. }, Ok((device, sockets))) => {
@@ -123,9 +125,18 @@ impl Engine {
             Request::Unlock { secret } => self.unlock(&secret, at)?,
             Request::Erase {} => self.erase()?,
             Request::Look(focus) => self.focus = focus,
-            Request::Send { chat, text, reply_to, ask_ack } => {
-                session?.send(&chat, Message { text, reply_to, ask_ack, ack: None })?;
+            Request::Send { chat, text, reply_to, ask_ack, draft } => {
+                session?.send(&chat, Message { text, reply_to, ask_ack, ack: None }, draft)?;
             }
+            Request::Attach { draft, file } => session?.attach(draft, file, bytes)?,
+            Request::AddPiece { draft } => session?.add_piece(draft, bytes)?,
+            Request::Detach { draft } => session?.detach(draft),
+            Request::Stop { id } => session?.stop(id)?,
+            Request::WantFile { file, is_wanted } => session?.want_file(file, is_wanted)?,
+            Request::FetchUnasked { is_on } => session?.fetch_unasked(is_on)?,
+            Request::ReadPiece { file, index } => return session?.read_piece(file, index),
+            Request::RemoveFile { file } => session?.remove_file(file)?,
+            Request::Thumbnail { chat, number, index } => return session?.thumbnail(&chat, number, index),
             Request::Acknowledge { chat, number } => session?.acknowledge(&chat, number)?,
             Request::MarkRead { chat, through } => session?.mark_read(&chat, through)?,
             Request::Fetch { chat, number } => return session?.payload(&chat, number),

@@ -1,10 +1,12 @@
 //! The conversations, on a shelf of their own beside the device's. Rows are JSON, so a later release can add fields.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use postern_app_store::Shelf;
-use postern_device_core::{Bundle, Delivery, Error, Result, Skip, Skipped, Store};
+use postern_device_core::{
+    Bundle, Delivery, Error, FileDelivery, FileInfo, IncomingFile, Result, Skip, Skipped, Store,
+};
 use postern_message::Message;
 use postern_wire::{BundleId, Time};
 use serde::de::DeserializeOwned;
@@ -14,6 +16,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) const TEXT_CHARS_MAX: usize = 10_000;
 /// Each new entry writes the list of them again. Older ones can still be acknowledged where they stand.
 const ASKS_MAX: usize = 100;
+/// Of one message's files. The others wait until she asks, since data costs money.
+const UNASKED_BYTES_MAX: u64 = 10_000_000;
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Chat {
@@ -54,6 +58,8 @@ pub(crate) struct Entry {
     pub message: Message,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub attachment: Option<Attachment>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub files: Vec<File>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub notice: Option<Notice>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -72,6 +78,25 @@ pub(crate) struct Attachment {
     extension: String,
 }
 
+#[derive(Clone, PartialEq, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct File {
+    pub name: String,
+    pub media_type: String,
+    pub bytes: u64,
+    /// The device's, for one that it receives.
+    pub number: Option<u64>,
+    pub has_thumbnail: bool,
+}
+
+impl From<IncomingFile> for File {
+    fn from(
+        IncomingFile { number, info: FileInfo { name, media_type, bytes, .. }, .. }: IncomingFile,
+    ) -> Self {
+        Self { name, media_type, bytes, number: Some(number), has_thumbnail: false }
+    }
+}
+
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Notice {
     reason: String,
@@ -80,11 +105,15 @@ pub(crate) struct Notice {
 }
 
 /// What became of a sent bundle for one recipient.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub(crate) struct Recipient {
     pub to: String,
     pub state: String,
     pub acknowledged: bool,
+    /// How each of its files has ended, where that is known.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub file_ends: Vec<Option<String>>,
 }
 
 /// The tables of one conversation.
@@ -94,12 +123,15 @@ enum Table {
     Entries = b'e',
     Payloads = b'p',
     Copies = b'c',
+    Thumbnails = b't',
 }
 
 const CONVERSATIONS: &[u8] = b"c";
 const CONTENTS: &[u8] = b"e";
 const PLACES: &[u8] = b"i";
 const RECENCY: &[u8] = b"n";
+const FETCHES_UNASKED: &[u8] = b"u";
+const WANTED_FILES: &[u8] = b"w";
 
 /// A conversation's id, and an entry's number.
 type Place = (u64, u64);
@@ -108,9 +140,9 @@ pub(crate) struct History(pub Shelf);
 
 impl History {
     /// Whatever writes must be called in this.
-    pub(crate) fn transact(&mut self, work: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+    pub(crate) fn transact<T>(&mut self, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         self.0.begin()?;
-        work(self).and_then(|()| self.0.commit()).inspect_err(|_| self.0.roll_back())
+        work(self).and_then(|value| self.0.commit().map(|()| value)).inspect_err(|_| self.0.roll_back())
     }
 
     pub(crate) fn conversations(&mut self) -> Result<Vec<Conversation>> {
@@ -144,17 +176,66 @@ impl History {
         self.0.get(&numbered(Table::Payloads, (conversation.id, number)))
     }
 
+    pub(crate) fn thumbnail(
+        &mut self,
+        conversation: &Conversation,
+        number: u64,
+        index: u16,
+    ) -> Result<Option<Bytes>> {
+        self.0.get(&thumbnail_key((conversation.id, number), index))
+    }
+
+    pub(crate) fn wanted_files(&mut self) -> Result<BTreeSet<u64>> {
+        self.all(WANTED_FILES).map(BTreeSet::from_iter)
+    }
+
+    pub(crate) fn want_file(&mut self, number: u64, is_wanted: bool) -> Result<()> {
+        let key = [WANTED_FILES, &number.to_be_bytes()].concat();
+        if is_wanted { self.put(&key, &number) } else { self.delete(&key) }
+    }
+
+    pub(crate) fn fetches_unasked(&mut self) -> Result<bool> {
+        Ok(self.find(FETCHES_UNASKED)? != Some(0u64))
+    }
+
+    pub(crate) fn set_fetches_unasked(&mut self, is_on: bool) -> Result<()> {
+        self.put(FETCHES_UNASKED, &u64::from(is_on))
+    }
+
+    /// Returns their numbers.
+    pub(crate) fn want_small_files(&mut self, files: &[IncomingFile]) -> Result<Vec<u64>> {
+        let (mut bytes, mut wanted) = (0, Vec::new());
+        for file in files {
+            if bytes + file.info.bytes <= UNASKED_BYTES_MAX && self.fetches_unasked()? {
+                self.want_file(file.number, true)?;
+                bytes += file.info.bytes;
+                wanted.push(file.number);
+            }
+        }
+        Ok(wanted)
+    }
+
     pub(crate) fn copies(&mut self, conversation: &Conversation, id: BundleId) -> Result<Vec<Recipient>> {
         self.all(&copy_key(conversation.id, id, ""))
     }
 
-    pub(crate) fn add_sent(&mut self, chat: &Chat, id: BundleId, message: Message, at: Time) -> Result<()> {
-        self.add(chat, &Entry { at, id: Some(id), urgent: message.ask_ack, message, ..Entry::default() })
-            .map(drop)
+    pub(crate) fn add_sent(
+        &mut self,
+        chat: &Chat,
+        id: BundleId,
+        message: Message,
+        files: Vec<(File, Vec<u8>)>,
+        at: Time,
+    ) -> Result<()> {
+        let (files, thumbnails): (_, Vec<_>) = files.into_iter().unzip();
+        let entry = Entry { at, id: Some(id), urgent: message.ask_ack, message, files, ..Entry::default() };
+        let place = self.add(chat, &entry)?;
+        (0..).zip(thumbnails).try_for_each(|(index, bytes)| self.0.put(&thumbnail_key(place, index), bytes))
     }
 
     pub(crate) fn add_received(&mut self, bundle: Bundle, message: Option<Message>, now: Time) -> Result<()> {
-        let Bundle { id, from, payload, mission, sent_at, late, urgent, .. } = bundle;
+        let Bundle { id, from, payload, mission, sent_at, late, urgent, files, .. } = bundle;
+        let files = Vec::from_iter(files.into_iter().map(File::from));
         let extension = match &message {
             None => Some(extension_of(&payload)),
             Some(message) => (clip(&message.text, TEXT_CHARS_MAX) != message.text).then_some("txt"),
@@ -163,6 +244,7 @@ impl History {
         message.text.truncate(clip(&message.text, TEXT_CHARS_MAX).len());
         if let Some(acknowledged) = message.ack
             && self.note_ack(acknowledged, &from)?
+            && files.is_empty()
             && message == (Message { ack: message.ack, ..Message::default() })
         {
             return Ok(());
@@ -171,8 +253,10 @@ impl History {
         let chat = mission.map_or_else(|| Chat::with(&from), |name| Chat { kind: Kind::Mission, name });
         let attachment = extension.map(|it| Attachment { bytes: payload.len(), extension: it.into() });
         let (at, id, from) = (sent_at.unwrap_or(now), Some(id), Some(from));
-        let place =
-            self.add(&chat, &Entry { at, id, from, message, attachment, late, urgent, ..Entry::default() })?;
+        let place = self.add(
+            &chat,
+            &Entry { at, id, from, message, attachment, files, late, urgent, ..Entry::default() },
+        )?;
         extension.map_or(Ok(()), |_| self.0.put(&numbered(Table::Payloads, place), payload.into()))
     }
 
@@ -220,11 +304,23 @@ impl History {
     }
 
     pub(crate) fn note_delivery(&mut self, Delivery { id, to, state }: &Delivery) -> Result<()> {
-        let Some((conversation, _)) = self.place_of(*id)? else { return Ok(()) };
-        let key = copy_key(conversation, *id, to);
+        self.change_copy(*id, to, &|copy| copy.state = state.code().into())
+    }
+
+    pub(crate) fn note_file_end(&mut self, end: &FileDelivery) -> Result<()> {
+        let index = usize::from(end.index);
+        self.change_copy(end.bundle, &end.to, &|Recipient { file_ends, .. }| {
+            file_ends.resize(file_ends.len().max(index + 1), None);
+            file_ends[index] = Some(end.state.code().into());
+        })
+    }
+
+    fn change_copy(&mut self, id: BundleId, to: &str, edit: &dyn Fn(&mut Recipient)) -> Result<()> {
+        let Some((conversation, _)) = self.place_of(id)? else { return Ok(()) };
+        let key = copy_key(conversation, id, to);
         let known: Option<Recipient> = self.find(&key)?;
-        let acknowledged = known.as_ref().is_some_and(|copy| copy.acknowledged);
-        let copy = Recipient { to: to.clone(), state: state.code().into(), acknowledged };
+        let mut copy = Recipient { to: to.into(), ..known.clone().unwrap_or_default() };
+        edit(&mut copy);
         if known.as_ref() == Some(&copy) { Ok(()) } else { self.put(&key, &copy) }
     }
 
@@ -259,9 +355,12 @@ impl History {
         self.put(&conversation.chat.key(), &Conversation { read, ..conversation })
     }
 
-    pub(crate) fn forget(&mut self, conversation: &Conversation) -> Result<()> {
+    /// Returns the numbers of the files that had come with it.
+    pub(crate) fn forget(&mut self, conversation: &Conversation) -> Result<Vec<u64>> {
+        let mut received = Vec::new();
         for number in 1..=conversation.count {
-            let Entry { id, own_ack, .. } = self.entry(conversation, number)?.unwrap_or_default();
+            let Entry { id, own_ack, files, .. } = self.entry(conversation, number)?.unwrap_or_default();
+            received.extend(files.iter().filter_map(|file| file.number));
             for id in id.into_iter().chain(own_ack) {
                 if self.place_of(id)? == Some((conversation.id, number)) {
                     self.delete(&place_key(id))?;
@@ -269,7 +368,8 @@ impl History {
             }
         }
         self.0.delete(&contents(conversation.id), &contents(conversation.id + 1))?;
-        self.delete(&conversation.chat.key())
+        received.iter().try_for_each(|number| self.want_file(*number, false))?;
+        self.delete(&conversation.chat.key()).map(|()| received)
     }
 
     fn find<T: DeserializeOwned>(&mut self, key: &[u8]) -> Result<Option<T>> {
@@ -307,6 +407,10 @@ fn contents(conversation: u64) -> Vec<u8> {
 
 fn numbered(table: Table, (conversation, number): Place) -> Vec<u8> {
     [&contents(conversation)[..], &[table as u8], &number.to_be_bytes()].concat()
+}
+
+fn thumbnail_key(place: Place, index: u16) -> Vec<u8> {
+    [&numbered(Table::Thumbnails, place)[..], &index.to_be_bytes()].concat()
 }
 
 fn copy_key(conversation: u64, id: BundleId, to: &str) -> Vec<u8> {

@@ -4,6 +4,7 @@
 //! and opens no socket. In a browser it runs in a worker, as WebAssembly.
 
 mod engine;
+mod files;
 mod history;
 pub mod host;
 mod invite;

@@ -6,7 +6,7 @@ use postern_device_core::Error;
 use postern_wire::{BundleId, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::history::Chat;
+use crate::history::{Chat, File};
 use crate::view::View;
 
 #[derive(Deserialize)]
@@ -51,6 +51,44 @@ pub(crate) enum Request {
         text: String,
         reply_to: Option<BundleId>,
         ask_ack: bool,
+        /// It takes the files that were attached to this.
+        draft: Option<u64>,
+    },
+    /// Begins a file for a message that the page has given this number. Its bytes are a thumbnail, if there is one.
+    Attach {
+        draft: u64,
+        file: File,
+    },
+    /// Its bytes are that file's next MiB, or its end.
+    AddPiece {
+        draft: u64,
+    },
+    Detach {
+        draft: u64,
+    },
+    Stop {
+        id: BundleId,
+    },
+    WantFile {
+        file: u64,
+        is_wanted: bool,
+    },
+    FetchUnasked {
+        is_on: bool,
+    },
+    /// The answer is that MiB of a file that has come.
+    ReadPiece {
+        file: u64,
+        index: u32,
+    },
+    RemoveFile {
+        file: u64,
+    },
+    /// The answer is that of a sent entry's file.
+    Thumbnail {
+        chat: Chat,
+        number: u64,
+        index: u16,
     },
     Acknowledge {
         chat: Chat,
@@ -116,6 +154,8 @@ pub(crate) enum Refusal {
     AlreadyJoined,
     Locked,
     TooLong,
+    TooLarge,
+    BadName,
     NobodyThere,
     StorageFull,
     Damaged,

@@ -1,16 +1,18 @@
 //! An unlocked app: the device and its history, which change together or not at all.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use postern_app_store::Vault;
 use postern_device_core::{
-    Bundle, Clocks, Config, Delay, Device, Draft, Error, Event, Expiry, Mode, Recipients, Result, Sent,
-    Skipped, Store,
+    Bundle, Clocks, Config, Delay, Device, Draft, Error, Event, Expiry, Mode, Recipients, Result, Skipped,
+    Store,
 };
 use postern_message::Message;
 use postern_wire::{BootId, BootTime, BundleId, Entropy, Time, pb};
 
+use crate::files::{Attached, Drafts};
 use crate::history::{Chat, Conversation, History, Kind, TEXT_CHARS_MAX};
 use crate::protocol::{Answer, Refusal};
 use crate::sockets::Sockets;
@@ -38,6 +40,9 @@ pub(crate) struct Session {
     vault: Vault,
     pub device: Device,
     pub history: History,
+    pub drafts: Drafts,
+    /// The bytes that have come of each file that is under way. The store counts only whole pieces.
+    pub arrived: BTreeMap<u64, u64>,
     at: Moment,
     /// Stands for a stretch in which the monotonic clock has run.
     boot: BootId,
@@ -77,6 +82,8 @@ impl Session {
         Ok(Self {
             device: open_device(&vault, invite, sockets, at.clocks(boot))?,
             history: History(vault.shelf(HISTORY_SHELF)),
+            drafts: Drafts::default(),
+            arrived: BTreeMap::new(),
             vault,
             at,
             boot,
@@ -159,9 +166,16 @@ impl Session {
             return Ok(false);
         }
         self.follow_link(&events);
+        for event in &events {
+            match event {
+                Event::File(file) if file.state.is_end() => self.arrived.remove(&file.number),
+                Event::File(file) => self.arrived.insert(file.number, file.received_bytes),
+                _ => None,
+            };
+        }
         let time = self.time();
         self.change(|device, history| {
-            let mut outcomes = Vec::new();
+            let (mut outcomes, mut file_outcomes) = (Vec::new(), Vec::new());
             for event in events {
                 match event {
                     Event::Bundle(bundle) => {
@@ -172,6 +186,9 @@ impl Session {
                         {
                             note_recipients(device, history, id)?;
                         }
+                        for number in history.transact(|history| history.want_small_files(&bundle.files))? {
+                            device.put_file_off(number, false);
+                        }
                         history.transact(|history| history.add_received(bundle, message, time))?;
                     }
                     Event::Skipped(skipped) => {
@@ -181,9 +198,17 @@ impl Session {
                         history.transact(|history| history.note_delivery(&delivery))?;
                         outcomes.push(delivery);
                     }
+                    Event::File(file) if file.state.is_end() => {
+                        history.transact(|history| history.want_file(file.number, false))?
+                    }
+                    Event::FileDelivery(end) if end.outcome.is_some() => {
+                        history.transact(|history| history.note_file_end(&end))?;
+                        file_outcomes.extend(end.outcome);
+                    }
                     _ => {}
                 }
             }
+            device.confirm_file_outcomes(&file_outcomes)?;
             through.map(|number| device.confirm(number)).transpose()?;
             device.confirm_outcomes(&outcomes).map(|()| true)
         })
@@ -210,19 +235,25 @@ impl Session {
         self.at.now < self.connecting_until
     }
 
-    fn change<T>(&mut self, work: impl FnOnce(&mut Device, &mut History) -> Result<T>) -> Result<T> {
+    pub(crate) fn change<T>(
+        &mut self,
+        work: impl FnOnce(&mut Device, &mut History) -> Result<T>,
+    ) -> Result<T> {
         self.vault
             .at_once(|| work(&mut self.device, &mut self.history))
             .inspect_err(|_| self.must_reopen = true)
     }
 
     /// One that asks to be acknowledged is urgent.
-    pub(crate) fn send(&mut self, chat: &Chat, message: Message) -> Answer<()> {
+    pub(crate) fn send(&mut self, chat: &Chat, message: Message, draft: Option<u64>) -> Answer<()> {
         if message.text.chars().count() > TEXT_CHARS_MAX {
             return Err(Refusal::TooLong);
         }
         let (payload, time) = (message.to_payload(), self.time());
-        self.queue(chat, &payload, message.ask_ack, |history, id| history.add_sent(chat, id, message, time))
+        let Attached { stored, named } = draft.map(|draft| self.drafts.take(draft)).unwrap_or_default();
+        let draft = Draft { urgent: message.ask_ack, files: &stored, ..draft_to(chat, &payload) };
+        self.queue(chat, draft, |history, id| history.add_sent(chat, id, message, named, time))
+            .inspect_err(|_| self.discard(&stored))
     }
 
     /// It goes to the entry's sender alone.
@@ -231,7 +262,7 @@ impl Session {
         let entry = self.history.entry(&conversation, number)?.ok_or(Refusal::Failed)?;
         let (id, sender) = entry.id.zip(entry.from.as_deref().map(Chat::with)).ok_or(Refusal::Failed)?;
         let payload = Message { ack: Some(id), ..Message::default() }.to_payload();
-        self.queue(&sender, &payload, false, |history, id| {
+        self.queue(&sender, draft_to(&sender, &payload), |history, id| {
             history.note_own_ack(conversation, (number, entry), id)
         })
     }
@@ -239,8 +270,7 @@ impl Session {
     fn queue(
         &mut self,
         chat: &Chat,
-        payload: &[u8],
-        urgent: bool,
+        draft: Draft,
         keep: impl FnOnce(&mut History, BundleId) -> Result<()>,
     ) -> Answer<()> {
         let can_write = match chat.kind {
@@ -252,7 +282,7 @@ impl Session {
         }
         let now = self.at.now;
         Ok(self.change(|device, history| {
-            let id = send(device, now, chat, payload, urgent)?.id;
+            let id = device.send(now, draft)?.id;
             history.transact(|history| keep(history, id))?;
             note_recipients(device, history, id)
         })?)
@@ -268,9 +298,22 @@ impl Session {
         self.history.payload(&conversation, number)?.ok_or(Refusal::Failed)
     }
 
+    pub(crate) fn thumbnail(&mut self, chat: &Chat, number: u64, index: u16) -> Answer<Bytes> {
+        let conversation = self.conversation(chat)?;
+        self.history.thumbnail(&conversation, number, index)?.ok_or(Refusal::Failed)
+    }
+
     pub(crate) fn forget(&mut self, chat: &Chat) -> Answer<()> {
         let conversation = self.conversation(chat)?;
-        self.history.transact(|history| history.forget(&conversation))?;
+        self.change(|device, history| {
+            let files = history.transact(|history| history.forget(&conversation))?;
+            files.into_iter().try_for_each(|number| device.remove_file(number))
+        })?;
+        self.make_room()
+    }
+
+    /// For after something is deleted.
+    pub(crate) fn make_room(&mut self) -> Answer<()> {
         (self.stalled, self.seek_room_at) = (None, self.at.now);
         Ok(self.vault.compact()?)
     }
@@ -298,24 +341,20 @@ fn open_device(
         None => Device::open(store, Config::default(), Entropy::from_os(), clocks),
     }?;
     sockets.begin_as(Some(device.signing_key()));
-    // The page cannot show them, so they would only fill the store.
     device.put_files_off(true);
+    for number in History(vault.shelf(HISTORY_SHELF)).wanted_files()? {
+        device.put_file_off(number, false);
+    }
     device.set_mode(Mode::Collect);
     Ok(device)
 }
 
-fn send(
-    device: &mut Device,
-    now: BootTime,
-    Chat { kind, name }: &Chat,
-    payload: &[u8],
-    urgent: bool,
-) -> Result<Sent> {
+fn draft_to<'a>(Chat { kind, name }: &'a Chat, payload: &'a [u8]) -> Draft<'a> {
     let to = match kind {
         Kind::Mission => Recipients::Mission(name),
         Kind::Contact => Recipients::Names(std::slice::from_ref(name)),
     };
-    Ok(device.send_all(now, &[Draft { urgent, ..Draft::new(to, payload, Expiry::After(VALID_FOR)) }])?[0])
+    Draft::new(to, payload, Expiry::After(VALID_FOR))
 }
 
 fn note_recipients(device: &mut Device, history: &mut History, id: BundleId) -> Result<()> {

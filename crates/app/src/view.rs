@@ -1,14 +1,17 @@
 //! What the page shows. Each code in it has a text in `app/texts`.
 
+mod files;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use postern_device_core::{Delay, Mode, Pending, Reason, Result, State, Wait};
+use files::{Files, ShownFile};
+use postern_device_core::{Cancelled, Delay, Device, Mode, Pending, Reason, Result, State, Wait};
 use postern_names::name_key;
 use postern_wire::{BundleId, Time};
 use serde::Serialize;
 
-use crate::history::{Chat, Conversation, Entry, History, Kind, Recipient, clip};
+use crate::history::{Chat, Conversation, Entry, History, Kind, clip};
 use crate::protocol::{Focus, Refusal};
 use crate::session::Session;
 
@@ -38,6 +41,7 @@ pub(crate) struct Home {
     unsent: usize,
     unread: u64,
     is_woken: bool,
+    fetches_unasked: bool,
     chats: Vec<Row>,
     has_more_chats: bool,
     open: Option<Open>,
@@ -82,6 +86,8 @@ struct Shown {
     quote: Option<Entry>,
     /// Of what this device has sent: the entry, or its acknowledgement of it.
     fates: Vec<Fate>,
+    /// One for each of the entry's.
+    files: Vec<ShownFile>,
     can_ack: bool,
 }
 
@@ -106,7 +112,9 @@ enum Tone {
 }
 
 struct Viewer<'a> {
+    device: &'a mut Device,
     history: &'a mut History,
+    files: Files<'a>,
     /// Whom each chat reaches.
     reach: BTreeMap<Chat, Vec<String>>,
     held: BTreeSet<Chat>,
@@ -115,7 +123,7 @@ struct Viewer<'a> {
 
 pub(crate) fn of(session: &mut Session, focus: &Focus) -> Result<View> {
     let link = link_of(session);
-    let Session { device, history, .. } = session;
+    let Session { device, history, arrived, .. } = session;
     let Some(name) = device.status().name else {
         return Ok(View::Joining { link, is_refused: device.mode() == Mode::Offline });
     };
@@ -123,13 +131,17 @@ pub(crate) fn of(session: &mut Session, focus: &Focus) -> Result<View> {
     let contacts = device.contacts()?.into_iter().map(|it| (Chat::with(&it.name), vec![it.name]));
     let outbox = device.outbox()?;
     let is_unsent = |it: &&Pending| it.state == State::Queued && it.waits_for != Wait::RecipientToJoin;
-    let unsent = BTreeSet::from_iter(outbox.iter().filter(is_unsent).map(|it| it.sent.id));
+    let mut unsent = BTreeSet::from_iter(outbox.iter().filter(is_unsent).map(|it| it.sent.id));
     let mut viewer = Viewer {
+        files: Files::new(device, history, arrived)?,
         history,
         reach: missions.chain(contacts).collect(),
         held: device.held_senders().into_iter().map(Chat::with).collect(),
         pending: outbox.into_iter().map(|it| ((it.sent.id, it.to.clone()), it)).collect(),
+        device,
     };
+    let has_left = |copy: &&_| viewer.pending.get(*copy).is_none_or(|it| it.state != State::Queued);
+    unsent.extend(viewer.files.queued().filter(has_left).map(|(id, _)| *id));
     let conversations = viewer.history.conversations()?;
     let (chats, has_more_chats) = viewer.rows(&conversations, &focus.search)?;
     Ok(View::Home(Box::new(Home {
@@ -137,7 +149,8 @@ pub(crate) fn of(session: &mut Session, focus: &Focus) -> Result<View> {
         link,
         unsent: unsent.len(),
         unread: conversations.iter().map(|it| it.count - it.read).sum(),
-        is_woken: device.settings().wake_token.as_ref().is_some_and(|token| !token.is_empty()),
+        fetches_unasked: viewer.history.fetches_unasked()?,
+        is_woken: viewer.device.settings().wake_token.as_ref().is_some_and(|token| !token.is_empty()),
         chats,
         has_more_chats,
         open: focus.chat.as_ref().map(|chat| viewer.open(chat, focus.entries)).transpose()?,
@@ -190,7 +203,11 @@ impl Viewer<'_> {
         };
         let last = self.history.entry(conversation, conversation.count)?.map(excerpt);
         let own = last.as_ref().filter(|entry| entry.from.is_none()).and_then(|entry| entry.id);
-        let tone = self.fates(conversation, own)?.first().map(|fate| fate.tone);
+        let tone = self
+            .fates(conversation, own, last.as_ref().map_or(0, |entry| entry.files.len()))?
+            .0
+            .first()
+            .map(|fate| fate.tone);
         let (unread, wants_ack) = (conversation.count - conversation.read, self.wants_ack(conversation));
         Ok(Row { chat, unread, wants_ack, is_held, last, tone })
     }
@@ -231,27 +248,77 @@ impl Viewer<'_> {
         let entry = self.history.entry(conversation, number)?.unwrap_or_default();
         let quoted = entry.message.reply_to.or(entry.message.ack);
         let quote = quoted.map(|id| self.history.entry_of(id)).transpose()?.flatten().map(excerpt);
-        let fates = self.fates(conversation, if entry.from.is_none() { entry.id } else { entry.own_ack })?;
+        let (sent, file_count) =
+            if entry.from.is_none() { (entry.id, entry.files.len()) } else { (entry.own_ack, 0) };
+        let (fates, mut files) = self.fates(conversation, sent, file_count)?;
+        for number in entry.files.iter().filter_map(|file| file.number) {
+            files.push(self.files.received(self.device, number)?);
+        }
         let can_ack = entry.message.ask_ack
             && entry.from.as_ref().is_some_and(|from| self.reaches(from))
             && fates.iter().all(|fate| fate.tone <= Tone::Unsure);
-        Ok(Shown { number, entry, quote, fates, can_ack })
+        Ok(Shown { number, entry, quote, fates, files, can_ack })
     }
 
-    fn fates(&mut self, conversation: &Conversation, sent: Option<BundleId>) -> Result<Vec<Fate>> {
-        let Some(id) = sent else { return Ok(Vec::new()) };
-        let mut groups = BTreeMap::<_, Vec<_>>::new();
-        for Recipient { to, state, acknowledged } in self.history.copies(conversation, id)? {
+    /// Of a sent bundle, and of each of its files. It has got only as far as the last of them.
+    fn fates(
+        &mut self,
+        conversation: &Conversation,
+        sent: Option<BundleId>,
+        file_count: usize,
+    ) -> Result<(Vec<Fate>, Vec<ShownFile>)> {
+        let Some(id) = sent else { return Ok(Default::default()) };
+        let (mut fates, mut files) = (Vec::new(), vec![ShownFile::default(); file_count]);
+        let stopping = if file_count > 0 { self.stopping(id) } else { Vec::new() };
+        for copy in self.history.copies(conversation, id)? {
             // The outbox knows what a copy waits for, and of an acceptance whose event a kill has lost.
-            let state = match self.pending.get(&(id, to.clone())) {
-                _ if acknowledged => "acknowledged",
+            let own = match self.pending.get(&(id, copy.to.clone())) {
+                _ if copy.acknowledged => "acknowledged",
                 Some(Pending { state: State::Queued, waits_for, .. }) => queued_as(*waits_for),
                 Some(pending) => pending.state.code(),
-                None => &state,
+                None => &copy.state,
             };
-            groups.entry((tone_of(state), state.to_owned())).or_default().push(to);
+            let (mut state, has_left) = (own, tone_of(own) >= Tone::Sent);
+            let is_stopping = stopping.contains(&copy.to);
+            for (index, file) in files.iter_mut().enumerate().filter(|_| has_left && !is_stopping) {
+                let with_file = match self.files.sent(id, &copy, index) {
+                    ("delivered", _) => continue,
+                    ("accepted", _) => "files_waiting",
+                    ("queued", bytes) => {
+                        file.done_bytes =
+                            if file.state.is_empty() { bytes } else { bytes.min(file.done_bytes) };
+                        file.state = "queued";
+                        "files_going"
+                    }
+                    (end, _) => {
+                        add(&mut file.fates, end, &copy.to);
+                        if tone_of(end) == Tone::Unsure { "files_unknown" } else { "files_missing" }
+                    }
+                };
+                state = std::cmp::min_by_key(state, with_file, |it| tone_of(it));
+            }
+            let state = if is_stopping { "checking" } else { state };
+            add(&mut fates, state, &copy.to);
+            if copy.acknowledged && state != own {
+                add(&mut fates, own, &copy.to);
+            }
         }
-        Ok(groups.into_iter().map(|((tone, state), names)| Fate { tone, state, names }).collect())
+        Ok((fates, files))
+    }
+
+    /// The recipients from whom it is being taken back. None for a bundle that the device has forgotten.
+    fn stopping(&mut self, id: BundleId) -> Vec<String> {
+        let answers = self.device.cancellations(id, &[]).into_iter().flatten();
+        answers.filter(|it| it.answer == Cancelled::Pending).map(|it| it.to).collect()
+    }
+}
+
+/// Keeps the worst first.
+fn add(fates: &mut Vec<Fate>, state: &str, name: &str) {
+    let tone = tone_of(state);
+    match fates.binary_search_by(|fate| (fate.tone, &fate.state[..]).cmp(&(tone, state))) {
+        Ok(at) => fates[at].names.push(name.into()),
+        Err(at) => fates.insert(at, Fate { tone, state: state.into(), names: vec![name.into()] }),
     }
 }
 
@@ -268,9 +335,9 @@ fn tone_of(state: &str) -> Tone {
     match state {
         "acknowledged" => Tone::Acknowledged,
         "delivered" => Tone::Delivered,
-        "accepted" => Tone::Sent,
-        "queued" | "queued_unjoined" | "queued_barred" | "checking" | "held" => Tone::Waiting,
-        "unknown" | "in_doubt" => Tone::Unsure,
+        "accepted" | "files_waiting" => Tone::Sent,
+        "queued" | "queued_unjoined" | "queued_barred" | "checking" | "held" | "files_going" => Tone::Waiting,
+        "unknown" | "in_doubt" | "files_unknown" => Tone::Unsure,
         _ => Tone::Failed,
     }
 }
