@@ -20,6 +20,11 @@ const PING_EVERY_BYTES: u64 = 8 << 10;
 /// Two chunks fill a slow link.
 const WINDOW_BYTES_MIN: u64 = 20 << 10;
 const WINDOW_BYTES_MAX: u64 = 4 << 20;
+/// One chunk's own time on a slow link passes for a queue. So up to here the window also covers a round trip and a chunk.
+const FILLING_BYTES_MAX: u64 = 84 << 10;
+const NEXT_FRAME_BYTES: u64 = 2 << 10;
+/// Beyond what the link carries, more than this of a file would only wait in this device's memory.
+const FILE_BACKLOG_BYTES_MAX: u64 = 1 << 20;
 /// The window grows for as long as it adds less than this to the round trip.
 const QUEUE_DELAY_MAX: Duration = Duration::from_millis(250);
 /// A link whose greeting had a longer silence is either slow, or was held up once.
@@ -56,6 +61,8 @@ pub(crate) struct Uplink {
     arrived_bytes: u64,
     pings: VecDeque<Unanswered>,
     window: u64,
+    /// For each pong of the last round trip, the bytes that had arrived before it.
+    recent_pongs: VecDeque<(BootTime, u64)>,
     spacing: Spacing,
     is_reserved: bool,
     /// The shortest seen.
@@ -86,6 +93,7 @@ impl Uplink {
             arrived_bytes: 0,
             pings: VecDeque::new(),
             window: WINDOW_BYTES_MIN,
+            recent_pongs: VecDeque::new(),
             spacing: Spacing::default(),
             is_reserved: false,
             round_trip: None,
@@ -134,6 +142,14 @@ impl Uplink {
     /// For what is in no hurry.
     pub(crate) fn has_spare_room(&self) -> bool {
         !self.is_reserved && self.in_flight() < self.spacing.narrow(self.now, self.window)
+    }
+
+    pub(crate) fn has_room_for_files(&self) -> bool {
+        self.has_spare_room() && self.in_flight() < FILE_BACKLOG_BYTES_MAX + self.bytes_a_round_trip()
+    }
+
+    fn bytes_a_round_trip(&self) -> u64 {
+        self.recent_pongs.front().map_or(0, |(_, before)| self.arrived_bytes - before)
     }
 
     /// When it may have more of that, though nothing has come.
@@ -194,7 +210,17 @@ impl Uplink {
                 self.window = (self.window + arrived).min(WINDOW_BYTES_MAX);
             }
         }
+        if self.arrived_bytes - before >= PING_EVERY_BYTES {
+            self.cover_round_trip(before);
+        }
         Some(self.arrived_bytes - before)
+    }
+
+    fn cover_round_trip(&mut self, arrived_before: u64) {
+        let (now, round_trip) = (self.now, self.round_trip());
+        while self.recent_pongs.pop_front_if(|(at, _)| now - *at > round_trip).is_some() {}
+        self.recent_pongs.push_back((now, arrived_before));
+        self.window = self.window.max(FILLING_BYTES_MAX.min(self.bytes_a_round_trip() + NEXT_FRAME_BYTES));
     }
 
     pub(crate) fn note_round_trip(&mut self, took: Duration) {

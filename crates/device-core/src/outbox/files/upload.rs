@@ -78,7 +78,7 @@ impl Uploader {
     /// Returns when a refused copy is to be tried again.
     pub(crate) fn pump(&mut self, s: &mut Sender, uplink: &mut Uplink) -> Result<Option<BootTime>> {
         self.follow_copies(s)?;
-        while uplink.has_spare_room()
+        while uplink.has_room_for_files()
             && let Some(mut load) = self
                 .load
                 .take()
