@@ -155,6 +155,7 @@ pub(crate) enum Refusal {
     Locked,
     TooLong,
     TooLarge,
+    TooManyForFiles,
     BadName,
     NobodyThere,
     StorageFull,

@@ -10,6 +10,7 @@ use postern_device_core::{
     Store,
 };
 use postern_message::Message;
+use postern_wire::limits::FILE_RECIPIENTS_MAX;
 use postern_wire::{BootId, BootTime, BundleId, Entropy, Time, pb};
 
 use crate::files::{Attached, Drafts};
@@ -273,12 +274,14 @@ impl Session {
         draft: Draft,
         keep: impl FnOnce(&mut History, BundleId) -> Result<()>,
     ) -> Answer<()> {
-        let can_write = match chat.kind {
-            Kind::Mission => self.device.missions()?.iter().any(|(name, _)| *name == chat.name),
-            Kind::Contact => self.device.can_reach(&chat.name),
+        let reach = match chat.kind {
+            Kind::Mission => {
+                self.device.missions()?.iter().find(|(name, _)| *name == chat.name).map(|(_, to)| to.len())
+            }
+            Kind::Contact => self.device.can_reach(&chat.name).then_some(1),
         };
-        if !can_write {
-            return Err(Refusal::NobodyThere);
+        if reach.ok_or(Refusal::NobodyThere)? > FILE_RECIPIENTS_MAX && !draft.files.is_empty() {
+            return Err(Refusal::TooManyForFiles);
         }
         let now = self.at.now;
         Ok(self.change(|device, history| {

@@ -25,6 +25,8 @@ pub const FILES_MAX: usize = 100;
 pub const FILE_NAME_BYTES_MAX: usize = 255;
 /// Plaintext bytes in each piece of a file but the last.
 pub const PIECE_BYTES: usize = 1 << 20;
+/// Each piece of a file takes an envelope for each of them, and files do not go in steps.
+pub const FILE_RECIPIENTS_MAX: usize = 1_000;
 /// Unfinished files that a device may have asked for on one link.
 pub const FETCHED_FILES_MAX: usize = 1_024;
 

@@ -17,7 +17,9 @@ pub(super) use orders::has_lapsed;
 pub(crate) use orders::{address_orders, missions};
 use postern_names::name_key;
 use postern_seal::PayloadKey;
-use postern_wire::limits::{CHUNK_BYTES, PAYLOAD_BYTES_MAX, RECIPIENTS_MAX, VALIDITY_MAX};
+use postern_wire::limits::{
+    CHUNK_BYTES, FILE_RECIPIENTS_MAX, PAYLOAD_BYTES_MAX, RECIPIENTS_MAX, VALIDITY_MAX,
+};
 use postern_wire::{FILES_VERSION, Hash, MissionTag};
 pub use tickets::Ticket;
 pub(crate) use tickets::{prepare, queue_prepared};
@@ -32,8 +34,6 @@ use crate::{Attachment, Draft, Error, Expiry, Reason, Recipients, Result, Sent};
 
 /// The records that each recipient's copy takes.
 const COPY_BYTES: usize = 1_024;
-/// Each piece of a file takes an envelope for each of them, and files do not go in steps.
-const FILE_RECIPIENTS_MAX: usize = 1_000;
 
 pub(crate) fn queue(
     s: &mut Sender,
