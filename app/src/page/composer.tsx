@@ -100,7 +100,7 @@ export function Composer(props: { chat: Chat; answered: Entry | null; onAnswered
           {t("write.shrink")}
         </label>
       )}
-      {(text || asksAck) && stored === undefined && (
+      {(text || files.length > 0 || asksAck) && stored === undefined && (
         <label class={asksAck ? "check asks" : "check"}>
           <input type="checkbox" checked={asksAck} onChange={() => setAsksAck(!asksAck)} />
           {t("write.ask_ack")}

@@ -379,7 +379,7 @@ impl Device {
     pub fn has_event(&mut self) -> Result<bool> {
         let has_item = self.has_item()?;
         let Parts { tx, outbox, .. } = &mut self.parts;
-        Ok(has_item || tx.events.count() > 0 || outbox.outcomes.has_unshown(tx)?)
+        Ok(has_item || tx.events.count() > 0 || outbox.outcomes.has_unshown(tx)? || self.has_end_of_file()?)
     }
 
     fn has_item(&mut self) -> Result<bool> {

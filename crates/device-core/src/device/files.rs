@@ -95,6 +95,11 @@ impl Device {
         self.change(|Parts { tx, inbox, .. }| inbox.remove_file(tx, number))
     }
 
+    pub(super) fn has_end_of_file(&mut self) -> Result<bool> {
+        let Parts { tx, inbox, outbox, .. } = &mut self.parts;
+        Ok(self.shows_inbox && inbox.files.has_end(tx)? || outbox.files.has_outcome(tx)?)
+    }
+
     pub(super) fn next_end_of_file(&mut self) -> Result<Option<Event>> {
         let Parts { tx, inbox, outbox, .. } = &mut self.parts;
         if self.shows_inbox

@@ -9,7 +9,7 @@ use crate::transaction::Transaction;
 
 type Table<T> = fn() -> Key<(u64, T)>;
 
-/// The number of the last that this process has shown.
+/// Up to this number, this process has none to show.
 #[derive(Default)]
 pub(crate) struct Ends(u64);
 
@@ -26,13 +26,21 @@ impl Ends {
         tx: &mut Transaction,
         table: Table<T>,
     ) -> Result<Option<T>> {
+        Ok(self.peek(tx, table)?.inspect(|_| self.0 += 1))
+    }
+
+    pub(crate) fn peek<T: DeserializeOwned>(
+        &mut self,
+        tx: &mut Transaction,
+        table: Table<T>,
+    ) -> Result<Option<T>> {
         let last = tx.counters.file_ends;
         if self.0 >= last {
             return Ok(None);
         }
         let (number, subject) =
             tx.records.between(&table().number(self.0 + 1), &table().number(last), 1)?.pop().unzip();
-        self.0 = number.unwrap_or(last);
+        self.0 = number.map_or(last, |number| number - 1);
         Ok(subject)
     }
 }

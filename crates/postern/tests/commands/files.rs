@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use postern_device::{
-    BundleId, Client, Draft, Expiry, FileState, Options, Recipients, Sent, SyncLimits, Synced, Time,
+    BundleId, Client, Draft, Event, Expiry, FileState, Options, Recipients, Sent, SyncLimits, Synced, Time,
 };
 use postern_wire::Hash;
 use serde_json::Value;
@@ -116,6 +116,16 @@ fn a_file_resumes_within_a_piece_at_both_ends_and_outlasts_the_relays_restart() 
     assert_eq!((file.bundle, file.state), (sent.id, FileState::Delivered));
     a.read_file(file.number, &mut copy).unwrap();
     assert!(copy == content(4 * MIB));
+
+    // As a listener reads them.
+    let has_end = |device: Client| {
+        let next =
+            || device.wait_for_event(Duration::ZERO, || false).unwrap().then(|| device.next_event(MINUTE));
+        std::iter::from_fn(next).any(|it| matches!(it, Ok(Some(Event::File(_) | Event::FileDelivery(_)))))
+    };
+    a.sync(SyncLimits { timeout: MINUTE, bytes: None, collect: true }).unwrap();
+    assert!(has_end(a));
+    eventually("its sender hears", || sync(&desk, "hq", MIB) == Synced::Done && has_end(open(&desk, "hq")));
 }
 
 #[test]

@@ -170,6 +170,10 @@ impl ReceivedFiles {
         lacking.map(|(_, file)| file.expires_at).min()
     }
 
+    pub(crate) fn has_end(&mut self, tx: &mut Transaction) -> Result<bool> {
+        Ok(self.ends.peek(tx, records::ended_files)?.is_some())
+    }
+
     pub(crate) fn next_end(&mut self, tx: &mut Transaction) -> Result<Option<IncomingFile>> {
         let Some(number) = self.ends.next(tx, records::ended_files)? else { return Ok(None) };
         Self::find(tx, number)

@@ -73,6 +73,10 @@ impl SentFiles {
         self.under_way().next().is_some()
     }
 
+    pub(crate) fn has_outcome(&mut self, tx: &mut Transaction) -> Result<bool> {
+        Ok(self.outcomes.peek(tx, records::file_outcomes)?.is_some())
+    }
+
     pub(crate) fn next_outcome(&mut self, tx: &mut Transaction) -> Result<Option<FileDelivery>> {
         self.outcomes.next(tx, records::file_outcomes)?.map_or(Ok(None), |id| find_delivery(tx, id))
     }
