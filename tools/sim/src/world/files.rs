@@ -195,6 +195,13 @@ impl World {
         let Some(outcome) = told.outcome else { return Ok(()) };
         tracing::trace!("{told:?}");
         let copy = (self.files.listed(told.bundle, told.index).0, told.to.clone());
+        // One that was queued undated can expire before any envelope has shown its date.
+        if let Some(Ok(Some(sent))) = self.device(host).map(|device| device.sent(told.bundle)) {
+            self.files
+                .sent
+                .entry(told.bundle)
+                .and_modify(|(_, expiry)| *expiry = sent.expires_at.min(*expiry));
+        }
         let has_cause = match told.state {
             FileState::Cancelled => Some(self.was_asked_to_cancel(told.bundle, &told.to)),
             FileState::Expired => Some(self.may_have_expired(told.bundle)),
