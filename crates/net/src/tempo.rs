@@ -47,6 +47,10 @@ impl Tempo {
         *self = Self { period_began: now, is_crowded, hold, ..Self::default() };
     }
 
+    pub(crate) fn is_crowded(&self) -> bool {
+        self.is_crowded
+    }
+
     pub(crate) fn turn_interval(&self) -> Duration {
         if self.is_crowded { TURN_INTERVAL } else { Duration::ZERO }
     }

@@ -120,6 +120,11 @@ pub trait Network {
         Duration::ZERO
     }
 
+    /// Whether the node serves so many devices that work should wait a moment for more.
+    fn is_crowded(&self) -> bool {
+        false
+    }
+
     /// Whether bytes have come that wait for their turn to be read.
     fn has_unread(&self, _link: LinkId) -> bool {
         false

@@ -144,6 +144,10 @@ impl Network for Reactor {
         self.last_turn.max(now - self.schedule.oldest(Class::Public).unwrap_or(self.turn_began))
     }
 
+    fn is_crowded(&self) -> bool {
+        self.tempo.is_crowded()
+    }
+
     fn has_unread(&self, link: LinkId) -> bool {
         self.links.get(&link).is_some_and(|link| link.scheduled)
     }

@@ -44,6 +44,7 @@ pub(crate) struct Accepts {
     forwarded: IdMap<RelayId, IdSet<LinkId>>,
     may_recall_at: BootTime,
     review_links_at: BootTime,
+    is_crowded: bool,
     third_copies: ThirdCopies,
     signals: IdMap<ServerLink, Signals>,
     /// Those of them with copies that have had no signal. A turn looks at no others.
@@ -78,6 +79,10 @@ impl Accepts {
     /// How many envelopes this boot has answered as stored.
     pub(crate) fn stored(&self) -> u64 {
         self.quorum.stored()
+    }
+
+    pub(crate) fn note_crowd(&mut self, is_crowded: bool) {
+        self.is_crowded = is_crowded;
     }
 
     pub(crate) fn warm(&self, edges: &[&Edge]) {

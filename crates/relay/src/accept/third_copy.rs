@@ -15,7 +15,7 @@ use crate::fence::Sockets;
 
 const HOLD_TIME: Duration = Duration::from_millis(400);
 const HELD_MAX: usize = 32_768;
-/// With fewer accepts under way, copying to both peers costs little and hides a slow one.
+/// With fewer accepts under way and no crowd, copying to both peers costs little and hides a slow one.
 const BUSY_ACCEPTS: usize = 16;
 /// Holding a copy back may be expected to slow an accept by this much.
 const DETOUR_MAX: Duration = Duration::from_millis(20);
@@ -53,7 +53,7 @@ impl Accepting<'_> {
     ) -> Option<RelayId> {
         let is_plain = !arrival.shared && !arrival.repeat && !arrival.body.is_empty();
         if !is_plain
-            || self.accepts.quorum.under_way() < BUSY_ACCEPTS
+            || self.accepts.quorum.under_way() < BUSY_ACCEPTS && !self.accepts.is_crowded
             || self.accepts.third_copies.held.len() >= HELD_MAX
         {
             return None;

@@ -62,6 +62,10 @@ impl<'a> Sockets<'a> {
         self.0.delay(now)
     }
 
+    pub(crate) fn is_crowded(&self) -> bool {
+        self.0.is_crowded()
+    }
+
     pub(crate) fn has_unread(&self, link: LinkId) -> bool {
         self.0.has_unread(link)
     }

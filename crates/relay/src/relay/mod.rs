@@ -37,6 +37,8 @@ use crate::work::{Slice, steps_taken};
 
 /// How often timeouts, expiries and exposed connections are looked at.
 const TICK: Duration = Duration::from_millis(50);
+/// A relay with a crowd spaces its commits as if the other zones were this far away.
+const CROWDED_ROUND_TRIP: Duration = Duration::from_millis(40);
 /// A disk that has had one read for this long hangs. One that is merely overloaded is given less at a time.
 const READ_HANGS_AFTER: Duration = Duration::from_secs(10);
 
@@ -279,6 +281,7 @@ impl Relay {
         self.peers.tick(net, self.ledger.view(self.now), &mut self.effects);
         self.apply().fencing().fence_expiring(net);
         self.pass_on_effects(net);
+        self.accepts.note_crowd(net.is_crowded());
         self.accept().end_outages();
         self.accept().end_idle_links(net);
         self.accept().send_owed_receipts(net);
@@ -296,7 +299,8 @@ impl Relay {
         let held_from = self.evidence.testifier().holds_up_purges_from(&self.custody);
         self.apply().purge_step(held_from);
         let early = self.view().gate.time(self.now).map(|time| time.early);
-        self.custody.tick(self.now, early, self.peers.shortest_round_trip());
+        let least = if net.is_crowded() { CROWDED_ROUND_TRIP } else { Duration::ZERO };
+        self.custody.tick(self.now, early, self.peers.shortest_round_trip().max(least));
         if let Some(early) = early {
             self.expiry.step(&mut self.custody.mail_mut(), self.now, early);
         }

@@ -55,6 +55,7 @@ pub(crate) struct Station {
     pub(crate) loses_next_call: bool,
     pub(crate) forger: Option<Box<Forger>>,
     pub(crate) socket_writes: u64,
+    pub(crate) is_crowded: bool,
     sockets: Vec<SocketId>,
     /// One entry for each arrived and unread item.
     readable: VecDeque<SocketId>,
@@ -133,6 +134,7 @@ impl Internet {
             loses_next_call: false,
             forger: None,
             socket_writes: 0,
+            is_crowded: false,
             sockets: Vec::new(),
             readable: VecDeque::new(),
             unflushed: Vec::new(),

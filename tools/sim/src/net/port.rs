@@ -27,6 +27,10 @@ impl Port<'_> {
 }
 
 impl Network for Port<'_> {
+    fn is_crowded(&self) -> bool {
+        self.net.stations[self.host].is_crowded
+    }
+
     fn dial_by(
         &mut self,
         approach: Approach,

@@ -1,4 +1,4 @@
-//! Counts what three relays do for each live delivery. Nothing is timed, so a change that makes deliveries dearer
+//! Counts what three crowded relays do for each live delivery. Nothing is timed, so a change that makes deliveries dearer
 //! fails on any machine.
 
 use postern_device::Mode;
@@ -13,9 +13,14 @@ use crate::world::orders::{Edge, LONG};
 const PHONES: usize = 12;
 const DELIVERIES: usize = 1_200;
 const PAYLOAD_BYTES: usize = 1_024;
-/// For each delivery, over all relays. A stray merge may check a few signatures. The rest have a quarter to spare.
-const LIMITS: [(&str, f64); 4] =
-    [("public-key operations", 0.02), ("syncs", 1.3), ("bytes written", 9_900.0), ("writes to sockets", 7.3)];
+/// For each delivery, over all relays. A stray merge may check a few signatures. The rest have a tenth to spare.
+const LIMITS: [(&str, f64); 5] = [
+    ("public-key operations", 0.02),
+    ("syncs", 0.82),
+    ("bytes written", 6_050.0),
+    ("writes to sockets", 5.5),
+    ("steps through indexes", 40.0),
+];
 
 pub(crate) fn play(world: &mut World) -> Option<()> {
     let mix = Mix::draw(&mut world.dice, crate::faults::ALL);
@@ -34,6 +39,7 @@ pub(crate) fn play(world: &mut World) -> Option<()> {
             phones.iter().any(|&host| world.phone(host).is_some_and(|it| it.caught_up_at.is_none()));
         open_order(world).or_else(|| is_late.then(String::new))
     })?;
+    world.relays().into_iter().for_each(|host| world.net.stations[host].is_crowded = true);
     deliver(world, PHONES)?;
     let before = counts(world);
     deliver(world, DELIVERIES)?;
@@ -62,12 +68,12 @@ fn deliver(world: &mut World, bundles: usize) -> Option<()> {
 }
 
 /// In the order of the limits.
-fn counts(world: &mut World) -> [u64; 4] {
-    world.relays().into_iter().fold([0; 4], |sums, host| {
+fn counts(world: &mut World) -> [u64; 5] {
+    world.relays().into_iter().fold([0, 0, 0, 0, postern_relay::steps_taken()], |sums, host| {
         let socket_writes = world.net.stations[host].socket_writes;
         let relay = world.relay(host);
         let written = relay.disk.written();
-        let own = [relay.public_key_operations.get(), written.syncs, written.bytes, socket_writes];
+        let own = [relay.public_key_operations.get(), written.syncs, written.bytes, socket_writes, 0];
         std::array::from_fn(|index| sums[index] + own[index])
     })
 }
