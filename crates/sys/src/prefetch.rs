@@ -4,9 +4,9 @@ const CACHE_LINE_BYTES: usize = 64;
 
 /// Starts to bring all of the value into the cache, and does not wait. It does nothing on unknown processors.
 #[inline]
-pub fn prefetch<T>(value: &T) {
+pub fn prefetch<T: ?Sized>(value: &T) {
     let start = std::ptr::from_ref(value).cast::<i8>();
-    for offset in (0..size_of::<T>()).step_by(CACHE_LINE_BYTES).chain(size_of::<T>().checked_sub(1)) {
+    for offset in (0..size_of_val(value)).step_by(CACHE_LINE_BYTES).chain(size_of_val(value).checked_sub(1)) {
         prefetch_line(start.wrapping_add(offset));
     }
 }

@@ -34,6 +34,8 @@ const WAKER: LinkId = LinkId(0);
 const LISTENER: LinkId = LinkId(1);
 /// Large, so that a lease link's readiness is seen in the next turn however many others are ready.
 const READINESS_EVENTS_MAX: usize = 16_384;
+/// About what one slice gets through.
+const WARMED_MAX: usize = 256;
 /// The kernel's timeout stands still during a suspend, so no wait is longer than this.
 const WAIT_MAX: Duration = Duration::from_secs(1);
 
@@ -205,8 +207,9 @@ impl Reactor {
             self.readiness.take().unwrap_or_else(|| Events::with_capacity(READINESS_EVENTS_MAX));
         match self.poll.poll(&mut readiness, Some(timeout)) {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
-            _ => readiness.iter().for_each(|event| self.note_readiness(event)),
+            _ => self.warm(readiness.iter().map(|event| LinkId(event.token().0 as u64))),
         }
+        readiness.iter().for_each(|event| self.note_readiness(event));
         self.readiness = Some(readiness);
         let now = BootTime::now();
         self.expire(now);
@@ -266,10 +269,18 @@ impl Reactor {
             return;
         }
         let end = now + SLICE;
+        self.warm(self.dirty_devices.iter().copied());
         for _ in 0..self.dirty_devices.len() {
             let Some(id) = self.dirty_devices.pop_front_if(|_| BootTime::now() < end) else { break };
             self.write(id);
         }
+    }
+
+    /// Brings the first of these links into the processor's cache together, so that the misses overlap.
+    fn warm(&self, ids: impl Iterator<Item = LinkId> + Clone) {
+        let links = ids.take(WARMED_MAX).filter_map(|id| self.links.get(&id));
+        links.clone().for_each(|link| postern_sys::prefetch(&**link));
+        links.for_each(|link| postern_sys::prefetch(&*link.transport));
     }
 
     fn end_gathering(&mut self, now: BootTime) {

@@ -15,6 +15,7 @@ use crate::work;
 /// With 40,000 sessions a round takes half a second, so those that wait for the disk still hear of it in time.
 const REVIEWS_A_TICK: usize = 4_096;
 const SETTLED_INTERVAL: Duration = Duration::from_secs(1);
+const AT_ONCE: BootTime = BootTime(Duration::ZERO);
 
 #[derive(Default)]
 pub(super) struct Reviews {
@@ -28,7 +29,11 @@ pub(super) struct Reviews {
 
 impl Reviews {
     pub(super) fn hasten(&mut self, link: LinkId) {
-        self.due.insert(link, BootTime::default());
+        self.due.insert(link, AT_ONCE);
+    }
+
+    pub(super) fn is_settled(&self, link: LinkId) -> bool {
+        self.due.get(&link).is_some_and(|due| *due > AT_ONCE)
     }
 
     pub(super) fn forget(&mut self, link: LinkId) {
@@ -41,6 +46,7 @@ impl Session {
     fn is_settled(&self) -> bool {
         self.served().is_some()
             && self.reminders.is_idle()
+            && self.unsent_papers.is_empty()
             && self.request.as_ref().is_none_or(|request| request.is_met())
             && self.stream.as_ref().is_none_or(Stream::is_idle)
     }
@@ -103,7 +109,8 @@ impl Delivering<'_> {
         if session.beats.take_due(now, self.fence.quiet_since(link)) {
             self.fence.tell(net, link, ToDevice::Beat(true));
         }
-        let due = if session.is_settled() && net.backlog(link) == 0 { now + SETTLED_INTERVAL } else { now };
+        let due =
+            if session.is_settled() && net.backlog(link) == 0 { now + SETTLED_INTERVAL } else { AT_ONCE };
         let beat_at = session.beats.next_at(self.fence.quiet_since(link));
         self.sessions.reviews.due.insert(link, beat_at.map_or(due, |at| at.min(due)));
 

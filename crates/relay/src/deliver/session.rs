@@ -200,6 +200,9 @@ impl Sessions {
 
     /// Returns whether the link is a session's.
     pub(crate) fn drained(&mut self, link: LinkId) -> bool {
+        if self.reviews.is_settled(link) {
+            return true;
+        }
         let Some(session) = self.all.get(&link) else { return false };
         if session.stream.as_ref().is_some_and(Stream::has_more)
             || !session.reminders.is_idle()

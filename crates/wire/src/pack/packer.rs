@@ -8,6 +8,8 @@ use crate::{Envelope, GrantId, Hash, IdMap, Proof, pb};
 /// A body's hash is left out only once the relay has hashed the body. Past a payload of 1 KiB that saves
 /// under 3% of the bytes, and takes longer than all the rest of packing.
 const HASHED_BYTES_MAX: usize = (1 << 10) + 32;
+/// Few frames outgrow it.
+const FRAME_BYTES_FIRST: usize = 4 << 10;
 
 /// A relay's end of one link.
 #[derive(Default)]
@@ -29,7 +31,7 @@ impl Packer {
         }
         let tag_and_key = &envelope.bytes()[header.encoded_len() + opening.len()..];
         let (slot, start) = (self.slot_of.get(&header.grant).copied(), self.frame.len());
-        self.frame.reserve(parcel.envelope.len() + body.len());
+        self.frame.reserve((parcel.envelope.len() + body.len()).max(FRAME_BYTES_FIRST.saturating_sub(start)));
         let mut writer = Writer { mask: 0, to: &mut self.frame };
         if writer.flag(Bit::Edge, slot.is_none() || slot != self.slots.current) {
             encode_varint(slot.map_or(0, |slot| slot as u64 + 1), writer.to);
