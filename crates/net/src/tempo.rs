@@ -65,6 +65,13 @@ impl Tempo {
 mod tests {
     use super::*;
 
+    impl Tempo {
+        pub(crate) fn holding_for_ever() -> Self {
+            let hold = Duration::from_secs(3_600);
+            Self { period_began: BootTime::now() + hold, hold, ..Self::default() }
+        }
+    }
+
     /// A second in which each device is heard ten times a period.
     fn play(tempo: &mut Tempo, devices: usize, rest: Duration) -> (Duration, Duration) {
         for _ in 0..10 {

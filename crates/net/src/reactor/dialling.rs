@@ -154,6 +154,28 @@ mod tests {
     }
 
     #[test]
+    fn a_dial_through_helpers_opens_only_to_the_expected_key_and_keeps_its_frames() {
+        let [own, other] = [1, 2].map(|seed| SigningKey::from_seed([seed; 32]));
+        let mut reactor = Reactor::new(&own, Routes::new()).unwrap();
+        reactor.shake_hands_on(&crate::Helpers::start(1, || (), &reactor.waker()).unwrap());
+        let address = reactor.listen(([127, 0, 0, 1], 0).into(), &[Service::Peer]).unwrap().to_string();
+        for (key, expected) in [(other, None), (own, Some("hello".into()))] {
+            let id = postern_wire::Network::dial(&mut reactor, Service::Peer, &address, Some(key.public()));
+            postern_wire::Network::send(&mut reactor, id, b"hello");
+            assert!(matches!(reactor.links[&id].errand, Some(Errand::Away)));
+            let arrived = loop {
+                match reactor.next_event() {
+                    Some(Event::Frame { frame, .. }) => break Some(frame),
+                    Some(Event::Closed { link, .. }) if link == id => break None,
+                    Some(_) => {}
+                    None => reactor.wait(BootTime::now() + Duration::from_secs(1)).unwrap(),
+                }
+            };
+            assert_eq!(arrived, expected);
+        }
+    }
+
+    #[test]
     fn silent_and_refusing_addresses_do_not_hide_one_that_works() {
         let bound = || {
             let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();

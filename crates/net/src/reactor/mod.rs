@@ -4,6 +4,7 @@ mod dialling;
 mod network;
 mod opening;
 mod sorting;
+mod writing;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -22,10 +23,9 @@ use crate::handshakes::{Errand, Handshakes};
 use crate::link::{Ending, Entry, Link, READ_BYTES_MAX};
 use crate::listener::Listener;
 use crate::resolver::Resolver;
-use crate::schedule::{Class, SLICE, Schedule};
+use crate::schedule::{Class, Schedule};
 use crate::strangers::Strangers;
 use crate::tempo::Tempo;
-use crate::transport::RECORD_BYTES_MAX;
 use crate::waker::Waker;
 use crate::{Certificate, Identity, Restraint, Routes, Tunnel};
 
@@ -255,42 +255,11 @@ impl Reactor {
         }
     }
 
-    /// Writes what was sent, with one system call a link unless the kernel pushes back.
-    ///
-    /// Devices and strangers come last, and get one slice of time. Those that are left wait in line and
-    /// gather further frames, so the busier the node, the fewer calls it makes for each frame.
-    pub fn flush(&mut self) {
-        for id in mem::take(&mut self.dirty) {
-            self.write(id);
-        }
-        let now = BootTime::now();
-        self.end_gathering(now);
-        if self.restraint.holds_all() {
-            return;
-        }
-        let end = now + SLICE;
-        self.warm(self.dirty_devices.iter().copied());
-        for _ in 0..self.dirty_devices.len() {
-            let Some(id) = self.dirty_devices.pop_front_if(|_| BootTime::now() < end) else { break };
-            self.write(id);
-        }
-    }
-
     /// Brings the first of these links into the processor's cache together, so that the misses overlap.
     fn warm(&self, ids: impl Iterator<Item = LinkId> + Clone) {
         let links = ids.take(WARMED_MAX).filter_map(|id| self.links.get(&id));
         links.clone().for_each(|link| postern_sys::prefetch(&**link));
         links.for_each(|link| postern_sys::prefetch(&*link.transport));
-    }
-
-    fn end_gathering(&mut self, now: BootTime) {
-        while let Some((_, id)) = self.gathering.pop_front_if(|(since, _)| now - *since >= self.tempo.hold())
-        {
-            if let Some(link) = self.links.get_mut(&id) {
-                link.is_gathering = false;
-                self.dirty_devices.extend((!mem::replace(&mut link.dirty, true)).then_some(id));
-            }
-        }
     }
 
     /// Stops reading a link's socket. Frames that were read before still come, unless they are a device's.
@@ -325,31 +294,6 @@ impl Reactor {
         let mut socket = self.remove(id)?.socket?;
         self.poll.registry().deregister(&mut socket).ok()?;
         Some(socket.into())
-    }
-
-    fn write(&mut self, id: LinkId) {
-        let Some(link) = self.links.get_mut(&id) else { return };
-        link.dirty = false;
-        if matches!(self.restraint, Restraint::Unqueued) && link.serves_device() {
-            link.unqueued.get_or_insert_default();
-        }
-        let is_large = link.serves_device() && link.backlog() >= RECORD_BYTES_MAX;
-        if !link.held && link.write() {
-            self.is_streaming |= is_large;
-            self.drained.push_back(id);
-        }
-        if let (false, Some(unqueued)) = (link.writable, &link.unqueued) {
-            self.writes_due.insert((BootTime::now() + unqueued.pause(), id));
-        }
-        self.enqueue(id);
-    }
-
-    fn resume_due_writes(&mut self, now: BootTime) {
-        while let Some(&(at, id)) = self.writes_due.first().filter(|(at, _)| *at <= now) {
-            self.writes_due.remove(&(at, id));
-            self.links.entry(id).and_modify(|link| link.writable = true);
-            self.enqueue(id);
-        }
     }
 
     fn note_readiness(&mut self, event: &mio::event::Event) {

@@ -6,8 +6,8 @@ use postern_wire::pb;
 use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::to_device::Kind as ToDevice;
 
-use crate::authority::SENDER;
-use crate::rig::{Device, Rig};
+use crate::authority::{RECIPIENTS, SENDER};
+use crate::rig::{Device, Rig, collect};
 
 const LATE: Duration = Duration::from_millis(700);
 
@@ -61,4 +61,21 @@ fn a_ping_orders_a_dozen_beats_which_only_fill_silences() {
     assert!(!rig.told(phone).contains(&ToDevice::Beat(true)));
     rig.run(1_000);
     assert_eq!(rig.told(phone), vec![ToDevice::Beat(true); 12]);
+}
+
+#[test]
+fn a_phone_that_only_waits_for_mail_is_looked_at_once_a_second() {
+    let steps_in_ten_seconds = |phones: &[u8]| {
+        let mut rig = Rig::new();
+        for device in phones {
+            let phone = rig.connect(0, *device);
+            rig.send(phone, collect(1));
+        }
+        rig.run(200);
+        let before = postern_relay::steps_taken();
+        rig.run(1_000);
+        postern_relay::steps_taken() - before
+    };
+    let each = (steps_in_ten_seconds(&RECIPIENTS) - steps_in_ten_seconds(&[])) / RECIPIENTS.len() as u64;
+    assert!(each <= 20, "{each} steps");
 }

@@ -3,6 +3,7 @@
 mod crashes;
 mod damage;
 mod erasure;
+mod extents;
 mod files;
 mod owner;
 mod rush;
