@@ -2,7 +2,8 @@ use postern_admin::NewSigner;
 use postern_wire::{Entropy, PublicKey, SigningKey, pb};
 use serde::{Deserialize, Serialize};
 
-pub const PARTITIONS_DEFAULT: u32 = 1024;
+/// It is fixed for life, and gives each of 1,000 relays twelve.
+pub const PARTITIONS_DEFAULT: u32 = 4_096;
 pub const PARTITIONS_MAX: u32 = 65_536;
 
 /// What a network starts from. Every authority node has the same, for good. It holds secret keys.

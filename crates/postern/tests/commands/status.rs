@@ -77,7 +77,7 @@ fn one_zone_down_stops_nothing_and_two_stop_accepting() {
     desk.send("a", "b", "order");
     let shown = desk.run("status").exits(0).says("zone west is down").stdout;
     let row = shown.lines().find(|line| line.starts_with("relay-west-0")).unwrap();
-    assert!(row.contains("?/1024") && !shown.contains("write-off"), "{shown}");
+    assert!(row.contains("?/4096") && !shown.contains("write-off"), "{shown}");
 
     desk.cluster().kill("relay-south-0").unwrap();
     eventually("both zones are named", || codes(&desk.json("status")).starts_with(&["zone_down"; 2]));

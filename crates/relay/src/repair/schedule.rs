@@ -20,6 +20,9 @@ const PARTITION_MERGES_MAX: usize = 12;
 /// exempt, since until then a second failure delays phones for as long as the first lasts.
 const BUSY_FROM: Duration = Duration::from_millis(3);
 const BUSY_PARTITION_MERGES_MAX: usize = 1;
+/// These and the moves are for so many partitions. With more, each is smaller and as many more run, or a start would take more round trips.
+const PARTITIONS_PLANNED_FOR: usize = 1_024;
+const MERGES_FACTOR_MAX: usize = 4;
 /// A move, unlike a repair, is in no hurry: it brings one answer at a time, and this much a second at most.
 const MOVE_BYTES_PER_SECOND: u32 = 16 << 20;
 /// A relay that has accepted nothing for this long has no traffic that a move could hold up.
@@ -110,18 +113,19 @@ impl Repairing<'_> {
         startable.sort_unstable();
         let is_moving =
             |(partition, replica): (_, &Replica)| replica.running.is_some() && self.is_moving_in(partition);
-        let mut may_move =
-            self.merges.schedule.moves_rest_until.is_none() && !self.replicas.iter().any(is_moving);
+        let factor =
+            (self.view.layout.partitions().len() / PARTITIONS_PLANNED_FOR).clamp(1, MERGES_FACTOR_MAX);
+        let moves_max = if self.merges.schedule.moves_rest_until.is_none() { factor } else { 0 };
+        let mut moves = self.replicas.iter().filter(|it| is_moving(*it)).count()..moves_max;
         let is_idle = self.view.now - self.merges.schedule.traffic.1 >= IDLE_AFTER;
-        startable.retain(|(_, partition, _)| {
-            is_idle || !self.is_moving_in(*partition) || std::mem::take(&mut may_move)
-        });
+        startable
+            .retain(|(_, partition, _)| is_idle || !self.is_moving_in(*partition) || moves.next().is_some());
         let is_busy = net.delay(self.view.now) >= BUSY_FROM;
         for ((can_wait, ..), partition, index) in startable {
             let Some(replica) = self.replicas.get_mut(partition) else { continue };
             let lane = &mut self.merges.schedule.running[Lane::of(replica) as usize];
             if lane.len()
-                >= if is_busy && can_wait { BUSY_PARTITION_MERGES_MAX } else { PARTITION_MERGES_MAX }
+                >= factor * if is_busy && can_wait { BUSY_PARTITION_MERGES_MAX } else { PARTITION_MERGES_MAX }
             {
                 continue;
             }

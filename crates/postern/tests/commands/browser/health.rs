@@ -58,7 +58,7 @@ fn a_zone_that_is_down_is_named_and_its_figures_are_not_shown() {
     browser.shows(".verdict.warn", "Messages are accepted. Messages are delivered.");
     browser.sees(".zone td:nth-child(4)", &["1", "1", "?"]);
     browser.sees(QUEUED, &["2"]);
-    browser.sees(".tile.warn strong", &["2 of 3", "2 of 3", "1,024 of 1,024"]);
+    browser.sees(".tile.warn strong", &["2 of 3", "2 of 3", "4,096 of 4,096"]);
 
     desk.cluster().kill("relay-south-0").unwrap();
     browser.shows(".verdict.bad", "No messages are accepted");
