@@ -26,6 +26,11 @@ use crate::{admission, health, leadership, membership, notes, operations, restar
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 /// A snapshot is due when the log has grown by this much, and by half the last snapshot's size.
 const SNAPSHOT_AFTER_BYTES: u64 = 2 << 20;
+/// It is also due once a start would replay the log for this long, and the log has become calm.
+const SNAPSHOT_AFTER_REPLAY: Duration = Duration::from_secs(1);
+const BUSY_SNAPSHOT_AFTER_REPLAY: Duration = Duration::from_secs(10);
+/// What a calm log adds to that between two looks.
+const CALM_REPLAY: Duration = Duration::from_millis(100);
 /// The log is then written anew, which takes one more sync. On so slow a disk that could cost the relays their leases.
 const SLOW_SYNC: Duration = Duration::from_secs(1);
 const SLOW_SNAPSHOT_AFTER_BYTES: u64 = 64 << 20;
@@ -110,12 +115,17 @@ async fn serve(node: Arc<Node>, outputs: Outputs, monitor: Option<Monitor>) -> R
         floor = admission::hear_peers(&node) => floor?,
         Some(ended) = tasks.join_next() => return ended.map_err(Error::stopped)?,
     };
-    let raft =
-        Raft::new(node_id(node.key), raft_config()?, rpc::Connector(node.clone()), node.log.clone(), machine);
+    let raft = Raft::new(
+        node_id(node.key),
+        raft_config()?,
+        rpc::Connector(node.clone()),
+        node.log.clone(),
+        machine.clone(),
+    );
     let raft = raft.await.map_err(Error::stopped)?;
     node.raft.get_or_init(|| raft.clone());
     tasks.spawn(leadership::follow_and_lead(node.clone(), raft.clone(), proposals));
-    tasks.spawn(keep_house(node.clone(), raft.clone()));
+    tasks.spawn(keep_house(node.clone(), raft.clone(), machine));
     tasks.spawn(membership::follow_log(node.clone(), raft.clone()));
     tasks.spawn(notes::keep_up(node.clone()));
     tasks.spawn(timekeeping::take_notes(node.clone()));
@@ -167,19 +177,25 @@ fn raft_config() -> Result<Arc<openraft::Config>, Error> {
 }
 
 /// Asks for snapshots, and ends the node if Raft has stopped.
-async fn keep_house(node: Arc<Node>, raft: Raft) -> Result<(), Error> {
+async fn keep_house(node: Arc<Node>, raft: Raft, machine: Machine) -> Result<(), Error> {
+    let mut replay = Duration::ZERO;
     for round in 0_u64.. {
         let metrics = read_metrics(&raft, Clone::clone);
         metrics.running_state.map_err(Error::stopped)?;
         if !node.was_in_use() && node.host.ask(|host| host.logic.has_witnesses()).await? {
             node.note_use();
         }
-        let least =
-            if node.log.sync_time() < SLOW_SYNC { SNAPSHOT_AFTER_BYTES } else { SLOW_SNAPSHOT_AFTER_BYTES };
-        let is_long = || node.log.bytes_after(metrics.snapshot) > least.max(node.snapshots.bytes() / 2);
+        let mut is_due = || {
+            let is_slow = node.log.sync_time() >= SLOW_SYNC;
+            let bytes = if is_slow { SLOW_SNAPSHOT_AFTER_BYTES } else { SNAPSHOT_AFTER_BYTES };
+            let is_calm = std::mem::replace(&mut replay, machine.replay_time()) + CALM_REPLAY > replay;
+            let replay_max = if is_calm { SNAPSHOT_AFTER_REPLAY } else { BUSY_SNAPSHOT_AFTER_REPLAY };
+            node.log.bytes_after(metrics.snapshot) > bytes.max(node.snapshots.bytes() / 2)
+                || (replay > replay_max && !is_slow)
+        };
         // After a panic its metrics only stand still.
         raft.is_initialized().await.map_err(Error::stopped)?;
-        if round % 40 == 0 && metrics.last_applied > metrics.snapshot && is_long() && node.has_room() {
+        if round % 40 == 0 && metrics.last_applied > metrics.snapshot && is_due() && node.has_room() {
             raft.trigger().snapshot().await.map_err(Error::stopped)?;
         }
         if round % 400 == 0 && !node.has_room() {

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -26,6 +27,8 @@ pub(crate) struct Machine {
     host: Handle,
     snapshots: SnapshotFile,
     applied: Applied,
+    /// What it has taken to apply the entries since the last snapshot, in microseconds.
+    replay_us: Arc<AtomicU64>,
 }
 
 /// How far the logic's state has come. It changes on the host thread, together with that state.
@@ -41,7 +44,13 @@ impl Applied {
 impl Machine {
     /// The host's logic has been restored from the current snapshot.
     pub(crate) fn new(host: Handle, snapshots: SnapshotFile) -> Self {
-        Self { applied: Applied(Arc::new(Mutex::new(snapshots.meta().unwrap_or_default()))), host, snapshots }
+        let applied = Applied(Arc::new(Mutex::new(snapshots.meta().unwrap_or_default())));
+        Self { applied, host, snapshots, replay_us: Arc::default() }
+    }
+
+    /// What the log would add to a start. Its length says little of that, since a few bytes can issue thousands of grants.
+    pub(crate) fn replay_time(&self) -> Duration {
+        Duration::from_micros(self.replay_us.load(Ordering::Relaxed))
     }
 
     /// Writes a snapshot whenever one is damaged. It does not go through Raft, which may be waiting for the
@@ -71,8 +80,11 @@ impl Machine {
             meta.last_log_id = Some(entry.log_id);
             responders.extend(responder);
         }
+        let replay_us = self.replay_us.clone();
         let applied = self.host.ask(move |host| {
+            let began = BootTime::now();
             let outcome = commands.iter().try_for_each(|command| host.logic.apply(BootTime::now(), command));
+            replay_us.fetch_add((BootTime::now() - began).as_micros() as u64, Ordering::Relaxed);
             outcome.map(|()| *applied.lock() = meta)
         });
         applied.await?.map_err(|error| io::Error::other(format!("in a log entry: {error}")))?;
@@ -109,6 +121,7 @@ impl RaftStateMachine<Types> for Machine {
     async fn get_snapshot_builder(&mut self) -> Builder {
         let applied = self.applied.clone();
         let state = self.host.ask(move |host| (host.logic.snapshot(), applied.lock().clone())).await.ok();
+        self.replay_us.store(0, Ordering::Relaxed);
         Builder { state, snapshots: self.snapshots.clone() }
     }
 
