@@ -17,6 +17,7 @@ mod error;
 mod format;
 mod genesis;
 mod guide;
+mod helpers;
 mod leader;
 mod metrics;
 mod node_list;

@@ -61,7 +61,7 @@ impl Chores {
         self.testimonies.answer(turn);
     }
 
-    pub(super) fn enrol(&mut self, turn: &mut Turn, log: &mut Proposer, feeds: &mut Feeds, time: Time) {
+    pub(super) fn enrol(&mut self, turn: &mut Turn, log: &mut Proposer, feeds: &Feeds, time: Time) {
         self.enrolments.poll(turn, log, feeds, time);
         self.raises.poll(turn, log);
     }

@@ -11,6 +11,7 @@ use postern_wire::{BootTime, DeviceId, LinkId, SUITE, Signable, Time, pb};
 use super::feeds::{FOLLOW_WAIT, Feeds, send};
 use super::proposer::{Proposer, Ticket};
 use super::raises::known_part;
+use super::signatures::signed_card;
 use super::turn::{Turn, audit};
 use crate::state::{Change, Device, DeviceIndex, DeviceKeys, State};
 
@@ -48,7 +49,7 @@ impl Enrolments {
         }
     }
 
-    pub(super) fn poll(&mut self, turn: &mut Turn, log: &mut Proposer, feeds: &mut Feeds, time: Time) {
+    pub(super) fn poll(&mut self, turn: &mut Turn, log: &mut Proposer, feeds: &Feeds, time: Time) {
         self.propose(turn, log, time);
         while let Some((_, link, request, reason)) =
             self.refusals.pop_front_if(|(ticket, ..)| log.is_applied(*ticket))
@@ -66,7 +67,6 @@ impl Enrolments {
         let (devices, is_saved) = (turn.state.directory.devices(), feeds.confirmations(turn.state));
         let cards = batch.iter().map(|joining| &devices[joining.device]);
         let saved: Vec<_> = cards.map(|card| is_saved(card.partition, card.number)).collect();
-        drop(is_saved);
         if !is_late && saved.contains(&false) {
             return turn.wake_at(*deadline);
         }
@@ -76,7 +76,7 @@ impl Enrolments {
             let outcome = if joined.keys != Some(keys) || joined.restriction.is_revoked() {
                 Err(Reason::InviteRefused)
             } else if is_saved {
-                Ok(feeds.signatures.card(turn.state, device))
+                Ok(signed_card(turn.state, device))
             } else {
                 Err(Reason::Busy)
             };

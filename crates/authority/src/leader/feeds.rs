@@ -59,7 +59,7 @@ struct Inspection {
 #[derive(Default)]
 pub(super) struct Feeds {
     links: BTreeMap<LinkId, FeedLink>,
-    pub signatures: Signatures,
+    signatures: Signatures,
     /// Links take turns, starting after this one.
     last_fed: Option<LinkId>,
     /// The directory number that every link had been sent, when last they all had.
@@ -185,6 +185,9 @@ impl Feeds {
         let in_turn = later.chain(&self.links).take(self.links.len());
         let behind: Vec<_> = in_turn.filter(|(_, feed)| is_behind(feed)).map(|(link, _)| *link).collect();
         self.all_sent = behind.is_empty().then_some(state.directory.number());
+        if behind.is_empty() {
+            return self.signatures.forget_all();
+        }
         self.signatures.cost = 0;
         let leaving = state.revocations.pending_rearrangement().unwrap_or(0);
         for link in behind {

@@ -8,10 +8,17 @@ use postern_wire::{COMMON, Partition, pb};
 use super::signatures::Signatures;
 use crate::state::{DeviceIndex, Item, State};
 
+struct Cursor {
+    partition: Partition,
+    /// The number up to which all has been sent.
+    after: u64,
+    /// No unsent item has a lower number, if one is known. It spares each frame a search of every history.
+    next: Option<u64>,
+}
+
 pub(super) struct Follower {
-    /// For each partition, the number up to which all has been sent.
-    cursors: Vec<(Partition, u64)>,
-    /// The same for the common cards.
+    cursors: Vec<Cursor>,
+    /// The number up to which all common cards have been sent.
     common: u64,
     /// One bit for each device whose card has been sent. Later versions come through the history.
     cards_sent: Vec<u64>,
@@ -32,12 +39,15 @@ impl Follower {
         let common =
             if directory.numbers().never_gave(follow.common_after) { 0 } else { follow.common_after };
         let common = common.max(earlier.as_ref().map_or(0, |earlier| earlier.common));
-        let sent: BTreeMap<_, _> = earlier.into_iter().flat_map(|earlier| earlier.cursors).collect();
-        let cursor = |(partition, after): (&Partition, u64)| {
-            (*partition, after.max(*sent.get(partition).unwrap_or(&0)))
+        let sent = earlier.into_iter().flat_map(|earlier| earlier.cursors);
+        let sent: BTreeMap<_, _> = sent.map(|it| (it.partition, it.after)).collect();
+        let cursor = |(&partition, after): (&Partition, u64)| Cursor {
+            partition,
+            after: after.max(*sent.get(&partition).unwrap_or(&0)),
+            next: None,
         };
         let mut cursors: Vec<_> = follow.partitions.iter().zip(after).map(cursor).collect();
-        cursors.sort_unstable();
+        cursors.sort_unstable_by_key(|it| it.partition);
         is_valid.then_some(Self { cursors, common, cards_sent: Vec::new(), announced: None })
     }
 
@@ -46,7 +56,7 @@ impl Follower {
     }
 
     pub(super) fn follows(&self, partition: Partition) -> bool {
-        self.cursors.binary_search_by_key(&partition, |(followed, _)| *followed).is_ok()
+        self.cursors.binary_search_by_key(&partition, |it| it.partition).is_ok()
     }
 
     pub(super) fn is_current(&self, state: &State) -> bool {
@@ -58,66 +68,63 @@ impl Follower {
     /// Only the frame that reaches the end has a `through`. An earlier one cannot promise its own
     /// highest number, because it passes over items that have since been given a higher one.
     pub(super) fn next(&mut self, state: &State, signatures: &mut Signatures, cost_max: usize) -> pb::Feed {
-        let mut directory = pb::Directory::default();
-        for &(number, item) in state.directory.history().after(COMMON, self.common) {
+        let history = state.directory.history();
+        for entry in history.after(COMMON, self.common) {
             if signatures.cost >= cost_max {
-                return pb::Feed {
-                    directory: Some(directory),
-                    names_earlier_phones: true,
-                    ..Default::default()
-                };
-            } else if number == state.directory.number_of(item) {
-                self.add(state, signatures, item, &mut directory);
+                let directory = Some(signatures.take(state));
+                return pb::Feed { directory, names_earlier_phones: true, ..Default::default() };
             }
-            self.common = number;
+            self.add(state, signatures, entry.number(), history.item(entry));
+            self.common = entry.number();
         }
-        let history =
-            |(partition, after): &(Partition, u64)| state.directory.history().after(*partition, *after);
-        let mut rests: Vec<_> = self.cursors.iter().map(history).filter(|rest| !rest.is_empty()).collect();
-        let mut heap: BinaryHeap<_> =
-            rests.iter().enumerate().map(|(at, rest)| Reverse((rest[0], at))).collect();
-        signatures.cost += 2 + self.cursors.len() / 32 + heap.len() / 8;
+        let unsent = |cursor: &Cursor| history.after(cursor.partition, cursor.after);
+        let upcoming = self.cursors.iter_mut().enumerate().filter_map(|(at, cursor)| {
+            cursor.next = cursor.next.or_else(|| Some(unsent(cursor).first()?.number()));
+            Some(Reverse((cursor.next?, at)))
+        });
+        let (mut heap, mut rests) = (BinaryHeap::from_iter(upcoming), vec![None; self.cursors.len()]);
+        signatures.cost += 2 + self.cursors.len() / 32;
         let mut reached = 0;
         while (signatures.cost < cost_max || reached == 0)
-            && let Some(Reverse(((number, item), at))) = heap.pop()
+            && let Some(Reverse((number, at))) = heap.pop()
         {
-            rests[at] = &rests[at][1..];
-            heap.extend(rests[at].first().map(|next| Reverse((*next, at))));
-            if number != reached && number == state.directory.number_of(item) {
-                self.add(state, signatures, item, &mut directory);
+            let rest = rests[at].get_or_insert_with(|| unsent(&self.cursors[at]).iter().peekable());
+            let entry = rest.next_if(|entry| entry.number() == number);
+            self.cursors[at].next = rest.peek().map(|entry| entry.number());
+            heap.extend(self.cursors[at].next.map(|next| Reverse((next, at))));
+            if let Some(entry) = entry.filter(|_| number != reached) {
+                self.add(state, signatures, number, history.item(entry));
+                reached = number;
             }
-            reached = number;
         }
-        directory.grants = signatures.take_grants(state);
-        let mut partitions = Vec::new();
+        let (mut directory, mut partitions) = (signatures.take(state), Vec::new());
         if heap.is_empty() {
             reached = state.directory.number();
             (self.announced, directory.through) = (Some(reached), reached);
-            partitions.extend(self.cursors.iter().map(|(partition, _)| *partition));
+            partitions.extend(self.cursors.iter().map(|it| it.partition));
         }
-        self.cursors.iter_mut().for_each(|(_, after)| *after = reached.max(*after));
+        self.cursors.iter_mut().for_each(|it| it.after = reached.max(it.after));
         let common_through = if directory.through == 0 { self.common } else { 0 };
         let mark = heap.is_empty().then(|| signatures.mark(state));
         pb::Feed { directory: Some(directory), partitions, common_through, mark, names_earlier_phones: true }
     }
 
-    fn add(&mut self, state: &State, signatures: &mut Signatures, item: Item, directory: &mut pb::Directory) {
+    /// Unless the item has outgrown that number.
+    fn add(&mut self, state: &State, signatures: &mut Signatures, number: u64, item: Item) {
         match item {
-            Item::Card(device) => {
-                self.mark_sent(device);
-                directory.cards.push(signatures.card(state, device));
-            }
-            Item::Keyless(id) => directory.cards.extend(signatures.keyless_card(state, id)),
+            _ if number != state.directory.number_of(item) => return,
+            Item::Card(device) => _ = self.mark_sent(device),
+            Item::Keyless(_) => {}
             Item::Grant(index) => {
                 let grant = &state.directory.grants()[index];
                 for end in [grant.sender, grant.recipient] {
                     if self.mark_sent(end) {
-                        directory.cards.push(signatures.card(state, end));
+                        signatures.queue(state, Item::Card(end));
                     }
                 }
-                signatures.queue_grant(state, index);
             }
         }
+        signatures.queue(state, item);
     }
 
     /// Returns whether it is the first time.

@@ -1,132 +1,49 @@
 //! Cards and grants in their signed form. Signing is deterministic and takes 7 µs, so the log holds no
-//! signatures, and the leader makes each one when a relay first needs it.
-
-use std::collections::BTreeMap;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-use std::sync::LazyLock;
+//! signatures, and the leader makes each one when a relay needs it.
+//!
+//! A paper's custodians need it at about the same time, so only the latest are kept, and only while relays are behind.
+//! A relay is sent each number once, so whatever must reach relays comes with a new one.
 
 use bytes::Bytes;
 use postern_admin::limits::NAME_BYTES_MAX;
-use postern_wire::GrantId;
-use postern_wire::{DeviceId, MissionTag, Signable, Time, pb};
-use rayon::prelude::*;
-use rayon::{ThreadPool, ThreadPoolBuilder};
+use postern_wire::{DeviceId, GrantId, IdMap, Message, MissionTag, Time, pb};
 
 use super::admin::REOPENING_GAP;
-use crate::state::{DeviceIndex, GrantIndex, Issue, LONG_LIST, Revocation, State};
+use crate::helpers::Helpers;
+use crate::state::{DeviceIndex, GrantIndex, Issue, Item, LONG_LIST, Revocation, State};
 
-const CHUNK: usize = 256;
-/// What encoding an item costs on one core, in microseconds or so, and what signing it adds.
-const ENCODING_COST: usize = 1;
-const SIGNING_COST: usize = 8;
+/// Papers are kept in pages of neighbouring numbers, and made in buffers of as many. One by one, sending a kept paper
+/// would miss the processor's cache five times.
+const PAGE: usize = 32;
+/// About 50 MB. A relay that falls further behind its fellows has its papers signed again.
+const PAGES_MAX: u64 = 4_096;
+/// What sending a paper costs the leader's thread, in microseconds or so, and what waiting for its signature adds.
+const SENDING_COST: usize = 1;
+const SIGNING_COST: usize = 1;
+const SIGNING_COST_ON_ONE_CORE: usize = 10;
 /// A long paper costs more, which also keeps a feed's frame to a few megabytes.
 const BYTES_A_COST: usize = 512;
-/// Fewer grants are not worth waking threads for.
-const PARALLEL_MIN: usize = 128;
-const THREADS_MAX: usize = 4;
 
-/// The caller waits for them, so the logic stays deterministic.
-static SIGNERS: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
-    let threads = std::thread::available_parallelism().ok()?.get().min(THREADS_MAX);
-    ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "signer".into()).build().ok()
-});
-
-/// An item's number and, for a grant, what can change under one number: the revocation that it follows, and
-/// a digest of its missions, its hold and its term.
-type Version = (u64, u64, u64);
-
-#[derive(Clone, Copy)]
-struct Cached {
-    version: Version,
-    signer: u32,
-    signature: [u8; 64],
+struct Kept {
+    number: u64,
+    item: Item,
+    signed: pb::Signed,
 }
 
-#[derive(Default)]
-struct Cache(BTreeMap<usize, Vec<Cached>>);
-
-impl Cache {
-    fn get(&self, state: &State, index: u32) -> Option<&Cached> {
-        let cached = &self.0.get(&(index as usize / CHUNK))?[index as usize % CHUNK];
-        (cached.signer == state.keys.epoch()).then_some(cached)
-    }
-
-    fn cost(&self, state: &State, index: u32, number: u64) -> usize {
-        let is_signed = self.get(state, index).is_some_and(|cached| cached.version.0 == number);
-        ENCODING_COST + if is_signed { 0 } else { SIGNING_COST }
-    }
-
-    fn sign(&self, state: &State, index: u32, version: Version, message: &impl Signable) -> pb::Signed {
-        match self.get(state, index).filter(|cached| cached.version == version) {
-            Some(Cached { signer, signature, .. }) => pb::Signed {
-                payload: message.encode_to_vec().into(),
-                signature: Bytes::copy_from_slice(signature),
-                signer: *signer,
-            },
-            None => state.keys.sign(message),
-        }
-    }
-
-    fn keep(&mut self, index: u32, version: Version, signed: &pb::Signed) {
-        let empty = || vec![Cached { version: (0, 0, 0), signer: 0, signature: [0; 64] }; CHUNK];
-        let cached = &mut self.0.entry(index as usize / CHUNK).or_insert_with(empty)[index as usize % CHUNK];
-        (cached.version, cached.signer) = (version, signed.signer);
-        cached.signature.copy_from_slice(&signed.signature);
-    }
+fn page_and_slot(number: u64) -> (u64, usize) {
+    (number / PAGE as u64 % PAGES_MAX, number as usize % PAGE)
 }
 
 #[derive(Default)]
 pub(super) struct Signatures {
-    cards: Cache,
-    grants: Cache,
-    queued: Vec<GrantIndex>,
+    kept: IdMap<u64, Box<[Option<Kept>; PAGE]>>,
+    queued: Vec<(Item, Option<pb::Signed>)>,
     mark: (u64, pb::Signed),
     /// The work done or queued since it was last set to 0.
     pub cost: usize,
 }
 
 impl Signatures {
-    pub(super) fn card(&mut self, state: &State, index: DeviceIndex) -> pb::Signed {
-        let device = &state.directory.devices()[index];
-        let mut card = pb::DeviceCard {
-            number: device.number,
-            device: device.id.to_bytes(),
-            partition: device.partition,
-            sealed_name: state.keys.names.seal(device.id, &device.name),
-            standing: device.standing.into(),
-            zone: device.zone.to_string(),
-            sealed_dossier: state
-                .keys
-                .dossiers
-                .seal_dossier(device.id, &state.directory.dossier(index, &state.operators)),
-            revision: state.directory.revision(index),
-            reads: state.directory.stated_version(index),
-            ..Default::default()
-        };
-        if let Some(keys) = device.keys {
-            (card.signing_key, card.sealing_key) = (keys.signing.to_bytes(), keys.sealing.to_vec().into());
-            (card.suite, card.key_epoch) = (keys.suite, keys.epoch);
-        }
-        self.cost += 4 * ENCODING_COST + self.cards.cost(state, index, device.number);
-        let signed = self.cards.sign(state, index, (device.number, 0, 0), &card);
-        self.cards.keep(index, (device.number, 0, 0), &signed);
-        signed
-    }
-
-    pub(super) fn keyless_card(&mut self, state: &State, id: [u8; 16]) -> Option<pb::Signed> {
-        let (card, subject) = (state.directory.keyless_card(id)?, DeviceId(id));
-        let sealed_dossier = state.keys.dossiers.seal_dossier(subject, &card.dossier.0);
-        self.cost += 2 * ENCODING_COST + SIGNING_COST + sealed_dossier.len() / BYTES_A_COST;
-        Some(state.keys.sign(&pb::DeviceCard {
-            number: card.number,
-            device: subject.to_bytes(),
-            partition: card.partition(id, state.directory.partitions()),
-            sealed_dossier,
-            revision: card.revision,
-            ..Default::default()
-        }))
-    }
-
     /// Of the directory's present number.
     pub(super) fn mark(&mut self, state: &State) -> pb::Signed {
         let number = state.directory.number();
@@ -136,33 +53,111 @@ impl Signatures {
         self.mark.1.clone()
     }
 
-    pub(super) fn queue_grant(&mut self, state: &State, index: GrantIndex) {
-        let grant = &state.directory.grants()[index];
-        let missions = |device| state.directory.missions().memberships(device).len();
-        let names_bytes = missions(grant.sender).min(missions(grant.recipient)) * NAME_BYTES_MAX;
-        self.cost += self.grants.cost(state, index, grant.number) + names_bytes / BYTES_A_COST;
-        self.queued.push(index);
+    pub(super) fn queue(&mut self, state: &State, item: Item) {
+        let wanted @ (number, ..) = (state.directory.number_of(item), item, state.keys.epoch());
+        let (page, slot) = page_and_slot(number);
+        let kept = self.kept.get(&page).and_then(|page| page[slot].as_ref());
+        let signed =
+            kept.filter(|it| (it.number, it.item, it.signed.signer) == wanted).map(|it| it.signed.clone());
+        self.cost += match &signed {
+            Some(signed) => SENDING_COST + signed.payload.len() / BYTES_A_COST,
+            None => SENDING_COST + SIGNING_COST + likely_bytes(state, item) / BYTES_A_COST,
+        };
+        self.queued.push((item, signed));
     }
 
-    /// The queued grants, in order.
-    pub(super) fn take_grants(&mut self, state: &State) -> Vec<pb::Signed> {
-        let sign = |index: &GrantIndex| {
-            let (version, grant) = grant(state, *index);
-            (version, self.grants.sign(state, *index, version, &grant))
-        };
-        let signed: Vec<_> = if self.queued.len() >= PARALLEL_MIN
-            && let Some(signers) = &*SIGNERS
-        {
-            signers.install(|| self.queued.par_iter().map(sign).collect())
-        } else {
-            self.queued.iter().map(sign).collect()
-        };
-        let keep = |(index, (version, signed))| {
-            self.grants.keep(index, version, &signed);
-            signed
-        };
-        self.queued.drain(..).zip(signed).map(keep).collect()
+    /// The queued papers, in order.
+    pub(super) fn take(&mut self, state: &State) -> pb::Directory {
+        let unsigned = Vec::from_iter(self.queued.iter().filter(|it| it.1.is_none()).map(|it| it.0));
+        let helpers = Helpers::for_cost(unsigned.len() * SIGNING_COST_ON_ONE_CORE);
+        let mut fresh = helpers
+            .map_chunks(&unsigned, PAGE, |items| sign_into_one_buffer(state, items))
+            .into_iter()
+            .flatten();
+        let mut directory = pb::Directory::default();
+        for (item, signed) in std::mem::take(&mut self.queued) {
+            let papers = if let Item::Grant(_) = item { &mut directory.grants } else { &mut directory.cards };
+            papers.extend(signed.or_else(|| fresh.next()?.inspect(|it| self.keep(state, item, it))));
+        }
+        directory
     }
+
+    pub(super) fn forget_all(&mut self) {
+        self.kept = IdMap::default();
+    }
+
+    fn keep(&mut self, state: &State, item: Item, signed: &pb::Signed) {
+        let number = state.directory.number_of(item);
+        let (page, slot) = page_and_slot(number);
+        self.kept.entry(page).or_default()[slot] = Some(Kept { number, item, signed: signed.clone() });
+    }
+}
+
+/// Of the part that has no fixed length.
+fn likely_bytes(state: &State, item: Item) -> usize {
+    let directory = &state.directory;
+    let names = |device| directory.missions().memberships(device).len() * NAME_BYTES_MAX;
+    match item {
+        Item::Card(device) => names(device),
+        Item::Grant(index) => {
+            names(directory.grants()[index].sender).min(names(directory.grants()[index].recipient))
+        }
+        Item::Keyless(id) => directory.keyless_card(id).map_or(0, |card| card.dossier.0.encoded_len()),
+    }
+}
+
+fn sign_into_one_buffer(state: &State, items: &[Item]) -> Vec<Option<pb::Signed>> {
+    let mut papers = Vec::from_iter(items.iter().map(|item| sign(state, *item)));
+    let parts = Vec::from_iter(papers.iter().flatten().flat_map(|it| [&it.payload[..], &it.signature]));
+    let mut buffer = Bytes::from(parts.concat());
+    for part in papers.iter_mut().flatten().flat_map(|it| [&mut it.payload, &mut it.signature]) {
+        *part = buffer.split_to(part.len());
+    }
+    papers
+}
+
+fn sign(state: &State, item: Item) -> Option<pb::Signed> {
+    Some(match item {
+        Item::Card(device) => signed_card(state, device),
+        Item::Grant(index) => state.keys.sign(&grant(state, index)),
+        Item::Keyless(id) => state.keys.sign(&keyless_card(state, id)?),
+    })
+}
+
+pub(super) fn signed_card(state: &State, index: DeviceIndex) -> pb::Signed {
+    let device = &state.directory.devices()[index];
+    let mut card = pb::DeviceCard {
+        number: device.number,
+        device: device.id.to_bytes(),
+        partition: device.partition,
+        sealed_name: state.keys.names.seal(device.id, &device.name),
+        standing: device.standing.into(),
+        zone: device.zone.to_string(),
+        sealed_dossier: state
+            .keys
+            .dossiers
+            .seal_dossier(device.id, &state.directory.dossier(index, &state.operators)),
+        revision: state.directory.revision(index),
+        reads: state.directory.stated_version(index),
+        ..Default::default()
+    };
+    if let Some(keys) = device.keys {
+        (card.signing_key, card.sealing_key) = (keys.signing.to_bytes(), keys.sealing.to_vec().into());
+        (card.suite, card.key_epoch) = (keys.suite, keys.epoch);
+    }
+    state.keys.sign(&card)
+}
+
+fn keyless_card(state: &State, id: [u8; 16]) -> Option<pb::DeviceCard> {
+    let (card, subject) = (state.directory.keyless_card(id)?, DeviceId(id));
+    Some(pb::DeviceCard {
+        number: card.number,
+        device: subject.to_bytes(),
+        partition: card.partition(id, state.directory.partitions()),
+        sealed_dossier: state.keys.dossiers.seal_dossier(subject, &card.dossier.0),
+        revision: card.revision,
+        ..Default::default()
+    })
 }
 
 /// One that was logged while the time was unknown has too early a date. But it came before its commit, and before the
@@ -172,7 +167,7 @@ fn issued_by(revocation: &Revocation, reopened_at: Time) -> Time {
     revocation.issue.at.max(latest)
 }
 
-fn grant(state: &State, index: GrantIndex) -> (Version, pb::Grant) {
+fn grant(state: &State, index: GrantIndex) -> pb::Grant {
     let (grant, devices) = (&state.directory.grants()[index], state.directory.devices());
     let (sender, recipient) = (&devices[grant.sender], &devices[grant.recipient]);
     let follows = state.directory.predecessor(index);
@@ -196,12 +191,7 @@ fn grant(state: &State, index: GrantIndex) -> (Version, pb::Grant) {
     };
     let earlier_phones =
         state.directory.edges().earlier_phones_grant(index).map(GrantId::to_bytes).unwrap_or_default();
-    // The tags, the start of the sealed names and an id are hashes already.
-    let hashes = tags.iter().chain(sealed_missions.first_chunk()).chain(earlier_phones.first_chunk());
-    let digest = hashes
-        .fold(u64::from(is_held) + 2 * listing as u64, |digest, hash| digest ^ u64::from_be_bytes(*hash));
     let after_revocation = state.directory.holds().limits.last_number(grant.id);
-    let term = [grant.not_after.0, state.directory.grants().explicit_until(index).0, after_revocation];
     let outside_of = named.iter().filter(|it| leavings.was_never_in(grant.sender, **it));
     let outside_of = Bytes::from_iter(outside_of.flat_map(|it| missions.tag(*it).0));
     let is_from_outsider = leavings.is_from_outsider(grant);
@@ -222,15 +212,7 @@ fn grant(state: &State, index: GrantIndex) -> (Version, pb::Grant) {
         recipient: devices[it.recipient].id.to_bytes(),
         not_before: it.not_before.0,
     });
-    let past = (
-        explicit_origin.as_ref().map(|it| it.at),
-        extensions.last().map(|it| it.at),
-        first.as_ref().map(|it| it.not_before),
-    );
-    let rest = (term, earlier_issues.len(), &outside_of, is_from_outsider, joined.len(), dormant_until);
-    let digest = BuildHasherDefault::<DefaultHasher>::default().hash_one((digest, rest, past));
-    let version = (grant.number, revocation, digest);
-    let message = pb::Grant {
+    pb::Grant {
         explicit_until: state
             .directory
             .grants()
@@ -265,6 +247,5 @@ fn grant(state: &State, index: GrantIndex) -> (Version, pb::Grant) {
         dormant_until,
         restored_at: if is_live { state.restore.opened_at.0 } else { 0 },
         left_to_rules_by: state.directory.holds().left_to_rules_by(grant.id),
-    };
-    (version, message)
+    }
 }

@@ -91,13 +91,13 @@ impl State {
         }
         let kept_out = self.directory.kept_out(&change.moves);
         self.directory.note_joinings(&change.moves, now);
+        let outdated = self.directory.count_outdated();
         self.directory.regroup(&change.moves, order.issue);
         let left: BTreeSet<_> =
             change.moves.iter().filter(|it| it.part == Part::Outsider).map(|it| &it.mission).collect();
         left.into_iter().for_each(|mission| self.witness_left_mission(mission));
         if !order.measures.is_empty() {
             // A send that follows the answer needs the grants to say what has reopened.
-            let outdated = self.directory.count_outdated();
             kept_out.into_iter().for_each(|device| self.directory.outdate_grants_of(device));
             self.restrict(&order);
             self.directory.reissue_since(outdated);

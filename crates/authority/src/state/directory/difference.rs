@@ -4,7 +4,7 @@
 //! her members move together, no state exists in which only some of them have moved, and the edges that both
 //! missions permit are not touched.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use postern_admin::Fill;
@@ -173,6 +173,8 @@ pub(crate) struct Difference {
     /// How many of the moves the outlook has, until it has all.
     moves_seen: Option<usize>,
     unseen: BTreeSet<DeviceIndex>,
+    /// Of the last device that was taken from those. It may have a whole fleet's.
+    unseen_grants: VecDeque<GrantIndex>,
     /// Leavings whose releases are yet to be looked for.
     leaving: Vec<(DeviceIndex, MissionTag)>,
     undecided: BTreeSet<DeviceIndex>,
@@ -207,6 +209,7 @@ impl Difference {
             returned: BTreeMap::new(),
             outlook: Outlook::after(directory, change),
             unseen: only.unwrap_or_else(|| change.devices(directory)),
+            unseen_grants: VecDeque::new(),
             leaving: Vec::new(),
             moves_seen: Some(0),
             undecided: change.undecided.clone(),
@@ -278,20 +281,24 @@ impl Difference {
             }
             (self.moves_seen, cost) = (own.map(|own| seen + own.len()), cost + own.map_or(0, <[_]>::len));
         }
-        while cost < edges_max
-            && let Some(device) = self.unseen.pop_first()
-        {
-            cost += 1;
-            for index in directory.edges().grants_of_name(device).inspect(|_| cost += 1) {
-                self.look_at(directory, index);
+        while cost < edges_max {
+            if self.unseen_grants.is_empty() {
+                let Some(device) = self.unseen.pop_first() else { break };
+                self.unseen_grants.extend(directory.edges().grants_of_name(device));
             }
+            let some = Vec::from_iter(self.unseen_grants.drain(..edges_max.min(self.unseen_grants.len())));
+            cost += 1 + some.len();
+            some.into_iter().for_each(|index| self.look_at(directory, index));
         }
         while cost < edges_max
             && let Some((device, mission)) = self.leaving.pop()
         {
             cost += 1 + self.take_back_releases(directory, device, mission);
         }
-        self.moves_seen.is_none() && self.unseen.is_empty() && self.leaving.is_empty()
+        self.moves_seen.is_none()
+            && self.unseen.is_empty()
+            && self.unseen_grants.is_empty()
+            && self.leaving.is_empty()
     }
 
     /// Stands for all the edges that close.

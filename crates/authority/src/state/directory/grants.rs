@@ -1,6 +1,6 @@
 //! Every grant that there has been, and the ways to find one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::{Deref, RangeInclusive};
 use std::sync::Arc;
 
@@ -8,7 +8,9 @@ use postern_wire::limits::RECEIPT_VALIDITY_MAX;
 use postern_wire::{GrantId, Time};
 
 use super::devices::Devices;
+use super::grant_indexes::{ById, ByLines};
 use super::records::{DeviceIndex, DirectoryAdditions, DirectoryRecords, Grant, GrantIndex, Term};
+use crate::helpers::Helpers;
 use crate::state::table::Table;
 
 pub(crate) struct Grants {
@@ -16,9 +18,8 @@ pub(crate) struct Grants {
     explicit_until: Table<Time>,
     ended: Arc<BTreeMap<GrantId, u64>>,
     released_before: Arc<BTreeMap<GrantId, Time>>,
-    ids: BTreeMap<GrantId, GrantIndex>,
-    /// By the lines of the sender and the recipient.
-    by_lines: BTreeSet<(DeviceIndex, DeviceIndex, GrantIndex)>,
+    ids: ById,
+    by_lines: ByLines,
     /// By the recipient.
     incoming: Vec<Vec<GrantIndex>>,
 }
@@ -32,11 +33,14 @@ impl Deref for Grants {
 }
 
 impl Grants {
-    pub(super) fn open(records: &DirectoryRecords, added: &DirectoryAdditions) -> Self {
-        let line = |device| records.devices[device].line;
-        let grants = || records.grants.indexed();
-        let mut incoming = vec![Vec::new(); records.devices.len()];
-        grants().for_each(|(index, grant)| incoming[grant.recipient as usize].push(index));
+    pub(super) fn open(records: &DirectoryRecords, added: &DirectoryAdditions, helpers: Helpers) -> Self {
+        let lines = Vec::from_iter(records.devices.iter().map(|device| device.line));
+        let (line, grants) = (|device| lines[device as usize], || records.grants.indexed());
+        let (mut by_lines, mut incoming) = (ByLines::default(), vec![Vec::new(); records.devices.len()]);
+        let by_sender =
+            || grants().for_each(|(index, it)| by_lines.insert(line(it.sender), line(it.recipient), index));
+        let by_recipient = || grants().for_each(|(index, it)| incoming[it.recipient as usize].push(index));
+        let (ids, _) = helpers.join(|| ById::of(&records.grants), || helpers.join(by_sender, by_recipient));
         // In version 1 every grant was explicit.
         let mut explicit_until = added.explicit_until.clone();
         for grant in records.grants.iter().skip(explicit_until.len()) {
@@ -47,8 +51,8 @@ impl Grants {
             explicit_until,
             ended: added.ended.clone(),
             released_before: records.released_before.clone(),
-            ids: grants().map(|(index, grant)| (grant.id, index)).collect(),
-            by_lines: grants().map(|(index, it)| (line(it.sender), line(it.recipient), index)).collect(),
+            ids,
+            by_lines,
             incoming,
         }
     }
@@ -59,7 +63,7 @@ impl Grants {
     }
 
     pub(crate) fn by_id(&self, id: GrantId) -> Option<GrantIndex> {
-        self.ids.get(&id).copied()
+        self.ids.get(&self.all, id)
     }
 
     /// To this very phone.
@@ -72,7 +76,7 @@ impl Grants {
         from: DeviceIndex,
         to: RangeInclusive<DeviceIndex>,
     ) -> impl DoubleEndedIterator<Item = GrantIndex> {
-        self.by_lines.range((from, *to.start(), 0)..=(from, *to.end(), u32::MAX)).map(|(_, _, grant)| *grant)
+        self.by_lines.get(from, to)
     }
 
     /// The revocation that ended it without cause.
@@ -114,7 +118,7 @@ impl Grants {
         let index = self.all.push(grant);
         self.explicit_until.push(explicit_until);
         self.ids.insert(id, index);
-        self.by_lines.insert((devices[sender].line, devices[recipient].line, index));
+        self.by_lines.insert(devices[sender].line, devices[recipient].line, index);
         self.incoming.resize(devices.len(), Vec::new());
         self.incoming[recipient as usize].push(index);
         index

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use postern_wire::pb::MeasureKind;
-use postern_wire::{DeviceId, GrantId, MissionTag, Time, pb};
+use postern_wire::{DeviceId, GrantId, IdMap, MissionTag, Time, pb};
 
 use super::limits::{Limit, Limits};
 use super::suspensions::Suspensions;
@@ -48,7 +48,7 @@ pub(crate) struct Holds {
     pub causes: Suspensions,
     /// The last revocation that resumed a membership or a rule, or 0.
     pub(super) last_resumption: u64,
-    grants: BTreeMap<GrantId, Hold>,
+    grants: IdMap<GrantId, Hold>,
     left_to_rules: BTreeMap<GrantId, u64>,
     leavings: BTreeMap<(DeviceId, MissionTag), Leaving>,
     /// When each phone last left or returned.
@@ -62,6 +62,7 @@ impl Holds {
         self.grants.get(&grant).copied()
     }
 
+    /// In an order that differs between nodes.
     pub(super) fn released(&self) -> impl Iterator<Item = GrantId> {
         self.grants.iter().filter(|(_, hold)| hold.released_before.is_some()).map(|(grant, _)| *grant)
     }

@@ -15,6 +15,7 @@ mod extensions;
 mod fills;
 mod first_release;
 mod formats;
+mod grant_indexes;
 mod grants;
 mod history;
 mod holds;
@@ -63,6 +64,8 @@ pub(crate) use records::*;
 pub(crate) use rules::Outlook;
 pub(crate) use suspensions::Suspensions;
 
+use crate::helpers::Helpers;
+
 pub(crate) struct Directory {
     devices: Devices,
     grants: Grants,
@@ -92,10 +95,22 @@ pub(crate) struct Directory {
 impl Directory {
     /// The caller goes on to [`Self::recall_holds`].
     pub(super) fn open(records: DirectoryRecords, added: DirectoryAdditions, names: &NamesKey) -> Self {
+        let helpers = Helpers::for_cost(records.devices.len() + records.grants.len() / 4);
+        let ((history, grants), (missions, devices)) = helpers.join(
+            || {
+                helpers
+                    .join(|| History::rebuild(&records, &added), || Grants::open(&records, &added, helpers))
+            },
+            || {
+                let devices = || Devices::open(records.devices.clone(), records.partitions);
+                helpers.join(|| Missions::open(&records, &added, names), devices)
+            },
+        );
         Self {
-            history: History::rebuild(&records, &added),
-            grants: Grants::open(&records, &added),
-            missions: Missions::open(&records, &added, names),
+            history,
+            grants,
+            missions,
+            devices,
             holds: Holds::default(),
             joinings: Joinings::default(),
             dates: Dates::default(),
@@ -104,7 +119,6 @@ impl Directory {
             unwritten_lists: BTreeSet::new(),
             rezoned: Vec::new(),
             is_replaying_release: false,
-            devices: Devices::open(records.devices, records.partitions),
             imports: records.imports,
             numbers: records.numbers,
             outdated: records.outdated,

@@ -4,7 +4,9 @@ pub(super) mod overtaken;
 pub(super) mod renew;
 pub(super) mod reopening;
 
+use std::collections::btree_map::IntoValues;
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::Flatten;
 use std::time::Duration;
 
 use postern_admin::limits::{GRANT_VALIDITY_MAX, ROWS_MAX};
@@ -13,7 +15,7 @@ use postern_admin::{
     Response, Role, Validity,
 };
 use postern_wire::pb::MeasureKind;
-use postern_wire::{Hash, Partition, RequestId, Time};
+use postern_wire::{Hash, IdMap, Partition, RequestId, Time};
 
 use super::quarantine::needs_renewals;
 use super::restrict::selection::{check_as_shown, check_subject_count};
@@ -28,6 +30,8 @@ use reopening::{Manner, Reopening};
 
 /// A few milliseconds of look-ups.
 const ROWS_A_STEP: usize = 8_192;
+/// Their devices and grants fit the processor's cache.
+const SENDERS_A_GROUP: DeviceIndex = 256;
 
 struct Row {
     line: u64,
@@ -40,19 +44,41 @@ struct Row {
 #[derive(Default)]
 pub(super) struct GrantRows {
     count: usize,
-    rows: Vec<Row>,
+    /// The first step's worth in the file's order, and the rest by their senders. In any other order, each row of a long
+    /// file would miss the processor's cache dozens of times on its way through the plan, the log and the feeds.
+    groups: BTreeMap<Option<DeviceIndex>, Vec<Row>>,
+    devices: IdMap<String, DeviceIndex>,
     faults: Faults,
 }
 
 impl GrantRows {
     pub(super) fn extend(&mut self, call: &Call, rows: Vec<GrantRow>) {
-        let end = |name| check::device(call.state(), name);
-        self.count += rows.len();
-        for &GrantRow { line, ref from, ref to, validity } in rows.iter().take(ROWS_MAX - self.rows.len()) {
-            match end(from).and_then(|sender| Ok((sender, end(to)?))) {
-                Ok((sender, recipient)) => self.rows.push(Row { line, sender, recipient, validity }),
-                Err(error) => self.faults.add(line, error),
+        for GrantRow { line, from, to, validity } in rows {
+            match self
+                .device(call.state(), from)
+                .and_then(|sender| Ok((sender, self.device(call.state(), to)?)))
+            {
+                Ok((sender, recipient)) => self.push(Row { line, sender, recipient, validity }),
+                Err(error) => {
+                    self.count += 1;
+                    self.faults.add(line, error)
+                }
             }
+        }
+    }
+
+    fn device(&mut self, state: &State, name: String) -> Result<DeviceIndex, Error> {
+        if let Some(known) = self.devices.get(&name) {
+            return Ok(*known);
+        }
+        check::device(state, &name).inspect(|device| _ = self.devices.insert(name, *device))
+    }
+
+    fn push(&mut self, row: Row) {
+        self.count += 1;
+        if self.count <= ROWS_MAX {
+            let group = (self.count > ROWS_A_STEP).then_some(row.sender / SENDERS_A_GROUP);
+            self.groups.entry(group).or_default().push(row);
         }
     }
 
@@ -65,11 +91,10 @@ impl GrantRows {
         let members = &state.directory.missions().members(check::mission(state, &mission)?).all;
         let is_live = |device: &&DeviceIndex| !state.directory.devices()[**device].restriction.is_revoked();
         let members: Vec<_> = members.iter().filter(is_live).copied().collect();
-        self.count += members.len() * members.len().saturating_sub(1);
-        check::row_count(self.count)?;
+        check::row_count(self.count + members.len() * members.len().saturating_sub(1))?;
         for &sender in &members {
             let others = members.iter().filter(|other| **other != sender);
-            self.rows.extend(others.map(|&recipient| Row { line: 0, sender, recipient, validity }));
+            others.for_each(|&recipient| self.push(Row { line: 0, sender, recipient, validity }));
         }
         Ok(())
     }
@@ -87,7 +112,8 @@ struct Listed {
 /// Works out what a request would change.
 #[derive(Default)]
 struct Plan {
-    rows: std::vec::IntoIter<Row>,
+    rows: Flatten<IntoValues<Option<DeviceIndex>, Vec<Row>>>,
+    rows_left: usize,
     faults: Faults,
     manner: Manner,
     ended_max: Option<usize>,
@@ -130,7 +156,8 @@ pub(super) fn add(call: &mut Call, mut rows: GrantRows, add: AddGrants) -> Outco
     let added = GrantsAdded { at: call.validity_start(), ..Default::default() };
     let may_revoke = call.state().operators.all[call.operator].role.covers(Role::Revoker);
     let mut plan = Plan {
-        rows: rows.rows.into_iter(),
+        rows: rows.groups.into_values().flatten(),
+        rows_left: rows.count,
         faults: rows.faults,
         manner: Manner { regrant, may_revoke, is_by_hand, is_sync: sync.is_some() },
         ended_max,
@@ -184,6 +211,7 @@ impl Plan {
     fn advance(&mut self, state: &State) -> bool {
         for _ in 0..ROWS_A_STEP {
             if let Some(mut row) = self.rows.next() {
+                self.rows_left -= 1;
                 // A name may have had a new phone since its row came.
                 let devices = state.directory.devices();
                 (row.sender, row.recipient) = (devices.holder(row.sender), devices.holder(row.recipient));
@@ -297,7 +325,7 @@ impl Plan {
         } += 1;
         // In a long file the rows that change nothing would crowd out those that do.
         if change != ChangeKind::Unchanged
-            || (self.sync.is_none() && self.listed.len() == 1 && self.rows.len() == 0)
+            || (self.sync.is_none() && self.listed.len() == 1 && self.rows_left == 0)
         {
             check::push_listed(&mut added.changes, || describe(state, ends, change, expires_at));
         }
