@@ -15,11 +15,11 @@ use crate::state::{DeviceIndex, GrantIndex, Issue, Item, LONG_LIST, Revocation, 
 /// Papers are kept in pages of neighbouring numbers, and made in buffers of as many. One by one, sending a kept paper
 /// would miss the processor's cache five times.
 const PAGE: usize = 32;
-/// About 50 MB. A relay that falls further behind its fellows has its papers signed again.
-const PAGES_MAX: u64 = 4_096;
+/// About 100 MB. A relay that falls further behind its fellows has its papers signed again.
+const PAGES_MAX: u64 = 8_192;
 /// What sending a paper costs the leader's thread, in microseconds or so, and what waiting for its signature adds.
 const SENDING_COST: usize = 1;
-const SIGNING_COST: usize = 1;
+const SIGNING_COST: usize = 3;
 const SIGNING_COST_ON_ONE_CORE: usize = 10;
 /// A long paper costs more, which also keeps a feed's frame to a few megabytes.
 const BYTES_A_COST: usize = 512;

@@ -22,7 +22,7 @@ pub(super) const REVIEW_REASON: &str = "what permits these edges has changed";
 const COST_A_POLL: usize = 8_192;
 /// Grants that one entry makes, holds or reopens, unless one device has more.
 const GRANTS_AN_ENTRY: usize = 2_048;
-/// Each renewal costs up to six relays a signature check, on the thread that also accepts bundles.
+/// Each renewal costs up to six relays a write, on the thread that also accepts bundles. Those that are late do not wait.
 const RENEWAL_SPACING: Duration = Duration::from_micros(400);
 pub(super) const RENEWALS_AN_ENTRY: usize = 32;
 
@@ -205,7 +205,7 @@ impl Tending {
             return work.cost += 1;
         }
         let needs = state.directory.needs(device, now);
-        let is_hurried = needs.renewals > 0 && self.awaited.contains(&device);
+        let is_hurried = needs.renewals > 0 && (needs.is_late || self.awaited.contains(&device));
         work.cost += needs.cost;
         self.unseen.remove(&device);
         if needs.shifts > 0 {

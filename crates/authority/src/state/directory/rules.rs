@@ -35,7 +35,9 @@ pub(crate) struct Needs {
     pub missing: usize,
     pub renewals: usize,
     pub shifts: usize,
-    /// When the next renewal or hold is due.
+    /// Whether a renewal has waited for half the time that it had.
+    pub is_late: bool,
+    /// When the next renewal or hold is due, or late.
     pub next: Option<Time>,
     /// How many edges were looked at.
     pub cost: usize,
@@ -378,16 +380,18 @@ pub(super) struct RuledEdge {
     pub known: Option<GrantIndex>,
     /// The end and the issuer of the grant that is due now.
     pub due: Option<(Time, Issue)>,
+    /// When that is late, or else when the next is due.
     next: Time,
 }
 
 impl Directory {
     pub(crate) fn needs(&self, device: DeviceIndex, now: Time) -> Needs {
-        let mut needs = Needs { missing: 0, renewals: 0, shifts: 0, next: None, cost: 1 };
+        let mut needs = Needs { missing: 0, renewals: 0, shifts: 0, is_late: false, next: None, cost: 1 };
         let mut soonest = NEVER;
         for RuledEdge { known, due, next, .. } in self.ruled_edges(device, now) {
             needs.missing += usize::from(due.is_some() && known.is_none());
             needs.renewals += usize::from(due.is_some() && known.is_some());
+            needs.is_late |= next <= now;
             (soonest, needs.cost) = (soonest.min(next), needs.cost + 1);
         }
         // The edges from a filled mission's lead are tended at their far ends.
@@ -459,7 +463,8 @@ impl Directory {
             let offer = ((now + permit.term).min(permit.until), permit.issue);
             match permit.renewal(not_after) {
                 Some(due) if due > now => edge.next = edge.next.min(due),
-                Some(_) => {
+                Some(due) => {
+                    edge.next = edge.next.min(due + (not_after - due) / 2);
                     edge.due = edge
                         .due
                         .into_iter()

@@ -85,3 +85,13 @@ fn a_later_end_reopens_every_part_after_a_restore() {
     assert!(rig.is_open("d229", "d228"));
     assert!(rig.is_open("d0", "d1"));
 }
+
+#[test]
+fn renewals_that_are_too_many_for_their_pace_still_come_in_time() {
+    let mut rig = ridge();
+    rig.add_devices("huge", &Vec::from_iter((0..260).map(|at| format!("d{at}"))));
+    rig.set(SetMissions { term_ms: Some(60_000), ..rule("huge", Talk::All) });
+    rig.run(seconds(60));
+    let lapsed = rig.relays[0].grants.values().filter(|(_, grant)| grant.not_after <= rig.true_time().0);
+    assert_eq!((rig.relays[0].grants.len() >= 260 * 259, lapsed.count()), (true, 0));
+}
