@@ -30,7 +30,7 @@ pub use look_up::look_up_ahead;
 /// The oldest gives way. It is well below the descriptors that a node keeps from its own callers.
 const STRANGERS_MAX: usize = 128;
 /// An API's client may open its whole pool of connections before it sends a token on any.
-const API_STRANGERS_MAX: usize = 512;
+const API_STRANGERS_MAX: usize = 4_096;
 const API_THREADS_MAX: usize = 2;
 /// The pause before accepting again, when there was no descriptor.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(20);

@@ -12,7 +12,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 /// Off loopback, where anyone may guess.
 const TOKEN_BYTES_MIN: usize = 16;
 /// A client's whole pool may call at once. A call that finds no room is repeated only a second later.
-const BACKLOG: i32 = 1_024;
+const BACKLOG: i32 = 4_096;
 
 // Errors that the user's input has caused are of the kind `InvalidInput`.
 #[derive(Debug, Clone, clap::Args)]
