@@ -13,7 +13,7 @@ use tokio::sync::{oneshot, watch};
 use crate::order::{Order, Terms};
 
 /// A longer transaction would keep the device from its link.
-const BATCH_MAX: usize = 256;
+const BATCH_MAX: usize = 1_024;
 const BATCH_BYTES_MAX: usize = 1 << 20;
 /// For deadlines, and for what ends a wait with no event, as when a member turns out not to have joined.
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
@@ -134,15 +134,15 @@ impl Desk {
     }
 
     fn follow(&self, readers: &watch::Sender<()>) -> Error {
-        let (mut last_item, mut swept_at) = (0, Instant::now());
+        let (mut stored, mut swept_at) = (0, Instant::now());
         loop {
-            let (events, item) = match self.device.next_news(last_item, LOOK_INTERVAL) {
+            let (events, count) = match self.device.next_news(stored, LOOK_INTERVAL) {
                 Ok(news) => news,
                 Err(error) => return error,
             };
             let is_for_readers =
                 |event: &Event| !matches!(event, Event::Delivery(it) if it.state == State::Accepted);
-            if std::mem::replace(&mut last_item, item) != item || events.iter().any(is_for_readers) {
+            if std::mem::replace(&mut stored, count) != count || events.iter().any(is_for_readers) {
                 readers.send_replace(());
             }
             let (mut waiters, mut due) = (self.waiters(), Vec::new());

@@ -24,11 +24,11 @@ enum Benchmark {
     Latency,
     /// Keyed orders of 200 bytes on many connections, each of which waits for its order's acceptance
     Rate {
-        #[arg(long, default_value_t = 200_000)]
+        #[arg(long, default_value_t = 100_000)]
         orders: usize,
-        #[arg(long, default_value_t = 512)]
+        #[arg(long, default_value_t = 2_048)]
         connections: usize,
-        #[arg(long, default_value_t = 50)]
+        #[arg(long, default_value_t = 20)]
         phones: usize,
         /// The phones collect meanwhile, and a consumer reads and confirms every outcome
         #[arg(long)]
@@ -37,6 +37,7 @@ enum Benchmark {
 }
 
 fn main() {
+    postern_net::grow_descriptor_table();
     let figures = match Benchmark::parse_from(std::env::args().filter(|word| word != "--bench")) {
         Benchmark::Latency => latency(),
         Benchmark::Rate { orders, connections, phones, live } => rate(orders, connections, phones, live),

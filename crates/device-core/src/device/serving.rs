@@ -78,9 +78,11 @@ impl Device {
         self.parts.tx.signs_once_confirmed = true;
     }
 
-    /// Takes the events that are not stored, and gives the inbox's last number. It shows no item.
+    /// Takes the events that are not stored, and counts all that ever were. It shows no item.
     pub fn take_news(&mut self) -> (Vec<Event>, u64) {
-        (std::iter::from_fn(|| self.parts.tx.events.pop()).collect(), self.parts.tx.counters.inbox)
+        let Parts { tx, outbox, .. } = &mut self.parts;
+        let stored = tx.counters.inbox + tx.counters.file_ends + outbox.outcomes.count();
+        (std::iter::from_fn(|| tx.events.pop()).collect(), stored)
     }
 
     /// The first unconfirmed items behind `after`, which must have been shown. Outcomes and the ends of files become

@@ -32,13 +32,13 @@ impl Client {
         self.change(|state| state.device.sign_once_confirmed())
     }
 
-    /// Waits until there are [news](Device::take_news), or the inbox has grown past `last_item`.
-    pub fn next_news(&self, last_item: u64, timeout: Duration) -> Result<(Vec<Event>, u64)> {
+    /// Waits until there are [news](Device::take_news), or their count has grown past `stored`.
+    pub fn next_news(&self, stored: u64, timeout: Duration) -> Result<(Vec<Event>, u64)> {
         let news = self.watch(timeout, |state| {
             Ok(Some(state.device.take_news())
-                .filter(|(events, item)| !events.is_empty() || *item != last_item))
+                .filter(|(events, count)| !events.is_empty() || *count != stored))
         });
-        Ok(news?.unwrap_or((Vec::new(), last_item)))
+        Ok(news?.unwrap_or((Vec::new(), stored)))
     }
 
     pub fn read_page(&self, after: u64, count: usize) -> Result<Page> {

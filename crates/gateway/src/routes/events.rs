@@ -57,7 +57,7 @@ struct Status {
 impl<'a> From<&'a Page> for Events<'a> {
     fn from(page: &'a Page) -> Self {
         let events = page.items.iter().filter_map(|(number, event)| {
-            let line = Line::of(event, |file| Some(format!("/v1/files/{}", file.number)))?;
+            let line = Line::of(event, |file| Some(super::files::path_of(file)))?;
             Some(Numbered { line, number: Some(*number) })
         });
         Self { events: events.collect(), status: page.into() }

@@ -4,10 +4,10 @@ use axum::body::Body;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
-use postern_device::FileState;
-use postern_rest::{Json, Path, Problem, Whole};
-use serde::Serialize;
-use utoipa::ToSchema;
+use postern_device::{FileState, IncomingFile};
+use postern_rest::{Json, Path, Problem, Query, Whole};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
 
 use super::State;
 use crate::FileRow;
@@ -26,17 +26,35 @@ pub(super) async fn list_files(gateway: State) -> Result<Response, Problem> {
     Ok(Json(Files { files: files.iter().map(FileRow::from).collect() }).into_response())
 }
 
+/// A standby gives the number to another file, so the path names the content too.
+pub(super) fn path_of(file: &IncomingFile) -> String {
+    format!("/v1/files/{}?sha256={}", file.number, file.info.sha256)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Expected {
+    /// A file with another hash is not found.
+    sha256: Option<String>,
+}
+
 /// Download a file
-#[utoipa::path(get, path = "/v1/files/{file}", params(("file" = Whole, Path)),
+#[utoipa::path(get, path = "/v1/files/{file}", params(("file" = Whole, Path), Expected),
     responses(
         (status = 200, description = "Its size and hash have been checked.", content(("application/octet-stream"))),
-        (status = 404, description = "`not_found`: no file has that number, or it is erased."),
+        (status = 404, description = "`not_found`: this gateway has no such file, or it is erased."),
         (status = 409, description = "`not_whole`: it has yet to come, or never will."),
         DeviceFailure,
     ))]
-pub(super) async fn download(gateway: State, Path(Whole(number)): Path<Whole>) -> Result<Response, Problem> {
+pub(super) async fn download(
+    gateway: State,
+    Path(Whole(number)): Path<Whole>,
+    Query(Expected { sha256 }): Query<Expected>,
+) -> Result<Response, Problem> {
     let file = gateway.call(move |device| device.file(number)).await?;
-    let file = file.ok_or_else(|| Problem::not_found("no file has that number, or it is erased"))?;
+    let file = file.filter(|file| sha256.is_none_or(|hash| hash == file.info.sha256.to_string()));
+    let file = file.ok_or_else(|| Problem::not_found("this gateway has no such file, or it is erased"))?;
     if file.state != FileState::Delivered {
         return Err(refusal("not_whole", format!("the file is {}", file.state)));
     }

@@ -197,6 +197,7 @@ fn a_file_streams_through_two_gateways_in_less_memory_than_it_has() {
     let (path, mut got) = (text(&file["path"]), Vec::new());
     ana.raw(&format!("GET {path}"), ANY, ()).into_body().into_reader().read_to_end(&mut got).unwrap();
     assert!(got == vec![7; BYTES as usize]);
+    assert_eq!(ana.get(&format!("{path}0"))["code"], "not_found");
     ana.confirm(file);
     assert_eq!(ana.get(path)["code"], "not_found");
     let ends = hq.events(2);
