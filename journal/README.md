@@ -90,6 +90,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 ## The device
 
+- [The gateway: one commit for many callers, and the store as the only truth](gateway.md)
 - [The device's shape: three parts over one transaction](device-shape.md)
 - [The device's store: an ordered map that is the only truth](device-store.md)
 - [A phone's write leaves SQLite's log before its call returns](writes-leave-the-log.md)
