@@ -17,6 +17,7 @@ impl Request {
             Self::ReplaceDevice { name, .. } | Self::ShowDevice { name, replacement: Some(_) } => {
                 of("device replace", name)
             }
+            Self::ListInvites { mission } => format!("the invites of mission {mission:.128}"),
             Self::ReplaceRevoked { names, .. } => about("device replace", &mut names.iter()),
             Self::IdentifyDevice { name, .. } => of("device identify", name),
             Self::SyncRoster(_) => "device sync".into(),

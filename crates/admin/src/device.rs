@@ -2,6 +2,7 @@ use std::ops::Not;
 
 use postern_wire::{DeviceId, Partition, RequestId, Time};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::{GrantInfo, MembersChanged, MembershipInfo, Paging, RowError};
 
@@ -73,14 +74,14 @@ pub enum LastCell {
     Status,
 }
 
-#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct DevicesAdded {
     pub added: usize,
     /// Known devices whose record the rows have put right.
     #[serde(default)]
     pub corrected: usize,
     pub unchanged: usize,
-    /// The first [`crate::limits::LISTED_MAX`] of the added names.
+    /// The first 1,000 of the added names.
     pub names: Vec<String>,
     /// In row order: one for each row whose device waits for this operator's unexpired invite. So a
     /// repeated request gives the same invites, and a device that has joined gets none.
@@ -98,13 +99,13 @@ pub struct DevicesAdded {
     pub others_invites: usize,
 }
 
-#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct PeopleMatched {
     /// Known devices that get their first id.
     pub identified: usize,
     /// Rows that say so.
     pub said_to_have_left: usize,
-    /// The first [`crate::limits::LISTED_MAX`] people who are listed under new names, each with the device's name.
+    /// The first 1,000 people who are listed under new names, each with the device's name.
     pub renamed: Vec<(String, String)>,
     /// The same for new people whose names others have or had.
     pub namesakes: Vec<(String, String)>,
@@ -113,15 +114,17 @@ pub struct PeopleMatched {
     pub kept_out: Vec<RowError>,
 }
 
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct DeviceInvite {
     pub name: String,
+    #[schema(value_type = String)]
     pub id: DeviceId,
     pub invite: String,
+    #[schema(value_type = u64)]
     pub expires_at: Time,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum DeviceState {
     Invited,
@@ -145,9 +148,10 @@ pub struct DeviceQuery {
     pub paging: Paging,
 }
 
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct DeviceInfo {
     pub name: String,
+    #[schema(value_type = String)]
     pub id: DeviceId,
     /// The id of its person, and what the latest roster called that person.
     #[serde(default)]
@@ -159,21 +163,24 @@ pub struct DeviceInfo {
     #[serde(default)]
     pub missions: Vec<MembershipInfo>,
     pub zone: String,
+    #[schema(value_type = u32)]
     pub partition: Partition,
     pub state: DeviceState,
     pub issued_by: String,
+    #[schema(value_type = u64)]
     pub issued_at: Time,
+    #[schema(value_type = Option<u64>)]
     pub joined_at: Option<Time>,
     /// The number that revoked or suspended it.
     pub revocation: Option<u64>,
 }
 
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct DeviceDetail {
     pub device: DeviceInfo,
     /// Names of the relays that keep its mailbox.
     pub custodians: Vec<String>,
-    /// The first [`crate::limits::LISTED_MAX`] grants from or to it.
+    /// The first 1,000 grants from or to it.
     pub grants: Vec<GrantInfo>,
     pub grant_count: usize,
     /// The revocations that ended the earlier phones of its name.
@@ -185,9 +192,10 @@ pub struct DeviceDetail {
 }
 
 /// The recent replacement that gave a name its present phone, and whose operator may have stopped waiting for the commit.
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SlowReplacement {
     pub revocation: u64,
+    #[schema(value_type = String)]
     pub request: RequestId,
     /// It is the caller's own, and nobody has been told that it is committed.
     pub is_unfinished: bool,

@@ -1,4 +1,5 @@
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 /// Why a request changed nothing. Messages may quote users' text, so escape them before showing them.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -30,7 +31,7 @@ pub enum ErrorKind {
 }
 
 /// Narrows an [`ErrorKind`], for callers that act on the difference. Messages are for people, and may change.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Cause {
     /// The leader's log does not accept the key, but relays that are yet to be heard may know better.
@@ -53,7 +54,7 @@ impl Cause {
     }
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RowError {
     /// The `line` that the request gave the row. 0 means that it came from no file.
     pub line: u64,

@@ -1,5 +1,6 @@
 use postern_wire::{GrantId, Hash, RequestId, Time};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::Paging;
 
@@ -49,9 +50,10 @@ pub enum Validity {
     Until(Time),
 }
 
-#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct GrantsAdded {
     /// The time from which [`Validity::ForMs`] was counted.
+    #[schema(value_type = u64)]
     pub at: Time,
     pub granted: usize,
     pub renewed: usize,
@@ -71,28 +73,30 @@ pub struct GrantsAdded {
     #[serde(default)]
     pub objection: Option<String>,
     /// Rows that are passed over, because a device has left or, in a sync, something is revoked: the first
-    /// [`crate::limits::LISTED_MAX`], and how many.
+    /// 1,000, and how many.
     #[serde(default)]
     pub skipped: Vec<crate::RowError>,
     #[serde(default)]
     pub skipped_count: usize,
     /// Stands for all the withdrawals.
+    #[schema(value_type = String)]
     pub fingerprint: Hash,
-    /// The first [`crate::limits::LISTED_MAX`] withdrawals, and as many other rows.
+    /// The first 1,000 withdrawals, and as many other rows.
     pub changes: Vec<GrantChange>,
     /// The revocation that withdraws or reopens, which may still be pending.
     pub revocation: Option<u64>,
 }
 
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct GrantChange {
     pub from: String,
     pub to: String,
     pub change: ChangeKind,
+    #[schema(value_type = u64)]
     pub expires_at: Time,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ChangeKind {
     Granted,
@@ -115,7 +119,7 @@ pub struct RenewGrants {
     pub dry_run: bool,
 }
 
-#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct GrantsRenewed {
     pub renewed: usize,
     /// Those of them that had lapsed.
@@ -123,6 +127,7 @@ pub struct GrantsRenewed {
     /// Those that were passed over, since one end has left the mission that both were in.
     #[serde(default)]
     pub parted: usize,
+    #[schema(value_type = u64)]
     pub expires_at: Time,
 }
 
@@ -140,7 +145,7 @@ pub struct GrantQuery {
     pub paging: Paging,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum GrantState {
     Active,
@@ -153,22 +158,25 @@ pub enum GrantState {
     Ended,
 }
 
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct GrantInfo {
+    #[schema(value_type = String)]
     pub id: GrantId,
     pub from: String,
     pub to: String,
     pub state: GrantState,
+    #[schema(value_type = u64)]
     pub expires_at: Time,
     /// Whether a mission's rule has carried it further than any explicit grant.
     #[serde(default)]
     pub by_rule: bool,
     pub issued_by: String,
+    #[schema(value_type = u64)]
     pub issued_at: Time,
 }
 
 /// Where an edge's bundles are, and what holds them.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Explanation {
     pub grant: Option<GrantInfo>,
     pub custodians: Vec<CustodianView>,
@@ -176,7 +184,7 @@ pub struct Explanation {
     pub obstacles: Vec<crate::Problem>,
 }
 
-#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct CustodianView {
     pub relay: String,
     pub zone: String,

@@ -19,6 +19,10 @@ pub enum Request {
         name: String,
         invite_valid_ms: Option<u64>,
     },
+    /// `DevicesAdded`, with nothing but the open invites that the caller has made for the mission's members.
+    ListInvites {
+        mission: String,
+    },
     /// `DeviceReplaced`: revokes the old phone, and gives its name and grants to a new one.
     ReplaceDevice {
         request: RequestId,
@@ -215,6 +219,17 @@ pub struct Replacement {
     pub is_broken: bool,
 }
 
+macro_rules! with_id {
+    ($id:ident) => {
+        Request::ReplaceDevice { request: $id, .. }
+            | Request::ReplaceRevoked { request: $id, .. }
+            | Request::Restrict(Restrict { request: $id, .. })
+            | Request::ReleaseQuarantine(ReleaseQuarantine { request: $id, .. })
+            | Request::DiscardQuarantine(DiscardQuarantine { request: $id, .. })
+            | Request::AddGrants(AddGrants { sync: Some($id), .. })
+    };
+}
+
 impl Request {
     pub fn preview_replacement(name: String, is_broken: bool) -> Self {
         Self::ShowDevice { name, replacement: Some(Replacement { is_broken }) }
@@ -267,14 +282,13 @@ impl Request {
 
     /// The id by which a repeat of it is known.
     pub fn id(&self) -> Option<RequestId> {
-        match self {
-            Self::ReplaceDevice { request, .. }
-            | Self::ReplaceRevoked { request, .. }
-            | Self::Restrict(Restrict { request, .. })
-            | Self::ReleaseQuarantine(ReleaseQuarantine { request, .. })
-            | Self::DiscardQuarantine(DiscardQuarantine { request, .. }) => Some(*request),
-            Self::AddGrants(add) => add.sync,
-            _ => None,
+        if let with_id!(request) = self { Some(*request) } else { None }
+    }
+
+    /// Only if it has one.
+    pub fn set_id(&mut self, id: RequestId) {
+        if let with_id!(request) = self {
+            *request = id;
         }
     }
 
@@ -285,18 +299,6 @@ impl Request {
             Self::SyncRoster(SyncRoster { dry_run: false, .. })
                 | Self::ChangeMembers(ChangeMembers { dry_run: false, .. })
         ) || matches!(self, Self::Restrict(it) if it.selection.issued_by.is_some() && !it.preview
-        )
-    }
-
-    /// Whether its answer can hold devices' invites.
-    pub fn invites_devices(&self) -> bool {
-        matches!(
-            self,
-            Self::AddDevices(_)
-                | Self::Reinvite { .. }
-                | Self::ReplaceDevice { .. }
-                | Self::ReplaceRevoked { .. }
-                | Self::SyncRoster(_)
         )
     }
 
@@ -335,6 +337,7 @@ impl Request {
             | Self::ReplaceRevoked { .. } => Role::Admin,
             Self::AddDevices(_)
             | Self::Reinvite { .. }
+            | Self::ListInvites { .. }
             | Self::AddGrants(_)
             | Self::RenewGrants(_)
             | Self::ChangeMembers(ChangeMembers { leave: None, .. })

@@ -3,11 +3,12 @@ use std::str::FromStr;
 
 use postern_wire::{Hash, Time};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::DeviceRow;
 
 /// Who may send to whom within a mission.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Talk {
     /// Only by explicit grants.
@@ -143,7 +144,7 @@ pub struct RosterRow {
     pub leads: Option<bool>,
 }
 
-#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct MembersChanged {
     /// Memberships that begin, that end, and whose member becomes a lead or stops being one.
     pub joined: usize,
@@ -154,7 +155,7 @@ pub struct MembersChanged {
     pub kept_out: usize,
     /// Devices that lose a mission without gaining one.
     pub leavers: usize,
-    /// The first [`crate::limits::LISTED_MAX`], departures first.
+    /// The first 1,000, departures first.
     pub changes: Vec<MemberChange>,
     /// Missions that nobody is in yet. One may be a slip of the pen.
     pub new_missions: Vec<String>,
@@ -163,13 +164,14 @@ pub struct MembersChanged {
     /// Why a sync that was only tried would be refused.
     #[serde(default)]
     pub objection: Option<String>,
+    #[schema(value_type = String)]
     pub fingerprint: Hash,
     /// The one that carries the change to relays, if they had to be told. It may still be pending.
     pub revocation: Option<u64>,
 }
 
 /// What a change to missions does to the edges of the devices that it concerns.
-#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(default)]
 pub struct EdgesChanged {
     /// Those that nothing permits any longer. What waits on them is held until it expires.
@@ -184,7 +186,7 @@ pub struct EdgesChanged {
     pub left_open: usize,
     /// The bundles from such phones that wait there, if the custodians answer.
     pub untagged: Option<u64>,
-    /// The first [`crate::limits::LISTED_MAX`] edges that have those, as `FROM:TO`.
+    /// The first 1,000 edges that have those, as `FROM:TO`.
     #[serde(default)]
     pub untagged_edges: Vec<String>,
     /// Whether such bundles are held.
@@ -198,14 +200,14 @@ pub struct EdgesChanged {
     pub kept: usize,
 }
 
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct MemberChange {
     pub device: String,
     pub mission: String,
     pub change: MemberChangeKind,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum MemberChangeKind {
     Leaves,
@@ -214,7 +216,7 @@ pub enum MemberChangeKind {
     Joins,
 }
 
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct MembershipInfo {
     pub mission: String,
     pub leads: bool,
@@ -222,18 +224,21 @@ pub struct MembershipInfo {
     #[serde(default)]
     pub suspended: bool,
     pub issued_by: String,
+    #[schema(value_type = u64)]
     pub issued_at: Time,
 }
 
 /// Its rule, and counts of its members.
-#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(default)]
 pub struct MissionInfo {
     pub name: String,
     pub talk: Talk,
+    #[schema(value_type = String)]
     pub members: Fill,
     /// As [`MembershipInfo::suspended`].
     pub rule_suspended: bool,
+    #[schema(value_type = Option<u64>)]
     pub until: Option<Time>,
     pub term_ms: Option<u64>,
     pub devices: usize,
@@ -244,7 +249,7 @@ pub struct MissionInfo {
     pub revoked: usize,
 }
 
-#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct MissionsSet {
     pub missions: Vec<MissionInfo>,
     #[serde(flatten)]

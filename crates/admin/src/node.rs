@@ -1,5 +1,6 @@
 use postern_wire::{PublicKey, RequestId};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 /// Requests about consensus itself. The leader's process serves them once its logic has allowed them.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -13,10 +14,11 @@ pub enum NodeRequest {
     Backup,
 }
 
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Member {
     pub zone: String,
     pub address: String,
+    #[schema(value_type = String)]
     pub key: PublicKey,
     pub leader: bool,
     pub voter: bool,
@@ -32,8 +34,9 @@ pub struct Leader {
 }
 
 /// A revocation or a suspension that the authority could not do while it waited for relays.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct HeldUp {
+    #[schema(value_type = String)]
     pub id: RequestId,
     pub operator: String,
     /// Such as `revoke device ben`. A long one is cut short.

@@ -1,10 +1,11 @@
 use postern_wire::{OperatorId, PublicKey, Time};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::Paging;
 
 /// Every role may look at everything but invites and backups.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
     Viewer,
@@ -34,16 +35,19 @@ pub struct AddOperator {
     pub missions: Vec<String>,
 }
 
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct OperatorInfo {
     pub name: String,
+    #[schema(value_type = String)]
     pub id: OperatorId,
+    #[schema(value_type = String)]
     pub key: PublicKey,
     pub role: Role,
     /// Empty unless it is limited to some.
     #[serde(default)]
     pub missions: Vec<String>,
     /// Absent for the first operator, until it is given one.
+    #[schema(value_type = Option<u64>)]
     pub expires_at: Option<Time>,
     pub added_by: String,
     pub revocation: Option<u64>,
@@ -63,7 +67,7 @@ pub struct AuditQuery {
     pub paging: Paging,
 }
 
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct AuditLine {
     /// Counts from 1, with no gap but at a restore. The entries since the backup then get new, far higher numbers.
     #[serde(default)]
@@ -80,8 +84,9 @@ impl std::ops::Deref for AuditLine {
     }
 }
 
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct AuditEntry {
+    #[schema(value_type = u64)]
     pub at: Time,
     pub operator: String,
     /// Such as `grant add`, or `refused`.

@@ -1,5 +1,6 @@
 use postern_wire::{RelayId, Time};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::Attested;
 
@@ -12,15 +13,17 @@ pub struct AddRelay {
     pub address: String,
 }
 
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct RelayInvite {
     pub name: String,
+    #[schema(value_type = String)]
     pub id: RelayId,
     pub invite: String,
+    #[schema(value_type = u64)]
     pub expires_at: Time,
 }
 
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum RelayChange {
     /// Moves its partitions away. It is done when the relay's state is `drained`.
@@ -50,12 +53,13 @@ pub struct WriteOff {
 }
 
 /// The root key signs it.
-#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct WitnessWriteOff {
+    #[schema(value_type = Vec<String>)]
     pub relays: Vec<RelayId>,
 }
 
-#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct WrittenOff {
     /// For the root key to sign, if `needs_root`.
     pub order: WitnessWriteOff,
@@ -72,7 +76,7 @@ pub struct WrittenOff {
     pub lacks_reports: bool,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum RelayState {
     Invited,
@@ -87,7 +91,7 @@ pub enum RelayState {
 }
 
 /// The worst that the leader knows of a relay.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Condition {
     Silent,
@@ -115,9 +119,10 @@ pub enum Condition {
 }
 
 /// The figures are those of the relay's last report to this leader, and 0 before the first.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct RelayInfo {
     pub name: String,
+    #[schema(value_type = String)]
     pub id: RelayId,
     pub zone: String,
     pub address: String,

@@ -2,6 +2,7 @@
 
 use postern_wire::{BundleId, DeviceId, GrantId, Hash, NetworkId, Time};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::Page;
 
@@ -22,9 +23,10 @@ pub struct RevocationReport {
 }
 
 /// Each edge is accounted for as of the revocation that first ended it, so every report says the same of it.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct DeviceAccount {
     pub name: String,
+    #[schema(value_type = String)]
     pub id: DeviceId,
     /// The sum over `edges`.
     pub total: Tally,
@@ -42,6 +44,7 @@ pub struct DeviceAccount {
     /// A relay that can no longer say was cleared to hand it bundles that were queued before this time.
     /// Those that wait are unknown, and any that only that relay had are not counted.
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
     pub doubt_until: Option<Time>,
     /// Only those on which a custodian knew of any bundle.
     pub edges: Vec<EdgeAccount>,
@@ -52,26 +55,30 @@ pub struct DeviceAccount {
     pub unnamed: u64,
 }
 
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct EdgeAccount {
     pub from: String,
+    #[schema(value_type = String)]
     pub grant: GrantId,
     pub tally: Tally,
 }
 
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ExposedBundle {
+    #[schema(value_type = String)]
     pub id: BundleId,
     pub from: String,
     /// When it reached a relay.
+    #[schema(value_type = u64)]
     pub sent_at: Time,
     /// Absent if no relay recalls a handover.
+    #[schema(value_type = Option<u64>)]
     pub handed_at: Option<Time>,
     pub fate: Exposed,
 }
 
 /// As in a [`Tally`].
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Exposed {
     Acknowledged,
@@ -80,7 +87,7 @@ pub enum Exposed {
 }
 
 /// Counts of bundles. Each is in one of them.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Tally {
     /// The device signed that it had them.
     pub acknowledged: u64,
@@ -128,7 +135,7 @@ impl DeviceAccount {
 }
 
 /// What a report cannot say, over all its devices.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Gaps {
     /// Devices whose counts are [`DeviceAccount::at_least`], for the reasons below or for too many branches.
     #[serde(default)]
@@ -139,6 +146,7 @@ pub struct Gaps {
     pub unvouched: usize,
     /// Devices that have a [`DeviceAccount::doubt_until`], and the latest of those.
     pub doubted: usize,
+    #[schema(value_type = Option<u64>)]
     pub doubt_until: Option<Time>,
     /// The sum of [`DeviceAccount::kept`].
     pub kept: u64,
@@ -161,14 +169,14 @@ impl Gaps {
 }
 
 /// A report's totals and one page of its devices, the most exposed first. It is not signed.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Exposure {
     pub total: Tally,
     pub gaps: Gaps,
     pub devices: Page<ExposedDevice>,
 }
 
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ExposedDevice {
     /// Without its bundles.
     #[serde(flatten)]
@@ -178,9 +186,10 @@ pub struct ExposedDevice {
 }
 
 /// One row of a report's list of bundles.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ReportedBundle {
     pub to: String,
+    #[schema(value_type = String)]
     pub device: DeviceId,
     #[serde(flatten)]
     pub bundle: ExposedBundle,

@@ -2,6 +2,7 @@ use std::fmt;
 
 use postern_wire::{GrantId, Hash, RequestId, Time};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -57,7 +58,7 @@ pub enum Target {
     Mission { line: u64, name: String },
 }
 
-#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Restricted {
     /// How much earlier the given time counts than it would with [`ReleaseQuarantine::clocks_were_right`].
     #[serde(default)]
@@ -77,8 +78,9 @@ pub struct Restricted {
     #[serde(default)]
     pub still_closed_names: Vec<String>,
     /// Stands for all that is selected.
+    #[schema(value_type = String)]
     pub fingerprint: Hash,
-    /// The first [`crate::limits::LISTED_MAX`] of each.
+    /// The first 1,000 of each.
     pub device_names: Vec<String>,
     pub edge_names: Vec<(String, String)>,
     /// The memberships, rules, ids, resumptions and releases that `issued_by` selects, and the first of them in words.
@@ -105,6 +107,7 @@ pub struct Restricted {
     pub freed: Option<Waiting>,
     /// When the first of a release's revoked phones was cut off, if its time is after that.
     #[serde(default)]
+    #[schema(value_type = Option<u64>)]
     pub cut_off_at: Option<Time>,
     /// Names that are unknown or, in a release, have nothing to free.
     pub skipped: Vec<crate::RowError>,
@@ -116,7 +119,7 @@ pub struct Restricted {
     pub earlier_parts: Vec<u64>,
 }
 
-#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct OtherMission {
     pub name: String,
     /// Its members among the selected, and those of them that lead it.
@@ -135,24 +138,25 @@ impl fmt::Display for OtherMission {
 }
 
 /// The bundles that wait on some edges.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Waiting {
     pub bundles: u64,
     /// What waits on these is not known, and not in `bundles`.
     pub uncounted_edges: usize,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum CommitState {
     Pending,
     Committed,
 }
 
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct RevocationStatus {
     pub number: u64,
     /// Until it is committed, a restore of the authority can give its number to another request.
+    #[schema(value_type = String)]
     pub request: RequestId,
     pub state: CommitState,
     /// Such as "revoke 3000 devices".
@@ -163,8 +167,10 @@ pub struct RevocationStatus {
     #[serde(default)]
     pub names: Names,
     pub issued_by: String,
+    #[schema(value_type = u64)]
     pub issued_at: Time,
     pub reason: String,
+    #[schema(value_type = Option<u64>)]
     pub committed_at: Option<Time>,
     /// While pending: the lease holders that have confirmed it, and those that have not.
     pub confirmed: Vec<String>,
@@ -182,7 +188,7 @@ pub struct RevocationStatus {
 }
 
 /// Whom a revocation is about. An edge is `FROM:TO`.
-#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Names {
     pub first: Vec<String>,
     pub count: usize,
@@ -204,7 +210,7 @@ impl fmt::Display for Names {
     }
 }
 
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Awaited {
     pub relay: String,
     pub zone: String,
@@ -213,10 +219,11 @@ pub struct Awaited {
 }
 
 /// An edge on which bundles of a revoked sender wait.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct QuarantinedEdge {
     pub from: String,
     pub to: String,
+    #[schema(value_type = String)]
     pub grant: GrantId,
     pub revocation: u64,
     /// The sender is not revoked, but has left. Its bundles can be released, and not discarded.
@@ -224,6 +231,7 @@ pub struct QuarantinedEdge {
     pub has_left: bool,
     /// The most that any custodian holds. Absent if too few answered.
     pub bundles: Option<u64>,
+    #[schema(value_type = Option<u64>)]
     pub released_before: Option<Time>,
 }
 

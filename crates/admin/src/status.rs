@@ -1,10 +1,12 @@
 use postern_wire::{DeviceId, GrantId, Hash, NetworkId, TimeBounds};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::RelayInfo;
 
-#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
+    #[schema(value_type = String)]
     pub network: NetworkId,
     /// The leader's address and zone.
     pub leader: String,
@@ -13,10 +15,12 @@ pub struct Status {
     /// The placement is in effect, no partition is short of copies, and every custodian is fresh.
     pub ready: bool,
     pub checkpoint: u64,
+    #[schema(value_type = std::collections::BTreeMap<String, u64>)]
     pub time: TimeBounds,
     /// While the leader has yet to find the time, `time` is the last that it knows of. This is then what most nodes'
     /// wall clocks say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<std::collections::BTreeMap<String, u64>>)]
     pub wall_time: Option<TimeBounds>,
     /// The epoch of the present signing key.
     pub signer: u32,
@@ -49,11 +53,12 @@ pub struct Status {
     pub authority: Vec<AuthorityNode>,
     /// Their digest, for the next signing key's card. Absent before release 0.5.0, whose nodes sign no lease.
     #[serde(default)]
+    #[schema(value_type = Option<String>)]
     pub nodes_digest: Option<Hash>,
 }
 
 /// What the state of the network means for its users.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Diagnosis {
     pub health: Health,
     pub accepting: Extent,
@@ -65,7 +70,7 @@ pub struct Diagnosis {
     pub summary: Vec<String>,
 }
 
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Health {
     /// The leader has yet to hear from some relays, and knows of no outage.
@@ -77,7 +82,7 @@ pub enum Health {
     Outage,
 }
 
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Extent {
     #[default]
@@ -91,7 +96,7 @@ pub enum Extent {
 }
 
 /// A node of the authority, as its leader sees it.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct AuthorityNode {
     pub zone: String,
     pub address: String,
@@ -99,7 +104,7 @@ pub struct AuthorityNode {
     pub version: Option<String>,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum NodeState {
     Leading,
@@ -112,10 +117,11 @@ pub enum NodeState {
 }
 
 /// What waits on one edge, at the custodian that has most.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct LargeQueue {
     pub from: String,
     pub to: String,
+    #[schema(value_type = String)]
     pub grant: GrantId,
     pub quarantined: bool,
     pub bundles: u64,
@@ -123,9 +129,10 @@ pub struct LargeQueue {
 }
 
 /// What one device's bundles and uploads take, at the relay where that is most.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct LargeSender {
     pub name: String,
+    #[schema(value_type = String)]
     pub id: DeviceId,
     pub revoked: bool,
     pub relay: String,
@@ -133,7 +140,7 @@ pub struct LargeSender {
 }
 
 /// Counts of partitions.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Copies {
     /// False while there is no placement, or a custodian has yet to report. The counts then take the worst.
     #[serde(default)]
@@ -150,7 +157,8 @@ pub struct Copies {
     pub repair_bundles_total: u64,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[schema(as = Finding)]
 pub struct Problem {
     /// Stable, such as `relay_silent`.
     pub code: String,

@@ -1,10 +1,11 @@
 // Logging in, and choosing the page from the address's fragment.
 
-import { ask, logIn, logOut } from "./api.js";
+import { get, logIn, logOut } from "./api.js";
 import { auditPage } from "./audit.js";
 import { devicePage, devicesPage } from "./devices.js";
 import { closeDialogs } from "./dialog.js";
 import { el, fill, sentence } from "./dom.js";
+import { sheetPage } from "./invites.js";
 import { missionPage, missionsPage } from "./missions.js";
 import { HEALTH, overviewPage, problemText } from "./overview.js";
 import { Page } from "./page.js";
@@ -17,6 +18,7 @@ const PAGES = new Map([
   ["overview", [overviewPage]],
   ["devices", [devicesPage, devicePage]],
   ["missions", [missionsPage, missionPage]],
+  ["invites", [missionsPage, sheetPage]],
   ["revocations", [revocationsPage, revocationPage]],
   ["quarantine", [quarantinePage, quarantinePage]],
   ["audit", [auditPage]],
@@ -40,13 +42,14 @@ function showLoggedOut(why) {
 }
 
 async function showOperator() {
-  const { name, role } = await ask("who_am_i");
+  const { name, role } = await get("me");
   if (!current) return;
   const onclick = () => {
     logOut().catch(() => current || showLoggedOut(LOGGED_OUT_UNHEARD));
     showLoggedOut("you have logged out");
   };
   fill(operator, el("bdi", name), el("span.badge", role), el("button", { onclick }, "Log out"));
+  document.body.dataset.role = role;
   document.body.dataset.revokes = ["revoker", "admin"].includes(role);
 }
 

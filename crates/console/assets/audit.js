@@ -1,13 +1,13 @@
 // Who did what, when and why.
 
-import { ask } from "./api.js";
+import { get } from "./api.js";
 import { el, link, time } from "./dom.js";
 import { pagedList } from "./list.js";
 
 export function auditPage(page) {
   const list = pagedList(page, {
     placeholder: "Search names, missions and reasons",
-    load: (search, paging) => ask({ audit: { search, paging } }),
+    load: (search, paging) => get("audit", { search, ...paging }),
     headings: ["Entry", "When", "Operator", "Action", "Subject", "Revocation", "Reason"],
     cells: (entry) => [
       String(entry.number),

@@ -1,7 +1,8 @@
 // Searching for devices, and the page of each.
 
-import { ask } from "./api.js";
-import { badge, card, count, el, fill, link, route, sentence, table, tile, time, words } from "./dom.js";
+import { get, part } from "./api.js";
+import { badge, card, count, el, fill, link, route, table, tile, time, words } from "./dom.js";
+import { addButton, inviteButtons } from "./invites.js";
 import { pagedList } from "./list.js";
 import { restrictButtons } from "./restrict.js";
 
@@ -19,8 +20,7 @@ function memberships({ missions }) {
 
 export function devicesPage(page) {
   const list = deviceList(page, null);
-  const enrolling = el("small", sentence("To add a device and get its invite, run `postern device add NAME --mission M`."));
-  page.root.append(el("div.bar", el("h1", "Devices"), list.search, list.state), list.results, list.pager, enrolling);
+  page.root.append(el("div.bar", el("h1", "Devices"), list.search, list.state, addButton()), list.results, list.pager);
   list.search.focus();
 }
 
@@ -34,7 +34,7 @@ export function deviceList(page, mission) {
   );
   const list = pagedList(page, {
     placeholder: "Search names and missions",
-    load: (search, paging) => ask({ list_devices: { search, mission, state: state.value || null, paging } }),
+    load: (search, paging) => get("devices", { search, mission, state: state.value || null, ...paging }),
     headings: ["Device", "Missions", "Zone", "State", "Issued by", "Joined"],
     cells: (device) => [
       link("devices", device.name),
@@ -51,12 +51,12 @@ export function deviceList(page, mission) {
 /** Links carry a device's own name. If a roster calls someone else so too, the authority wants the id. */
 async function show(name) {
   try {
-    return { ...(await ask({ show_device: { name } })), asked: name };
+    return { ...(await get(`devices/${part(name)}`)), asked: name };
   } catch (error) {
-    const { items } = await ask({ list_devices: { search: name } });
+    const { items } = await get("devices", { search: name });
     const id = items.find((device) => device.name === name)?.id;
     if (!id) throw error;
-    return { ...(await ask({ show_device: { name: id } })), asked: id };
+    return { ...(await get(`devices/${id}`)), asked: id };
   }
 }
 
@@ -78,8 +78,9 @@ export function devicePage(page, name) {
         "div.bar",
         el("h1", el("bdi", device.name), badge(device.state)),
         el("a", { href: route("quarantine", asked) }, "Its quarantine"),
+        inviteButtons(device, asked),
         // By its id, since two people can have one name, and the name may have a new phone by the time of the click.
-        restrictButtons(actions, { device: { line: 0, name: device.id } }, `device ${device.name}`),
+        restrictButtons(actions, { devices: [device.id] }, `device ${device.name}`),
       ),
       el(
         "section.tiles.plain",

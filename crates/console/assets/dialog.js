@@ -1,10 +1,13 @@
 // The dialog of every change: preview first, then confirm exactly that.
 
-import { ask } from "./api.js";
+import { post, unlessPending } from "./api.js";
 import { count, el, fill, number, route, span, time } from "./dom.js";
 
 const ROWS_SHOWN = 20;
-const UNSURE = "It may or may not have been done. Trying again is safe, and Revocations shows it if it was.";
+const UNFINISHED = new Map([
+  ["unavailable", "It may or may not have been done. Trying again is safe, and Revocations shows it if it was."],
+  ["pending", "It is logged, but not yet in force on every relay. Try again for the outcome."],
+]);
 
 export const capital = (word) => word[0].toUpperCase() + word.slice(1);
 
@@ -58,9 +61,10 @@ function describe(hit, fate) {
 /** A dialog belongs to the page and the login under which it was opened. */
 export const closeDialogs = () => document.querySelectorAll("dialog").forEach((dialog) => dialog.close());
 
-/** `read` returns the kind of request that the `fields` make, its body, and perhaps notes on what it leaves out.
- * `fate` says what becomes of the bundles that the preview has counted. */
-export function openDialog({ action, title, consequence, fate, fields, read }) {
+/** `read` returns the path and the body of the request that the `fields` make.
+ * `fate` says what becomes of the bundles that the preview has counted.
+ * `carryOut` is for a change that the request only previews. It returns what to do once the dialog has closed. */
+export function openDialog({ action, title, consequence, fate, fields, read, carryOut }) {
   const reason = el("input", { name: "reason", autocomplete: "off" });
   const outcome = el("div.outcome", { role: "status" });
   // What was last previewed. Only that can be confirmed, and trying it again gets the same number.
@@ -69,16 +73,16 @@ export function openDialog({ action, title, consequence, fate, fields, read }) {
   let doubt;
   let [isBusy, isSent, edits] = [false, false, 0];
 
-  const send = ([kind, body], preview) => ask({ [kind]: { ...body, reason: reason.value, preview } });
+  const send = ([path, body, key], dry_run) => post(path, { ...body, reason: reason.value, dry_run }, { key, wait_ms: 0 });
   const offer = (request, ...content) => {
     previewed = request;
     proceed.textContent = request ? capital(action) : "Preview";
     proceed.className = request ? `proceed ${action}` : "proceed";
     fill(outcome, content);
   };
-  const show = ([kind, body], hit, notes) => {
+  const show = ([path, body, key], hit, notes) => {
     doubt = hit.cut_off_at;
-    offer([kind, { ...body, shown: hit.fingerprint }], notes.map((note) => el("p.error", note)), describe(hit, fate));
+    offer([path, { ...body, shown: hit.fingerprint }, key], notes.map((note) => el("p.error", note)), describe(hit, fate));
   };
 
   function askAgain() {
@@ -90,10 +94,15 @@ export function openDialog({ action, title, consequence, fate, fields, read }) {
   }
 
   async function preview() {
-    const [seen, [kind, body, notes = []]] = [edits, await read()];
-    const request = [kind, { ...body, request: crypto.randomUUID().replaceAll("-", "") }];
+    const [seen, request] = [edits, [...read(), crypto.randomUUID()]];
     const hit = await send(request, true);
-    if (seen === edits) show(request, hit, notes);
+    if (seen === edits) show(request, hit, hit.notes ?? []);
+  }
+
+  // Its page follows it to the commit.
+  async function restrict() {
+    const { number } = await send(previewed, false).catch(unlessPending);
+    return () => (location.hash = route("revocations", number));
   }
 
   // The authority does only what was shown. If that has changed, the operator sees it and decides again.
@@ -101,11 +110,11 @@ export function openDialog({ action, title, consequence, fate, fields, read }) {
     setSent(true);
     fill(outcome, el("strong", "Sent. It is too late to cancel."), el("p", "Waiting for the authority…"));
     try {
-      const { revocation } = await send(previewed, false);
+      const goOn = await (carryOut ?? restrict)(reason.value, previewed[2]);
       dialog.close();
-      if (revocation) location.hash = route("revocations", revocation.number);
+      goOn();
     } catch (error) {
-      if (error.kind === "unavailable") cancel.textContent = "Close";
+      if (UNFINISHED.has(error.kind)) cancel.textContent = "Close";
       if (error.kind !== "refused") throw error;
       const hit = await send(previewed, true);
       if (hit.fingerprint === previewed[1].shown) throw error;
@@ -128,7 +137,7 @@ export function openDialog({ action, title, consequence, fate, fields, read }) {
     const isConfirming = Boolean(previewed);
     proceed.ariaDisabled = isBusy = true;
     await (isConfirming ? confirm() : preview()).catch(({ message, kind, cause, rows = [] }) => {
-      const unsure = isConfirming && kind === "unavailable" && el("strong", UNSURE);
+      const unsure = isConfirming && UNFINISHED.has(kind) && el("strong", UNFINISHED.get(kind));
       fill(outcome, unsure, el("p.error", CAUSES.get(cause) ?? message), faults(rows.filter((row) => !message.includes(row.message))));
     });
     proceed.ariaDisabled = isBusy = false;

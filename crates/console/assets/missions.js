@@ -1,8 +1,9 @@
 // Searching for missions, and the page of each.
 
-import { ask } from "./api.js";
+import { get, part } from "./api.js";
 import { deviceList } from "./devices.js";
-import { count, el, fill, link, number, span, tile, time } from "./dom.js";
+import { count, el, fill, link, number, route, span, tile, time } from "./dom.js";
+import { addButton } from "./invites.js";
 import { pagedList } from "./list.js";
 import { restrictButtons } from "./restrict.js";
 
@@ -16,7 +17,7 @@ const who = (talk, isSuspended) => (isSuspended ? `${TALK[talk]} (rule suspended
 export function missionsPage(page) {
   const list = pagedList(page, {
     placeholder: "Search missions",
-    load: (search, paging) => ask({ list_missions: { search, ...paging } }),
+    load: (search, paging) => get("missions", { search, ...paging }),
     headings: ["Mission", "Who may talk", "Ends", "Devices", "Leads", "Active", "Not joined", "Suspended", "Revoked"],
     cells: ({ name, talk, rule_suspended, until, devices, leads, active, unjoined, suspended, revoked }) => [
       link("missions", name),
@@ -32,16 +33,20 @@ export function missionsPage(page) {
 export function missionPage(page, wanted) {
   const heading = el("div.page");
   page.every(2000, async () => {
-    fill(heading, describe(await ask({ show_mission: { name: wanted } })));
+    fill(heading, describe(await get(`missions/${part(wanted)}`)));
     if (heading.isConnected) return;
     const list = deviceList(page, wanted);
     page.root.append(heading, el("div.bar", el("h2", "Members"), list.search, list.state), list.results, list.pager);
   });
 }
 
-function describe({ name, talk, members, rule_suspended, until, term_ms, devices, leads, revoked }) {
+function describe({ name, talk, members, rule_suspended, until, term_ms, devices, leads, unjoined, revoked }) {
   const actions = members === "named" && devices > revoked ? ["resume", "suspend", "revoke"] : [];
-  const buttons = restrictButtons(actions, { mission: { line: 0, name } }, `mission ${name}`);
+  const buttons = [
+    unjoined > 0 && el("a.for-issuers", { href: route("invites", name) }, "Sheet of invites"),
+    members === "named" && addButton(name),
+    restrictButtons(actions, { missions: [name] }, `mission ${name}`),
+  ];
   const hasEnded = isPast(until);
   const rule = rule_suspended
     ? [who(talk, true), RULE_SUSPENDED, "warn"]

@@ -1,6 +1,6 @@
 // What revoked devices had sent, and releasing or discarding it.
 
-import { ask } from "./api.js";
+import { get } from "./api.js";
 import { capital, openDialog } from "./dialog.js";
 import { el, link, number, time } from "./dom.js";
 import { pagedList } from "./list.js";
@@ -18,7 +18,7 @@ export function quarantineList(page, of, after) {
   return pagedList(page, {
     after,
     pause: 5000,
-    load: (_, paging) => ask({ list_quarantine: { ...of, paging } }),
+    load: (_, paging) => get("quarantine", { ...of, ...paging }),
     headings: ["From", "To", "Bundles", "Revocation", "Released before", ""],
     cells: (edge) => [
       [link("quarantine", edge.from), edge.has_left && " (has left)"],
@@ -59,7 +59,7 @@ function release(edge) {
     consequence: `All that reached a relay before this time is freed${whose}, and is delivered unless the preview says what else holds it. That cannot be taken back.`,
     fate: (bundles) => `Waiting in all: ${bundles}. Those from after that time stay in quarantine.`,
     fields: [el("label", "When it was last surely in its owner's hands, in UTC", before), el("label.check", vouched, "The network's clocks were right before every outage since")],
-    read: () => ["release_quarantine", { devices: [edge.from], grant: edge.grant, before: before.valueAsNumber, clocks_were_right: vouched.checked }],
+    read: () => ["quarantine/release", { devices: [edge.from], grant: edge.grant, before: before.valueAsNumber, clocks_were_right: vouched.checked }],
   });
 }
 
@@ -72,6 +72,6 @@ function discard(edge) {
     consequence: `All that waits ${where} is deleted, and can never be released.`,
     fate: (bundles) => `To be deleted: ${bundles}.`,
     fields: [el("label.check", released, "Also what is released and not yet collected")],
-    read: () => ["discard_quarantine", { devices: [edge.from], grant: edge.grant, released_too: released.checked }],
+    read: () => ["quarantine/discard", { devices: [edge.from], grant: edge.grant, released_too: released.checked }],
   });
 }

@@ -1,6 +1,6 @@
 // What the revoked devices got: by device, and bundle by bundle.
 
-import { ask, exported } from "./api.js";
+import { get, getFile } from "./api.js";
 import { count, el, fill, link, number, sentence, tile, time } from "./dom.js";
 import { pagedList } from "./list.js";
 import { quarantineList } from "./quarantine.js";
@@ -42,7 +42,7 @@ export function showReport(page, section, revocation) {
   const devices = pagedList(page, {
     pause: PAUSE_MS,
     async load(_, paging) {
-      const { total, gaps, devices } = await ask({ exposure: { number: revocation, paging } });
+      const { total, gaps, devices } = await get(`revocations/${revocation}/devices`, paging);
       const note = gaps.unvouched ? "bundles so far" : "bundles";
       fill(totals, Object.entries(FATES).map(([fate, label]) => tile(label, figure(total, fate, gaps.at_least > 0), note)));
       fill(caveats, doubts(gaps));
@@ -60,7 +60,7 @@ export function showReport(page, section, revocation) {
   const bundles = pagedList(page, {
     after: devices.drawn,
     pause: PAUSE_MS,
-    load: (_, paging) => ask({ reported_bundles: { number: revocation, paging } }),
+    load: (_, paging) => get(`revocations/${revocation}/bundles`, paging),
     headings: ["To", "From", "Fate", "Sent", "Handed over", "Bundle"],
     cells: ({ to, from, fate, sent_at, handed_at, id }) => [
       to,
@@ -73,7 +73,7 @@ export function showReport(page, section, revocation) {
     empty: "The relays name none.",
   });
   const save = async (part, download) => {
-    const href = URL.createObjectURL(await exported(revocation, part));
+    const href = URL.createObjectURL(await getFile(`revocations/${revocation}/${part === "signed" ? "report" : `${part}.csv`}`));
     el("a", { href, download }).click();
     URL.revokeObjectURL(href);
   };

@@ -1,6 +1,5 @@
 // The buttons that revoke, suspend and resume.
 
-import { readTargets } from "./api.js";
 import { capital, openDialog } from "./dialog.js";
 import { el } from "./dom.js";
 
@@ -35,9 +34,10 @@ function open(action, target, label) {
     consequence: CONSEQUENCES[action],
     fate: (bundles) => `Waiting for them, and to be dropped: ${bundles}.`,
     fields: target ? [] : fields,
-    async read() {
-      const { targets, notes } = target ? { targets: [target] } : await readTargets(names.value, missions.value);
-      return ["restrict", { action, selection: { targets }, skip_unknown: skip.checked }, notes];
+    read() {
+      // What is typed seldom ends in a line break, and the operator sees all of it.
+      const list = names.value.trim() ? `${names.value}\n` : null;
+      return [action, target ?? { list, missions: missions.value.split("\n").filter(Boolean), skip_unknown: skip.checked }];
     },
   });
 }

@@ -1,6 +1,6 @@
 // The list of revocations, and one on its way from pending to committed.
 
-import { ask } from "./api.js";
+import { get, unlessPending } from "./api.js";
 import { badge, byZone, card, count, el, fill, link, number, span, tile, time } from "./dom.js";
 import { pagedList } from "./list.js";
 import { inService } from "./overview.js";
@@ -11,7 +11,7 @@ import { restrictButtons } from "./restrict.js";
 export function revocationsPage(page) {
   const list = pagedList(page, {
     placeholder: "Search names, missions and reasons",
-    load: (search, paging) => ask({ list_revocations: { search, ...paging } }),
+    load: (search, paging) => get("revocations", { search, ...paging }),
     headings: ["Number", "State", "What", "Who", "By", "Issued", "Reason"],
     cells: (entry) => [
       link("revocations", entry.number),
@@ -50,7 +50,7 @@ export function revocationPage(page, argument) {
     fill(zones, byZone(relays).map(zone));
   };
   page.every(250, async () => {
-    entry = await ask({ revocation_status: { number: Number(argument), wait_ms: 0 } });
+    entry = await get(`revocations/${argument}`).catch(unlessPending);
     page.onPulse();
     if (entry.state !== "committed") return;
     if (entry.has_report) showReport(page, report, entry.number);

@@ -23,6 +23,7 @@ const FILES: &[(&str, &str)] = embed!(
     "plot.js",
     "overview.js",
     "devices.js",
+    "invites.js",
     "missions.js",
     "restrict.js",
     "revocations.js",

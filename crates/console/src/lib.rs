@@ -1,28 +1,27 @@
-//! The web console: a loopback server that passes a browser's requests on under the operator's own key.
+//! The web console: pages on the admin API, served on loopback. A login is a token for the operator's own key.
 
 mod api;
 mod assets;
-mod export;
 mod guard;
 mod sampler;
 mod sessions;
-mod targets;
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use axum::extract::DefaultBodyLimit;
 use axum::middleware::from_fn_with_state;
-use axum::routing::{get, post};
-use postern_operator::{Client, Profile};
+use axum::routing::get;
+use postern_admin_api::{LIMITS, Operator, routes_for_console};
+use postern_operator::{AppAddress, Profile};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
 
 use crate::sampler::Overview;
 use crate::sessions::Sessions;
 
-/// The one body that is read from a caller without a session.
-const LOGIN_BYTES_MAX: usize = 1 << 10;
+const REQUEST_TIME_MAX: Duration = Duration::from_secs(15);
 
 pub struct Console {
     listener: TcpListener,
@@ -37,15 +36,16 @@ struct Shared {
     profile: Profile,
     sessions: Mutex<Sessions>,
     overview: Mutex<Overview>,
-    idle_clients: Mutex<Vec<Client>>,
 }
 
 impl Console {
     /// Listens on loopback, and nowhere else. Port 0 takes any free one.
-    pub fn bind(profile: Profile, port: u16) -> io::Result<Self> {
+    pub fn bind(profile: Profile, port: u16, app: Option<AppAddress>) -> io::Result<Self> {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port))?;
-        let (sessions, overview, idle_clients) = Default::default();
-        let shared = Shared { address: listener.local_addr()?, profile, sessions, overview, idle_clients };
+        let sessions = Sessions::of(Operator::new(profile.clone(), REQUEST_TIME_MAX)).into();
+        let shared =
+            Shared { address: listener.local_addr()?, profile, sessions, overview: Mutex::default() };
+        lock(&shared.overview).app = app;
         Ok(Self { listener, shared: Arc::new(shared) })
     }
 
@@ -59,17 +59,14 @@ impl Console {
         let sampled = shared.clone();
         std::thread::spawn(move || sampler::run(&sampled));
 
-        let routes = axum::Router::new()
-            .route("/api/overview", get(api::overview))
-            .route("/api/ask", post(api::ask))
-            .route("/api/targets", post(targets::read))
-            .route("/api/export", post(export::report))
-            .route("/api/logout", post(api::logout))
-            .route_layer(from_fn_with_state(shared.clone(), guard::logged_in))
-            .route("/api/login", post(api::login).layer(DefaultBodyLimit::max(LOGIN_BYTES_MAX)))
-            .fallback(get(assets::serve))
-            .layer(from_fn_with_state(shared.clone(), guard::own_origin))
-            .with_state(shared);
+        let own = OpenApiRouter::new().routes(routes!(api::overview)).routes(routes!(api::logout));
+        let guarded = routes_for_console().merge(own.with_state(shared.clone()));
+        let open = OpenApiRouter::new().routes(routes!(api::login)).with_state(shared.clone());
+        let sessions = lock(&shared.sessions).open.clone();
+        let routes = postern_rest::router(guarded, open, sessions, LIMITS)
+            .route("/", get(assets::serve))
+            .route("/{file}", get(assets::serve))
+            .layer(from_fn_with_state(shared, guard::own_origin));
         postern_http::Server::new(listener)?.run(routes, std::future::pending::<()>());
         Ok(())
     }

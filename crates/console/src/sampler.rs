@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use postern_admin::{ErrorKind, Status};
-use postern_operator::{Client, NO_LEADER, authority_time};
+use postern_operator::{AppAddress, Client, NO_LEADER, authority_time};
 use postern_wire::{IdMap, RelayId, Time};
 use serde::Serialize;
 
@@ -16,6 +16,8 @@ const SAMPLES_MAX: usize = 300;
 
 #[derive(Default, Serialize)]
 pub(crate) struct Overview {
+    /// For the links in invites.
+    pub app: Option<AppAddress>,
     /// The last that came.
     status: Option<Status>,
     /// Why `status` is out of date.

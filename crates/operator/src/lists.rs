@@ -9,6 +9,7 @@ use postern_names::{completions, is_same_name};
 use crate::Client;
 use crate::sheet::{List, OpenEnd, PassedOver, Problems};
 
+#[derive(Default)]
 pub struct Settled {
     pub targets: Vec<Target>,
     /// For [`postern_admin::Selection::open_end`]. The names that it was checked against here may be an old log's.

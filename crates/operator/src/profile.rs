@@ -51,10 +51,12 @@ impl Profile {
     }
 
     pub fn save(&self, path: &Path) -> io::Result<()> {
-        let text = toml::to_string(self).map_err(io::Error::other)?;
-        let text =
-            format!("# A Postern operator's key. Whoever has this file acts as that operator.\n{text}");
-        postern_net::write_secret(path, text.as_bytes())
+        postern_net::write_secret(path, self.to_text().as_bytes())
+    }
+
+    pub fn to_text(&self) -> String {
+        let text = toml::to_string(self).expect("TOML can hold each of its fields");
+        format!("# A Postern operator's key. Whoever has this file acts as that operator.\n{text}")
     }
 
     /// The same network, for the holder of another key.

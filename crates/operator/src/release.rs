@@ -6,7 +6,7 @@
 use postern_admin::{Action, Error, ErrorKind, NodeState, Request, Restrict, Role, Status};
 use postern_wire::Release;
 
-const THIS: Release = Release([0, 5, 0]);
+pub(crate) const THIS: Release = Release([0, 5, 0]);
 
 /// The first release that does what this one means by the request, unless any does.
 pub(crate) fn needed_for(request: &Request) -> Option<Release> {

@@ -2,12 +2,11 @@
 
 use std::time::{Duration, Instant};
 
-use postern_admin::{
-    AuditLine, AuditQuery, CommitState, Error, ErrorKind, Page, Paging, Request, RevocationStatus, Status,
-};
+use postern_admin::*;
+use postern_names::is_same_name;
 use postern_wire::{Entropy, RequestId, Time, TimeBounds};
 
-use crate::{Answer, Client, authority_time};
+use crate::{Client, authority_time, release};
 
 /// Shorter than the silence after which the client looks for another leader.
 const COMMIT_WAIT: Duration = Duration::from_millis(250);
@@ -19,6 +18,9 @@ const STATUS_PAUSE: Duration = Duration::from_millis(100);
 pub const NO_LEADER: &str = "No leader of the authority answers: two of its three nodes must be up. If the relays \
     reach none either, they deliver nothing from 7 s on. Whether messages are accepted is not known: that takes \
     running relays in two zones.";
+
+pub const NOTHING_TO_DO: &str = "nothing that is selected needs this, so nothing was changed";
+pub const EMPTY_SYNC: &str = "the file lists no edge, so a sync would withdraw them all";
 
 /// Names a request, so that the authority knows it when it comes again.
 pub fn new_request_id() -> RequestId {
@@ -48,6 +50,30 @@ impl Client {
         let asked = Instant::now();
         let TimeBounds { early, late } = bounds(&self.status()?);
         Ok(authority_time(jiff::Timestamp::now()).min(late + asked.elapsed()).max(early))
+    }
+
+    /// Refuses an authority of an earlier release, which would send its secrets as they are.
+    pub fn encrypted_backup(&mut self) -> Result<Vec<u8>, Error> {
+        release::check(release::of_leader(&self.status()?), release::THIS)?;
+        self.backup()
+    }
+
+    /// What is absent stays as it is.
+    pub fn renew_operator(
+        &mut self,
+        name: String,
+        role: Option<Role>,
+        missions: Option<Vec<String>>,
+        valid_ms: u64,
+    ) -> Result<OperatorInfo, Error> {
+        let operators: Vec<OperatorInfo> = self.ask(Request::ListOperators)?;
+        let present = operators
+            .into_iter()
+            .filter(|operator| is_same_name(&operator.name, &name) && operator.revocation.is_none())
+            .max_by_key(|operator| operator.name == name)
+            .ok_or_else(|| Error::new(ErrorKind::NotFound, format!("there is no operator {name:?}")))?;
+        let (role, missions) = (role.unwrap_or(present.role), missions.unwrap_or(present.missions));
+        self.ask(Request::AddOperator(AddOperator { name, key: present.key, role, valid_ms, missions }))
     }
 
     /// Returns the first status that is `wanted`, or the last one within `patience`.

@@ -56,12 +56,16 @@ impl CodePage {
         path: &Path,
         read: impl FnOnce(&[u8]) -> Result<T, Problems>,
     ) -> Result<T> {
+        read(&self.read_text(path)?).map_err(|problems| bad_sheet(path, problems))
+    }
+
+    pub(crate) fn read_text(&self, path: &Path) -> Result<Vec<u8>> {
         let mut bytes = read_file(path)?;
         // Text in a code page is next to never valid UTF-8, so an option that was left in a script does no harm.
         if let Some(encoding) = self.encoding.filter(|_| str::from_utf8(&bytes).is_err()) {
             bytes = encoding.decode(&bytes).0.into_owned().into_bytes();
         }
-        read(&bytes).map_err(|problems| bad_sheet(path, problems))
+        Ok(bytes)
     }
 }
 

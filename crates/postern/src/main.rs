@@ -89,6 +89,8 @@ enum Command {
     Audit(operate::audit::Options),
     /// Serve the web console on loopback, and print a one-time login link
     Console(operate::console::Options),
+    /// Serve the operators' commands over HTTP
+    AdminApi(operate::admin_api::Options),
 
     /// Make this device's keys and enrol it
     Join(field::join::Options),
@@ -151,6 +153,7 @@ fn run(command: Command, context: &Context) -> Result<()> {
         Command::Operator(command) => operate::operator::run(command, context),
         Command::Audit(options) => operate::audit::run(options, context),
         Command::Console(options) => operate::console::run(options, context),
+        Command::AdminApi(options) => operate::admin_api::run(options, context),
         Command::Join(options) => field::join::run(options, context),
         Command::Send(options) => field::send::run(options, context),
         Command::Prepare(options) => field::prepare::run(options, context),

@@ -4,6 +4,7 @@ use std::time::Duration;
 use anyhow::{Context as _, Result};
 use postern_admin::ErrorKind;
 use postern_console::Console;
+use postern_operator::AppAddress;
 use rustix::event::{PollFd, PollFlags, poll};
 use serde_json::json;
 
@@ -16,9 +17,12 @@ pub(crate) struct Options {
     /// The port on 127.0.0.1 [default: any free one]
     #[arg(long, default_value_t = 0, hide_default_value = true)]
     port: u16,
+    /// Show invites as links to the web app at this address
+    #[arg(long, value_name = "URL")]
+    app: Option<AppAddress>,
 }
 
-pub(crate) fn run(Options { port }: Options, context: &Context) -> Result<()> {
+pub(crate) fn run(Options { port, app }: Options, context: &Context) -> Result<()> {
     let (mut admin, out) = (context.admin()?, context.out);
     // An authority that is down is worth watching. A key that it refuses is no use.
     admin.set_timeout(Duration::from_secs(2));
@@ -26,8 +30,8 @@ pub(crate) fn run(Options { port }: Options, context: &Context) -> Result<()> {
         Err(error) if error.kind != ErrorKind::Unavailable => return Err(error.into()),
         _ => {}
     }
-    let console =
-        Console::bind(admin.profile().clone(), port).with_context(|| format!("listening on port {port}"))?;
+    let console = Console::bind(admin.profile().clone(), port, app)
+        .with_context(|| format!("listening on port {port}"))?;
     let links = console.links();
     let show_link = move || {
         let url = links.issue();

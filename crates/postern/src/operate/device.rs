@@ -1,9 +1,7 @@
-use std::collections::{BTreeMap, BTreeSet};
-
 use anyhow::{Context as _, Result};
 use postern_admin::*;
-use postern_names::name_key;
 use postern_operator::sheet::Kind;
+use postern_operator::{Appointed, Leads};
 use serde_json::json;
 
 use super::grant::{GRANT_HEADINGS, grant_cells};
@@ -98,15 +96,7 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
                  `device invite {0}` or `device replace {0}` gives a new one",
                 shell_word(&name)
             );
-            let rows =
-                vec![DeviceRow { name, mission, zone: zone.unwrap_or_default(), ..Default::default() }];
-            let add = AddDevices {
-                rows,
-                invite_valid_ms: life.invite_for,
-                corrects_nothing: true,
-                ..Default::default()
-            };
-            let invite = admin.ask::<DevicesAdded>(Request::AddDevices(add))?.invites.pop().context(taken)?;
+            let invite = admin.add_device(name, mission, zone, life.invite_for)?.context(taken)?;
             display.show(&invite, &invite, out)
         }
         Command::Import(options) => import(options, context),
@@ -135,18 +125,7 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
 }
 
 fn import(Import { roster, dry_run }: Import, context: &Context) -> Result<()> {
-    let mut leads = BTreeMap::<_, Vec<_>>::new();
-    let rows = roster.read(context, |roster| {
-        for RosterRow { device: row, .. } in roster.rows.iter().filter(|row| row.leads == Some(true)) {
-            let name = if row.person.is_empty() {
-                row.name.clone()
-            } else {
-                format!("{} ({})", row.name, row.person)
-            };
-            leads.entry(row.mission.clone()).or_default().push((row.name.clone(), name));
-        }
-        roster.into_devices()
-    })?;
+    let (leads, rows) = roster.read(context, |roster| Ok((Leads::of(&roster), roster.into_devices()?)))?;
     let invites_file = roster.invites_file()?;
     let size = rows.len();
     let add = AddDevices { rows, invite_valid_ms: roster.life.invite_for, dry_run, ..Default::default() };
@@ -164,26 +143,12 @@ fn import(Import { roster, dry_run }: Import, context: &Context) -> Result<()> {
         format!("{verb} {}; {mended}{} unchanged.", count(added, "device"), human::number(unchanged as u64));
     text += &describe_people(&answer);
     let saved = if dry_run { None } else { invites_file.save(&answer.invites, &mut text)? };
-    let mut admin = context.admin()?;
-    // A phone that has joined keeps its part, or an old file would undo a demotion.
-    let invited = BTreeSet::from_iter(answer.invites.iter().map(|it| name_key(&it.name)));
-    for (mission, rows) in leads {
-        let is_new = |(listed, name): &(String, String)| {
-            [listed, name].iter().any(|it| invited.contains(&name_key(it)))
-        };
-        let (new, known): (Vec<_>, Vec<_>) = rows.into_iter().partition(|it| dry_run || is_new(it));
-        if !known.is_empty() {
+    for Appointed { mission, names, has_known } in leads.appoint(&mut context.admin()?, &answer, dry_run)? {
+        if has_known {
             context.out.note(format!("In {mission}, devices that were there before keep their parts. `postern device sync` changes who leads."));
         }
-        let names = Vec::from_iter(new.into_iter().map(|(_, name)| name));
-        if names.is_empty() {
-            continue;
-        }
-        text += &format!("\n  Leading {mission}: {}", human::some_of(&names, names.len()));
-        if !dry_run {
-            let join = ChangeMembers { names, join: Some(mission), leads: Some(true), ..Default::default() };
-            let failure = "the devices are imported, but not all of their leads: repeat the import";
-            admin.ask::<MembersChanged>(Request::ChangeMembers(join)).context(failure)?;
+        if !names.is_empty() {
+            text += &format!("\n  Leading {mission}: {}", human::some_of(&names, names.len()));
         }
     }
     context.out.result(&summary(&answer, saved, json!({"dry_run": dry_run})), text)

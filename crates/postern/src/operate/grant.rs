@@ -177,10 +177,7 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
                 ended_max: max_ended,
                 ..import.request(&mut admin, context)?
             };
-            ensure!(
-                !request.rows.is_empty(),
-                bad_input("the file lists no edge, so a sync would withdraw them all")
-            );
+            ensure!(!request.rows.is_empty(), bad_input(postern_operator::EMPTY_SYNC));
             if yes || request.dry_run {
                 return apply(&mut admin, request, context);
             }

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, ensure};
 use postern_admin::DeviceInvite;
-use postern_operator::parse_date;
 use postern_operator::sheet::as_text;
+use postern_operator::{AppAddress, parse_date};
 use qrcode::render::unicode::Dense1x2;
 use qrcode::{EcLevel, QrCode};
 use serde::Serialize;
@@ -24,16 +24,8 @@ pub(crate) struct Display {
     #[arg(long)]
     qr: bool,
     /// Give the invite as a link to the web app at this address
-    #[arg(long, value_name = "URL", value_parser = app_address)]
-    app: Option<String>,
-}
-
-fn app_address(text: &str) -> Result<String> {
-    let is_odd = |c: char| c == '#' || c.is_whitespace();
-    let is_sound =
-        text.strip_prefix("https://").is_some_and(|rest| !rest.is_empty() && !rest.contains(is_odd));
-    ensure!(is_sound, "it must begin with https://, and have no # or space");
-    Ok(text.into())
+    #[arg(long, value_name = "URL")]
+    app: Option<AppAddress>,
 }
 
 #[derive(Serialize)]
@@ -47,8 +39,7 @@ struct Linked<'a, T> {
 impl Display {
     /// For people the invite stands alone on standard output, so that it can be passed to `join`.
     pub(super) fn show(&self, invite: &DeviceInvite, value: &impl Serialize, out: Output) -> Result<()> {
-        // A browser keeps what follows the # from every server.
-        let link = self.app.as_ref().map(|app| format!("{app}#{}", invite.invite));
+        let link = self.app.as_ref().map(|app| app.link(invite));
         let text = link.as_ref().unwrap_or(&invite.invite);
         out.result(&Linked { value, link: link.as_deref() }, text)?;
         if self.qr {

@@ -1,5 +1,6 @@
 //! Operators' commands about devices, grants and revocations.
 
+pub(crate) mod admin_api;
 pub(crate) mod audit;
 pub(crate) mod console;
 pub(crate) mod device;

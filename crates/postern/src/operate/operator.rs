@@ -93,22 +93,8 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
             Ok(())
         }
         Command::Renew { name, role, missions, all_missions, valid_ms } => {
-            let operators: Vec<OperatorInfo> = admin.ask(Request::ListOperators)?;
-            let present = operators
-                .iter()
-                .filter(|operator| is_same_name(&operator.name, &name) && operator.revocation.is_none())
-                .max_by_key(|operator| operator.name == name);
-            let present = present.ok_or_else(|| bad_input(format!("there is no operator {name:?}")))?;
-            let missions =
-                if missions.is_empty() && !all_missions { present.missions.clone() } else { missions };
-            let renewal = AddOperator {
-                name,
-                key: present.key,
-                role: role.unwrap_or(present.role),
-                valid_ms,
-                missions,
-            };
-            context.out.list(&[admin.ask(Request::AddOperator(renewal))?], HEADINGS, cells)
+            let missions = (all_missions || !missions.is_empty()).then_some(missions);
+            context.out.list(&[admin.renew_operator(name, role, missions, valid_ms)?], HEADINGS, cells)
         }
         Command::List => {
             context.out.list(&admin.ask::<Vec<OperatorInfo>>(Request::ListOperators)?, HEADINGS, cells)

@@ -7,7 +7,7 @@ use postern_admin::{
     CommitState, DeviceDetail, DeviceInfo, DeviceInvite, DeviceReplaced, DeviceState, DevicesAdded, Request,
     SlowReplacement,
 };
-use postern_operator::{Client, new_request_id};
+use postern_operator::{Client, new_request_id, replaced_already};
 use serde_json::json;
 
 use super::{ask_in_bulk, invites, list_file, revocation};
@@ -15,6 +15,8 @@ use crate::context::Context;
 use crate::files::CodePage;
 use crate::human::{self, count};
 use crate::options::{self, Consent};
+
+const AGAIN: &str = "pass --again";
 
 #[derive(clap::Args)]
 pub(crate) struct Options {
@@ -56,7 +58,7 @@ pub(super) fn run(options: Options, context: &Context) -> Result<()> {
             let DeviceDetail { device, slow_replacement, .. } =
                 context.admin()?.ask(Request::preview_replacement(name.unwrap_or_default(), broken))?;
             if let Some(earlier) = slow_replacement.filter(|_| !again) {
-                bail!("{}", replaced_already(&device, earlier));
+                bail!("{}", replaced_already(&device, earlier, AGAIN));
             }
             let plan = json!({"dry_run": true, "name": device.name, "sent": fate_of_sent(broken), "waiting": "dropped"});
             context.out.result(&plan, format!("{}\nNothing was changed.", consequences(&device, broken)))
@@ -132,14 +134,6 @@ fn one(
     revocation::require_committed(&status)
 }
 
-fn replaced_already(device: &DeviceInfo, SlowReplacement { revocation, .. }: SlowReplacement) -> String {
-    format!(
-        "{} has just had a new phone, by number {revocation}, so this is taken for a repeat and revokes nothing. \
-         To replace the new phone too, pass --again",
-        device.name
-    )
-}
-
 /// For what may be the repeat of a replacement that exited with 3.
 fn finish(
     admin: &mut Client,
@@ -148,23 +142,15 @@ fn finish(
     display: &invites::Display,
     context: &Context,
 ) -> Result<()> {
-    let note = replaced_already(&device, earlier);
-    if device.state == DeviceState::Active {
+    let note = replaced_already(&device, earlier, AGAIN);
+    let Some(invite) = admin.finish_replacement(&device, earlier)? else {
         revocation::require_committed(&revocation::follow_number(admin, earlier.revocation, context)?)?;
-        // The new phone may as well be stolen in its turn, and then this must not pass for done.
         bail!("{note}");
-    }
-    context.out.note(format!("{note}."));
-    let name = device.id.to_string();
-    let invite = if earlier.is_unfinished {
-        let (request, reason) = (earlier.request, String::new());
-        let same = Request::ReplaceDevice { request, name, reason, shown: None, is_broken: false };
-        admin.ask::<DeviceReplaced>(same)?.invite
-    } else {
-        // If the first invite has gone astray, this is as good as a replacement.
-        context.out.note("Its earlier invite stops working.");
-        admin.ask(Request::Reinvite { name, invite_valid_ms: None })?
     };
+    context.out.note(format!("{note}."));
+    if !earlier.is_unfinished {
+        context.out.note("Its earlier invite stops working.");
+    }
     let status = revocation::follow_number(admin, earlier.revocation, context)?;
     let replaced = json!({
         "name": device.name, "id": device.id, "invite": invite.invite, "expires_at": invite.expires_at,

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, Result, ensure};
 use postern_admin::{Action, Cause, ErrorKind, Request, Restrict, Restricted, Selection, Target, Waiting};
-use postern_operator::{Client, millis, new_request_id, normal_name};
+use postern_operator::{Client, NOTHING_TO_DO, millis, new_request_id, normal_name};
 use postern_wire::{Hash, Time};
 use serde_json::json;
 
@@ -135,7 +135,7 @@ pub(super) fn carry_out(
         };
         do_as_shown(|shown| request(&mut admin, shown.is_none(), shown), |hit| hit.fingerprint, ask, out)?
     };
-    let logged = hit.revocation.context("nothing that is selected needs this, so nothing was changed")?;
+    let logged = hit.revocation.context(NOTHING_TO_DO)?;
     if !hit.earlier_parts.is_empty() {
         let numbers = Vec::from_iter(hit.earlier_parts.iter().map(u64::to_string)).join(", ");
         out.note(format!("It is logged in parts, with a report each: {numbers} and {}.", logged.number));

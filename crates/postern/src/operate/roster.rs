@@ -1,7 +1,7 @@
 //! `device sync`.
 
 use anyhow::Result;
-use postern_admin::{DevicesAdded, Error, ErrorKind, Request, SyncRoster};
+use postern_admin::{DevicesAdded, Request, SyncRoster};
 use postern_operator::sheet::Roster;
 use serde_json::json;
 
@@ -69,12 +69,7 @@ pub(super) fn run(options: Options, context: &Context) -> Result<()> {
         caution.dry_run,
         context,
     )?;
-    let rows = synced.people.kept_out;
-    if rows.is_empty() || caution.dry_run {
-        return Ok(());
-    }
-    let message = "these rows have brought no phone back, and the rest of the file is applied";
-    Err(Error { row_count: rows.len(), rows, ..Error::new(ErrorKind::Refused, message) }.into())
+    Ok(postern_operator::check_none_kept_out(&synced, caution.dry_run)?)
 }
 
 fn describe(synced: &DevicesAdded) -> String {

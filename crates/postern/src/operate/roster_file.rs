@@ -1,19 +1,16 @@
 //! What `device import` and `device sync` share: the file, how to read it, and where its invites go.
 
-use std::cell::OnceCell;
-use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use postern_admin::{DevicesAdded, MissionInfo, Paging, PeopleMatched, Request, SearchQuery};
-use postern_names::name_key;
-use postern_operator::sheet::{self, Problems, Reading, Roster};
+use postern_admin::{DevicesAdded, PeopleMatched};
+use postern_operator::sheet::{Problems, Roster};
 use serde_json::{Value, json};
 
 use super::invites::{self, Life};
 use super::mapping::Meaning;
 use crate::context::Context;
-use crate::files::CodePage;
+use crate::files::{CodePage, bad_sheet};
 use crate::human::{self, count};
 
 #[derive(clap::Args)]
@@ -43,44 +40,22 @@ impl RosterFile {
         context: &Context,
         take: impl FnOnce(Roster) -> Result<T, Problems>,
     ) -> Result<T> {
-        let missions = OnceCell::new();
-        let is_mission = |name: &str| {
-            missions
-                .get_or_init(|| mission_keys(context))
-                .as_ref()
-                .is_ok_and(|all| all.contains(&*name_key(name)))
-        };
         let mut mapping = self.meaning.read()?;
         mapping.skips_unassigned |= self.skip_unassigned;
-        let reading = Reading {
-            mapping,
-            has_same_people: self.same_people,
-            now: jiff::Timestamp::from_millisecond(context.admin()?.now()?.0.try_into()?)?,
-            is_mission: &is_mission,
-        };
-        let rows = self.code_page.read_sheet(&self.file, |bytes| {
-            let roster = sheet::read_roster(bytes, &reading)?;
-            let columns = roster.columns.iter().map(|(field, heading)| format!("{heading:?} as {field}"));
-            if !roster.columns.is_empty() {
-                context.out.hint(format!("Reading {}.", columns.collect::<Vec<_>>().join(", ")));
-            }
-            take(roster)
-        });
-        missions.into_inner().transpose().and(rows)
+        let bytes = self.code_page.read_text(&self.file)?;
+        let bad = |problems| bad_sheet(&self.file, problems);
+        let roster = context.admin()?.read_roster(&bytes, mapping, self.same_people)?.map_err(bad)?;
+        let columns = roster.columns.iter().map(|(field, heading)| format!("{heading:?} as {field}"));
+        if !roster.columns.is_empty() {
+            context.out.hint(format!("Reading {}.", columns.collect::<Vec<_>>().join(", ")));
+        }
+        take(roster).map_err(bad)
     }
 
     /// Fails before anything is changed if the invites could not go there.
     pub(super) fn invites_file(&self) -> Result<invites::File> {
         invites::File::beside(&self.file, self.invites.clone())
     }
-}
-
-fn mission_keys(context: &Context) -> Result<HashSet<String>> {
-    let mut keys = HashSet::new();
-    let request = |paging| Request::ListMissions(SearchQuery { paging, search: None });
-    let take = |page: Vec<MissionInfo>| keys.extend(page.iter().map(|it| name_key(&it.name).into_owned()));
-    context.admin()?.list(Paging::default(), request, take)?;
-    Ok(keys)
 }
 
 /// The lines about who is new, what has become of namesakes and new names, and invites.

@@ -4,6 +4,7 @@ mod access;
 mod driver;
 mod health;
 mod incident;
+mod invites;
 mod looks;
 mod previews;
 mod reports;

@@ -25,28 +25,29 @@ fn only_the_holder_of_a_fresh_link_acts_and_only_from_the_consoles_own_pages() {
     let link = console.next_object();
     let (origin, token) = text(&link["url"]).split_once("/#login=").unwrap();
     assert!(origin.starts_with("http://127.0.0.1:"));
-    let log_in = |token: &str| post(format!("{origin}/api/login"), &[], json!({"token": token}));
-    let ask =
-        |headers: &[(&str, &str)], request| post(format!("{origin}/api/ask"), headers, request).status();
+    let log_in = |token: &str| post(format!("{origin}/console/login"), &[], json!({"token": token}));
+    let ask = |headers: &[(&str, &str)], path| {
+        post(format!("{origin}/v1/{path}"), headers, json!({"devices": ["a"], "dry_run": true})).status()
+    };
 
     let page = agent().get(origin).call().unwrap();
     assert!(page.headers()["content-security-policy"].to_str().unwrap().starts_with("default-src 'none'"));
-    assert_eq!(agent().get(format!("{origin}/api/overview")).call().unwrap().status(), 401);
-    assert_eq!(ask(&[("Authorization", &format!("Bearer {token}"))], json!("status")), 401);
+    assert_eq!(agent().get(format!("{origin}/console/overview")).call().unwrap().status(), 401);
+    assert_eq!(ask(&[("Authorization", &format!("Bearer {token}"))], "revoke"), 401);
     assert_eq!(log_in("wrong").status(), 401);
 
     let session: Value = log_in(token).body_mut().read_json().unwrap();
     assert_eq!(log_in(token).status(), 401);
-    let bearer = format!("Bearer {}", text(&session["session"]));
+    let bearer = format!("Bearer {}", text(&session["token"]));
     let own = ("Authorization", bearer.as_str());
-    assert_eq!(ask(&[own, ("Origin", origin)], json!("status")), 200);
-    assert_eq!(ask(&[own, ("Origin", "http://other.invalid")], json!("status")), 403);
-    assert_eq!(ask(&[own, ("Host", "other.invalid")], json!("status")), 403);
-    assert_eq!(ask(&[own], json!({"node": "backup"})), 403);
-    assert_eq!(ask(&[own], json!({"reinvite": {"name": "a"}})), 403);
+    assert_eq!(ask(&[own, ("Origin", origin)], "revoke"), 200);
+    assert_eq!(ask(&[own, ("Origin", "http://other.invalid")], "revoke"), 403);
+    assert_eq!(ask(&[own, ("Host", "other.invalid")], "revoke"), 403);
+    assert_eq!(ask(&[own], "authority/backup"), 404);
+    assert_eq!(ask(&[own], "operators"), 404);
 
-    post(format!("{origin}/api/logout"), &[own], Value::Null);
-    assert_eq!(ask(&[own], json!("status")), 401);
+    post(format!("{origin}/console/logout"), &[own], Value::Null);
+    assert_eq!(ask(&[own], "revoke"), 401);
     writeln!(console.child.stdin.as_ref().unwrap()).unwrap();
     assert_eq!(log_in(text(&console.next_object()["url"]).split_once('=').unwrap().1).status(), 200);
 }

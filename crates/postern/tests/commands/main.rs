@@ -1,10 +1,12 @@
 //! The commands, run as a user or a script runs them, against real clusters.
 
+mod admin_api;
 mod audit;
 mod backups;
 mod browser;
 mod cancelling;
 mod console;
+mod dashboard;
 mod devices;
 mod failover;
 mod files;

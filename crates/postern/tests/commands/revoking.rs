@@ -197,7 +197,10 @@ fn a_lost_operator_key_and_all_that_it_issued_are_revoked() {
     desk.json(&format!("revoke --issued-by kim --since {lost} --yes"));
     assert_eq!(revoked(&desk), ["planted"]);
     desk.run(&format!("--home planted join {}", text(&planted["invite"]))).exits(1);
-    assert_eq!(column(&desk.list("audit --operator kim"), "action"), ["device add"; 2]);
+    assert_eq!(
+        column(&desk.list("audit --operator kim"), "action"),
+        ["refused", "refused", "device add", "device add"]
+    );
     assert_eq!(desk.json("audit laptop")["revocation"], 1);
     desk.json(&format!("revoke --issued-by kim --since {lost} --open-invites --yes"));
     assert_eq!(revoked(&desk), ["before", "planted"]);

@@ -80,3 +80,12 @@ fn a_preview_tells_of_a_replacement_that_may_be_repeated() {
     rig.await_commit(number);
     assert_eq!(is_unfinished(&mut rig), Some(false));
 }
+
+#[test]
+fn a_replacement_that_names_the_phone_by_its_id_can_be_repeated() {
+    let mut rig = Rig::new(1);
+    let name = rig.add_devices("ridge", &["ana"])[0].id.to_string();
+    let (request, reason) = (postern_wire::RequestId([1; 16]), String::new());
+    let replace = Request::ReplaceDevice { request, name, reason, shown: None, is_broken: false };
+    assert_eq!(rig.ask(replace.clone()).unwrap(), rig.ask(replace).unwrap());
+}

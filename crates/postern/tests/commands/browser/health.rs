@@ -150,7 +150,7 @@ fn a_second_login_ends_the_browsers_first() {
     std::io::Write::write_all(console.child.stdin.as_mut().unwrap(), b"\n").unwrap();
     browser.visit(&console.next_object()["url"]);
     eventually("it has logged in again", || session() != first);
-    let ask = "return fetch('/api/overview', { headers: { Authorization: `Bearer ${arguments[0]}` } })
+    let ask = "return fetch('/v1/status', { headers: { Authorization: `Bearer ${arguments[0]}` } })
         .then((response) => response.status)";
     assert_eq!(browser.run(ask, text(&first)), 401);
 }

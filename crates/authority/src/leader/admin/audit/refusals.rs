@@ -19,24 +19,25 @@ const REASON_CHARS_MAX: usize = 300;
 pub(crate) struct Refusal {
     subject: String,
     reason: String,
-    named_an_hour: usize,
+    is_key_valid: bool,
 }
 
 impl Refusal {
     pub(crate) fn of_request(deed: String, error: &Error) -> Self {
         let first_row = error.rows.first().map(|row| format!(": {}", row.message)).unwrap_or_default();
         let reason = error.message.chars().chain(first_row.chars()).take(REASON_CHARS_MAX).collect();
-        Self { subject: deed, reason, named_an_hour: NAMED_AN_HOUR }
+        Self { subject: deed, reason, is_key_valid: true }
     }
 
     /// Of a key that is revoked or has expired, whose requests are not read.
     pub(crate) fn of_key(error: &Error) -> Self {
-        Self { named_an_hour: 1, ..Self::of_request("any request".into(), error) }
+        Self { is_key_valid: false, ..Self::of_request("any request".into(), error) }
     }
 }
 
+/// Apart for a key that is no longer valid, so that its first call after that is always named.
 #[derive(Default)]
-pub(crate) struct Refusals(BTreeMap<OperatorIndex, Hour>);
+pub(crate) struct Refusals(BTreeMap<(OperatorIndex, bool), Hour>);
 
 struct Hour {
     end: BootTime,
@@ -57,15 +58,19 @@ impl Refusals {
             let entry = AuditEntry { at, operator, action, subject, reason, revocation: None };
             reign.log.send_along(Change::Audit(entry, None));
         };
-        for (operator, hour) in self.0.extract_if(.., |_, hour| hour.end <= turn.now) {
+        for ((operator, _), hour) in self.0.extract_if(.., |_, hour| hour.end <= turn.now) {
             if hour.unnamed > 0 {
                 let subject = format!("{} in the last hour", check::count(hour.unnamed, "more request"));
                 note(operator, subject, String::new());
             }
         }
-        for (operator, Refusal { subject, reason, named_an_hour }) in new {
-            let hour = self.0.entry(operator).or_insert(Hour { end: turn.now + HOUR, named: 0, unnamed: 0 });
-            if hour.named < named_an_hour {
+        for (operator, Refusal { subject, reason, is_key_valid }) in new {
+            let hour = self.0.entry((operator, is_key_valid)).or_insert(Hour {
+                end: turn.now + HOUR,
+                named: 0,
+                unnamed: 0,
+            });
+            if hour.named < if is_key_valid { NAMED_AN_HOUR } else { 1 } {
                 hour.named += 1;
                 note(operator, subject, reason);
             } else {

@@ -226,6 +226,15 @@ pub(super) fn hand_out_invites(call: &mut Call, names: Vec<Arc<str>>, added: Dev
     )
 }
 
+pub(super) fn list_invites(call: &mut Call, mission: &str) -> Outcome {
+    let (directory, devices) = (&call.state().directory, call.state().directory.devices());
+    let mission =
+        directory.missions().by_name(mission).ok_or_else(|| check::not_found("mission", mission))?;
+    let members = devices.name_holders().filter(|it| directory.part(*it, mission) != Part::Outsider);
+    let unjoined = members.map(|it| &devices[it]).filter(|device| device.keys.is_none());
+    hand_out_invites(call, unjoined.map(|device| device.name.clone()).collect(), DevicesAdded::default())
+}
+
 fn send_invites(names: Vec<Arc<str>>, mut added: DevicesAdded) -> Outcome {
     let mut names = names.into_iter();
     repeat(move |call| {

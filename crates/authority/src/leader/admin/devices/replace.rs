@@ -74,7 +74,12 @@ pub(crate) fn one(
     check::reason(&reason)?;
     check::request_id(request)?;
     let state = call.state();
-    let old = check::device(state, &name)?;
+    // A repeat may name the phone by an id that the first attempt has retired.
+    let retired = state
+        .revocations
+        .number_of(request)
+        .and_then(|_| state.directory.devices().by_id(name.parse().ok()?));
+    let old = retired.map_or_else(|| check::device(state, &name), Ok)?;
     let new = new_phone(request);
     let (mut changes, mut releases) = (Vec::new(), false);
     if state.revocations.number_of(request).is_none() {

@@ -82,6 +82,7 @@ fn only_gives(request: &Request) -> bool {
         Request::Restrict(restrict) => restrict.action == Action::Resume,
         Request::AddDevices(_)
         | Request::Reinvite { .. }
+        | Request::ListInvites { .. }
         | Request::ReplaceRevoked { .. }
         | Request::RenewGrants(_)
         | Request::ReleaseQuarantine(_)

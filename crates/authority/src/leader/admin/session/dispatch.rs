@@ -51,6 +51,7 @@ pub(crate) fn dispatch(call: &mut Call, mut request: Request, rows: &mut RowsAhe
         }
         Request::AddDevices(add) => devices::add(call, std::mem::take(&mut rows.devices), add),
         Request::Reinvite { name, invite_valid_ms } => devices::reinvite(call, &name, invite_valid_ms),
+        Request::ListInvites { mission } => devices::list_invites(call, &mission),
         Request::ReplaceDevice { request, name, reason, shown, is_broken } => {
             replace::one(call, request, name, reason, shown, is_broken)
         }

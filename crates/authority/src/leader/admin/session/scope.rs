@@ -50,6 +50,7 @@ pub(crate) fn check_request(call: &Call, request: &Request) -> Result<(), Error>
             add.mission.iter().try_for_each(|it| scope.check_edges_within(&it.mission))?;
             scope.check_grant_rows(&add.rows)
         }
+        Request::ListInvites { mission: name } => mission(name),
         Request::RenewGrants(renew) => renew.mission.iter().try_for_each(mission),
         Request::SetMissions(set) if set.members.is_none() => set.missions.iter().try_for_each(mission),
         Request::ChangeMembers(change) => {

@@ -1,0 +1,206 @@
+use axum::response::Response;
+use postern_admin::*;
+use postern_operator::replaced_already;
+use postern_rest::{Json, Path, Query, Whole};
+use postern_wire::DeviceId;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::caller::{Caller, Desk, Done, Patience, Repeat};
+use crate::failure::{Failure, Result};
+use crate::input::{Name, Named, list_query, name, names, number};
+use crate::invites::{Form, Invite};
+
+list_query!(Filter {
+    /// Words from names and missions.
+    search: Option<String>,
+    #[param(value_type = Option<String>)]
+    mission: Option<Name>,
+    state: Option<DeviceState>,
+});
+
+/// List or search devices, in the order of their names
+#[utoipa::path(get, path = "/v1/devices", params(Filter), responses((status = 200, body = Page<DeviceInfo>)))]
+pub(crate) async fn list_devices(caller: Caller, Query(filter): Query<Filter>) -> Response {
+    let (paging, Filter { search, mission, state, .. }) = (filter.paging(), filter);
+    let query = DeviceQuery { search, mission: name(mission), state, paging, may_be_old: false };
+    caller.ask::<Page<DeviceInfo>>(Request::ListDevices(query)).await
+}
+
+/// A device, its custodians and its grants
+#[utoipa::path(
+    get, path = "/v1/devices/{name}", params(Named),
+    responses((status = 200, body = DeviceDetail))
+)]
+pub(crate) async fn show_device(caller: Caller, Path(device): Path<Named>) -> Response {
+    caller.ask::<DeviceDetail>(Request::ShowDevice { name: device.name.0, replacement: None }).await
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct NewDevice {
+    name: Name,
+    mission: Name,
+    /// The zone nearest to it.
+    zone: Option<String>,
+    /// 7 days by default, and 90 at most.
+    invite_for_ms: Option<Whole>,
+    /// The web app's address, for a link.
+    app: Option<String>,
+    #[serde(default)]
+    qr: bool,
+}
+
+/// Add a device, and get its invite
+///
+/// Until the device joins, a repeat gives the same invite.
+#[utoipa::path(post, path = "/v1/devices", request_body = NewDevice, responses((status = 200, body = Invite)))]
+pub(crate) async fn add_device(caller: Caller, Json(new): Json<NewDevice>) -> Response {
+    caller
+        .run(move |desk| {
+            let form = Form::new(new.app, new.qr)?;
+            let taken = format!(
+                "{:?} exists, and waits for no invite of yours: invite it again, or replace it",
+                new.name.0
+            );
+            let invite =
+                desk.client.add_device(new.name.0, new.mission.0, new.zone, number(new.invite_for_ms))?;
+            Ok(Json(form.of(invite.ok_or_else(|| Failure::refused(taken))?)))
+        })
+        .await
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct NewInvite {
+    invite_for_ms: Option<Whole>,
+    app: Option<String>,
+    #[serde(default)]
+    qr: bool,
+}
+
+/// Make a new invite for a device that has not joined. The old one stops working
+#[utoipa::path(
+    post, path = "/v1/devices/{name}/invite", params(Named), request_body = NewInvite,
+    responses((status = 200, body = Invite))
+)]
+pub(crate) async fn invite_again(
+    caller: Caller,
+    Path(device): Path<Named>,
+    Json(new): Json<NewInvite>,
+) -> Response {
+    let request = Request::Reinvite { name: device.name.0, invite_valid_ms: number(new.invite_for_ms) };
+    caller.run(move |desk| Ok(Json(Form::new(new.app, new.qr)?.of(desk.ask(request)?)))).await
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct NewPhone {
+    /// The phone was not stolen, so what it has sent is still delivered.
+    #[serde(default)]
+    broken: bool,
+    /// Replace it although its name has just had a new phone, so that this looks like a repeat.
+    #[serde(default)]
+    again: bool,
+    /// The id of the phone that you mean. It is refused if the name has another by now.
+    #[schema(value_type = Option<String>, pattern = "^[0-9a-fA-F]{32}$")]
+    phone: Option<DeviceId>,
+    #[serde(default)]
+    reason: String,
+    app: Option<String>,
+    #[serde(default)]
+    qr: bool,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(crate) struct Replaced {
+    #[serde(flatten)]
+    invite: Invite,
+    /// Whether what the old phone has sent waits for a release. Null if this is the repeat of an earlier replacement.
+    quarantined: Option<bool>,
+}
+
+/// Revoke a name's phone for good, and invite a new one with the same grants
+///
+/// What waits for the old phone is dropped. After `pending`, repeat the request for the invite.
+#[utoipa::path(
+    post, path = "/v1/devices/{name}/replace", params(Named, Patience, Repeat), request_body = NewPhone,
+    responses((status = 200, body = Done<Replaced>))
+)]
+pub(crate) async fn replace_device(
+    caller: Caller,
+    Path(device): Path<Named>,
+    Json(new): Json<NewPhone>,
+) -> Response {
+    caller.run(move |desk| replace(desk, device.name.0, new).map(Json)).await
+}
+
+fn replace(desk: &mut Desk, name: String, new: NewPhone) -> Result<Done<Replaced>> {
+    let NewPhone { broken: is_broken, again, phone, reason, app, qr } = new;
+    let form = Form::new(app, qr)?;
+    // The request itself checks `is_broken`, unless it is a repeat.
+    let DeviceDetail { device, slow_replacement, .. } =
+        desk.ask(Request::preview_replacement(name.clone(), false))?;
+    let request =
+        Request::ReplaceDevice { request: Default::default(), name, reason, shown: phone, is_broken };
+    let is_meant = again || phone == Some(device.id);
+    let Some(earlier) = slow_replacement.filter(|it| !is_meant && it.request != desk.id_for(&request)) else {
+        let DeviceReplaced { invite, revocation, was_cut_off, .. } = desk.ask(request)?;
+        let replaced = Replaced { invite: form.of(invite), quarantined: Some(!is_broken || was_cut_off) };
+        return desk.conclude(Some(revocation), false, replaced);
+    };
+    let invite = desk.client.finish_replacement(&device, earlier)?;
+    let Some(invite) = invite else {
+        desk.conclude(Some(earlier.revocation), false, ())?;
+        return Err(Failure::refused(replaced_already(&device, earlier, "set `again`")));
+    };
+    desk.conclude(Some(earlier.revocation), false, Replaced { invite: form.of(invite), quarantined: None })
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct NewPhones {
+    devices: Vec<Name>,
+    #[serde(default)]
+    reason: String,
+}
+
+/// Invite a new phone for each of these devices that is revoked
+#[utoipa::path(
+    post, path = "/v1/replacements", params(Patience, Repeat), request_body = NewPhones,
+    responses((status = 200, body = Done<DevicesAdded>))
+)]
+pub(crate) async fn replace_revoked(caller: Caller, Json(new): Json<NewPhones>) -> Response {
+    let request = Request::ReplaceRevoked {
+        request: Default::default(),
+        names: names(new.devices),
+        reason: new.reason,
+    };
+    caller
+        .run(move |desk| {
+            let added: DevicesAdded = desk.ask(request)?;
+            desk.conclude(added.members.revocation, false, added).map(Json)
+        })
+        .await
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Person {
+    /// The person's id in the roster.
+    person: String,
+}
+
+/// Say whose a device is, where a roster's ids leave that in doubt
+#[utoipa::path(
+    post, path = "/v1/devices/{name}/identify", params(Named), request_body = Person,
+    responses((status = 200, body = Person))
+)]
+pub(crate) async fn identify(
+    caller: Caller,
+    Path(device): Path<Named>,
+    Json(whose): Json<Person>,
+) -> Response {
+    let request = Request::IdentifyDevice { name: device.name.0, id: whose.person.clone() };
+    caller.run(move |desk| desk.ask(request).map(|()| Json(whose))).await
+}

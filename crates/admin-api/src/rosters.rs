@@ -1,0 +1,100 @@
+use axum::response::Response;
+use postern_admin::{AddDevices, DevicesAdded, Request, SyncRoster};
+use postern_operator::sheet::Roster;
+use postern_operator::{Leads, check_none_kept_out};
+use postern_rest::{Json, Whole};
+use serde::Deserialize;
+use utoipa::ToSchema;
+
+use crate::caller::{Caller, Done, Patience};
+use crate::input::{Shown, mapping, number};
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct RosterImport {
+    /// The file that `postern device import` would read.
+    #[schema(examples("device,mission\nana,ridge\nben,ridge\n"))]
+    csv: String,
+    /// The text of its mapping, if it needs one.
+    mapping: Option<String>,
+    /// You have checked that each leaver's name that is listed again, and each id with a new name, is the same person.
+    #[serde(default)]
+    same_people: bool,
+    invite_for_ms: Option<Whole>,
+    #[serde(default)]
+    dry_run: bool,
+}
+
+/// Add all devices of a spreadsheet, or none
+#[utoipa::path(
+    post, path = "/v1/roster/import", request_body = RosterImport,
+    responses((status = 200, body = Done<DevicesAdded>))
+)]
+pub(crate) async fn import_roster(caller: Caller, Json(import): Json<RosterImport>) -> Response {
+    let (invite_valid_ms, dry_run) = (number(import.invite_for_ms), import.dry_run);
+    caller
+        .run(move |desk| {
+            let roster = desk.client.read_roster(
+                import.csv.as_bytes(),
+                mapping(import.mapping)?,
+                import.same_people,
+            )??;
+            let (leads, rows) = (Leads::of(&roster), roster.into_devices()?);
+            let add = AddDevices { rows, invite_valid_ms, dry_run, ..Default::default() };
+            let added: DevicesAdded = desk.ask(Request::AddDevices(add))?;
+            leads.appoint(&mut desk.client, &added, dry_run)?;
+            desk.conclude(None, dry_run, added).map(Json)
+        })
+        .await
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct RosterSync {
+    /// The file that `postern device sync` would read.
+    #[schema(examples("device,mission\nana,ridge\nben,ridge\n"))]
+    csv: String,
+    mapping: Option<String>,
+    #[serde(default)]
+    same_people: bool,
+    invite_for_ms: Option<Whole>,
+    /// More leavers mean that the file is cut short. By default 2% of the devices, or 2.
+    max_leavers: Option<Whole>,
+    /// More edges that end mean that the file is damaged. By default 10% of them.
+    max_ended: Option<Whole>,
+    #[serde(default)]
+    reason: String,
+    #[serde(default)]
+    dry_run: bool,
+    shown: Option<Shown>,
+}
+
+/// Make missions match a whole roster: add its joiners, move its movers, and end the edges of whoever it lacks
+///
+/// If some rows would bring a leaver's phone back on a guess, the rest is committed, and the answer is `refused` with those rows.
+#[utoipa::path(
+    post, path = "/v1/roster/sync", params(Patience), request_body = RosterSync,
+    responses((status = 200, body = Done<DevicesAdded>))
+)]
+pub(crate) async fn sync_roster(caller: Caller, Json(sync): Json<RosterSync>) -> Response {
+    caller
+        .run(move |desk| {
+            let Roster { rows, ends_abruptly, .. } =
+                desk.client.read_roster(sync.csv.as_bytes(), mapping(sync.mapping)?, sync.same_people)??;
+            let synced: DevicesAdded = desk.ask(Request::SyncRoster(SyncRoster {
+                rows,
+                invite_valid_ms: number(sync.invite_for_ms),
+                leavers_max: sync.max_leavers.map(|it| it.0 as usize),
+                ended_max: sync.max_ended.map(|it| it.0 as usize),
+                ends_abruptly,
+                wants_plan: false,
+                reason: sync.reason,
+                dry_run: sync.dry_run,
+                shown: sync.shown.map(|it| it.0),
+            }))?;
+            let done = desk.conclude(synced.members.revocation, sync.dry_run, synced)?;
+            check_none_kept_out(&done.outcome, sync.dry_run)?;
+            Ok(Json(done))
+        })
+        .await
+}

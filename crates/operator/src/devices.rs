@@ -1,0 +1,73 @@
+//! Inviting and replacing phones.
+
+use std::str::FromStr;
+
+use postern_admin::*;
+
+use crate::Client;
+
+/// Where the web app is served.
+#[derive(Clone, serde::Serialize)]
+pub struct AppAddress(String);
+
+impl FromStr for AppAddress {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let is_odd = |c: char| c == '#' || c.is_whitespace();
+        let is_sound =
+            text.strip_prefix("https://").is_some_and(|rest| !rest.is_empty() && !rest.contains(is_odd));
+        let rule = "it must begin with https://, and have no # or space and at most 1,000 bytes";
+        (is_sound && text.len() <= 1_000).then(|| Self(text.into())).ok_or(rule)
+    }
+}
+
+impl AppAddress {
+    /// A browser keeps what follows the # from every server.
+    pub fn link(&self, invite: &DeviceInvite) -> String {
+        format!("{}#{}", self.0, invite.invite)
+    }
+}
+
+pub fn replaced_already(device: &DeviceInfo, earlier: SlowReplacement, advice: &str) -> String {
+    format!(
+        "{} has just had a new phone, by number {}, so this is taken for a repeat and revokes nothing. \
+         To replace the new phone too, {advice}",
+        device.name, earlier.revocation
+    )
+}
+
+impl Client {
+    /// `None` if the name exists, and waits for no invite of this operator's.
+    pub fn add_device(
+        &mut self,
+        name: String,
+        mission: String,
+        zone: Option<String>,
+        invite_valid_ms: Option<u64>,
+    ) -> Result<Option<DeviceInvite>, Error> {
+        let rows = vec![DeviceRow { name, mission, zone: zone.unwrap_or_default(), ..Default::default() }];
+        let add = AddDevices { rows, invite_valid_ms, corrects_nothing: true, ..Default::default() };
+        Ok(self.ask::<DevicesAdded>(Request::AddDevices(add))?.invites.pop())
+    }
+
+    /// The invite for what may be the repeat of a replacement that was left pending. `None` if the new phone has
+    /// joined: it may be stolen in its turn, and then the repeat must not pass for done.
+    pub fn finish_replacement(
+        &mut self,
+        device: &DeviceInfo,
+        earlier: SlowReplacement,
+    ) -> Result<Option<DeviceInvite>, Error> {
+        let name = device.id.to_string();
+        if device.state == DeviceState::Active {
+            Ok(None)
+        } else if earlier.is_unfinished {
+            let (request, reason) = (earlier.request, String::new());
+            let same = Request::ReplaceDevice { request, name, reason, shown: None, is_broken: false };
+            Ok(Some(self.ask::<DeviceReplaced>(same)?.invite))
+        } else {
+            // If the first invite has gone astray, this is as good as a replacement.
+            self.ask(Request::Reinvite { name, invite_valid_ms: None }).map(Some)
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! The steps of a roster's import or sync that take the authority's word.
+
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+
+use postern_admin::*;
+use postern_names::name_key;
+
+use crate::Client;
+use crate::sheet::{self, Mapping, Problems, Reading, Roster};
+
+impl Client {
+    /// By the authority's time and its missions' names.
+    pub fn read_roster(
+        &mut self,
+        bytes: &[u8],
+        mapping: Mapping,
+        has_same_people: bool,
+    ) -> Result<Result<Roster, Problems>, Error> {
+        let now = jiff::Timestamp::from_millisecond(self.now()?.0.try_into().unwrap_or(i64::MAX));
+        let now = now.map_err(|error| Error::new(ErrorKind::Refused, error.to_string()))?;
+        let missions = LazyCell::new(|| self.mission_keys());
+        let is_mission = |name: &str| missions.as_ref().is_ok_and(|all| all.contains(&*name_key(name)));
+        let roster =
+            sheet::read_roster(bytes, &Reading { mapping, has_same_people, now, is_mission: &is_mission });
+        LazyCell::get(&missions).and_then(|asked| asked.as_ref().err().cloned()).map_or(Ok(roster), Err)
+    }
+
+    fn mission_keys(&mut self) -> Result<HashSet<String>, Error> {
+        let mut keys = HashSet::new();
+        let request = |paging| Request::ListMissions(SearchQuery { paging, search: None });
+        let take =
+            |page: Vec<MissionInfo>| keys.extend(page.iter().map(|it| name_key(&it.name).into_owned()));
+        self.list(Paging::default(), request, take)?;
+        Ok(keys)
+    }
+}
+
+/// For a sync that is committed.
+pub fn check_none_kept_out(synced: &DevicesAdded, dry_run: bool) -> Result<(), Error> {
+    let rows = synced.people.kept_out.clone();
+    if rows.is_empty() || dry_run {
+        return Ok(());
+    }
+    let message = "these rows have brought no phone back, and the rest of the file is applied";
+    Err(Error { row_count: rows.len(), rows, ..Error::new(ErrorKind::Refused, message) })
+}
+
+/// The leads of a roster that is imported, by mission: each one's name as listed, and with its id.
+#[derive(Default)]
+pub struct Leads(BTreeMap<String, Vec<[String; 2]>>);
+
+pub struct Appointed {
+    pub mission: String,
+    pub names: Vec<String>,
+    /// Whether the file has further leads, which were there before and keep their parts.
+    pub has_known: bool,
+}
+
+impl Leads {
+    pub fn of(roster: &Roster) -> Self {
+        let mut leads = Self::default();
+        for RosterRow { device: row, .. } in roster.rows.iter().filter(|row| row.leads == Some(true)) {
+            let name = if row.person.is_empty() {
+                row.name.clone()
+            } else {
+                format!("{} ({})", row.name, row.person)
+            };
+            leads.0.entry(row.mission.clone()).or_default().push([row.name.clone(), name]);
+        }
+        leads
+    }
+
+    /// A phone that has joined keeps its part, or an old file would undo a demotion.
+    pub fn appoint(
+        self,
+        admin: &mut Client,
+        added: &DevicesAdded,
+        dry_run: bool,
+    ) -> Result<Vec<Appointed>, Error> {
+        let invited = BTreeSet::from_iter(added.invites.iter().map(|it| name_key(&it.name)));
+        let is_new = |names: &&[String; 2]| dry_run || names.iter().any(|it| invited.contains(&name_key(it)));
+        let appoint = |(mission, rows): (String, Vec<_>)| {
+            let names = Vec::from_iter(rows.iter().filter(is_new).map(|[_, name]| name.clone()));
+            if !dry_run && !names.is_empty() {
+                let (names, join) = (names.clone(), Some(mission.clone()));
+                let join = ChangeMembers { names, join, leads: Some(true), ..Default::default() };
+                let failure = "the devices are imported, but not all of their leads: repeat the import";
+                let explain = |error: Error| Error { message: format!("{failure}: {error}"), ..error };
+                admin.ask::<MembersChanged>(Request::ChangeMembers(join)).map_err(explain)?;
+            }
+            Ok(Appointed { mission, has_known: names.len() < rows.len(), names })
+        };
+        self.0.into_iter().map(appoint).collect()
+    }
+}

@@ -1,0 +1,69 @@
+//! A phone joins by what the console shows, as its camera would read it.
+
+use rqrr::PreparedImage;
+use serde_json::json;
+
+use super::driver::Browser;
+use crate::support::{Desk, Running};
+
+const APP: &str = "https://app.example.org/";
+const PIXELS: &str = "const image = document.querySelector(arguments[0]);
+    const canvas = new OffscreenCanvas(500, 500).getContext('2d');
+    return image.decode().then(() => {
+        canvas.drawImage(image, 0, 0, 500, 500);
+        return [...canvas.getImageData(0, 0, 500, 500).data.filter((_, at) => at % 4 == 0)];
+    })";
+
+fn join_by_camera(desk: &Desk, browser: &Browser, home: &str, name: &str) {
+    browser.shows(".invite:last-of-type strong", name);
+    let pixels: Vec<u8> = serde_json::from_value(browser.run(PIXELS, ".invite:last-of-type img")).unwrap();
+    let mut image = PreparedImage::prepare_from_greyscale(500, 500, |x, y| pixels[y * 500 + x]);
+    let (_, link) = image.detect_grids()[0].decode().unwrap();
+    assert_eq!(browser.visible(".invite:last-of-type code"), link);
+    desk.run(&format!("--home {home} join {}", link.strip_prefix(&format!("{APP}#")).unwrap())).exits(0);
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver on PATH"]
+fn phones_join_by_the_codes_of_an_addition_a_replacement_and_a_sheet() {
+    let desk = Desk::with_devices(&[]);
+    let mut console = Running::start(desk.command(&format!("console --json --app {APP}")));
+    let browser = Browser::start();
+    browser.visit(&console.next_object()["url"]);
+    browser.shows("#operator", "Log out");
+    browser.go("devices");
+    browser.click("button.add");
+    browser.type_in("[name=name]", "<b>a/na");
+    browser.type_in("[name=mission]", "ridge");
+    browser.click("button.proceed");
+    join_by_camera(&desk, &browser, "old", "<b>a/na");
+
+    browser.click("button.cancel");
+    browser.click("tbody a");
+    browser.click("button.replace");
+    browser.click("button.proceed");
+    browser.click("button.proceed.replace");
+    join_by_camera(&desk, &browser, "new", "<b>a/na");
+    desk.run("--home old recv").exits(1);
+
+    desk.json("operator add kim --role issuer --out kim.toml");
+    for line in [
+        "ben --mission ridge",
+        "cem --mission ridge",
+        "dora --mission dam",
+        "eva --mission ridge --admin kim.toml",
+    ] {
+        desk.json(&format!("device add {line}"));
+    }
+    browser.go("devices/cem");
+    browser.click("button.reinvite");
+    browser.click("button.proceed");
+    browser.shows("dialog .invite", APP);
+    browser.go("missions/ridge");
+    browser.click("a[href='#invites/ridge']");
+    browser.sees(".invite strong", &["ben", "cem"]);
+    browser.shows("main", "Left out: 1 device");
+    browser.devtools("Emulation.setEmulatedMedia", json!({"media": "print"}));
+    assert_eq!(browser.visible("header, button, .error"), "");
+    join_by_camera(&desk, &browser, "cem", "cem");
+}
