@@ -16,6 +16,7 @@ use crate::input::{Named, list_query};
 
 /// The blank modules that a scanner needs on each side.
 const QUIET_ZONE: usize = 4;
+const THREADS_MAX: usize = 8;
 const CODES_A_PAGE_MAX: usize = 1_000;
 
 /// A secret until it is used.
@@ -40,6 +41,19 @@ impl Form {
     pub(crate) fn new(app: Option<String>, qr: bool) -> Result<Self> {
         let app = app.map(|app| app.parse()).transpose();
         Ok(Self { app: app.map_err(|rule| Failure::invalid(format!("the app's address: {rule}")))?, qr })
+    }
+
+    /// A code takes 2 ms, so a sheet's are drawn on several cores.
+    fn of_all(&self, invites: &[DeviceInvite]) -> Vec<Invite> {
+        std::thread::scope(|scope| {
+            let shares = invites.chunks(invites.len().div_ceil(THREADS_MAX).max(1));
+            let threads = shares
+                .map(|share| scope.spawn(|| Vec::from_iter(share.iter().map(|it| self.of(it.clone())))));
+            Vec::from_iter(threads)
+                .into_iter()
+                .flat_map(|it| it.join().expect("a panic ends the process"))
+                .collect()
+        })
     }
 
     pub(crate) fn of(&self, invite: DeviceInvite) -> Invite {
@@ -90,7 +104,9 @@ pub(crate) async fn mission_invites(
             let limit = paging.limit.map(|limit| if qr { limit.min(CODES_A_PAGE_MAX) } else { limit });
             let form = Form::new(wanted.app, qr)?;
             let DevicesAdded { invites, .. } = desk.ask(Request::ListInvites { mission: of.name.0 })?;
-            Ok(Json(Paging { limit, ..paging }.page(invites.into_iter(), |invite| form.of(invite))))
+            let Page { items, total, next } =
+                Paging { limit, ..paging }.page(invites.into_iter(), |invite| invite);
+            Ok(Json(Page { items: form.of_all(&items), total, next }))
         })
         .await
 }
