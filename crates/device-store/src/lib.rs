@@ -1,10 +1,11 @@
 //! A device's store on a disk: one SQLite file, with side files for long values.
 
+mod block;
+mod blocks;
 mod disk;
 mod first_page;
 mod guard;
 mod log;
-mod recent;
 mod salvage;
 mod side_files;
 mod spares;

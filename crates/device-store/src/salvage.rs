@@ -140,7 +140,10 @@ fn best_rows(from: &Connection, id: i64, indexed_key: Option<&Vec<u8>>) -> Resul
     rows.sort_by_key(|it| it.key != key);
     if rows.first().is_none_or(|it| it.key != key) {
         let by_key = "SELECT key, value, guard, side_file FROM records NOT INDEXED WHERE key = ?";
-        let strayed = read(from, by_key, &key)?.and_then(|it| it.whole_under(&key));
+        // A search ends at a row whose header is damaged, which may be on either side.
+        let strayed =
+            read(from, by_key, &key)?.or(read(from, &format!("{by_key} ORDER BY rowid DESC"), &key)?);
+        let strayed = strayed.and_then(|it| it.whole_under(&key));
         rows.insert(0, strayed.unwrap_or(Stored { key, guard: Some(Vec::new()), ..Stored::default() }));
     }
     Ok(rows)

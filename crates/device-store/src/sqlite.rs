@@ -1,87 +1,107 @@
-//! The store on a disk: a table, and the batches of writes that it does not have yet.
+//! The store on a disk: [blocks](super::blocks) of records, and the batches of writes that those do not have yet.
 //!
-//! Most of a bundle's records are keyed by its random id, and are rewritten or deleted within moments. Written one by
-//! one, a thousand bundles would touch a thousand pages of the index in each commit. So a transaction with many writes
-//! stores them all as one row, a *batch*, which is as durable as any other. Reads see the batches laid over the table,
-//! in memory. At the next scrub, or once there are too many, they are *merged*: the table takes what is left of them,
-//! in the order of its keys, and they are deleted. Say that a bundle comes, and is confirmed within the second. Its
-//! inbox row then never reaches the table.
+//! Many records are keyed by a random id, and are rewritten or deleted within moments. A thousand bundles would change a
+//! thousand blocks in each commit. So a transaction with many writes stores them all as one row, a *batch*, which is as
+//! durable as any other, and changes the blocks only in memory. At the next scrub, or once there are too many, the batches
+//! are *merged*: the blocks are saved, and the batches deleted. Say that a bundle comes, and is confirmed within the
+//! second. No stored block then ever has it.
 
-use std::collections::btree_map::{BTreeMap, Entry};
 use std::path::Path;
 use std::time::Duration;
 
 use bytes::Bytes;
 use postern_device_core::store::{NOT_PARKED_HERE, Parked};
+use serde::{Deserialize, Serialize};
 
-use super::KeyBytes;
-use super::recent::{Recent, Write};
+use super::block::{STORED_BYTES_MAX, Whole, append};
+use super::blocks::{Blocks, list_earlier_rows};
 use super::table::Table;
-use crate::{Error, Result, Store};
+use crate::{Error, Result, Store, is_payload};
 
-/// Batches are keyed by this and their number. Every record's key comes after the end.
+/// So that a lost one is missed. Only a store that has all its blocks has this row.
+const BATCH_COUNT: &[u8] = b"\0batches";
+/// Batches are keyed by this and their number.
 const BATCHES: &[u8] = b"\x01";
 const BATCHES_END: &[u8] = b"\x02";
-/// Fewer writes than this do not start a batch, and fewer rows do not repay asking the table for its spans.
+/// Fewer writes than this do not start a batch.
 const WRITES_MIN: usize = 128;
-/// Bounds the memory that batches take, and the time to read or merge them.
+/// These bound the memory that batches take, and the time to read or merge them.
 const BATCHED_BYTES_MAX: usize = 32 << 20;
-/// A longer value has pages of its own, and gains nothing by being written twice.
-const BATCHED_VALUE_BYTES_MAX: usize = 4 << 10;
+const CHANGED_BLOCKS_MAX: usize = BATCHED_BYTES_MAX / STORED_BYTES_MAX;
+/// A longer payload has pages of its own, and gains nothing by being written twice.
+const BATCHED_PAYLOAD_BYTES_MAX: usize = 4 << 10;
+/// Other long values come with transactions of very many writes.
+const BATCHED_VALUE_BYTES_MAX: usize = 256 << 10;
 
 /// One SQLite file that only its owner can read.
 pub struct SqliteStore {
     table: Table,
     /// The table's version at the last `begin`.
     begun_version: Option<u64>,
-    /// The version at which `unmerged` was read, unless a failure has made it wrong.
+    /// The version that `blocks` and `batches` are of, unless a failure has made them wrong.
     read_version: Option<u64>,
-    unmerged: Unmerged,
+    blocks: Blocks,
+    batches: Batches,
     open: Option<OpenTransaction>,
 }
 
 #[derive(Default)]
-struct Unmerged {
-    /// The stored batches, and the open transaction's writes.
-    recent: Recent,
-    batches: u64,
+struct Batches {
+    count: u64,
     bytes: usize,
-    /// How many of the table's rows the merge has to delete, at the most.
-    hidden_rows: usize,
-    /// Another process made some of the batches. Two that took turns to add one would each read them all every time.
-    is_foreign: bool,
-    /// By their first byte, the first and the last key in the table. Most look-ups that find nothing end here.
-    spans: BTreeMap<u8, Option<(KeyBytes, KeyBytes)>>,
+    /// Another process made some. Two that took turns to add one would each read them all every time.
+    are_foreign: bool,
+}
+
+/// One step of a batch.
+#[derive(Serialize, Deserialize)]
+enum Write<'a> {
+    Put(#[serde(borrow)] Whole<'a>, Whole<'a>),
+    Delete(Whole<'a>, Whole<'a>),
 }
 
 #[derive(Default)]
 struct OpenTransaction {
+    /// Its writes since its last merge.
     batch: Vec<u8>,
     writes: usize,
-    /// It has merged, and writes straight to the table.
+    /// It has written to the table, and so ends with a merge.
     is_direct: bool,
 }
 
 impl SqliteStore {
     /// Creates the file if need be. A `key` encrypts every value; row keys hold only opaque ids and counters.
     pub fn open(path: &Path, key: Option<&[u8; 32]>) -> Result<Self> {
-        let table = Table::open(path, key)?;
-        Ok(Self { table, begun_version: None, read_version: None, unmerged: Unmerged::default(), open: None })
+        let mut table = Table::open(path, key)?;
+        if !matches!(table.get(BATCH_COUNT), Ok(Some(_))) {
+            table.look_over()?;
+            // If that row cannot be read, the calls that need it say so.
+            while table.get(BATCH_COUNT) == Ok(None) {
+                make_blocks(&mut table)?;
+            }
+        }
+        let (blocks, batches) = Default::default();
+        Ok(Self { table, begun_version: None, read_version: None, blocks, batches, open: None })
     }
 
     /// Returns the table's version.
     fn read_batches(&mut self) -> Result<u64> {
-        let version = self.table.version()?;
-        if self.read_version != Some(version) {
-            let (mut unmerged, mut replayed) = (Unmerged::default(), Ok(()));
-            self.table.scan(BATCHES, BATCHES_END, |_, batch| {
-                (unmerged.batches, unmerged.bytes) = (unmerged.batches + 1, unmerged.bytes + batch.len());
-                unmerged.is_foreign = true;
-                replayed = unmerged.recent.replay(&batch);
-                replayed.is_ok()
+        let Self { table, blocks, batches, read_version, .. } = self;
+        let version = table.version()?;
+        if *read_version != Some(version) {
+            (*read_version, *blocks) = Default::default();
+            let (count, mut stored) = (table.get(BATCH_COUNT)?, Vec::new());
+            table.scan(BATCHES, BATCHES_END, |_, batch| {
+                stored.push(batch);
+                true
             })?;
-            replayed?;
-            (self.unmerged, self.read_version) = (unmerged, Some(version));
+            let bytes = stored.iter().map(Bytes::len).sum();
+            *batches = Batches { count: stored.len() as u64, bytes, are_foreign: !stored.is_empty() };
+            count
+                .filter(|count| count[..] == batches.count.to_be_bytes())
+                .ok_or_else(|| table.lacks_row())?;
+            stored.iter().try_for_each(|batch| replay(batch, blocks, table))?;
+            *read_version = Some(version);
         }
         Ok(version)
     }
@@ -103,85 +123,64 @@ impl SqliteStore {
     }
 
     fn merge(&mut self) -> Result<()> {
-        self.open.get_or_insert_default().is_direct = true;
-        let Unmerged { recent, batches, .. } = std::mem::take(&mut self.unmerged);
-        if batches > 0 {
+        self.open = Some(OpenTransaction { is_direct: true, ..Default::default() });
+        if std::mem::take(&mut self.batches).count > 0 {
             self.table.release_room();
             self.table.delete(BATCHES, BATCHES_END)?;
+            self.table.put(BATCH_COUNT, &0u64.to_be_bytes())?;
         }
-        let (deleted, rows) = recent.into_writes();
-        deleted.iter().try_for_each(|(from, to)| self.table.delete(from, to))?;
-        rows.iter().try_for_each(|(key, value)| self.table.put(key, value))
+        self.blocks.save(&mut self.table)
     }
 
-    /// Returns whether a write of this size is to go straight to the table, which then has all before it.
+    /// For before a write.
     ///
-    /// On a disk that may fill, each one does, since the room that is left is judged by the table's pages.
-    fn goes_direct(&mut self, bytes: usize) -> Result<bool> {
-        let Some(open) = self.open.as_ref().filter(|open| !open.is_direct) else { return Ok(true) };
-        let is_direct = !self.table.is_roomy()
-            || self.unmerged.is_foreign
-            || bytes > BATCHED_VALUE_BYTES_MAX
-            || self.unmerged.bytes + open.batch.len() > BATCHED_BYTES_MAX;
-        if is_direct {
-            self.merge()?;
-        }
-        Ok(is_direct)
+    /// On a disk that may fill there are no batches, since the room that is left is judged by the table's pages.
+    fn merge_if_due(&mut self, is_too_long: bool) -> Result<()> {
+        let open = self.open.get_or_insert_default();
+        let is_due = !open.is_direct && (is_too_long || !self.table.is_roomy() || self.batches.are_foreign)
+            || self.batches.bytes + open.batch.len() > BATCHED_BYTES_MAX
+            || self.blocks.changed_blocks() > CHANGED_BLOCKS_MAX;
+        if is_due { self.merge() } else { Ok(()) }
     }
 
     fn add_to_batch(&mut self, write: &Write) {
         let open = self.open.get_or_insert_default();
         open.writes += 1;
-        postcard::to_io(write, &mut open.batch).expect("a vector takes any write");
+        append(&mut open.batch, write);
     }
 
-    /// False only if the table has no key from `first` through `last`.
-    fn may_be_in_table(&mut self, first: &[u8], last: &[u8]) -> Result<bool> {
-        let Unmerged { recent, spans, .. } = &mut self.unmerged;
-        let letter = first.first().copied().unwrap_or(u8::MAX);
-        if recent.row_count() < WRITES_MIN || letter == u8::MAX || last > &[letter + 1][..] {
-            return Ok(true);
+    /// Returns false if the transaction is to merge instead.
+    fn store_batch(&mut self) -> Result<bool> {
+        let Self { table, blocks, batches, open: Some(open), .. } = self else { return Ok(false) };
+        // A batch is written and later erased, which gains nothing where its records lie side by side.
+        let is_needless = batches.count == 0 && open.writes < WRITES_MIN
+            || blocks.unsaved_rows() * STORED_BYTES_MAX <= 2 * open.batch.len();
+        // On a full disk every write waits for the merge, even one that would free space.
+        if open.is_direct
+            || is_needless
+            || !table.hold_room(blocks.unsaved_rows(), batches.bytes + open.batch.len())?
+        {
+            return Ok(false);
         }
-        if let Entry::Vacant(unknown) = spans.entry(letter) {
-            unknown.insert(self.table.span(&[letter], &[letter + 1])?);
-        }
-        Ok(spans[&letter].as_ref().is_some_and(|(least, most)| first <= &most[..] && &least[..] <= last))
+        (batches.count, batches.bytes) = (batches.count + 1, batches.bytes + open.batch.len());
+        table.put(&[BATCHES, &batches.count.to_be_bytes()].concat(), &open.batch)?;
+        table.put(BATCH_COUNT, &batches.count.to_be_bytes()).map(|()| true)
     }
 
     fn select(&mut self, from: &[u8], to: &[u8], count_max: usize, bytes_max: usize) -> Result<Vec<Bytes>> {
-        if from >= to || count_max == 0 {
-            return Ok(Vec::new());
-        }
-        let mut unread = if self.may_be_in_table(from, to)? { from } else { to };
-        let (recent, mut values, mut bytes) = (&self.unmerged.recent, Vec::new(), 0);
-        let mut take = |value: Bytes| {
-            bytes += value.len();
-            values.push(value);
-            values.len() < count_max && bytes < bytes_max
-        };
-        let (mut newer, mut wants_more) = (recent.rows(from, to).peekable(), true);
-        while wants_more
-            && let (start, end) = recent.first_unhidden(unread, to)
-            && start < end
-        {
-            self.table.scan(start, end, |key, stored| {
-                let mut is_replaced = false;
-                while wants_more && let Some((own, value)) = newer.next_if(|(own, _)| &own[..] <= key) {
-                    (is_replaced, wants_more) = (&own[..] == key, take(value.clone()));
-                }
-                wants_more = wants_more && (is_replaced || take(stored));
-                wants_more
+        let (mut values, mut bytes) = (Vec::new(), 0);
+        if from < to && count_max > 0 {
+            self.blocks.scan(&self.table, from, to, |value| {
+                bytes += value.len();
+                values.push(value);
+                values.len() < count_max && bytes < bytes_max
             })?;
-            unread = end;
-        }
-        while wants_more && let Some((_, value)) = newer.next() {
-            wants_more = take(value.clone());
         }
         Ok(values)
     }
 
     fn merge_stored_batches(&mut self) -> Result<()> {
-        if self.read(|store| Ok(store.unmerged.batches))? == 0 {
+        if self.read(|store| Ok(store.batches.count))? == 0 {
             return Ok(());
         }
         // The device has yet to hear of what others have written.
@@ -190,6 +189,29 @@ impl SqliteStore {
         self.begun_version = begun_version;
         merged.inspect_err(|_| self.roll_back())
     }
+}
+
+/// One step, in a transaction of its own, for a store that is new or an earlier release's.
+fn make_blocks(table: &mut Table) -> Result<()> {
+    table.begin()?;
+    // Another process may have finished meanwhile.
+    if table.get(BATCH_COUNT)?.is_none() && list_earlier_rows(table)? {
+        let count = table.keys(BATCHES, BATCHES_END, u32::MAX)?.len() as u64;
+        table.put(BATCH_COUNT, &count.to_be_bytes())?;
+    }
+    table.commit()
+}
+
+fn replay(mut batch: &[u8], blocks: &mut Blocks, table: &Table) -> Result<()> {
+    while !batch.is_empty() {
+        let write;
+        (write, batch) = postcard::take_from_bytes(batch).map_err(Error::damaged)?;
+        match write {
+            Write::Put(Whole(key), Whole(value)) => blocks.put(table, (key, Some(value)))?,
+            Write::Delete(Whole(from), Whole(to)) => _ = blocks.delete(table, from, to)?,
+        }
+    }
+    Ok(())
 }
 
 impl Store for SqliteStore {
@@ -201,18 +223,8 @@ impl Store for SqliteStore {
     }
 
     fn commit(&mut self) -> Result<()> {
-        if let Some(open) = self.open.as_ref().filter(|open| !open.is_direct && open.writes > 0) {
-            let Unmerged { batches, bytes, recent, hidden_rows, .. } = &mut self.unmerged;
-            let is_small = *batches == 0 && open.writes < WRITES_MIN;
-            // On a full disk every write waits for the merge, even one that would free space.
-            if is_small
-                || !self.table.hold_room(recent.write_count() + *hidden_rows, *bytes + open.batch.len())?
-            {
-                self.merge()?;
-            } else {
-                (*batches, *bytes) = (*batches + 1, *bytes + open.batch.len());
-                self.table.put(&[BATCHES, &batches.to_be_bytes()].concat(), &open.batch)?;
-            }
+        if self.open.as_ref().is_some_and(|open| open.is_direct || open.writes > 0) && !self.store_batch()? {
+            self.merge()?;
         }
         self.table.commit()?;
         self.open = None;
@@ -221,17 +233,13 @@ impl Store for SqliteStore {
 
     fn roll_back(&mut self) {
         if self.open.take().is_some_and(|open| open.is_direct || open.writes > 0) {
-            (self.unmerged, self.read_version) = Default::default();
+            self.read_version = None;
         }
         self.table.roll_back();
     }
 
     fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>> {
-        self.read(|store| match store.unmerged.recent.get(key) {
-            Some(value) => Ok(value),
-            None if store.may_be_in_table(key, key)? => store.table.get(key),
-            None => Ok(None),
-        })
+        self.read(|store| store.blocks.get(&store.table, key))
     }
 
     fn range(&mut self, from: &[u8], to: &[u8], limit: usize) -> Result<Vec<Bytes>> {
@@ -243,13 +251,15 @@ impl Store for SqliteStore {
     }
 
     fn put(&mut self, key: &[u8], value: Vec<u8>) -> Result<()> {
-        if self.goes_direct(value.len())? {
-            let is_long = value.len() > BATCHED_VALUE_BYTES_MAX;
-            return if is_long { self.table.put_long(key, value) } else { self.table.put(key, &value) };
+        let is_too_long = value.len() > BATCHED_VALUE_BYTES_MAX
+            || value.len() > BATCHED_PAYLOAD_BYTES_MAX && is_payload(key);
+        self.merge_if_due(is_too_long)?;
+        if is_too_long {
+            self.blocks.list_row(&mut self.table, key)?;
+            return self.table.put_long(key, value);
         }
-        self.add_to_batch(&Write::Put(key, &value));
-        self.unmerged.recent.put(key, value.into());
-        Ok(())
+        self.add_to_batch(&Write::Put(Whole(key), Whole(&value)));
+        self.blocks.put(&self.table, (key, Some(&value)))
     }
 
     fn park(&mut self, value: Vec<u8>) -> Result<Parked> {
@@ -260,7 +270,8 @@ impl Store for SqliteStore {
         match value {
             Parked::InMemory(value) => self.put(key, value.clone()),
             Parked::OnDisk(value) => {
-                self.goes_direct(usize::MAX)?;
+                self.merge_if_due(true)?;
+                self.blocks.list_row(&mut self.table, key)?;
                 self.table.put_written(key, value.downcast_ref().ok_or(NOT_PARKED_HERE)?)
             }
         }
@@ -270,32 +281,23 @@ impl Store for SqliteStore {
         if from >= to {
             return Ok(());
         }
-        // The device often deletes what it does not have, and such a transaction must cost no sync.
-        let is_first = self.open.as_ref().is_none_or(|open| open.writes == 0 && !open.is_direct);
-        if is_first && self.unmerged.batches > 0 && self.select(from, to, 1, usize::MAX)?.is_empty() {
-            return Ok(());
-        } else if self.goes_direct(0)? {
-            return self.table.delete(from, to);
-        }
-        let is_in_table = self.may_be_in_table(from, to)?;
-        if self.unmerged.recent.remove(from, to) || is_in_table {
-            self.add_to_batch(&Write::Delete(from, to));
-        }
-        if is_in_table {
-            let mut unread = from;
-            while let (start, end) = self.unmerged.recent.first_unhidden(unread, to)
-                && start < end
-            {
-                (self.unmerged.hidden_rows, unread) =
-                    (self.unmerged.hidden_rows + self.table.count(start, end)?, end);
+        match self.blocks.delete(&self.table, from, to) {
+            // The device often deletes what it does not have, and such a transaction must cost no sync.
+            Ok(false) => Ok(()),
+            // One that fails may have deleted a part, which is rolled back like any write.
+            deleted => {
+                self.add_to_batch(&Write::Delete(Whole(from), Whole(to)));
+                deleted.and_then(|_| self.merge_if_due(false))
             }
-            self.unmerged.recent.hide(from, to);
         }
-        Ok(())
     }
 
     fn room(&mut self) -> Result<u64> {
-        Ok(self.table.room()?.saturating_sub(2 * self.unmerged.bytes as u64))
+        let unsaved_bytes = self.open.as_ref().map_or(0, |open| open.batch.len());
+        if unsaved_bytes > 0 && !self.table.is_roomy() {
+            self.merge()?;
+        }
+        Ok(self.table.room()?.saturating_sub(2 * self.batches.bytes as u64))
     }
 
     fn raise_mark(&mut self, number: u64) -> Result<()> {

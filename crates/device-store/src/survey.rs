@@ -1,9 +1,9 @@
-//! Looks over the table when it is opened, for what no guard of a single row can show.
+//! Looks over the table, for what no guard of a single row can show.
 //!
 //! A key is in its row, in the index and among the spares. If one of the first two has changed, a record is not damaged
-//! but missing, and so may be its neighbours.
+//! but missing, and so may be its neighbours. A [read](super::blocks) notices that, but not a lost spare.
 
-use rusqlite::{Connection, Row};
+use rusqlite::{Connection, OptionalExtension, Row};
 
 use crate::{Error, Result, failure};
 
@@ -31,6 +31,39 @@ pub(super) fn survey(connection: &Connection) -> Result<Survey> {
     let do_keys_agree =
         sum(connection, INDEXED_KEYS)? == all && sum(connection, "SELECT key, id FROM spares")? == guarded;
     Ok(Survey { do_keys_agree, has_unguarded_rows })
+}
+
+/// Unless it is, a search can miss a row that another has found, and a write would then leave two with one key.
+/// The index is about a hundredth of the file.
+pub(super) fn is_index_in_order(connection: &Connection) -> Result<bool> {
+    let (mut select, mut last) = (connection.prepare(INDEXED_KEYS).map_err(failure)?, Vec::new());
+    let mut rows = select.query([]).map_err(failure)?;
+    while let Some(row) = rows.next().map_err(failure)? {
+        match bytes(row, 0)? {
+            key if *key > *last => key.clone_into(&mut last),
+            _ => return Ok(false),
+        }
+    }
+    Ok(true)
+}
+
+/// Whether the keys agree for a stretch of rows, which is another at each start, and for the last row, which is the last to get a guard.
+pub(super) fn is_sample_whole(connection: &Connection) -> Result<bool> {
+    let select = "WITH last(id) AS (SELECT max(rowid) FROM records),
+        stretch AS (SELECT rowid AS id, key FROM records NOT INDEXED
+            WHERE rowid > (SELECT abs(random() % id) FROM last) ORDER BY rowid LIMIT 128)
+        SELECT min(EXISTS (SELECT 1 FROM spares WHERE spares.id = it.id AND spares.key = it.key)
+            AND it.id IS (SELECT rowid FROM records INDEXED BY sqlite_autoindex_records_1 WHERE key = it.key))
+        FROM (SELECT * FROM stretch UNION ALL SELECT id, key FROM records, last WHERE records.rowid = id) AS it";
+    connection.query_row(select, [], |row| row.get(0)).map_err(failure)
+}
+
+/// `None` if the index lacks the key. Otherwise whether it leads to that key's row.
+pub(super) fn is_listed(connection: &Connection, key: &[u8]) -> Result<Option<bool>> {
+    let select = "SELECT ?1 IS (SELECT key FROM records NOT INDEXED WHERE rowid = listed.rowid)
+        FROM records AS listed WHERE key = ?1";
+    let mut select = connection.prepare_cached(select).map_err(failure)?;
+    select.query_row([key], |row| row.get(0)).optional().map_err(failure)
 }
 
 fn sum(connection: &Connection, keys_and_ids: &str) -> Result<u64> {

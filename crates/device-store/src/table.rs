@@ -20,8 +20,8 @@ use super::guard::{checked, guard_of, guard_without_parity};
 use super::log::{self, Log, wait_while_busy, while_busy};
 use super::salvage::salvage;
 use super::side_files::{FileNumber, SideFiles, Written};
-use super::survey::{bytes, survey};
-use super::{KeyBytes, first_page, spares, wipe};
+use super::survey::{bytes, is_index_in_order, is_listed, is_sample_whole, survey};
+use super::{first_page, spares, wipe};
 use crate::{Error, Result};
 use postern_device_core::store::{BUSY_TIME_MAX, Parked, is_piece_of_file};
 
@@ -61,6 +61,16 @@ const IN_USE: &str = "a process of an earlier release has the device's folder op
 const MALFORMED: &str = "a page of it is malformed";
 /// How much of an earlier release's rows one transaction gives their guards.
 const GUARDING_BYTES: u64 = 4 << 20;
+/// A start looks over only a part of a larger file.
+const SURVEYED_BYTES_MAX: u64 = 2 << 20;
+
+/// Whether the rows, their index and the spares list the same keys.
+#[derive(Clone, Copy, PartialEq)]
+enum Health {
+    Unknown,
+    Whole,
+    Broken,
+}
 
 pub(super) struct Table {
     connection: Connection,
@@ -85,6 +95,9 @@ pub(super) struct Table {
     /// Not before it has this release's format, nor once too much has proved to be lost.
     may_mend: bool,
     has_met_bad_page: Cell<bool>,
+    health: Health,
+    /// A row is missing or wrong, and the index may be to blame.
+    is_suspect: Cell<bool>,
 }
 
 impl Table {
@@ -158,19 +171,36 @@ impl Table {
             owes_shrinking: false,
             may_mend: false,
             has_met_bad_page: Cell::new(false),
+            health: Health::Unknown,
+            is_suspect: Cell::new(false),
         };
         match version {
             0 => store.prepare()?,
             VERSION => {}
             _ => store.prepare_alone()?,
         }
-        store.look_over()?;
+        store.may_mend = store.total_bytes()? > SURVEYED_BYTES_MAX
+            && !store.has_new_first_page()?
+            && is_index_in_order(&store.connection) == Ok(true)
+            && is_sample_whole(&store.connection) == Ok(true);
+        if !store.may_mend {
+            store.look_over()?;
+        }
         Ok(store)
     }
 
-    fn look_over(&mut self) -> Result<()> {
-        let has_new_first_page =
-            !self.connection.prepare(SIDE_FILES_INDEXED).map_err(failure)?.exists([]).map_err(failure)?;
+    fn has_new_first_page(&self) -> Result<bool> {
+        Ok(!self.connection.prepare(SIDE_FILES_INDEXED).map_err(failure)?.exists([]).map_err(failure)?)
+    }
+
+    /// Reads all keys, once, and mends what that shows.
+    pub(super) fn look_over(&mut self) -> Result<()> {
+        self.is_suspect.set(false);
+        if self.health != Health::Unknown {
+            return Ok(());
+        }
+        let has_new_first_page = self.has_new_first_page()?;
+        self.has_met_bad_page.set(false);
         let surveyed = self.begin_reading().and_then(|()| survey(&self.connection));
         self.roll_back();
         self.may_mend = true;
@@ -179,6 +209,7 @@ impl Table {
             Err(Error::Damaged(_)) => (false, true),
             survey => survey.map(|it| (it.do_keys_agree, it.has_unguarded_rows))?,
         };
+        self.health = if is_whole { Health::Whole } else { Health::Broken };
         match if is_whole && !has_new_first_page { Ok(()) } else { self.mend() } {
             // All its records can be read as they are.
             Err(_) if is_whole => {}
@@ -188,10 +219,10 @@ impl Table {
         }
         if may_lack_guards {
             // They can be read as they are, and the next start goes on with them.
-            self.patience = Duration::ZERO;
+            let patience = std::mem::take(&mut self.patience);
             self.guard_earlier_rows().ok();
             self.roll_back();
-            self.patience = BUSY_TIME_MAX;
+            self.patience = patience;
         }
         Ok(())
     }
@@ -208,7 +239,10 @@ impl Table {
         let mended = attempt();
         tracing::warn!(failure = ?mended.as_ref().err(), "the device's store is damaged, and is written anew");
         self.may_mend = !matches!(mended, Err(Error::Damaged(_)));
-        mended.inspect(|()| _ = self.empty_log())
+        mended?;
+        self.health = Health::Whole;
+        self.empty_log().ok();
+        Ok(())
     }
 
     /// For the copy, and for the same again in the log.
@@ -219,14 +253,32 @@ impl Table {
 
     /// Nobody is to take a record for lost, while a `roll_back` may bring it back, now or once there is room.
     fn watching<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
-        match work() {
-            Err(error) if self.may_mend && is_malformed(&error) => {
-                self.check_room_to_mend()?;
-                self.has_met_bad_page.set(true);
-                Err(Error::mending())
-            }
-            result => result,
-        }
+        work().map_err(|error| self.judge(error))
+    }
+
+    fn judge(&self, error: Error) -> Error {
+        let remedy = match self.health {
+            _ if !self.may_mend || !matches!(error, Error::Damaged(_)) => return error,
+            Health::Whole if !is_malformed(&error) => return error,
+            Health::Unknown if !is_malformed(&error) => &self.is_suspect,
+            _ if let Err(lack) = self.check_room_to_mend() => return lack,
+            _ => &self.has_met_bad_page,
+        };
+        remedy.set(true);
+        Error::mending()
+    }
+
+    /// For a row that another one says is there.
+    pub(super) fn lacks_row(&self) -> Error {
+        self.judge(Error::damaged("a row is missing"))
+    }
+
+    /// For before a row is written or deleted unread. A changed index would lead that to another row.
+    pub(super) fn check_listing(&self, key: &[u8], is_there: bool) -> Result<()> {
+        let is_right = self.health == Health::Whole
+            || !self.may_mend
+            || self.watching(|| is_listed(&self.connection, key))? == is_there.then_some(true);
+        if is_right { Ok(()) } else { Err(self.lacks_row()) }
     }
 
     fn guard_earlier_rows(&mut self) -> Result<()> {
@@ -646,10 +698,12 @@ impl Table {
         if self.has_met_bad_page.take() {
             // If it fails, the next attempt at that page says so.
             self.mend().ok();
+        } else if self.is_suspect.get() {
+            self.look_over().ok();
         }
     }
 
-    pub(super) fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>> {
+    pub(super) fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
         let mut select = self
             .connection
             .prepare_cached("SELECT value, guard, side_file FROM records WHERE key = ?")
@@ -690,28 +744,16 @@ impl Table {
         })
     }
 
-    pub(super) fn count(&self, from: &[u8], to: &[u8]) -> Result<usize> {
-        let mut select = self
-            .connection
-            .prepare_cached("SELECT count(*) FROM records WHERE key >= ? AND key < ?")
-            .map_err(failure)?;
-        self.watching(|| {
-            Ok(select.query_row([from, to], |row| row.get::<_, i64>(0)).map_err(failure)? as usize)
-        })
+    /// The first ones in `from..to`.
+    pub(super) fn keys(&self, from: &[u8], to: &[u8], count: u32) -> Result<Vec<Vec<u8>>> {
+        let select = "SELECT key FROM records WHERE key >= ? AND key < ? ORDER BY key LIMIT ?";
+        let mut select = self.connection.prepare(select).map_err(failure)?;
+        select.query_map((from, to, count), |row| row.get(0)).and_then(Iterator::collect).map_err(failure)
     }
 
-    /// The first and the last key in `from..to`.
-    pub(super) fn span(&self, from: &[u8], to: &[u8]) -> Result<Option<(KeyBytes, KeyBytes)>> {
-        let mut select = self
-            .connection
-            .prepare_cached(
-                "SELECT (SELECT min(key) FROM records WHERE key >= ?1 AND key < ?2),
-                    (SELECT max(key) FROM records WHERE key >= ?1 AND key < ?2)",
-            )
-            .map_err(failure)?;
-        let (first, last): (Option<Vec<u8>>, Option<Vec<u8>>) =
-            self.watching(|| select.query_row([from, to], |row| row.try_into()).map_err(failure))?;
-        Ok(first.map(KeyBytes::from).zip(last.map(KeyBytes::from)))
+    pub(super) fn last_key(&self, from: &[u8], to: &[u8]) -> Result<Option<Vec<u8>>> {
+        let select = "SELECT max(key) FROM records WHERE key >= ? AND key < ?";
+        self.connection.query_row(select, [from, to], |row| row.get(0)).map_err(failure)
     }
 
     pub(super) fn put(&mut self, key: &[u8], value: &[u8]) -> Result<()> {

@@ -573,7 +573,7 @@ fn a_flipped_bit_in_a_rows_header_costs_at_most_its_own_long_payload() {
     store.commit().unwrap();
     drop(store);
     let file = std::fs::read(folder.path().join("db")).unwrap();
-    assert_eq!(cells(&file).len(), 10);
+    assert_eq!(cells(&file).len(), 8);
     for (cell, bit) in cells(&file).into_iter().flat_map(|cell| (0..72).map(move |bit| (cell, bit))) {
         let (copy, mut damaged) = (tempfile::tempdir().unwrap(), file.clone());
         damaged[cell + bit / 8] ^= 1 << (bit % 8);

@@ -19,6 +19,7 @@ mod formats;
 mod held_receipts;
 mod histories;
 mod hubs;
+mod large_stores;
 mod lost;
 mod old_leases;
 mod orders;

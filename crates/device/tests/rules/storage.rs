@@ -295,6 +295,7 @@ fn answers_as_memory_does(process_count: usize, open: impl Fn(&Path, u64) -> Box
 fn what_a_batch_held_is_erased_too() {
     let folder = tempfile::tempdir().unwrap();
     let mut store = SqliteStore::open(&folder.path().join("db"), None).unwrap();
+    fill_blocks(&mut store, |index| [&b"a"[..], &index.to_le_bytes()].concat());
     store.begin().unwrap();
     (0..=u8::MAX).for_each(|index| store.put(&[b'a', index], SECRET.into()).unwrap());
     store.commit().unwrap();
@@ -306,21 +307,29 @@ fn what_a_batch_held_is_erased_too() {
     assert!(!holds(folder.path(), SECRET));
 }
 
+/// Fills a few hundred blocks, so that writes among these keys make a batch.
+fn fill_blocks(store: &mut SqliteStore, key: impl Fn(u32) -> Vec<u8>) {
+    store.begin().unwrap();
+    (0..20_000).for_each(|index| store.put(&[&key(index)[..], b"+"].concat(), vec![7; 200]).unwrap());
+    store.commit().unwrap();
+    assert!(store.scrub() || store.scrub());
+}
+
 /// Other programs may fill the disk while a batch waits, and nothing can be written until it is merged.
 #[test]
 fn merging_a_batch_takes_no_room_that_the_store_did_not_hold() {
-    for (rows, length) in [(500, 2_100), (500, 4_000), (20_000, 8)] {
+    for (rows, length) in [(500, 2_100), (500, 3_800), (20_000, 8)] {
         let folder = tempfile::tempdir().unwrap();
         let held = || -> u64 {
             folder.path().read_dir().unwrap().map(|file| file.unwrap().metadata().unwrap().blocks()).sum()
         };
         let mut store = SqliteStore::open(&folder.path().join("db"), Some(&[1; 32])).unwrap();
-        assert!(store.scrub());
+        let key = |index| format!("a{index:032}").into_bytes();
+        fill_blocks(&mut store, key);
         store.begin().unwrap();
-        for index in 0..rows {
-            store.put(format!("a{index:032}").as_bytes(), vec![7; length]).unwrap();
-        }
+        (0..rows).for_each(|index| store.put(&key(index * (20_000 / rows)), vec![7; length]).unwrap());
         store.commit().unwrap();
+        assert!(folder.path().join("db.reserve").metadata().unwrap().len() > 512 << 10, "it made no batch");
         let before = held();
         // A value too long for a batch forces the merge, and leaves the log as it is.
         store.begin().unwrap();

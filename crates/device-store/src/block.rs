@@ -1,0 +1,214 @@
+//! The records of one range of keys, in memory and as a row of the table.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize, Serializer};
+
+use super::KeyBytes;
+use crate::{Error, Result};
+
+/// A longer value has a row of its own, and its block only lists it.
+pub(super) const PACKED_VALUE_BYTES_MAX: usize = 512;
+/// With its key, guard and tag, such a row still fits one page.
+pub(super) const STORED_BYTES_MAX: usize = 3_900;
+/// In memory a block is halved beyond these, so that a write moves little.
+const RECORDS_MAX: usize = 512;
+const HELD_BYTES_MAX: usize = 64 << 10;
+
+/// A key, and its value unless that has a row of its own.
+pub(super) type Record<'a> = (&'a [u8], Option<&'a [u8]>);
+
+#[derive(Default)]
+pub(super) struct Block {
+    pub(super) keys: Range<KeyBytes>,
+    /// The table does not have it like this.
+    pub(super) is_changed: bool,
+    /// It was split off in memory, so no row ends where it does.
+    pub(super) is_lower_half: bool,
+    /// In the order of their keys.
+    slots: Vec<Slot>,
+    /// Each key with its value behind it, and some that have been replaced.
+    heap: Vec<u8>,
+    /// How much of that the slots point to.
+    held_bytes: usize,
+}
+
+#[derive(Clone, Copy)]
+struct Slot {
+    start: u32,
+    key_end: u32,
+    end: u32,
+    has_value: bool,
+}
+
+impl Slot {
+    fn record(self, heap: &[u8]) -> Record<'_> {
+        let [start, key_end, end] = [self.start, self.key_end, self.end].map(|at| at as usize);
+        (&heap[start..key_end], self.has_value.then(|| &heap[key_end..end]))
+    }
+}
+
+/// Serde would take a slice byte by byte.
+#[derive(Clone, Copy, Deserialize)]
+pub(super) struct Whole<'a>(pub(super) &'a [u8]);
+
+impl Serialize for Whole<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> std::result::Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.0)
+    }
+}
+
+/// A row's value is the start of its range, and then these.
+#[derive(Serialize, Deserialize)]
+struct Packed<'a> {
+    /// How much its key has of the one before.
+    shared: usize,
+    #[serde(borrow)]
+    rest: Whole<'a>,
+    value: Option<Whole<'a>>,
+}
+
+impl Block {
+    /// The row's key says where its range ends.
+    pub(super) fn unpack(row: &[u8], end: &[u8]) -> Result<Self> {
+        let (Whole(start), mut unread) = postcard::take_from_bytes(row).map_err(Error::damaged)?;
+        let heap = Vec::with_capacity(2 * row.len());
+        let (mut block, mut key) =
+            (Self { keys: start.into()..end.into(), heap, ..Self::default() }, start.to_vec());
+        while !unread.is_empty() {
+            let packed: Packed;
+            (packed, unread) = postcard::take_from_bytes(unread).map_err(Error::damaged)?;
+            key.truncate(packed.shared);
+            key.extend_from_slice(packed.rest.0);
+            block.push((&key, packed.value.map(|it| it.0)));
+        }
+        Ok(block)
+    }
+
+    pub(super) fn covers(&self, key: &[u8]) -> bool {
+        (&self.keys.start[..]..&self.keys.end[..]).contains(&key)
+    }
+
+    pub(super) fn held_bytes(&self) -> usize {
+        self.held_bytes
+    }
+
+    pub(super) fn records_from(&self, key: &[u8]) -> impl Iterator<Item = Record<'_>> + Clone + use<'_> {
+        self.slots[self.place_of(key)..].iter().map(|slot| slot.record(&self.heap))
+    }
+
+    /// Returns whether it replaces a value that has a row of its own.
+    pub(super) fn put(&mut self, record @ (key, _): Record) -> bool {
+        let (place, slot) = (self.place_of(key), self.hold(record));
+        self.is_changed = true;
+        let Some(old) = self.slots.get_mut(place).filter(|old| old.record(&self.heap).0 == key) else {
+            self.slots.insert(place, slot);
+            return false;
+        };
+        let old = std::mem::replace(old, slot);
+        self.held_bytes -= (old.end - old.start) as usize;
+        !old.has_value
+    }
+
+    /// Shows each record that goes.
+    pub(super) fn remove(&mut self, from: &[u8], to: &[u8], mut note: impl FnMut(Record)) {
+        let first = self.place_of(from);
+        let count = self.slots[first..].iter().take_while(|slot| slot.record(&self.heap).0 < to).count();
+        for slot in self.slots.drain(first..first + count) {
+            (self.is_changed, self.held_bytes) = (true, self.held_bytes - (slot.end - slot.start) as usize);
+            note(slot.record(&self.heap));
+        }
+    }
+
+    /// For after a `put`. Returns its lower half if it has grown too large.
+    pub(super) fn tidy(&mut self) -> Option<Self> {
+        let (count, is_large) = (self.slots.len(), self.held_bytes > HELD_BYTES_MAX);
+        if count > RECORDS_MAX || is_large && count > 1 {
+            let middle = KeyBytes::from_slice(self.slots[count / 2].record(&self.heap).0);
+            let lower = self.part(0..count / 2, self.keys.start.clone()..middle.clone());
+            *self = self.part(count / 2..count, middle..self.keys.end.clone());
+            return Some(Self { is_lower_half: true, ..lower });
+        } else if self.heap.len() > 2 * self.held_bytes + STORED_BYTES_MAX {
+            *self = self.part(0..count, self.keys.clone());
+        }
+        None
+    }
+
+    fn part(&self, places: Range<usize>, keys: Range<KeyBytes>) -> Self {
+        let mut part = Self {
+            keys,
+            is_changed: true,
+            is_lower_half: self.is_lower_half,
+            heap: Vec::with_capacity(self.held_bytes),
+            ..Self::default()
+        };
+        self.slots[places].iter().for_each(|slot| part.push(slot.record(&self.heap)));
+        part
+    }
+
+    fn place_of(&self, key: &[u8]) -> usize {
+        self.slots.partition_point(|slot| slot.record(&self.heap).0 < key)
+    }
+
+    fn push(&mut self, record: Record) {
+        let slot = self.hold(record);
+        self.slots.push(slot);
+    }
+
+    fn hold(&mut self, (key, value): Record) -> Slot {
+        let start = self.heap.len();
+        self.heap.extend_from_slice(key);
+        self.heap.extend_from_slice(value.unwrap_or_default());
+        self.held_bytes += self.heap.len() - start;
+        let [start, key_end, end] = [start, start + key.len(), self.heap.len()].map(|at| at as u32);
+        Slot { start, key_end, end, has_value: value.is_some() }
+    }
+}
+
+/// Cuts a range's records into rows of about equal length, and gives each to `store` with the end of its range.
+pub(super) fn pack<'a>(
+    keys: Range<&'a [u8]>,
+    records: impl Iterator<Item = Record<'a>> + Clone,
+    mut store: impl FnMut(&[u8], &[u8]) -> Result<()>,
+) -> Result<()> {
+    let (mut row, mut last) = (Vec::with_capacity(STORED_BYTES_MAX), keys.start);
+    let mut bytes_left: usize = records
+        .clone()
+        .map(|record| Packed::after(std::mem::replace(&mut last, record.0), record).bytes_max())
+        .sum();
+    let even_share = |bytes: usize| bytes / bytes.div_ceil(STORED_BYTES_MAX).max(1);
+    let (mut share, mut bytes) = (even_share(bytes_left), 0);
+    append(&mut row, &Whole(keys.start));
+    last = keys.start;
+    for record @ (key, _) in records {
+        let packed = Packed::after(std::mem::replace(&mut last, key), record);
+        if bytes >= share || bytes + packed.bytes_max() > STORED_BYTES_MAX {
+            // The shortest that will do, since it outlasts the record and is not encrypted.
+            let border = &key[..=packed.shared];
+            store(border, &row)?;
+            row.clear();
+            append(&mut row, &Whole(border));
+            bytes_left -= std::mem::take(&mut bytes);
+            share = even_share(bytes_left);
+        }
+        bytes += packed.bytes_max();
+        append(&mut row, &packed);
+    }
+    store(keys.end, &row)
+}
+
+impl<'a> Packed<'a> {
+    fn after(last: &[u8], (key, value): Record<'a>) -> Self {
+        let shared = last.iter().zip(key).take_while(|(one, other)| one == other).count();
+        let value = value.filter(|it| it.len() <= PACKED_VALUE_BYTES_MAX).map(Whole);
+        Self { shared, rest: Whole(&key[shared..]), value }
+    }
+
+    fn bytes_max(&self) -> usize {
+        3 + self.rest.0.len() + self.value.map_or(0, |it| 2 + it.0.len())
+    }
+}
+
+pub(super) fn append(bytes: &mut Vec<u8>, item: &impl Serialize) {
+    postcard::to_io(item, bytes).expect("a vector takes any write");
+}

@@ -1,0 +1,255 @@
+//! The records, packed by their keys into *blocks*, each of which is one row of the table.
+//!
+//! A row costs two statements and three B-trees, and a block has some fifty records. Each block says which range of keys
+//! it is for, and the ranges leave no gap. So every read shows by itself whether the table has lost a row, and nobody has
+//! to look over all of it first.
+//!
+//! Writes change the blocks in memory, until they are [saved](Blocks::save).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
+
+use bytes::Bytes;
+
+use super::KeyBytes;
+use super::block::{Block, PACKED_VALUE_BYTES_MAX, Record, STORED_BYTES_MAX, pack};
+use super::table::Table;
+use crate::Result;
+
+/// A block's row is keyed by this and the end of its range. A value's own row has the record's key, which comes later.
+const BLOCKS: &[u8] = b"\x02";
+const BLOCKS_END: &[u8] = b"\x03";
+/// Every record's key comes before it.
+const KEYS_END: &[u8] = b"\xff";
+/// Of those that are only read.
+const KEPT_MAX: usize = 2_048;
+/// A range with less takes in the next block, so that deleting leaves no empty ones.
+const HELD_BYTES_MIN: usize = STORED_BYTES_MAX / 4;
+/// The room that listing one of an earlier release's rows is given, and how many one transaction lists.
+const LISTING_BYTES: u64 = 256;
+const LISTED_AT_ONCE: std::ops::RangeInclusive<u64> = 256..=65_536;
+
+#[derive(Default)]
+pub(super) struct Blocks {
+    all: Vec<Block>,
+    by_end: BTreeMap<KeyBytes, usize>,
+    /// By a key's first byte, the block in which the last such key was. Most are near the one before.
+    hints: Vec<usize>,
+    read_since_trim: usize,
+    /// The own rows of values that have been replaced or deleted.
+    orphans: BTreeSet<KeyBytes>,
+    changed: usize,
+    /// Of the values that are to get rows of their own, at the most.
+    long_values: usize,
+}
+
+impl Blocks {
+    pub(super) fn get(&mut self, table: &Table, key: &[u8]) -> Result<Option<Bytes>> {
+        let index = self.find(table, key)?;
+        let record = self.all[index].records_from(key).next().filter(|(own, _)| *own == key);
+        record.map(|record| value_of(table, record)).transpose()
+    }
+
+    /// Shows the values in `from..to`, in order, for as long as `take` returns true.
+    pub(super) fn scan(
+        &mut self,
+        table: &Table,
+        from: &[u8],
+        to: &[u8],
+        mut take: impl FnMut(Bytes) -> bool,
+    ) -> Result<()> {
+        let mut next = Some(self.find(table, from)?);
+        while let Some(index) = next {
+            for record in self.all[index].records_from(from) {
+                if record.0 >= to || !take(value_of(table, record)?) {
+                    return Ok(());
+                }
+            }
+            next = self.find_next(table, index, to)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn put(&mut self, table: &Table, record @ (key, value): Record) -> Result<()> {
+        let index = self.find(table, key)?;
+        let block = &mut self.all[index];
+        self.changed += usize::from(!block.is_changed);
+        self.long_values += usize::from(value.is_some_and(|it| it.len() > PACKED_VALUE_BYTES_MAX));
+        if block.put(record) {
+            self.orphans.insert(key.into());
+        }
+        if let Some(lower) = block.tidy() {
+            self.changed += 1;
+            self.keep(lower);
+        }
+        Ok(())
+    }
+
+    /// For before a value gets its own row at once. On a small disk it needs the pages of those that were deleted for it.
+    pub(super) fn list_row(&mut self, table: &mut Table, key: &[u8]) -> Result<()> {
+        self.put(table, (key, None))?;
+        self.delete_orphans(table)?;
+        table.check_listing(key, false)
+    }
+
+    fn delete_orphans(&mut self, table: &mut Table) -> Result<()> {
+        std::mem::take(&mut self.orphans).into_iter().try_for_each(|key| {
+            table.check_listing(&key, true)?;
+            table.delete(&key, &after(&key))
+        })
+    }
+
+    /// Returns whether there were any.
+    pub(super) fn delete(&mut self, table: &Table, from: &[u8], to: &[u8]) -> Result<bool> {
+        let (mut next, mut has_deleted) = (Some(self.find(table, from)?), false);
+        while let Some(index) = next {
+            let block = &mut self.all[index];
+            let was_changed = block.is_changed;
+            block.remove(from, to, |(key, value)| {
+                has_deleted = true;
+                self.orphans.extend(value.is_none().then(|| key.into()));
+            });
+            self.changed += usize::from(block.is_changed && !was_changed);
+            next = self.find_next(table, index, to)?;
+        }
+        Ok(has_deleted)
+    }
+
+    /// How many rows saving would write or delete, but for the blocks that new records add.
+    pub(super) fn unsaved_rows(&self) -> usize {
+        self.changed + self.long_values + self.orphans.len()
+    }
+
+    pub(super) fn changed_blocks(&self) -> usize {
+        self.changed
+    }
+
+    /// Changed blocks that touch are cut anew together.
+    pub(super) fn save(&mut self, table: &mut Table) -> Result<()> {
+        if self.changed == 0 {
+            return Ok(());
+        }
+        let runs = self.changed_runs(table)?;
+        self.delete_orphans(table)?;
+        let Self { all, .. } = std::mem::take(self);
+        for run in runs {
+            let keys = &all[run[0]].keys.start[..]..&all[run[run.len() - 1]].keys.end[..];
+            // Just those that were read. A changed index may list another's row among them.
+            for block in run[..run.len() - 1].iter().map(|index| &all[*index]).filter(|it| !it.is_lower_half)
+            {
+                table.delete(&row_key(&block.keys.end), &after(&row_key(&block.keys.end)))?;
+            }
+            let records = run.iter().flat_map(|index| all[*index].records_from(&[]));
+            pack(keys.clone(), records.clone(), |end, row| {
+                table.check_listing(&row_key(end), end == keys.end)?;
+                table.put(&row_key(end), row)
+            })?;
+            for (key, value) in records {
+                if let Some(long) = value.filter(|it| it.len() > PACKED_VALUE_BYTES_MAX) {
+                    table.check_listing(key, false)?;
+                    table.put(key, long)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn changed_runs(&mut self, table: &Table) -> Result<Vec<Vec<usize>>> {
+        let changed =
+            Vec::from_iter(self.by_end.values().copied().filter(|index| self.all[*index].is_changed));
+        let (mut changed, mut runs) = (changed.into_iter().peekable(), Vec::new());
+        while let Some(mut last) = changed.next() {
+            let (mut run, mut bytes) = (Vec::new(), 0);
+            loop {
+                run.push(last);
+                bytes += self.all[last].held_bytes();
+                let end = self.all[last].keys.end.clone();
+                last = match changed.next_if(|next| self.all[*next].keys.start == end) {
+                    Some(next) => next,
+                    None if bytes < HELD_BYTES_MIN && end[..] < *KEYS_END => {
+                        self.find_or_read(table, &end)?
+                    }
+                    None => break,
+                };
+            }
+            runs.push(run);
+        }
+        Ok(runs)
+    }
+
+    /// Earlier indexes are void afterwards.
+    fn find(&mut self, table: &Table, key: &[u8]) -> Result<usize> {
+        let letter = usize::from(key.first().copied().unwrap_or_default());
+        let hint = self.hints.get(letter).copied();
+        if let Some(index) = hint.filter(|index| self.all.get(*index).is_some_and(|it| it.covers(key))) {
+            return Ok(index);
+        } else if self.read_since_trim >= KEPT_MAX + self.changed {
+            (self.by_end, self.read_since_trim) = Default::default();
+            std::mem::take(&mut self.all)
+                .into_iter()
+                .filter(|it| it.is_changed)
+                .for_each(|it| _ = self.keep(it));
+        }
+        let index = self.find_or_read(table, key)?;
+        self.hints.resize(self.hints.len().max(letter + 1), 0);
+        self.hints[letter] = index;
+        Ok(index)
+    }
+
+    /// The one after this, if it has keys before `to`.
+    fn find_next(&mut self, table: &Table, index: usize, to: &[u8]) -> Result<Option<usize>> {
+        let end = &self.all[index].keys.end;
+        (&end[..] < to.min(KEYS_END)).then(|| end.clone()).map(|end| self.find(table, &end)).transpose()
+    }
+
+    fn find_or_read(&mut self, table: &Table, key: &[u8]) -> Result<usize> {
+        let kept = self.by_end.range::<[u8], _>((Excluded(key), Unbounded)).next();
+        if let Some((_, index)) = kept.filter(|(_, index)| self.all[**index].keys.start[..] <= *key) {
+            return Ok(*index);
+        }
+        let mut block = None;
+        table.scan(&after(&row_key(key)), BLOCKS_END, |row_key, row| {
+            block = Some(Block::unpack(&row, &row_key[BLOCKS.len()..]));
+            false
+        })?;
+        let block = block.transpose()?.filter(|it| it.covers(key)).ok_or_else(|| table.lacks_row())?;
+        self.read_since_trim += 1;
+        Ok(self.keep(block))
+    }
+
+    fn keep(&mut self, block: Block) -> usize {
+        self.by_end.insert(block.keys.end.clone(), self.all.len());
+        self.all.push(block);
+        self.all.len() - 1
+    }
+}
+
+/// Earlier releases gave every record a row. Those stay until they are replaced, and blocks only list them, which takes
+/// little room. This lists the next ones, and returns whether they were the last.
+pub(super) fn list_earlier_rows(table: &mut Table) -> Result<bool> {
+    let start = table.last_key(BLOCKS, BLOCKS_END)?.map_or(Vec::new(), |key| key[BLOCKS.len()..].into());
+    let count = (table.room()? / LISTING_BYTES).clamp(*LISTED_AT_ONCE.start(), *LISTED_AT_ONCE.end());
+    let mut keys = table.keys(BLOCKS_END.max(&start), KEYS_END, count as u32 + 1)?;
+    let end = (keys.len() as u64 > count).then(|| keys.pop()).flatten();
+    if start != KEYS_END {
+        let (range, records) = (&start[..]..end.as_deref().unwrap_or(KEYS_END), keys.iter());
+        pack(range, records.map(|key| (&key[..], None)), |end, row| table.put(&row_key(end), row))?;
+    }
+    Ok(end.is_none())
+}
+
+fn value_of(table: &Table, (key, value): Record) -> Result<Bytes> {
+    match value {
+        Some(value) => Ok(Bytes::copy_from_slice(value)),
+        None => table.get(key)?.ok_or_else(|| table.lacks_row()),
+    }
+}
+
+fn row_key(end: &[u8]) -> Vec<u8> {
+    [BLOCKS, end].concat()
+}
+
+/// The next possible key.
+fn after(key: &[u8]) -> Vec<u8> {
+    [key, &[0]].concat()
+}
