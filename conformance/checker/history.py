@@ -85,6 +85,9 @@ class History:
                 found.came = min(found.came, event["at"])
 
         self.grants: dict[Edge, list[Grant]] = defaultdict(list)
+        # An alert's sender has been able to write to its audience from the start.
+        for edge in {copy.edge for copy in self.copies.values() if "audience" in copy.sent}:
+            self.grants[edge].append(Grant(1, 1, NEVER))
         for event in self.events["granted"]:
             for sender, recipient in event["edges"]:
                 self.grants[sender, recipient].append(Grant(event["asked_at"], event["at"], event["expires_at"]))

@@ -9,6 +9,7 @@ from typing import Any
 from checker.outages import ZONES
 
 MISSIONS, MISSION_SIZE = 6, 6
+DESK = "desk"
 SENDS_A_SECOND = 60
 DAY_MS = 86_400_000
 # Long enough for every lease to run out, and to catch a relay that goes on releasing.
@@ -49,7 +50,7 @@ class Workload:
 
     def add_storm(self, storm: "Storm") -> None:
         self._phase = []
-        self.at(0, "online", devices=list(self.honest))
+        self.at(0, "online", devices=[*self.honest, DESK])
         storm(self, self.random.sample(ZONES, 3))
         length = max(event["t"] for event in self._phase) + 1500
         for _ in range(length * SENDS_A_SECOND // 1000):
@@ -96,6 +97,7 @@ class Workload:
             stolen, revoked = sorted(draw.sample(range(1, length), 2))
             self.at(stolen, "hostile", devices=[name], mode=mode)
             self.at(revoked, "revoke", devices=[name])
+            self.at(max(revoked - 20, 1), "alert", **{"from": DESK}, audience="all", bytes=900, valid_s=3600)
             self.honest.remove(name)
 
     def _change_grants(self, length: int) -> None:
@@ -114,7 +116,7 @@ class Workload:
         grants = [f"{edge[0]},{edge[1]},{self.brief.get(edge, 86400)}s" for edge in self.edges]
         for name, lines in {
             "workload.json": [json.dumps(layout)],
-            "devices.csv": ["device,mission,zone", *devices],
+            "devices.csv": ["device,mission,zone", *devices, f"{DESK},staff,{ZONES[0]}"],
             "grants.csv": ["from,to,valid_for", *grants],
             "events.jsonl": list(map(json.dumps, self.lines)),
         }.items():

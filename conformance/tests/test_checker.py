@@ -144,7 +144,17 @@ def test_a_bundle_is_shown_as_urgent_only_if_it_was_sent_so():
     assert broken(more=[queued, *rest]) == {"P1"}
 
 
+def alert(*more, comes):
+    """From c, who has no grant."""
+    queued, accepted = sent(4, 30)
+    came = [handed(4, 40), delivered(4, 40.1)] if comes else []
+    own = [queued | {"lane": "alert", "audience": "all"}, accepted, *came]
+    return {"more": [*(each | {"from": "c"} for each in own), *more]}
+
+
 PLANTED = {
+    "alert that never came": ("P1", alert(comes=False)),
+    "alert to a revoked member": ("P2", alert(*request("revoke", 35, devices=["b"]), comes=True)),
     "order to a leaver": ("missions", ordered(*CAME)),
     "order from a leaver": ("missions", ordered(*CAME, leaver="a")),
     "order that came called stopped": ("missions", ordered(*RETURNED, *CAME, TOLD_OF_LEAVING)),
@@ -208,6 +218,8 @@ PLANTED = {
 
 ALLOWED = {
     "nothing odd": {},
+    "an alert": alert(comes=True),
+    "an alert that a revocation has stopped": alert(*request("revoke", 35, devices=["b"]), comes=False),
     "handed while the revocation is pending": {"more": request("revoke", 20.5, devices=["b"])},
     "resumed": {"more": [*request("suspend", 10, **EDGE), *request("resume", 15, **EDGE)]},
     "healed in time": {"more": [fault(5, "cut", "relay:north:0"), fault(19, "heal", "relay:north:0")]},

@@ -11,7 +11,7 @@ from client.formats import Header, Invalid, Position, Receipt, seal_body, sha256
 from client.hostile import Thief, await_frame
 from client.link import Link, now
 from client.sealing import Sealer
-from soak.cluster import wait_for
+from soak.cluster import dev_cluster, wait_for
 
 
 def handed_after(cluster, name, moment):
@@ -215,3 +215,27 @@ def test_a_frame_over_the_limit_costs_only_its_link(cluster, add):
         link.send(pb.FromDevice(ping=pb.Ping(token=1)))
         assert await_frame(link, "pong") is None
     phone.catch_up()
+
+
+def test_an_order_to_the_whole_fleet_reaches_both_kinds_of_phone_and_none_that_is_revoked(tmp_path):
+    with dev_cluster(tmp_path) as cluster:
+        desk, rust = cluster.rust_device("desk", "staff"), cluster.rust_device("rust", "one")
+        honest, stolen = cluster.python_device("honest", "two"), cluster.python_device("stolen", "three")
+        cluster.run("mission", "set", "everyone", "--members", "all", "--talk", "announce")
+        cluster.run("mission", "join", "everyone", desk.name, "--lead")
+        wait_for("the members", lambda: len(desk.run("contacts")) == 3)
+        thief, order = Thief(stolen, cluster.relays), os.urandom(200_000)
+        thief.stall()
+        (tmp_path / "order").write_bytes(order)
+        (sent,) = desk.run("send", "--mission", "everyone", "--urgent", "--file", tmp_path / "order")
+        await_full_window(thief)
+
+        cluster.restrict("revoke", stolen.name)
+        committed = now()
+        thief.read_on()
+        thief.grab()
+        assert handed_after(cluster, stolen.name, committed) == []
+        honest.catch_up()
+        assert [bundle.payload for bundle in honest.inbox.bundles] == [order] == [rust.receive()[0]["payload"]]
+        honest.run_until(lambda: desk.run("deliveries", sent["id"])[0]["states"].get("delivered") == 2)
+        assert [each["to"] for each in desk.run("deliveries", sent["id"], "--missing")] == [stolen.name]

@@ -83,7 +83,8 @@ pub(crate) enum Action {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Addressees {
     Names(Vec<String>),
-    Mission(String),
+    /// With its other devices, but for those whose revocation was due before.
+    Audience(String, Vec<String>),
 }
 
 /// The mission that is made for an alert's audience.

@@ -32,6 +32,7 @@ fn write(folder: &Path, file: u64, bundles: u64) -> std::io::Result<()> {
         let (ends, id, at) = (ends(n % EDGES), format!("{scattered:032x}"), START + 10 * n);
         let (from, device, id) = (&*ends[0], &*ends[1], &*id);
         writer.write(&Event::Sent {
+            audience: None,
             at,
             due_at: at,
             id,

@@ -9,6 +9,7 @@ pub type Micros = u64;
 
 pub const FILES_LANE: &str = "bulk";
 pub const URGENT_LANE: &str = "urgent";
+pub const ALERT_LANE: &str = "alert";
 
 /// One observation. `S` is any string type, so that a recorder can borrow its names.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -28,6 +29,9 @@ pub enum Event<S = String> {
         /// A bundle on any other lane is urgent.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         lane: Option<S>,
+        /// For an alert: `all` or `zone:NAME`. Its sender has been able to write to those from the start.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        audience: Option<S>,
     },
     Accepted {
         at: Micros,

@@ -22,7 +22,7 @@ use std::path::Path;
 use std::time::Duration;
 
 pub use account::{Account, ReportedEdge};
-pub use event::{Event, FILES_LANE, Micros, Subjects, URGENT_LANE};
+pub use event::{ALERT_LANE, Event, FILES_LANE, Micros, Subjects, URGENT_LANE};
 pub use read::{ReadError, is_history_file};
 pub use report::{Finding, Report};
 pub use writer::Writer;

@@ -32,12 +32,16 @@ impl<'a> Recorder<'a> {
     pub(crate) fn add<S: AsRef<str>>(&mut self, event: &Event<S>) {
         self.records.lines += 1;
         match event {
-            Event::Sent { at, id, from, to, n, expires_at, digest, lane, .. } => {
+            Event::Sent { at, id, from, to, n, expires_at, digest, lane, audience, .. } => {
                 let (id, digest) = (Id::of(id.as_ref()), fingerprint(digest.as_ref()));
                 self.records.files.extend(is_of_files(lane).then_some(id));
                 self.records.urgent.extend((lane.is_some() && !is_of_files(lane)).then_some(id));
                 for to in to {
                     let ends = self.ends(from, to);
+                    if audience.is_some() {
+                        let grant = Grant { asked_at: 0, at: 0, expires_at: Micros::MAX / 2 };
+                        self.records.facts.push((0, Fact::Granted(ends, grant)));
+                    }
                     self.records.sent.push(Sent {
                         ends,
                         id,

@@ -928,3 +928,26 @@ fn an_urgent_bundle_keeps_its_place_and_its_mark_and_is_gated() {
     got_urgent(got_urgent(begun(), 5.0, "advance"), 6.0, "halt").breaks(&["origin"]);
     begun().revoke(30.0, json!({"devices": ["b"]})).handed(40.0, "halt").breaks(&["P2"]);
 }
+
+#[test]
+fn an_alert_needs_no_grant_and_is_held_to_the_promises() {
+    let queued = || {
+        let fields = json!({"due_at": 0, "id": "x", "from": "desk", "to": ["b"], "n": 1, "expires_at": micros(FAR),
+            "digest": "x", "lane": "alert", "audience": "all"});
+        Story::new().line("sent", 5.0, fields)
+    };
+    let accepted = || queued().line("accepted", 5.1, json!({"id": "x", "to": ["b"]}));
+    let came = |story: Story| {
+        let fields = json!({"id": "x", "device": "b", "from": "desk", "digest": "x", "urgent": true,
+            "relay": "relay:north:0", "asked_at": 0});
+        story.line("handed", 20.0, fields.clone()).line("delivered", 20.0, fields)
+    };
+    let revoked = || accepted().revoke(9.0, json!({"devices": ["b"]}));
+    came(accepted()).passes();
+    revoked().passes();
+    accepted().breaks(&["P1"]);
+    came(revoked()).breaks(&["P2"]);
+    queued()
+        .line("refused", 5.0, json!({"id": "x", "to": ["b"], "reason": "no_grant"}))
+        .breaks(&["progress"]);
+}

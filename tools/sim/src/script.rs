@@ -28,6 +28,11 @@ pub(crate) fn play(world: &mut World) -> Option<()> {
     if faults::drill(world)? {
         await_cluster(world)?;
     }
+    endure(world)
+}
+
+/// From the first fault to the last check.
+pub(crate) fn endure(world: &mut World) -> Option<()> {
     world.phones().into_iter().for_each(|host| world.come_and_go(host));
     world.record_trouble("cut");
     world.keep_sending();

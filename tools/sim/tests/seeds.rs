@@ -128,3 +128,8 @@ fn the_operator_repeats_a_grant_that_a_leaving_has_overtaken() {
         Vec::from_iter(outcomes.iter().map(|it| &it.failures))
     );
 }
+
+#[test]
+fn orders_to_the_whole_fleet_keep_the_promises_while_revocations_race_them() {
+    assert_eq!(play_twelve(Scene::WholeFleet), [""; 0]);
+}

@@ -6,8 +6,8 @@ use std::time::Duration;
 use serde::Serialize;
 
 use crate::{
-    DEVICES_FILE, Device, EVENTS_FILE, Edge, Event, Fault, FaultAction, GRANTS_FILE, Grant, HostileMode,
-    LAYOUT_FILE, Lane, Layout, Send, Target, Workload, WorkloadError,
+    Alert, DEVICES_FILE, Device, EVENTS_FILE, Edge, Event, Fault, FaultAction, GRANTS_FILE, Grant,
+    HostileMode, LAYOUT_FILE, Lane, Layout, Send, Target, Workload, WorkloadError,
 };
 
 pub(crate) const MONTH: Duration = Duration::from_secs(30 * 86_400);
@@ -126,6 +126,12 @@ impl Builder {
     pub fn send_file(&mut self, from: &str, to: &[&str], bytes: u32) -> &mut Self {
         let (t, from, to) = (self.t, from.into(), owned(to));
         self.event(&Event::Send(Send { t, from, to, bytes, valid_s: 86_400, count: 1, lane: Lane::Bulk }))
+    }
+
+    /// It is valid for a day.
+    pub fn alert(&mut self, from: &str, audience: &str, bytes: u32) -> &mut Self {
+        let (t, from, audience) = (self.t, from.into(), audience.into());
+        self.event(&Event::Alert(Alert { t, from, audience, bytes, valid_s: 86_400 }))
     }
 
     pub fn grant(&mut self, edges: &[(&str, &str)], valid_s: u64) -> &mut Self {

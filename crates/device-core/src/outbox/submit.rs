@@ -243,10 +243,15 @@ impl Submitter {
         let turns = self.turns;
         let (mut deferred, mut has_hurried) = (Vec::new(), false);
         for (age_rank, candidate @ Candidate { lanes: group, source, is_hurried, .. }) in &groups {
-            if self.tickets.len() >= TICKETS_MAX || self.unanswered_bytes >= UNANSWERED_BYTES_MAX {
-                break;
-            }
             let (lane, head) = (&self.lanes[&group[0]], self.head(group[0]));
+            // A crowd would take each ticket as it comes free. So a few edges with nothing under way pass it.
+            let may_pass = lane.sent.is_empty()
+                && (head.queued as usize) < ENVELOPES_A_FRAME_MAX
+                && self.tickets.len() + group.len() <= TICKETS_MAX + ENVELOPES_A_FRAME_MAX;
+            if self.tickets.len() >= TICKETS_MAX && !may_pass || self.unanswered_bytes >= UNANSWERED_BYTES_MAX
+            {
+                continue;
+            }
             let is_prompt = lane.sent.is_empty() && head.envelope.header().body_bytes <= PROMPT_BYTES_MAX;
             let has_room =
                 if *is_hurried { uplink.has_room() } else { !has_hurried && uplink.has_spare_room() };

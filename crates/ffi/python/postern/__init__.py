@@ -18,7 +18,6 @@ from . import _native
 from ._native import *  # noqa: F403
 
 _Call = TypeVar("_Call", bound=Callable[..., Any])
-_Result = TypeVar("_Result")
 
 _SIGNAL_DELAY_MAX = timedelta(seconds=0.1)
 
@@ -28,17 +27,13 @@ def _takes_signals() -> bool:
     return threading.current_thread() is threading.main_thread()
 
 
-def _wait_in_slices(
-    wait: Callable[[timedelta], _Result], timeout: timedelta, is_done: Callable[[_Result], bool]
-) -> _Result:
+def _wait_in_slices(wait: Callable[[timedelta], bool], timeout: timedelta) -> bool:
     """For a wait that costs nothing to repeat."""
     longest = _SIGNAL_DELAY_MAX if _takes_signals() else timeout
     start, left = time.monotonic(), timeout
-    while True:
-        result = wait(min(left, longest))
-        if is_done(result) or left <= longest:
-            return result
+    while not (is_done := wait(min(left, longest))) and left > longest:
         left = max(timeout - timedelta(seconds=time.monotonic() - start), timedelta(0))
+    return is_done
 
 
 def _interruptible(call: _Call) -> _Call:
@@ -76,6 +71,7 @@ class Device(_native.Device):  # type: ignore[no-redef]
     """A device that lives in a folder. Releasing the object closes it, as `close` does."""
 
     sync = _interruptible(_native.Device.sync)
+    wait_accepted = _interruptible(_native.Device.wait_accepted)
     cancel = _interruptible(_native.Device.cancel)
     wait_files_accepted = _interruptible(_native.Device.wait_files_accepted)
 
@@ -86,12 +82,7 @@ class Device(_native.Device):  # type: ignore[no-redef]
 
     def wait_for_event(self, timeout: timedelta) -> bool:
         """Waits until an event is there, and returns whether one is. It takes none."""
-        return _wait_in_slices(super().wait_for_event, timeout, bool)
-
-    def wait_accepted(self, id: str, timeout: timedelta) -> list[_native.Delivery]:
-        """Connects if need be, and waits until the bundle is queued for no recipient, or the time is over."""
-        wait = functools.partial(super().wait_accepted, id)
-        return _wait_in_slices(wait, timeout, lambda copies: all(it.state != _native.State.QUEUED for it in copies))
+        return _wait_in_slices(super().wait_for_event, timeout)
 
     def next_events(self, timeout: timedelta, count: int = 1000) -> list[_native.Event]:
         """Waits for one event, and takes up to `count` that are there. Empty if the time is over."""

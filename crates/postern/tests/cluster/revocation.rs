@@ -6,7 +6,7 @@ use std::time::Duration;
 use postern_wire::Header;
 use postern_wire::pb::from_device::Kind as Request;
 use postern_wire::pb::{self, Reason};
-use postern_workload::{Alert, Event, FaultAction::*, HostileMode};
+use postern_workload::{FaultAction::*, HostileMode};
 
 use crate::support::*;
 
@@ -52,13 +52,11 @@ fn a_revocation_stops_files_under_way_and_the_others_outlast_a_relay() {
 
 #[test]
 fn orders_to_the_whole_fleet_that_race_a_revocation_reach_all_but_the_revoked() {
-    let alert =
-        |t| Event::Alert(Alert { t, from: "desk".into(), audience: "all".into(), bytes: 100, valid_s: 600 });
     let story = Story::new(|work| {
         work.device("desk", "staff", "north");
         work.phase("alerts").hostile(&["b"], HostileMode::Greedy).online(&["desk", "a", "b"]);
         for t in (0..2_000).step_by(100) {
-            work.event(&alert(t));
+            work.at(t).alert("desk", "all", 100);
             if t == 1_000 {
                 work.at(t).revoke_devices(&["b"]);
             }

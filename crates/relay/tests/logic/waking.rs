@@ -1,13 +1,16 @@
 //! When relays want a phone woken.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use postern_relay::{WAKE_LIFE, WakeFailure};
 use postern_wire::pb::MeasureKind;
 use postern_wire::pb::from_device::Kind as FromDevice;
+use postern_wire::{Header, Signable, pb};
 
-use crate::authority::{RECIPIENTS, SENDER, grant};
-use crate::rig::{NEXT_DAY, Rig, envelope, place};
+use crate::authority::{RECIPIENTS, SENDER, card, grant, reissued, sign};
+use crate::large::hub_edge;
+use crate::rig::{NEXT_DAY, Rig, envelope, place, signed};
 
 const EDGE: u8 = RECIPIENTS[0];
 const ALL: [usize; 3] = [0, 1, 2];
@@ -302,4 +305,48 @@ fn a_wake_that_the_service_has_dropped_is_repeated_ever_more_rarely_by_whichever
         }
     }
     assert_eq!(calls, [(0, 0), (5, 0), (15, 1)]);
+}
+
+#[test]
+fn an_order_to_a_crowd_wakes_each_phone_once_and_500_a_second() {
+    const PHONES: u64 = 1_800;
+    let (mut rig, id) = (Rig::new(), |number| hub_edge(number).to_bytes());
+    for number in 0..PHONES {
+        let card = pb::DeviceCard { device: id(number), ..pb::DeviceCard::unverified(&card(EDGE)).unwrap() };
+        rig.directory.cards.push(sign(card));
+        let first = grant(EDGE, (SENDER, EDGE), 1, u64::MAX);
+        rig.directory.grants.push(reissued(&first, |it| (it.grant, it.recipient) = (id(number), id(number))));
+    }
+    rig.run(200);
+    ALL.into_iter().for_each(|relay| rig.feed(relay));
+    rig.run(50);
+    for (number, card) in rig.directory.cards.clone().into_iter().rev().take(PHONES as usize).enumerate() {
+        let phone = rig.open(0, EDGE);
+        rig.send(phone, FromDevice::Hello(pb::Hello::new(Some(card))));
+        rig.send(phone, FromDevice::WakeToken(number.to_string()));
+        rig.run(1);
+        rig.hang_up(phone);
+    }
+    let (sender, header) = (rig.connect(0, SENDER), *envelope(EDGE, place(1), b"leave", NEXT_DAY).header());
+    let order = |number| signed(Header { grant: hub_edge(number), ..header }.with_urgency(true));
+    Vec::from_iter((0..PHONES).map(order)).chunks(1_000).for_each(|part| rig.submit(sender, part, b"leave"));
+
+    let mut called_at = BTreeMap::new();
+    for _ in 0..1_500 {
+        rig.run(1);
+        let now = rig.now();
+        for member in &mut rig.members {
+            while let Some(call) = member.relay.next_wake_call(now) {
+                member.relay.wake_call_went_through(now, call.device, WAKE_LIFE);
+                assert_eq!(called_at.insert(call.token, now), None);
+            }
+        }
+    }
+    assert_eq!(ALL.map(|relay| rig.report(relay).bundles), [PHONES; 3]);
+    let mut times = Vec::from_iter(called_at.into_values());
+    times.sort();
+    assert_eq!(times.len() as u64, PHONES);
+    // The first 500 go at once.
+    let spans = [999, 1_799].map(|count| (times[count] - times[0]).as_millis());
+    assert!(matches!(spans, [990..1_200, 2_590..2_800]), "{spans:?}");
 }

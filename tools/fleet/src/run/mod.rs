@@ -4,6 +4,7 @@ mod finale;
 mod play;
 mod setup;
 
+use std::collections::HashSet;
 use std::iter::Peekable;
 use std::mem::Discriminant;
 use std::sync::Arc;
@@ -36,6 +37,7 @@ pub struct Run<'w> {
     latest_due: Micros,
     /// In an untimed phase, the kind of the events that may be under way.
     under_way: Option<Discriminant<Event>>,
+    revoked: HashSet<String>,
     errands: Tickets,
     faults: Tickets,
 }

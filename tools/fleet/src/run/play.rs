@@ -4,13 +4,14 @@ use std::mem::discriminant;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use postern_admin::Fill;
 use postern_history::{Event as Line, Subjects};
-use postern_workload::{Alert, Event, Fault, Send, Target};
+use postern_workload::{Alert, Event, Fault, Lane, Send, Target};
 
 use super::Run;
 use crate::clock::{self, Micros};
 use crate::operator::{Errand, Revocation};
-use crate::order::{Action, Addressees, Goal, Order, mission_of};
+use crate::order::{Action, Addressees, Goal, Order};
 use crate::report::{Phase, Wait};
 
 /// Timed events are handed out between this and twice this before they are due.
@@ -104,12 +105,12 @@ impl Run<'_> {
                 self.shared.crew.tell(self.index_of(&from)?, |slot| Order::Task { due, slot, action });
             }
             Event::Alert(Alert { from, audience, bytes, valid_s, .. }) => {
-                let to = Addressees::Mission(mission_of(&audience));
-                self.assign(
-                    &[from],
-                    due,
-                    Action::Send { to, bytes, valid_s, count: 1, lane: Default::default() },
-                )?
+                let fill: Fill = audience.parse().map_err(anyhow::Error::msg)?;
+                let members =
+                    self.workload.devices.iter().filter(|it| fill.covers(&it.zone)).map(|it| &it.name);
+                let others = members.filter(|name| **name != from && !self.revoked.contains(*name));
+                let to = Addressees::Audience(audience, others.cloned().collect());
+                self.assign(&[from], due, Action::Send { to, bytes, valid_s, count: 1, lane: Lane::Urgent })?
             }
             Event::Hostile { t, devices, mode } => {
                 self.assign(&devices, due, Action::Hostile(mode))?;
@@ -124,6 +125,7 @@ impl Run<'_> {
                 self.operator.submit(at(), Errand::Grant { edges, valid_s }, self.errands.issue());
             }
             Event::Revoke { devices, edges, .. } => {
+                self.revoked.extend(devices.iter().cloned());
                 let revocation = Revocation {
                     devices: devices.iter().map(|name| self.index_of(name)).collect::<Result<_>>()?,
                     recipients: edges.iter().map(|(_, to)| self.index_of(to)).collect::<Result<_>>()?,

@@ -101,6 +101,7 @@ impl<'w> Run<'w> {
             phases: vec![],
             latest_due: clock::now(),
             under_way: None,
+            revoked: HashSet::new(),
             errands: Default::default(),
             faults: Default::default(),
         })

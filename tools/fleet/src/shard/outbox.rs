@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use postern_device::{Delivery, Device, Draft, Error, Expiry, Recipients, State};
-use postern_history::{Event, FILES_LANE, URGENT_LANE};
+use postern_history::{ALERT_LANE, Event, FILES_LANE, URGENT_LANE};
 use postern_wire::limits::PAYLOAD_BYTES_MAX;
 use postern_wire::{BootTime, BundleId, IdMap};
 use postern_workload::Lane;
@@ -13,7 +13,7 @@ use super::World;
 use super::files::{self, UnansweredFiles};
 use super::observer::Observer;
 use crate::clock::{self, Micros};
-use crate::order::Addressees;
+use crate::order::{Addressees, mission_of};
 use crate::payload;
 use crate::recorder::Hex;
 
@@ -79,10 +79,11 @@ impl Outbox {
     }
 
     pub(super) fn send(&mut self, mut batch: Batch, author: Author<'_>, world: &mut World) {
-        let (mut to, mission) = match batch.to {
+        let (mut to, audience) = match batch.to {
             Addressees::Names(names) => (sorted(names), None),
-            Addressees::Mission(mission) => (Rc::default(), Some(mission)),
+            Addressees::Audience(audience, members) => (sorted(members), Some(audience)),
         };
+        let mission = audience.as_deref().map(mission_of);
         let (due, valid_for) = (batch.due, Duration::from_secs(batch.valid_s));
         let file_bytes =
             (batch.lane == Lane::Bulk).then(|| std::mem::replace(&mut batch.bytes, CAPTION_BYTES));
@@ -103,11 +104,15 @@ impl Outbox {
                     let files = made.map(|(it, _)| it);
                     author.device.send(BootTime::now(), Draft { files: files.as_slice(), urgent, ..draft })
                 });
+            // The checker decides whether a revocation accounts for those whom the sender has left out.
+            let (expected, mut left_out) = (to.clone(), Vec::new());
             if let (Some(_), Ok(sent)) = (&mission, &sent) {
                 to =
                     sorted(author.device.deliveries(sent.id).into_iter().flatten().map(|it| it.to).collect());
+                left_out
+                    .extend(expected.iter().filter(|it| to.binary_search(it).is_err()).map(String::as_str));
             }
-            let names = || to.iter().map(String::as_str).collect();
+            let names = || to.iter().map(String::as_str).chain(left_out.iter().copied()).collect();
             let (id, expires_at) = match &sent {
                 Ok(sent) if author.device.knows_time() => (Hex::of(sent.id.0), sent.expires_at.0 * 1_000),
                 // The library's date is only a guess for now, so the bundle is held to what was asked.
@@ -126,8 +131,13 @@ impl Outbox {
                 n,
                 expires_at,
                 digest,
-                lane: urgent.then_some(URGENT_LANE),
+                lane: if audience.is_some() { Some(ALERT_LANE) } else { urgent.then_some(URGENT_LANE) },
+                audience: audience.as_deref(),
             });
+            if !left_out.is_empty() {
+                let (to, reason) = (left_out.clone(), State::NoGrant.code());
+                world.observer.record(Event::Refused { at: clock::now(), id, to, reason });
+            }
             if let (Ok(sent), Some((file, digest))) = (&sent, file) {
                 self.files.add(sent.id, &to, file);
                 let (id, digest, lane) = (Hex::of(file.0), Hex::of(digest), Some(FILES_LANE));
@@ -142,6 +152,7 @@ impl Outbox {
                     expires_at,
                     digest,
                     lane,
+                    audience: None,
                 });
             }
             let figures = world.observer.phase_of(due);

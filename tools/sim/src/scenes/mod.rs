@@ -4,6 +4,7 @@ mod costs;
 mod failover;
 mod incident;
 mod storm;
+mod whole_fleet;
 
 use clap::ValueEnum;
 use postern_admin::Action;
@@ -55,6 +56,8 @@ pub enum Scene {
     ThinLinks,
     /// A phone leaves its mission while a new grant for its revoked edge is under way
     OvertakenGrant,
+    /// Orders go in steps to a mission of all phones, and revocations race them
+    WholeFleet,
 }
 
 impl Scene {
@@ -79,6 +82,7 @@ impl Scene {
             Self::BusySlowMiddleLink => failover::slow_middle_link(world, failover::Load::Busy),
             Self::ThinLinks => failover::thin_links(world),
             Self::OvertakenGrant => overtaken_grant(world),
+            Self::WholeFleet => whole_fleet::play(world),
         }?;
         world.observer.record(Event::Settled { at: unix(world.now()), timed_out: false });
         Some(())

@@ -152,7 +152,18 @@ impl World {
         let (id, digest) = (sent.id.to_string(), Hash::of(&[&draft.payload]).to_string());
         let (n, expires_at) = (sent.number, sent.expires_at.0 * MS);
         let lane = draft.urgent.then(|| URGENT_LANE.into());
-        self.observer.record(Event::Sent { lane, at, due_at: at, id, from, to, n, expires_at, digest });
+        self.observer.record(Event::Sent {
+            lane,
+            at,
+            due_at: at,
+            id,
+            from,
+            to,
+            n,
+            expires_at,
+            digest,
+            audience: None,
+        });
         match draft.term {
             Term::For(validity) => self.note_date(host, sent.id, sent.expires_at, validity),
             Term::Until(end) if end == sent.expires_at => {}

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use postern_admin::{ChangeMembers, CommitState, DeviceRow, Request, Response, RosterRow, SyncRoster};
+use postern_admin::{
+    ChangeMembers, CommitState, DeviceRow, Fill, Request, Response, RosterRow, SetMissions, SyncRoster, Talk,
+};
 use postern_device::{Pending, Wait};
 use postern_history::{Event, Subjects};
 use postern_wire::BundleId;
@@ -11,7 +13,7 @@ use crate::clock::{Micros, SECOND, unix};
 use crate::trace;
 use crate::world::drafts::Audience;
 use crate::world::hosts::HostId;
-use crate::world::orders::{LONG, Subject};
+use crate::world::orders::{Edge, LONG, Subject};
 use crate::world::{Call, World};
 
 pub(super) const MISSION: &str = "ridge";
@@ -59,6 +61,35 @@ impl Mission {
 }
 
 impl World {
+    /// Makes it a mission of all phones, whose one lead can write to the others.
+    pub(crate) fn fill_mission(&mut self, lead: HostId) {
+        let (talk, members, asked_at) = (Some(Talk::Announce), Some(Fill::All), unix(self.now()));
+        let set = SetMissions { missions: vec![MISSION.into()], talk, members, ..Default::default() };
+        let (names, join) = (vec![self.name(lead)], Some(MISSION.into()));
+        let join =
+            Request::ChangeMembers(ChangeMembers { names, join, leads: Some(true), ..Default::default() });
+        let joined = move |world: &mut Self, _| {
+            for phone in world.phones() {
+                world.mission.members.insert(phone, world.now());
+                world.mission.veterans.insert(phone);
+                world.roster.edges.extend((phone != lead).then_some(Edge {
+                    from: lead,
+                    to: phone,
+                    until: LONG,
+                }));
+            }
+            let edges =
+                world.roster.edges.iter().map(|it| [it.from, it.to].map(|end| world.name(end))).collect();
+            world.observer.record(Event::Granted {
+                asked_at,
+                at: unix(world.now()),
+                edges,
+                expires_at: unix(LONG),
+            });
+        };
+        self.demand(Request::SetMissions(set), move |world, _| world.demand(join, joined));
+    }
+
     /// Has a member leave, or another phone join, and calls `then` once that is in force.
     pub(crate) fn move_phone(&mut self, phone: HostId, then: impl FnOnce(&mut Self) + 'static) {
         if self.roster.is_revoked(phone)

@@ -1,6 +1,7 @@
 //! Each seed draws a world of its own and a few kinds of trouble. A rare pairing comes up far more
 //! often in a run with three kinds of fault than in one with all of them.
 
+use std::num::NonZero;
 use std::ops::Range;
 
 use crate::clock::{MS, Micros, SECOND};
@@ -19,6 +20,8 @@ pub(crate) struct Mix {
     pub(crate) sorts: bool,
     /// A tiny store goes through all its work in a few bundles, but turns an upload of megabytes away.
     pub(crate) has_tiny_stores: bool,
+    /// How many copies of one bundle every phone places at a time, unless each draws that.
+    pub(crate) copies_a_step: Option<NonZero<usize>>,
     /// The longest that one disk operation takes, and that a process waits for a core.
     pub(crate) disk_delay: Micros,
     pub(crate) scheduling_delay: Micros,
@@ -53,6 +56,7 @@ impl Mix {
             edges: dice.within(2..2 * phones as u64 + 1) as usize,
             drifts: dice.percent(60),
             sorts: true,
+            copies_a_step: None,
             has_tiny_stores: true,
             disk_delay: dice.spread(100..30 * MS),
             scheduling_delay: dice.spread(20..10 * MS),

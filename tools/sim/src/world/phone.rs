@@ -95,15 +95,15 @@ impl World {
     pub(super) fn start_phone(&mut self, host: HostId) {
         let (clock, now) = (&self.hosts[host].clock, self.now());
         let clocks = Clocks { now: clock.monotonic(now), wall: clock.wall(now), boot: Some(clock.boot) };
-        let seed = self.dice.within(0..u64::MAX);
+        let (seed, copies_a_step) = (self.dice.within(0..u64::MAX), self.mix.copies_a_step);
         let Some(phone) = self.phone(host) else { return };
         // Half of them gather a catch-up's parcels, as a client on SQLite does.
         let mut config =
             Config { gather_time: std::time::Duration::from_secs(seed % 2), ..Config::default() };
         // To these, two recipients are what a whole fleet is to others.
-        if seed.is_multiple_of(3) {
-            config.copies_a_step = std::num::NonZero::<usize>::MIN;
-        }
+        let drawn =
+            if seed.is_multiple_of(3) { std::num::NonZero::<usize>::MIN } else { config.copies_a_step };
+        config.copies_a_step = copies_a_step.unwrap_or(drawn);
         let open = |store: &MemoryStore| {
             Device::open(Box::new(store.clone()), config, Entropy::from_seed(seed), clocks)
         };

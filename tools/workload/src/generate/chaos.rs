@@ -20,6 +20,9 @@ use crate::FaultAction::{
 use crate::{Builder, HostileMode, Layout, Workload, WorkloadError};
 
 const RELAYS_PER_ZONE: usize = 4;
+const DESK: &str = "desk";
+/// How long before a revocation each is sent, and its size.
+const ALERTS: [(u64, u32); 3] = [(0, 300), (100, 1_000), (400, 40_000)];
 const ROUND_MS: u64 = 60_000;
 const ROUND_MS_MIN: u64 = 10_000;
 const URGENT_BYTES: [u32; 5] = [200, 1_000, 300, 9_000, 60_000];
@@ -58,7 +61,8 @@ pub(super) fn write(dir: &Path, size: Size, seed: u64) -> Result<Workload, Workl
     let mut traffic = Traffic::new(&population, &everyone, &[], size.rate(), rng);
     traffic.short_lived_share = 0.01;
     let mut spared = population.shuffled_members(rng);
-    work.phase("connect").online(&population.names(&everyone)).settle(60);
+    work.device(DESK, "staff", &zones[0]);
+    work.phase("connect").online(&[DESK]).online(&population.names(&everyone)).settle(60);
     for number in 1..=rounds {
         let victims =
             if spared.len() > devices * 3 / 4 { spared.split_off(spared.len() - 3) } else { vec![] };
@@ -225,10 +229,10 @@ impl<'a> Round<'a, '_> {
         }
     }
 
-    /// The victims are an honest device and one of each hostile kind.
+    /// The victims are an honest device and one of each hostile kind. An order to the whole fleet races each revocation.
     fn draw_revocations(&mut self, victims: Vec<usize>, spared: &[usize]) {
         let modes = [None, Some(HostileMode::Greedy), Some(HostileMode::Stall)];
-        for (device, mode) in victims.into_iter().zip(modes) {
+        for ((device, mode), (before_ms, bytes)) in victims.into_iter().zip(modes).zip(ALERTS) {
             let name = [self.population.name(device)];
             let stretch = self.stretch(10_000);
             if let Some(mode) = mode {
@@ -243,6 +247,7 @@ impl<'a> Round<'a, '_> {
                 self.race_with_files(stretch.end, sender, device);
             }
             self.race_with_files(stretch.end, device, recipients[device][0]);
+            self.script.at(stretch.end.saturating_sub(before_ms), move |work| work.alert(DESK, "all", bytes));
             self.script.at(stretch.end, move |work| work.revoke_devices(&name));
             self.script.at(self.length_ms, move |work| work.offline(&name));
         }
