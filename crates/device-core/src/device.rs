@@ -641,6 +641,11 @@ impl Device {
                 _ => None,
             });
             open_ahead(&parts.tx, &parts.directory, parcels.flatten());
+            let receipts = inputs.iter().filter_map(|(_, _, input)| match input {
+                Input::Frame(Frame::Receipts(it), _) => Some(&it.receipts),
+                _ => None,
+            });
+            outbox::check_receipts_ahead(&mut parts.sender(), receipts.flatten());
             for (link, at, input) in std::mem::take(inputs) {
                 links.take(parts, link, at, input)?;
             }

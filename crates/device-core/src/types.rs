@@ -28,7 +28,7 @@ pub struct Config {
     pub remember_sent: Duration,
     /// Whether to follow accepted bundles until their receipts come. If not, `Accepted` is the last state.
     pub track_delivery: bool,
-    /// Threads that may verify and open a long backlog together.
+    /// Threads that may open a long backlog together, and sign or check many receipts.
     pub open_threads: usize,
     /// A bundle with more recipients is sealed in steps of so many, between which other mail goes.
     pub copies_a_step: NonZero<usize>,

@@ -13,6 +13,7 @@ mod opener;
 mod ratchet;
 mod sealer;
 mod stretch;
+pub mod threads;
 mod version1;
 
 use aws_lc_rs::aead::{AES_256_GCM, LessSafeKey, UnboundKey};

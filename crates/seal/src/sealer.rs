@@ -2,10 +2,8 @@ use postern_wire::{Envelope, GrantId, Header, IdMap, NetworkId, SigningKey};
 
 use crate::ratchet::Ratchet;
 use crate::stretch::{Opening, Stretch};
+use crate::threads::map_on_threads;
 use crate::{PayloadKey, SealError, SealingPublicKey};
-
-/// Fewer stretches than this do not repay starting a thread.
-const SHARE_MIN: usize = 16;
 
 /// Boxed, so that a map that grows leaves no copy of a secret behind.
 type Begun = Box<(Stretch, Opening, Ratchet)>;
@@ -38,21 +36,9 @@ impl Sealer {
         drafts: &[(Header, PayloadKey, SealingPublicKey)],
         threads: usize,
     ) -> Vec<Result<Envelope, SealError>> {
-        let mut begun = Vec::from_iter(drafts.iter().map(|_| None));
-        if threads > 1 {
-            let (share, this) = (drafts.len().div_ceil(threads).max(SHARE_MIN), &*self);
-            std::thread::scope(|scope| {
-                for (drafts, begun) in drafts.chunks(share).zip(begun.chunks_mut(share)) {
-                    let work = move || {
-                        for ((header, _, recipient), begun) in drafts.iter().zip(begun) {
-                            *begun = this.new_stretch(header, *recipient).and_then(Result::ok);
-                        }
-                    };
-                    // Whatever gets no thread is done in its turn.
-                    std::thread::Builder::new().spawn_scoped(scope, work).ok();
-                }
-            });
-        }
+        let begin =
+            |(header, _, recipient): &(Header, PayloadKey, _)| self.new_stretch(header, *recipient)?.ok();
+        let begun = map_on_threads(drafts, threads, begin);
         let all = drafts.iter().zip(begun);
         all.map(|((header, key, recipient), begun)| self.seal_in(begun, *header, key, *recipient)).collect()
     }

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use postern_seal::threads::map_on_threads;
 use postern_wire::pb::from_device::Kind;
 use postern_wire::{GrantId, Header, PublicKey, pb};
 
@@ -134,9 +135,11 @@ impl Unacknowledged {
         let mut due: Vec<_> = std::mem::take(&mut self.due).into_values().collect();
         // Ancestors first, so that the newest receipt is that of a tip.
         due.sort_unstable_by_key(|(header, _)| (header.grant, header.place));
-        for due in due.chunks(RECEIPTS_IN_FRAME_MAX) {
-            let receipts = due.iter().map(|(header, serial)| inbox.sign_receipt(tx, header, *serial));
-            let receipts = receipts.collect::<Result<_>>()?;
+        let receipts = due.iter().map(|(header, serial)| inbox.receipt_for(tx, header, *serial));
+        let receipts: Vec<_> = receipts.collect::<Result<_>>()?;
+        let (network, key) = (tx.me.network, &tx.me.signing);
+        let signed = map_on_threads(&receipts, tx.config.open_threads, |it| it.sign(network, key));
+        for receipts in signed.chunks(RECEIPTS_IN_FRAME_MAX).map(Vec::from) {
             uplink.send(Kind::Acknowledge(pb::Acknowledgement::tagged(receipts, keys.iter().copied())));
         }
         Ok(())

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use postern_seal::threads::{is_worth_threads, map_on_threads};
 use postern_seal::{PayloadKey, Rejected, RepeatId, Verified};
 use postern_wire::{Envelope, Hash, PublicKey, SUITE, chunk_count, pb};
 
@@ -10,9 +11,6 @@ use crate::directory::Directory;
 use crate::files::listing::{self, Listed};
 use crate::identity::Me;
 use crate::transaction::Transaction;
-
-/// Fewer checks than this do not repay starting a thread.
-const SHARE_MIN: usize = 16;
 
 pub(crate) struct Parcel {
     pub envelope: Envelope,
@@ -108,23 +106,14 @@ pub(crate) fn open_ahead<'a>(
         let header = parcel.envelope.header();
         scopes.insert(header.grant, header.scope()) != Some(header.scope()) && !opener.has_scope(header)
     };
-    let mut jobs: Vec<_> = parcels
+    let jobs: Vec<_> = parcels
         .filter(is_new)
         .filter_map(|parcel| Some((directory.sender_key(parcel.envelope.header().grant)?, parcel)))
         .collect();
-    if jobs.len() < 2 * SHARE_MIN {
-        return;
+    if is_worth_threads(jobs.len(), tx.config.open_threads) {
+        let verify =
+            |(sender, parcel): &(_, &mut Parcel)| opener.verify(&parcel.envelope, sender).ok().map(Box::new);
+        let results = map_on_threads(&jobs, tx.config.open_threads, verify);
+        jobs.into_iter().zip(results).for_each(|((_, parcel), verified)| parcel.verified = verified);
     }
-    let share = jobs.len().div_ceil(tx.config.open_threads).max(SHARE_MIN);
-    std::thread::scope(|scope| {
-        for jobs in jobs.chunks_mut(share) {
-            let work = move || {
-                for (sender, parcel) in jobs {
-                    parcel.verified = opener.verify(&parcel.envelope, sender).ok().map(Box::new);
-                }
-            };
-            // Whatever gets no thread is checked in its turn.
-            std::thread::Builder::new().spawn_scoped(scope, work).ok();
-        }
-    });
 }

@@ -3,7 +3,6 @@
 //! A run's skips describe its own ancestors and never a sibling branch's, since a sender takes every
 //! position outside them for delivered.
 
-use bytes::Bytes;
 use postern_wire::limits::{RECEIPT_SKIPS_MAX, RECEIPT_VALIDITY_MAX};
 use postern_wire::{self as wire, GrantId, Header, Place, Receipt, SkipReason};
 
@@ -117,12 +116,12 @@ impl Inbox {
     }
 
     /// Signs for the position that the run of `header` has reached, or with the serial of a `held` receipt for its own.
-    pub(super) fn sign_receipt(
+    pub(super) fn receipt_for(
         &self,
         tx: &mut Transaction,
         header: &Header,
         held: Option<u64>,
-    ) -> Result<Bytes> {
+    ) -> Result<Receipt> {
         let Header { grant, place, .. } = *header;
         let run = self.run(tx, grant, place.run)?.unwrap_or_else(|| Run::unknown_through(place.seq));
         // What lies beyond may not be confirmed yet.
@@ -138,7 +137,7 @@ impl Inbox {
         // A duplicate may be a rival of the bundle that the device had at its position.
         let Receiving { current, lineage, .. } = self.receiving.get(grant);
         let on_record = lineage.filter(|_| (current.tip.run, current.tip.seq) == (place.run, run.tip.seq));
-        let receipt = Receipt {
+        Ok(Receipt {
             grant,
             place: Place { seq: run.tip.seq, ..place },
             serial: held.unwrap_or(tx.counters.receipts),
@@ -146,8 +145,7 @@ impl Inbox {
             lineage: on_record.or(header.lineage().filter(|_| run.tip.seq == place.seq)),
             skips: run.skips.iter().map(|skip| skip.0).collect(),
             ..Receipt::default()
-        };
-        Ok(receipt.sign(tx.me.network, &tx.me.signing))
+        })
     }
 
     fn run(&self, tx: &mut Transaction, grant: GrantId, run: u64) -> Result<Option<Run>> {

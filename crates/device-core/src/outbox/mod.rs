@@ -34,7 +34,9 @@ pub(crate) use bundles::{deliveries, sent};
 pub(crate) use copies::add as add_copy;
 pub(crate) use custody::{affirm, follow_edges, sweep};
 use edges::Edges;
-pub(crate) use fate::{Asker, ReceiptWatcher, cancel, cancellations, joiners_mark, set_joiners};
+pub(crate) use fate::{
+    Asker, ReceiptWatcher, cancel, cancellations, check_receipts_ahead, joiners_mark, set_joiners,
+};
 use fate::{Questions, Readings};
 use files::SentFiles;
 use lines::Lines;

@@ -34,7 +34,6 @@ const FIRST_SYNC_TIME_MAX: Duration = Duration::from_secs(10);
 const ATTEMPT_TIME_MAX: Duration = Duration::from_millis(5);
 /// How often a wait for events looks at what other processes have stored.
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
-const OPEN_THREADS_MAX: usize = 4;
 const GATHER_TIME: Duration = Duration::from_secs(1);
 const EVENTS_PAYLOAD_BYTES_MAX: usize = 16 << 20;
 
@@ -65,11 +64,15 @@ impl Options {
 
 impl Default for Options {
     fn default() -> Self {
-        let seal_threads = std::thread::available_parallelism().map_or(1, usize::from);
-        let open_threads = seal_threads.min(OPEN_THREADS_MAX);
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
             store_key: None,
-            config: Config { open_threads, seal_threads, gather_time: GATHER_TIME, ..Config::default() },
+            config: Config {
+                open_threads: cores,
+                seal_threads: cores,
+                gather_time: GATHER_TIME,
+                ..Config::default()
+            },
             routes: BTreeMap::new(),
             tunnel: Tunnel::default(),
             boot_id: None,

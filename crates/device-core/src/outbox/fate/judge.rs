@@ -2,6 +2,7 @@
 
 use postern_wire::{Place, Receipt, SkipReason};
 
+use super::signatures::is_genuine_news;
 use crate::outbox::Sender;
 use crate::outbox::bundles::sent_bundle;
 use crate::outbox::copies::{self, change, or_unknown, settle};
@@ -32,10 +33,8 @@ fn word_of(receipt: &Receipt, seq: u64, before: State) -> Word {
 /// Settles the accepted positions that a receipt covers, and returns whether there were any.
 pub(super) fn take_receipt(s: &mut Sender, receipt: &Receipt, signed: &[u8]) -> Result<bool> {
     let Receipt { grant, place, .. } = *receipt;
-    let Sending { settled, accepted, tip, refused, .. } = *s.edges.get(grant);
-    let is_news = settled < place.seq && (settled < tip.seq || refused);
-    let keys = s.directory.find_edge(grant).and_then(|edge| s.directory.find_peer(edge.recipient)?.keys);
-    if !is_news || keys.is_none_or(|(key, _)| Receipt::verify(signed, s.tx.me.network, &key).is_err()) {
+    let Sending { settled, accepted, refused, .. } = *s.edges.get(grant);
+    if !is_genuine_news(s, receipt, signed) {
         return Ok(false);
     }
     let is_doubted = s.edges.leave_if_contested(s.tx, s.directory, receipt)?;

@@ -7,6 +7,7 @@ mod marks;
 mod questions;
 mod readings;
 mod receipts;
+mod signatures;
 mod vouching;
 
 use std::time::Duration;
@@ -19,6 +20,7 @@ use postern_wire::Time;
 pub(super) use questions::Questions;
 pub(crate) use readings::Readings;
 pub(crate) use receipts::ReceiptWatcher;
+pub(crate) use signatures::check_receipts_ahead;
 pub(super) use vouching::last_word;
 
 use super::Sender;

@@ -5,6 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 use postern_wire::GrantId;
 
 use super::is_in_a_row;
+use super::signatures::CheckedAhead;
 use crate::Result;
 use crate::outbox::Sender;
 use crate::records::{self, Lap, LastReceipts, Sending};
@@ -17,6 +18,7 @@ pub(crate) struct Readings {
     /// How often the application has asked for all the outcomes that relays have, and the last of those that was met.
     fetches_wanted: u64,
     fetches_done: u64,
+    pub(super) checked: CheckedAhead,
 }
 
 impl Readings {
