@@ -1,12 +1,12 @@
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use postern_wire::GrantId;
+use postern_wire::{GrantId, IdMap};
 
 /// One part's share of each edge's record, which knows what is to be saved.
 #[derive(Default)]
 pub(crate) struct PerEdge<T> {
-    /// Boxed, as most devices have few edges, and a map has room for eleven at the least.
-    rows: BTreeMap<GrantId, Box<T>>,
+    /// Boxed, as a map may have room for twice as many.
+    rows: IdMap<GrantId, Box<T>>,
     changed: BTreeSet<GrantId>,
     /// Stands for every edge on which the part has done nothing.
     blank: T,
@@ -45,6 +45,7 @@ impl<T: Default + PartialEq> PerEdge<T> {
         self.rows.entry(grant).or_default()
     }
 
+    /// In no order.
     pub(crate) fn iter(&self) -> impl Iterator<Item = (GrantId, &T)> {
         self.rows.iter().map(|(grant, row)| (*grant, &**row))
     }

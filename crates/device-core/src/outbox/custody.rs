@@ -196,7 +196,7 @@ pub(crate) fn sweep(s: &mut Sender) -> Result<()> {
     let expired_by = s.passed().before(s.tx.config.remember_sent.max(RECEIPT_WAIT_MIN));
     fate::stop_asking(s, expired_by)?;
     files::sweep(s, expired_by)?;
-    for grant in Vec::from_iter(s.edges.all().filter(|(_, it)| it.settled < it.accepted).map(|it| it.0)) {
+    for grant in s.edges.those(|it| it.settled < it.accepted) {
         while let Sending { settled, accepted, .. } = *s.edges.get(grant)
             && settled < accepted
             && let entry = s.tx.records.get(&entry_key(grant, settled + 1))?

@@ -38,7 +38,7 @@ pub(crate) fn pending(s: &mut Sender, on_link: impl Fn(GrantId) -> Wait) -> Resu
     ids.extend(
         [Topic::Vouch, Topic::MarkGivenUp].into_iter().flat_map(|it| s.questions.of(it)).map(|it| it.copy),
     );
-    for (grant, _) in s.edges.all().filter(|(_, sending)| sending.settled < sending.tip.seq) {
+    for grant in s.edges.those(|it| it.settled < it.tip.seq) {
         ids.extend(entries(s.tx, grant, 0..=u64::MAX)?.into_iter().map(|it| it.copy));
     }
     let (directory, mut pending) = (s.directory, BTreeMap::new());

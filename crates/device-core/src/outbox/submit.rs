@@ -48,6 +48,8 @@ pub(crate) struct Submitter {
     last_ticket: u64,
     unanswered_bytes: u64,
     turns: u64,
+    /// The outbox's count of those, at the last look.
+    moves: u64,
     /// Whether the relay has shown a fresh lease lately, so that its word is final.
     is_vouched_for: bool,
     /// Some word of the relay waits for that.
@@ -82,7 +84,7 @@ struct Lane {
     stored_through: u64,
     /// Some of those were stored on another link's word, and go again once this relay's is final.
     has_skipped: bool,
-    head: Option<Head>,
+    head: Option<Box<Head>>,
     /// The position that was submitted to learn how much of its body the relay lacks.
     probe: Option<u64>,
     /// A position, and the chunk from which the relay wants its body.
@@ -140,14 +142,22 @@ impl Head {
 impl Submitter {
     /// Sends what the window allows, and returns when a refused edge is to be tried again.
     pub(crate) fn pump(&mut self, s: &mut Sender, uplink: &mut Uplink) -> Result<Option<BootTime>> {
-        self.lanes.retain(|grant, _| s.edges.unaccepted().contains(grant));
-        for grant in s.edges.unaccepted() {
-            self.lanes.entry(*grant).or_insert_with(|| Lane::after(self.last_ticket));
-        }
+        self.follow_edges(s.edges.unaccepted());
         self.follow_runs(s)?;
         while self.take_turns(s, uplink)? {}
         self.ask_for_proofs(s.edges, uplink);
         Ok(self.lanes.values().map(|lane| lane.retry_at).filter(|at| *at > s.tx.now).min())
+    }
+
+    /// Leaves one lane for each of these, in one walk through both lists.
+    fn follow_edges(&mut self, unaccepted: &BTreeSet<GrantId>) {
+        let (mut wanted, mut missing) = (unaccepted.iter().peekable(), Vec::new());
+        self.lanes.retain(|grant, _| {
+            missing.extend(std::iter::from_fn(|| wanted.next_if(|it| *it < grant)));
+            wanted.next_if_eq(&grant).is_some()
+        });
+        self.lanes
+            .extend(missing.into_iter().chain(wanted).map(|grant| (*grant, Lane::after(self.last_ticket))));
     }
 
     pub(crate) fn take_pong(&mut self, token: u64) {
@@ -183,6 +193,9 @@ impl Submitter {
 
     /// Forgets what was sent in a run that this process or another has left since.
     fn follow_runs(&mut self, s: &mut Sender) -> Result<()> {
+        if std::mem::replace(&mut self.moves, s.edges.moves()) == s.edges.moves() {
+            return Ok(());
+        }
         for (grant, lane) in &mut self.lanes {
             let (&Sending { tip, accepted, .. }, furthest) = (s.edges.get(*grant), lane.furthest);
             if std::mem::replace(&mut lane.tip_run, tip.run) != tip.run
@@ -650,7 +663,8 @@ impl Lane {
                 }
                 _ => (!repeat && sent.recipients == 1).then_some(0),
             };
-            self.head = Some(Head { envelope, number: sent.number, queued: sent.queued, repeat, chunk });
+            self.head =
+                Some(Box::new(Head { envelope, number: sent.number, queued: sent.queued, repeat, chunk }));
         }
         self.is_hurried |= self.head.as_ref().is_some_and(|head| head.envelope.header().is_urgent());
         // On an edge that 0.1.0 has used, a recipient may take the start of a run for proof that its predecessor is
@@ -660,7 +674,7 @@ impl Lane {
         };
         let waits = self.head.as_ref().is_some_and(|head| is_early(head.envelope.header()))
             && s.tx.records.find(&records::from_first_release())?.is_some();
-        Ok(self.head.as_ref().filter(|_| !waits))
+        Ok(self.head.as_deref().filter(|_| !waits))
     }
 
     fn pause(&mut self, tx: &mut Transaction, reason: Reason) {

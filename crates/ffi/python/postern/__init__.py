@@ -14,12 +14,14 @@ from concurrent.futures import Future
 from datetime import timedelta
 from typing import Any, Callable, TypeVar, cast
 
-from . import _native
+from . import _native, _writer
 from ._native import *  # noqa: F403
 
 _Call = TypeVar("_Call", bound=Callable[..., Any])
 
 _SIGNAL_DELAY_MAX = timedelta(seconds=0.1)
+
+_writer.install()
 
 
 def _takes_signals() -> bool:

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use postern_relay::{WAKE_LIFE, WakeFailure};
+use postern_store::MemoryDisk;
 use postern_wire::pb::MeasureKind;
 use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::{Header, Signable, pb};
@@ -310,7 +311,8 @@ fn a_wake_that_the_service_has_dropped_is_repeated_ever_more_rarely_by_whichever
 #[test]
 fn an_order_to_a_crowd_wakes_each_phone_once_and_500_a_second() {
     const PHONES: u64 = 1_800;
-    let (mut rig, id) = (Rig::new(), |number| hub_edge(number).to_bytes());
+    let (mut rig, id) =
+        (Rig::cold(MemoryDisk::new(0), Default::default()), |number| hub_edge(number).to_bytes());
     for number in 0..PHONES {
         let card = pb::DeviceCard { device: id(number), ..pb::DeviceCard::unverified(&card(EDGE)).unwrap() };
         rig.directory.cards.push(sign(card));

@@ -31,6 +31,7 @@ pub(crate) struct Edges {
     runs: Runs,
     pub(super) urgency: Urgency,
     withdrawals: u64,
+    moves: u64,
     /// Read from the store when it is first needed.
     first_expiry: Option<Time>,
 }
@@ -40,7 +41,7 @@ impl Edges {
         if all {
             (self.sending, self.unaccepted) = Default::default();
         }
-        (self.withdrawals, self.first_expiry) = (self.withdrawals + 1, None);
+        (self.withdrawals, self.moves, self.first_expiry) = (self.withdrawals + 1, self.moves + 1, None);
     }
 
     pub(super) fn load(&mut self, grant: GrantId, sending: Sending) {
@@ -58,6 +59,13 @@ impl Edges {
 
     pub(super) fn all(&self) -> impl Iterator<Item = (GrantId, &Sending)> {
         self.sending.iter()
+    }
+
+    /// In the order in which the store has them.
+    pub(super) fn those(&self, is_wanted: impl Fn(&Sending) -> bool) -> Vec<GrantId> {
+        let mut grants = Vec::from_iter(self.all().filter(|(_, it)| is_wanted(it)).map(|(grant, _)| grant));
+        grants.sort_unstable_by_key(|grant| u128::from_be_bytes(grant.0));
+        grants
     }
 
     pub(crate) fn take_changed(&mut self) -> BTreeSet<GrantId> {
@@ -136,6 +144,11 @@ impl Edges {
     /// Changes whenever a position may have to be submitted without its body from now on.
     pub(super) fn withdrawals(&self) -> u64 {
         self.withdrawals
+    }
+
+    /// Changes whenever positions may have moved to another run.
+    pub(super) fn moves(&self) -> u64 {
+        self.moves
     }
 
     /// No copy that has a position and may still come expires before this. One record for all keeps an index off the path

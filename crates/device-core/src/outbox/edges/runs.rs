@@ -285,6 +285,7 @@ impl Edges {
         (grant, first): (GrantId, u64),
         mut amend: impl FnMut(Header, &Dates) -> Header,
     ) -> Result<()> {
+        self.moves += 1;
         let entries = entries(tx, grant, first..=u64::MAX)?;
         let bundles = Vec::from_iter(entries.iter().flat_map(|entry| entry.copy.bundle.0));
         for entry in entries {

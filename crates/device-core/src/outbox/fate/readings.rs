@@ -85,8 +85,7 @@ impl Round {
     /// cover all edges.
     pub(super) fn begin(s: &mut Sender, is_budgeted: bool) -> Result<Self> {
         let is_owed = |it: &Sending| s.tx.config.track_delivery && it.settled < it.submitted.min(it.tip.seq);
-        let mut owed =
-            Vec::from_iter(s.edges.all().filter(|(_, it)| is_owed(it)).map(|(grant, _)| (grant, 0)));
+        let mut owed = Vec::from_iter(s.edges.those(is_owed).into_iter().map(|grant| (grant, 0)));
         let lap = if is_budgeted { s.tx.records.find(&records::lap())? } else { None };
         let Some(Lap { next: (next, after), last, survey, at }) = lap else {
             let start = s.tx.entropy.below(owed.len() as u64);

@@ -214,7 +214,7 @@ pub(super) fn find_overdue(s: &mut Sender) -> Result<Duration> {
     if s.edges.first_expiry(s.tx)? > by {
         return Ok(Duration::ZERO);
     }
-    for grant in Vec::from_iter(s.edges.all().filter(|(_, it)| it.settled < it.tip.seq).map(|it| it.0)) {
+    for grant in s.edges.those(|it| it.settled < it.tip.seq) {
         for entry in entries(s.tx, grant, 0..=u64::MAX)? {
             let sent = sent_bundle(s.tx, entry.copy.bundle)?;
             let expires_at = sent.dates.expires_at;
