@@ -2,7 +2,7 @@
 def tenths: . * 10 | round / 10;
 def counts: [to_entries[] | "\(.key) \(.value)"] | if . == [] then "none" else join(", ") end;
 (.phases | INDEX(.name)) as {$rest, $storm}
-| "promises held: \(.passed); warnings: \(.warnings | join("; ") | .[:300])",
+| "promises held: \(if .check then .passed else "not checked" end); warnings: \(.warnings | join("; ") | .[:300])",
   "seconds: \(.phases | map("\(.name) \(.seconds | round)") | join(", "))",
   "accept p99: \($rest.accept.p99_ms | tenths) ms at rest, \($storm.accept.p99_ms | tenths) in the storm",
   "live delivery p99: \($rest.live_delivery.p99_ms | tenths) ms at rest, \($storm.live_delivery.p99_ms | tenths) in the storm",

@@ -62,6 +62,7 @@ chill_disks() {
   [ -d "$groups" ] || echo "The disks are not capped. That takes root, and the blkio controller." >&2
   (
     trap 'jobs -p | xargs -r kill' EXIT
+    trap exit TERM
     declare -A trimmed
     while :; do
       cap_reads 3000 $((125 << 20))

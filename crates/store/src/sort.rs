@@ -17,7 +17,6 @@ use postern_wire::BootTime;
 use self::batch::{Batch, RunFile};
 use self::choice::{Chooser, Source};
 use crate::disk::{Lane, Op, Outcome};
-use crate::extent::Extent;
 use crate::format::name::{FileName, Name};
 use crate::log::{Event, Job, Log};
 use crate::read::Reads;
@@ -32,8 +31,8 @@ const STEP_BYTES: usize = 1 << 20;
 const BATCHES_A_SORT: u64 = 4;
 const WALK_PAUSE: Duration = Duration::from_millis(1);
 const GIVING_WAY_PAUSE: Duration = Duration::from_millis(50);
-/// After each job it rests as long as the job took, which leaves others half of any disk. A job that takes longer than
-/// this shows a crowded disk, and the rest grows to at most so many times the job.
+/// After each job it rests as long as the job took, which leaves others half of any disk. A read or write that takes
+/// longer than this shows a crowded disk, and the rest grows to at most so many times the job.
 const CROWDED: Duration = Duration::from_millis(20);
 const RESTS_A_JOB_MAX: f64 = 4.0;
 const REST_MAX: Duration = Duration::from_secs(1);
@@ -90,8 +89,8 @@ struct Pass {
 
 enum Stage {
     Picking,
-    /// With the read that is under way.
-    Reading(Option<Extent>),
+    /// With the segment of the reads that are under way, and their number.
+    Reading(Option<(SegmentId, u32)>),
     LayingOut,
     Writing {
         run: RunFile,
@@ -218,18 +217,17 @@ impl Sorter {
                 (pass.stage, pass.has_written) = (Stage::Reading(None), true);
             }
             Stage::Reading(_) | Stage::LayingOut => {
-                let is_live =
-                    |span: &Extent| log.segments.get(&span.segment).is_some_and(|it| it.live_bytes > 0);
-                if let Some(span) = std::iter::from_fn(|| pass.batch.next_read()).find(is_live) {
+                let is_live = |(id, _): &(_, _)| log.segments.get(id).is_some_and(|it| it.live_bytes > 0);
+                if let Some((id, spans)) = std::iter::from_fn(|| pass.batch.next_reads()).find(is_live) {
                     let sorting_until = log.now + log.sorting_time;
-                    let segment = log.segment(span.segment);
+                    let segment = log.segment(id);
                     (segment.pins, segment.sorting_until) = (segment.pins + 1, sorting_until);
                     segment.is_being_sorted = true;
-                    ops.extend([
-                        segment.read(span.start, span.bytes()),
-                        pass.batch.take_in(span, segment.stem.salt),
-                    ]);
-                    pass.stage = Stage::Reading(Some(span));
+                    pass.stage = Stage::Reading(Some((id, spans.len() as u32)));
+                    for span in spans {
+                        ops.push(segment.read(span.start, span.bytes()));
+                        ops.push(pass.batch.take_in(span, segment.stem.salt));
+                    }
                 } else {
                     let (id, salt) = (self.next_file, pass.line.salt(log.random()));
                     ops.push(pass.batch.lay_out::<C::Abridger>(id, salt, log.config.segment_bytes));
@@ -258,12 +256,14 @@ impl Sorter {
 
     pub(crate) fn job_done(&mut self, log: &mut Log, space: &mut Space, outcome: Outcome) {
         let took = log.now - self.started_at.take().expect("a job completes once");
-        let rest = took.mul_f64(took.div_duration_f64(CROWDED).clamp(1.0, RESTS_A_JOB_MAX));
-        self.next_step = self.next_step.max(log.now + rest.min(REST_MAX));
         let pass = self.pass.as_mut().expect("a pass outlasts its jobs");
-        if let Stage::Reading(Some(span)) = pass.stage {
-            log.segment(span.segment).pins -= 1;
+        let mut crowded = CROWDED;
+        if let Stage::Reading(Some((id, reads))) = pass.stage {
+            log.segment(id).pins -= 1;
+            crowded *= reads;
         }
+        let rest = took.mul_f64(took.div_duration_f64(crowded).clamp(1.0, RESTS_A_JOB_MAX));
+        self.next_step = self.next_step.max(log.now + rest.min(REST_MAX));
         match (std::mem::replace(&mut pass.stage, Stage::LayingOut), outcome) {
             (Stage::Writing { run, draft, .. }, Err(error)) if error.lacks_space() => {
                 log.segments.remove(&run.stem.id);
@@ -274,7 +274,7 @@ impl Sorter {
                 log.fail(&error);
                 self.end(log, false);
             }
-            (Stage::Reading(Some(span)), Err(error)) if error.is_missing() => log.note_damage(span.segment),
+            (Stage::Reading(Some((id, _))), Err(error)) if error.is_missing() => log.note_damage(id),
             // Such as a lack of descriptors, which says nothing about the records.
             (_, Err(error)) => {
                 tracing::error!(%error);

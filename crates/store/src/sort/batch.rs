@@ -14,6 +14,8 @@ use crate::format::record::{self, HEADER_BYTES};
 use crate::{Location, SegmentId};
 
 const REACH: Reach = Reach { gap_bytes: 32 << 10, bytes: 2 * STEP_BYTES as u64 };
+/// Each job waits for a turn of the owner, which takes a busy one longer than a cached read.
+const READS_A_JOB: usize = 5;
 /// One search for extents takes no more.
 const RECORDS_AT_ONCE: usize = 1 << 16;
 /// Zeros follow the last record of a file for at most one of its bytes in this many.
@@ -72,8 +74,12 @@ impl Batch {
         self.op(|state, _| *state = State::default())
     }
 
-    pub(super) fn next_read(&self) -> Option<Extent> {
-        self.state().unread.pop_front()
+    /// For one job, and in one segment.
+    pub(super) fn next_reads(&self) -> Option<(SegmentId, Vec<Extent>)> {
+        let unread = &mut self.state().unread;
+        let segment = unread.front()?.segment;
+        let spans = std::iter::from_fn(|| unread.pop_front_if(|span| span.segment == segment));
+        Some((segment, spans.take(READS_A_JOB).collect()))
     }
 
     /// It must follow the span's read.

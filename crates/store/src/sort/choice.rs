@@ -13,6 +13,8 @@ use crate::{Location, Mark, SegmentId};
 
 /// Less than a full sort is sorted once it has waited this long.
 const YOUTHS_OF_WAITING: u32 = 10;
+/// Or, if it is much, once it has not grown by a segment for a youth. Later it may have left the cache.
+const MUCH_ONE_IN: u64 = 2;
 /// A segment that sorting has not come to by then is indexed and cleaned like any other.
 const YOUTHS_OF_SORTING: u32 = 15;
 const LOOKS_A_YOUTH: u32 = 4;
@@ -58,6 +60,8 @@ pub(super) struct Chooser {
     next_end: BootTime,
     sorted_before: Option<Place>,
     waiting_since: Option<BootTime>,
+    /// How many segments' worth was unsorted at the last look, and since when.
+    level: (u64, BootTime),
     /// What a merge has left of these runs is the cleaner's.
     merged: BTreeSet<Line>,
     next_look: BootTime,
@@ -106,7 +110,14 @@ impl Chooser {
             return None;
         }
         let waited = log.now - *self.waiting_since.get_or_insert(log.now);
-        (waited >= YOUTHS_OF_WAITING * log.config.youth).then_some(Source::Journal { before: ripe })
+        let level = unsorted / u64::from(log.config.segment_bytes);
+        if level != self.level.0 {
+            self.level = (level, log.now);
+        }
+        let has_flood_ended =
+            unsorted >= log.config.sort_bytes / MUCH_ONE_IN && log.now - self.level.1 >= log.config.youth;
+        (has_flood_ended || waited >= YOUTHS_OF_WAITING * log.config.youth)
+            .then_some(Source::Journal { before: ripe })
     }
 
     /// So many of the smallest as make the largest of them grow the most, which keeps down how often a record is written.

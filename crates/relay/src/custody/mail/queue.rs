@@ -628,8 +628,10 @@ impl Queue {
 
     fn insert_span(&mut self, index: usize, span: Span) {
         work::count(index.min(self.spans.len() - index) / SPANS_MOVED_A_STEP);
-        // Nearly every queue has one span, and would be given room for four.
-        self.spans.reserve_exact(usize::from(self.spans.is_empty()));
+        if self.spans.len() == self.spans.capacity() {
+            // Nearly every queue has one span.
+            self.spans.reserve_exact(growth(self.spans.len()).min(self.spans.len() + 1));
+        }
         self.spans.insert(index, span);
     }
 
