@@ -107,7 +107,7 @@ struct Lines {
     /// Of the first in the rota.
     pieces_taken: u32,
     /// Lines of files have a rota of their own, and this many turns of the other have passed since its last.
-    files_rota: VecDeque<DeviceId>,
+    files_rota: VecDeque<(DeviceId, Lane)>,
     files_passed_over: u32,
     /// Senders whose urgent lines may have some of their lead left.
     leading: VecDeque<DeviceId>,
@@ -115,14 +115,15 @@ struct Lines {
 }
 
 impl Lines {
+    fn rota_of(&mut self, lane: Lane) -> &mut VecDeque<(DeviceId, Lane)> {
+        if lane == Lane::Files { &mut self.files_rota } else { &mut self.rota }
+    }
+
     fn push(&mut self, sender: DeviceId, lane: Lane, load: Load) {
-        let line = self.all.entry((sender, lane)).or_default();
-        match lane {
-            _ if !line.is_empty() => {}
-            Lane::Files => self.files_rota.push_back(sender),
-            _ => self.rota.push_back((sender, lane)),
+        if !self.all.contains_key(&(sender, lane)) {
+            self.rota_of(lane).push_back((sender, lane));
         }
-        line.push_back(load);
+        self.all.entry((sender, lane)).or_default().push_back(load);
         if lane == Lane::Urgent && !self.leading.contains(&sender) {
             self.leading.push_back(sender);
         }
@@ -156,7 +157,7 @@ impl Lines {
     fn remove_if_empty(&mut self, name: (DeviceId, Lane)) {
         if self.all.get(&name).is_some_and(VecDeque::is_empty) {
             self.all.remove(&name);
-            self.rota.retain(|other| *other != name);
+            self.rota_of(name.1).retain(|other| *other != name);
         }
     }
 
@@ -184,24 +185,22 @@ impl Lines {
             self.rota.rotate_left(1);
         }
         self.files_passed_over = self.files_passed_over.saturating_add(1);
-        if self.pieces_taken == 0
-            && (self.rota.is_empty() || self.files_passed_over >= FILES_SHARE)
-            && let Some(sender) = self.files_rota.pop_front()
+        if (self.rota.is_empty() || self.files_passed_over >= FILES_SHARE)
+            && let Some(&name) = self.files_rota.front()
         {
-            self.rota.push_front((sender, Lane::Files));
+            let load = take_piece(self.all.get_mut(&name)?, has_more);
             self.files_passed_over = 0;
+            self.files_rota.rotate_left(1);
+            self.remove_if_empty(name);
+            return load;
         }
-        let name @ (sender, lane) = *self.rota.front()?;
+        let name @ (_, lane) = *self.rota.front()?;
         let line = self.all.get_mut(&name)?;
         let load = take_piece(line, has_more)?;
         self.pieces_taken += 1;
         if line.is_empty() {
             self.all.remove(&name);
             self.rota.pop_front();
-            self.pieces_taken = 0;
-        } else if lane == Lane::Files {
-            self.rota.pop_front();
-            self.files_rota.push_back(sender);
             self.pieces_taken = 0;
         } else if self.pieces_taken >= lane.pieces_a_turn() {
             self.rota.rotate_left(1);
@@ -332,7 +331,7 @@ impl Bulk {
     pub(crate) fn note_answer(&mut self, now: BootTime) -> Vec<Route> {
         self.window.note_answer(now);
         let is_due = now >= self.news_at;
-        if is_due || self.lines.rota.is_empty() && self.window.awaits_since().is_none() {
+        if is_due || self.lines.all.is_empty() && self.window.awaits_since().is_none() {
             self.bodies.retain(|_, body| body.is_in_line || is_on_its_way(body, &self.window));
         }
         if !is_due {
