@@ -77,7 +77,9 @@ class Uploads:
         self.in_flight = False
 
     def add(self, sealer: Sealer, bundle: Header, file: Sealed) -> None:
+        listed_in = bundle.bundle + bundle.position.run.to_bytes(8) + bundle.position.seq.to_bytes(6)
         common = replace(bundle, grant=other_lane(bundle.grant), follows=NO_LINEAGE, file=file.listed.id)
+        common = replace(common, listed_in=listed_in)
         for seq, (key, body) in enumerate(file.pieces, start=1):
             position = Position(max(int.from_bytes(file.listed.id[:8]), 1), seq, first=1, parent=0)
             header = replace(common, position=position, horizon=bundle.expires_at if seq > 1 else 0)

@@ -129,6 +129,8 @@ class Header:
     # These two are empty unless their flags are set.
     mission: bytes = b""
     file: bytes = b""
+    # The id, run and number of the bundle that lists that file.
+    listed_in: bytes = b""
     version: int = VERSION
 
     @classmethod
@@ -146,9 +148,9 @@ class Header:
         if flags > CLOSELY_TIMED | FOR_MISSION | OF_FILE | MARKED:
             raise Invalid("an unknown flag")
         mission = data[111:119] if flags & FOR_MISSION else b""
-        file = data[111 + len(mission) :][:16] if flags & OF_FILE else b""
+        file = data[111 + len(mission) :][:46] if flags & OF_FILE else b""
         header = replace(header, is_closely_timed=bool(flags & CLOSELY_TIMED), is_marked=bool(flags & MARKED))
-        return replace(header, follows=data[102:110], mission=mission, file=file)
+        return replace(header, follows=data[102:110], mission=mission, file=file[:16], listed_in=file[16:])
 
     def encode(self) -> bytes:
         numbers = self.expires_at.to_bytes(6) + self.horizon.to_bytes(6) + self.body_length.to_bytes(4)
@@ -157,7 +159,7 @@ class Header:
         added_by_each_version = [
             bytes([self.version, 1]) + self.key_epochs + self.grant + self.position.encode() + numbers + self.body_hash,
             self.queued_after.to_bytes(6),
-            self.follows + bytes([flags]) + self.mission + self.file,
+            self.follows + bytes([flags]) + self.mission + self.file + self.listed_in,
         ]
         return b"".join(added_by_each_version[: self.version])
 

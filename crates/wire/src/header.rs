@@ -20,7 +20,8 @@ const HEADER_BYTES_V1: usize = SCOPE_BYTES + 2 * UINT48_BYTES + 4 + 32;
 const HEADER_BYTES_V2: usize = HEADER_BYTES_V1 + UINT48_BYTES;
 /// The flags say which fields follow them.
 const FLAGS_AT: usize = HEADER_BYTES_V2 + size_of::<Lineage>();
-const HEADER_BYTES_MAX: usize = FLAGS_AT + 1 + size_of::<MissionTag>() + size_of::<BundleId>();
+const HEADER_BYTES_MAX: usize = FLAGS_AT + 1 + size_of::<MissionTag>() + FILE_BYTES;
+const FILE_BYTES: usize = 2 * size_of::<BundleId>() + 8 + UINT48_BYTES;
 
 pub(crate) const CLOSELY_TIMED: u8 = 1;
 pub(crate) const FOR_MISSION: u8 = 2;
@@ -79,6 +80,17 @@ impl Place {
     }
 }
 
+/// The file that a piece is of.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct AttachedFile {
+    /// The bundle id of its last piece.
+    pub id: BundleId,
+    /// The bundle that lists it, and where that was accepted on this edge. Whoever is handed a piece counts as handed that too.
+    pub bundle: BundleId,
+    pub run: u64,
+    pub seq: u64,
+}
+
 /// Fields that its version lacks have their defaults.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Header {
@@ -102,8 +114,8 @@ pub struct Header {
     pub follows: Lineage,
     /// For a mission's order, which only passes between members.
     pub mission: Option<MissionTag>,
-    /// For a piece: its file's id, which is the bundle id of the last piece.
-    pub file: Option<BundleId>,
+    /// Only a piece has one.
+    pub file: Option<AttachedFile>,
     /// Its sender's word that all its ancestors were accepted when it left, unless they had expired.
     pub is_marked: bool,
 }
@@ -160,7 +172,7 @@ impl Header {
 
     /// The id by which its sender takes it back. A file's pieces go together.
     pub fn fence_id(&self) -> BundleId {
-        self.file.unwrap_or_else(|| self.bundle())
+        self.file.map_or_else(|| self.bundle(), |file| file.id)
     }
 
     /// The same header, for a bundle that was queued within these bounds.
@@ -217,7 +229,10 @@ impl Header {
             to.put_slice(&mission.0);
         }
         if let Some(file) = self.file {
-            to.put_slice(&file.0);
+            to.put_slice(&file.id.0);
+            to.put_slice(&file.bundle.0);
+            to.put_u64(file.run);
+            to.put_uint(file.seq, UINT48_BYTES);
         }
         to.truncate(self.encoded_len());
         to
@@ -260,7 +275,12 @@ impl Header {
             header.is_closely_timed = from.get_u8() & CLOSELY_TIMED != 0;
             header.is_marked = flags & MARKED != 0;
             header.mission = (flags & FOR_MISSION != 0).then(|| MissionTag(read_array(&mut from)));
-            header.file = (flags & ATTACHED != 0).then(|| BundleId(read_array(&mut from)));
+            header.file = (flags & ATTACHED != 0).then(|| AttachedFile {
+                id: BundleId(read_array(&mut from)),
+                bundle: BundleId(read_array(&mut from)),
+                run: from.get_u64(),
+                seq: from.get_uint(UINT48_BYTES),
+            });
         }
         if header.body_bytes > 0 { Ok(header) } else { Err(malformed) }
     }
@@ -279,12 +299,7 @@ fn length(version: u8, flags: u8) -> usize {
     match version {
         1 => HEADER_BYTES_V1,
         2 => HEADER_BYTES_V2,
-        _ => {
-            FLAGS_AT
-                + 1
-                + field(FOR_MISSION, size_of::<MissionTag>())
-                + field(ATTACHED, size_of::<BundleId>())
-        }
+        _ => FLAGS_AT + 1 + field(FOR_MISSION, size_of::<MissionTag>()) + field(ATTACHED, FILE_BYTES),
     }
 }
 

@@ -45,8 +45,8 @@ pub use envelope::{Envelope, OPENING_BYTES, Proof, TAG_BYTES, WRAPPED_KEY_BYTES}
 pub use error::WireError;
 pub use floor::{DEVICE_VERSION, FILES_VERSION, Release, UNSTATED_DEVICE_VERSION};
 pub use header::{
-    CLOSE_SPAN, ENVELOPE_VERSION, Header, Lane, STRETCH_BUNDLES, SUITE, chunk_count, is_unsure_time,
-    unsure_time,
+    AttachedFile, CLOSE_SPAN, ENVELOPE_VERSION, Header, Lane, STRETCH_BUNDLES, SUITE, chunk_count,
+    is_unsure_time, unsure_time,
 };
 pub use ids::{
     BootId, BundleId, COMMON, DeviceId, GrantId, Hash, IdMap, IdSet, MissionTag, NetworkId, Nonce,

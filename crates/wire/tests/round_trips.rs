@@ -49,7 +49,10 @@ fn an_envelope_of_any_version_reads_back_whole_and_shrunk() {
         if version >= 3 {
             header.follows = Lineage(dice.bytes());
             header.mission = (dice.below(2) == 0).then(|| MissionTag(dice.bytes()));
-            header.file = (dice.below(2) == 0).then(|| postern_wire::BundleId(dice.bytes()));
+            header.file = (dice.below(2) == 0).then(|| {
+                let [id, bundle] = [dice.bytes(), dice.bytes()].map(postern_wire::BundleId);
+                postern_wire::AttachedFile { id, bundle, run: dice.number(), seq: uint48(dice) }
+            });
         }
         let (old, new) = (dice.bytes(), dice.bytes());
         let (whole, wrapped) = match header.version {

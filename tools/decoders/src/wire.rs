@@ -30,7 +30,16 @@ const HEADER: Header = Header {
 /// Each layout that has an opening.
 const HEADERS: [Header; 3] = [
     HEADER,
-    Header { mission: Some(MissionTag([6; 8])), file: Some(postern_wire::BundleId([55; 16])), ..HEADER },
+    Header {
+        mission: Some(MissionTag([6; 8])),
+        file: Some(postern_wire::AttachedFile {
+            id: postern_wire::BundleId([55; 16]),
+            bundle: postern_wire::BundleId([56; 16]),
+            run: 7,
+            seq: 8,
+        }),
+        ..HEADER
+    },
     Header { version: 2, follows: Lineage([0; 8]), ..HEADER },
 ];
 

@@ -72,6 +72,8 @@ pub(crate) struct FileCopy {
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Passage {
     pub grant: GrantId,
+    pub run: u64,
+    pub seq: u64,
     pub mission: Option<MissionTag>,
     pub queued_after: Time,
     pub expires_at: Time,

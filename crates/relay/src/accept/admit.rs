@@ -15,7 +15,7 @@ use postern_wire::limits::{
     VALIDITY_CLOCK_SLACK, VALIDITY_MAX,
 };
 use postern_wire::pb::{self, Reason};
-use postern_wire::{DeviceId, Envelope, GrantId, Partition, Place, TimeBounds};
+use postern_wire::{AttachedFile, DeviceId, Envelope, GrantId, Partition, Place, TimeBounds};
 
 use super::Accepting;
 use super::transit::is_bulk;
@@ -232,7 +232,9 @@ impl Accepting<'_> {
 /// A shrunk envelope is held to the same times, since they decide how long it and its receipt are kept.
 fn check_header(edge: &Edge, envelope: &Envelope, time: TimeBounds) -> Result<(), Reason> {
     let header = envelope.header();
-    let is_misplaced = |file| header.place != Place::of_piece(file, header.place.seq as u32);
+    let is_misplaced = |file: AttachedFile| {
+        file.run == 0 || file.seq == 0 || header.place != Place::of_piece(file.id, header.place.seq as u32)
+    };
     if header.lane() != edge.lane || header.file.is_some_and(is_misplaced) {
         Err(Reason::Malformed)
     } else if envelope.wrapped_key().is_some() && header.body_bytes as usize > BODY_BYTES_MAX {

@@ -13,7 +13,7 @@ use postern_wire::limits::CHECKPOINT_WIDTH_MAX;
 use postern_wire::limits::CHUNK_BYTES;
 use postern_wire::pb::{self, Reason};
 use postern_wire::{
-    BootTime, BundleId, DeviceId, Envelope, GrantId, IdMap, Lane, LinkId, Place, Time, TimeBounds,
+    BootTime, BundleId, DeviceId, Envelope, GrantId, Header, IdMap, Lane, LinkId, Place, Time, TimeBounds,
 };
 
 use super::Delivering;
@@ -655,7 +655,7 @@ impl Stream {
                 let time = context.time().late;
                 context.evidence.note_handover(
                     context.view.now,
-                    edge,
+                    (context.custody.directory(), edge),
                     envelope.header(),
                     stamp.received_at,
                     time,
@@ -680,7 +680,8 @@ impl Stream {
             (Verdict::Notice(permit), Some(bundle), _) => {
                 let notice = if is_cancelled {
                     let notes = context.custody.notes();
-                    let is_wished = notes.is_cancellation(edge.terms.recipient, piece.grant, fence_id);
+                    let is_wished = fences(bundle.envelope.header())
+                        .any(|(lane, id)| notes.is_cancellation(edge.terms.recipient, lane, id));
                     permit.cancellation(&bundle.envelope, is_wished, rank)
                 } else {
                     permit.parcel(&bundle.envelope, bundle.body, rank)
@@ -711,6 +712,12 @@ impl Stream {
             }
         }
     }
+}
+
+/// Those that would stop the envelope. A piece counts as a handover of its bundle, so that one's fence holds for it too.
+fn fences(header: &Header) -> impl Iterator<Item = (GrantId, BundleId)> {
+    let of_bundle = header.file.map(|file| (header.grant.other_lane(), file.bundle));
+    [(header.grant, header.fence_id())].into_iter().chain(of_bundle)
 }
 
 /// One serving's share of these edges, from the end.
@@ -783,7 +790,8 @@ impl Context<'_, '_> {
             self.view.gate.time(self.view.now).is_some_and(|time| time.late < header.expires_at)
                 && !self.view.gate.is_over(header.expires_at, self.view.now)
         };
-        self.is_fenced(edge, header.fence_id()) || envelope.wrapped_key().is_none() && is_valid()
+        fences(header).any(|(lane, id)| self.custody.notes().is_cancelled(edge.terms.recipient, lane, id))
+            || envelope.wrapped_key().is_none() && is_valid()
     }
 
     fn is_fenced(&self, edge: &Edge, bundle: BundleId) -> bool {

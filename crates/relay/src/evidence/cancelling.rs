@@ -29,7 +29,7 @@ use postern_wire::pb::feed_request::Kind as ToAuthority;
 use postern_wire::pb::peer_request::Kind as ToPeer;
 use postern_wire::pb::{self, Reason};
 use postern_wire::{
-    BootTime, BundleId, DeviceId, GrantId, IdMap, Pace, Partition, Place, RelayId, Skip, SkipReason, Time,
+    BootTime, BundleId, DeviceId, GrantId, IdMap, Pace, Partition, Place, RelayId, SkipReason, Time,
     WireError,
 };
 
@@ -149,16 +149,8 @@ impl Inquiry {
 
 /// Whether a receipt answers the sender. One that skips the bundle answers no question about its handover.
 fn is_signed_for(queue: &Queue, cancel: &pb::Cancel) -> bool {
-    let skips_it = |skip: &Skip| {
-        cancel.expired_and_queued_after.is_some()
-            && skip.reason != SkipReason::Unopenable
-            && (skip.from..=skip.to).contains(&cancel.seq)
-    };
-    let candidates = queue.receipts.iter_from(queue.receipts.first_run_above(cancel.seq.saturating_sub(1)));
-    let mut candidates = candidates.take_while(|((first, _), _)| *first <= cancel.seq);
-    candidates.any(|(key @ (_, run), held)| {
-        run == cancel.run && held.seq >= cancel.seq && !queue.receipts.own_skips(key).iter().any(skips_it)
-    })
+    let is_question = cancel.expired_and_queued_after.is_some();
+    queue.receipts.sign_for(cancel.run, cancel.seq, |reason| is_question && reason != SkipReason::Unopenable)
 }
 
 /// Each may have a fence: those that wait, and those whose notice the recipient has taken, since a fence outlasts that.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use postern_wire::limits::REPORT_BUNDLES_A_DEVICE_MAX;
-use postern_wire::{BootTime, DeviceId, GrantId, Header, IdMap, Partition, Place, Time, pb};
+use postern_wire::{AttachedFile, BootTime, DeviceId, GrantId, Header, IdMap, Partition, Place, Time, pb};
 
 use super::numbers::Numbers;
 use crate::custody::{Directory, Edge, HANDOVER_BYTES, Handover};
@@ -18,7 +18,8 @@ const PRUNE_AT_MIN: usize = 16;
 /// A page's id is the time, and then a count.
 const PAGE_COUNT_BITS: u32 = 20;
 
-/// One device's runs of consecutive handovers: by edge, run and first sequence number, the last place.
+/// One device's runs of consecutive handovers: by edge, run and first sequence number, the last place. Its `first` is 0
+/// while only pieces have told of the stretch.
 #[derive(Default)]
 struct Stretches {
     stretches: BTreeMap<(GrantId, u64, u64), Place>,
@@ -46,22 +47,29 @@ pub(super) fn page_time(id: u64) -> Time {
     Time(id >> PAGE_COUNT_BITS)
 }
 
+fn is_collected(directory: &Directory, grant: GrantId, run: u64, seq: u64) -> bool {
+    directory.queue(grant).is_some_and(|queue| queue.receipts.sign_for(run, seq, |_| true))
+}
+
 impl Stretches {
     /// Returns whether it was news.
     fn add(&mut self, grant: GrantId, place: Place) -> bool {
         let mut before = self.stretches.range_mut((grant, place.run, 0)..=(grant, place.run, place.seq));
         match before.next_back().map(|(_, last)| last) {
-            Some(last) if last.seq >= place.seq => return false,
-            Some(last) if last.seq + 1 == place.seq => *last = place,
-            _ => _ = self.stretches.insert((grant, place.run, place.seq), place),
+            Some(last) if last.seq + 1 >= place.seq => {
+                let is_news = last.seq < place.seq;
+                *last = Place { seq: last.seq.max(place.seq), ..place.max(*last) };
+                is_news
+            }
+            _ => self.stretches.insert((grant, place.run, place.seq), place).is_none(),
         }
-        true
     }
 
     fn prune(&mut self, directory: &Directory) {
         if self.stretches.len() >= self.prune_at.max(PRUNE_AT_MIN) {
-            self.stretches.retain(|(grant, ..), last| {
-                !directory.queue(*grant).is_some_and(|it| it.is_acknowledged(last))
+            self.stretches.retain(|(grant, ..), last| match last.first {
+                0 => !is_collected(directory, *grant, last.run, last.seq),
+                _ => !directory.queue(*grant).is_some_and(|it| it.is_acknowledged(last)),
             });
             self.prune_at = 2 * self.stretches.len();
         }
@@ -72,27 +80,30 @@ impl Handed {
     pub(super) fn note(
         &mut self,
         now: BootTime,
-        edge: &Edge,
+        (directory, edge): (&Directory, &Edge),
         header: &Header,
         received_at: Time,
         handed_at: Time,
     ) {
-        let (device, Header { grant, place, .. }) = (edge.terms.recipient, *header);
-        // A file counts as handed over with its last piece. The others would push bundles out of the logbook.
-        if header.fence_id() == header.bundle() && self.by_device.entry(device).or_default().add(grant, place)
-        {
-            self.by_edge.entry(grant).or_default().add(place.seq);
-            let blank =
-                || Unlogged { partition: edge.partition, due: now + GATHER_TIME, handovers: Vec::new() };
-            Handover {
-                grant,
-                bundle: header.bundle(),
-                run: place.run,
-                seq: place.seq,
-                received_at,
-                handed_at,
+        let mut note = |grant, place: Place, bundle| {
+            let device = edge.terms.recipient;
+            if self.by_device.entry(device).or_default().add(grant, place) {
+                self.by_edge.entry(grant).or_default().add(place.seq);
+                let blank =
+                    || Unlogged { partition: edge.partition, due: now + GATHER_TIME, handovers: Vec::new() };
+                Handover { grant, bundle, run: place.run, seq: place.seq, received_at, handed_at }
+                    .write(&mut self.unlogged.entry(device).or_insert_with(blank).handovers);
             }
-            .write(&mut self.unlogged.entry(device).or_insert_with(blank).handovers);
+        };
+        // A file counts as handed over with its last piece. The others would push bundles out of the logbook.
+        if header.fence_id() == header.bundle() {
+            note(header.grant, header.place, header.bundle());
+        }
+        // A thief can have the file's id from another recipient, and ask a relay that lacks the bundle.
+        if let Some(AttachedFile { bundle, run, seq, .. }) = header.file
+            && !is_collected(directory, edge.terms.grant, run, seq)
+        {
+            note(edge.terms.grant, Place { run, seq, ..Place::default() }, bundle);
         }
     }
 

@@ -20,7 +20,7 @@ use self::clearing::Clearing;
 use self::give_ups::Polls;
 use self::handed::Handed;
 use self::testimony::Testifier;
-use crate::custody::Edge;
+use crate::custody::{Directory, Edge};
 use crate::view::View;
 
 pub(crate) use edge::count;
@@ -44,7 +44,7 @@ impl Evidence {
     pub(crate) fn note_handover(
         &mut self,
         now: BootTime,
-        edge: &Edge,
+        edge: (&Directory, &Edge),
         header: &Header,
         received_at: Time,
         handed_at: Time,

@@ -51,7 +51,7 @@ impl Tap {
             Ok(envelope) if envelope.wrapped_key().is_none() && parcel.body.is_empty() => None,
             Ok(envelope) => {
                 let header = envelope.header();
-                self.files.extend(header.file.map(|file| (header.bundle(), file)));
+                self.files.extend(header.file.map(|file| (header.bundle(), file.id)));
                 Some((header.grant, Some(header.bundle())))
             }
             Err(_) => Some(nameless),

@@ -105,7 +105,7 @@ pub(super) fn attach<T>(
 impl World {
     /// Thieves ask for every file that there is.
     pub(super) fn observe_submitted_piece(&mut self, header: &Header) {
-        let Some(file) = header.file else { return };
+        let Some(file) = header.file.map(|file| file.id) else { return };
         self.files.pieces.insert(header.bundle(), file);
         let (lane, file) = (header.grant.to_bytes(), file.to_bytes());
         let wanted = pb::WantedFile { lane, file, from: 1, pieces: u32::MAX, ..Default::default() };

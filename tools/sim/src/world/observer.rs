@@ -273,6 +273,9 @@ impl World {
         if envelope.wrapped_key().is_some() || !parcel.body.is_empty() {
             let header = envelope.header();
             self.observer.handed_places.insert((header.grant, header.place.run, header.place.seq));
+            self.observer
+                .handed_places
+                .extend(header.file.map(|it| (header.grant.other_lane(), it.run, it.seq)));
             if header.expires_at.0 * MS < unix(self.now()) {
                 self.fail("P3 expiry", format!("{} left past its envelope's expiry", header.bundle()));
             }
@@ -331,8 +334,10 @@ impl World {
         // Two copies of a sender can date one bundle differently at one position. The first header then stands.
         let is_same =
             |it: &&Header| (it.grant, it.place, it.bundle()) == (header.grant, header.place, header.bundle());
-        let is_dated_twice = self.undated.is_dated_twice(header.bundle());
-        let others = self.observer.tickets.values().map(|(header, _)| header).filter(|_| is_dated_twice);
+        let is_dated_twice = self.undated.is_dated_twice(header.file.map_or(header.bundle(), |it| it.bundle));
+        // They can also have a piece's bundle at different positions.
+        let may_stand = |it: &&Header| is_dated_twice || Header { file: header.file, ..**it } == header;
+        let others = self.observer.tickets.values().map(|(header, _)| header).filter(may_stand);
         // So it does if only one of the two has the mark.
         let either = |it: &Header| [false, true].map(|is_marked| Header { is_marked, ..*it }.encode());
         let wanted = BTreeSet::from_iter(others.filter(is_same).chain([&header]).flat_map(either));

@@ -204,7 +204,7 @@ impl Fetcher {
 
     /// The number of the file whose next piece this is.
     fn awaited(&self, inbox: &Inbox, header: &Header) -> Option<u64> {
-        let number = *self.asked.get(&(header.grant, header.file?))?;
+        let number = *self.asked.get(&(header.grant, header.file?.id))?;
         (inbox.files.next_piece(number).map(u64::from) == Some(header.place.seq)).then_some(number)
     }
 

@@ -4,6 +4,7 @@ use postern_wire::{FILES_VERSION, GrantId};
 
 use super::{add, change, end};
 use crate::outbox::Sender;
+use crate::outbox::edges::entry_key;
 use crate::outbox::placing::has_left;
 use crate::records::{CopyId, Course, FileCopy, FileCopyId, Passage, SentBundle, SentCopy, Stage};
 use crate::{FileState, Result, State};
@@ -22,16 +23,16 @@ pub(in crate::outbox) fn follow_bundle(
             add(s, FileCopy { id, name, file, pieces, passage: None, accepted: 0, received: 0, course })?;
         }
         let Some(&FileCopy { passage, course, .. }) = s.files.open.get(&id) else { continue };
-        let grant = [before, copy].into_iter().find_map(|it| match it.stage {
-            Stage::Placed { grant, .. } => Some(grant),
+        let position = [before, copy].into_iter().find_map(|it| match it.stage {
+            Stage::Placed { grant, seq, .. } => Some((grant, seq)),
             _ => None,
         });
-        match (word_for_missed(copy.state), passage, grant) {
+        match (word_for_missed(copy.state), passage, position) {
             // The request goes on, since its fence frees the pieces.
             (Some(_), Some(_), _) if course == Course::Stopping(FileState::Cancelled) => {}
             (Some(word), ..) => end(s, id, word)?,
             (None, None, _) if copy.state == State::Queued => {}
-            (None, None, Some(grant)) => start(s, sent, id, grant)?,
+            (None, None, Some(position)) => start(s, sent, id, position)?,
             (None, None, None) => end(s, id, FileState::Unknown)?,
             (None, Some(_), _) => {}
         }
@@ -54,12 +55,14 @@ pub(super) fn word_for_missed(bundle: State) -> Option<FileState> {
     }
 }
 
-fn start(s: &mut Sender, sent: &SentBundle, id: FileCopyId, grant: GrantId) -> Result<()> {
+fn start(s: &mut Sender, sent: &SentBundle, id: FileCopyId, (grant, seq): (GrantId, u64)) -> Result<()> {
     if !sent.lists_files {
         return end(s, id, FileState::Unsupported);
     }
     let passage = Passage {
         grant,
+        run: s.tx.records.get(&entry_key(grant, seq))?.run,
+        seq,
         mission: sent.mission,
         queued_after: sent.dates.signed_at,
         expires_at: sent.dates.expires_at,

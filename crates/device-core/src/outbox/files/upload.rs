@@ -7,7 +7,7 @@ use std::time::Duration;
 use postern_wire::limits::{CHUNK_BYTES, ENVELOPES_A_FRAME_MAX};
 use postern_wire::pb::from_device::Kind;
 use postern_wire::pb::{self, Reason};
-use postern_wire::{BootTime, BundleId, Header, Place, chunk_count};
+use postern_wire::{AttachedFile, BootTime, BundleId, Header, Place, chunk_count};
 
 use super::course::stop;
 use super::{SentFiles, change};
@@ -187,7 +187,12 @@ impl Uploader {
                 body_hash: piece.hash,
                 queued_after: passage.queued_after,
                 mission: passage.mission,
-                file: Some(copy.file),
+                file: Some(AttachedFile {
+                    id: copy.file,
+                    bundle: id.copy.bundle,
+                    run: passage.run,
+                    seq: passage.seq,
+                }),
                 ..Header::default()
             };
             let Some(envelope) = envelop_on(s.tx, s.directory, passage.grant, header, Some(piece.key)) else {

@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use postern_store::Location;
-use postern_wire::{Hash, Place, Receipt, Skip, Time, pb};
+use postern_wire::{Hash, Place, Receipt, Skip, SkipReason, Time, pb};
 use smallvec::SmallVec;
 
 use super::rivals::Fingerprint;
@@ -265,6 +265,15 @@ impl Receipts {
             held.at
         };
         self.by_run.extract_if(some, |key, held| doomed(*key, held)).map(remove).collect()
+    }
+
+    /// Whether its run's receipt reaches that position, with no skip there whose reason `counts`.
+    pub(crate) fn sign_for(&self, run: u64, seq: u64, counts: impl Fn(SkipReason) -> bool) -> bool {
+        let skips_it = |skip: &Skip| counts(skip.reason) && (skip.from..=skip.to).contains(&seq);
+        let candidates = self.iter_from(self.first_run_above(seq.saturating_sub(1)));
+        candidates
+            .take_while(|((first, _), _)| *first <= seq)
+            .any(|(key, held)| key.1 == run && held.seq >= seq && !self.own_skips(key).iter().any(skips_it))
     }
 
     pub(super) fn may_have_spare(&self, period: u32) -> bool {
