@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use postern_gate::{Stamp, Verdict};
+use postern_store::SyncPoint;
 use postern_wire::limits::FETCHED_FILES_MAX;
 use postern_wire::pb::to_device::Kind as ToDevice;
 use postern_wire::{BootTime, BundleId, DeviceId, GrantId, LinkId, MissionTag, Place, Time, WireError, pb};
@@ -17,6 +18,8 @@ use crate::view::View;
 use crate::work::counted;
 
 const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
+/// After that the device is told to keep its receipts.
+const SYNC_PATIENCE: Duration = Duration::from_secs(2);
 /// A device may be done with a file a review sooner than the relay is.
 const WANTED_MAX: usize = 4 * FETCHED_FILES_MAX;
 
@@ -29,7 +32,10 @@ pub(super) struct WantedFiles {
     review_at: BootTime,
     has_unknown_lane: bool,
     /// No parcel need draw it again, so the device is told.
-    pub(super) has_dropped_receipt: bool,
+    has_dropped_receipt: bool,
+    /// For that reason too, the answer to the next request waits until receipts are on the disk.
+    has_new_receipts: bool,
+    unsynced: Option<(SyncPoint, BootTime)>,
 }
 
 struct Want {
@@ -72,6 +78,17 @@ impl WantedFiles {
         }
     }
 
+    pub(super) fn note_receipts(&mut self, has_dropped_any: bool) {
+        self.has_new_receipts = true;
+        self.has_dropped_receipt |= has_dropped_any;
+    }
+
+    fn awaits_sync(&mut self, now: BootTime, durable: SyncPoint) -> bool {
+        self.unsynced.take_if(|(point, _)| *point <= durable);
+        self.has_dropped_receipt |= self.unsynced.take_if(|(_, until)| *until <= now).is_some();
+        self.unsynced.is_some()
+    }
+
     pub(super) fn forget(&mut self, lane: GrantId, rank: Rank) {
         self.all.remove(&(lane, rank.time));
     }
@@ -81,7 +98,7 @@ impl WantedFiles {
     }
 
     pub(super) fn is_review_due(&self, now: BootTime) -> bool {
-        !self.is_idle() && self.review_at <= now
+        !self.is_idle() && self.review_at <= now || self.unsynced.is_some()
     }
 
     /// Returns what has changed, and forgets the files that have ended.
@@ -147,6 +164,10 @@ impl Delivering<'_> {
             return Err(WireError::Malformed("list of files"));
         }
         (stream.files.unanswered, stream.files.review_at) = (Some(fetch.request), self.view.now);
+        if std::mem::take(&mut stream.files.has_new_receipts) {
+            let until = stream.files.unsynced.map_or(self.view.now + SYNC_PATIENCE, |(_, until)| until);
+            stream.files.unsynced = Some((self.custody.sync_point(), until));
+        }
         for asked in counted(fetch.files.into_iter()) {
             let (lane, file) = (GrantId::parse(&asked.lane)?, BundleId::parse(&asked.file)?);
             self.custody.mail_mut().open_lane(lane);
@@ -173,7 +194,8 @@ impl Delivering<'_> {
         (is_due || stream.files.unanswered.is_some()).then(|| self.view.gate.open(self.view.now).ok())??;
         let news = if is_due { stream.files.review(self.view, self.custody) } else { Vec::new() };
         let has_written = stream.files.unanswered.is_some() && stream.has_written_files();
-        let request = stream.files.unanswered.take_if(|_| has_written).unwrap_or(0);
+        let awaits_sync = stream.files.awaits_sync(self.view.now, self.custody.store().durable());
+        let request = stream.files.unanswered.take_if(|_| has_written && !awaits_sync).unwrap_or(0);
         let ask_again = request != 0 && std::mem::take(&mut stream.files.has_unknown_lane);
         let may_sign = (is_due || request != 0) && !self.view.gate.revocations.is_device_suspended(device);
         // An answer without it would tell the device that its receipts are kept.

@@ -60,10 +60,11 @@ impl Delivering<'_> {
             is_welcome.then(|| self.keep_receipt(&receipt, bytes, self.view.own))?
         });
         news.into_iter().for_each(|(partition, batch)| self.copy_receipts(partition, batch, None));
-        if of_files.iter().any(|(lane, place)| self.lacks_receipt(*lane, place))
+        let has_dropped = of_files.iter().any(|(lane, place)| self.lacks_receipt(*lane, place));
+        if !of_files.is_empty()
             && let Some(stream) = self.sessions.wake(link).and_then(|it| it.stream.as_mut())
         {
-            stream.files.has_dropped_receipt = true;
+            stream.files.note_receipts(has_dropped);
         }
         outcome
     }

@@ -46,9 +46,10 @@ pub(crate) struct Fetcher {
     progress_at: BootTime,
     /// By file: how many pieces this link has signed for.
     signed: BTreeMap<u64, u32>,
-    /// The files whose last receipts it has sent, and those of them that an earlier link had sent too.
+    /// The files whose last receipts it has sent, and those of them that an earlier link had sent too. Each of
+    /// those has the last request before it, whose answer says nothing of it.
     signed_off: BTreeSet<u64>,
-    repeated: Vec<u64>,
+    repeated: Vec<(u64, u32)>,
     /// The relay has dropped some, so many times.
     refusals: u32,
     pub sign_again_at: Option<BootTime>,
@@ -82,7 +83,7 @@ impl Fetcher {
             }
             due.push(receipt.signed.clone());
             if std::mem::replace(&mut receipt.was_sent, true) {
-                self.repeated.push(receipt.number);
+                self.repeated.push((receipt.number, self.request));
             } else {
                 tx.records.put(&records::file_receipts().number(receipt.number), receipt)?;
             }
@@ -323,7 +324,8 @@ impl Fetcher {
             self.is_expecting = false;
             let has_more = inbox.files.wanted_after(self.looked_through).next().is_some();
             tx.counters.files_asked_through = if has_more { self.looked_through } else { 0 };
-            self.repeated.drain(..).try_for_each(|number| inbox.files.drop_receipt(tx, number))?;
+            let mut kept = self.repeated.extract_if(.., |(_, behind)| *behind < answer.request);
+            kept.try_for_each(|(number, _)| inbox.files.drop_receipt(tx, number))?;
         }
         Ok(())
     }
