@@ -208,6 +208,11 @@ impl Notes {
         self.get(device, Subject::Cancelled(grant, bundle)).is_some()
     }
 
+    pub(crate) fn fence(&self, device: DeviceId, grant: GrantId, bundle: BundleId) -> Option<pb::Note> {
+        let (mailbox, subject) = (self.mailboxes.get(&device)?, Subject::Cancelled(grant, bundle));
+        Some(mailbox.notes.get(&subject)?.to_wire(device, mailbox.partition, subject))
+    }
+
     /// Whether its fence is at the wish of the sender's application.
     pub(crate) fn is_cancellation(&self, device: DeviceId, grant: GrantId, bundle: BundleId) -> bool {
         self.get(device, Subject::Cancelled(grant, bundle)).is_some_and(|note| note.is_cancellation)

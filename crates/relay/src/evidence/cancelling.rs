@@ -277,9 +277,6 @@ impl Recording<'_> {
             ..Default::default()
         };
         let is_saved = fence.until == 0 || self.custody.keep_note(&note).ok()?;
-        if fence.until > 0 {
-            self.custody.mail_mut().drop_cancelled_file(grant, BundleId::parse(&cancel.bundle).ok()?);
-        }
         if let Some(statement) = self.statement(fence, cancel).filter(|_| is_saved) {
             self.evidence.inquiries.unsynced.push(self.custody.sync_point(), (asker, statement));
         }

@@ -10,7 +10,7 @@ use postern_wire::limits::NODE_FRAME_BYTES_MAX;
 use postern_wire::pb::merged::Kind as Part;
 use postern_wire::pb::peer_request::Kind as Request;
 use postern_wire::{
-    BootTime, DeviceId, Envelope, GrantId, IdMap, Message, Partition, Receipt, RelayId, WireError, pb,
+    BootTime, DeviceId, Envelope, GrantId, Header, IdMap, Message, Partition, Receipt, RelayId, WireError, pb,
 };
 
 use super::Repairing;
@@ -257,7 +257,7 @@ impl Repairing<'_> {
         if matches!(merged.kind, Some(Part::Copy(_) | Part::Chunk(_) | Part::Receipts(_))) {
             self.merges.moved_at.insert(merge.line(), self.view.now);
         }
-        let has_room = self.has_room_for(merge.partition);
+        let (partition, has_room) = (merge.partition, self.has_room_for(merge.partition));
         let is_bulk = matches!(merge.purpose, Purpose::Partition { .. })
             && matches!(merged.kind, Some(Part::Copy(_) | Part::Chunk(_)));
         let bulk_bytes = is_bulk.then(|| merged.encoded_len());
@@ -286,6 +286,7 @@ impl Repairing<'_> {
                 }
                 has_room && self.custody.mail_mut().keep_chunk(self.view.now, &chunk).map(|()| true)?
             }
+            Some(Part::Copy(copy)) if self.turn_down_cancelled_piece(net, peer, &copy).is_some() => true,
             Some(Part::Copy(copy)) => {
                 let is_kept = has_room && self.keep_merged(&copy, Some(merged.merge))?;
                 // The log is written in order, so every accept would wait behind all that merges bring.
@@ -305,7 +306,7 @@ impl Repairing<'_> {
             }
             Some(Part::SendingTimes(times)) => {
                 let grant = GrantId::parse(&times.grant)?;
-                let is_whole = self.replicas.get(merge.partition).is_some_and(|replica| replica.is_whole());
+                let is_whole = self.replicas.get(partition).is_some_and(|replica| replica.is_whole());
                 if self.custody.mail_mut().take_sending_times(grant, &times, is_whole) {
                     self.effects.push_back(Effect::Reordered(grant));
                 }
@@ -371,6 +372,16 @@ impl Repairing<'_> {
         for (peer, partition) in self.merges.unverified.remove(&device).into_iter().flatten() {
             self.replicas.fall_behind(self.view, peer, Some(partition));
         }
+    }
+
+    /// The peer is sent the fence, or its next answer would bring the piece again.
+    fn turn_down_cancelled_piece(&mut self, net: &mut Sockets, peer: RelayId, copy: &pb::Copy) -> Option<()> {
+        let [envelope] = &copy.envelopes[..] else { return None };
+        let header = Header::parse(envelope).ok()?;
+        let (file, terms) = (header.file?.id, self.custody.directory().edge(header.grant)?.terms);
+        let notes = vec![self.custody.notes().fence(terms.recipient, header.grant, file)?];
+        self.peers.tell(net, peer, Request::Notes(pb::Notes { notes }));
+        Some(())
     }
 
     /// Returns whether all is kept, or left for the `open` merge to keep once its body is here.

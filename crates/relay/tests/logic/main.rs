@@ -11,6 +11,7 @@ mod downloads;
 mod erasure;
 mod every_frame;
 mod expiry;
+mod files;
 mod floods;
 mod floor;
 mod forgeries;

@@ -1,0 +1,196 @@
+//! The pieces of files: what keeps them, what stops them, and what their handover counts as.
+
+use postern_store::{Config, MemoryDisk};
+use postern_wire::limits::CHUNK_BYTES;
+use postern_wire::pb::from_device::Kind as FromDevice;
+use postern_wire::pb::to_device::Kind as ToDevice;
+use postern_wire::{AttachedFile, FILES_VERSION, Header, Lane, Place, Receipt, Signable, pb};
+
+use crate::authority::{RECIPIENTS, SENDER, card, sign};
+use crate::rig::{Device, NEXT_DAY, Rig, collect, envelope, place, signed, signed_receipt};
+
+const EDGE: u8 = RECIPIENTS[0];
+const MAP: &[u8] = b"map";
+
+fn rig_with(store: Config) -> Rig {
+    let mut rig = Rig::cold(MemoryDisk::new(0), store);
+    let old = pb::DeviceCard::unverified(&card(EDGE)).unwrap();
+    rig.directory.cards[1] = sign(pb::DeviceCard { reads: FILES_VERSION, ..old });
+    rig.run(100);
+    rig
+}
+
+/// It lists every file here. No relay has it.
+fn order() -> Header {
+    *envelope(EDGE, place(1), b"orders", NEXT_DAY).header()
+}
+
+fn sole_piece(body: &[u8]) -> Header {
+    let (plain, Place { run, seq, .. }) = (*envelope(EDGE, place(1), body, NEXT_DAY).header(), order().place);
+    let file = AttachedFile { id: plain.bundle(), bundle: order().bundle(), run, seq };
+    Header { grant: plain.grant.other_lane(), place: Place::of_piece(file.id, 1), file: Some(file), ..plain }
+}
+
+fn submit(rig: &mut Rig, header: Header, body: &[u8]) -> Device {
+    let (sender, is_long) = (rig.connect(0, SENDER), body.len() > CHUNK_BYTES);
+    for (index, data) in (0..).zip(body.chunks(CHUNK_BYTES).filter(|_| is_long)) {
+        let (bundle, grants, data) =
+            (header.bundle().to_bytes(), vec![header.grant.to_bytes()], data.to_vec().into());
+        rig.send(sender, FromDevice::Upload(pb::Upload { bundle, index, data, grants, is_hurried: false }));
+    }
+    rig.submit(sender, &[signed(header)], if is_long { &[] } else { body });
+    sender
+}
+
+fn with_map() -> Rig {
+    let mut rig = rig_with(Config::default());
+    submit(&mut rig, sole_piece(MAP), MAP);
+    rig.run(50);
+    assert_eq!(held(&rig), [1; 3]);
+    rig
+}
+
+fn held(rig: &Rig) -> [u64; 3] {
+    [0, 1, 2].map(|relay| rig.report(relay).bundles)
+}
+
+fn gets_map(rig: &mut Rig, relay: usize) -> bool {
+    let (phone, piece) = (rig.connect(relay, EDGE), sole_piece(MAP));
+    let (lane, file) = (piece.grant.to_bytes(), piece.bundle().to_bytes());
+    let files = vec![pb::WantedFile { lane, file, from: 1, pieces: 1, ..Default::default() }];
+    rig.send(phone, collect(1));
+    rig.send(phone, FromDevice::Fetch(pb::Fetch { request: 1, files, afresh: false }));
+    rig.run(100);
+    rig.told(phone).iter().any(|it| matches!(it, ToDevice::Parcel(parcel) if parcel.body == MAP))
+}
+
+/// Whether it was never handed over, if there is an answer.
+fn take_back(rig: &mut Rig, header: Header) -> Option<bool> {
+    let sender = rig.connect(0, SENDER);
+    let cancel = pb::Cancel {
+        grant: header.grant.to_bytes(),
+        run: header.place.run,
+        seq: header.place.seq,
+        bundle: header.bundle().to_bytes(),
+        expires_at: NEXT_DAY.0,
+        expired_and_queued_after: Some(0),
+        take_back: true,
+        ..Default::default()
+    };
+    rig.send(sender, FromDevice::Cancel(cancel));
+    rig.run(100);
+    rig.told(sender).into_iter().find_map(|frame| match frame {
+        ToDevice::CancelAnswer(answer) => Some(answer.never_handed),
+        _ => None,
+    })
+}
+
+/// Runs until relay 0 answers. Returns whether the phone may then forget the receipt.
+fn sign_for_map(rig: &mut Rig) -> bool {
+    let (phone, Header { grant, place, .. }) = (rig.connect(0, EDGE), sole_piece(MAP));
+    let (expires_at, lineage) = (Some(NEXT_DAY), Some(Default::default()));
+    let receipt = Receipt { grant, place, expires_at, lineage, lane: Lane::Files, ..Receipt::default() };
+    rig.send(phone, collect(1));
+    rig.run(50);
+    rig.send(
+        phone,
+        FromDevice::Acknowledge(pb::Acknowledgement::untagged(vec![signed_receipt(EDGE, &receipt)])),
+    );
+    rig.send(phone, FromDevice::Fetch(pb::Fetch { request: 1, ..Default::default() }));
+    let answer = (0..500).find_map(|_| {
+        rig.run(1);
+        rig.told(phone)
+            .into_iter()
+            .find_map(|it| if let ToDevice::Fetched(it) = it { Some(it) } else { None })
+    });
+    !answer.unwrap().sign_again
+}
+
+#[test]
+fn a_merge_that_hurries_a_file_stops_no_other_bulk() {
+    let (rig, film) = (&mut rig_with(Config::default()), vec![1; 64 * CHUNK_BYTES]);
+    submit(rig, sole_piece(&film), &film);
+    let epoch = rig.report(0).placement_epoch;
+    for peer in [1, 2] {
+        let summary = pb::Summary { merge: u64::MAX, epoch, answers_marks: true, ..Default::default() };
+        rig.ask_as_peer(peer, 0, pb::peer_request::Kind::Summary(summary));
+    }
+    rig.run(100);
+    let photo = vec![2; 2 * CHUNK_BYTES];
+    submit(rig, *envelope(EDGE, place(2), &photo, NEXT_DAY).header(), &photo);
+    rig.run(100);
+    assert_eq!(held(rig), [2; 3]);
+}
+
+#[test]
+fn a_piece_counts_as_a_handover_of_its_bundle() {
+    let rig = &mut with_map();
+    assert!(gets_map(rig, 1));
+    assert_eq!(take_back(rig, order()), Some(false));
+    rig.authority.revoke_edge(EDGE);
+    rig.run(50);
+    let evidence = rig.members[1].testimony.clone().unwrap().evidence.unwrap();
+    let stretch = pb::Stretch { run: order().place.run, from: 1, to: 1, ..Default::default() };
+    assert_eq!(evidence.mailboxes[0].edges[0].handed, [stretch]);
+}
+
+#[test]
+fn the_fence_of_its_bundle_stops_a_piece() {
+    let rig = &mut with_map();
+    assert_eq!(take_back(rig, order()), Some(true));
+    assert!(!gets_map(rig, 1));
+}
+
+#[test]
+fn a_receipt_that_its_signer_may_forget_outlasts_a_power_cut() {
+    let rig = &mut with_map();
+    assert!(sign_for_map(rig));
+    for relay in 0..3 {
+        rig.disk(relay).lose_power();
+        rig.restart(relay);
+    }
+    rig.run(300);
+    assert_eq!(held(rig), [0; 3]);
+}
+
+#[test]
+fn a_relay_whose_disk_hangs_lets_no_receipt_be_forgotten() {
+    let rig = &mut with_map();
+    rig.disk(0).stall(true);
+    assert!(!sign_for_map(rig));
+}
+
+#[test]
+fn a_relay_that_missed_the_cancellation_frees_the_file_and_brings_it_to_no_other() {
+    let rig = &mut with_map();
+    rig.stop(2);
+    take_back(rig, sole_piece(MAP));
+    rig.unanswered = Some(2);
+    [2, 1].into_iter().for_each(|relay| rig.restart(relay));
+    rig.run(500);
+    assert_eq!(held(rig), [0; 3]);
+    assert!(rig.is_whole(1));
+}
+
+#[test]
+fn nothing_is_kept_on_a_lane_whose_recipient_is_not_known_to_take_files() {
+    let rig = &mut Rig::new();
+    submit(rig, sole_piece(MAP), MAP);
+    rig.run(50);
+    assert_eq!(held(rig), [0; 3]);
+    assert!(!sign_for_map(rig));
+}
+
+#[test]
+fn pieces_outlast_restarts_while_the_journal_is_sorted_and_cleaned() {
+    let rig = &mut rig_with(Config { segment_bytes: 4 << 10, ..Config::tiny() });
+    for seq in 1..=20 {
+        let body = &[seq as u8; 500];
+        rig.run(200);
+        submit(rig, sole_piece(body), body);
+        submit(rig, *envelope(EDGE, place(seq), body, NEXT_DAY).header(), body);
+        rig.run(50 * seq);
+        rig.restart(0);
+        assert_eq!(rig.report(0).bundles, 2 * seq);
+    }
+}
