@@ -44,6 +44,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Public-key work once a run](run-keys.md)
 - [Version 3 of the envelope and the receipt](version-3.md)
 - [Files: a second lane that the recipient pulls](files.md)
+- [Where the lane for files was not just a second edge](files-at-relays.md)
 - [Upgrading a live network](upgrade.md)
 - [One floor: programs talk to 0.4.0 and later](floor.md)
 
