@@ -13,7 +13,7 @@ use postern_monitor::Monitor;
 use postern_mounts::Site;
 use postern_net::{Certificate, Helpers, Reactor};
 use postern_relay::{Identity, Relay};
-use postern_store::{FileDisk, ThreadHooks, WitnessFile};
+use postern_store::{Disk, FileDisk, ThreadHooks, WitnessFile};
 use postern_wire::{BootTime, Entropy, Service, Time};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
@@ -21,6 +21,7 @@ use crate::checker::ThreadedChecker;
 use crate::dead_man::{Deadline, FreezerWatch};
 use crate::disk_watch::{self, DiskWatch};
 use crate::folder::Folder;
+use crate::memory::SmallPages;
 use crate::webhook::Webhook;
 use crate::{memory, metrics, supervisor};
 
@@ -34,7 +35,6 @@ const HELPERS_MAX: usize = 3;
 
 /// Runs until SIGTERM or SIGINT.
 pub(crate) fn run(dir: &Path, Folder { config, key, identity }: Folder) -> Result<()> {
-    memory::allow_huge_pages().context("cannot choose the size of memory pages")?;
     let mount = Site { dir, data: &config.data }.await_mount()?;
     // Until the first socket is opened, a thread can take a copy of the descriptor table for itself.
     let mut reactor = Reactor::new(&key, config.routes)?;
@@ -45,6 +45,7 @@ pub(crate) fn run(dir: &Path, Folder { config, key, identity }: Folder) -> Resul
     let waker = reactor.waker();
     let hooks = ThreadHooks { start: keep_clear_of_sockets, tidy: memory::give_back };
     let mut disk = FileDisk::open(&config.data, hooks, Arc::new(move || waker.wake()))?;
+    let small_pages = SmallPages.unless_large(0, disk.list()?.iter().map(|(_, bytes)| bytes).sum());
     let note = disk_watch::read_note(dir)?;
     note.iter().for_each(|note| disk.set_opening(note.mark));
     let disk_watch = DiskWatch::start(dir.into(), config.data, mount, keep_clear_of_sockets)?;
@@ -91,7 +92,7 @@ pub(crate) fn run(dir: &Path, Folder { config, key, identity }: Folder) -> Resul
     let address = reactor.listen(listen, &[Service::Device, Service::Peer])?;
     tracing::info!(relay = %id, %address, metrics = %monitor.address(), "listening");
     supervisor::announce_serving()?;
-    serve(reactor, &mut relay, webhook, freezer_watch, disk_watch, &monitor)
+    serve(reactor, &mut relay, webhook, freezer_watch, disk_watch, small_pages, &monitor)
 }
 
 /// The first is where systemd keeps a unit's files in memory.
@@ -122,6 +123,7 @@ fn serve(
     mut webhook: Option<Webhook>,
     freezer_watch: Option<FreezerWatch>,
     mut disk_watch: DiskWatch,
+    mut small_pages: Option<SmallPages>,
     monitor: &Monitor,
 ) -> Result<()> {
     let must_stop = Arc::new(AtomicBool::new(false));
@@ -136,6 +138,7 @@ fn serve(
         check(relay)?;
         relay.disk_note().into_iter().for_each(|note| disk_watch.keep(note));
         relay.known_nodes().into_iter().for_each(|nodes| disk_watch.keep_nodes(nodes));
+        small_pages = small_pages.and_then(|pages| pages.unless_large(relay.grants(), 0));
         let now = BootTime::now();
         webhook.iter_mut().for_each(|webhook| webhook.serve(relay, now));
         if now >= metrics_due {

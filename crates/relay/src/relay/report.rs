@@ -25,6 +25,10 @@ impl SyncWait {
 }
 
 impl Relay {
+    pub fn grants(&self) -> usize {
+        self.custody.directory().count_edges()
+    }
+
     pub fn read_load(&self) -> ReadLoad {
         self.custody.store().read_load()
     }
