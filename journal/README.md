@@ -84,6 +84,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Finding a person in the audit](audit-search.md)
 - [Finding the authority's leader from an operator's command](admin-client.md)
 - [The web console](console.md)
+- [The admin API, the audit's feed and encrypted backups](admin-api.md)
 - [A roster's meaning is declared](declared-rosters.md)
 - [One order reaches the whole fleet](whole-fleet.md)
 - [Long jobs, and what waits for them](long-jobs.md)
