@@ -87,6 +87,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The admin API, the audit's feed and encrypted backups](admin-api.md)
 - [A roster's meaning is declared](declared-rosters.md)
 - [One order reaches the whole fleet](whole-fleet.md)
+- [The authority at ten times the fleet, and 1,000 relays](national-fleet.md)
 - [Long jobs, and what waits for them](long-jobs.md)
 - [A release's preview counts what its time frees](what-a-release-frees.md)
 

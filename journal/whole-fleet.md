@@ -27,7 +27,7 @@ An order had at most 1,000 recipients, so one to a fleet of 40,000 was refused. 
 | The lead leaves | 3.3 (0.33) | 70 (4.1) |
 | She returns; her phone is replaced | 4.0 (0.51); 2.2 (0.53) | Not reached |
 
-At 400,000 the leaving's answer was that of a repeat, with no edge counted, and the benchmark stopped there. `Difference` takes all of one device's edges in one step, and they go into one revocation.
+At 400,000 the leaving's answer was that of a repeat, with no edge counted, and the benchmark stopped there. `Difference` takes all of one device's edges in one step, and they go into one revocation. [A later entry](national-fleet.md) ends that.
 
 ## The order
 
