@@ -74,5 +74,5 @@ Merges are bound by round trips, which we nearly missed. 8,192 would double the 
 A link that only forwards ends after 20 idle seconds, but not while a sender that used it is connected, since receipts come back on it. Ending it anyway would have those phones ask again each time, at their own cost.
 Such a link is pinged every 10 s. Extra checkpoints are spaced by the relays that they answer. They never were a floor under a commit, which needs no checkpoint. Neither change is timed.
 
-With 1,000 processes the oldest lease was 1.9 s, and an idle relay took 0.5% of a core, as with 60. The authority had reached its fifth term by the end, and that run does not show when.
-A revocation took 0.8 s, with 1,000 syncs on one busy disk. Separate hosts must show the rest.
+With 1,000 processes on one disk, the oldest lease was 1.9 s, and the median revocation 0.8 s. With their data in memory, those were 1.1 and 0.5 s. Revoking 3,000 took 2.0 s in both, and was not profiled:
+12 cores leave each relay 24 ms in that time. An idle relay took 0.5% of a core, as with 60. The authority reached its fifth term while all those processes started on its cores, and stayed there. Separate hosts must show the rest.
