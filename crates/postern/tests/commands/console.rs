@@ -48,8 +48,16 @@ fn only_the_holder_of_a_fresh_link_acts_and_only_from_the_consoles_own_pages() {
 
     post(format!("{origin}/console/logout"), &[own], Value::Null);
     assert_eq!(ask(&[own], "revoke"), 401);
-    writeln!(console.child.stdin.as_ref().unwrap()).unwrap();
-    assert_eq!(log_in(text(&console.next_object()["url"]).split_once('=').unwrap().1).status(), 200);
+    let mut log_in_anew = |earlier: &str| {
+        writeln!(console.child.stdin.as_ref().unwrap()).unwrap();
+        let link = json!({"token": text(&console.next_object()["url"]).split_once('=').unwrap().1});
+        let mut answer = post(format!("{origin}/console/login"), &[("Authorization", earlier)], link);
+        format!("Bearer {}", text(&answer.body_mut().read_json::<Value>().unwrap()["token"]))
+    };
+    let second = log_in_anew(&bearer);
+    assert_eq!(ask(&[("Authorization", &second)], "revoke"), 200);
+    let third = log_in_anew(&second);
+    assert_eq!([second, third].map(|it| ask(&[("Authorization", &it)], "revoke")), [401, 200]);
 }
 
 #[test]
