@@ -77,8 +77,8 @@ impl Inbox {
             return Ok(());
         }
         self.overtake_earlier_phones(directory, grant);
-        if tx.settings.failover || payload.len() >= LABELLED_BYTES_MIN {
-            put_label(tx, tx.counters.inbox + 1, &Label::of(directory, header, late, tx.settings.failover))?;
+        if tx.signs_late() || payload.len() >= LABELLED_BYTES_MIN {
+            put_label(tx, tx.counters.inbox + 1, &Label::of(directory, header, late, tx.signs_late()))?;
         }
         let files = self.files.expect(tx, directory, header, files)?;
         let bundle = bundle_item(tx, directory, header, (payload, files), late)?;

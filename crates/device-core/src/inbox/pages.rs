@@ -7,7 +7,7 @@ use super::items::{self, Read, add_to_inbox};
 use super::{Inbox, READ_AHEAD_BYTES};
 use crate::records::{self, InboxItem};
 use crate::transaction::Transaction;
-use crate::{Event, FileDelivery, Result};
+use crate::{Error, Event, FileDelivery, Result};
 
 const PAGE_BYTES: usize = 4 << 20;
 
@@ -57,10 +57,19 @@ impl Inbox {
         Ok(())
     }
 
-    /// The files whose ends are unconfirmed items up to this one.
+    /// The files whose ends are unconfirmed items up to this one. A reader may have had only a notice in the place of
+    /// a damaged item, so its file stays, and gets another.
     pub(crate) fn files_through(&mut self, tx: &mut Transaction, through: u64) -> Result<Vec<u64>> {
         let (items, files) = (self.confirmed(tx)? + 1..=through, tx.records.all(&records::received_files())?);
-        Ok(files.iter().filter(|file| items.contains(&file.item)).map(|file| file.shown.number).collect())
+        let mut told = Vec::new();
+        for file in files.iter().filter(|file| items.contains(&file.item)) {
+            match tx.records.find(&records::inbox().number(file.item)) {
+                Ok(Some(InboxItem::FileEnd(..))) => told.push(file.shown.number),
+                Ok(_) | Err(Error::Damaged(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(told)
     }
 }
 

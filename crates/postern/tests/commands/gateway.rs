@@ -2,6 +2,7 @@
 
 use std::io::{BufRead, BufReader, Read};
 
+use postern_device::{SqliteStore, Store};
 use serde_json::{Value, json};
 use ureq::http::{Request, Response};
 use ureq::{Agent, AsSendBody, Body, SendBody};
@@ -151,6 +152,40 @@ fn an_event_comes_again_and_is_not_signed_for_until_it_is_confirmed() {
     assert_eq!((&rest[0], &rest[1]["state"]), (&events[1], &json!("delivered")));
     gateway.confirm(&rest[1]);
     assert_eq!(gateway.get("/v1/events?wait=0")["events"], json!([]));
+}
+
+/// The first event is a report, and the second its file.
+fn with_a_damaged_event(desk: &Desk, number: u64) -> Gateway {
+    desk.write("photo.jpg", "pixels");
+    desk.json("--home ana send --to hq --attach photo.jpg -- report");
+    Gateway::start(desk, "hq").events(2);
+    let mut store = SqliteStore::open(&desk.path("hq/device.db"), None).unwrap();
+    store.begin().unwrap();
+    store.put(&[&b"x"[..], &number.to_be_bytes()].concat(), vec![u8::MAX]).unwrap();
+    store.commit().unwrap();
+    drop(store);
+    Gateway::start(desk, "hq")
+}
+
+#[test]
+fn an_unconfirmed_report_that_the_disk_has_damaged_is_fetched_again() {
+    let desk = Desk::with_devices(&["hq", "ana"]);
+    let events = with_a_damaged_event(&desk, 1).events(2);
+    assert_eq!(column(&events, "event"), ["bundle", "file"]);
+    assert_eq!(events[0]["payload_base64"], "cmVwb3J0");
+}
+
+#[test]
+fn confirming_the_notice_of_a_damaged_event_erases_no_file() {
+    let desk = Desk::with_devices(&["hq", "ana"]);
+    let gateway = with_a_damaged_event(&desk, 2);
+    let events = gateway.events(2);
+    assert_eq!(column(&events, "event"), ["bundle", "skipped"]);
+    gateway.confirm(&events[1]);
+    let again = &gateway.get("/v1/events?wait=0")["events"][0];
+    assert_eq!(again["event"], "file");
+    let download = format!("GET {}", text(&again["path"]));
+    assert_eq!(gateway.raw(&download, ANY, ()).body_mut().read_to_string().unwrap(), "pixels");
 }
 
 #[test]
