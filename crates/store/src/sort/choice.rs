@@ -20,12 +20,11 @@ const YOUTHS_OF_SORTING: u32 = 15;
 const LOOKS_A_YOUTH: u32 = 4;
 /// One byte in this many may stay in the journal, where each record costs a read.
 const UNSORTED_ONE_IN: u64 = 128;
-/// Each run costs a mailbox a read, and runs are merged only when they are more than this. A store has one more for
-/// so many full sorts, so that a backlog of fifty which pours in is merged only once.
-const RUNS: RangeInclusive<u64> = 7..=10;
-const SORTS_A_RUN: u64 = 2;
+/// Each run costs a mailbox a read, and runs are merged only when they are more than this. Within these bounds a store
+/// has two for every three full sorts, so that a backlog of sixty which pours in is merged only once.
+const RUNS: RangeInclusive<u64> = 7..=12;
 /// A run of so many full sorts is merged no further, since the journal waits during a merge.
-const FINAL_SORTS: u64 = 6;
+const FINAL_SORTS: u64 = 4;
 /// With fewer to choose from, a merge would gain little for what it writes.
 const MERGEABLE_MIN: usize = 5;
 /// Old copies go only some time after the new ones are written, and must not fill the disk meanwhile.
@@ -130,7 +129,7 @@ impl Chooser {
             .collect();
         runs.retain(|(bytes, _)| *bytes > 0);
         let sorts = runs.iter().map(|(bytes, _)| bytes).sum::<u64>() / log.config.sort_bytes;
-        let are_too_many = runs.len() as u64 > (sorts / SORTS_A_RUN).clamp(*RUNS.start(), *RUNS.end());
+        let are_too_many = runs.len() as u64 > (sorts * 2 / 3).clamp(*RUNS.start(), *RUNS.end());
         runs.retain(|(bytes, _)| *bytes < FINAL_SORTS * log.config.sort_bytes);
         runs.sort_by_key(|(bytes, _)| *bytes);
         // Besides a batch, a merge leaves one file of each run partly copied.
