@@ -23,5 +23,5 @@ def mb: . / 1e6 | round;
     "live delivery p99: \(purge_cost(.live_delivery))",
     "relays' disk: \([.usage[].relay_disk_bytes] | max | mb) MB at most; \(sample_before("purge").relay_disk_bytes | mb) before the purge, \($phase.purge.relay_disk_bytes_at_end | mb) a minute on"),
   "importing \(.grants) grants: \(.setup.import_grants_s | tenths) s; oldest checkpoint in set-up \([.usage[] | select(.at < $phase.fill.started_at).checkpoint_age_ms_max] | max // "?") ms",
-  "a full relay's start, its bytes for one more bundle, and space after 10 minutes: see bench/full-relay",
+  "a full relay's start, its bytes for one more bundle, and its purge: see bench/full-relay",
   "seconds: \($seconds) in all; set-up \(.setup | add | round), \(.phases | map("\(.name) \(.seconds | round)") | join(", ")), check \(.check_s | tenths)"

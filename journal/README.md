@@ -28,6 +28,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The push bridge stores nothing](push-bridge.md)
 - [A mailbox's records together, and erasing them](mailbox-layout.md)
 - [Sorted runs in place of gathering](sorted-runs.md)
+- [A relay's memory and start](relay-memory-and-start.md)
 - [How the log writes](store-writing.md)
 - [When the log cleans](store-cleaning.md)
 - [Late disks and former disks](late-and-former-disks.md)

@@ -55,6 +55,8 @@ We had guessed that runs come in the order of their mail. A merge can pass over 
 
 ## What is not met
 
+[A later entry](relay-memory-and-start.md) goes on from here.
+
 - **A start in 1 s.** Grants take an estimated 0.6 s. The rest is on one thread, and each file's index could be decoded by the thread that reads it.
 - **40 B a copy.** Less 655 B a grant and the empty relay, about 50 B remain: the entry's 32, shared bodies and queues.
 - **The longest turn** and the cost of a purge to others were not measured.
