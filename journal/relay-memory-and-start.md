@@ -40,6 +40,7 @@ So large stores gain next to nothing, and the gain is in small ones, which keep 
 
 Disk threads now check and decode each file's index, and parse the grants. A run's index has 21 B a copy in place of 32: times are differences, and a file names each shared body once.
 `bench/relay-start` at 7.4 million copies and 250,000 grants took 1.5, 1.5 and 1.8 s cached, and 3.1, 3.3 and 3.3 s at 125 MiB/s. It then had 590 MiB, after a peak of 790 to 875.
+A later build took 1.8 to 2.4 s and 3.1 to 3.7 s, and had about 630 MiB after a peak of up to 1,009.
 Killed amid its fill, with 288 MB of journal, it took 2.1 to 3.1 s and 4.1 to 4.5 s. The old start was not timed on this store.
 
 The disk threads are done in 0.45 s. The other 1.1 s are one thread that builds the queues, so 1 s at ten million needs that spread too.
