@@ -247,6 +247,15 @@ impl Waking<'_> {
 
     /// The device is awake. Whatever it leaves behind calls for another wake.
     pub(crate) fn receipt_kept(&mut self, device: DeviceId) {
+        // Or this boot's first review would keep the quiet of a call that the phone has heeded.
+        if !self.custody.notes().is_empty()
+            && token(self.custody, device).is_some()
+            && !self.wakes.held.contains_key(&device)
+            && let Some(partition) = self.custody.directory().card(device).map(|card| card.partition)
+        {
+            self.wakes.held.insert(device, Vec::new());
+            self.note_mail(device, partition);
+        }
         if let Some(sleeper) = self.wakes.sleepers.get_mut(&device) {
             sleeper.mail_since = Some(self.view.now);
             (sleeper.setback, sleeper.collected_at) = (None, Some(self.view.now));

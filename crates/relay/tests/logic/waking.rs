@@ -106,6 +106,21 @@ fn a_restart_neither_loses_nor_hastens_a_call_that_is_put_off() {
     assert_eq!(callers(&mut rig, 60, &ALL), [0]);
 }
 
+#[test]
+fn a_phone_that_collects_just_after_a_restart_is_woken_for_its_next_mail() {
+    let mut rig = with_token("token");
+    send(&mut rig, 0, 1);
+    assert_eq!(callers(&mut rig, 20, &ALL), [0]);
+    ALL.into_iter().for_each(|relay| rig.restart(relay));
+    rig.run(300);
+    let phone = rig.connect(0, EDGE);
+    rig.send(phone, crate::rig::acknowledge(EDGE, place(1)));
+    rig.run(600);
+    send(&mut rig, 0, 2);
+    rig.run(50);
+    assert_eq!(callers(&mut rig, 20, &ALL), [0]);
+}
+
 /// The phone has had its call, and may have come while the gate held its mail back.
 fn is_told_once_more(hold: impl Fn(&mut Rig), free: impl Fn(&mut Rig)) {
     let mut rig = with_token("token");
