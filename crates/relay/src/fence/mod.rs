@@ -204,6 +204,8 @@ impl Fencing<'_> {
         for link in self.unpermitted(net, |_| true) {
             self.fence.reset(net, link, self.effects);
         }
+        // What is still permitted may now end sooner.
+        self.fence.exposed_until = self.fence.outlets.values().filter_map(Outlet::deadline).min();
     }
 
     /// Like [`Self::fence_all`], for connections with bytes that are about to expire.

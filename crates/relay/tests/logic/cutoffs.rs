@@ -3,6 +3,8 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use postern_gate::EXPIRY_MARGIN;
+use postern_wire::pb::MeasureKind;
 use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::to_device::Kind as ToDevice;
 use postern_wire::{Envelope, GrantId};
@@ -106,4 +108,21 @@ fn after_two_dead_links_a_good_one_carries_a_short_lived_order_beside_a_long_bac
     rig.run(60);
     let edges = Vec::from_iter(rig.told(phone).into_iter().filter_map(bundle).map(|(edge, _)| edge.0[0]));
     assert!(edges.contains(&URGENT) && edges.iter().filter(|edge| **edge == PHONE).count() < 16, "{edges:?}");
+}
+
+#[test]
+fn a_grants_earlier_end_cuts_a_link_that_holds_its_bundle() {
+    for phase in 0..5 {
+        let mut rig = Rig::new();
+        let (sender, phone) = (rig.connect(0, SENDER), rig.connect(0, PHONE));
+        rig.submit(sender, &[envelope(PHONE, place(1), BODY, NEXT_DAY)], BODY);
+        rig.set_distance(phone, 1_000);
+        rig.send(phone, collect(1));
+        rig.run(30 + 20 * phase);
+        assert!(rig.told(phone).into_iter().any(|frame| bundle(frame).is_some()) && rig.is_connected(phone));
+        let end = rig.start + rig.now().0 + EXPIRY_MARGIN + Duration::from_millis(300);
+        rig.authority.order_before(MeasureKind::LimitGrant, PHONE, end.0);
+        rig.run(36);
+        assert!(!rig.is_connected(phone), "{phase}");
+    }
 }
