@@ -119,6 +119,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Getting the full incident under a second](harrowgate.md)
 - [Fitting the Harrowgate incident on one disk, without making it easier](harrowgate-workload.md)
 - [The incident on nine relays](nine-relays.md)
+- [A hundred thousand phones on one machine](hundred-thousand-phones.md)
 - [What a relay spends](relay-cost.md)
 - [Speed against Valkey](speed-against-valkey.md)
 - [Separate machines, and what stood in for them](separate-machines.md)

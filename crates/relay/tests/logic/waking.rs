@@ -115,10 +115,10 @@ fn a_phone_that_collects_just_after_a_restart_is_woken_for_its_next_mail() {
     rig.run(300);
     let phone = rig.connect(0, EDGE);
     rig.send(phone, crate::rig::acknowledge(EDGE, place(1)));
-    rig.run(600);
+    rig.run(50);
     send(&mut rig, 0, 2);
     rig.run(50);
-    assert_eq!(callers(&mut rig, 20, &ALL), [0]);
+    assert_eq!(callers(&mut rig, 3, &ALL), [0]);
 }
 
 /// The phone has had its call, and may have come while the gate held its mail back.
