@@ -417,8 +417,9 @@ impl Stream {
 
     fn pump(&mut self, context: &mut Context) {
         if let Some(filled_at) = self.filled_at.take_if(|_| context.net.backlog(context.link) == 0) {
-            let is_quick =
-                context.view.now - filled_at < QUICK_DRAIN + 2 * context.net.delay(context.view.now);
+            // A crowded relay may itself hold a window's last frames for that long.
+            let quick = if context.net.is_crowded() { 2 * QUICK_DRAIN } else { QUICK_DRAIN };
+            let is_quick = context.view.now - filled_at < quick + 2 * context.net.delay(context.view.now);
             self.window = if is_quick { (self.window * 2).min(WINDOW_BYTES_MAX) } else { WINDOW_BYTES_MIN };
         }
         // An edge that is blocked takes none of the window.
