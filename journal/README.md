@@ -121,6 +121,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The incident on nine relays](nine-relays.md)
 - [A hundred thousand phones on one machine](hundred-thousand-phones.md)
 - [What a relay spends](relay-cost.md)
+- [A relay that waits for memory](cache-misses-and-tempo.md)
 - [Speed against Valkey](speed-against-valkey.md)
 - [Separate machines, and what stood in for them](separate-machines.md)
 - [The figures of release 0.1.0](figures-of-0.1.0.md)
