@@ -120,9 +120,9 @@ fn a_grants_earlier_end_cuts_a_link_that_holds_its_bundle() {
         rig.send(phone, collect(1));
         rig.run(30 + 20 * phase);
         assert!(rig.told(phone).into_iter().any(|frame| bundle(frame).is_some()) && rig.is_connected(phone));
-        let end = rig.start + rig.now().0 + EXPIRY_MARGIN + Duration::from_millis(300);
+        let end = rig.start + rig.now().0 + EXPIRY_MARGIN + Duration::from_millis(500);
         rig.authority.order_before(MeasureKind::LimitGrant, PHONE, end.0);
-        rig.run(36);
+        rig.run(46);
         assert!(!rig.is_connected(phone), "{phase}");
     }
 }
