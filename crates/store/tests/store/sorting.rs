@@ -323,6 +323,11 @@ fn a_file_that_is_missing_or_has_lost_its_end_shows_at_the_next_start() {
         owner.pass(if is_run { SORTING_TIME } else { Duration::from_secs(1) });
         let files = disk.files().into_iter().map(|(name, _)| name);
         let file = files.filter(|it| it.ends_with(".log") && it.starts_with('3') == is_run).nth(5).unwrap();
+        let index = file.replace(".log", ".index");
+        assert!(
+            is_run || disk.files().iter().any(|(name, bytes)| name[..] == index && *bytes < 32),
+            "no stub"
+        );
         let last_record = |data: &[u8]| data.iter().rposition(|byte| *byte != 0).unwrap() - RECORD_BYTES - 20;
         match harm {
             0 => disk.submit(Lane::Bulk, 0, vec![Op::Remove { file }]),
