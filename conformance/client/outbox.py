@@ -166,7 +166,7 @@ class Outbox:
             edge.unaccepted.append(copy)
             edge.unsettled.append(copy)
             for file in files:
-                self._files.add(Sealer(me.network, me.signing_key, card.sealing_key), header, file)
+                self._files.add(Sealer(me.network, me.signing_key, card.sealing_key), copy.envelope.header, file)
         self.payload_keys.append(key)
         bundle = body_hash[:16].hex()
         fields = {"from": me.name_of(me.id), "to": to, "n": len(self.payload_keys), "digest": sha256(payload).hex()}
