@@ -24,8 +24,9 @@ A phone forgot a file's receipt once a second link's relay had it in memory. Rec
 | option | outcome |
 | --- | --- |
 | Relays list the files that they hold unasked, and the phone keeps each receipt | Survives any loss, but each connection pays for all that is put off. Not built |
-| The answer waits for the relay's sync, and says `sign_again` after 2 s | Chosen. One disk then has it, and two relays have sent copies |
+| The answer waits for the relay's sync, and says `sign_again` after 2 s | Chosen. One disk then has it, and copies have been sent |
 
+One of the next 3,300 seeds wiped a relay that had taken the receipt while it was alone. Such a relay now says `sign_again`. That narrows the gap, but only the first option would close it.
 The phone also took an answer as covering receipts that it had sent after the request.
 
 ## A link's bulk that stood still
@@ -38,6 +39,7 @@ Merges left the bodies out, as being on their way. Files now take their turns fr
 
 Only a live `Fence` freed the pieces. A relay that had been away kept them, and merges spread them again, at the cost of the sender's share until they expired.
 Now any arrival of the note frees them. That alone could go round for good, so a merge also turns such a piece down, and sends its peer the note.
+The hole that this leaves is no loss, and `Watched` leaves it out. A restored sender had taken its own cancellation for damage.
 
 ## Relays of 0.4.0
 

@@ -91,7 +91,8 @@ impl Accepting<'_> {
     fn kept_of_file(&self, lane: GrantId, run: u64) -> Option<(u32, usize)> {
         let (edge, gate) = (self.custody.directory().edge(lane)?, self.view.gate);
         gate.open(self.view.now).ok().and(gate.admit(&edge.terms).ok())?;
-        self.replicas.get(edge.partition).filter(|it| it.is_whole())?;
+        let is_freed = self.custody.notes().is_file_cancelled(edge.terms.recipient, lane, run);
+        self.replicas.get(edge.partition).filter(|it| it.is_whole() && !is_freed)?;
         let Some(queue) = &edge.queue else { return Some((0, 0)) };
         let signed = queue.receipts.get((1, run)).map_or(0, |it| it.seq);
         let first = Place::of_piece(Default::default(), 1);

@@ -213,6 +213,13 @@ impl Notes {
         Some(mailbox.notes.get(&subject)?.to_wire(device, mailbox.partition, subject))
     }
 
+    /// A file's id starts with its run.
+    pub(crate) fn is_file_cancelled(&self, device: DeviceId, lane: GrantId, run: u64) -> bool {
+        let id = |rest: u64| BundleId((u128::from(run) << 64 | u128::from(rest)).to_be_bytes());
+        let [first, last] = [0, u64::MAX].map(|rest| Subject::Cancelled(lane, id(rest)));
+        self.mailboxes.get(&device).is_some_and(|mailbox| mailbox.notes.range(first..=last).next().is_some())
+    }
+
     /// Whether its fence is at the wish of the sender's application.
     pub(crate) fn is_cancellation(&self, device: DeviceId, grant: GrantId, bundle: BundleId) -> bool {
         self.get(device, Subject::Cancelled(grant, bundle)).is_some_and(|note| note.is_cancellation)

@@ -60,7 +60,7 @@ impl Delivering<'_> {
             is_welcome.then(|| self.keep_receipt(&receipt, bytes, self.view.own))?
         });
         news.into_iter().for_each(|(partition, batch)| self.copy_receipts(partition, batch, None));
-        let has_dropped = of_files.iter().any(|(lane, place)| self.lacks_receipt(*lane, place));
+        let has_dropped = of_files.iter().any(|(lane, place)| self.may_lose_receipt(*lane, place));
         if !of_files.is_empty()
             && let Some(stream) = self.sessions.wake(link).and_then(|it| it.stream.as_mut())
         {
@@ -69,10 +69,15 @@ impl Delivering<'_> {
         outcome
     }
 
-    fn lacks_receipt(&self, lane: GrantId, place: &Place) -> bool {
+    /// It is not kept, or no second zone can get a copy.
+    fn may_lose_receipt(&self, lane: GrantId, place: &Place) -> bool {
         self.custody.directory().edge(lane).is_none_or(|edge| {
-            self.view.gate.ended(&edge.terms).is_none()
-                && !edge.queue.as_ref().is_some_and(|it| it.is_acknowledged(place))
+            let is_kept = edge.queue.as_ref().is_some_and(|it| it.is_acknowledged(place));
+            let has_peer = self
+                .view
+                .co_custodians(edge.partition)
+                .any(|peer| self.peers.is_healthy(peer, self.view.now));
+            self.view.gate.ended(&edge.terms).is_none() && !(is_kept && has_peer)
         })
     }
 

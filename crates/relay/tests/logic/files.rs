@@ -194,3 +194,30 @@ fn pieces_outlast_restarts_while_the_journal_is_sorted_and_cleaned() {
         assert_eq!(rig.report(0).bundles, 2 * seq);
     }
 }
+
+#[test]
+fn a_relay_that_is_alone_lets_no_receipt_be_forgotten() {
+    let rig = &mut with_map();
+    rig.apart = vec![(0, 1), (0, 2)];
+    rig.run(500);
+    assert!(!sign_for_map(rig));
+}
+
+#[test]
+fn a_sender_that_has_forgotten_its_cancellation_is_shown_no_loss() {
+    let (rig, piece) = (&mut with_map(), sole_piece(MAP));
+    let kept = |rig: &mut Rig| {
+        let (sender, grants, after) =
+            (rig.connect(0, SENDER), vec![piece.grant.to_bytes()], vec![piece.place.run]);
+        rig.send(sender, FromDevice::Watch(pb::Watch { grants, after, request: 1, ..Default::default() }));
+        rig.run(20);
+        let answer = rig
+            .told(sender)
+            .into_iter()
+            .find_map(|it| if let ToDevice::Watched(it) = it { Some(it) } else { None });
+        answer.unwrap().files.first().map(|file| file.through)
+    };
+    assert_eq!(kept(rig), Some(1));
+    assert_eq!(take_back(rig, piece), Some(true));
+    assert_eq!(kept(rig), None);
+}
