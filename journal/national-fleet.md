@@ -26,7 +26,7 @@ Nothing was busy during those 73 s. The three northern relays had each done 36,0
 So the phone knew no relay's key and had to ask the way again, as a stranger, of which a relay takes 100 a second. And every invite named the north first.
 
 With both mended, which were not timed apart, it takes 13.3 and 13.8 s, and the joins 19 and 21 s where they took 24. The driver uses 126 s of CPU in all, the largest part in checking signatures:
-about 45 for each phone at 30 µs is 54 s, which real phones share.
+about 45 for each phone at 30 µs is 54 s, which real phones share. 100,000 phones on 15 relays took 44 s.
 
 ## Five million grants
 
@@ -70,6 +70,7 @@ After 30,000, a relay had 1,249 MB on disk and had used 43 s of CPU. It now has 
 | **4,096, with four times as many merges at once** | 12 or 13 | | 12.2 to 13.3 s |
 
 Merges are bound by round trips, which we nearly missed. 8,192 would double the small networks' cost again, for no need.
+We did miss that the first thousand missions then fell into one lane of the first placement, so that a relay shared them all with the same two peers. A scene that needs a phone across lanes showed it.
 
 A link that only forwards ends after 20 idle seconds, but not while a sender that used it is connected, since receipts come back on it. Ending it anyway would have those phones ask again each time, at their own cost.
 Such a link is pinged every 10 s. Extra checkpoints are spaced by the relays that they answer. They never were a floor under a commit, which needs no checkpoint. Neither change is timed.
