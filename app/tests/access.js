@@ -15,7 +15,7 @@ export async function audit({ page }) {
     );
   }
   const wide = await page
-    .locator("html, .scroller, dialog")
+    .locator("html, .scroller, dialog, .file")
     .evaluateAll((all) => all.filter((it) => it.scrollWidth > it.clientWidth).length);
   assert.equal(wide, 0);
 }
