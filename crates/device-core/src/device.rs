@@ -330,7 +330,7 @@ impl Device {
     }
 
     fn queue<T: InUtc>(&mut self, now: BootTime, queue: impl Fn(&mut Sender) -> Result<T>) -> Result<T> {
-        self.parts.outbox.files.has_current_cards = self.has_current_contacts();
+        self.parts.outbox.files.has_current_cards = self.has_current_cards();
         let queue = |parts: &mut Parts| queue(&mut parts.sender());
         let sent = match self.parts.transact(now, queue) {
             // The store's log may be what takes the room.

@@ -24,7 +24,7 @@ const WINDOW_BYTES_MAX: u64 = 4 << 20;
 const FILLING_BYTES_MAX: u64 = 84 << 10;
 const NEXT_FRAME_BYTES: u64 = 2 << 10;
 /// Beyond what the link carries, more than this of a file would only wait in this device's memory.
-const FILE_BACKLOG_BYTES_MAX: u64 = 1 << 20;
+const FILE_BACKLOG_BYTES_MAX: u64 = 512 << 10;
 /// The window grows for as long as it adds less than this to the round trip.
 const QUEUE_DELAY_MAX: Duration = Duration::from_millis(250);
 /// A link whose greeting had a longer silence is either slow, or was held up once.

@@ -1,7 +1,7 @@
 //! A device's calls for files. The platform gives and takes their bytes a piece at a time.
 
 use bytes::Bytes;
-use postern_wire::BundleId;
+use postern_wire::{BundleId, FILES_VERSION};
 
 use super::Device;
 use crate::inbox::ReceivedFiles;
@@ -80,8 +80,12 @@ impl Device {
         self.parts.inbox.files.wishes.set_one(number, is_put_off);
     }
 
-    /// Whether it is connected, and knows which contacts can take files by now. If not, it lists files to all of them.
+    /// False while a contact that took no files may have been updated since. It then lists files to all of them.
     pub fn has_current_contacts(&self) -> bool {
+        self.has_current_cards() || !self.parts.directory.has_peer_below(FILES_VERSION)
+    }
+
+    pub(super) fn has_current_cards(&self) -> bool {
         self.links.is_synced() && !self.must_hang_up && !self.parts.directory.lags()
     }
 

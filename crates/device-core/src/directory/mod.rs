@@ -177,6 +177,10 @@ impl Directory {
         &self.peers[&id]
     }
 
+    pub(crate) fn has_peer_below(&self, version: u32) -> bool {
+        self.peers.values().any(|peer| peer.keys.is_some() && !peer.revoked && peer.reads < version)
+    }
+
     /// The newest version of the formats that an outgoing edge's recipient reads.
     pub(crate) fn version_read_on(&self, grant: GrantId) -> u32 {
         self.find_peer(self.edge(grant).recipient).map_or(0, |peer| peer.reads).max(UNSTATED_DEVICE_VERSION)
