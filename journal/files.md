@@ -22,19 +22,40 @@ It is in no device's lists, which keeps it out of verdicts, wakes and reports. T
 | In the message format's JSON | Only for UTF-8, and a forwarded text would claim files |
 | Lines of text behind the payload, and a mark from the payload key | Chosen. It is left out if every recipient is known to take no files |
 
-## Figures
+## Speed
 
-One run each of `postern send` and `recv --save`, with three relays on the same busy machine and disk. The times include the copy into the store and out of it.
+The first version took 1 GiB at 133 MB/s up and 150 down, in single runs. `bench/files` then showed 53 to 115 on a machine with a load of over 100.
+Under `strace`, 5.4 of a send's 9.3 s were 2,100 syncs: a commit takes four, and memory allowed three pieces to each.
 
-| | send | receive |
+| 512 MiB, on that machine | before | after |
 | --- | --- | --- |
-| 1 GiB on a disk | 133 MB/s | 150 MB/s |
-| 512 MiB in `/dev/shm` | 193 MB/s | 203 MB/s |
-| Memory for 1 GiB: anonymous, and all that was resident | 18 and 35 MB | 17 and 33 MB |
-| 8 MiB at 2 Mbit/s and 100 ms, through `postern-radio`: the file's share of the link | 91% | 92% |
-| 600 KiB at 128 kbit/s and 600 ms | 83% | 85% |
+| Pieces are *parked* in a side file with no sync, and up to 32 share a commit: the copy into the store | 4.7 s | 1.6 s |
+| The same, for fetching | 6.1 s | 2.0 s |
+| An upload notes its progress every 250 ms, and not for each answer: its syncs, and its time | about 1,100; 3.9 s | about 80; 3.4 s |
+| Whole commands, alternately, in MB/s: send | 97, 67, 115 | 130, 95, 111 |
+| Receive | 100, 90, 110 | 165, 160, 200 |
+| A file keeps 512 KiB beyond a round trip in flight, and not 4 MiB: a send's resident MB | 34, 36, 32 | 30, 33, 30 |
+| The window covers a round trip and a chunk: a send's share of 240 kbit/s at 840 ms, and of 1,600 at 300, with Reno | 72%, 86% | 86%, 91% |
 
-SHA-256 is the largest cost, at a fifth of the device's processor time: each byte is hashed once in the clear and once sealed.
+The upload now waits for the first relay's one thread, which copies each chunk to two peers. It ran for 1.3 s, and waited 1.1 s for a core. Two passes of SHA-256 take the device 0.64 s.
+So with free cores the bound is about 200 MB/s, which no run has shown yet. Slow uplinks lose about 3% to TCP's acknowledgements of the relay's signs of life, and the rest to round trips at both ends of the command.
+
+| not done | why |
+| --- | --- |
+| Uploading during the copy | A piece's header names its file by the last piece's hash, and `send` must not return before the store has all of it |
+| Having the allocator give memory back at once | 26 to 28 MB resident, at twice the processor time. Only 6 MB are live |
+
+## Answers that were wrong
+
+- **A lost piece.** A hole proves nothing to a recipient, since the sender may not have got that far. The sender knows what was accepted, so custodians tell it where a file's first hole is. Two whole ones with the same hole show a loss, and a fence with a cause tells the recipient.
+- **`unsupported`.** The list is inside the bundle's id, so it is decided at queueing. Always listing would alter every payload for an old phone. Now only a connected sender leaves it out, and the word waits for a current directory.
+- **Small budgets.** Asking for files from a random start never came to an end. The store now keeps where the last budget stopped.
+
+## In the web app
+
+Pieces lie in the app's one log, so encryption, checksums and the wipe cover them with no new code. The price is twice their size, and compactions that copy them. Separate files would have needed a second way to do all of that.
+200 MB took 23 s to fetch, 15 s to store and 16 s to upload in Chromium, in one run on the busy machine. An urgent order meanwhile showed 1.3 s after it was accepted.
+Files took the first load to 1.47 MB before the page had any. `opt-level = "z"` took about 94 KB off, and leaving the texts out of the service worker about 25 KB.
 
 ## Wrong guesses
 
@@ -42,3 +63,4 @@ SHA-256 is the largest cost, at a fifth of the device's processor time: each byt
 - **"The same terms give the same fence."** A relay looked a cancelled file up under its grant, and not its lane. The simulator showed a piece leaving after its sender had heard *not a member*.
 - **"A receipt that has gone out on two links has arrived."** A stale, new or crowded relay drops receipts, and counts on the bundle to draw them again. Nothing draws that of a declined file, so the relay now says `sign_again`.
 - **"Requests are too small to budget."** On a budget of 2 KB they took every turn from the pieces that they asked for.
+- **"The protocol wastes a sixth of a slow link."** Up to 12 points of that were the host's BBR, which drains the link every 10 s to measure its round trip.
