@@ -25,7 +25,7 @@ const FILE_REQUEST: u32 = 1 << 31;
 /// A question can be lost between relays, and one that cannot be decided yet has no answer.
 const PATIENCE: Duration = Duration::from_secs(4);
 const ASK_AGAIN_MIN: Duration = Duration::from_millis(500);
-const ASK_AGAIN_MAX: Duration = Duration::from_secs(30);
+const ASK_AGAIN_MAX: Duration = Duration::from_secs(8);
 const WATCH_AGAIN_MAX: Duration = Duration::from_secs(300);
 /// A short connection stays for so many tries of a question.
 const TRIES_AWAITED: u32 = 4;
@@ -227,10 +227,12 @@ impl Inquirer {
     /// Whether a short connection has nothing more to wait for.
     pub(crate) fn is_done(&self, files: &SentFiles) -> bool {
         let is_in_vain = |id| self.asked.get(id).is_some_and(|it| it.count > TRIES_AWAITED);
+        // It still shows as queued, and its answer comes with the revocation's commit, however long that takes.
+        let is_owed = |copy: &FileCopy, word| word == FileState::Withheld && copy.accepted < copy.pieces;
         self.unanswered.is_none()
             && !self.suspects_loss()
             && self.unwatched(files).next().is_none()
-            && files.stopping().all(|(copy, ..)| is_in_vain(&copy.id))
+            && files.stopping().all(|(copy, _, word)| is_in_vain(&copy.id) && !is_owed(copy, word))
     }
 
     pub(crate) fn take_fate(s: &mut Sender, answer: &pb::CancelAnswer) -> Result<()> {
