@@ -97,6 +97,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The gateway: one commit for many callers, and the store as the only truth](gateway.md)
 - [The device's shape: three parts over one transaction](device-shape.md)
 - [The device's store: an ordered map that is the only truth](device-store.md)
+- [A device's records in blocks](device-blocks.md)
 - [A phone's write leaves SQLite's log before its call returns](writes-leave-the-log.md)
 - [One set of timers for loopback and for 64 kbit/s](device-links.md)
 - [Two phones that stayed delayed beside good custodians](two-delayed-phones.md)

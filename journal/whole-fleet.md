@@ -53,6 +53,4 @@ Relays took 500 cancellations a second from a sender. Each edge now has one a mi
 ## What is left
 
 We had expected the sealing to bound an order. The curves take about a seventh of the desk's 10 s of CPU. The rest is a flat profile on one thread: SQLite's B-trees, and look-ups by name.
-So the next things to try are taking the lines in the order of their grants, and then the audience as one list.
-
-A relay keeps a body once, but frees it with its last envelope. A later step may then upload it again, and a body of one chunk goes with each frame of 1,000 envelopes.
+[Blocks](device-blocks.md) are what came of that.

@@ -25,7 +25,12 @@ fn crowd() -> (Authority, Phone, Vec<(GrantId, Phone)>) {
 
 fn restart(alice: &mut Phone) {
     alice.restart();
-    let config = Config { copies_a_step: NonZero::new(2).unwrap(), seal_threads: 2, ..Config::default() };
+    let config = Config {
+        copies_a_step: NonZero::new(2).unwrap(),
+        seal_threads: 2,
+        open_threads: 2,
+        ..Config::default()
+    };
     alice.device =
         Device::open(Box::new(alice.store.clone()), config, Entropy::from_os(), clocks(alice.now)).unwrap();
 }
@@ -140,4 +145,28 @@ fn it_is_sealed_for_nobody_who_leaves_before_their_step() {
     all.sort_by_key(|it| it.to.clone());
     let states = Vec::from_iter(all.into_iter().map(|it| it.state));
     assert!((0..MEMBERS).all(|it| (states[it] == State::Accepted) == (it != index)), "{states:?}");
+}
+
+#[test]
+fn receipts_that_are_checked_together_count_only_if_they_are_genuine() {
+    let (authority, mut alice, members) = crowd();
+    let (sent, mut submits) = begin_order(&authority, &mut alice);
+    alice.stored(&submits);
+    submits.extend(accept_the_rest(&mut alice));
+    let mut receipts = Vec::new();
+    for (index, (grant, mut member)) in members.into_iter().enumerate() {
+        member.connect(&authority, Mode::Collect);
+        member.hear_all(parcels_on(grant, &submits));
+        let genuine = member.receipts().receipts.remove(0);
+        for from_end in [2, 40] {
+            let mut forged = genuine.to_vec();
+            forged[genuine.len() - from_end] ^= 1;
+            receipts.push(forged.into());
+        }
+        receipts.extend((index < 10).then_some(genuine));
+    }
+    alice.hear(Down::Receipts(pb::Receipts { receipts }));
+    for copy in alice.device.deliveries(sent.id).unwrap() {
+        assert_eq!(copy.state, if copy.to.as_str() < "m10" { State::Delivered } else { State::Accepted });
+    }
 }
