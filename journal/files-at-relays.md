@@ -50,3 +50,5 @@ Now the relay checks it. No card allows files before the authority is upgraded, 
 
 - Seed 940004884: two copies of a sender had dated one piece differently. The first header was on three disks, and the audit looked for the second. It already allowed for that with bundles.
 - One trace had a piece that was gone after a restart. It came from an unfinished recovery. Taking `open_lane` out of today's recovery loses pieces in the same way, which a test now guards. That this was the cause is not proven.
+
+**Tried for a sync that never ends beside a lapsed grant** (seed 965000109 at `b9daf128`): one refusal pauses all the files of its edge. The seed still failed, so that is not the whole cause, and we left it out.
