@@ -77,3 +77,13 @@ A store that 0.1.0 had left on a disk with 0 bytes free opened and drained all 6
 
 Waiting until the pipe is empty at the end is not enough, as `head -1` reads a buffer's worth and shows one line. `recv` writes one
 line and waits until it is read. What a reader has read and then drops, as `cat | head -1` does, is beyond its sight.
+
+## A small disk, as of 0.5.0
+
+| when | the device |
+| --- | --- |
+| A bundle does not fit. It needs about twice its size | Leaves it and the rest of its edge with the relays, and reports `disk_full` |
+| The inbox then holds unconfirmed bundles | Pauses until you confirm them, and keeps room to send 2 MiB, or seven eighths of its room if that is less with the inbox empty. `sync` returns at once |
+| A `send` does not fit | Refuses it with `disk_full`, a temporary error |
+| Other programs have filled the disk | Deletes `device.db.reserve` (512 KiB or more), so that it can go on emptying its outbox and inbox |
+| Bundles are confirmed or accepted | Shrinks its file, at once if under 1 GiB is free |

@@ -122,3 +122,16 @@ A doubted relay's frames are held and not judged by either clock: by the phone's
 
 Between two reboots with no contact, a wall clock that was set ahead and back looks exactly like a right one. Any rule errs in one of the two cases. We chose the one that keeps P3: the validity
 counts from the last contact plus the time for which the phone has certainly run. A phone that was off for long, queues a short validity and reboots again now hears *expired*.
+
+## What each fault of the clocks does, as of 0.5.0
+
+| event | result |
+| --- | --- |
+| One machine's clock is wrong | It is outvoted |
+| Most authority nodes' clocks jump | The relays' clocks keep the time. `status` reports `time_step` for a jump of 5 s or more |
+| Most relays' clocks jump too | Deliveries stop about 90 s later, until either set of clocks is mended |
+| The authority was down, but some machine kept running | Service returns at once. It waits only if the nodes' and the relays' clocks are over 2 s apart, and both are plausible: within 1% of the outage |
+| Only a few relays kept running | Their time counts if the nodes' or most relays' clocks bear it out. Otherwise service waits for `confirm-time` |
+| Every machine rebooted | Once every relay is heard, service returns by itself if the nodes' and most relays' clocks agree to within 2 s, on a gap of up to an hour. Otherwise service waits for `confirm-time` |
+
+Machines may boot with the time of their shutdown and be set later. So for an hour after such a reboot, a jump forward on most nodes counts as another gap.

@@ -53,3 +53,21 @@ bundle was queued the answer is *maybe*. An absent phone drops nothing, so the o
 The checker used to excuse a bundle from P1, P5 and P7 from the request on, so a "caught up" with neither the bundle nor its notice passed. Now only the notice excuses it.
 Demanding that the notice name the bundle failed 11 of 1,016 seeds. In the ten that were read there was a notice without an id, which is what a recipient gives when a restored
 sender may be repeating itself. It cannot always rule that out, so an unnamed notice counts too, and P5 still wants one for each gap.
+
+## What *cancelled* rests on, as of 0.5.0
+
+Each of the recipient's three custodians fsyncs a block on the bundle. Blocks spread with every merge, so no old disk or backup brings the bundle back.
+If one is written off or revoked, the other two do, from about 10 s after its last contact.
+The custodians and the authority then list the relays that had a clearance to send it.
+The answer is *cancelled* only if none of those has restarted, and each says that it did not send the bundle.
+
+The answer is *maybe* in these cases:
+
+- A relay handed the bundle over, and no receipt has come.
+- A relay at which the phone may have collected it has since restarted or lost the mailbox.
+- The bundle had already ended, as `expired`, `withheld` or the like. Its state then says whether it was read.
+- Release 0.1.0 sealed it. Or it was queued before a restore of the authority, or up to a minute after.
+- It was queued before a power cut, or up to a minute after, in which two or three authority nodes and one of the recipient's custodians restarted.
+- The phone has since collected more bundles than its custodians keep a list of, and the bundle cannot be known by its place on the edge:
+  the application restarted before it had one, or the library is set to follow no receipts.
+- It was queued while the device did not know the time, and a relay at which the phone ever collected has restarted.

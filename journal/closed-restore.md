@@ -102,3 +102,15 @@ A later look at the three leftovers, by reading, found that each still has a cas
 
 `Reign` went from 20 fields that any command could write to 8, of which commands reach two, the log and the tending of rules. `opening/` and `timekeeping.rs` keep their own state, and `diagnosis/` lies below `admin/`.
 The traces of 120 seeds, 28 of them with a restore, were the same before and after. The split made the crate longer, not shorter.
+
+## What a restore can leave, as of 0.5.0
+
+A relay that has restarted may be on an old disk. So `resume` and `rotate-key` go on without a relay only if half of all relays, and the other custodians of its partitions, have kept running since before the restore.
+
+- A revocation that you make meanwhile can get a later number before it is committed.
+- A revocation that the backup does not know as committed shows as pending until the authority opens. Relays that have it still enforce it.
+- What was pending before the restore may be lost, or come back under a later number. Repeat it. Orders to or from someone whose joining was lost end as `not_member` or `unknown`. If a recipient has come to be in over 64 missions, what an outsider wrote to one of them before the restore waits until both ends are members, or it expires.
+- If a hold was committed, its edges stay held even where the change behind it is lost. So does a mission's end stay in force. Setting the mission's `--talk` again, or granting an edge, reopens them.
+
+In `crates/authority-node`, the placement is the signed record of who the nodes are: `membership.rs` keeps the newest, and `inquiry.rs` asks relays for it.
+`histories.rs` decides which log or backup the nodes go on from, by checkpoints, since Raft's terms mean nothing across a restore.

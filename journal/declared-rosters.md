@@ -95,3 +95,42 @@ are in the state, so new missions are now compared with those, and new devices w
 
 **A mission that outgrows its orders.** Refusing that sync would keep the night's leavers in, and a large mission may be
 there for its edges alone. So the sync and `status` said it, until [orders grew](whole-fleet.md).
+
+## What stops a sync, as of 0.5.0
+
+| refused if | unless you pass |
+| --- | --- |
+| Over 2% of the devices, and more than two, lose a mission without gaining one | `--max-leavers N` |
+| Over 2% of the devices, and more than two, are leavers who come back | `--same-people` |
+| Over 10% of the open edges end. A small network may lose three average devices' edges, but not nearly all | `--max-ended N` |
+| Over 10% of the devices move, and more than ten or a third, unless they only leave one or two missions | The same |
+| Row after row takes a nearby row's mission | The same |
+| Most of a mission, and more than two devices, move to one that does not exist yet | The same |
+| Over 10% of the waiting bundles are concerned, and they are over 500 and outnumber the devices | The same |
+| The file stops, with no line break, in what may be half a name, an id, a status or a last day | |
+
+A row counts as not listed if any status says *left*, if its name ends in `(Terminated)`, or if a last day is over. A past last day is weighed so:
+
+| since that day | the status is active | it is not |
+| --- | --- | --- |
+| A rehire date has come | She stays | She stays |
+| A hire date has come | She stays | The run stops, since she may never have started |
+| Neither | The run stops | She has left |
+
+The run also stops if one id stays in one row and has left in another, unless each mission in which she stays has a row with a later hire date. `--left NAME` or `--active NAME` settles each of these.
+
+A row that could give one person's phone another's missions stops the run:
+
+| in the file | what to do |
+| --- | --- |
+| Two rows of one name and no ids, which differ in an address or their status, or come from an export of people | Give them ids. If they are one device, pass `--column id=` |
+| Two ids for the name of a phone that has none yet | Say whose it is with `device identify NAME ID`, which also changes an id |
+| A known id with another member's name | Check that the column has not slipped |
+| A known id with a wholly different name, or with a new name and a new mission, a recent hire date or a note | Pass `--same-people` if it is the same person. If not, give the old phone another id |
+| A new name, a return, or a namesake's move, with an id that may count rows: a number under a bare `id`, or none higher than the file is long | Map the column as `unread` if it counts rows, and as `id` if not |
+| No id, where other rows have ids and the phone of that name has one; or someone's former name with a new mission | Give the row its id, or pass `--same-people` |
+| Two rows with different names or ids that mean one phone | Give two people an id each |
+
+A leaver's phone that is not revoked, or her invite that has not run out, comes back only by her id, or with `--same-people`. A row with her name alone is reported, the rest of the file is applied, and the command exits with 1.
+If it is another person, give the row another name or an id. Her row is also kept out if her status is empty and the file gives one to others who stay, or if the file stops in her status or last day with no line break.
+So it is if the status or last day that said she had left is missing or empty in the whole file, unless her hire date is after her leaving.

@@ -195,3 +195,17 @@ Its size is an estimate: a deleted range counts as one row, however many pages i
   A close that lacks the room to take a file in leaves the same state.
 - **A false *damaged*, argued.** A side file is removed under the writers' lock but not the readers'. A reader whose snapshot began between a scrub's checkpoint and its look at the rows,
   while a third process deleted the row, finds the file gone. Nothing is lost, and the next read works.
+
+## How damage is mended, as of 0.5.0
+
+Each record has a checksum, and a spare in another page of `device.db`. A payload of over 512 bytes has a parity instead, which mends 256 changed bytes in a row. One that is beyond that becomes a notice, or `unknown` in the outbox.
+A start looks over a file of up to 2 MiB, or else its index and a sample. Each read notices a missing record. The library then writes the file anew from the rest, which needs twice its size free. Until there is that room, calls that need the page fail with `disk_full`. They fail with `damaged` for good if a record and its spare are both lost, or the first page and another.
+
+With failover on, relays still have a bundle that the disk has lost. The device is delayed as `store`, and the inbox waits at that number until the next connection has fetched it again.
+
+| if | then |
+| --- | --- |
+| It has expired | A `damaged` notice comes, and its sender hears `unknown` |
+| Its edge is held, and it was never shown | Other mail passes it: a notice takes its number, and it comes `late` if the hold ends in time |
+| Its edge is held, and it was shown before | The inbox waits until the hold ends or it expires, since the application may have handled it. If so, `confirm` its number, as is safe at each start |
+| Release 0.3.0 stored it | The inbox waits until no edge is held. If several bundles could be the lost one, a notice comes, and they all come `late`. One that was confirmed offline may be among them, as at a standby |

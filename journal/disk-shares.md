@@ -48,3 +48,17 @@ Two numbers for each sender that has something queued, updated where the index i
 Revoking the quarantined edges would have needed no new measure. But a replacement takes over only edges that are not revoked, so a discard before `device replace` would have cut
 the new phone off. The discard is a measure of its own, which relays treat as the end of the edge. Sparing released bundles would need each one's arrival time, which is on disk only and
 can differ between custodians, whose merges would then never agree. So the command refuses an edge with a release unless it is told `--released-too`.
+
+## The shares, as of 0.5.0
+
+| what | rule | with an empty disk of 4 GB |
+| --- | --- | --- |
+| The usable disk | What other files leave, or `disk_bytes_max`, less 32 MiB and an eighth | 3.5 GB |
+| The reserve | A quarter of that takes only payloads of up to 16 KiB | 0.9 GB |
+| One sender | Its bundles and uploads count, with 160 B for each record. A payload for several recipients counts once | 1.7 GB, or 1.3 GB of large bundles |
+| One edge | Its bytes count twice, so that an offline recipient leaves room for the others | 1.2 GB, or 0.9 GB of large bundles |
+
+An edge with under 64 KiB waiting takes small bundles until its sender holds eight times what is free. A bundle that fills a gap gets twice the room.
+
+The smallest disk of a mailbox's three custodians decides, unless that one is nearly full for everyone, or short only because of other files, and the other two have room. A sender can overshoot by what it sends in a second.
+Repair is never held to a share. `postern status` names the five largest queues and senders.

@@ -29,3 +29,7 @@ simulator drew an exit of 840 ms, and a bundle left 230 ms late. At first we sta
 which hid a wrong answer instead of fixing it. Now one formula serves both deadlines and takes 900 ms off either, and the
 simulator draws slow exits in every run again. The margin had to grow by as much, to 1.4 s, to keep the fence's half second. So a
 bundle is of use only if it is valid for about 2 s more than it needs to arrive.
+
+## After a cut-off, as of 0.5.0
+
+For five minutes after an expiry has cost a device its link, its bundles end the full 4 s early. If that happens again, a bundle with less time left than the link needs waits for the lasting mail (`deliver/cutoffs.rs`).

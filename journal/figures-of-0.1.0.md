@@ -151,13 +151,13 @@ dead one is back, up to 29 s later. By estimate that is 0.6% of the reconnects. 
 | A twentieth (about 188 MB) is purged: space back after 4, 6, 8 and 10 minutes | all | 32, 70, 157, 190 MB |
 
 The first million also pays for buffers of fixed size, such as the segment that the scrub is reading (8 MB) and the log's tail (4 MB).
-Less than 0.5% of a segment [may stay](../docs/storage.md) after a purge.
+Less than 0.5% of a segment [may stay](../crates/store/README.md#when-space-comes-back) after a purge.
 
 ## Regions, power cuts and large networks
 
 ### Method
 
-Each machine was a virtual one with AMD EPYC cores and 4 GiB a core, set up by the [deployment guide](../docs/deployment.md) without systemd.
+Each machine was a virtual one with AMD EPYC cores and 4 GiB a core, set up by the [deployment guide](../docs/run-a-network.md) without systemd.
 Round trips were 40 ms from north to south, 80 ms from south to west, and 120 ms from west to north. Processors may differ twofold between
 machines, and an fsync took under a millisecond. Traffic went through tunnels with 60 KB packets, which took about twice the CPU that the relays did.
 
@@ -268,7 +268,7 @@ complete, and were told *delayed* until that relay was written off after the run
 A virtual machine with 32 cores, shared with builds at a load average of 40 to 200. Data was in memory-backed files, so an fsync
 cost nearly nothing. The build was `11f94d7`, or `923ca5d` for the full disks, unless the table names another.
 
-Three authority nodes and nine relays were set up by the [deployment guide](../docs/deployment.md), without systemd. Each had its own
+Three authority nodes and nine relays were set up by the [deployment guide](../docs/run-a-network.md), without systemd. Each had its own
 loopback address and its own ext4 file system. `postern-fleet run --admin` played 1,200 devices, a third of them away at any time.
 
 | fault | how it was made |
@@ -301,7 +301,7 @@ TMPDIR=/dev/shm bench/operators            # 5 to 15 minutes; with --thin 10, a 
 ```
 
 It starts 60 relays, joins 40,000 devices, imports 500,000 grants and queues 20 million bundles of 64 bytes. Then it reads the
-commands out of [the runbook](../docs/lost-laptop.md) and types them on a terminal, for a list of 3,000 devices. Between steps 4 and 5 it
+commands out of [the runbook](../docs/respond-to-a-theft.md) and types them on a terminal, for a list of 3,000 devices. Between steps 4 and 5 it
 times each list and console page nine times, while 8,000 phones are connected and send 5,000 bundles a second, and prints the load that it saw. `--screenshots DIR` keeps the pages.
 
 These are three runs on a VM with 32 AMD EPYC cores, **shared with other work at a load average of 90 to 100**, and of about 55 in run 3. The nodes' files were

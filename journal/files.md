@@ -1,7 +1,7 @@
 # Files: a second lane that the recipient pulls
 
 A payload ends at 16 MiB, lives in memory, and holds up every later bundle of its edge. Maps and films need 1 GiB, and must not delay an order.
-They must also stop at a revocation exactly as bundles do. [Files](../docs/files.md) and the [protocol](../docs/protocol.md#files) have the result.
+They must also stop at a revocation exactly as bundles do. [Files](../docs/device-library.md#files) and the [protocol](../docs/protocol.md#files) have the result.
 
 ## Where the pieces go
 

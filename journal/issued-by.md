@@ -1,7 +1,7 @@
 # What `--issued-by` must do
 
 **The rule.** After `operator revoke` and `revoke --issued-by`, nobody can collect what only the key's acts let them collect.
-That must hold through restores, new phones and routine renewals. [The runbook](../docs/lost-laptop.md) lists each act and what closes it.
+That must hold through restores, new phones and routine renewals. [The runbook](../docs/respond-to-a-theft.md) lists each act and what closes it.
 The command opens nothing, and destroys only the mail of the phones that it revokes.
 
 ## The problem

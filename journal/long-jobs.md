@@ -60,3 +60,14 @@ A move now overtakes a change of members too, unless that changes the same devic
   A roster speaks of every device, so it could only end the job, and would have to do so before it knows whether it is refused itself.
   A sync would judge edges of which one end has moved: it would skip rows that either order grants, and withdraw edges that both missions permit.
 - After a restore, a later `--until` for a huge mission that had ended reopens held edges because the mission *was* over. If the job dies half way, its repeat cannot see that, and needs `--talk` too. The one mechanism does not end this.
+
+## What waits for a job, as of 0.5.0
+
+A command that looks at over 32,000 edges is a job.
+
+| command | waits for |
+| --- | --- |
+| `revoke` or `suspend`, by name | Nothing |
+| `mission leave`, `mission set`, `revoke` or `suspend --issued-by` | One part of each job. What it closes stays closed when the job goes on. `--issued-by` also waits for an earlier one of the same key |
+| `mission move`, or a `mission join` that takes the lead away | The same, and all of a job that changes one of its devices or selects by `--issued-by` |
+| Any other change to members, grants or quarantine | One part of each job, and all of one that changes members or selects by `--issued-by` |

@@ -51,3 +51,10 @@ A rival that is greeted while the serving link crosses a budget of a few hundred
 
 A source gets a turn, but two sources have two kinds of frame each, of which one comes again on every link. On a budget of 1.5 KB that one took the turn each time: a round of receipts that a thief had signed falsely kept an ended edge's last receipts from being read (seed 930010659), and the request for a new checkpoint kept the questions from being asked (930019807).
 In both, what ends now goes before what recurs. Two more seats in the line would do it too, but make every source wait longer. Each seed failed before its change and passes after it. Neither has a smaller test.
+
+## How a budget is shared, as of 0.5.0
+
+Sending, with its outcomes, and collecting share the budget, and take turns if it is too small for both. Any budget above 0 moves something, so `sync` may pass it by a handshake (3 KB at most), news of grants, and one chunk (16 KiB).
+If relays that do not serve use a budget up, the next call begins with one that does. No call can count what was still on its way down a link that failed.
+Short bundles and long ones take turns too. Edges that relays have refused are tried again with what is left, and first on every fifth connection if nothing is. That also holds without a budget, on a link too slow for the timeout.
+If one budget cannot try all those edges, or fetch all the receipts that are owed, the next goes on from there, and the call that gets to the last is done. If a receipt comes or an edge opens meanwhile, or the calls pause for over a minute, all are asked about again.

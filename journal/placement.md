@@ -108,3 +108,19 @@ The price is time: draining from 30 took 194 s in place of 158. After that run w
 Under a load average of 36 to 170, a repair took 14.9 and 12.1 s, with an accept p99 of 139 ms during it, and the longest accept in an outage
 11.1 and 11.0 s. With moves paced, on `tmpfs` and at raised priority, accept p99 was 6.8 ms quiet, 11.9 growing to 30 relays and 7.6 draining.
 [Past figures](past-figures-operations.md#from-placementmd) has the later runs on a disk.
+
+## When and how fast partitions move, as of 0.5.0
+
+| cause | when it moves | how much moves at a time |
+| --- | --- | --- |
+| A custodian is revoked, removed or written off | At once | Everything |
+| Two custodians are missing | After 10.2 s. The one that went first is replaced | Everything |
+| No other node hears one custodian | After 60 s. If its whole zone was away, 60 s after the zone's return | 4 GiB to each relay |
+| A custodian's disk finishes no write, or hangs in a read | After 60 s | 4 GiB to each relay |
+| A custodian's syncs take over a second, and a neighbour's do not | After about 30 s. None comes back for 15 minutes | 4 GiB to each relay |
+| A relay is being drained, or is too full to keep its copy complete | While the partition has three whole copies, or two and a full disk | 1/64 of all bytes, a quarter of all partitions, and 256 MiB to each relay |
+| A relay's load is 25% above or below its zone's mean | The same, until all are within 8% | The same |
+
+- Draining and balancing copy up to 16 MiB/s from a relay that has traffic. Repair takes all that the links can spare.
+- Nothing moves for a relay that is in maintenance or only cut from the authority, nor after an outage of the authority.
+- Balancing fills no disk beyond half, and other moves none beyond seven eighths, but for the first two in the table. While no relay of the zone has that room, `status` says `no_room`.

@@ -130,3 +130,16 @@ crashed relay had, whose first submission is still on its way to another.
 **An expired bundle on another branch**, found by the simulator. Testimony and the report both left out what had expired at or below the highest receipt, taking that
 receipt to have counted it. A restored sender's second branch had been handed over under the same numbers, and its relays died before they logged that. The report then claimed
 to name all. Now only a number for which no receipt is kept is left out. What is left: such a bundle is still missed once the other branch's receipt has been dropped, or when a later header stands for it.
+
+## Where the evidence ends, as of 0.5.0
+
+- A restored sender uses some numbers twice. If relays had dropped the receipts for them before the restore, one to two hours after their expiry, the earlier bundles count as *unknown*.
+  Relays keep the receipts of 2,048 runs of an edge that share numbers, and beyond that a number can count only once. The counts say *at least* from about 1,000 such runs or numbers.
+- A receipt with a false signature counts as long as a custodian that took it from the device has it. Merges pass on only a mark, and the counts then say *at least*.
+
+A restored authority gets the evidence again: each relay's last 256 reports, or its last 8 if it has restarted and so has deleted the bundles.
+
+- For a revocation that the authority had lost, it vouches only on the word of two whole custodians.
+- What was queued before the restore, or up to a minute after, is *unknown*, with all that waits behind it. That is not so if the device's three custodians ran without a break from the backup on.
+- A restart of two or three authority nodes may hide a rollback. So the same holds after it, for the mailboxes of any relay that has restarted meanwhile too, as after a power cut.
+- *Never handed* can be wrong if the nodes are rolled back with their memory, and the only relay that saw anything newer is rolled back too or loses its disk. So it can if that relay is rolled back with its memory, along with the nodes' disks.

@@ -1,7 +1,7 @@
 # Public-key work once a run
 
 Each bundle cost its recipient an Ed25519 check and an X25519 agreement, and its sender as much. That was half of the devices'
-time in the drain below. [protocol.md](../docs/protocol.md#sealing) has the construction and its argument.
+time in the drain below. [protocol.md](../docs/protocol.md#sealing) has the construction, and [its argument](#why-it-is-safe) is below.
 
 ## What it costs
 
@@ -71,3 +71,19 @@ found it at the first breakpoint. Clients now offer only the hybrid and X25519, 
   payloads. And that stream's state gave every earlier key. A key now comes from the system's generator, and from the payload too.
 - An envelope for the wrong sealing key used to be *unopenable*. Now nothing in it can be verified, so it is dropped as a forgery, and holds up its edge
   until it expires. Only a faulty sender makes one, since cards are signed.
+
+## Why it is safe
+
+This is the argument for version 3 of the envelope. It rests on Ed25519, on HPKE's exported secret being known only to the two ends, on HMAC being a pseudorandom function, and on SHA-256.
+
+| claim | why |
+| --- | --- |
+| Relays cannot read | A wrapped key is masked with a value from a secret that only its sender and recipient can derive |
+| Relays cannot forge | Anyone can make an HPKE context, but only the sender can sign its `enc`. Without that context's secret, a tag is a guess at 128 bits. The tag covers the header, the wrapped key and, by its hash, the body |
+| Nor can another recipient of the bundle | It learns the payload key, but each edge has its own secrets, and another body has another hash |
+| Nothing can be moved, reordered or replayed | The signature and `info` name the network, grant, run and stretch, and one key each. The tag covers the position, and a recipient takes each position once. Unpacking a parcel wrongly only spoils its tag |
+| No key and nonce repeat | A restored backup has no secret, so it makes a new opening. A copy of a running machine has the secret and the position. But the mask depends on the body's hash, so the same mask hides only the same key. It may also draw the same random bytes, but then a payload key repeats only with the same plaintext, which gives the same body |
+| A stolen sender cannot open what it has sent | Secrets lead only forward, and each is erased as it is used. The payload key goes once no recipient's copy is still queued |
+| A bundle id has one payload | The commitment binds the body to one key. Breaking it takes about 2^64 hashes, as does giving two bodies one id |
+| Each envelope stands alone | It carries its opening, and its step follows from its header. Relays store and copy it whole |
+| A shrunk envelope gives no way to the body | The recipient can derive the mask, but has only a hash of what it covered |

@@ -83,3 +83,19 @@ twice that handshake. It now waits 10 s at most, which a test of the device show
 
 - Both survivors restarting at once. If the placement recorded that they had merged, their two disks would be enough, as all three are today. [That was built later](bugs/custody-7-two-restarted-survivors.md).
 - With half of the relays dead no placement takes effect, so nothing is vacated.
+
+## What phones get while a bundle may be out of reach, as of 0.5.0
+
+| their disks | phones get |
+| --- | --- |
+| Both seem intact. In a move, the new and the former custodian's count as one | All mail, some three seconds late. After a reboot or in a move, new mail first waits until the third has been silent for 10 s |
+| One is known to be old, or is a newcomer's whose predecessor is gone | What no missing bundle can be due before: mail from when both were last whole, and more from a sending process whose mail they have begun to collect |
+| One is empty or damaged, and the other has restarted | Nothing, since neither can say what was cancelled |
+
+A relay notices an old disk by a note of its last write in its host's memory. After a reboot, a note in its folder still exposes a disk from before its last start, unless the folder went back too.
+The authority exposes any disk from before the last start at which the relay had a lease, on whichever host. So no disk seems intact before a lease. Any other old disk does.
+A bundle that only that disk and the dead relay had then comes when the dead one returns. If its sender has been restored or replaced since, it may follow later mail, and is marked `late`.
+
+Survivors begin and end that role only while the authority hears most relays.
+
+A lone survivor says *caught up* only if it reaches the authority, the mailbox has at most 16,384 edges, and no restored sender's mail needs ordering.

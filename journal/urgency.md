@@ -1,6 +1,6 @@
 # Urgency: a bounded lead for an edge
 
-An order behind a large download took 552 s, and every wake asked for high urgency, which push services punish. [The manual](../docs/urgency.md) has the result.
+An order behind a large download took 552 s, and every wake asked for high urgency, which push services punish. [The manual](../docs/device-library.md#urgent-bundles) has the result.
 
 ## Where the mark goes
 
@@ -46,3 +46,14 @@ An edge without a backlog already had every second turn, so on the way down the 
 - A slow link behind a proxy on the phone's own machine still gets that first burst, unless it is of a file.
 - An order from a second process has its own connection, whose handshake waits behind the first one's chunks.
 - A wake still waits a second for a receipt, or an order to the fleet would call every connected phone.
+
+## The lead in each queue, as of 0.5.0
+
+| queue | the edge goes ahead of | until it has had |
+| --- | --- | --- |
+| The outbox | Its sender's other edges and files | No limit |
+| A link between zones | All bodies over 4 KiB. Shorter ones never wait | 256 KiB a minute, for each sender |
+| A relay's disk, and the phone's link | Other mailboxes' backlogs, other edges and files. After each 64 KiB, another edge gets one turn | 256 KiB, or the first turn of 16 connections, since the mailbox was last sent whole |
+| Wakes | Calls that have waited under 2 minutes, and the quiet after a call | One call. The next waits 5 s, which doubles up to 5 minutes while the phone stays away |
+
+It cannot pass what is already on the link: about one chunk of 16 KiB, or 20 KB of short bundles.

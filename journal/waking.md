@@ -69,3 +69,20 @@ relay learns of it by one call of its own. When a new token voided the failure, 
 | A wake with `TTL: 30` was never repeated | The note of a call says when to repeat it, so any custodian can, after a restart too. The second call came after 303 s | Repeat at the TTL: 40,000 phones that are off would draw 1,300 calls a second |
 | Retries of dead tokens used up the one retry a second, and kept `status` on | They have a pace of their own, and go last. They are trouble only if no relay's call has gone through, or 20 new ones fail with none going through | Judge by a relay's own calls: the later custodians call nothing but dead tokens |
 | With one name server dead, a look-up took 5 s and a call had 4 | Look-ups run apart, and their last answer is kept | Give calls longer, which would overlap the shifts |
+
+## The schedule of calls, as of 0.5.0
+
+| when | the relays |
+| --- | --- |
+| Mail has waited for a second | Make one call between them. If that fails or takes over 4 s, another custodian calls 5 s later, or once the first has no more calls waiting |
+| The wake's `TTL` is over, and mail still waits | Call again. If the answer has shortened the `TTL`, that is after 5 minutes at the soonest, and ever more rarely, down to hourly |
+| More ordinary mail comes | Call again after 5 minutes at the soonest, or after 5 s if the phone has collected meanwhile or held mail was freed |
+| The mail cannot be handed over, as to a revoked phone | Make no call. They call within about 10 s once held mail is freed |
+| The answer is not 2xx, or there is none | Try again after 15 s, with one retry a second at most until one goes through |
+| The answer is 404 or 410 | Do the same, but after four minutes ever more rarely, down to every 15 minutes. A new token is called at once |
+| The answer has `Retry-After` | Leave that token alone for so long, up to a day. After a 503, that relay calls no token |
+
+Failures show as `wakes_failing` in `status`. Dead tokens do not, and wait behind all other calls. A relay follows no redirect and uses no proxy. It trusts the system's root certificates, or those in `SSL_CERT_FILE`.
+It makes up to 500 calls a second, 16 at once, and a slow webhook delays no bundle.
+
+Relays keep a token for a year after the phone last connected.

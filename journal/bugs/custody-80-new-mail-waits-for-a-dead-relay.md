@@ -7,7 +7,7 @@
 - The other two restart, and one of them has an old disk that it notices, or an empty one.
 - The death comes during a move, and the newcomer or the former custodian restarts. No disk has lost anything here. A restart of the remaining custodian did not stop the mail.
 
-**Cause.** The two cannot rule out an earlier branch, or a cancellation, that only the dead relay has. [The manual](../../docs/placement.md#when-a-custodian-is-away) says that its return or write-off ends the wait.
+**Cause.** The two cannot rule out an earlier branch, or a cancellation, that only the dead relay has. [The manual](../../docs/relays.md#when-a-custodian-is-away) says that its return or write-off ends the wait.
 
 **Open.** Beside an empty disk, delivering could hand over a cancelled bundle ([custody-49](custody-49-witness-vouched-for-cancellations.md)).
 

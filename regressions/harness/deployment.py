@@ -1,4 +1,4 @@
-"""A network as its operator sets it up and mends it, by docs/deployment.md and docs/authority.md."""
+"""A network as its operator sets it up and mends it, by docs/run-a-network.md and docs/authority.md."""
 
 import contextlib
 import itertools

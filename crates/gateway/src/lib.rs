@@ -1,4 +1,4 @@
-//! A device with an HTTP face. `docs/gateway.md` is its manual.
+//! A device with an HTTP face. `docs/http.md` is its manual.
 //!
 //! The device's store is the only truth, so the gateway can be killed at any moment.
 
