@@ -81,7 +81,7 @@ async function setUp() {
   for (const phone of phones) {
     start(program, ["--json", "--home", phone, "recv", "--follow"], fs.openSync(`${phone}.jsonl`, "a"));
   }
-  fs.writeFileSync("tokens", token);
+  fs.writeFileSync("tokens", token, { mode: 0o600 });
   fs.mkdirSync("service");
   fs.writeFileSync("service/orders.jsonl", orders.map((order) => JSON.stringify(order) + "\n").join(""));
 }

@@ -54,7 +54,7 @@ async function call(path, { body, headers, read = (answer) => answer.json() } = 
     } catch (error) {
       console.error(`${path}: ${error.cause?.message ?? error.message}`);
     }
-    if (refusal) throw new Error(`${path}: ${refusal}`);
+    if (refusal) throw new Error(`${path}: ${refusal}`, { cause: JSON.parse(refusal).code });
     await sleep(200);
   }
 }
@@ -103,9 +103,15 @@ async function collect() {
   for (;;) {
     const { events } = await call("/v1/events?wait=30");
     if (events.length === 0) continue;
-    const entries = events.map((event) => ({ key: keyOf(event), ...event }));
-    for (const entry of entries) {
-      if (entry.event === "file" && !records.has(entry.key)) await storePhoto(entry);
+    const entries = [];
+    for (const entry of events.map((event) => ({ key: keyOf(event), ...event }))) {
+      try {
+        if (entry.event === "file" && !records.has(entry.key)) await storePhoto(entry);
+        entries.push(entry);
+      } catch (error) {
+        // The gateway's disk has damaged the file, and a later event tells of it again.
+        if (error.cause !== "not_whole") throw error;
+      }
     }
     record(...entries);
     await call("/v1/confirm", { body: { number: events.at(-1).number } });

@@ -31,7 +31,7 @@ pub use dial::{Arrivals, Dial, Routes};
 pub use helpers::{Errands, Haste, Helpers};
 pub use reactor::{Callers, Event, Reactor};
 pub use restraint::Restraint;
-pub use secret::{create_folder, read_key, write_key, write_secret};
+pub use secret::{check_private, create_folder, read_key, write_key, write_secret};
 pub use transport::{Identity, Transport};
 pub use tunnel::{Certificate, CertificateFiles, Proxy, Tunnel};
 pub use waker::Waker;

@@ -31,13 +31,19 @@ pub fn write_key(path: &Path, key: &SigningKey) -> io::Result<()> {
     write_secret(path, format!("{KEY_PREFIX}{}\n", hex::encode(key.seed())).as_bytes())
 }
 
-/// Refuses a key that other users can read or replace.
+/// Refuses a file that other users can read or change. The error does not name it.
+pub fn check_private(path: &Path) -> io::Result<()> {
+    if fs::metadata(path)?.permissions().mode() & 0o077 == 0 {
+        return Ok(());
+    }
+    let advice = "other users have access to this secret; run `chmod 600` on it";
+    Err(io::Error::new(io::ErrorKind::PermissionDenied, advice))
+}
+
+/// Refuses a key that is not [private](check_private).
 pub fn read_key(path: &Path) -> io::Result<SigningKey> {
     let read = || {
-        if fs::metadata(path)?.permissions().mode() & 0o077 != 0 {
-            let advice = "other users have access to this key; run `chmod 600` on it";
-            return Err(io::Error::new(io::ErrorKind::PermissionDenied, advice));
-        }
+        check_private(path)?;
         let mut seed = [0; 32];
         let text = fs::read(path)?;
         let digits = text.trim_ascii().strip_prefix(KEY_PREFIX.as_bytes()).unwrap_or_default();

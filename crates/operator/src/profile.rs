@@ -1,5 +1,4 @@
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use postern_wire::{PublicKey, SigningKey};
@@ -43,10 +42,7 @@ impl Profile {
         if profile.version != VERSION {
             return Err(fault(ErrorKind::InvalidData, "written by a later release of Postern"));
         }
-        if std::fs::metadata(path)?.permissions().mode() & 0o077 != 0 {
-            let advice = "it holds a secret key and other users have access to it; run `chmod 600` on it";
-            return Err(fault(ErrorKind::PermissionDenied, advice));
-        }
+        postern_net::check_private(path).map_err(|error| fault(error.kind(), &error.to_string()))?;
         Ok(profile)
     }
 

@@ -108,7 +108,7 @@ fn rate(orders: usize, connections: usize, phones: usize, is_live: bool) -> Valu
 }
 
 fn start_gateway(desk: &Desk) -> (Running, String) {
-    desk.write("tokens", "secret");
+    desk.write_secret("tokens", "secret");
     let mut gateway =
         Running::start(desk.command("--json --home hq gateway --listen 127.0.0.1:0 --token-file tokens"));
     let address = text(&gateway.next_object()["url"]).replace("http://", "");

@@ -7,7 +7,9 @@ use super::Device;
 use crate::inbox::ReceivedFiles;
 use crate::outbox::files::{self, staging};
 use crate::parts::Parts;
-use crate::{Event, FileDelivery, FileSealer, IncomingFile, ParkedPieces, Result, SealedPiece, Staging};
+use crate::{
+    Error, Event, FileDelivery, FileSealer, IncomingFile, ParkedPieces, Result, SealedPiece, Staging,
+};
 
 impl Device {
     /// Seal each piece with it, [store](Self::store_pieces) them in their order, and give its
@@ -89,9 +91,18 @@ impl Device {
         self.links.is_synced() && !self.must_hang_up && !self.parts.directory.lags()
     }
 
-    /// A piece of a delivered file, from 0. `None` past the last.
+    /// A piece of a delivered file, from 0. `None` past the last. If the disk has damaged a file that is not signed for,
+    /// that file has another end to come.
     pub fn read_piece(&mut self, number: u64, index: u32) -> Result<Option<Bytes>> {
-        ReceivedFiles::read(&mut self.parts.tx, number, index)
+        let piece = ReceivedFiles::read(&mut self.parts.tx, number, index);
+        if matches!(piece, Err(Error::Damaged(_)))
+            && self.change(|Parts { tx, inbox, .. }| inbox.note_lost_file(tx, number))?
+        {
+            // A link asks for each file once.
+            (self.must_hang_up, self.reported) = (true, None);
+            return Err(Error::Io("the disk has damaged the file, so it is being fetched again".into()));
+        }
+        piece
     }
 
     /// Erases a received file. One that is still coming is declined, and its sender is told so.

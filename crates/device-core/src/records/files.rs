@@ -104,6 +104,8 @@ pub(crate) struct ReceivedFile {
     pub last_piece: BundleId,
     /// A piece has come that was not what its sender signed.
     pub was_spoiled: bool,
+    /// It has been whole, and the store has lost a part of it.
+    pub was_lost: bool,
     /// The number of its end, or 0.
     pub end: u64,
     /// The number of the inbox item that tells of its end, or 0.

@@ -121,7 +121,7 @@ impl Client {
 
     /// A piece of a delivered file, from 0. `None` past the last.
     pub fn read_piece(&self, number: u64, index: u32) -> Result<Option<Bytes>> {
-        self.lock()?.device.read_piece(number, index)
+        self.write(|device| device.read_piece(number, index))
     }
 
     /// While they are put off, files wait at the relays and bundles come as ever. They are not at each start.

@@ -3,9 +3,9 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, anyhow, bail};
 use jiff::Timestamp;
-use postern_device::{Client, SyncLimits, Time};
+use postern_device::{Client, Error, SyncLimits, Time};
 use postern_message::Message;
 use postern_names::is_same_name;
 use postern_operator::{authority_time, normal_name, parse_duration, parse_lone_date};
@@ -117,23 +117,24 @@ impl Draft {
             context.timeout()
         };
         let deadline = valid_until.map(authority_time);
-        deadline.map(|at| check_deadline(&device, at, context.timeout())).transpose()?;
+        deadline.map(|_| learn_time(&device, context.timeout())).transpose()?;
         Ok(Ready { device, to, mission, payload, paths, valid_for, deadline, urgent, timeout, has_earlier })
     }
 }
 
-/// By authority time, since this machine's clock may be wrong.
-pub(super) fn check_deadline(device: &Client, deadline: Time, timeout: Duration) -> Result<()> {
+/// A deadline goes by authority time, since this machine's clock may be wrong.
+pub(super) fn learn_time(device: &Client, timeout: Duration) -> Result<()> {
     if device.time().is_none() {
         device.sync(SyncLimits { timeout, bytes: None, collect: false })?;
     }
-    match device.time() {
-        // Not *unfinished*, which would tell a script that the bundle is in the outbox.
-        None => Err(postern_device::Error::TimeUnknown.into()),
-        Some(now) if deadline <= now => {
-            bail!("it expired at {}, so nothing is queued", Timestamp::from_millisecond(deadline.0 as i64)?)
-        }
-        Some(_) => Ok(()),
+    Ok(())
+}
+
+/// A deadline that has passed is no wrong usage.
+pub(super) fn refusal(error: Error, deadline: Option<Time>) -> anyhow::Error {
+    match deadline.and_then(|at| Timestamp::from_millisecond(at.0 as i64).ok()) {
+        Some(at) if error == Error::PAST_DEADLINE => anyhow!("it expired at {at}, so nothing is queued"),
+        _ => error.into(),
     }
 }
 

@@ -48,6 +48,7 @@ pub(crate) fn run(Options { listen, token_file }: Options, context: &Context) ->
 }
 
 fn read_tokens(path: &Path, listen: &Listen) -> Result<Tokens<()>> {
+    postern_net::check_private(path)?;
     let (text, tokens) = (std::fs::read_to_string(path)?, Tokens::default());
     let lines = (1..).zip(text.lines().map(str::trim));
     let lines = Vec::from_iter(lines.filter(|(_, line)| !line.is_empty() && !line.starts_with('#')));

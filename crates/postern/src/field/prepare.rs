@@ -3,7 +3,7 @@ use postern_device::{Error, Recipients};
 use serde_json::json;
 
 use super::contacts;
-use super::draft::{Draft, Ready};
+use super::draft::{Draft, Ready, refusal};
 use crate::context::Context;
 use crate::exit::bad_input;
 
@@ -28,7 +28,10 @@ pub(crate) fn run(Options { draft }: Options, context: &Context) -> Result<()> {
     }
     let deadline = deadline.or(device.time().map(|now| now + valid_for)).ok_or(Error::TimeUnknown)?;
     let to = mission.as_deref().map_or(Recipients::Names(&to), Recipients::Mission);
-    let ticket = device.prepare(to, &payload, deadline)?.with_urgency(urgent);
+    let ticket = device
+        .prepare(to, &payload, deadline)
+        .map_err(|it| refusal(it, Some(deadline)))?
+        .with_urgency(urgent);
     let (text, recipients) = (ticket.to_string(), Vec::from_iter(ticket.recipients()));
     let described = json!({"ticket": text, "id": ticket.id(), "expires_at": ticket.expires_at(), "recipients": recipients});
     context.out.result(&described, text)

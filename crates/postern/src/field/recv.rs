@@ -249,6 +249,10 @@ impl Teller<'_> {
         let Some((line, text)) = render(event, self.options, self.out) else { return Ok(()) };
         if let (Event::File(file), Line::File { .. }, Some(dir)) = (event, &line, &self.options.save) {
             match self.device.save_file(file.number, &path_in(dir, file)) {
+                // It has another end to come, or has had one.
+                Err(_) if self.device.file(file.number)?.is_none_or(|now| now.state != file.state) => {
+                    return Ok(());
+                }
                 Err(Error::Damaged(_)) => {
                     return self.print(
                         None,

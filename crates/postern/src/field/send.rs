@@ -5,7 +5,7 @@ use postern_device::{Client, Delivery, Expiry, Pending, Recipients, State, SyncL
 use postern_wire::limits::PAYLOAD_BYTES_MAX;
 use serde_json::json;
 
-use super::draft::{Draft, Ready, check_deadline};
+use super::draft::{Draft, Ready, learn_time, refusal};
 use super::{failure, sent_files};
 use crate::context::Context;
 use crate::exit::unfinished;
@@ -47,8 +47,8 @@ pub(crate) fn run(Options { draft, idempotency_key, ticket }: Options, context: 
         draft.open(context)?;
     let (payload, idempotency_key) = (&payload[..], idempotency_key.as_deref());
     let sent = if let Some(ticket) = &ticket {
-        check_deadline(&device, ticket.expires_at(), timeout)?;
-        device.send_prepared(ticket, payload)?
+        learn_time(&device, timeout)?;
+        device.send_prepared(ticket, payload).map_err(|error| refusal(error, Some(ticket.expires_at())))?
     } else {
         let to = mission.as_deref().map_or(Recipients::Names(&to), Recipients::Mission);
         let plain =
@@ -57,7 +57,8 @@ pub(crate) fn run(Options { draft, idempotency_key, ticket }: Options, context: 
             device.wait_contacts(timeout.min(CONTACTS_TIME_MAX))?;
         }
         let _sealing = (!paths.is_empty()).then(|| progress("Sealing", None));
-        device.send_with_files(postern_device::Draft { idempotency_key, urgent, ..plain }, &paths)?
+        let draft = postern_device::Draft { idempotency_key, urgent, ..plain };
+        device.send_with_files(draft, &paths).map_err(|error| refusal(error, deadline))?
     };
     let began = Instant::now();
     let deliveries = device.wait_accepted(sent.id, timeout)?;

@@ -1,6 +1,5 @@
 use std::collections::HashSet;
 use std::io;
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, ensure};
@@ -35,8 +34,7 @@ pub(crate) fn run(Options { listen, token_file }: Options, context: &Context) ->
 
 fn read_tokens(file: &Path, listen: &Listen, context: &Context) -> Result<Tokens<Operator>> {
     let text = std::fs::read_to_string(file)?;
-    let is_private = file.metadata()?.permissions().mode() & 0o077 == 0;
-    ensure!(is_private, "it holds tokens and other users have access to it; run `chmod 600` on it");
+    postern_net::check_private(file)?;
     let (tokens, mut seen) = (Tokens::default(), HashSet::new());
     let mut add = |line: &str| {
         let (token, key) = match line.split_once(char::is_whitespace) {

@@ -16,15 +16,10 @@ struct Api {
     _server: Running,
 }
 
-fn write_secret(desk: &Desk, name: &str, text: &str) {
-    desk.write(name, text);
-    fs::set_permissions(desk.path(name), Permissions::from_mode(0o600)).unwrap();
-}
-
 impl Api {
     /// The token `first` stands for the desk's own key.
     fn at(desk: &Desk, other_tokens: &str) -> Self {
-        write_secret(desk, "tokens", &format!("first\n{other_tokens}"));
+        desk.write_secret("tokens", &format!("first\n{other_tokens}"));
         let mut server = Running::start(desk.command(SERVE));
         Self { url: text(&server.next_object()["url"]).into(), _server: server }
     }
@@ -126,7 +121,7 @@ fn a_token_is_its_key_with_that_role_those_missions_and_that_name_in_the_audit()
     desk.run(SERVE).exits(2).says("chmod 600");
     let kim =
         Api::at(&desk, "").ok("operators", json!({"name": "kim", "role": "issuer", "missions": ["dam"]}));
-    write_secret(&desk, "kim.toml", text(&kim["admin_toml"]));
+    desk.write_secret("kim.toml", text(&kim["admin_toml"]));
     let api = Api::at(&desk, "# for the dam\nkims kim.toml\n");
     let cursor = api.get("audit")["items"][0]["number"].clone();
 

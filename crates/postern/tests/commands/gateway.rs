@@ -1,8 +1,11 @@
 //! `postern gateway`, as a program with an HTTP client meets it. `bench/gateway/drill.mjs` kills it under load.
 
+use std::fs::{self, Permissions};
 use std::io::{BufRead, BufReader, Read};
+use std::os::unix::fs::PermissionsExt;
 
 use postern_device::{SqliteStore, Store};
+use postern_wire::Time;
 use serde_json::{Value, json};
 use ureq::http::{Request, Response};
 use ureq::{Agent, AsSendBody, Body, SendBody};
@@ -16,7 +19,7 @@ struct Gateway {
 
 impl Gateway {
     fn start(desk: &Desk, home: &str) -> Self {
-        desk.write("tokens", "# Dispatch\nother\n\nsecret\n");
+        desk.write_secret("tokens", "# Dispatch\nother\n\nsecret\n");
         let line = format!("--json --home {home} gateway --listen 127.0.0.1:0 --token-file tokens");
         let mut process = Running::start(desk.command(&line));
         Self { url: text(&process.next_object()["url"]).into(), process }
@@ -80,12 +83,14 @@ fn it_needs_a_token_and_off_loopback_tls() {
     let start =
         |address| desk.run(&format!("--home hq gateway --listen {address} --token-file tokens")).exits(2);
     start("127.0.0.1:0").says("tokens");
-    desk.write("tokens", "# None yet\n");
+    desk.write_secret("tokens", "# None yet\n");
     start("127.0.0.1:0").says("no token");
-    desk.write("tokens", "short\n");
+    desk.write_secret("tokens", "short\n");
     start("0.0.0.0:0").says("line 1: off loopback");
-    desk.write("tokens", "0123456789abcdef\n");
+    desk.write_secret("tokens", "0123456789abcdef\n");
     start("0.0.0.0:0").says("needs TLS");
+    fs::set_permissions(desk.path("tokens"), Permissions::from_mode(0o640)).unwrap();
+    start("127.0.0.1:0").says("tokens: other users have access");
 }
 
 #[test]
@@ -125,6 +130,33 @@ fn a_key_sends_once_across_a_kill_and_a_refusal_stops_no_other_order() {
     eventually("it hears of its revocation", || gateway.get("/v1/events")["delayed"] == "revoked");
     assert_eq!(gateway.get("/readyz")["code"], "not_ready");
     assert_eq!(keyed(gateway, "last", "go").0, 403);
+}
+
+#[test]
+fn a_repeat_after_the_deadline_tells_of_the_first_bundle() {
+    let desk = Desk::with_devices(&["hq", "ana"]);
+    let gateway = Gateway::start(&desk, "hq");
+    let keyed = |key: &str, text: &str, (term, value): (&str, u64)| {
+        let mut order = order("ana", text);
+        order[term] = value.into();
+        gateway.ask("POST /v1/bundles?wait=0", ("idempotency-key", key), order.to_string()).1
+    };
+    let first = keyed("first", "hold", ("valid_for_seconds", 1));
+    let deadline = first["expires_at"].as_u64().unwrap();
+    desk.await_time(Time(deadline + 1_000));
+    assert_eq!(keyed("first", "hold", ("expires_at", deadline))["id"], text(&first["id"]));
+    assert_eq!(keyed("first", "leave", ("expires_at", deadline))["code"], "key_taken");
+    assert_eq!(keyed("first", "hold", ("expires_at", deadline - 60_000))["code"], "key_taken");
+    assert_eq!(keyed("other", "hold", ("expires_at", deadline - 60_000))["code"], "expired");
+
+    let send = |key: &str, at: u64| {
+        let at = jiff::Timestamp::from_millisecond(at as i64).unwrap();
+        desk.run(&format!(
+            "--json --home hq send --idempotency-key {key} --valid-until {at} --to ana -- hold"
+        ))
+    };
+    assert_eq!(send("first", deadline).object()["id"], first["id"]);
+    send("other", deadline - 60_000).exits(1).says("nothing is queued");
 }
 
 #[test]
@@ -189,6 +221,34 @@ fn confirming_the_notice_of_a_damaged_event_erases_no_file() {
 }
 
 #[test]
+fn an_unconfirmed_file_that_the_disk_has_damaged_comes_once_more_or_its_sender_is_told() {
+    let desk = Desk::with_devices(&["hq", "ana"]);
+    let (gateway, content) = (Gateway::start(&desk, "hq"), vec![7; 3 << 20]);
+    desk.write("film", &content);
+    for (losses, end) in [(1, "delivered"), (2, "damaged")] {
+        desk.json("--home ana send --to hq --attach film -- report");
+        let mut event = gateway.events(2).remove(1);
+        let request = format!("GET {}", text(&event["path"]));
+        let download = || gateway.raw(&request, ANY, ());
+        for _ in 0..losses {
+            let paths = fs::read_dir(desk.path("hq")).unwrap().map(|entry| entry.unwrap().path());
+            paths.filter(|it| it.to_str().unwrap().contains(".side-")).for_each(|it| _ = fs::remove_file(it));
+            assert_ne!(download().status(), 200);
+            gateway.confirm(&event);
+            assert_ne!(gateway.get("/v1/files")["files"], json!([]));
+            event = gateway.events(1).remove(0);
+        }
+        assert_eq!(event["state"], end);
+        assert_eq!(download().body_mut().read_to_vec().unwrap() == content, end == "delivered");
+        gateway.confirm(&event);
+        eventually("its sender hears", || {
+            let told = desk.list("--home ana recv").into_iter().find(|it| it["event"] == "file_outcome");
+            told.inspect(|it| assert_eq!(it["state"], end)).is_some()
+        });
+    }
+}
+
+#[test]
 fn a_standby_gets_the_file_of_a_report_that_was_confirmed_without_it() {
     let desk = Desk::with_devices(&["hq", "ana"]);
     desk.json("--home hq settings --failover on");
@@ -239,7 +299,7 @@ fn a_file_streams_through_two_gateways_in_less_memory_than_it_has() {
     assert_eq!(column(&ends, "state"), ["delivered"; 2]);
     assert!(column(&ends, "event").contains(&"file_outcome"));
     for gateway in [hq, ana] {
-        let status = std::fs::read_to_string(format!("/proc/{}/status", gateway.process.child.id())).unwrap();
+        let status = fs::read_to_string(format!("/proc/{}/status", gateway.process.child.id())).unwrap();
         let peak_kb = status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap();
         assert!(peak_kb.parse::<u64>().unwrap() << 10 < BYTES, "{peak_kb} kB");
     }

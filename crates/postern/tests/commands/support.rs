@@ -73,6 +73,10 @@ impl Desk {
         std::fs::write(self.path(name), contents).unwrap();
     }
 
+    pub(crate) fn write_secret(&self, name: &str, text: &str) {
+        postern_net::write_secret(&self.path(name), text.as_bytes()).unwrap();
+    }
+
     pub(crate) fn read(&self, name: &str) -> String {
         std::fs::read_to_string(self.path(name)).unwrap()
     }

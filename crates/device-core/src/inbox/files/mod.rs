@@ -102,6 +102,7 @@ impl ReceivedFiles {
                 pieces: 0,
                 last_piece,
                 was_spoiled: false,
+                was_lost: false,
                 end: 0,
                 item: 0,
             };
@@ -128,6 +129,11 @@ impl ReceivedFiles {
     fn wanted_after(&self, number: u64) -> impl Iterator<Item = u64> {
         let later = self.stored.coming.range(number + 1..).map(|(number, _)| *number);
         later.filter(|number| !self.wishes.is_put_off(*number))
+    }
+
+    /// For a delivered file: whether its sender has yet to be told, so that relays may still have it.
+    fn is_unsigned(&self, tx: &Transaction, number: u64) -> bool {
+        tx.signs_late() || self.stored.unsigned.contains_key(&number)
     }
 
     /// For a state that is no end.
@@ -205,6 +211,8 @@ impl Inbox {
     /// It does nothing to one that has ended.
     fn end_file(&mut self, tx: &mut Transaction, number: u64, state: FileState) -> Result<()> {
         let Some(mut file) = self.files.stored.coming.remove(&number) else { return Ok(()) };
+        // Any other end would deny that the device has had all of it.
+        let state = if file.was_lost && state != FileState::Delivered { FileState::Damaged } else { state };
         self.files.wishes.forget(number);
         if let Some(piece) = self.files.arriving.remove(&number).and_then(|it| it.begun) {
             self.downloads.drop_partial(tx, file.lane, piece)?;
@@ -230,12 +238,32 @@ impl Inbox {
         if self.files.lacks_pieces(number) { self.end_file(tx, number, state) } else { Ok(()) }
     }
 
+    /// For a delivered file of which the store has lost a part. Returns whether it is coming again. That happens once,
+    /// so that a disk which loses everything is not fed for ever.
+    pub(crate) fn note_lost_file(&mut self, tx: &mut Transaction, number: u64) -> Result<bool> {
+        let file = tx.records.find(&records::received_files().number(number))?;
+        let file = file.filter(|it| it.shown.state == FileState::Delivered);
+        let Some(mut file) = file.filter(|_| self.files.is_unsigned(tx, number)) else { return Ok(false) };
+        pieces::erase(tx, number)?;
+        tx.records.delete(&records::ended_files().number(file.end))?;
+        // Without its item, confirming the news of its first end leaves it alone.
+        (file.shown.state, file.shown.received_bytes) = (FileState::Coming, 0);
+        (file.pieces, file.end, file.item) = (0, 0, 0);
+        let is_first_loss = !std::mem::replace(&mut file.was_lost, true);
+        file.save(tx)?;
+        tx.records.put(&records::coming_files().number(number), &number)?;
+        self.files.stored.coming.insert(number, file);
+        if !is_first_loss {
+            self.end_file(tx, number, FileState::Damaged)?;
+        }
+        Ok(is_first_loss)
+    }
+
     /// Declines it if it is still coming.
     pub(crate) fn remove_file(&mut self, tx: &mut Transaction, number: u64) -> Result<()> {
         self.end_file(tx, number, FileState::Declined)?;
         let Some(file) = tx.records.find(&records::received_files().number(number))? else { return Ok(()) };
-        let is_unsigned = tx.signs_late() || self.files.stored.unsigned.contains_key(&number);
-        if file.shown.state == FileState::Delivered && is_unsigned {
+        if file.shown.state == FileState::Delivered && self.files.is_unsigned(tx, number) {
             self.files.sign_off(tx, &file, None)?;
         }
         tx.records.delete(&records::ended_files().number(file.end))?;

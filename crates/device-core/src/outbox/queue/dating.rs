@@ -18,11 +18,14 @@ use crate::{Error, Result};
 
 /// The validity that ends at the deadline in UTC, for a bundle that is queued in this transaction.
 pub(crate) fn time_left(tx: &Transaction, deadline: Time) -> Result<Duration> {
-    match deadline + tx.clock.utc_offset() - tx.clock.counted(tx.now) {
-        _ if !tx.clock.can_date() => Err(Error::TimeUnknown),
+    match from_utc(tx, deadline)? - tx.clock.counted(tx.now) {
         Duration::ZERO => Err(Error::PAST_DEADLINE),
         left => Ok(left),
     }
+}
+
+pub(super) fn from_utc(tx: &Transaction, deadline: Time) -> Result<Time> {
+    if tx.clock.can_date() { Ok(deadline + tx.clock.utc_offset()) } else { Err(Error::TimeUnknown) }
 }
 
 /// For a bundle that is queued now.

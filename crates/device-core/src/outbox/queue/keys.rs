@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use postern_names::name_key;
 use postern_wire::limits::CHUNK_TAG_BYTES;
-use postern_wire::{Hash, chunk_count};
+use postern_wire::{Hash, Time, chunk_count};
 
 use crate::outbox::bundles::{copies_of, sent_bundle};
 use crate::records::{self, Intent};
@@ -38,7 +38,7 @@ pub(super) fn describe(
 pub(super) fn find_first(
     tx: &mut Transaction,
     keys: &[Hash],
-    intent: &Intent,
+    (intent, deadline): (&Intent, Option<Time>),
     to: Recipients,
     payload: &[u8],
     is_urgent: bool,
@@ -47,7 +47,8 @@ pub(super) fn find_first(
         keys.iter().filter_map(|hash| tx.records.find(&records::idempotency().id(&hash.0)).transpose());
     let Some(first) = listed.next().transpose()? else { return Ok(None) };
     let (sent, copies) = (sent_bundle(tx, first)?, copies_of(tx, first)?);
-    let (deadline, expires_at) = (tx.clock.counted(tx.now) + intent.valid_for, sent.dates.expires_at);
+    let deadline = deadline.unwrap_or_else(|| tx.clock.counted(tx.now) + intent.valid_for);
+    let expires_at = sent.dates.expires_at;
     let has_same_deadline = (deadline - expires_at).max(expires_at - deadline) <= DEADLINE_SLACK;
     let has_same_intent = match &sent.intent {
         Some(first) => {

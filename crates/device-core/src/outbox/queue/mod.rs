@@ -39,21 +39,31 @@ pub(crate) fn queue(
     s: &mut Sender,
     Draft { to, payload, expiry, idempotency_key: key, files, urgent }: Draft,
 ) -> Result<Sent> {
-    let (valid_for, basis) = match expiry {
-        Expiry::After(valid_for) => (valid_for, Basis::Validity),
-        Expiry::At(deadline) => (time_left(s.tx, deadline)?, Basis::Deadline),
+    let (valid_for, ends_at, basis) = match expiry {
+        Expiry::After(valid_for) => (valid_for, None, Basis::Validity),
+        Expiry::At(deadline) => {
+            let ends_at = dating::from_utc(s.tx, deadline)?;
+            (ends_at - s.tx.clock.counted(s.tx.now), Some(ends_at), Basis::Deadline)
+        }
     };
-    check(s, to, payload, valid_for)?;
+    // A repeat is still told of the first, which may have been delivered.
+    let is_late = ends_at.is_some() && valid_for.is_zero();
+    if !is_late {
+        check(s, to, payload, valid_for)?;
+    }
     Attachment::check_count(files.len())?;
     let (keys, intent) = key.map(|key| keys::describe(s.tx, key, to, (payload, files), valid_for)).unzip();
     if let Some((keys, intent)) = keys.as_ref().zip(intent.as_ref()) {
-        match keys::find_first(s.tx, keys, intent, to, payload, urgent)? {
+        match keys::find_first(s.tx, keys, (intent, ends_at), to, payload, urgent)? {
             Some(first) => {
                 return files.iter().try_for_each(|it| staging::discard(s.tx, it.staging)).map(|()| first);
             }
             None if s.tx.settings.failover => return Err(Error::NEEDS_TICKET),
             None => {}
         }
+    }
+    if is_late {
+        return Err(Error::PAST_DEADLINE);
     }
     let (mission, names) = recipients(s, to)?;
     if !files.is_empty() && names.len() > FILE_RECIPIENTS_MAX {
