@@ -64,6 +64,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Retired keys](retired-keys.md)
 - [A zone is down, and then a disk is slow or a relay dies](second-failures.md)
 - [Leases that most nodes sign](countersigned-leases.md), and [what each vouches for besides](floors.md)
+- [The root key signs nothing on the leader's word](root-keys-word.md)
 - [One diagnosis](diagnosis.md)
 - [The network's time never goes back](time-never-goes-back.md)
 - [A restriction that is held up: keep a brake, and no request](held-up-restrictions.md)

@@ -129,6 +129,11 @@ def test_a_folder_of_a_lost_history_rejoins_in_the_midst_of_a_replacement(deploy
     assert net.nodes.log("authority-west").read_text().count("starting again") <= 1
 
 
+def vouch(net):
+    folders = [net.nodes[name].folder for name in net.nodes.authorities]
+    net.op("authority", "rotate-key", "--root-key", net.root_key, "--vouch-for", *folders, "--timeout", "60s")
+
+
 def test_the_root_key_vouches_for_nodes_whose_chain_is_lost(deploy):
     net = deploy(partitions=16)
     net.pair("ana", "ben")
@@ -143,7 +148,7 @@ def test_the_root_key_vouches_for_nodes_whose_chain_is_lost(deploy):
     net.load_backup(backup)
     net.nodes.start(*net.nodes)
     assert wait_for(lambda: "nodes_unproven" in net.problems(), 60)
-    net.op("authority", "rotate-key", "--root-key", net.root_key, "--timeout", "60s")
+    vouch(net)
     net.settle()
     assert delivers(net)
 
@@ -166,7 +171,7 @@ def test_the_root_key_brings_back_relays_that_know_nodes_which_the_authority_has
     net.nodes.start(*net.nodes)
     logs = [net.nodes.log(relay) for relay in net.nodes.relays]
     need(wait_for(lambda: any("refusing a placement" in log.read_text() for log in logs), 60), net.advice())
-    net.op("authority", "rotate-key", "--root-key", net.root_key, "--timeout", "60s")
+    vouch(net)
     net.settle()
     assert delivers(net)
 

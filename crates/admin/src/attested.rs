@@ -93,7 +93,7 @@ pub struct NewSigner {
 }
 
 impl NewSigner {
-    /// Epochs count from 1, without gaps. `nodes` is the digest of the present ones, for which the root key then vouches.
+    /// Epochs count from 1, without gaps. Relays believe the list whose digest is `nodes`, so that must not rest on a node's word.
     pub fn certify(
         root: &SigningKey,
         epoch: u32,
@@ -114,15 +114,9 @@ impl NewSigner {
     }
 
     /// With the root key's word that the network goes on without the committed revocations that it has lost.
-    pub fn voiding_floors(root: &SigningKey, epoch: u32, key: &SigningKey, nodes: Option<Hash>) -> Self {
-        let nodes = nodes.map(Hash::to_bytes).unwrap_or_default();
-        let card = pb::SignerCard {
-            epoch,
-            key: key.public().to_bytes(),
-            retires_before: 0,
-            nodes,
-            voids_floors: true,
-        };
+    pub fn voiding_floors(root: &SigningKey, epoch: u32, key: &SigningKey) -> Self {
+        let card =
+            pb::SignerCard { epoch, key: key.public().to_bytes(), voids_floors: true, ..Default::default() };
         Self::with_card(root, key, &card)
     }
 
@@ -145,6 +139,20 @@ impl NewSigner {
         }
         ring.add_signer(&signed)?;
         Ok((card.epoch, key))
+    }
+}
+
+/// A signing key's card, as an encoded `Signed`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignerCard(#[serde(with = "hex")] Vec<u8>);
+
+impl SignerCard {
+    pub fn of(signed: &pb::Signed) -> Self {
+        Self(signed.encode_to_vec())
+    }
+
+    pub fn verify(&self, root: PublicKey) -> Result<pb::SignerCard, WireError> {
+        pb::SignerCard::verify(&pb::Signed::decode(&self.0[..])?, root.network(), &root)
     }
 }
 

@@ -24,7 +24,7 @@ mod retime;
 mod revocation;
 mod status;
 
-pub use attested::{Attestable, Attested, InviteKeys, NewSigner, SkippedSigner};
+pub use attested::{Attestable, Attested, InviteKeys, NewSigner, SignerCard, SkippedSigner};
 pub use device::*;
 pub use error::{Cause, Error, ErrorKind, RowError};
 pub use exchange::{Exchange, Step};

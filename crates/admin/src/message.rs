@@ -247,14 +247,9 @@ impl Request {
         Self::RotateSigner { signer, retire_older, invite_keys, skipped: Vec::new() }
     }
 
-    pub fn accept_lost_revocations(
-        root: &SigningKey,
-        epoch: u32,
-        key: &SigningKey,
-        nodes: Option<Hash>,
-    ) -> Self {
+    pub fn accept_lost_revocations(root: &SigningKey, epoch: u32, key: &SigningKey) -> Self {
         let (signer, invite_keys) =
-            (NewSigner::voiding_floors(root, epoch, key, nodes), InviteKeys::derive(root, epoch));
+            (NewSigner::voiding_floors(root, epoch, key), InviteKeys::derive(root, epoch));
         Self::RotateSigner { signer, retire_older: false, invite_keys, skipped: Vec::new() }
     }
 

@@ -1,8 +1,8 @@
-use postern_wire::{DeviceId, GrantId, Hash, NetworkId, TimeBounds};
+use postern_wire::{DeviceId, GrantId, NetworkId, TimeBounds};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::RelayInfo;
+use crate::{RelayInfo, SignerCard};
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
@@ -24,6 +24,10 @@ pub struct Status {
     pub wall_time: Option<TimeBounds>,
     /// The epoch of the present signing key.
     pub signer: u32,
+    /// The root key's word for that key. Absent before release 0.5.0.
+    #[serde(default)]
+    #[schema(value_type = Option<String>)]
+    pub signer_card: Option<SignerCard>,
     /// Keys with a lower epoch are retired. An authority of release 0.1.0 does not say.
     #[serde(default)]
     pub oldest_signer: Option<u32>,
@@ -51,10 +55,6 @@ pub struct Status {
     pub diagnosis: Diagnosis,
     #[serde(default)]
     pub authority: Vec<AuthorityNode>,
-    /// Their digest, for the next signing key's card. Absent before release 0.5.0, whose nodes sign no lease.
-    #[serde(default)]
-    #[schema(value_type = Option<String>)]
-    pub nodes_digest: Option<Hash>,
 }
 
 /// What the state of the network means for its users.

@@ -30,4 +30,4 @@ mod types;
 
 pub use error::Error;
 pub use run::run;
-pub use setup::{Founded, Founding, NewNode, init, prepare, restore};
+pub use setup::{Founded, Founding, NewNode, init, key_of_node, prepare, restore};

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use postern_admin::limits::NAME_BYTES_MAX;
 use postern_authority::{Contact, Genesis, PARTITIONS_DEFAULT, PARTITIONS_MAX};
 use postern_mounts::Site;
-use postern_wire::{Entropy, SigningKey};
+use postern_wire::{Entropy, PublicKey, SigningKey};
 
 use crate::error::Error;
 use crate::folder::{Config, Folder, write_roster};
@@ -103,6 +103,15 @@ pub fn prepare(from: &Path, node: &NewNode) -> Result<Contact, Error> {
     let roster = Roster { since: (0, 0), ..roster };
     create(&Folder { dir: node.dir.clone(), config: node.config()?, key, genesis, roster })?;
     Ok(contact)
+}
+
+/// From a node's folder or a copy of it, which must be of the network with that root key.
+pub fn key_of_node(dir: &Path, root: PublicKey) -> Result<PublicKey, Error> {
+    let folder = Folder::read(dir)?;
+    if folder.genesis.root != root {
+        return Err(Error::bad_file(dir, "this node is of another network"));
+    }
+    Ok(folder.key.public())
 }
 
 /// Puts a backup in the place of a stopped node's data, which is set aside. When the node starts, it

@@ -12,6 +12,8 @@ pub(crate) const THIS: Release = Release([0, 5, 0]);
 pub(crate) fn needed_for(request: &Request) -> Option<Release> {
     match request {
         Request::ResumeDeliveries { .. } => Some(THIS),
+        // Relays would then demand signatures that its nodes do not make.
+        Request::RotateSigner { signer, .. } if signer.names_nodes() => Some(THIS),
         Request::Audit(query) if query.after.is_some() => Some(THIS),
         // It would move the time back all the same.
         Request::ReleaseQuarantine(release) if release.clocks_were_right => Some(THIS),

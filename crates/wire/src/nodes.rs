@@ -157,7 +157,7 @@ pub struct KnownNodes {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[error(
     "neither most of the authority nodes that are known here nor the root key have signed the placement's list of \
-     nodes; if those are yours, run `postern authority rotate-key --root-key FILE`"
+     nodes; if those are yours, run `postern authority rotate-key --root-key FILE --vouch-for FOLDER FOLDER FOLDER`"
 )]
 pub struct UnprovenNodes;
 

@@ -87,7 +87,7 @@ impl Rig {
 
     pub(crate) fn rotation(&mut self, retire_older: bool) -> Request {
         let (epoch, key) = (self.status().signer + 1, SigningKey::generate(&mut self.entropy));
-        Request::rotate_signer(&self.root, epoch, &key, retire_older, self.nodes_digest())
+        Request::rotate_signer(&self.root, epoch, &key, retire_older, None)
     }
 
     pub(crate) fn rotate(&mut self, retire_older: bool) {

@@ -1,16 +1,16 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use postern_admin::{ErrorKind, HeldUp, Member, NodeRequest, Request, Resumption};
 use postern_authority_node::NewNode;
 use postern_operator::{Client, Contact, authority_time};
 use postern_wire::PublicKey;
 use serde_json::json;
 
-use super::certifier::{Certifier, RootKey};
+use super::certifier::{Certifier, RootKey, own_nodes};
 use crate::context::Context;
-use crate::exit::bad_input;
+use crate::exit::{bad_input, unfinished};
 use crate::files::{ensure_absent, read_root};
 use crate::human;
 use crate::output::{progress, shell_word};
@@ -81,9 +81,12 @@ pub(crate) enum Command {
         /// For when a key has leaked: also refuse checkpoints under all earlier keys, and void all unused invites
         #[arg(long)]
         retire_older: bool,
-        /// For `revocation_lost` in `status`: go on without the committed revocations that the log lacks
+        /// For `revocation_lost` in `status`, after a rollback of your own: go on without the committed revocations that the log lacks
         #[arg(long)]
         accept_lost_revocations: bool,
+        /// For `nodes_unproven` in `status`: have relays believe these nodes. Give your own copies of their folders
+        #[arg(long, value_name = "FOLDER", num_args = 3, action = clap::ArgAction::Set)]
+        vouch_for: Option<Vec<PathBuf>>,
     },
     /// Have a restored authority go on without the relays that it cannot hear. This retires all earlier signing keys
     Resume {
@@ -164,15 +167,16 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
             let text = "Restored. Start the nodes once all three are restored; they deliver again once every relay has given back what came later. Repeat any revocation that was not committed.";
             out.result(&json!({"dir": dir, "state": "restored"}), text)
         }
-        Command::RotateKey { root_key, retire_older, accept_lost_revocations } => {
+        Command::RotateKey { root_key, retire_older, accept_lost_revocations, vouch_for } => {
             let mut admin = context.admin()?;
             let root = read_root(&root_key.file, &admin)?;
             // A restored authority may have lost the operator's own key.
             admin.act_as(&root);
             let mut certifier = Certifier::new(&root, &root_key, out);
-            let mut epoch = certifier.rotate(&mut admin, retire_older)?;
+            let nodes = vouch_for.map(|folders| own_nodes(&mut admin, &folders)).transpose()?;
+            let mut epoch = certifier.rotate(&mut admin, retire_older, nodes)?;
             if accept_lost_revocations {
-                epoch = certifier.accept_lost_revocations(&mut admin)?;
+                epoch = certifier.add_key(&mut admin, epoch, Request::accept_lost_revocations)?;
             }
             out.result(&json!({"signer": epoch}), format!("The authority now signs with key {epoch}."))
         }
@@ -218,6 +222,7 @@ fn resume(root_key: &RootKey, yes: bool, context: &Context) -> Result<()> {
     let root = read_root(&root_key.file, &admin)?;
     admin.act_as(&root);
     let mut certifier = Certifier::new(&root, root_key, out);
+    let mut has_new_key = false;
     let without = loop {
         let stands: Resumption = admin.ask(Request::ResumeAuthority { agreed: None })?;
         if !stands.is_closed {
@@ -226,7 +231,13 @@ fn resume(root_key: &RootKey, yes: bool, context: &Context) -> Result<()> {
                 "The authority is open, and waits for nobody.",
             );
         } else if stands.unheard.is_empty() && stands.unvouched.is_empty() && !stands.is_resumed {
-            certifier.rotate(&mut admin, false)?;
+            // A seized leader would ask for keys until their numbers are too high to be retired.
+            ensure!(
+                !has_new_key,
+                unfinished("the authority has a new key and is still closed; run this again")
+            );
+            certifier.rotate(&mut admin, false, None)?;
+            has_new_key = true;
             continue;
         }
         // Going on ends in a retirement.
@@ -238,7 +249,7 @@ fn resume(root_key: &RootKey, yes: bool, context: &Context) -> Result<()> {
             break stands.unheard;
         }
     };
-    let epoch = certifier.rotate(&mut admin, true)?;
+    let epoch = certifier.rotate(&mut admin, true, None)?;
     let text = format!(
         "The authority is open, and signs with key {epoch}. Make new invites in place of unused ones."
     );

@@ -2,17 +2,22 @@
 //!
 //! An authority and its relays can all forget a key, and a retirement spares every epoch from its own on. Only whoever
 //! certifies the keys is sure to have seen them all, so the highest epoch is noted beside the root key's file.
+//!
+//! Keys are changed just when a node may have been seized, and that node may lead. So nothing on a card rests on the
+//! leader's word: neither the epoch nor the list of nodes.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use anyhow::Result;
-use postern_admin::{ErrorKind, OperatorInfo, Request, SkippedSigner};
+use anyhow::{Result, ensure};
+use postern_admin::{ErrorKind, Member, NodeRequest, OperatorInfo, Request, SkippedSigner, Status};
+use postern_authority_node::key_of_node;
 use postern_operator::{Client, check_floor};
-use postern_wire::{Entropy, SigningKey};
+use postern_wire::{Entropy, Hash, PublicKey, SigningKey, digest_of_nodes, pb};
 
 use crate::exit::bad_input;
-use crate::output::Output;
+use crate::output::{Output, inert};
 
 #[derive(clap::Args)]
 pub(crate) struct RootKey {
@@ -41,6 +46,26 @@ pub(super) fn write_first_note(root_file: &Path) -> io::Result<()> {
     write_note(&note_beside(root_file), 1)
 }
 
+/// The digest of the authority's list of nodes, if that has just the keys in these folders. The zones and addresses
+/// are the leader's word, and give no node a say.
+pub(super) fn own_nodes(admin: &mut Client, folders: &[PathBuf]) -> Result<Hash> {
+    let keys = folders.iter().map(|dir| key_of_node(dir, admin.profile().root));
+    let mut keys: BTreeSet<PublicKey> = keys.collect::<Result<_, _>>()?;
+    ensure!(keys.len() == folders.len(), bad_input("two of those folders are of the same node"));
+    let mut members: Vec<Member> = admin.ask(Request::Node(NodeRequest::List))?;
+    members.retain(|node| node.voter);
+    let strangers =
+        Vec::from_iter(members.iter().filter(|node| !keys.remove(&node.key)).map(|node| &node.zone[..]));
+    ensure!(
+        strangers.is_empty(),
+        "the leader lists nodes that are in none of those folders, so nothing was changed: {}",
+        inert(&strangers.join(", "))
+    );
+    ensure!(keys.is_empty(), "the leader does not list all of those nodes, so nothing was changed");
+    let contact = |Member { zone, address, key, .. }| pb::Contact { address, key: key.to_bytes(), zone };
+    Ok(digest_of_nodes(&Vec::from_iter(members.into_iter().map(contact))))
+}
+
 impl<'a> Certifier<'a> {
     pub(super) fn new(root: &'a SigningKey, RootKey { file, newest_key }: &RootKey, out: Output) -> Self {
         let note = fs::canonicalize(file).ok().filter(|file| file.is_file()).map(|file| note_beside(&file));
@@ -65,14 +90,19 @@ impl<'a> Certifier<'a> {
         })
     }
 
-    /// Returns the new key's epoch.
-    pub(super) fn rotate(&mut self, admin: &mut Client, retire_older: bool) -> Result<u32> {
+    /// Returns the new key's epoch. `nodes` is from [`own_nodes`].
+    pub(super) fn rotate(
+        &mut self,
+        admin: &mut Client,
+        retire_older: bool,
+        nodes: Option<Hash>,
+    ) -> Result<u32> {
         let certified = if retire_older { self.certified()? } else { 0 };
         // Unlike `status`, this waits until a new leader has learnt the keys from the relays.
         admin.ask::<OperatorInfo>(Request::WhoAmI)?;
         let status = admin.status()?;
         check_floor(&status)?;
-        let nodes = status.nodes_digest;
+        self.check_epochs(&status)?;
         let plain = |root: &SigningKey, epoch, key: &SigningKey| {
             Request::rotate_signer(root, epoch, key, false, nodes)
         };
@@ -95,16 +125,24 @@ impl<'a> Certifier<'a> {
         self.add_key(admin, epoch, |root, epoch, key| Request::rotate_signer(root, epoch, key, true, nodes))
     }
 
-    /// Returns the new key's epoch.
-    pub(super) fn accept_lost_revocations(&mut self, admin: &mut Client) -> Result<u32> {
-        let status = admin.status()?;
-        self.add_key(admin, status.signer, |root, epoch, key| {
-            Request::accept_lost_revocations(root, epoch, key, status.nodes_digest)
-        })
+    /// A leader that names too high an epoch would get a key that later retirements spare, and that can retire theirs.
+    fn check_epochs(&self, status: &Status) -> Result<()> {
+        let said = status.signer.max(status.oldest_signer.unwrap_or(0));
+        let shown = self.card_in(status).map_or(1, |card| card.epoch);
+        ensure!(
+            said <= shown.max(*self.highest.as_ref().unwrap_or(&0)),
+            "the leader says that there is a signing key {said} and shows no proof, nor does the note beside the root \
+             key know it; nothing was changed. Only if you did make that key, pass --newest-key {said}"
+        );
+        Ok(())
+    }
+
+    fn card_in(&self, status: &Status) -> Option<pb::SignerCard> {
+        status.signer_card.as_ref()?.verify(self.root.public()).ok()
     }
 
     /// Returns the epoch of the new key, which is later than `epoch`.
-    fn add_key(
+    pub(super) fn add_key(
         &mut self,
         admin: &mut Client,
         mut epoch: u32,
@@ -119,8 +157,10 @@ impl<'a> Certifier<'a> {
                 return Err(error.into());
             }
             // A relay that was heard meanwhile knew a later key.
-            match admin.status()?.signer {
-                newest if newest >= epoch => epoch = newest,
+            match self.card_in(&admin.status()?) {
+                Some(card) if card.epoch >= epoch && card.key != key.public().to_bytes() => {
+                    epoch = card.epoch
+                }
                 _ => return Err(error.into()),
             }
         }

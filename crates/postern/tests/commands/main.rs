@@ -23,6 +23,7 @@ mod outcomes;
 mod reports;
 mod restored;
 mod revoking;
+mod root_key;
 mod rosters;
 mod shares;
 mod slow_upload;

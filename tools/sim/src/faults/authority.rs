@@ -258,10 +258,10 @@ fn retire_all(world: &mut World, newest_key: u32, then: impl FnOnce(&mut World) 
     });
 }
 
-/// A new key of that epoch, and the nodes that its card names.
+/// A new key of that epoch, and the nodes that its card names. Every third does, as with `--vouch-for`.
 fn certify(world: &mut World, epoch: u32) -> (SigningKey, Option<Hash>) {
     world.roster.certified = world.roster.certified.max(epoch);
     let nodes =
         world.consensus.genesis.as_ref().map(|it| postern_authority::Contact::digest(&it.authorities));
-    (SigningKey::from_seed(world.dice.bytes()), nodes)
+    (SigningKey::from_seed(world.dice.bytes()), nodes.filter(|_| epoch.is_multiple_of(3)))
 }

@@ -3,12 +3,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use postern_admin::{Condition, RelayInfo, RelayState, Status};
+use postern_admin::{Condition, RelayInfo, RelayState, SignerCard, Status};
 use postern_wire::RelayId;
 
 use super::relays::disks::{largest_queues, largest_senders};
 use super::session::call::Call;
-use crate::Contact;
 use crate::leader::diagnosis::survey::is_fresh;
 use crate::leader::diagnosis::{Findings, diagnose};
 use crate::state::{Duty, Relay};
@@ -39,7 +38,13 @@ pub(super) fn status(call: &Call) -> Status {
         checkpoint: state.lead.checkpoint,
         time: call.time(),
         wall_time: call.turn.agreed_wall().filter(|_| reign.timekeeping().clock().is_none()),
-        signer: state.keys.ring().complete_through(),
+        signer: state.keys.newest(),
+        signer_card: state
+            .keys
+            .ring()
+            .signers_after(state.keys.newest().saturating_sub(1))
+            .first()
+            .map(SignerCard::of),
         oldest_signer: Some(state.roster.oldest_signer),
         revocation: state.revocations.latest(),
         revocation_committed: state.revocations.committed(),
@@ -55,7 +60,6 @@ pub(super) fn status(call: &Call) -> Status {
         notes,
         diagnosis,
         authority,
-        nodes_digest: Some(Contact::digest(call.turn.members.unwrap_or(&roster.authorities))),
     }
 }
 

@@ -26,7 +26,7 @@ pub(super) fn leading_problems(view: View) -> Vec<Problem> {
     if view.reign.relays().tracker.succession.is_overdue(view.now) {
         let message = "too few of the earlier authority nodes have signed the present list of nodes, so relays do not \
                        believe it; start those nodes, or have the root key vouch for the list";
-        let mend = "postern authority rotate-key --root-key FILE".to_owned();
+        let mend = "postern authority rotate-key --root-key FILE --vouch-for FOLDER FOLDER FOLDER".to_owned();
         problems.push(problem("nodes_unproven", message, mend));
     }
     problems.extend(lost_revocation(view));

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use postern_wire::{KnownNodes, digest_of_nodes};
+use postern_admin::Request;
+use postern_wire::{KnownNodes, SigningKey, digest_of_nodes};
 
 use super::confirmed::silence;
 use super::network;
@@ -97,11 +98,16 @@ fn nodes_that_no_earlier_ones_have_signed_for_need_the_root_key() {
     rig.take_over(Some(&backup));
     rig.authority.set_members(rig.nodes.clone());
     assert!(!is_followed(&mut rig));
+    rig.rotate(false);
+    assert!(!is_followed(&mut rig));
     let status = rig.status();
     let problem = status.problems.iter().find(|it| it.code == "nodes_unproven").unwrap();
-    assert_eq!(problem.mend.as_deref(), Some("postern authority rotate-key --root-key FILE"));
-    assert_eq!(status.nodes_digest, rig.nodes_digest());
-    rig.rotate(false);
+    assert_eq!(
+        problem.mend.as_deref(),
+        Some("postern authority rotate-key --root-key FILE --vouch-for FOLDER FOLDER FOLDER")
+    );
+    let key = SigningKey::generate(&mut rig.entropy);
+    rig.ask(Request::rotate_signer(&rig.root, status.signer + 1, &key, false, rig.nodes_digest())).unwrap();
     assert!(is_followed(&mut rig));
     assert!(rig.status().problems.is_empty());
     replace(&mut rig, 0);
