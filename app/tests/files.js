@@ -155,8 +155,12 @@ export default {
     await ana.sees("Stopped. Checking");
     await ana.comeOnline();
     await ana.sees("Taken back");
-    const [{ event, state }] = await team.desk("recv", "--save", "in");
-    assert.deepEqual([event, state], ["file_skipped", "cancelled"]);
+    // Being caught up does not wait for files, so that line may come first too.
+    const news = (await team.desk("recv", "--save", "in")).filter(({ event }) => event !== "caught_up");
+    assert.deepEqual(
+      news.map(({ event, state }) => [event, state]),
+      [["file_skipped", "cancelled"]],
+    );
   },
 
   async "others' files never run, are encrypted in the store, and go with a revocation"(team) {
