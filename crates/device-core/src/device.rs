@@ -566,6 +566,21 @@ impl Device {
         }
     }
 
+    /// Those that are open or being dialled, with their addresses.
+    pub fn links(&self) -> impl Iterator<Item = (LinkId, &str)> {
+        self.links.addresses()
+    }
+
+    /// Whether a custodian has welcomed one of them.
+    pub fn is_served(&self) -> bool {
+        self.links.relay().is_some()
+    }
+
+    /// Whether the relay there has turned out to be another network's, or revoked.
+    pub fn is_foreign(&self, address: &str) -> bool {
+        self.links.foreign.contains(address)
+    }
+
     /// Whether any bundle is still `Queued` for any recipient.
     pub fn has_queued(&self) -> bool {
         self.parts.tx.counters.queued > 0

@@ -36,6 +36,9 @@ pub enum Error {
     Busy,
     #[error("not finished in time: {0}")]
     TimedOut(Delay),
+    /// A timeout too, with the addresses that were tried and what became of each.
+    #[error("not finished in time: {delay} ({0})", delay = Delay::Unreachable)]
+    Unreachable(String),
     /// Nothing was changed. Confirming the inbox and getting the outbox accepted make room.
     #[error("the device's disk is too full")]
     DiskFull,
@@ -81,6 +84,7 @@ impl Error {
             Self::AlreadyCollecting
                 | Self::TimeUnknown
                 | Self::TimedOut(_)
+                | Self::Unreachable(_)
                 | Self::DiskFull
                 | Self::Busy
                 | Self::Io(_)
@@ -101,7 +105,7 @@ impl Error {
             Self::AlreadyCollecting => "already_collecting",
             Self::Closed | Self::Forked => "closed",
             Self::TimeUnknown => "time_unknown",
-            Self::TimedOut(_) => "timed_out",
+            Self::TimedOut(_) | Self::Unreachable(_) => "timed_out",
             Self::DiskFull => "disk_full",
             Self::Busy | Self::Io(_) => "io",
         })

@@ -892,6 +892,9 @@ pub(crate) fn failure(error: rusqlite::Error) -> Error {
         Some(ErrorCode::NotADatabase) => Error::damaged(error),
         Some(ErrorCode::DiskFull) => Error::DiskFull,
         Some(ErrorCode::DatabaseBusy) => Error::Busy,
+        Some(ErrorCode::ReadOnly | ErrorCode::CannotOpen) => Error::Io(format!(
+            "the device's store failed: {error}; this user must be able to write it and its folder"
+        )),
         _ => Error::Io(format!("the device's store failed: {error}")),
     }
 }

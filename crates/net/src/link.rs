@@ -359,7 +359,9 @@ impl Link {
         (service, peer): (Service, PublicKey),
     ) -> io::Result<(Service, PublicKey)> {
         if self.expected_key.is_some_and(|expected| expected != peer) {
-            let message = format!("the server has the key {peer}, which is not the expected one");
+            let message = format!(
+                "the server has the key {peer}, which is not the expected one; it may be of another network"
+            );
             return Err(io::Error::new(ErrorKind::PermissionDenied, message));
         }
         self.service = Some(service);

@@ -64,10 +64,12 @@ fn look_up(address: &str) -> io::Result<SocketAddr> {
 }
 
 fn tls(chain_file: &Path, key_file: &Path) -> io::Result<ServerConfig> {
-    let unreadable = |path: &Path, error| invalid(format!("{}: {error}", path.display()));
+    let unreadable =
+        |path: &Path, what, error| invalid(format!("{}: cannot read {what} in PEM: {error}", path.display()));
     let chain = CertificateDer::pem_file_iter(chain_file).and_then(Iterator::collect);
-    let chain = chain.map_err(|error| unreadable(chain_file, error))?;
-    let key = PrivateKeyDer::from_pem_file(key_file).map_err(|error| unreadable(key_file, error))?;
+    let chain = chain.map_err(|error| unreadable(chain_file, "a certificate", error))?;
+    let key = PrivateKeyDer::from_pem_file(key_file)
+        .map_err(|error| unreadable(key_file, "a private key", error))?;
     ServerConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()))
         .with_safe_default_protocol_versions()
         .and_then(|config| config.with_no_client_auth().with_single_cert(chain, key))

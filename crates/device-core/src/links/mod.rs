@@ -13,6 +13,7 @@ mod pulse;
 mod route;
 mod search;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use postern_wire::pb::to_device::Kind as Frame;
@@ -66,6 +67,8 @@ pub(crate) struct Links {
     /// Links given up as silent since one last brought anything.
     silences: u32,
     pub invite_refused: bool,
+    /// Addresses that have shown a lease for which this device's authority does not vouch.
+    pub foreign: BTreeSet<String>,
 }
 
 impl Links {
@@ -236,6 +239,7 @@ impl Links {
             self.search.leave(id);
         } else {
             self.search.router.take_hints(&parts.directory.open_directions(welcome));
+            self.foreign.extend(welcome.lease.is_some().then_some(address));
             self.end(parts, id, Fault::Unhelpful);
         }
     }
@@ -459,6 +463,10 @@ impl Links {
 
     pub(crate) fn relay(&self) -> Option<&str> {
         self.serving.as_ref().map(|link| &link.target.address[..])
+    }
+
+    pub(crate) fn addresses(&self) -> impl Iterator<Item = (LinkId, &str)> {
+        self.serving.iter().map(|link| (link.id, &link.target.address[..])).chain(self.search.addresses())
     }
 
     pub(crate) fn is_synced(&self) -> bool {

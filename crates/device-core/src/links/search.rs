@@ -133,6 +133,10 @@ impl Search {
         self.dials.iter().filter_map(Dial::link)
     }
 
+    pub(super) fn addresses(&self) -> impl Iterator<Item = (LinkId, &str)> {
+        self.dials.iter().map(|dial| (dial.id, &dial.target.address[..]))
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.dials.is_empty()
     }

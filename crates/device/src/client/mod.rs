@@ -1,5 +1,6 @@
 //! The blocking interface for applications.
 
+mod dials;
 mod files;
 mod serving;
 mod syncs;
@@ -22,6 +23,7 @@ use crate::{
     Awaiting, Cancellation, Cancelled, Clocks, Config, Contact, Delay, Delivery, Device, Draft, Error, Event,
     Mode, Pending, Recipients, Result, Sent, Settings, SqliteStore, Status, Store, Ticket, ToMission,
 };
+use dials::Dials;
 use worker::{Session, Shared};
 
 const STORE_FILE: &str = "device.db";
@@ -139,7 +141,7 @@ impl Client {
             }
             Ok(state.device.card().map(drop))
         })?;
-        joined.ok_or_else(|| Error::TimedOut(client.status().delay.unwrap_or(Delay::Unreachable)))?;
+        joined.ok_or_else(|| client.timed_out(client.status().delay.unwrap_or(Delay::Unreachable)))?;
         let timeout = timeout.saturating_sub(BootTime::now() - start).min(FIRST_SYNC_TIME_MAX);
         client.sync(SyncLimits { timeout, bytes: None, collect: false })?;
         Ok(client)
@@ -169,7 +171,7 @@ impl Client {
         let (id, opener) = (device.id(), Process::current());
         let mut reactor = Reactor::new(device.signing_key(), options.routes.clone())?;
         reactor.dial_through(options.tunnel.clone());
-        let (waker, shared) = (reactor.waker(), Shared::new(device));
+        let (waker, shared) = (reactor.waker(), Shared::new(device, Dials::through(&options.tunnel)));
         let for_worker = shared.clone();
         let worker = std::thread::Builder::new()
             .name("postern-device".into())
@@ -460,9 +462,20 @@ impl Client {
         })
     }
 
-    /// Why the last link failed, in words for people. It is absent once a link has opened since.
+    /// The addresses that were tried since a relay last served, and what became of each, in words for people.
     pub fn link_failure(&self) -> Option<String> {
-        self.lock().ok()?.link_failure.clone()
+        self.lock().ok()?.dials.describe()
+    }
+
+    /// These words, and then in brackets the [failure](Self::link_failure) if there is one.
+    pub fn with_link_failure(&self, words: impl std::fmt::Display) -> String {
+        self.link_failure().map_or_else(|| words.to_string(), |failure| format!("{words} ({failure})"))
+    }
+
+    /// The error for a wait that has ended with this delay.
+    pub fn timed_out(&self, delay: Delay) -> Error {
+        let failure = self.link_failure().filter(|_| delay == Delay::Unreachable);
+        failure.map_or(Error::TimedOut(delay), Error::Unreachable)
     }
 
     pub fn settings(&self) -> Settings {

@@ -8,6 +8,7 @@ use postern_net::{Event, Reactor};
 use postern_sys::LockFile;
 use postern_wire::BootTime;
 
+use super::dials::Dials;
 use super::syncs::Syncs;
 use crate::{Device, Error, Mode};
 
@@ -37,20 +38,13 @@ pub(super) struct Session {
     pub syncs: Syncs,
     pub collector_lock: Option<LockFile>,
     pub failure: Option<Error>,
-    pub link_failure: Option<String>,
+    pub dials: Dials,
     pub stop: bool,
 }
 
 impl Session {
     fn hear(&mut self, event: Event, reactor: &mut Reactor) {
-        match &event {
-            Event::Opened { .. } => self.link_failure = None,
-            Event::Closed { error, .. } if self.link_failure != Some(error.to_string()) => {
-                tracing::info!(%error, "a link has failed");
-                self.link_failure = Some(error.to_string());
-            }
-            _ => {}
-        }
+        self.dials.hear(&event, &self.device);
         event.give_to(&mut self.device, reactor);
     }
 }
@@ -66,13 +60,13 @@ struct Share<'a> {
 }
 
 impl Shared {
-    pub(super) fn new(device: Device) -> Arc<Self> {
+    pub(super) fn new(device: Device, dials: Dials) -> Arc<Self> {
         let state = Session {
             device,
             syncs: Syncs::default(),
             collector_lock: None,
             failure: None,
-            link_failure: None,
+            dials,
             stop: false,
         };
         Arc::new(Self { state: Mutex::new(state), turnstile: Mutex::new(()), changed: Condvar::new() })
@@ -148,7 +142,8 @@ impl Shared {
             let has_news = !events.is_empty() || waited > LONG_WAIT;
             events.into_iter().for_each(|event| state.hear(event, reactor));
             due = reactor.settle(&mut state.device);
-            let Session { syncs, device, .. } = &mut *state;
+            let Session { syncs, device, dials, .. } = &mut *state;
+            dials.follow(device);
             // The calls that a spent budget did not concern dial again.
             if device.cut_short_by().is_some() {
                 due = BootTime::default();

@@ -83,9 +83,10 @@ pub(super) async fn health() -> &'static str {
         (status = 503, description = "`not_ready`: the message says why. Bundles can mostly still be queued."),
     ))]
 pub(super) async fn readiness(gateway: State) -> Result<&'static str, Problem> {
-    let status = gateway.call(|device| Ok(device.status())).await?;
+    let link =
+        gateway.call(|device| Ok(check_link(&device.status()).map_err(|why| device.with_link_failure(why))));
     let unready = |why| Problem::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", why);
-    check_link(&status).map(|()| "ready\n").map_err(unready)
+    link.await?.map(|()| "ready\n").map_err(unready)
 }
 
 fn check_link(status: &Status) -> Result<(), String> {

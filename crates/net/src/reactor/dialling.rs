@@ -36,7 +36,7 @@ impl Reactor {
                 return id;
             }
         }
-        let address = self.tunnel.proxy.as_ref().map_or(address, |proxy| proxy.address.clone());
+        let address = self.tunnel.proxy.as_ref().map_or(address, |proxy| proxy.address().to_owned());
         if let Ok(numeric) = address.parse() {
             self.start_connecting(id, &[numeric], Duration::ZERO);
         } else {

@@ -17,7 +17,7 @@ use crate::Transport;
 /// Parsed from `http://[USER:PASSWORD@]HOST:PORT`. It has no `Debug`, so that the password cannot reach a log.
 #[derive(Clone)]
 pub struct Proxy {
-    pub(crate) address: String,
+    address: String,
     /// A whole line of the request, or nothing.
     authorization: String,
 }
@@ -43,6 +43,11 @@ impl FromStr for Proxy {
 }
 
 impl Proxy {
+    /// `host:port`.
+    pub fn address(&self) -> &str {
+        &self.address
+    }
+
     pub(super) fn connecting(&self, inner: Box<dyn Transport>, server: &Authority) -> Proxied {
         let request = format!("CONNECT {server} HTTP/1.1\r\nHost: {server}\r\n{}\r\n", self.authorization);
         Proxied { request: request.into(), response: Some(BytesMut::new()), inner }

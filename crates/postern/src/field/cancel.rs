@@ -44,8 +44,8 @@ pub(crate) fn run(Options { id, to }: Options, context: &Context) -> Result<()> 
         }
         (0, 0) => Ok(()),
         (0, missed) => bail!("{missed} of {} recipients have it, or may have", answers.len()),
-        _ => Err(unfinished(
+        _ => Err(unfinished(device.with_link_failure(
             "not every custodian has answered; the request stays, and goes with the next connection",
-        )),
+        ))),
     }
 }

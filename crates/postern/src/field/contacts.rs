@@ -57,9 +57,8 @@ pub(super) fn refresh_by(
         if is_fresh(left.min(REFRESH_TIME_MAX))? {
             break;
         } else if left <= REFRESH_TIME_MAX || device.status().traffic_bytes < traffic + FLOWING_BYTES {
-            context
-                .out
-                .note("The relays did not answer in time, so this goes by the grants that the device has.");
+            let cause = device.with_link_failure("The relays did not answer in time");
+            context.out.note(format!("{cause}, so this goes by the grants that the device has."));
             break;
         }
     }

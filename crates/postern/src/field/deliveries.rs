@@ -52,10 +52,10 @@ pub(crate) fn run(Options { id, missing, follow }: Options, context: &Context) -
         match synced {
             _ if all.iter().all(|it| it.state != State::Queued && !it.state.is_in_custody()) => return Ok(()),
             _ if follow && time_left().is_zero() => {
-                return Err(unfinished("some copies are still on their way"));
+                return Err(unfinished(device.with_link_failure("some copies are still on their way")));
             }
             _ if follow => std::thread::sleep(time_left().min(LOOK_INTERVAL)),
-            Synced::OutOfTime(delay) => return Err(postern_device::Error::TimedOut(delay).into()),
+            Synced::OutOfTime(delay) => return Err(device.timed_out(delay).into()),
             _ => return Ok(()),
         }
     }

@@ -1,5 +1,5 @@
 use anyhow::Result;
-use postern_device::Client;
+use postern_device::{Client, Error};
 use serde_json::json;
 
 use crate::context::Context;
@@ -15,8 +15,13 @@ pub(crate) fn run(Options { mut invite }: Options, context: &Context) -> Result<
     if invite == "-" {
         invite = String::from_utf8_lossy(&read_file(invite.as_ref())?).into_owned();
     }
-    let status =
-        Client::join(context.home()?, &invite, &super::options(context)?, context.timeout())?.status();
+    let home = context.home()?;
+    let status = match Client::join(home, &invite, &super::options(context)?, context.timeout()) {
+        Err(error @ (Error::WrongKey | Error::AlreadyJoined | Error::Damaged(_))) => {
+            return Err(super::naming(error, home, context));
+        }
+        joined => joined?.status(),
+    };
     let name = status.name.unwrap_or_default();
     context
         .out

@@ -21,8 +21,8 @@ mod words;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context as _, Result};
-use postern_device::{Client, Options, State, Tunnel};
+use anyhow::Result;
+use postern_device::{Client, Error, Options, State, Tunnel};
 
 use crate::context::Context;
 use crate::exit::bad_input;
@@ -38,7 +38,17 @@ const STILL_QUEUED: &str =
 fn open(context: &Context) -> Result<Client> {
     let home = context.home()?;
     let patience = context.timeout().max(PATIENCE_MIN);
-    Client::open_with_patience(home, &options(context)?, patience).with_context(|| home.display().to_string())
+    Client::open_with_patience(home, &options(context)?, patience).map_err(|it| naming(it, home, context))
+}
+
+/// Adds the files that a failure to open the store is about.
+fn naming(error: Error, home: &Path, context: &Context) -> anyhow::Error {
+    let key = match &context.store_key_file {
+        _ if error != Error::WrongKey => String::new(),
+        Some(key) => format!(", opened with the key in {}", key.display()),
+        None => ", opened without --store-key-file".into(),
+    };
+    anyhow::Error::new(error).context(format!("{}{key}", home.display()))
 }
 
 fn options(context: &Context) -> Result<Options> {

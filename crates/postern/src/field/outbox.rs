@@ -72,7 +72,7 @@ pub(crate) fn run(options: Options, context: &Context) -> Result<()> {
         ]
     })?;
     match synced {
-        Synced::OutOfTime(delay) => Err(postern_device::Error::TimedOut(delay).into()),
+        Synced::OutOfTime(delay) => Err(device.timed_out(delay).into()),
         _ => Ok(()),
     }
 }

@@ -109,10 +109,11 @@ fn collect(options: &Options, context: &Context) -> Result<()> {
             return teller.tell_late_mail();
         } else {
             let delay = status.delay.unwrap_or(Delay::Collecting);
+            let why = device.with_link_failure("not caught up: there may be more");
             teller.tell_outcomes()?;
             let (line, text) = render_delay(delay);
             out.result(&line, text)?;
-            return Err(unfinished("not caught up: there may be more"));
+            return Err(unfinished(why));
         }
     }
 }
@@ -264,6 +265,9 @@ impl Teller<'_> {
         }
         let label = number.map(|number| format!("[{number}] ")).unwrap_or_default();
         self.reader.print(self.out.line(&Numbered { line, number }, label + &text)?)?;
+        if *event == Event::Delayed(Delay::Unreachable) {
+            self.device.link_failure().into_iter().for_each(|failure| self.out.hint(format!("({failure})")));
+        }
         self.forget_if_ended_file(event)
     }
 

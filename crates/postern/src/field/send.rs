@@ -134,5 +134,8 @@ fn why_queued(device: &Client, delivery: &Delivery) -> String {
     let mut outbox = device.outbox().unwrap_or_default().into_iter();
     let pending = outbox.find(|each| each.sent.id == delivery.id && each.to == delivery.to);
     let cause = pending.map(|pending| format!(" ({})", pending.waits_for)).unwrap_or_default();
-    format!("still queued for {}{cause}; it goes with the next send or recv", delivery.to)
+    device.with_link_failure(format!(
+        "still queued for {}{cause}; it goes with the next send or recv",
+        delivery.to
+    ))
 }

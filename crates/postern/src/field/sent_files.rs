@@ -42,8 +42,8 @@ pub(super) fn check(device: &Client, files: &[FileDelivery]) -> Result<()> {
     }
     let Some(file) = files.iter().find(|it| it.state == FileState::Queued) else { return Ok(()) };
     let [accepted, all] = [file.accepted_bytes, file.info.bytes].map(human::bytes);
-    Err(unfinished(format!(
+    Err(unfinished(device.with_link_failure(format!(
         "relays have {accepted} of {}'s {all} for {}; the rest goes with the next send, recv or `outbox --sync`",
         file.info.name, file.to
-    )))
+    ))))
 }

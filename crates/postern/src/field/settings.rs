@@ -1,6 +1,6 @@
 use anyhow::Result;
 use clap::builder::BoolishValueParser;
-use postern_device::{Error, Settings, SyncLimits, Synced};
+use postern_device::{Settings, SyncLimits, Synced};
 use serde_json::json;
 
 use crate::context::Context;
@@ -36,7 +36,7 @@ pub(crate) fn run(options: Options, context: &Context) -> Result<()> {
     context.out.result(&json!({"failover": failover, "wake_token": wake_token}), text)?;
     let limits = SyncLimits { timeout: context.timeout(), bytes: None, collect: false };
     match tells_relays.then(|| device.sync(limits)).transpose()? {
-        Some(Synced::OutOfTime(delay)) => Err(Error::TimedOut(delay).into()),
+        Some(Synced::OutOfTime(delay)) => Err(device.timed_out(delay).into()),
         _ => Ok(()),
     }
 }

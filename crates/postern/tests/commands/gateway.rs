@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 use ureq::http::{Request, Response};
 use ureq::{Agent, AsSendBody, Body, SendBody};
 
+use crate::causes::RELAYS;
 use crate::support::{Desk, Running, column, eventually, text};
 
 struct Gateway {
@@ -130,6 +131,18 @@ fn a_key_sends_once_across_a_kill_and_a_refusal_stops_no_other_order() {
     eventually("it hears of its revocation", || gateway.get("/v1/events")["delayed"] == "revoked");
     assert_eq!(gateway.get("/readyz")["code"], "not_ready");
     assert_eq!(keyed(gateway, "last", "go").0, 403);
+}
+
+#[test]
+fn it_says_which_relay_it_cannot_reach_and_why() {
+    let desk = Desk::with_devices(&["hq"]);
+    let gateway = Gateway::start(&desk, "hq");
+    RELAYS.iter().for_each(|relay| desk.cluster().kill(relay).unwrap());
+    let address = desk.cluster().node(RELAYS[0]).unwrap().address.to_string();
+    eventually("it names the cause", || {
+        let why = gateway.raw("GET /readyz", ANY, ()).body_mut().read_to_string().unwrap();
+        why.contains(&address) && why.contains("Connection refused")
+    });
 }
 
 #[test]

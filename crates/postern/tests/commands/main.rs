@@ -5,6 +5,7 @@ mod audit;
 mod backups;
 mod browser;
 mod cancelling;
+mod causes;
 mod console;
 mod dashboard;
 mod devices;
