@@ -45,3 +45,7 @@ A bundle that is queued between two such reboots counts its validity from the la
 - **One kill could cost a value its second copy, and three the whole store,** as a review found. A kill cut a copy between a frame and its long values. The next start compared values only behind frames that differed, so that file stayed short, and after a torn write to the other, neither ended where the log did. The fault test's logs were all below one step of a copy, 1 MiB.
 - **A commit by compacting could fit in one file alone,** as when texts grow sixfold in the history's JSON. No write fitted after that, a revocation's neither. Such growth is now tried for first.
 - **With no byte free, a revoked phone did not wipe itself.** The device rolls back what it cannot store, a revocation too. The log now holds a reserve of 256 KiB as a row, gives it up at the first refusal, and keeps the last of it from bundles.
+
+## Size and start, as of 0.5.0
+
+The first load is 1.38 MB. With 10,000 messages, a start takes 0.76 to 1.2 s, unlocking included (that test of `app/test` alone, on a busy AMD EPYC).

@@ -1,4 +1,4 @@
-//! The headings and the words that need no mapping. docs/spreadsheets.md lists the same.
+//! The headings and the words that need no mapping. docs/spreadsheets.md sends its readers here.
 
 use super::mapping::{Field, Verdict};
 use super::table::{Column, letters};

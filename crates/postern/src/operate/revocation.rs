@@ -35,7 +35,7 @@ pub(crate) enum Command {
     },
     /// Show what each revoked device collected, may have collected, and never got
     Report(report::Fetch),
-    /// Check a saved report's signature and show it. Needs no network
+    /// Check a saved report's signature and show it. With --root it needs no network
     Verify(report::Verify),
 }
 
