@@ -3,12 +3,12 @@
 use postern_wire::pb;
 
 /// The invite itself, or a link that ends in `#` and the invite.
-pub(crate) fn parse(text: &str) -> Option<pb::Invite> {
+pub fn parse(text: &str) -> Option<pb::Invite> {
     let invite = pb::Invite::from_text(text.rsplit('#').next()?).ok()?;
     (!invite.addresses.is_empty()).then_some(invite)
 }
 
-pub(crate) fn scan(rgba: &[u8], width: usize) -> Option<pb::Invite> {
+pub fn scan(rgba: &[u8], width: usize) -> Option<pb::Invite> {
     let (pixels, _) = rgba.as_chunks::<4>();
     let height = pixels.len().checked_div(width).filter(|height| *height > 0)?;
     let green = |x: usize, y: usize| pixels[y * width + x][1];

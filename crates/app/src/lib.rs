@@ -7,7 +7,7 @@ mod engine;
 mod files;
 mod history;
 pub mod host;
-mod invite;
+pub mod invite;
 mod lock;
 mod protocol;
 mod session;

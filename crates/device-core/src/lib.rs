@@ -33,6 +33,8 @@ mod words;
 pub use device::{Device, Errand, Page, Served};
 pub use draft::{Draft, Expiry};
 pub use error::{Error, Result};
+#[doc(hidden)]
+pub use files::listing::split as split_listing;
 pub use files::{
     Attachment, FileDelivery, FileInfo, FileSealer, FileState, IncomingFile, ParkedPieces, SealedPiece,
     Staging,

@@ -21,7 +21,7 @@ use axum::routing::{get, post};
 use tokio::sync::Semaphore;
 
 pub use crate::origin::Origin;
-use crate::subscription::Subscription;
+pub use crate::subscription::Subscription;
 pub use crate::vapid::{Contact, VapidKey};
 
 /// What every message decrypts to.

@@ -14,16 +14,16 @@ const KEY_BYTES: usize = 65;
 const RECORD_SIZE_FIELD: std::ops::Range<usize> = 16..20;
 const RECORD_SIZE: u32 = 4_096;
 
-pub(crate) struct Subscription {
+pub struct Subscription {
     key: PublicKey,
     auth: Auth,
-    pub(crate) endpoint: Uri,
-    pub(crate) origin: Origin,
+    pub endpoint: Uri,
+    pub origin: Origin,
 }
 
 impl Subscription {
     /// A token is `p256dh ‖ auth ‖ endpoint`, in base64url without padding.
-    pub(crate) fn from_token(token: &str) -> Option<Self> {
+    pub fn from_token(token: &str) -> Option<Self> {
         let bytes = BASE64_URL_SAFE_NO_PAD.decode(token).ok()?;
         let (key, rest) = bytes.split_at_checked(KEY_BYTES)?;
         let (&auth, endpoint) = rest.split_first_chunk()?;
@@ -36,7 +36,7 @@ impl Subscription {
         })
     }
 
-    pub(crate) fn encrypt(&self, message: &[u8]) -> Result<Vec<u8>> {
+    pub fn encrypt(&self, message: &[u8]) -> Result<Vec<u8>> {
         let mut body = web_push_native::encrypt(message.into(), &self.key, &self.auth)?;
         // The library states the record's own size, and RFC 8291 wants a greater one. No tag covers that field.
         body[RECORD_SIZE_FIELD].copy_from_slice(&RECORD_SIZE.to_be_bytes());

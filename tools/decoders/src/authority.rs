@@ -9,7 +9,12 @@ pub(crate) mod snapshot {
         let authority = Authority::new(&genesis, key.public(), entropy).expect("a sound genesis");
         let mut bytes = Vec::new();
         authority.snapshot().write(&mut bytes).expect("memory takes it");
-        vec![bytes]
+        macro_rules! released {
+            ($($name:literal),*) => {
+                vec![bytes, $(include_bytes!(concat!("../../../crates/authority/tests/samples/snapshot-", $name)).into()),*]
+            };
+        }
+        released!("v1", "v2", "v3", "v4-set-back")
     }
 
     pub(crate) fn check(data: &[u8]) -> bool {

@@ -40,3 +40,20 @@ pub(crate) mod name {
         opened.is_some()
     }
 }
+
+pub(crate) mod backup_key {
+    use postern_seal::PayloadKey;
+    use postern_wire::SigningKey;
+
+    const KEY: [u8; 32] = [3; 32];
+    const READER: [u8; 32] = [4; 32];
+
+    pub(crate) fn samples() -> Vec<Vec<u8>> {
+        vec![PayloadKey::from_bytes(KEY).wrap_for_backup(SigningKey::from_seed(READER).public()).unwrap()]
+    }
+
+    pub(crate) fn check(data: &[u8]) -> bool {
+        let opened = PayloadKey::unwrap_from_backup(data, &SigningKey::from_seed(READER));
+        opened.inspect(|key| assert_eq!(*key.as_bytes(), KEY)).is_ok()
+    }
+}

@@ -163,7 +163,8 @@ pub(crate) mod receipt {
             (time, lineage, vec![]),
             (time, lineage, vec![skip; 3]),
         ];
-        forms.map(|form| receipt(form).sign(NETWORK, &KEY).to_vec()).into()
+        let of_file = Receipt { lane: postern_wire::Lane::Files, ..receipt((time, lineage, vec![])) };
+        forms.map(receipt).iter().chain([&of_file]).map(|it| it.sign(NETWORK, &KEY).to_vec()).collect()
     }
 
     pub(crate) fn check(data: &[u8]) -> bool {
@@ -246,7 +247,7 @@ pub(crate) mod frame {
     pub(crate) fn samples() -> Vec<Vec<u8>> {
         // Each kind that a frame can have, holding one number.
         let lease = lease::samples().remove(0);
-        let kinds = (1..16).map(|field| vec![field << 3 | 2, 2, 8, 1]);
+        let kinds = (1..40_u16).map(|field| vec![(field << 3) as u8 | 0x82, (field >> 4) as u8, 2, 8, 1]);
         kinds.chain([lease]).collect()
     }
 
@@ -257,6 +258,9 @@ pub(crate) mod frame {
     }
 
     pub(crate) fn check(data: &[u8]) -> bool {
+        if let Ok(batch) = pb::Acknowledgement::decode(data) {
+            assert_eq!(postern_wire::first_field(data, 1), batch.receipts.first().map(|it| &it[..]));
+        }
         macro_rules! any_of {
             ($($message:ident),*) => { $(survives_reencoding::<pb::$message>(data))|* };
         }
@@ -270,5 +274,70 @@ pub(crate) mod frame {
             FeedRequest,
             FeedReply
         ) | any_of!(DeviceCard, Grant, Revocation, Checkpoint, Placement, Bulletin, Enrolment, Formats, Lease)
+    }
+}
+
+pub(crate) mod tags {
+    use postern_wire::TagKey;
+
+    use super::*;
+
+    static TAGGED: LazyLock<(TagKey, pb::Acknowledgement)> = LazyLock::new(|| {
+        let key = TagKey::at_device(NETWORK, &KEY, SigningKey::from_seed([2; 32]).public()).unwrap();
+        (key, pb::Acknowledgement::tagged(vec!["one".into(), "two".into()], [key; 3]))
+    });
+
+    pub(crate) fn samples() -> Vec<Vec<u8>> {
+        vec![TAGGED.1.encode_to_vec()]
+    }
+
+    pub(crate) fn check(data: &[u8]) -> bool {
+        let tagged = pb::Acknowledgement::decode(data).ok().filter(|batch| TAGGED.0.has_tagged(batch));
+        tagged.inspect(|batch| assert_eq!(batch.receipts, TAGGED.1.receipts)).is_some()
+    }
+}
+
+/// No list of nodes is believed but the known one, and the one that its nodes have signed for.
+pub(crate) mod placement {
+    use postern_wire::{Floor, KeyRing, KnownNodes, Statement, digest_of_nodes};
+
+    use super::*;
+
+    fn key(node: u8) -> SigningKey {
+        SigningKey::from_seed([node; 32])
+    }
+
+    static LISTS: LazyLock<[Vec<pb::Contact>; 2]> = LazyLock::new(|| {
+        let contact = |node| pb::Contact { key: key(node).public().to_bytes(), ..Default::default() };
+        [[2, 3, 4], [2, 3, 5]].map(|nodes| nodes.map(contact).into())
+    });
+
+    pub(crate) fn samples() -> Vec<Vec<u8>> {
+        let [from, to] = LISTS.each_ref().map(|list| digest_of_nodes(list));
+        let sign = |node| {
+            Statement::Succession { from, to }.countersign(
+                &key(node),
+                KEY.public().network(),
+                to,
+                Floor::default(),
+            )
+        };
+        let signatures = (2..4).filter_map(sign).collect();
+        let placement = pb::Placement {
+            authorities: LISTS[1].clone(),
+            successions: vec![pb::Succession { from: LISTS[0].clone(), to: to.to_bytes(), signatures }],
+            is_countersigned: true,
+            ..Default::default()
+        };
+        vec![placement.encode_to_vec()]
+    }
+
+    pub(crate) fn check(data: &[u8]) -> bool {
+        let Ok(placement) = pb::Placement::decode(data) else { return false };
+        let digests = LISTS.each_ref().map(|list| digest_of_nodes(list));
+        let known = KnownNodes { signer: 1, digest: digests[0], ..Default::default() };
+        KnownNodes::after(Some(&known), &KeyRing::new(KEY.public()), 1, &placement)
+            .inspect(|next| assert!(next.as_ref().is_some_and(|it| digests.contains(&it.digest))))
+            .is_ok()
     }
 }

@@ -26,7 +26,7 @@ fn no_mutation_breaks_a_decoder() {
     let seeds = std::env::var("POSTERN_SEEDS").map_or(5_000, |count| count.parse().unwrap());
     for decoder in DECODERS {
         let samples = (decoder.samples)();
-        for seed in 0..seeds {
+        for seed in 0..if decoder.is_slow { seeds / 25 } else { seeds } {
             let mut dice = Entropy::from_seed(seed);
             let mut input = samples[seed as usize % samples.len()].clone();
             (0..=dice.below(4)).for_each(|_| mutate(&mut input, &mut dice));

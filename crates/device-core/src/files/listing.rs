@@ -12,7 +12,7 @@ use crate::{Error, Reason, Result};
 const SEPARATOR: &[u8] = b"\n\n";
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Listed {
+pub struct Listed {
     /// The bundle id of its last piece.
     pub id: BundleId,
     pub info: FileInfo,
@@ -34,7 +34,7 @@ pub(crate) fn seal<'a>(
 }
 
 /// A list that breaks a rule stays part of the payload.
-pub(crate) fn split(key: &PayloadKey, plaintext: Bytes) -> (Bytes, Vec<Listed>) {
+pub fn split(key: &PayloadKey, plaintext: Bytes) -> (Bytes, Vec<Listed>) {
     match key.unmark(&plaintext).and_then(parse) {
         Some((length, files)) => (plaintext.slice(..length), files),
         None => (plaintext, Vec::new()),

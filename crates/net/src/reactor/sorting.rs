@@ -14,7 +14,7 @@ use crate::listener::Listener;
 use crate::schedule::Class;
 use crate::transport::noise::{CALL_MARK, OpenedCall};
 use crate::transport::{Transport, tls};
-use crate::tunnel::{Certificate, Wss};
+use crate::tunnel::Certificate;
 
 /// The node's say in it.
 pub(super) trait Judge {
@@ -37,7 +37,7 @@ type Sorted = io::Result<(Box<dyn Transport>, Precedence, Option<Lane>)>;
 
 /// The caller is sorted again, by its first message inside the tunnel.
 fn sort_tunnel(certificate: &Certificate) -> Sorted {
-    Ok((Box::new(Wss::accepting(certificate)?), Precedence::Stranger, Some(Lane::Tunnels)))
+    Ok((certificate.accepting()?, Precedence::Stranger, Some(Lane::Tunnels)))
 }
 
 fn sort_client_hello(listener: &Listener, wish: Wish, judge: &mut dyn Judge) -> Sorted {

@@ -12,7 +12,8 @@ use std::io;
 
 pub use self::certificate::{Certificate, CertificateFiles};
 pub use self::proxy::Proxy;
-pub(crate) use self::wss::{ALPN as WSS_ALPN, Wss};
+pub(crate) use self::wss::ALPN as WSS_ALPN;
+use self::wss::Wss;
 use crate::Transport;
 
 /// How a dialler gets to its servers. The default is plain TCP.

@@ -25,7 +25,7 @@ const PLAIN_BYTES_MAX: usize = RECORD_BYTES_MAX - 64;
 /// Whoever serves a page can read its mail, so this is all that a node says to a browser's visit.
 const NO_PAGE: &str = "This is a Postern node. It serves no pages.\n";
 
-pub(crate) struct Wss {
+pub(super) struct Wss {
     outer: Box<dyn Transport>,
     stage: Stage,
     /// Out of TLS. It is freed when it runs empty, since most links are idle.
@@ -46,12 +46,15 @@ enum Stage {
     Refused,
 }
 
-impl Wss {
-    pub(crate) fn accepting(certificate: &Certificate) -> io::Result<Self> {
-        let tls = ServerConnection::new(certificate.server.clone()).map_err(io::Error::other)?;
-        Ok(Self::new(tls.into(), Stage::AwaitingRequest, None))
+impl Certificate {
+    /// The server's end of a new WebSocket.
+    pub fn accepting(&self) -> io::Result<Box<dyn Transport>> {
+        let tls = ServerConnection::new(self.server.clone()).map_err(io::Error::other)?;
+        Ok(Box::new(Wss::new(tls.into(), Stage::AwaitingRequest, None)))
     }
+}
 
+impl Wss {
     pub(super) fn dialling(inner: Box<dyn Transport>, server: &Authority) -> io::Result<Self> {
         let name = ServerName::try_from(server.host().trim_matches(['[', ']'])).map_err(io::Error::other)?;
         let tls =

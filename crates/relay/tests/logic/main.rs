@@ -23,6 +23,7 @@ mod large;
 mod late_disks;
 mod lone_survivor;
 mod long_bodies;
+mod mangled;
 mod merges;
 mod missions;
 mod overload;
