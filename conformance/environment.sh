@@ -12,13 +12,20 @@ for program in postern postern-fleet; do
   fi
 done
 
-if ! cmp -s requirements.txt .venv/requirements.txt; then
-  python3 -m venv .venv
-  .venv/bin/pip install --quiet --disable-pip-version-check --requirement requirements.txt
-  cp requirements.txt .venv/
-fi
+# Scripts that run side by side share them.
+(
+  flock 9
+  if ! cmp -s requirements.txt .venv/requirements.txt; then
+    python3 -m venv .venv
+    .venv/bin/pip install --quiet --disable-pip-version-check --requirement requirements.txt
+    rm -rf .venv/generated
+    cp requirements.txt .venv/
+  fi
+  mkdir -p .venv/generated
+  if ! cmp -s <(cat ../crates/wire/proto/*.proto) .venv/generated/source; then
+    .venv/bin/python -m grpc_tools.protoc --proto_path=../crates/wire/proto \
+      --python_out=.venv/generated --pyi_out=.venv/generated device.proto signed.proto
+    cat ../crates/wire/proto/*.proto >.venv/generated/source
+  fi
+) 9<requirements.txt
 export PATH="$PWD/.venv/bin:$PATH" PYTHONPATH="$PWD/.venv/generated"
-
-mkdir -p "$PYTHONPATH"
-python -m grpc_tools.protoc --proto_path=../crates/wire/proto \
-  --python_out="$PYTHONPATH" --pyi_out="$PYTHONPATH" device.proto signed.proto
