@@ -218,10 +218,13 @@ def test_no_relay_keeps_a_void_placement_after_resume(deploy, control):
     invites = net.import_devices(
         *(f"phone {n},area {n},{ZONES[n % 3]}" for n in range(1024)), head="device,mission,zone"
     )
-    # Phones of partitions that the lone relay shares with the one that is drained.
-    phones = []
+    # Phones of partitions that the lone relay shares with the one that is drained. It may have only one such partner.
+    phones, drained = [], None
     for name in (f"phone {n * 37 % 1024}" for n in range(200)):
-        if len(phones) < 6 and lone in (shown := net.op("device", "show", name).text) and "south-1" in shown:
+        if len(phones) == 6 or lone not in (custodians := net.op("device", "show", name).last["custodians"]):
+            continue
+        drained = drained or next(relay for relay in custodians if relay.startswith("south"))
+        if drained in custodians:
             phones.append(name)
             net.dev(name, "join", invites[name])
             net.grant("hq", name)
@@ -232,7 +235,7 @@ def test_no_relay_keeps_a_void_placement_after_resume(deploy, control):
     time.sleep(7)
     for path in paths:
         path.cut()
-    net.op("relay", "drain", "south-1", "--timeout", "3s", must=False)
+    net.op("relay", "drain", drained, "--timeout", "3s", must=False)
     time.sleep(1)
     net.nodes.stop(lone)
     net.nodes.kill(*authorities)
