@@ -9,7 +9,7 @@ import pytest
 from harness.command import MIB, need, wait_for
 from harness.deployment import ZONES
 from harness.library import HOUR, accepted, bundles, load, seconds
-from harness.links import Proxy
+from harness.links import Paths, Proxy
 from harness.machines import Machines
 
 bug = pytest.mark.bug
@@ -227,13 +227,18 @@ def test_status_counts_on_no_hung_disk_for_delivery(deploy, control, hanging, ot
         net.send_bytes("cy", "di", 12_000_000)
     time.sleep(3)
     net.nodes.kill(*["south-0", "west-0"][:others_down])
-    ana = load(net, "ana")
+    paths = Paths(net)
+    ana = load(net, "ana", paths)
     if not control:
         if hanging == "reads":
             machine.hang_reads()
         else:
             machine.delay_syncs(3_600)
+        # If west won the race for her, nobody would ask north for the order.
+        to_west = paths[net.nodes["west-0"].address]
+        to_west.cut()
         ana.sync(seconds(5))
+        to_west.mend()
         need(wait_for(lambda: "disk_stuck" in net.problems(), 40), "the disk does not hang")
     time.sleep(10)
     said = net.status()["diagnosis"]["delivering"]
