@@ -274,10 +274,10 @@ def test_branches_keep_their_order_though_the_first_custodians_are_refilled_by_r
     assert [text.strip() for text in net.recv("ana").texts] == ["attack", "retreat"]
 
 
-def costs_until_done(device, budget):
+def costs_until_done(device, budget, calls_max=150):
     """The bytes that each call has moved."""
     costs = []
-    for _ in range(150):
+    for _ in range(calls_max):
         before = device.status().traffic_bytes
         is_done = device.sync(seconds(20), budget).is_done()
         costs.append(device.status().traffic_bytes - before)
@@ -343,7 +343,12 @@ def test_all_of_an_edges_receipts_keep_to_a_budget(net, control, case):
     time.sleep(9 if case == "expired-in-a-backup" else 2)
     if case == "revoked":
         net.op("revoke", "--edge", "ana:hq", "--yes")
-    assert max(costs_until_done(load(net, "ana" if case == "revoked" else "backup"), 2_000)) < 2_000 + 3_000
+        # A call brings one of the last receipts or two, as its timing has it.
+        costs = costs_until_done(load(net, "ana"), 2_000, calls_max=250)
+    else:
+        costs = costs_until_done(load(net, "backup"), 2_000)
+    assert max(costs) < 2_000 + 3_000
+    assert sum(costs) < 250 * 1_000
 
 
 def report_often(net, count):
