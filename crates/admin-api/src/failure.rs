@@ -35,8 +35,10 @@ pub(crate) struct Failure {
     problem: Problem,
     #[serde(skip_serializing_if = "Option::is_none")]
     cause: Option<Cause>,
-    /// The first 1,000 faulty rows or names.
+    /// The first 1,000 faulty rows or names. A request that reaches no operation, as with an empty name, has no list.
+    #[schema(required = false)]
     rows: Vec<RowError>,
+    #[schema(required = false)]
     row_count: usize,
     #[serde(skip_serializing_if = "Option::is_none")]
     revocation: Option<Box<RevocationStatus>>,
