@@ -27,6 +27,7 @@ pub(crate) enum Effect {
     /// A receipt was news. `collector` is the custodian to which the recipient has just given it, if known.
     ReceiptKept {
         grant: GrantId,
+        place: Place,
         recipient: DeviceId,
         wanted: Wanted,
         collector: Option<RelayId>,
@@ -137,7 +138,8 @@ pub(crate) struct MailboxCheck {
 
 impl Effect {
     pub(crate) fn receipt_kept(receipt: &Receipt, recipient: DeviceId, collector: Option<RelayId>) -> Self {
-        Self::ReceiptKept { grant: receipt.grant, recipient, wanted: Wanted::only(receipt), collector }
+        let Receipt { grant, place, .. } = *receipt;
+        Self::ReceiptKept { grant, place, recipient, wanted: Wanted::only(receipt), collector }
     }
 
     pub(crate) fn tell_authority(request: pb::feed_request::Kind) -> Self {

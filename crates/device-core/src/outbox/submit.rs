@@ -355,8 +355,12 @@ impl Submitter {
     }
 
     fn submit(&mut self, uplink: &mut Uplink, source: Source, group: &[GrantId], body: Bytes) {
-        let mut submit =
-            pb::Submit { envelopes: Vec::with_capacity(group.len()), body, ..Default::default() };
+        let mut submit = pb::Submit {
+            envelopes: Vec::with_capacity(group.len()),
+            body,
+            repeat: false,
+            is_budgeted: uplink.has_budget(),
+        };
         for &grant in group {
             let lane = self.lane(grant);
             let Some(head) = lane.head.take() else { continue };

@@ -90,3 +90,27 @@ fn a_gap_is_asked_about_though_the_budget_ends_before_the_verdict() {
     bob.hear(parcels[1].clone());
     assert!(bob.drain().iter().any(|frame| matches!(frame, Up::Rewind(_))));
 }
+
+#[test]
+fn relays_are_told_of_a_budget_and_asked_for_all_receipts_once_it_has_ended() {
+    let limits = |frames: Vec<Up>| {
+        Vec::from_iter(frames.into_iter().filter_map(|frame| match frame {
+            Up::Cancel(it) => Some(("cancel", it.is_budgeted)),
+            Up::Submit(it) => Some(("submit", it.is_budgeted)),
+            Up::Watch(it) => Some(("watch", it.receipts_max > 0)).filter(|_| !it.is_survey),
+            _ => None,
+        }))
+    };
+    let (authority, mut alice, _, _) = pair();
+    let regretted = alice.send("1");
+    alice.post(&authority);
+    alice.device.cancel(regretted.id, &[]).unwrap();
+    alice.send("2");
+    alice.device.set_budget(Some(100_000));
+    alice.device.fetch_outcomes();
+    alice.connect(&authority, Mode::SendOnly);
+    assert_eq!(limits(alice.answer_watches()), [("cancel", true), ("watch", true), ("submit", true)]);
+    alice.device.set_budget(None);
+    alice.poll();
+    assert_eq!(limits(alice.drain()), [("watch", false)]);
+}

@@ -209,7 +209,15 @@ fn a_sender_of_many_branches_is_made_to_rest_and_a_flood_of_rewinds_stops_no_rel
         let mut unstored = Vec::from_iter(first..first + 1_000);
         while !unstored.is_empty() {
             let envelopes = unstored.iter().copied().map(ticketed).collect();
-            ask(&mut sender, Request::Submit(pb::Submit { envelopes, body: "order".into(), repeat: true }));
+            ask(
+                &mut sender,
+                Request::Submit(pb::Submit {
+                    envelopes,
+                    body: "order".into(),
+                    repeat: true,
+                    is_budgeted: false,
+                }),
+            );
             let mut unanswered = unstored.len();
             while unanswered > 0 {
                 let Reply::Answers(answers) = reply(&mut sender) else { continue };
@@ -219,7 +227,15 @@ fn a_sender_of_many_branches_is_made_to_rest_and_a_flood_of_rewinds_stops_no_rel
         }
     }
     let more = Vec::from_iter((BUNDLES..BUNDLES + 1_000).map(ticketed));
-    ask(&mut sender, Request::Submit(pb::Submit { envelopes: more, body: "order".into(), repeat: true }));
+    ask(
+        &mut sender,
+        Request::Submit(pb::Submit {
+            envelopes: more,
+            body: "order".into(),
+            repeat: true,
+            is_budgeted: false,
+        }),
+    );
     eventually("the sender rests", || metric(&relay, "devices_resting") == 1);
 
     let mut recipient = b.greet(&relay, None);

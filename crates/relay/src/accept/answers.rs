@@ -97,20 +97,6 @@ impl Senders {
 }
 
 impl Accepting<'_> {
-    /// Sends the edge's future receipts along `route`, and, of those that are here, the `stored`.
-    pub(super) fn watch_for(&mut self, route: Route, grant: GrantId, stored: Option<Wanted>) {
-        self.accepts.ends.entry(grant).or_default().watcher = Some(route);
-        if let Some(wanted) = stored {
-            self.accepts.senders.owe_receipt(route, grant, wanted);
-        }
-    }
-
-    /// Only a receipt that is here is owed, or made-up runs would fill the memory.
-    pub(super) fn watch_file(&mut self, route: Route, lane: GrantId, run: u64) {
-        let held = self.custody.directory().queue(lane).and_then(|queue| queue.receipts.get((1, run)));
-        self.watch_for(route, lane, held.map(|_| Wanted::of_file(run)));
-    }
-
     /// The answer goes after the receipts that `route` is owed, in this turn if none has to be read.
     pub(super) fn answer_watch(&mut self, route: Route, answer: pb::Watched) {
         let senders = &mut self.accepts.senders;

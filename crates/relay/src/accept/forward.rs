@@ -10,6 +10,7 @@ use postern_wire::{DeviceId, Envelope, GrantId, LinkId, RelayId, WireError};
 use smallvec::SmallVec;
 
 use super::Accepting;
+use super::watchers::Later;
 use crate::custody::Wanted;
 use crate::effect::Effect;
 use crate::fence::Sockets;
@@ -238,13 +239,15 @@ impl Accepting<'_> {
     }
 
     fn watch_cancelled(&mut self, route: Route, grant: GrantId, cancel: &pb::Cancel) {
+        let later = Later::at(cancel.run, cancel.seq, cancel.is_budgeted);
         if self.custody.directory().is_for_files(grant) {
-            return self.watch_file(route, grant, cancel.run);
+            return self.watch_file(route, grant, cancel.run, later);
         }
-        let is_cut = cancel.has_one_number || cancel.needs_no_later_receipts;
+        let is_cut = cancel.has_one_number || cancel.needs_no_later_receipts || cancel.is_budgeted;
         let queue = self.custody.directory().queue(grant).filter(|_| is_cut);
         let cut = queue.and_then(|queue| queue.receipts.cut_behind(cancel.seq));
-        self.watch_for(route, grant, cancel.seq.checked_sub(1).map(|after| Wanted::between(after, cut)));
+        let stored = cancel.seq.checked_sub(1).map(|after| Wanted::between(after, cut));
+        self.watch_for(route, grant, stored, later);
     }
 
     fn cancel(

@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 
 use super::Accepting;
 use super::admit::Write;
+use super::watchers::Later;
 use crate::custody::{Arrival, Kept, NotKept, Wanted};
 use crate::fence::Sockets;
 use crate::links::Origin;
@@ -90,10 +91,12 @@ impl Accepting<'_> {
             match self.custody.mail_mut().keep(self.view.now, envelope, &arrival) {
                 Ok(kept) => {
                     self.await_copies((route, *ticket), partition, envelope, &arrival, &mut batches);
+                    let place = envelope.header().place;
+                    let later = Later::at(place.run, place.seq, submit.is_budgeted);
                     if kept == Kept::Known {
-                        self.watch_repeat(route, envelope.header());
+                        self.watch_repeat(route, envelope.header(), later);
                     } else {
-                        self.watch_for(route, envelope.header().grant, None);
+                        self.watch_for(route, envelope.header().grant, None, later);
                         self.charge_for_order(envelope.header());
                     }
                     self.effects.extend(self.replicas.note_kept(
@@ -119,13 +122,13 @@ impl Accepting<'_> {
     }
 
     /// Sends the receipts that may cover it. Later ones are for a Watch, which can keep to the sender's budget.
-    fn watch_repeat(&mut self, route: Route, &Header { grant, place, file, .. }: &Header) {
+    fn watch_repeat(&mut self, route: Route, &Header { grant, place, file, .. }: &Header, later: Later) {
         if file.is_some() {
-            return self.watch_file(route, grant, place.run);
+            return self.watch_file(route, grant, place.run, later);
         }
         let cut =
             self.custody.directory().queue(grant).and_then(|queue| queue.receipts.cut_behind(place.seq));
-        self.watch_for(route, grant, Some(Wanted::between(place.seq - 1, cut)));
+        self.watch_for(route, grant, Some(Wanted::between(place.seq - 1, cut)), later);
     }
 
     fn is_members_order(&self, header: &Header) -> bool {

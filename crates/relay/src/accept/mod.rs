@@ -5,7 +5,7 @@
 //! 3. `keep` stores it there, and copies it to the co-custodians, unless `third_copy` holds one back. `transit` paces long bodies.
 //! 4. `copies` is their side: they store it, and signal when it is fsynced. `vouch` rides along.
 //! 5. `quorum` counts the zones that have it, and times each one's `pace`.
-//! 6. `answers` tells the sender, and later brings it the receipt. `watch` asks for those of earlier links,
+//! 6. `answers` tells the sender, and later brings it the receipts that `watchers` picks. `watch` asks for those of earlier links,
 //!    and `gaps` for its word on a bundle that is missing.
 
 mod admit;
@@ -21,21 +21,23 @@ mod third_copy;
 mod transit;
 mod vouch;
 mod watch;
+mod watchers;
 
-use postern_wire::{BootTime, GrantId, IdMap, IdSet, LinkId, RelayId};
+use postern_wire::{BootTime, GrantId, IdMap, IdSet, LinkId, Place, RelayId};
 
 use self::answers::Senders;
 use self::copies::Signals;
 use self::outages::Outages;
 use self::quorum::Quorum;
 use self::third_copy::ThirdCopies;
+use self::watchers::Watcher;
 use crate::custody::{Custody, Directory, Edge, Wanted};
 use crate::effect::Effects;
 use crate::fence::{Fence, Sockets};
 use crate::links::Peers;
 use crate::pacing::Ration;
 use crate::replicas::Replicas;
-use crate::route::{Route, ServerLink};
+use crate::route::ServerLink;
 use crate::view::View;
 
 #[derive(Default)]
@@ -59,8 +61,7 @@ pub(crate) struct Accepts {
 /// Where an edge's two devices have last been seen.
 #[derive(Default)]
 struct Ends {
-    /// Where the sender waits for receipts.
-    watcher: Option<Route>,
+    watcher: Option<Watcher>,
     /// The custodian through which the recipient has just been collecting.
     collector: Option<RelayId>,
 }
@@ -89,7 +90,13 @@ impl Accepts {
         edges.iter().filter_map(|edge| self.ends.get(&edge.id())).for_each(postern_sys::prefetch);
     }
 
-    pub(crate) fn receipt_kept(&mut self, grant: GrantId, wanted: Wanted, collector: Option<RelayId>) {
+    pub(crate) fn receipt_kept(
+        &mut self,
+        grant: GrantId,
+        place: Place,
+        wanted: Wanted,
+        collector: Option<RelayId>,
+    ) {
         let ends = if collector.is_some() {
             Some(self.ends.entry(grant).or_default())
         } else {
@@ -97,8 +104,8 @@ impl Accepts {
         };
         let Some(ends) = ends else { return };
         ends.collector = collector;
-        if let Some(route) = ends.watcher {
-            self.senders.owe_receipt(route, grant, wanted);
+        if let Some(watcher) = &mut ends.watcher {
+            watcher.offer(&mut self.senders, grant, place, wanted);
         }
     }
 

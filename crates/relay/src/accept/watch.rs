@@ -6,6 +6,7 @@ use postern_wire::{DeviceId, GrantId, Hash, Place, RelayId, WireError, pb};
 
 use super::Accepting;
 use super::forward::Split;
+use super::watchers::Later;
 use crate::custody::Wanted;
 use crate::fence::Sockets;
 use crate::route::Route;
@@ -15,6 +16,8 @@ use crate::work::counted;
 const SURVEYED_EDGES_MAX: usize = 20_000;
 /// Bounds the work of looking for the holes in one Watch's files.
 const CHECKED_PIECES_MAX: usize = 20_000;
+/// Each receipt of a limited list takes memory until it is sent, so a higher limit is cut here.
+const PART_RECEIPTS_MAX: usize = 512;
 
 impl Accepting<'_> {
     /// The sender's own relay always gives one of the answers, and each relay that it asks gives another.
@@ -27,6 +30,7 @@ impl Accepting<'_> {
     ) -> Result<(), WireError> {
         let pb::Watch { mut grants, mut after, request, everywhere, answers, receipts_max, is_survey } =
             watch;
+        let later = if receipts_max > 0 { Later::Only(None) } else { Later::All };
         let mut digest = 0;
         if is_survey && route.via.is_none() {
             let mut edges = self.custody.directory().edges_from(sender);
@@ -37,6 +41,7 @@ impl Accepting<'_> {
             // A relay of an earlier release takes it for a plain Watch.
             after = vec![u64::MAX; grants.len()];
         }
+        let count = PART_RECEIPTS_MAX.min(receipts_max as usize);
         let (mut split, mut cuts) = (Split::new(), Vec::new());
         let (mut files, mut checked_pieces) = (Vec::new(), 0);
         for (bytes, after) in grants.into_iter().zip(after.into_iter().chain(std::iter::repeat(0))) {
@@ -45,7 +50,7 @@ impl Accepting<'_> {
             match nearest {
                 None if is_survey => digest ^= self.digest_of(grant),
                 None if self.custody.directory().is_for_files(grant) => {
-                    self.watch_file(route, grant, after);
+                    self.watch_file(route, grant, after, later);
                     if checked_pieces < CHECKED_PIECES_MAX
                         && files.len() < FETCHED_FILES_MAX
                         && let Some((through, pieces)) = self.kept_of_file(grant, after)
@@ -57,13 +62,9 @@ impl Accepting<'_> {
                 None => {
                     self.ask_about_gap(net, route, grant);
                     let queue = self.custody.directory().queue(grant).filter(|_| receipts_max > 0);
-                    let cut = queue.and_then(|queue| queue.receipts.cut_after(after, receipts_max as usize));
+                    let cut = queue.and_then(|queue| queue.receipts.cut_after(after, count));
                     cuts.extend(cut.map(|after| pb::Cut { grant: bytes.clone(), after }));
-                    self.watch_for(
-                        route,
-                        grant,
-                        Some(Wanted { is_part: receipts_max > 0, ..Wanted::between(after, cut) }),
-                    );
+                    self.watch_for(route, grant, Some(Wanted::between(after, cut)), later);
                 }
                 Some(_) => split.add(nearest, (bytes.clone(), after)),
             }

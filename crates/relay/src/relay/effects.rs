@@ -25,9 +25,9 @@ impl Relay {
             Effect::Reordered(grant) => self.deliver().reorder(grant),
             Effect::RunVouchedFor(device, grant) => self.sessions.unblock(device, grant),
             Effect::CaughtUp(device) => self.wake().caught_up(device),
-            Effect::ReceiptKept { grant, recipient, wanted, collector } => {
+            Effect::ReceiptKept { grant, place, recipient, wanted, collector } => {
                 self.wake().receipt_kept(recipient);
-                self.accepts.receipt_kept(grant, wanted, collector);
+                self.accepts.receipt_kept(grant, place, wanted, collector);
                 if collector != Some(self.identity.id) {
                     self.sessions.remind(recipient, grant, wanted);
                 }

@@ -53,7 +53,7 @@ fn submit(places: impl Iterator<Item = Place>) -> FromDevice {
     FromDevice::Submit(pb::Submit {
         envelopes: places.map(ticketed).collect(),
         body: "order".into(),
-        repeat: false,
+        ..Default::default()
     })
 }
 
@@ -133,6 +133,7 @@ fn hostile(kind: &FromDevice, device: u8, count: u64, entropy: &mut Entropy) -> 
             take_back: count.is_multiple_of(3),
             has_one_number: count.is_multiple_of(3),
             is_cancellation: count.is_multiple_of(6),
+            is_budgeted: count.is_multiple_of(5),
             ..Default::default()
         }),
         FromDevice::Acceptance(_) => FromDevice::Acceptance(pb::Acceptance {

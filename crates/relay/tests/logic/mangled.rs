@@ -31,7 +31,7 @@ pub(crate) fn script() -> Vec<u8> {
     let (map, photo) = (piece(MAP), piece(&long));
     let submit = |header, body: &'static [u8]| {
         let envelopes = vec![pb::Ticketed { ticket: 1, envelope: signed(header).bytes().clone() }];
-        FromDevice::Submit(pb::Submit { envelopes, body: body.into(), repeat: false })
+        FromDevice::Submit(pb::Submit { envelopes, body: body.into(), ..Default::default() })
     };
     let upload = |index, data: &'static [u8]| {
         let (bundle, grants) = (photo.bundle().to_bytes(), vec![photo.grant.to_bytes()]);

@@ -77,6 +77,64 @@ fn queued(rig: &Rig) -> [u64; 3] {
     [0, 1, 2].map(|relay| rig.report(relay).bundles)
 }
 
+fn brought(told: &[ToDevice]) -> Vec<u64> {
+    let lists =
+        told.iter().filter_map(|it| if let ToDevice::Receipts(list) = it { Some(list) } else { None });
+    lists.flat_map(|list| &list.receipts).map(|bytes| Receipt::parse(bytes).unwrap().place.seq).collect()
+}
+
+/// A question about that position, and its repeat.
+fn on_a_budget(seq: u64) -> [FromDevice; 2] {
+    let header = header(alone(seq), NEXT_DAY);
+    let envelopes = vec![pb::Ticketed { ticket: seq, envelope: signed(header).bytes().clone() }];
+    let question = pb::Cancel {
+        grant: header.grant.to_bytes(),
+        run: seq,
+        seq,
+        bundle: header.bundle().to_bytes(),
+        expires_at: NEXT_DAY.0,
+        expired_and_queued_after: Some(0),
+        needs_no_later_receipts: true,
+        is_budgeted: true,
+        ..Default::default()
+    };
+    let repeat = pb::Submit { envelopes, body: BODY.into(), repeat: true, is_budgeted: true };
+    [FromDevice::Cancel(question), FromDevice::Submit(repeat)]
+}
+
+#[test]
+fn a_sender_on_a_budget_gets_only_the_receipts_that_it_has_allowed_for_however_late_they_come() {
+    let grants = vec![header(alone(1), NEXT_DAY).grant.to_bytes()];
+    let watch = FromDevice::Watch(pb::Watch { grants, receipts_max: 2, ..Default::default() });
+    let [question, repeat] = on_a_budget(3);
+    for (frame, wanted) in [(question, &[3][..]), (repeat, &[3]), (watch, &[])] {
+        for pause in [0, 50] {
+            let mut rig = Rig::new();
+            submit(&mut rig, (1..21).map(|seq| header(alone(seq), NEXT_DAY)));
+            let sender = rig.connect(0, SENDER);
+            rig.send(sender, frame.clone());
+            rig.run(pause);
+            sign_for(&mut rig, 1, 1..21, NEXT_DAY);
+            rig.run(100);
+            assert_eq!(brought(&rig.told(sender)), wanted);
+            assert_eq!(kept(&mut rig, 0).len(), 20);
+        }
+    }
+}
+
+#[test]
+fn two_positions_on_a_budget_do_not_bring_the_receipts_between_them() {
+    let mut rig = Rig::new();
+    exchange(&mut rig, 1..21, NEXT_DAY);
+    for (first, second) in on_a_budget(2).into_iter().zip(on_a_budget(19)) {
+        let sender = rig.connect(0, SENDER);
+        rig.send(sender, first);
+        rig.send(sender, second);
+        rig.run(100);
+        assert_eq!(brought(&rig.told(sender)), [2, 19]);
+    }
+}
+
 #[test]
 fn a_receipt_goes_only_after_all_that_it_covers_has_expired() {
     let mut rig = Rig::new();

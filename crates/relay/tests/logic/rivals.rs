@@ -25,7 +25,15 @@ fn line(letters: &str) -> Vec<(Header, u8)> {
 fn submit(rig: &mut Rig, relay: usize, (header, letter): (Header, u8)) -> Result<(), Reason> {
     let sender = rig.connect(relay, SENDER);
     let envelopes = vec![pb::Ticketed { ticket: 1, envelope: signed(header).bytes().clone() }];
-    rig.send(sender, FromDevice::Submit(pb::Submit { envelopes, body: vec![letter].into(), repeat: true }));
+    rig.send(
+        sender,
+        FromDevice::Submit(pb::Submit {
+            envelopes,
+            body: vec![letter].into(),
+            repeat: true,
+            is_budgeted: false,
+        }),
+    );
     rig.run(10);
     let answers = rig
         .told(sender)

@@ -174,7 +174,9 @@ impl Asker {
             uplink.scheduler.note_turn(Source::Questions);
             asked.push(subject);
             match question {
-                Question::Fate(cancel) => uplink.send(Kind::Cancel(cancel)),
+                Question::Fate(cancel) => {
+                    uplink.send(Kind::Cancel(pb::Cancel { is_budgeted: uplink.has_budget(), ..cancel }))
+                }
                 Question::Mark(mark) => marks.push(mark),
             }
         }
@@ -259,7 +261,9 @@ impl Asker {
     }
 
     pub(crate) fn take_fate(&mut self, s: &mut Sender, answer: &pb::CancelAnswer) -> Result<()> {
-        let Some(asked) = &answer.cancel else { return Ok(()) };
+        let Some(asked) = answer.cancel.clone() else { return Ok(()) };
+        // It is no part of the question, and a relay of an earlier release does not give it back.
+        let asked = &pb::Cancel { is_budgeted: false, ..asked };
         for subject in self.subjects_of(s, &Question::Fate(asked.clone())) {
             let question = self.attempts.get(&subject).and_then(|it| it.question.as_ref());
             if !matches!(question, Some(Question::Fate(it)) if it == asked) || !s.questions.is_open(subject) {

@@ -43,6 +43,10 @@ impl Readings {
         self.fetches_wanted += 1;
     }
 
+    pub(super) fn was_fetched(&self) -> bool {
+        self.fetches_wanted > 0
+    }
+
     pub(crate) fn is_fetching(&self) -> bool {
         self.fetches_done < self.fetches_wanted
     }

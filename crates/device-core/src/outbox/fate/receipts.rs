@@ -44,6 +44,7 @@ pub(crate) struct ReceiptWatcher {
     requests: BTreeMap<u32, Request>,
     last_request: u32,
     heard_at: BootTime,
+    had_budget: bool,
     /// The digest of all the device's edges, once this round's survey is answered.
     survey: Option<u64>,
     /// It goes with the round's first Watch, or it could take every budget.
@@ -78,6 +79,10 @@ impl ReceiptWatcher {
     ) -> Result<Option<BootTime>> {
         if self.lost_at().is_some_and(|at| at <= s.tx.now) {
             self.start_over(s.tx.now);
+        }
+        // Relays have stopped sending receipts as they come.
+        if std::mem::replace(&mut self.had_budget, uplink.has_budget()) && !uplink.has_budget() {
+            self.due = Some(s.tx.now);
         }
         // They go first, since they end, and a round that is begun again and again may not.
         if is_serving && !self.asks(|it| matches!(it, Purpose::Endings(_))) {
@@ -167,7 +172,7 @@ impl ReceiptWatcher {
                 self.take_edges(affordable(uplink, 1).min(if is_first { FIRST_RATION } else { RATION }));
             let watch = watch(s, &edges, uplink, 1);
             // What a limit leaves out is for the next request of the application, if it makes any.
-            let receipts_max = if self.fetching.is_some() { watch.receipts_max } else { 0 };
+            let receipts_max = if s.readings.was_fetched() { watch.receipts_max } else { 0 };
             if !edges.is_empty() {
                 uplink.send(Kind::Watch(pb::Watch { receipts_max, ..watch }));
             }

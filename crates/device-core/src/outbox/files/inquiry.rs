@@ -119,6 +119,7 @@ impl Inquirer {
                 expired_and_queued_after: Some(passage.earliest_signed.0),
                 take_back: is_cancellation || word == FileState::NotMember,
                 is_cancellation,
+                is_budgeted: uplink.has_budget(),
                 file_fault: fault.into(),
                 ..Default::default()
             }));
@@ -183,7 +184,9 @@ impl Inquirer {
         let (grants, after) =
             copies.iter().map(|(copy, it)| (it.grant.other_lane().to_bytes(), run_of(copy))).unzip();
         let request = FILE_REQUEST | self.requests;
-        uplink.send(Kind::Watch(pb::Watch { grants, after, request, everywhere, ..Default::default() }));
+        let receipts_max = uplink.has_budget().into();
+        let watch = pb::Watch { grants, after, request, everywhere, receipts_max, ..Default::default() };
+        uplink.send(Kind::Watch(watch));
         uplink.scheduler.expect(copies.len() as u64 * RECEIPT_BYTES);
         uplink.scheduler.note_turn(Source::Files);
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use postern_wire::{GrantId, Lane, Receipt};
 
-use super::receipts::{RunKey, run_key};
+use super::receipts::{Receipts, RunKey, run_key};
 use super::{MailWriter, ReadAhead, Reader, record};
 
 /// With the most skips, this many still fit one frame.
@@ -19,10 +19,8 @@ pub(crate) struct Wanted {
     pub(crate) above_seq: u64,
     pub(crate) through_seq: u64,
     pub(crate) above_serial: Option<u64>,
-    /// It is one part of a list that a byte budget reads. Joined with others it would bring all that lies between.
-    pub(crate) is_part: bool,
-    /// The run of the one file that it is for, or 0. It is not joined with others either.
-    pub(crate) file: u64,
+    /// It is for the run `from` alone. Joined with others it would bring all that lies between.
+    pub(crate) is_single: bool,
 }
 
 impl Default for Wanted {
@@ -33,8 +31,7 @@ impl Default for Wanted {
             above_seq: 0,
             through_seq: u64::MAX,
             above_serial: None,
-            is_part: false,
-            file: 0,
+            is_single: false,
         }
     }
 }
@@ -53,19 +50,27 @@ impl Wanted {
             above_seq: place.seq - 1,
             through_seq: u64::MAX,
             above_serial: serial.checked_sub(1),
-            is_part: false,
-            file: if receipt.lane == Lane::Files { place.run } else { 0 },
+            is_single: receipt.lane == Lane::Files,
         }
     }
 
-    pub(crate) fn of_file(run: u64) -> Self {
-        Self { from: (1, run), through: (1, run), file: run, ..Self::default() }
+    pub(crate) fn of_run(run: RunKey) -> Self {
+        Self { from: run, through: run, is_single: true, ..Self::default() }
+    }
+
+    pub(crate) fn runs_in(self, receipts: &Receipts) -> impl Iterator<Item = RunKey> {
+        receipts
+            .iter_from(self.from.max(receipts.first_run_above(self.above_seq)))
+            .take_while(move |(run, _)| *run <= self.through)
+            .filter(move |(_, held)| held.seq > self.above_seq && Some(held.serial) > self.above_serial)
+            .filter(move |(_, held)| held.seq <= self.through_seq)
+            .map(|(run, _)| run)
     }
 }
 
 #[derive(Default)]
 pub(crate) struct ReceiptFeed {
-    edges: BTreeMap<(GrantId, bool, u64), Wanted>,
+    edges: BTreeMap<(GrantId, Option<RunKey>), Wanted>,
     reading: ReadAhead<()>,
     batch: Vec<Bytes>,
 }
@@ -80,7 +85,7 @@ impl ReceiptFeed {
     }
 
     pub(crate) fn want(&mut self, grant: GrantId, more: Wanted) {
-        let wanted = self.edges.entry((grant, more.is_part, more.file)).or_insert(more);
+        let wanted = self.edges.entry((grant, more.is_single.then_some(more.from))).or_insert(more);
         wanted.from = wanted.from.min(more.from);
         wanted.through = wanted.through.max(more.through);
         wanted.above_seq = wanted.above_seq.min(more.above_seq);
@@ -126,13 +131,7 @@ impl ReceiptFeed {
             && let Some((key @ (grant, ..), wanted)) = self.edges.pop_first()
         {
             let Some(queue) = writer.mail.directory.queue(grant) else { continue };
-            let later =
-                queue.receipts.iter_from(wanted.from.max(queue.receipts.first_run_above(wanted.above_seq)));
-            let mut runs = later
-                .take_while(|(run, _)| *run <= wanted.through)
-                .filter(|(_, held)| held.seq > wanted.above_seq && Some(held.serial) > wanted.above_serial)
-                .filter(|(_, held)| held.seq <= wanted.through_seq)
-                .map(|(run, _)| (grant, run));
+            let mut runs = wanted.runs_in(&queue.receipts).map(|run| (grant, run));
             picked.extend(runs.by_ref().take(count_max - picked.len()));
             self.edges.extend(runs.next().map(|(_, from)| (key, Wanted { from, ..wanted })));
         }
