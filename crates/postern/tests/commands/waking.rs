@@ -79,6 +79,12 @@ fn desk_calling(endpoint: &Endpoint, phones: &[&str]) -> Desk {
     desk
 }
 
+fn metric(desk: &Desk, relay: &str, name: &str) -> f64 {
+    let url = format!("http://{}/metrics", desk.cluster().node(relay).unwrap().metrics);
+    let text = ureq::get(url).call().unwrap().body_mut().read_to_string().unwrap();
+    text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).unwrap()
+}
+
 /// A wake is due at most 11 s after its mail, on the custodian whose turn is last.
 fn await_every_turn(desk: &Desk) {
     desk.await_time(desk.cluster().admin().status().unwrap().time.late + std::time::Duration::from_secs(12));
@@ -132,6 +138,10 @@ fn any_two_custodians_wake_a_phone() {
         endpoint.await_calls("asleep", before + 1);
         desk.cluster().start_all().unwrap();
         assert_eq!(desk.collect("asleep"), ["order"]);
+        // If the receipt died with the next relay, the others would rightly keep their five minutes of quiet.
+        for other in RELAYS.into_iter().filter(|other| *other != relay) {
+            eventually("the receipt has spread", || metric(&desk, other, "postern_relay_bundles ") == 0.0);
+        }
     }
 }
 
@@ -163,14 +173,7 @@ fn failed_calls_are_seen_a_pause_is_kept_and_the_phone_is_woken_once_its_endpoin
         let problems = desk.cluster().admin().status().unwrap().problems;
         problems.iter().any(|problem| problem.code == "wakes_failing" && problem.message.contains(text))
     };
-    let total = |name: &str| -> f64 {
-        let read = |relay| {
-            let url = format!("http://{}/metrics", desk.cluster().node(relay).unwrap().metrics);
-            let text = ureq::get(url).call().unwrap().body_mut().read_to_string().unwrap();
-            text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse::<f64>().ok()).unwrap()
-        };
-        RELAYS.into_iter().map(read).sum()
-    };
+    let total = |name: &str| -> f64 { RELAYS.into_iter().map(|relay| metric(&desk, relay, name)).sum() };
     desk.send("hq", "paused", "order");
     eventually("status shows the pause", || {
         is_reported("429 Too Many Requests, and asked for a pause of 3600 s")
