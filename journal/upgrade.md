@@ -61,3 +61,45 @@ The first run of whole zones passed by luck, since an old node happened to lead 
 
 - An order that 0.2.0 queued has no tag. Someone who has left gets it if another mission or an explicit grant keeps the edge open.
 - Relays of 0.2.0 kept no times of commits. A revocation of that release that a restored backup lacks gets the time of the restore.
+
+# From 0.4.0 to 0.5.0
+
+The tests' stores are small, and their kills all come within 250 ms of a start. But a relay sorts an old journal into runs only seconds later, and only if 256 KiB wait.
+These runs, on one crowded machine, were made for that gap and for mixed releases. None lost anything.
+
+| run | result |
+| --- | --- |
+| Each of the four releases stores 400 bundles and a backup. 0.5.0 sorts them, is killed, and restores that backup | All come, in order |
+| 0.4.0 stores 300,082 bundles on each of three relays. Each is converted alone, so that no peer can hide a loss, with 8 kills in its start and 5 in its sorting | Each has 300,082. 0.4.0's fleet then collects them, and its checker passes |
+| An authority with 10,602 devices and 107,501 grants is killed 30 times in its first starts, and then restored from 0.4.0's backup | Every row is as before, both times |
+| The manual's steps, on 3 relays and on 6, with 25 kills in each node's first starts and one wiped relay. Both releases' fleets play `chaos` without files and alerts, beside seven phones of both releases that send files, urgent bundles and orders | 162,275 accepted bundles pass the checkers. 8,625 texts come once and in order. In the second run, where each file's end was recorded, 558 files came whole and 671 ended as `unsupported` |
+| The authority is upgraded while one, or two, of three relays stay on 0.4.0 | 5,382 texts come, 210 of them from orders to the whole fleet. With two old relays most files wait, and come after their upgrade. Meanwhile `status` shows partitions short of copies, and says to finish the upgrade |
+
+A card says that its phone takes files only once the phone has connected under the new authority. Until then files end as `unsupported`, also between updated phones. The manual had not said so.
+
+## A large `device.db` on a nearly full disk
+
+| store of 0.4.0 | stops with | converts with |
+| --- | --- | --- |
+| 20,000 unconfirmed bundles, 65 MiB | 0 MiB free | 1 MiB |
+| 20,000 accepted, 46 MiB | 1 MiB | 4 MiB |
+| 20,000 queued, 87 MiB | 6 MiB | 8 MiB |
+| 100 queued for 1,000 recipients each, 44 MiB | 12 MiB | 16 MiB |
+
+It says that the disk is too full, and opens whole once there is room, also after kills. 0.4.0 does not open it meanwhile. The manual's 200 bytes a bundle were too few, and it now says 400 a copy.
+
+## 0.4.0's own programs against 0.5.0
+
+| what | result |
+| --- | --- |
+| Its 132 tests of the command | 110 pass. 10 open a converted folder with the old library, and 5 use idempotency keys with failover on. The others expect the old version, 1,024 partitions, urgent wakes, an audit without refusals, the old counts of `--issued-by`, a private route of the console, or a refused discard after a release of nothing |
+| Its examples | Kotlin's passes, and Rust's is unchanged. Python's stops at its idempotency key with failover on, and passes without it. 0.5.0's, with tickets, passes on a network of 0.4.0, as step 2 needs |
+| Its Python client | Is turned away, since it does not set `wants_ends` as its own manual asks. With that set, 121 of 122 tests pass. The other expects `Collect.abridge` |
+
+## Fuzzing
+
+`fuzz/run` got 17 decoders more, 33 in all. Three minutes of each, 132 million inputs together, found nothing. The slowest (`wss`, `database`, `photo` and `sheet`) had only 15,000 to 40,000 each.
+A frame that decodes can still break what reads its values, so the target `relay` plays a file's frames against three whole relays. It is slow, and had only 19,380 inputs. Its seeded test keeps only mutations after which every frame
+still decodes, and passed 15,000 seeds.
+
+Stores are fuzzed by edits to sound files, so a parser behind a checksum seldom sees a wrong byte. Not fuzzed: what a device does with a relay's decoded frames, a relay with a peer's, a backup's heading, and the HTTP APIs' JSON, which schemathesis tries.
