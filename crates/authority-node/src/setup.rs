@@ -117,7 +117,8 @@ pub fn key_of_node(dir: &Path, root: PublicKey) -> Result<PublicKey, Error> {
 /// Puts a backup in the place of a stopped node's data, which is set aside. When the node starts, it
 /// waits for both others and goes on from whichever of the three has the newest state.
 ///
-/// Returns false if the backup is not encrypted to this node, which was no member then. The node is left empty.
+/// Returns false if the backup is not encrypted to this node, which was no member then. The node is left empty,
+/// to copy the state of one that was.
 pub fn restore(dir: &Path, backup: &Path, root: Option<&SigningKey>) -> Result<bool, Error> {
     let folder = Folder::read(dir)?;
     if root.is_some_and(|root| root.public() != folder.genesis.root) {
@@ -126,9 +127,17 @@ pub fn restore(dir: &Path, backup: &Path, root: Option<&SigningKey>) -> Result<b
     let _lock = folder.lock()?;
     Site { dir, data: &folder.data() }.mount()?;
     let read = storage::read_backup(backup, folder.genesis.root, root.unwrap_or(&folder.key));
-    let Some(checked) = read.map_err(|error| Error::bad_file(backup, error))? else {
-        storage::abandon(&folder.data())?;
-        return Ok(false);
+    let checked = match read.map_err(|error| Error::bad_file(backup, error))? {
+        Ok(checked) => checked,
+        Err(readers) if has_peer_among(&folder, &readers.0) => {
+            storage::abandon(&folder.data())?;
+            return Ok(false);
+        }
+        Err(_) => {
+            let advice = "this node cannot decrypt it, and knows of no present node that can; nothing was changed. \
+                          Add --root-key FILE";
+            return Err(Error::bad_file(backup, advice));
+        }
     };
     // A node may have been replaced since the backup was taken, or since the folder was copied.
     if let Some(backups) = checked.roster() {
@@ -136,6 +145,14 @@ pub fn restore(dir: &Path, backup: &Path, root: Option<&SigningKey>) -> Result<b
     }
     storage::restore(&folder.data(), checked)?;
     Ok(true)
+}
+
+fn has_peer_among(folder: &Folder, keys: &[PublicKey]) -> bool {
+    let listed =
+        |keys: &[PublicKey]| folder.roster.voters.iter().filter(|node| keys.contains(&node.key)).count();
+    // A copy from before this node joined still lists the one that it has replaced, and does not say which that is.
+    let replaced = usize::from(listed(&[folder.key.public()]) == 0);
+    listed(keys) > replaced
 }
 
 fn create(folder: &Folder) -> Result<(), Error> {

@@ -9,7 +9,8 @@ use postern_wire::{PublicKey, SigningKey};
 
 use super::files::{BACKUP, LOG, SNAPSHOT, publish, set_aside};
 use super::log_file::{self, Log};
-use super::{sealed_backup, snapshot_file};
+use super::sealed_backup::{self, OnlyFor};
+use super::snapshot_file;
 use crate::roster::Roster;
 use crate::types::{LogId, Membership, SnapshotMeta, Vote};
 
@@ -33,10 +34,16 @@ impl Backup {
     }
 }
 
-/// An operator's file. `None` if it was not encrypted to that key.
-pub(crate) fn read_backup(file: &Path, root: PublicKey, key: &SigningKey) -> io::Result<Option<Backup>> {
-    let snapshot = sealed_backup::open(std::fs::read(file)?, root, key)?;
-    snapshot.map(|bytes| check_backup(Cursor::new(bytes), root)).transpose()
+/// An operator's file.
+pub(crate) fn read_backup(
+    file: &Path,
+    root: PublicKey,
+    key: &SigningKey,
+) -> io::Result<Result<Backup, OnlyFor>> {
+    match sealed_backup::open(std::fs::read(file)?, root, key)? {
+        Ok(snapshot) => check_backup(Cursor::new(snapshot), root).map(Ok),
+        Err(readers) => Ok(Err(readers)),
+    }
 }
 
 fn check_backup(file: impl Read + Seek, root: PublicKey) -> io::Result<Backup> {

@@ -18,6 +18,9 @@ const BODY_VERSION: u8 = 3;
 /// The network's root key, and the readers.
 type Heading = (PublicKey, Vec<(PublicKey, Vec<u8>)>);
 
+/// The readers of a backup that is whole and this network's, but not encrypted to the key at hand.
+pub(crate) struct OnlyFor(pub Vec<PublicKey>);
+
 impl SnapshotFile {
     /// The root key can open it, and so can each node that votes.
     pub(crate) fn as_backup(&self) -> io::Result<Vec<u8>> {
@@ -38,21 +41,27 @@ impl SnapshotFile {
     }
 }
 
-/// The snapshot, or `None` if the file is whole and this network's, but not for that reader.
-pub(super) fn open(file: Vec<u8>, root: PublicKey, reader: &SigningKey) -> io::Result<Option<Bytes>> {
+/// The snapshot.
+pub(super) fn open(
+    file: Vec<u8>,
+    root: PublicKey,
+    reader: &SigningKey,
+) -> io::Result<Result<Bytes, OnlyFor>> {
     let mut rest = &file[..];
     match read_format(&mut rest, FORMAT, VERSION) {
-        Err(error) if error.kind() == ErrorKind::InvalidData => return Ok(Some(file.into())),
+        Err(error) if error.kind() == ErrorKind::InvalidData => return Ok(Ok(file.into())),
         known => known?,
     }
     let (its_root, readers): Heading = whole(read_value(&mut rest))?;
     check_network(its_root, root)?;
     let body = whole(read_record(&mut rest))?;
     drop(file);
-    let Some((_, wrapped)) = readers.iter().find(|(key, _)| *key == reader.public()) else { return Ok(None) };
+    let Some((_, wrapped)) = readers.iter().find(|(key, _)| *key == reader.public()) else {
+        return Ok(Err(OnlyFor(readers.into_iter().map(|(key, _)| key).collect())));
+    };
     let opened =
         PayloadKey::unwrap_from_backup(wrapped, reader).and_then(|key| key.open(BODY_VERSION, &body));
-    Ok(Some(opened.map_err(damaged)?.1))
+    Ok(Ok(opened.map_err(damaged)?.1))
 }
 
 fn whole<T>(read: io::Result<Option<T>>) -> io::Result<T> {

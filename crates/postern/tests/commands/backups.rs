@@ -4,9 +4,9 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
-use postern_cluster::{Role, ZONES};
+use postern_cluster::{Node, Role, ZONES};
 
-use crate::support::{Desk, POSTERN, Ran, column};
+use crate::support::{Desk, POSTERN, Ran, column, eventually};
 
 #[test]
 fn a_backup_is_encrypted_and_restores_with_no_flag_though_two_nodes_are_newer() {
@@ -40,6 +40,33 @@ fn a_backup_is_encrypted_and_restores_with_no_flag_though_two_nodes_are_newer() 
     assert_eq!(desk.json("revoke --device Quentin-Nowak --yes")["state"], "committed");
     // Had relays given the entry back, its number would be far higher.
     assert!(desk.json("audit device add Quentin-Nowak")["number"].as_u64() < Some(100));
+}
+
+#[test]
+fn a_backup_that_no_present_node_can_decrypt_sets_nothing_aside() {
+    let desk = Desk::with_devices(&[]);
+    let (cluster, mut from, mut present) = (desk.cluster(), "authority-west".to_owned(), Vec::new());
+    desk.json("authority backup saved");
+    for zone in ZONES {
+        let (node, key) = cluster.prepare_authority(zone, &from).unwrap();
+        desk.copy(&format!("net/{}", node.name), &format!("stored-{zone}"));
+        cluster.start(&node.name).unwrap();
+        desk.run(&format!("authority replace {zone} --address {} --key {key}", node.address)).exits(0);
+        from.clone_from(&node.name);
+        present.push(node);
+        let old = cluster.node(&format!("authority-{zone}")).unwrap().address.to_string();
+        let knows = |node: &Node| !desk.read(&format!("net/{}/members.toml", node.name)).contains(&old);
+        eventually("the new nodes have noted it", || present.iter().all(knows));
+    }
+    for node in &present {
+        cluster.kill(&node.name).unwrap();
+        let restore = format!("authority restore saved --dir net/{}", node.name);
+        desk.run(&restore).exits(2).says("--root-key");
+        assert!(node.data.join("log").exists());
+        assert_eq!(desk.json(&format!("{restore} --root-key net/root.key"))["state"], "restored");
+    }
+    // It still lists the node that it was to replace.
+    desk.run("authority restore saved --dir stored-west").exits(2).says("--root-key");
 }
 
 #[test]
