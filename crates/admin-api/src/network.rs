@@ -158,7 +158,7 @@ pub(crate) async fn list_nodes(caller: Caller) -> Response {
     responses((status = 200, content_type = "application/octet-stream"))
 )]
 pub(crate) async fn backup(caller: Caller) -> Response {
-    caller.run(|desk| Ok(desk.client.encrypted_backup()?)).await
+    caller.run(|desk| Ok(desk.client.backup()?)).await
 }
 
 #[derive(Deserialize, ToSchema)]

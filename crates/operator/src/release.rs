@@ -3,15 +3,17 @@
 //! It ignores the fields that it does not know, and does what it always did. The command would then report what this
 //! release does. So such a request is refused, while all that an upgrade or an emergency needs goes through.
 
-use postern_admin::{Action, Error, ErrorKind, NodeState, Request, Restrict, Role, Status};
+use postern_admin::{Action, Error, ErrorKind, NodeRequest, NodeState, Request, Restrict, Role, Status};
 use postern_wire::Release;
 
-pub(crate) const THIS: Release = Release([0, 5, 0]);
+const THIS: Release = Release([0, 5, 0]);
 
 /// The first release that does what this one means by the request, unless any does.
 pub(crate) fn needed_for(request: &Request) -> Option<Release> {
     match request {
         Request::ResumeDeliveries { .. } => Some(THIS),
+        // It would send its secrets unencrypted.
+        Request::Node(NodeRequest::Backup) => Some(THIS),
         // Relays would then demand signatures that its nodes do not make.
         Request::RotateSigner { signer, .. } if signer.names_nodes() => Some(THIS),
         Request::Audit(query) if query.after.is_some() => Some(THIS),

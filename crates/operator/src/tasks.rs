@@ -6,7 +6,7 @@ use postern_admin::*;
 use postern_names::is_same_name;
 use postern_wire::{Entropy, RequestId, Time, TimeBounds};
 
-use crate::{Client, authority_time, release};
+use crate::{Client, authority_time};
 
 /// Shorter than the silence after which the client looks for another leader.
 const COMMIT_WAIT: Duration = Duration::from_millis(250);
@@ -50,12 +50,6 @@ impl Client {
         let asked = Instant::now();
         let TimeBounds { early, late } = bounds(&self.status()?);
         Ok(authority_time(jiff::Timestamp::now()).min(late + asked.elapsed()).max(early))
-    }
-
-    /// Refuses an authority of an earlier release, which would send its secrets as they are.
-    pub fn encrypted_backup(&mut self) -> Result<Vec<u8>, Error> {
-        release::check(release::of_leader(&self.status()?), release::THIS)?;
-        self.backup()
     }
 
     /// What is absent stays as it is.

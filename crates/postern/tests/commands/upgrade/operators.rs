@@ -71,7 +71,7 @@ fn the_last_releases_command_works_after_the_upgrade() {
 #[ignore = "needs the last release"]
 fn the_present_command_works_before_the_upgrade_but_for_what_would_be_misread() {
     let site = Site::found(&["hq", "ana", "cy"]);
-    work_a_day(&site, Release::Present, &["revoke --issued-by"]);
+    work_a_day(&site, Release::Present, &["revoke --issued-by", "authority backup"]);
     for line in [
         "authority resume-deliveries --yes",
         "suspend --issued-by kim --since 1m --clocks-were-right --yes",
