@@ -19,16 +19,16 @@ use super::utc_date;
 const MARKS_MAX: usize = 1_024;
 const WORDS_CHARS_MAX: usize = 200;
 
-/// The bits of how far a request goes. It is not a suspension; it has no `--since`; it includes open invites.
+/// The bits of how far a request goes. It is not a suspension; it allows for wrong clocks; it includes open invites.
 const FOR_GOOD: u8 = 1;
-const ALL_ALONG: u8 = 2;
+const BY_ANY_CLOCK: u8 = 2;
 const OPEN_INVITES: u8 = 4;
 
 /// What a request cuts off.
 #[derive(Clone)]
 pub(crate) struct Cutoff {
-    /// The same for a repeat, though that has another request id, and a later start if `--since` is a length.
-    /// Its first byte says how far it goes, and the rest whom it names.
+    /// The same for a repeat, though that has another request id.
+    /// Its first byte says how far it goes, the next four from which second on, and the rest whom it names.
     pub id: RequestId,
     pub words: String,
 }
@@ -45,12 +45,10 @@ impl Cutoff {
                     Target::Mission { name, .. } => format!("mission {name}"),
                 });
                 let issued = selection.issued_by.iter().map(|name| format!("what {name} issued"));
-                let span = match selection.since {
-                    None => ALL_ALONG | OPEN_INVITES,
-                    Some(_) if selection.open_invites => OPEN_INVITES,
-                    Some(_) => 0,
-                };
-                let reach = if *action == Action::Revoke { span | FOR_GOOD } else { span };
+                let is_whole = selection.since.is_none();
+                let reach = FOR_GOOD * u8::from(*action == Action::Revoke)
+                    + BY_ANY_CLOCK * u8::from(is_whole || !selection.clocks_were_right)
+                    + OPEN_INVITES * u8::from(is_whole || selection.open_invites);
                 (reach, Vec::from_iter(issued.chain(targets)), selection.since)
             }
             Request::RevokeOperator { name, .. } => (FOR_GOOD, vec![format!("operator {name}")], None),
@@ -58,7 +56,9 @@ impl Cutoff {
         };
         let keys = BTreeSet::from_iter(subjects.iter().map(|it| Hash::of(&[name_key(it).as_bytes()]).0));
         let mut id = RequestId(Hash::of(&[&Vec::from_iter(keys.into_iter().flatten())]).first_half());
+        let second = since.map_or(0, |since| u32::try_from(since.0 / 1_000).unwrap_or(u32::MAX));
         id.0[0] = reach;
+        id.0[1..5].copy_from_slice(&second.to_be_bytes());
         let verb = if reach & FOR_GOOD == 0 { "suspend" } else { "revoke" };
         let mut words = format!("{verb} {}", subjects.join(", "));
         if let Some((end, _)) = words.char_indices().nth(WORDS_CHARS_MAX) {
@@ -73,8 +73,8 @@ impl Cutoff {
 
     /// Whether it names the same, and goes at least as far.
     pub(crate) fn repeats(&self, earlier: &Self) -> bool {
-        let ([reach, names @ ..], [earlier_reach, earlier_names @ ..]) = (self.id.0, earlier.id.0);
-        names == earlier_names && reach & earlier_reach == earlier_reach
+        let (own, earlier) = (self.id.0, earlier.id.0);
+        own[0] & earlier[0] == earlier[0] && own[1..5] <= earlier[1..5] && own[5..] == earlier[5..]
     }
 }
 

@@ -141,8 +141,12 @@ fn a_request_that_does_less_is_no_repeat_but_one_that_does_more_is() {
     let whole = Selection { issued_by: Some("kim".into()), ..Default::default() };
     let late = Selection { since: Some(postern_wire::Time(1_000)), ..whole.clone() };
     let late_and_open = Selection { open_invites: true, ..late.clone() };
+    let later = Selection { since: Some(postern_wire::Time(2_000)), ..whole.clone() };
+    let late_for_sure = Selection { clocks_were_right: true, ..late.clone() };
     let (revoke, suspend) = (Action::Revoke, Action::Suspend);
     let pairs = [
+        [(revoke, &later), (revoke, &late)],
+        [(revoke, &late_for_sure), (revoke, &late)],
         [(suspend, &whole), (revoke, &whole)],
         [(revoke, &late), (revoke, &whole)],
         [(revoke, &late), (revoke, &late_and_open)],
@@ -162,7 +166,8 @@ fn a_request_that_does_less_is_no_repeat_but_one_that_does_more_is() {
             end_wait(&mut rig);
             assert_closed(&mut rig);
             let said = rig.status().problems.remove(0).message;
-            assert_eq!(said.contains("since 1970-01-01T00:00:01Z"), held_up.1.since.is_some(), "{said}");
+            let date = format!("since 1970-01-01T00:00:0{}Z", held_up.1.since.map_or(1, |it| it.0 / 1_000));
+            assert_eq!(said.contains(&date), held_up.1.since.is_some(), "{said}");
             rig.send(operator, second);
             if is_repeat { _ = revocations_in_first_lease(&mut rig) } else { assert_closed(&mut rig) }
         }
