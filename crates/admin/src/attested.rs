@@ -114,9 +114,15 @@ impl NewSigner {
     }
 
     /// With the root key's word that the network goes on without the committed revocations that it has lost.
-    pub fn voiding_floors(root: &SigningKey, epoch: u32, key: &SigningKey) -> Self {
-        let card =
-            pb::SignerCard { epoch, key: key.public().to_bytes(), voids_floors: true, ..Default::default() };
+    pub fn voiding_floors(root: &SigningKey, epoch: u32, key: &SigningKey, nodes: Option<Hash>) -> Self {
+        let nodes = nodes.map(Hash::to_bytes).unwrap_or_default();
+        let card = pb::SignerCard {
+            epoch,
+            key: key.public().to_bytes(),
+            retires_before: 0,
+            nodes,
+            voids_floors: true,
+        };
         Self::with_card(root, key, &card)
     }
 

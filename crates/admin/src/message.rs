@@ -247,10 +247,16 @@ impl Request {
         Self::RotateSigner { signer, retire_older, invite_keys, skipped: Vec::new() }
     }
 
-    pub fn accept_lost_revocations(root: &SigningKey, epoch: u32, key: &SigningKey) -> Self {
+    pub fn accept_lost_revocations(
+        root: &SigningKey,
+        epoch: u32,
+        key: &SigningKey,
+        skipped: Vec<SkippedSigner>,
+        nodes: Option<Hash>,
+    ) -> Self {
         let (signer, invite_keys) =
-            (NewSigner::voiding_floors(root, epoch, key), InviteKeys::derive(root, epoch));
-        Self::RotateSigner { signer, retire_older: false, invite_keys, skipped: Vec::new() }
+            (NewSigner::voiding_floors(root, epoch, key, nodes), InviteKeys::derive(root, epoch));
+        Self::RotateSigner { signer, retire_older: false, invite_keys, skipped }
     }
 
     /// Begins a retirement, which the authority finishes by itself. It is answered once the key is in use.

@@ -609,7 +609,7 @@ fn a_leader_that_replaces_a_nodes_log_does_not_lower_its_floor_but_the_root_key_
     rig.run(seconds(15));
     assert!(rig.authority.floor() == floor && !is_fresh(&rig), "a routine rotation has voided the floor");
     let key = SigningKey::generate(&mut rig.entropy);
-    rig.ask(Request::accept_lost_revocations(&rig.root, 3, &key)).unwrap();
+    rig.ask(Request::accept_lost_revocations(&rig.root, 3, &key, Vec::new(), None)).unwrap();
     rig.await_ready();
     assert!(is_fresh(&rig));
 }

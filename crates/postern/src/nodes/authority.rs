@@ -1,8 +1,9 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use postern_admin::{ErrorKind, HeldUp, Member, NodeRequest, Request, Resumption};
+use postern_admin::{ErrorKind, Extent, HeldUp, Member, NodeRequest, Request, Resumption, Status};
 use postern_authority_node::NewNode;
 use postern_operator::{Client, Contact, authority_time};
 use postern_wire::PublicKey;
@@ -13,7 +14,7 @@ use crate::context::Context;
 use crate::exit::{bad_input, unfinished};
 use crate::files::{ensure_absent, read_root};
 use crate::human;
-use crate::output::{progress, shell_word};
+use crate::output::{inert, progress, shell_word};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -174,10 +175,12 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
             admin.act_as(&root);
             let mut certifier = Certifier::new(&root, &root_key, out);
             let nodes = vouch_for.map(|folders| own_nodes(&mut admin, &folders)).transpose()?;
-            let mut epoch = certifier.rotate(&mut admin, retire_older, nodes)?;
-            if accept_lost_revocations {
-                epoch = certifier.add_key(&mut admin, epoch, Request::accept_lost_revocations)?;
-            }
+            let accepted =
+                accept_lost_revocations.then(|| certifier.accept_lost_revocations(&mut admin, nodes));
+            let epoch = match accepted.transpose()? {
+                Some(epoch) if !retire_older => epoch,
+                _ => certifier.rotate(&mut admin, retire_older, nodes)?,
+            };
             out.result(&json!({"signer": epoch}), format!("The authority now signs with key {epoch}."))
         }
         Command::Resume { root_key, yes } => resume(&root_key, yes, context),
@@ -226,6 +229,7 @@ fn resume(root_key: &RootKey, yes: bool, context: &Context) -> Result<()> {
     let without = loop {
         let stands: Resumption = admin.ask(Request::ResumeAuthority { agreed: None })?;
         if !stands.is_closed {
+            await_deliveries(&mut admin, context)?;
             return out.result(
                 &json!({"state": "open", "without": []}),
                 "The authority is open, and waits for nobody.",
@@ -241,7 +245,7 @@ fn resume(root_key: &RootKey, yes: bool, context: &Context) -> Result<()> {
             continue;
         }
         // Going on ends in a retirement.
-        certifier.certified()?;
+        certifier.check_note()?;
         out.note(stakes(&stands));
         out.confirm("Go on?", yes)?;
         let stands: Resumption = admin.ask(Request::ResumeAuthority { agreed: Some(stands) })?;
@@ -249,11 +253,44 @@ fn resume(root_key: &RootKey, yes: bool, context: &Context) -> Result<()> {
             break stands.unheard;
         }
     };
-    let epoch = certifier.rotate(&mut admin, true, None)?;
-    let text = format!(
-        "The authority is open, and signs with key {epoch}. Make new invites in place of unused ones."
-    );
+    // A retirement cannot end without leases.
+    let epoch = certifier
+        .rotate(&mut admin, true, None)
+        .or_else(|error| unobstructed_status(&mut admin).and(Err(error)))?;
+    out.note("Make new invites in place of unused ones.");
+    await_deliveries(&mut admin, context)?;
+    let text = format!("The authority is open, and signs with key {epoch}.");
     out.result(&json!({"state": "open", "without": without, "signer": epoch}), text)
+}
+
+/// A log that has taken everything back may still give no lease.
+fn await_deliveries(admin: &mut Client, context: &Context) -> Result<()> {
+    let deadline = Instant::now() + context.timeout();
+    while !delivers(&unobstructed_status(admin)?) {
+        ensure!(
+            Instant::now() < deadline,
+            unfinished("deliveries have not started; `postern status` says why")
+        );
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    Ok(())
+}
+
+fn delivers(status: &Status) -> bool {
+    !matches!(status.diagnosis.delivering, Extent::No | Extent::Unknown)
+}
+
+/// Fails if deliveries wait for an operator.
+fn unobstructed_status(admin: &mut Client) -> Result<Status> {
+    const OBSTACLES: [&str; 4] = ["revocation_lost", "nodes_unproven", "restriction_held_up", "blackout"];
+    let status = admin.status()?;
+    let Some(problem) =
+        status.problems.iter().find(|it| OBSTACLES.contains(&&it.code[..]) && !delivers(&status))
+    else {
+        return Ok(status);
+    };
+    let mend = problem.mend.as_ref().map(|mend| format!("\nNext step: {}", inert(mend))).unwrap_or_default();
+    Err(unfinished(format!("deliveries have not started: {}{mend}", inert(&problem.message))))
 }
 
 fn stakes(stands: &Resumption) -> String {

@@ -79,9 +79,9 @@ impl<'a> Certifier<'a> {
         Self { root, note, highest, out }
     }
 
-    /// The highest epoch that a retirement must cover.
-    pub(super) fn certified(&self) -> Result<u32> {
-        self.highest.clone().map_err(|why| {
+    /// Whether the highest epoch that a retirement must cover is known.
+    pub(super) fn check_note(&self) -> Result<()> {
+        self.highest.as_ref().map(drop).map_err(|why| {
             bad_input(format!(
                 "{why}\nWithout that note a retirement could spare a key that the network has forgotten, so nothing \
                  was changed. Put the note beside the root key, or pass --newest-key NUMBER. That is 1 if the key was \
@@ -97,12 +97,10 @@ impl<'a> Certifier<'a> {
         retire_older: bool,
         nodes: Option<Hash>,
     ) -> Result<u32> {
-        let certified = if retire_older { self.certified()? } else { 0 };
-        // Unlike `status`, this waits until a new leader has learnt the keys from the relays.
-        admin.ask::<OperatorInfo>(Request::WhoAmI)?;
-        let status = admin.status()?;
-        check_floor(&status)?;
-        self.check_epochs(&status)?;
+        if retire_older {
+            self.check_note()?;
+        }
+        let status = self.checked_status(admin)?;
         let plain = |root: &SigningKey, epoch, key: &SigningKey| {
             Request::rotate_signer(root, epoch, key, false, nodes)
         };
@@ -115,26 +113,48 @@ impl<'a> Certifier<'a> {
             return self.add_key(admin, epoch, plain);
         }
         // The first key retires all that the authority or the note knows of, so the command may be cut short after it.
-        let (mut entropy, lost) = (Entropy::from_os(), epoch + 1..=certified);
-        let skipped =
-            Vec::from_iter(lost.map(|epoch| SkippedSigner::certify(self.root, epoch, &mut entropy)));
-        epoch = self.add_key(admin, epoch.max(certified), |root, epoch, key| {
+        let (highest, skipped) = self.skip_lost_epochs(epoch);
+        epoch = self.add_key(admin, highest, |root, epoch, key| {
             Request::begin_retirement(root, epoch, key, skipped.clone(), nodes)
         })?;
         // A rotation that a restore lost, and that the note lacks, may have left another key of that epoch.
         self.add_key(admin, epoch, |root, epoch, key| Request::rotate_signer(root, epoch, key, true, nodes))
     }
 
+    /// Returns the new key's epoch. It takes one key: without leases, no key before it would ever be confirmed.
+    pub(super) fn accept_lost_revocations(&mut self, admin: &mut Client, nodes: Option<Hash>) -> Result<u32> {
+        // A card speaks only of what was committed under earlier epochs, and rotations may have been lost too.
+        let (epoch, skipped) = self.skip_lost_epochs(self.checked_status(admin)?.signer);
+        self.add_key(admin, epoch, |root, epoch, key| {
+            Request::accept_lost_revocations(root, epoch, key, skipped.clone(), nodes)
+        })
+    }
+
+    /// The highest epoch that the authority or the note knows of, and a card for each that only the note does.
+    fn skip_lost_epochs(&self, known: u32) -> (u32, Vec<SkippedSigner>) {
+        let (highest, mut entropy) = (known.max(*self.highest.as_ref().unwrap_or(&0)), Entropy::from_os());
+        (
+            highest,
+            (known + 1..=highest)
+                .map(|epoch| SkippedSigner::certify(self.root, epoch, &mut entropy))
+                .collect(),
+        )
+    }
+
     /// A leader that names too high an epoch would get a key that later retirements spare, and that can retire theirs.
-    fn check_epochs(&self, status: &Status) -> Result<()> {
+    fn checked_status(&self, admin: &mut Client) -> Result<Status> {
+        // Unlike `status`, this waits until a new leader has learnt the keys from the relays.
+        admin.ask::<OperatorInfo>(Request::WhoAmI)?;
+        let status = admin.status()?;
+        check_floor(&status)?;
         let said = status.signer.max(status.oldest_signer.unwrap_or(0));
-        let shown = self.card_in(status).map_or(1, |card| card.epoch);
+        let shown = self.card_in(&status).map_or(1, |card| card.epoch);
         ensure!(
             said <= shown.max(*self.highest.as_ref().unwrap_or(&0)),
             "the leader says that there is a signing key {said} and shows no proof, nor does the note beside the root \
              key know it; nothing was changed. Only if you did make that key, pass --newest-key {said}"
         );
-        Ok(())
+        Ok(status)
     }
 
     fn card_in(&self, status: &Status) -> Option<pb::SignerCard> {
@@ -142,7 +162,7 @@ impl<'a> Certifier<'a> {
     }
 
     /// Returns the epoch of the new key, which is later than `epoch`.
-    pub(super) fn add_key(
+    fn add_key(
         &mut self,
         admin: &mut Client,
         mut epoch: u32,

@@ -1,6 +1,6 @@
 //! Managing relays and the authority.
 
-use postern_cluster::reserve_address;
+use postern_cluster::{Role, reserve_address};
 use postern_faults::Faults;
 
 use crate::support::{Desk, Running, column, eventually, text};
@@ -94,4 +94,42 @@ fn an_authority_node_is_replaced() {
     assert!(desk.read("net/admin.toml").contains(&address));
     desk.cluster().kill("authority-north").unwrap();
     desk.enrol("a");
+}
+
+#[test]
+fn a_lost_revocation_keeps_resume_unfinished_until_it_is_accepted_once_though_keys_were_lost_too() {
+    let desk = Desk::with_devices(&["a", "b", "c"]);
+    let cluster = desk.cluster();
+    let (relays, nodes): (Vec<_>, Vec<_>) =
+        cluster.nodes().into_iter().partition(|it| it.role == Role::Relay);
+    desk.send("a", "b", "order");
+    desk.json("authority backup saved");
+    for relay in &relays {
+        cluster.kill(&relay.name).unwrap();
+        desk.copy(&format!("net/{}", relay.name), &relay.name);
+        cluster.start(&relay.name).unwrap();
+    }
+    let rotate = "authority rotate-key --root-key net/root.key";
+    (0..3).for_each(|_| _ = desk.json(rotate));
+    desk.json("revoke --device c --yes");
+    for node in &nodes {
+        let floor = || std::fs::read_to_string(node.data.join("committed.toml")).unwrap_or_default();
+        eventually("each node knows it as committed", || floor().contains("revocation = 1"));
+    }
+
+    cluster.nodes().iter().for_each(|node| cluster.kill(&node.name).unwrap());
+    for relay in &relays {
+        std::fs::remove_dir_all(relay.dir()).unwrap();
+        std::fs::rename(desk.path(&relay.name), relay.dir()).unwrap();
+    }
+    nodes.iter().for_each(|node| _ = desk.json(&format!("authority restore saved --dir net/{}", node.name)));
+    cluster.nodes().iter().for_each(|node| cluster.start(&node.name).unwrap());
+    let resume = "authority resume --root-key net/root.key --timeout 60s";
+    eventually("status tells of the loss", || {
+        desk.run("status").stdout.contains("--accept-lost-revocations")
+    });
+    desk.run(resume).exits(3).says("--accept-lost-revocations");
+    assert_eq!(desk.json(&format!("{rotate} --accept-lost-revocations"))["signer"], 5);
+    assert_eq!(desk.json(resume)["state"], "open");
+    assert_eq!(desk.collect("b"), ["order"]);
 }
