@@ -25,3 +25,15 @@ The cost: a rotation no longer cuts the chain short. A new relay walks it from t
 | `--accept-lost-revocations` | `revocation_lost` | The operator must ask for it. A seized leader can make that problem up, so the manual says to use it only after a rollback of one's own. `resume` never does it by itself |
 | A write-off's order | The relays' ids | Left. Only the leader reads the order, and a seized one needs none |
 | TLS, and decrypting a backup | Nothing | |
+
+## Four commands that said too much
+
+| what was wrong | options | chosen |
+| --- | --- | --- |
+| `resume` said *open* while a lost revocation kept all leases back | Accept the loss for the operator, which a seized leader could then ask for. Or exit with 0 only once `status` shows deliveries | The second. It exits with 3, and gives the next step |
+| `restore` emptied all three nodes, and exited with 0, if none could decrypt the backup | Always refuse a node that is no reader, which breaks "restore on all three" after one replacement. Or compare the backup's readers with `members.toml` | The second. A folder from before its node joined still lists its predecessor, so it needs two readers. Older copies can still be emptied in vain, but the newest node's folder refuses |
+| `backup` saved a 0.4.0 leader's plaintext | Encrypt in the command, which gives a file that the running release cannot restore. Or refuse, as the admin API did | The second, in the one list of requests that an old leader misreads |
+| A later `--since` passed for the repeat of a held-up revocation, and opened deliveries to what lay between | Let a length count as the same length. But `2h`, ten minutes later, does miss ten minutes. Or put the second into the mark's id | The second. `--clocks-were-right` narrows too, and has a bit |
+
+**`--accept-lost-revocations` had never worked.** Its first test on real processes hung. The command made a plain key first, whose audit entry relays confirm only once they have a lease. The logic's test had passed, since its stand-in relays confirm without one.
+The card now comes first, past every epoch in the note, so that it also covers floors under lost keys. Our first try made a key for each lost epoch, and would have hung in the same way.

@@ -8,4 +8,4 @@
 
 **Test.** `a_later_end_reopens_every_part_after_a_restore`.
 
-**What is left,** by reading. If that very command dies half way, its repeat finds the mission running, and needs `--talk` too.
+**What is left** is [permit-141](permit-141-repeat-of-a-later-end.md).

@@ -9,4 +9,4 @@ The key alone is not enough: we tried a forged card on a fresh relay, and it col
 
 **What would end it.** The nodes would sign the directory, and phones would check that. Until then, retire the key.
 
-**Tests:** `a_placement_that_only_a_stolen_key_in_force_has_signed_is_refused`, `a_peer_brings_no_paper_for_the_mail_of_another_partition`.
+**Tests:** `a_placement_that_only_a_stolen_key_in_force_has_signed_is_refused`, `a_peer_brings_no_paper_for_the_mail_of_another_partition`. `a_card_that_a_seized_peer_has_forged_with_a_key_in_force_collects_nothing` is expected to fail: a relay that refills from the seized one takes its card.

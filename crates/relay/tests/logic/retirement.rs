@@ -221,6 +221,22 @@ fn a_placement_that_only_a_stolen_key_in_force_has_signed_is_refused() {
     assert_eq!(rig.report(0).placement_epoch, 1, "the forged placement is believed");
 }
 
+/// The second relay stands for the seized one, and the first has the card from a merge.
+#[test]
+#[should_panic(expected = "restore-162")]
+fn a_card_that_a_seized_peer_has_forged_with_a_key_in_force_collects_nothing() {
+    let mut rig = with_a_bundle();
+    let genuine = std::mem::replace(&mut rig.directory.cards, vec![card(POSER)]);
+    rig.feed(1);
+    rig.directory.cards = genuine;
+    rig.wipe(0);
+    rig.run(300);
+    let thief = rig.connect(0, POSER);
+    rig.send(thief, collect(1));
+    rig.run(50);
+    assert!(!has_parcel(&rig.told(thief)), "restore-162");
+}
+
 /// Whether a relay that has followed `lost` releases again, under a log that signs with the second key and has retired nothing yet.
 fn follows_the_second_key_after(lost: Authority, retires_before: u32) -> bool {
     let mut rig = with_a_bundle();

@@ -71,8 +71,8 @@ fn its_end_takes_back_the_releases_to_the_members_of_every_part() {
     assert_eq!(reports.map(|it| rig.hands_over(it)), [false; 2]);
 }
 
-#[test]
-fn a_later_end_reopens_every_part_after_a_restore() {
+/// With the request that gives the mission a later end.
+fn restored_after_its_end() -> (Rig, SetMissions) {
     let mut rig = huge_mission();
     let until = Some(rig.true_time() + seconds(20));
     rig.set(SetMissions { until, ..of("huge") });
@@ -81,9 +81,27 @@ fn a_later_end_reopens_every_part_after_a_restore() {
     rig.take_over(Some(&backup));
     rig.await_ready();
     let until = Some(rig.true_time() + seconds(86_400));
-    rig.set(SetMissions { until, ..of("huge") });
+    (rig, SetMissions { until, ..of("huge") })
+}
+
+#[test]
+fn a_later_end_reopens_every_part_after_a_restore() {
+    let (mut rig, later) = restored_after_its_end();
+    rig.set(later);
     assert!(rig.is_open("d229", "d228"));
     assert!(rig.is_open("d0", "d1"));
+}
+
+#[test]
+#[should_panic(expected = "permit-141")]
+fn the_repeat_of_a_later_end_reopens_the_parts_that_a_lost_leader_has_left() {
+    let (mut rig, later) = restored_after_its_end();
+    begin(&mut rig, Request::SetMissions(later.clone()));
+    rig.take_over(Some(&rig.backup()));
+    rig.await_ready();
+    rig.set(later);
+    assert!(rig.is_open("d0", "d1"));
+    assert!(rig.is_open("d229", "d228"), "permit-141");
 }
 
 #[test]
