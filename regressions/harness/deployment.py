@@ -187,7 +187,11 @@ class Deployment:
 
     def load_backup(self, backup: Path, *names: str) -> None:
         for name in names or self.nodes.authorities:
-            self.op("authority", "restore", backup, "--dir", self.nodes[name].folder)
+            restore = ("authority", "restore", backup, "--dir", self.nodes[name].folder)
+            tried = self.op(*restore, must=False)
+            if tried.code != 0:
+                need("Add --root-key" in tried.errors, tried.errors)
+                self.op(*restore, "--root-key", self.root_key)
 
     def restore(self, backup: Path) -> None:
         self.nodes.stop(*self.nodes.authorities)

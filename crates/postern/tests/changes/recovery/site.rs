@@ -243,7 +243,12 @@ impl Site {
                 if folder == Folder::Stored {
                     put_back(0, "");
                 }
-                self.run(&format!("authority restore backup-{backup} --dir {}", node.name));
+                let restore = format!("authority restore backup-{backup} --dir {}", node.name);
+                let tried = command(&self.cluster, &restore).output().unwrap();
+                if !tried.status.success() {
+                    assert!(String::from_utf8_lossy(&tried.stderr).contains("Add --root-key"), "{tried:?}");
+                    self.run(&format!("{restore} --root-key root.key"));
+                }
             }
         }
     }
