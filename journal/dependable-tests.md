@@ -27,6 +27,25 @@ The tests that need root are left out of `./test`, which is how the commit got i
 | The damaged authority log | A cut that fell between two records left a sound older log, with nothing to report | The cut is always inside a record |
 | Bytes that wait past their expiry | With a wider margin, the relay could fence before the test froze it, and the test would pass without the timer | It is frozen a second earlier |
 
+## Before 0.5.0
+
+| test | how often | cause | remedy |
+| --- | --- | --- | --- |
+| The app's *she sees how far her file has got* | 10 of 24, then 0 of 18 | It took the first line of `recv --save`. Being caught up waits for no file, so that line can come first. I first suspected what a fresh machine lacks | It checks all other lines |
+| `any_two_custodians_wake_a_phone` | 7 of 40, then 0 of 40 | It killed a relay that alone had the phone's receipt, so the others kept their five minutes of quiet | It waits until the receipt has spread. Real relays still have this gap, since a wake is only a hint |
+| `test_no_relay_keeps_a_void_placement…` | Once | north-0 shared no partition with south-1, the relay to be drained | It drains a relay that does share one |
+| `test_status_counts_on_no_hung_disk…` | Once | By reading: a dial has rivals after 50 ms, and if west serves the phone, north never reads | The path to west is cut for that call |
+| `test_all_of_an_edges_receipts…` | Once | A call brings two receipts, or one, as its timing has it. 250 took 129 to 133 calls in four runs, and 150 were allowed | It allows a call for each, and now bounds all their bytes too |
+| The admin API under schemathesis | Once | The document demanded `rows` of a 404 that reaches no operation | The document is mended. Eight fresh seeds for each API then passed, and CI keeps to one |
+| `a_minute_without_the_authority…`, `a_zone_that_returns…` | Once each, with no log | Not found: 3 and 9 runs under load passed. The first does fail in its set-up if two copies run in one checkout, since its folder is named after it | None |
+
+CI had races of its own. Cargo gives `postern` other features when it also builds a test or an example, so stages that each ran
+cargo swapped `target/debug/postern` under running tests. Others shared apt, micromamba and the Python environment without a lock.
+Now all Rust is built first, `postern` only once, and then all tests run side by side, with those in simulated time at a lower priority.
+That is meant to cost no steadiness, since tests with real leases mostly wait. On 32 cores that other work shared, at loads of up to 200,
+a cold build took 395 s and the tests 672 s, where the Rust tests and the scenes had taken 473 s and 630 s in turn.
+Scenes are not sorted by length: only two take over 90 s.
+
 ## What still depends on the machine
 
 Leases, elections and the dead-man timer run on real time. A node that gets no core for seconds is, rightly, deposed or
@@ -112,3 +131,6 @@ A model that had written none of these changes compared each with its form in th
 | Cancellations in the checker and in the audit of copies | Follows | A bundle is excused only once its sender has asked, or its notice has been handed over |
 | The storm, with gathering off | Follows | It needs a saturated disk, and its demands are the same. No simulated storm has gathering on |
 | The delay check's excuse for wide bounds | Follows, but **broad** | A bundle that ends between the bounds may neither go nor be given up. But it excuses the phone even if that bundle has long been collected |
+| The simulator's scene `costs` | Stricter, but narrower | Three limits fell and one is new. It now plays only crowded relays, so nothing bounds a quiet one's costs |
+| The device's `a_flipped_bit_in_a_rows_header…` | As strict | Blocks make 8 rows of 10. The same bits of every row are flipped |
+| The device's `merging_a_batch_takes_no_room…` | Stricter | It checks that a batch was made. Values of 4,000 bytes no longer make one, so they have 3,800 |
