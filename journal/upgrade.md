@@ -103,3 +103,7 @@ A frame that decodes can still break what reads its values, so the target `relay
 still decodes, and passed 15,000 seeds.
 
 Stores are fuzzed by edits to sound files, so a parser behind a checksum seldom sees a wrong byte. Not fuzzed: what a device does with a relay's decoded frames, a relay with a peer's, a backup's heading, and the HTTP APIs' JSON, which schemathesis tries.
+
+## Installing
+
+With no WebAssembly target installed, the demo passes from a fresh clone, from the unpacked package and after `cargo install --git`. `./test` builds and starts in that clone. The package lacked `app/README.md`, to which the manual links.
