@@ -23,10 +23,18 @@ pub(crate) struct Transaction {
     pub events: Events,
     /// Plaintext or a payload key was deleted, and may linger in the store's log.
     pub needs_scrub: bool,
-    /// This process has found that another copy of the device has collected.
-    pub was_overtaken: bool,
+    pub overtaken: Overtaken,
     /// Whatever the settings say.
     pub signs_once_confirmed: bool,
+}
+
+/// Whether this process has found that another copy of the device has collected.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Overtaken {
+    No,
+    /// A standby is still learning how far its primary had got, which can take several links.
+    TakingOver,
+    Yes,
 }
 
 impl Transaction {
@@ -45,13 +53,28 @@ impl Transaction {
         self.events.0.push_back(Unread { follows: self.counters.inbox, event, outcome });
     }
 
-    /// For when another copy has collected. A standby finds that once, as it starts. Returns that takeover's number, or 0.
-    pub(crate) fn count_takeover(&mut self) -> Result<u32> {
-        if std::mem::replace(&mut self.was_overtaken, true) || !self.settings.failover {
-            return Ok(0);
+    /// For when another copy has collected. A standby finds that once, as it starts. Returns that takeover's number, 0 for
+    /// any other lapse, and `None` for more of a takeover that is counted.
+    pub(crate) fn count_takeover(&mut self) -> Result<Option<u32>> {
+        match self.overtaken {
+            Overtaken::TakingOver => Ok(None),
+            Overtaken::No if self.settings.failover => {
+                self.overtaken = Overtaken::TakingOver;
+                let count = self.records.find(&records::takeovers())?.unwrap_or(0).saturating_add(1);
+                self.records.put(&records::takeovers(), &count).map(|()| Some(count))
+            }
+            Overtaken::No | Overtaken::Yes => {
+                self.overtaken = Overtaken::Yes;
+                Ok(Some(0))
+            }
         }
-        let count = self.records.find(&records::takeovers())?.unwrap_or(0).saturating_add(1);
-        self.records.put(&records::takeovers(), &count).map(|()| count)
+    }
+
+    /// For a verdict, which follows the reminders.
+    pub(crate) fn end_takeover(&mut self) {
+        if self.overtaken == Overtaken::TakingOver {
+            self.overtaken = Overtaken::Yes;
+        }
     }
 }
 

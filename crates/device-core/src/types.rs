@@ -182,7 +182,7 @@ pub enum Cancelled {
     Barred,
     /// Nothing is blocked, since the edge is at its limit of cancelled bundles.
     OverLimit,
-    /// This device was revoked before its request had an answer. The bundle may be blocked or not.
+    /// This device was revoked or suspended before its request had an answer. The bundle may be blocked or not.
     Unknown,
 }
 

@@ -49,7 +49,7 @@ impl fmt::Display for Cancelled {
             Self::Pending => "pending",
             Self::Barred => "not cancelled; this device is revoked or suspended",
             Self::OverLimit => "not cancelled; the edge is at its limit of cancelled bundles",
-            Self::Unknown => "unknown; this device was revoked before relays had answered",
+            Self::Unknown => "unknown; this device was revoked or suspended before relays had answered",
         })
     }
 }

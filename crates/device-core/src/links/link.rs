@@ -650,8 +650,8 @@ impl Link {
                 self.reminder_bytes_left = self.reminder_bytes_left.map(|left| left.saturating_sub(bytes));
                 let (receipts, was_ahead) = inbox.take_reminders(tx, directory, &reminders.receipts)?;
                 collector.iter_mut().for_each(|collector| collector.note_reminders(&receipts));
-                if was_ahead {
-                    self.uplink.send(Kind::Forgot(pb::Forgot { takeover: tx.count_takeover()? }));
+                if was_ahead && let Some(takeover) = tx.count_takeover()? {
+                    self.uplink.send(Kind::Forgot(pb::Forgot { takeover }));
                 }
             }
             (Frame::Download(download), Some(collector)) => {
@@ -661,6 +661,7 @@ impl Link {
             (Frame::MoreHeld(more), Some(collector)) => collector.take_more_held(more),
             (Frame::Verdict(verdict), Some(collector)) => {
                 self.intake.take_verdict(&verdict);
+                tx.end_takeover();
                 collector.take_verdict(tx, directory, inbox, verdict)?
             }
             (Frame::Pong(pong), _) => {

@@ -113,6 +113,8 @@ pub(crate) struct SentCopy {
     pub stage: Stage,
     pub caveat: Option<Caveat>,
     pub take_back: TakeBack,
+    /// How many requests to take it back have left, and were not refused.
+    pub requests_out: u8,
     /// Its header has left alone, before the request to take it back was answered.
     pub has_left_bare: bool,
     /// A backup may have held it without a position. The phone that was backed up can have sent it at a position of its
@@ -330,6 +332,7 @@ impl SentCopy {
             stage,
             caveat: None,
             take_back,
+            requests_out: 0,
             has_left_bare: false,
             is_inherited: false,
             is_unvouchable: false,

@@ -227,6 +227,24 @@ fn a_cancellation_that_blocks_nothing_says_so_and_can_be_asked_for_again() {
     }
 }
 
+/// The custodian that refuses may not have heard of the block.
+#[test]
+fn a_suspended_sender_is_not_told_that_nothing_is_blocked_if_it_had_asked_before() {
+    let (authority, mut alice, _, _) = pair();
+    let sent = alice.send("1");
+    alice.post(&authority);
+    alice.connect(&authority, Mode::SendOnly);
+    cancel(&mut alice, sent);
+    assert_eq!(questions(&mut alice).len(), 1);
+    for _ in 0..2 {
+        alice.restart();
+        alice.connect(&authority, Mode::SendOnly);
+        cancel(&mut alice, sent);
+        answer(&mut alice, pb::CancelAnswer { refusal: Reason::Suspended.into(), ..Default::default() });
+        assert_eq!(answer_of(&mut alice, sent), Cancelled::Unknown);
+    }
+}
+
 /// A custodian that has not heard of the revocation can still hand the bundle over.
 #[test]
 fn an_edges_end_that_is_not_committed_answers_no_cancellation() {

@@ -186,6 +186,27 @@ fn a_commit_is_in_the_file_when_it_returns() {
     }
 }
 
+/// A kill comes while the log's pages are being copied to the file, and the disk then loses the log.
+#[test]
+#[should_panic(expected = "a part of the write has stayed")]
+fn a_write_is_whole_or_gone_after_a_kill_and_the_loss_of_the_log() {
+    let (folder, keys) = (tempfile::tempdir().unwrap(), [b"a", b"b", b"c", b"d", b"e", b"f"]);
+    let [before, after] = [1, 2].map(|value| {
+        let mut store = open(folder.path(), None).unwrap();
+        store.begin().unwrap();
+        keys.iter().for_each(|key| store.put(*key, vec![value; 3_000]).unwrap());
+        store.commit().unwrap();
+        std::fs::read(folder.path().join("db")).unwrap()
+    });
+    for copied in (0..before.len().min(after.len())).step_by(4_096) {
+        let killed = tempfile::tempdir().unwrap();
+        std::fs::write(killed.path().join("db"), [&after[..copied], &before[copied..]].concat()).unwrap();
+        let Ok(mut store) = open(killed.path(), None) else { continue };
+        let values = Vec::from_iter(keys.iter().filter_map(|key| store.get(*key).ok()));
+        assert!(values.iter().all(|it| *it == values[0]), "a part of the write has stayed");
+    }
+}
+
 #[test]
 fn a_commit_that_a_reader_would_keep_in_the_log_is_refused_and_changes_nothing() {
     let folder = tempfile::tempdir().unwrap();

@@ -19,6 +19,9 @@ use crate::outbox::{Sender, files};
 use crate::records::{Basis, CopyId, Joiners, SentBundle, SentCopy, Stage, Subject, TakeBack};
 use crate::{Cancellation, Cancelled, Error, Result, State};
 
+/// From so many on, a refusal may be that of a repeat, for good.
+const REQUESTS_COUNTED: u8 = 2;
+
 /// For the recipients in `to`, or for all if it is empty.
 fn chosen(s: &mut Sender, bundle: BundleId, to: &[String]) -> Result<(Vec<(CopyId, SentCopy)>, SentBundle)> {
     let (all, wanted) = (copies_of(s.tx, bundle)?, BTreeSet::from_iter(to.iter().map(|name| name_key(name))));
@@ -114,6 +117,9 @@ pub(super) fn word(s: &mut Sender, Subject { copy: id, .. }: Subject) -> Result<
     let Some((grant, _)) = target(s, &copy) else { return Ok(Wording::Postpone) };
     let seq = if let Stage::Placed { seq, .. } = copy.stage { Some(seq) } else { None };
     let (asked, expires_at) = (question(s, &sent, &copy, grant, seq)?, sent.dates.latest_expiry().0);
+    if copy.requests_out < REQUESTS_COUNTED {
+        change(s, id, |it| it.requests_out += 1)?;
+    }
     Ok(Wording::Ask(Question::Fate(pb::Cancel {
         take_back: true,
         is_cancellation: true,
@@ -135,8 +141,14 @@ pub(super) fn take_answer(
     if is_over_limit && copy.has_left_bare {
         return Ok(false);
     } else if answer.refusal != 0 {
-        let refusal = if is_over_limit { Cancelled::OverLimit } else { Cancelled::Barred };
-        return change(s, id, |it| it.take_back = TakeBack::Refused(refusal)).map(|()| true);
+        let requests_out = if copy.requests_out < REQUESTS_COUNTED { 0 } else { copy.requests_out };
+        let refusal = TakeBack::Refused(match requests_out {
+            _ if is_over_limit => Cancelled::OverLimit,
+            0 => Cancelled::Barred,
+            // This custodian may not have heard of the block that an earlier request has made.
+            _ => Cancelled::Unknown,
+        });
+        return change(s, id, |it| (it.take_back, it.requests_out) = (refusal, requests_out)).map(|()| true);
     } else if sent.joiners == Joiners::Marking || matches!(copy.stage, Stage::GivingUp(_)) {
         return Ok(false);
     } else if sent.joiners != Joiners::Barred
