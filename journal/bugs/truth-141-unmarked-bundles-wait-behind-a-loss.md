@@ -12,3 +12,5 @@ The sender hears *accepted* and the recipient *caught up*, while the second wait
 **What would end it.** A signed word of acceptance that relays keep, apart from any bundle.
 
 **Test.** `a_bundle_that_left_before_the_lost_one_was_accepted_does_not_wait_for_another` in the device's rules.
+
+**What is left.** A phone on 0.4.0 ignores the sender's word. `test_a_lost_bundle_does_not_block_a_phone_of_the_last_release` shows that for a recipient.

@@ -1,6 +1,6 @@
 # truth-38: `cancel` said `barred` of a bundle that was blocked
 
-What was left open is ended by [making doubt part of each answer](../doubt.md).
+What was left open is ended by [making doubt part of each answer](../doubt.md), and for a suspended sender by [counting its requests](../last-wrong-answers.md).
 
 **Found by** an independent tester of the core.
 
