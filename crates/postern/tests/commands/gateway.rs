@@ -90,8 +90,10 @@ fn it_needs_a_token_and_off_loopback_tls() {
     start("0.0.0.0:0").says("line 1: off loopback");
     desk.write_secret("tokens", "0123456789abcdef\n");
     start("0.0.0.0:0").says("needs TLS");
-    fs::set_permissions(desk.path("tokens"), Permissions::from_mode(0o640)).unwrap();
-    start("127.0.0.1:0").says("tokens: other users have access");
+    fs::set_permissions(desk.path("tokens"), Permissions::from_mode(0o644)).unwrap();
+    start("127.0.0.1:0").says("tokens: other users have access").says("has not joined");
+    fs::set_permissions(desk.path("tokens"), Permissions::from_mode(0o666)).unwrap();
+    start("127.0.0.1:0").says("tokens: any user can add a token");
 }
 
 #[test]
