@@ -122,7 +122,7 @@ impl Scheduler {
         Ok(())
     }
 
-    /// Begins a round in which each source may ask. Returns whether it has another leader than the last.
+    /// Begins a round in which each source may ask. Returns whether it may admit others than the last.
     pub(crate) fn plan(
         &mut self,
         now: BootTime,
@@ -130,6 +130,7 @@ impl Scheduler {
         demand_of: impl Fn(Source) -> Demand,
     ) -> bool {
         // Without a budget, only a timeout can starve a source, and only the one that goes last.
+        let last = (self.leader(), self.is_idle());
         let (has_budget, is_open) = (self.has_budget(), self.is_open);
         for source in SOURCES.into_iter().filter(|it| is_open && (has_budget || *it == Retries)) {
             let seat = &mut self.seats[source as usize];
@@ -140,11 +141,14 @@ impl Scheduler {
                 seat.waits = seat.waits.saturating_add(1);
             }
         }
-        let last = self.leader();
         if let Some((leader, until)) = self.leader {
             let seat = &mut self.seats[leader as usize];
             let is_awaiting = seat.demand.awaited_bytes > 0;
             seat.has_lost_lead |= until <= now && !is_awaiting;
+            // It has had the whole budget. If that has achieved nothing, neither would the next.
+            if self.unspent == 0 {
+                seat.waits = 0;
+            }
             let is_over = match seat.has_had_turn {
                 true => !is_awaiting || leader.moves_bundles(),
                 false => seat.has_lost_lead || !seat.demand.has_work,
@@ -163,7 +167,7 @@ impl Scheduler {
             let until = now + LEAD_TIME_MAX + 4 * handshake;
             self.leader = self.line.iter().copied().find(may_lead).map(|source| (source, until));
         }
-        self.leader() != last
+        (self.leader(), self.is_idle()) != last
     }
 
     /// For the start of each round, once it is planned.
@@ -294,11 +298,16 @@ impl Scheduler {
 
     /// Retries may never end, so they wait for all else unless they are due.
     pub(crate) fn yields(&self, source: Source) -> bool {
+        source == Retries && !self.are_retries_due() && !self.is_idle()
+    }
+
+    /// Whether nothing but retries is left to do.
+    pub(crate) fn is_idle(&self) -> bool {
         let is_busy = |it: &Source| {
             let Seat { demand, has_lost_lead, .. } = self.seat(*it);
             *it != Retries && demand.has_work && !has_lost_lead
         };
-        source == Retries && !self.are_retries_due() && SOURCES.iter().any(is_busy)
+        !SOURCES.iter().any(is_busy)
     }
 
     fn are_retries_due(&self) -> bool {

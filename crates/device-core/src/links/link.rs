@@ -247,6 +247,7 @@ impl Link {
             self.lease.is_some() && !self.is_doubted() && !parts.tx.clock.disputes(parts.directory.anchor());
         self.submitter.is_greeting = self.unanswered.is_some_and(|since| now - since <= WELCOME_TIME_MAX);
         self.submitter.begin_turn(&mut parts.sender())?;
+        self.files.uploader.begin_turn(&mut parts.sender(), budget.is_limited(), self.watcher.survey())?;
         if self.serving {
             let is_trusted = !self.is_stale() && !self.is_doubted();
             self.asker.review(&mut parts.sender(), &mut self.uplink, is_trusted)?;
@@ -259,7 +260,7 @@ impl Link {
                 break;
             }
         }
-        let Parts { tx, outbox, .. } = parts;
+        let Parts { tx, outbox, inbox, .. } = parts;
         due = earliest(due, self.uplink.scheduler.end_turn(tx)?);
         due = earliest(due, earliest(self.uplink.spare_room_at(), self.credit.renew_at(now)));
         if std::mem::take(&mut self.flushes_next_turn) {
@@ -269,15 +270,21 @@ impl Link {
             return Ok(due);
         }
         self.watcher.survey().into_iter().for_each(|digest| self.submitter.note_survey(digest));
-        let is_done = self.has_outcomes(tx, outbox) && self.has_submitted(outbox);
+        // Small budgets share the work of one `sync`. If a part began anew before all had ended, they might never end together.
+        let is_done = self.has_outcomes(tx, outbox)
+            && self.has_submitted(outbox)
+            && self.files.has_sent(outbox)
+            && (!collect || self.has_verdict() && !self.files.fetcher.wants_pieces(inbox));
         self.submitter.end_turn(tx, is_done)?;
+        self.files.uploader.end_turn(tx, is_done)?;
+        self.files.fetcher.end_turn(tx, inbox, is_done)?;
         if self.uplink.scheduler.is_spent() {
             self.flush_through = self.uplink.sent_bytes();
         }
         Ok(earliest(due, self.keep_alive(tx)))
     }
 
-    /// Tells the scheduler what each source has to do. Returns whether another one leads now.
+    /// Tells the scheduler what each source has to do. Returns whether it may admit others now.
     fn plan(&mut self, Parts { tx, outbox, inbox, .. }: &Parts, collect: bool) -> bool {
         let is_owed = !self.has_verdict() || self.files.fetcher.wants_pieces(inbox);
         let wants_mail = collect && is_owed && !self.intake.is_paused();

@@ -22,6 +22,7 @@ mod outcomes;
 mod placing;
 mod progress;
 mod queue;
+mod rota;
 mod stepping;
 mod submit;
 

@@ -14,6 +14,7 @@ use postern_wire::{BootTime, BundleId, Envelope, GrantId, Hash, Header, Place, c
 use super::bundles::sent_bundle;
 use super::custody::{accept_next, accept_unconfirmed, envelope_to_submit, recall};
 use super::edges::{Edges, Proof, entry_key, first_number};
+use super::rota::Rota;
 use super::{Sender, copies};
 use crate::records::{Caveat, Sending};
 use crate::scheduler::{Scheduler, Source};
@@ -21,7 +22,7 @@ use crate::timing::backoff;
 use crate::transaction::Transaction;
 use crate::uplink::Uplink;
 use crate::{Error, Result, State, records};
-use turns::{Candidate, Rota};
+use turns::Candidate;
 
 const TICKETS_MAX: usize = 4_096;
 const _: () = assert!(TICKETS_MAX + ENVELOPES_A_FRAME_MAX <= UNANSWERED_MAX);
@@ -62,7 +63,9 @@ pub(crate) struct Submitter {
     pub is_greeting: bool,
     /// A long body is being asked about or uploaded. Questions about others would use up a budget.
     is_uploading: bool,
-    rota: Rota,
+    rota: Rota<GrantId>,
+    /// The bytes that the other edges have earned for those that are turned away.
+    retry_allowance: u64,
 }
 
 struct Ticket {
@@ -316,7 +319,7 @@ impl Submitter {
             data => data?.unwrap_or_default(),
         };
         let (is_probe, is_retry) = (count > 0 && next.is_none(), *source == Source::Retries);
-        self.rota.note_sent(*source, self.head(group[0]).frame_bytes());
+        self.note_sent(*source, self.head(group[0]).frame_bytes());
         if *is_first_in_line && (is_retry || !is_probe) {
             uplink.scheduler.note_turn(*source);
         }

@@ -121,3 +121,12 @@ pub(crate) struct FileReceipt {
     pub until: Time,
     pub was_sent: bool,
 }
+
+/// Relays have had nothing more of any wanted file, in a call that was not done for other reasons.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FetchRound {
+    /// The number of the last of those files, and how many they were.
+    pub through: u64,
+    pub count: u64,
+    pub ended_at: Time,
+}

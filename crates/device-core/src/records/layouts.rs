@@ -331,9 +331,9 @@ pub(crate) struct Lap {
 
 /// What one link hands on to the next, so that nothing in the outbox waits for ever.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Turns {
-    /// The edges on which relays refuse bundles, the latest last, each with whether it was found closed just now.
-    pub turned_away: Vec<(GrantId, bool)>,
+pub(crate) struct Turns<T> {
+    /// What relays refuse, the latest last, each with whether its edge was found closed just now.
+    pub turned_away: Vec<(T, bool)>,
     pub at: Option<Time>,
     /// The digest of a survey that had those edges closed.
     pub survey: Option<u64>,

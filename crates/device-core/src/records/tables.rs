@@ -14,7 +14,7 @@ use super::{
     LastReceipts, Lost, Outcome, Outsider, Partial, Peer, Reach, Receiving, Reminding, Repeatable, Run,
     Sending, SentBundle, SentCopy, Subject, Turns,
 };
-use super::{FileCopy, FileCopyId, FileReceipt, Piece, ReceivedFile, SentFile, Staged};
+use super::{FetchRound, FileCopy, FileCopyId, FileReceipt, Piece, ReceivedFile, SentFile, Staged};
 use crate::store::{KeyBytes, Parked};
 use crate::{Error, Result, Settings, Store};
 
@@ -143,7 +143,7 @@ tables! {
     roll_call = b"{": Vec<u8>;
     /// While a list of reminders has not been taken to its end.
     reminding = b"F": Reminding;
-    turns = b".": Turns;
+    turns = b".": Turns<GrantId>;
     /// For each of the scheduler's sources, on how many links in a row it has had work and no turn.
     waits = b"0": Vec<u8>;
     /// The custodians that have used up budgets in vain since the device was last done, the latest last.
@@ -179,6 +179,8 @@ tables! {
     ended_files = b"/e": (u64, u64);
     /// By the file's number.
     file_receipts = b"/a": FileReceipt;
+    file_turns = b"/w": Turns<FileCopyId>;
+    fetch_round = b"/k": FetchRound;
     /// Those that are signed for only once they are removed: by number, with their bundles' edges and positions.
     unsigned_files = b"/u": (u64, (GrantId, u64));
 }

@@ -15,6 +15,7 @@ mod custodians_word;
 mod damage;
 mod doubts;
 mod failover;
+mod file_budgets;
 mod formats;
 mod held_receipts;
 mod histories;

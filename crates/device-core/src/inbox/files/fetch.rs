@@ -11,8 +11,8 @@ use crate::directory::Directory;
 use crate::inbox::download::Progress;
 use crate::inbox::open::Opened;
 use crate::inbox::{Inbox, Parcel};
-use crate::records::{self, ReceivedFile};
-use crate::timing::{backoff, earliest};
+use crate::records::{self, FetchRound, ReceivedFile};
+use crate::timing::{backoff, earliest, is_in_a_row};
 use crate::transaction::Transaction;
 use crate::uplink::Uplink;
 use crate::{Event, FileState, IncomingFile, Result};
@@ -26,6 +26,8 @@ const SIGN_AGAIN_MAX: Duration = Duration::from_secs(300);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 /// On a byte budget, so much credit goes with each file that is asked for, and with each receipt that is repeated.
 const CREDIT_BYTES_EACH: u64 = 2 << 10;
+/// With less credit than this for each wanted file, asking for them all takes much of the budget.
+const AMPLE_CREDIT_BYTES_EACH: u64 = 512;
 const RECEIPTS_IN_FRAME_MAX: usize = 1_024;
 
 #[derive(Default)]
@@ -53,6 +55,19 @@ pub(crate) struct Fetcher {
     /// The relay has dropped some, so many times.
     refusals: u32,
     pub sign_again_at: Option<BootTime>,
+    round: Round,
+}
+
+/// Whether this link has a part in a stored [`FetchRound`].
+#[derive(Default, Clone, Copy, PartialEq)]
+enum Round {
+    #[default]
+    Unread,
+    /// The budget is small, so the end of the round is to be stored.
+    Shared,
+    Stored,
+    /// The call is done, and the next asks for all files again.
+    Over,
 }
 
 fn count_for(uplink: &Uplink, credit: Option<u64>) -> usize {
@@ -132,6 +147,9 @@ impl Fetcher {
         {
             self.looked_through = 0;
         }
+        if self.request == 0 && uplink.has_budget() {
+            self.resume_round(tx, inbox, credit.unwrap_or(0))?;
+        }
         let may_ask = afresh || !(uplink.has_budget() && self.is_expecting);
         let wanted = if may_ask { self.pick(tx, inbox, count_max)? } else { Vec::new() };
         if afresh || !wanted.is_empty() || self.request == 0 && !self.repeated.is_empty() {
@@ -143,6 +161,40 @@ impl Fetcher {
             tx.counters.files_asked_through = 0;
         }
         Ok(earliest(self.look_at, self.ask_afresh_at))
+    }
+
+    fn resume_round(&mut self, tx: &mut Transaction, Inbox { files, .. }: &Inbox, credit: u64) -> Result<()> {
+        let affordable = (credit / AMPLE_CREDIT_BYTES_EACH).max(1) as usize;
+        if self.round != Round::Unread || files.wanted_after(0).nth(affordable).is_none() {
+            return Ok(());
+        }
+        self.round = Round::Shared;
+        if let Some(FetchRound { through, count, ended_at }) = tx.records.find(&records::fetch_round())?
+            && is_in_a_row(tx, Some(ended_at))
+            && files.wanted_after(0).take_while(|number| *number <= through).count() as u64 == count
+        {
+            (self.looked_through, self.round) = (through, Round::Stored);
+            self.look_at = Some(tx.now + ROUND_TIME_MAX);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn end_turn(&mut self, tx: &mut Transaction, inbox: &Inbox, is_done: bool) -> Result<()> {
+        if is_done {
+            if std::mem::replace(&mut self.round, Round::Over) != Round::Over
+                && tx.records.find(&records::fetch_round())?.is_some()
+            {
+                tx.records.delete(&records::fetch_round())?;
+            }
+        } else if self.round == Round::Shared && !self.wants_pieces(inbox) {
+            let (count, ended_at) = (inbox.files.wanted_after(0).count() as u64, tx.clock.counted(tx.now));
+            tx.records.put(
+                &records::fetch_round(),
+                &FetchRound { through: self.looked_through, count, ended_at },
+            )?;
+            self.round = Round::Stored;
+        }
+        Ok(())
     }
 
     /// Those that have not been asked for, as far as the disk has room for all of them. No sender takes every place.

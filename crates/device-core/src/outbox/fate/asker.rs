@@ -11,12 +11,12 @@ use postern_wire::limits::GIVE_UPS_A_FRAME_MAX;
 use postern_wire::pb::from_device::Kind;
 use postern_wire::{BootTime, GrantId, Time, pb};
 
-use super::{cancel, is_in_a_row, marks, vouching};
+use super::{cancel, marks, vouching};
 use crate::Result;
 use crate::outbox::{Outbox, Sender, place_waiting};
 use crate::records::{Subject, Topic};
 use crate::scheduler::{Demand, Source};
-use crate::timing::{backoff, earliest};
+use crate::timing::{backoff, earliest, is_in_a_row};
 use crate::transaction::Transaction;
 use crate::uplink::Uplink;
 

@@ -10,8 +10,6 @@ mod receipts;
 mod signatures;
 mod vouching;
 
-use std::time::Duration;
-
 pub(crate) use asker::Asker;
 pub(crate) use cancel::{cancel, cancellations};
 pub(super) use marks::{give_up, was_given_up};
@@ -28,16 +26,6 @@ use super::bundles::sent_bundle;
 use super::copies::{self, or_unknown, settle};
 use crate::Result;
 use crate::records::{Stage, Topic};
-use crate::transaction::Transaction;
-
-/// Budgets that are further apart do not speak for each other.
-const ROW_PAUSE_MAX: Duration = Duration::from_secs(60);
-
-/// Whether a budget that ended then speaks for this one.
-pub(super) fn is_in_a_row(tx: &Transaction, at: Option<Time>) -> bool {
-    let now = tx.clock.counted(tx.now);
-    at.is_some_and(|at| (now - at).max(at - now) <= ROW_PAUSE_MAX)
-}
 
 /// Ends the copies that only wait for an answer, of the bundles that had expired by then.
 pub(super) fn stop_asking(s: &mut Sender, expired_by: Time) -> Result<()> {

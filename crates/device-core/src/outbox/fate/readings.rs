@@ -4,11 +4,11 @@ use std::collections::{BTreeSet, VecDeque};
 
 use postern_wire::GrantId;
 
-use super::is_in_a_row;
 use super::signatures::CheckedAhead;
 use crate::Result;
 use crate::outbox::Sender;
 use crate::records::{self, Lap, LastReceipts, Sending};
+use crate::timing::is_in_a_row;
 use crate::transaction::Transaction;
 
 #[derive(Default)]

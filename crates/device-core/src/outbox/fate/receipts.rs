@@ -131,7 +131,8 @@ impl ReceiptWatcher {
             self.requests.retain(|_, it| matches!(it.purpose, Purpose::Endings(_)));
             // A call that can look at everything itself needs none.
             let needs_survey = self.round.is_resumed || self.round.unread.len() > affordable(uplink, 1);
-            self.owes_survey = uplink.has_budget() && (needs_survey || !s.edges.unaccepted().is_empty());
+            let has_queued = !s.edges.unaccepted().is_empty() || s.files.has_queued();
+            self.owes_survey = uplink.has_budget() && (needs_survey || has_queued);
         }
         let has_questions = self.owes_survey || !self.round.unread.is_empty();
         if uplink.has_budget() && (self.is_in_round() || has_questions && !is_admitted(uplink, 1)) {

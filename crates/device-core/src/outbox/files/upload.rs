@@ -13,10 +13,12 @@ use super::course::stop;
 use super::{SentFiles, change};
 use crate::outbox::Sender;
 use crate::outbox::bundles::envelop_on;
+use crate::outbox::rota::Rota;
 use crate::outbox::submit::closes_edge;
 use crate::records::{self, FileCopy, FileCopyId, Piece, SentFile};
 use crate::scheduler::{Demand, Scheduler, Source};
 use crate::timing::backoff;
+use crate::transaction::Transaction;
 use crate::uplink::Uplink;
 use crate::{Error, FileState, Result};
 
@@ -42,6 +44,9 @@ pub(crate) struct Uploader {
     ticket_count: u32,
     load: Option<Load>,
     note_at: BootTime,
+    /// Only a budget goes by it. Without one, every copy is tried on each link.
+    rota: Rota<FileCopyId>,
+    has_budget: bool,
 }
 
 /// One copy's progress on this link.
@@ -75,14 +80,33 @@ struct Load {
 }
 
 impl Uploader {
+    pub(crate) fn begin_turn(&mut self, s: &mut Sender, has_budget: bool, survey: Option<u64>) -> Result<()> {
+        self.has_budget = has_budget;
+        self.rota.load(s.tx, &records::file_turns(), |id| {
+            s.files.open.get(id).is_some_and(FileCopy::is_uploading)
+        })?;
+        survey.into_iter().for_each(|digest| self.rota.note_survey(digest));
+        Ok(())
+    }
+
+    pub(crate) fn end_turn(&mut self, tx: &mut Transaction, is_done: bool) -> Result<()> {
+        self.rota.end_turn(tx, &records::file_turns(), is_done)
+    }
+
+    /// Such a copy gets only what all else leaves of a budget, and a call can be done without it.
+    fn is_known_closed(&self, id: FileCopyId) -> bool {
+        self.has_budget && self.rota.was_closed_just_now(id)
+    }
+
     /// Returns when a refused copy is to be tried again.
     pub(crate) fn pump(&mut self, s: &mut Sender, uplink: &mut Uplink) -> Result<Option<BootTime>> {
         self.follow_copies(s)?;
+        let is_idle = uplink.scheduler.is_idle();
         while uplink.has_room_for_files()
-            && let Some(mut load) = self
-                .load
-                .take()
-                .map_or_else(|| self.next_load(s, uplink.scheduler.share(Source::Files)), |it| Ok(Some(it)))?
+            && let Some(mut load) = self.load.take().map_or_else(
+                || self.next_load(s, uplink.scheduler.share(Source::Files), is_idle),
+                |it| Ok(Some(it)),
+            )?
         {
             let chunk = load.chunk.filter(|it| *it < chunk_count(load.piece.body.len() as u32));
             let copies =
@@ -93,7 +117,7 @@ impl Uploader {
                 (_, None) => copies * COPY_BYTES,
             };
             if !uplink.scheduler.admits(Source::Files, cost) {
-                self.load = Some(load);
+                self.load = Some(load).filter(|it| !self.is_known_closed(it.copies[0]));
                 break;
             }
             load.chunk.iter().for_each(|_| uplink.scheduler.note_turn(Source::Files));
@@ -129,7 +153,7 @@ impl Uploader {
     }
 
     /// The earliest piece of the oldest file that can go on. Those who are behind thus catch up with the others.
-    fn next_load(&mut self, s: &mut Sender, share: u64) -> Result<Option<Load>> {
+    fn next_load(&mut self, s: &mut Sender, share: u64, is_idle: bool) -> Result<Option<Load>> {
         let unanswered_bytes: u64 = self.tickets.values().filter_map(|it| it.bytes).sum();
         if self.tickets.len() >= TICKETS_MAX || unanswered_bytes >= UNANSWERED_BYTES_MAX {
             return Ok(None);
@@ -139,9 +163,16 @@ impl Uploader {
                 (self.cursors.get(&copy.id)?, copy.pieces.min(copy.accepted + PIECES_AHEAD_MAX));
             (copy.is_uploading() && cursor.next <= last && cursor.retry_at <= s.tx.now)
                 .then_some((copy.id, cursor))
+                .filter(|_| is_idle || !self.is_known_closed(copy.id))
         };
-        let Some((first, _)) = s.files.open.values().find_map(ready) else { return Ok(None) };
+        // Those that relays have refused go last, and take turns.
+        let rank = |id: FileCopyId| if self.has_budget { self.rota.rank(id) } else { 0 };
+        let mut ids = s.files.open.values().filter_map(ready).map(|(id, _)| id);
+        let first = if self.has_budget { ids.min_by_key(|id| rank(*id)) } else { ids.next() };
+        let Some(first) = first else { return Ok(None) };
         let mut group = Vec::from_iter(s.files.of_same_file(first).filter_map(ready));
+        group.retain(|(id, _)| (rank(*id) > 0) == (rank(first) > 0));
+        group.sort_by_key(|(id, _)| rank(*id));
         // Questions for all of them would use up every budget, so one goes ahead.
         if share < 4 * COPY_BYTES * group.len() as u64 {
             let is_unasked = |it: &Cursor| it.chunk.is_none() && !it.is_asking;
@@ -162,7 +193,7 @@ impl Uploader {
             Err(Error::Damaged(cause)) => {
                 tracing::warn!(cause, "a queued file cannot be read, and is given up");
                 copies.into_iter().try_for_each(|id| stop(s, id, FileState::Damaged))?;
-                self.next_load(s, share)
+                self.next_load(s, share, is_idle)
             }
             Err(error) => Err(error),
         }
@@ -224,6 +255,11 @@ impl Uploader {
             let Some(Ticket { copy, seq, bytes }) = self.tickets.remove(&ticket) else { continue };
             let Some(cursor) = self.cursors.get_mut(&copy) else { continue };
             cursor.is_asking &= bytes.is_some();
+            match refusal.is_some_and(|it| closes_edge(it.reason())) {
+                true if self.has_budget => self.rota.turn_away(copy, true),
+                true => {}
+                false => self.rota.let_in(copy),
+            }
             match refusal {
                 None => {
                     scheduler.note_turn(Source::Files);
@@ -273,7 +309,9 @@ impl Uploader {
     pub(crate) fn demand(&self, now: BootTime, files: &SentFiles) -> Demand {
         let is_due = |copy: &FileCopy| {
             let is_due = |it: &Cursor| it.retry_at <= now && it.next <= copy.pieces;
-            copy.is_uploading() && self.cursors.get(&copy.id).is_none_or(is_due)
+            copy.is_uploading()
+                && !self.is_known_closed(copy.id)
+                && self.cursors.get(&copy.id).is_none_or(is_due)
         };
         Demand {
             has_work: files.open.values().any(is_due),
@@ -292,8 +330,10 @@ impl Uploader {
 
     /// Whether all is accepted that any custodian would accept at present.
     pub(crate) fn is_done(&self, files: &SentFiles) -> bool {
-        let is_closed =
-            |copy: &FileCopy| self.cursors.get(&copy.id).and_then(|it| it.refusal).is_some_and(closes_edge);
+        let is_closed = |copy: &FileCopy| match self.cursors.get(&copy.id).and_then(|it| it.refusal) {
+            Some(reason) => closes_edge(reason),
+            None => self.is_known_closed(copy.id) && !self.awaits_answer(),
+        };
         files.open.values().filter(|it| it.is_uploading()).all(is_closed)
     }
 }

@@ -1,15 +1,11 @@
-//! Which edges are offered to the scheduler. A budget or a timeout can end each link early, so the refused ones are
-//! remembered from link to link, and take turns.
-
-use std::collections::BTreeMap;
+//! Which edges are offered to the scheduler.
 
 use postern_wire::limits::CHUNK_BYTES;
 use postern_wire::{BootTime, GrantId};
 
 use super::{Edges, Sender, Submitter, Ticket};
 use crate::Result;
-use crate::outbox::fate::is_in_a_row;
-use crate::records::{self, Turns};
+use crate::records;
 use crate::scheduler::{Demand, RECEIPT_BYTES, RETRY_SHARE, Scheduler, Source};
 use crate::transaction::Transaction;
 
@@ -19,108 +15,6 @@ const TICKET_BYTES: u64 = 20;
 const GRANT_BYTES: u64 = 18;
 /// Asking how much of a body the relay has takes at most this part of the budget, so that the rest can upload it.
 const PROBING_SHARE: u64 = 4;
-
-#[derive(Default)]
-pub(super) struct Rota {
-    is_loaded: bool,
-    is_changed: bool,
-    /// The edges that relays refuse, each with a number that rises with every refusal.
-    turned_away: BTreeMap<GrantId, Refusal>,
-    refusals: usize,
-    /// The bytes that the others have earned for retries.
-    allowance: u64,
-    /// A sync has been called done by the recent refusals, so the next needs new ones.
-    has_ended_round: bool,
-    /// The digest of a survey that had the recent refusals' edges closed, and whether it is this link's.
-    survey: Option<u64>,
-    is_surveyed: bool,
-    /// Refusals up to this number were on earlier links.
-    earlier_refusals: usize,
-}
-
-#[derive(Clone, Copy)]
-struct Refusal {
-    number: usize,
-    /// It was for a closed edge, and came on this link or on those in a row before it that were not done.
-    is_recent: bool,
-}
-
-impl Rota {
-    fn load(&mut self, s: &mut Sender) -> Result<()> {
-        if !std::mem::replace(&mut self.is_loaded, true) {
-            let Turns { turned_away, at, survey } = s.tx.records.find(&records::turns())?.unwrap_or_default();
-            let goes_on = is_in_a_row(s.tx, at);
-            for (grant, is_recent) in turned_away {
-                self.turn_away(grant, is_recent && goes_on);
-            }
-            (self.survey, self.earlier_refusals) = (survey, self.refusals);
-            // The calls in a row go on, whether or not this one gets to a retry.
-            self.is_changed = self.turned_away.values().any(|refusal| refusal.is_recent);
-        }
-        let count = self.turned_away.len();
-        self.turned_away.retain(|grant, _| s.edges.unaccepted().contains(grant));
-        self.is_changed |= self.turned_away.len() < count;
-        Ok(())
-    }
-
-    fn save(&mut self, tx: &mut Transaction) -> Result<()> {
-        if !std::mem::take(&mut self.is_changed) {
-            return Ok(());
-        }
-        let mut line = Vec::from_iter(&self.turned_away);
-        line.sort_by_key(|(_, refusal)| refusal.number);
-        let line = line.into_iter().map(|(grant, it)| (*grant, it.is_recent && !self.has_ended_round));
-        let at = Some(tx.clock.counted(tx.now));
-        tx.records.put(&records::turns(), &Turns { turned_away: line.collect(), at, survey: self.survey })
-    }
-
-    /// 0 unless the edge is turned away. The longer ago that was, the lower.
-    pub(super) fn rank(&self, grant: GrantId) -> usize {
-        self.turned_away.get(&grant).map_or(0, |refusal| refusal.number)
-    }
-
-    pub(super) fn is_turned_away(&self, grant: GrantId) -> bool {
-        self.turned_away.contains_key(&grant)
-    }
-
-    pub(super) fn was_closed_just_now(&self, grant: GrantId) -> bool {
-        self.turned_away.get(&grant).is_some_and(|refusal| refusal.is_recent)
-    }
-
-    pub(super) fn turn_away(&mut self, grant: GrantId, is_closed: bool) {
-        (self.refusals, self.is_changed) = (self.refusals + 1, true);
-        let refusal = Refusal { number: self.refusals, is_recent: is_closed };
-        // An earlier link's survey may have had the edge open, as the next may again.
-        if self.turned_away.insert(grant, refusal).is_none() && !self.is_surveyed {
-            self.survey = None;
-        }
-    }
-
-    /// Any edge may have opened since earlier links tried it, unless the digest is theirs.
-    fn note_survey(&mut self, digest: u64) {
-        self.is_surveyed = true;
-        if self.survey.replace(digest) != Some(digest) {
-            self.turned_away.values_mut().for_each(|it| it.is_recent &= it.number > self.earlier_refusals);
-            self.is_changed |= !self.turned_away.is_empty();
-        }
-    }
-
-    pub(super) fn let_in(&mut self, grant: GrantId) {
-        self.is_changed |= self.turned_away.remove(&grant).is_some();
-    }
-
-    fn end_round(&mut self) {
-        self.is_changed |=
-            !self.turned_away.is_empty() && !std::mem::replace(&mut self.has_ended_round, true);
-    }
-
-    pub(super) fn note_sent(&mut self, source: Source, bytes: u64) {
-        self.allowance = match source {
-            Source::Retries => self.allowance.saturating_sub(bytes),
-            _ => self.allowance + bytes / u64::from(RETRY_SHARE),
-        };
-    }
-}
 
 /// A group that may be served in this round.
 pub(super) struct Candidate {
@@ -132,19 +26,22 @@ pub(super) struct Candidate {
 
 impl Submitter {
     pub(crate) fn begin_turn(&mut self, s: &mut Sender) -> Result<()> {
-        self.rota.load(s)
+        self.rota.load(s.tx, &records::turns(), |grant| s.edges.unaccepted().contains(grant))
     }
 
-    /// Once a sync `is_done`, the next needs new refusals.
     pub(crate) fn end_turn(&mut self, tx: &mut Transaction, is_done: bool) -> Result<()> {
-        if is_done {
-            self.rota.end_round();
-        }
-        self.rota.save(tx)
+        self.rota.end_turn(tx, &records::turns(), is_done)
     }
 
     pub(crate) fn note_survey(&mut self, digest: u64) {
         self.rota.note_survey(digest);
+    }
+
+    pub(super) fn note_sent(&mut self, source: Source, bytes: u64) {
+        self.retry_allowance = match source {
+            Source::Retries => self.retry_allowance.saturating_sub(bytes),
+            _ => self.retry_allowance + bytes / u64::from(RETRY_SHARE),
+        };
     }
 
     /// An edge whose next bundle is not loaded yet counts as short and as long.
@@ -201,7 +98,7 @@ impl Submitter {
         let others_wait = all.iter().any(|it| it.source != Source::Retries)
             || coming.iter().any(|grant| !self.rota.is_turned_away(*grant));
         if others_wait && !scheduler.has_budget() {
-            let mut allowance = self.rota.allowance;
+            let mut allowance = self.retry_allowance;
             all.retain(|it| {
                 let bytes =
                     if it.source == Source::Retries { self.head(it.lanes[0]).frame_bytes() } else { 0 };

@@ -1,0 +1,164 @@
+//! Files that cannot move hold nothing else up on a small budget, and let a `sync` come to its end.
+
+use std::collections::BTreeSet;
+
+use postern_device::{Draft, Expiry, FileState, Mode, Reason, Recipients, Sent, State};
+use postern_wire::{Envelope, GrantId, pb};
+
+use crate::stage::*;
+
+const BUDGETS: [u64; 4] = [1, 1_700, 2_500, 7_000];
+
+/// A relay that has no mail and no piece of any file.
+#[derive(Default)]
+struct Relay {
+    lapsed: BTreeSet<GrantId>,
+    /// How many frames of files it has refused, and how many files it has been asked for.
+    refusals: usize,
+    fetches: usize,
+}
+
+impl Relay {
+    fn answer(&mut self, frame: Up) -> Option<Down> {
+        Some(match frame {
+            Up::Submit(submit) => {
+                let mut answers = pb::Answers::default();
+                for pb::Ticketed { ticket, envelope } in submit.envelopes {
+                    let header = *Envelope::parse(envelope).unwrap().header();
+                    if self.lapsed.contains(&header.grant) || self.lapsed.contains(&header.grant.other_lane())
+                    {
+                        self.refusals += usize::from(header.file.is_some());
+                        let reason = Reason::GrantLapsed.into();
+                        answers.refused.push(pb::Refusal { ticket, reason, ..Default::default() });
+                    } else {
+                        answers.stored.push(ticket);
+                    }
+                }
+                Down::Answers(answers)
+            }
+            Up::Watch(pb::Watch { request: request @ 1.., is_survey, .. }) => {
+                let digest = if is_survey { self.lapsed.len() as u64 } else { 0 };
+                Down::Watched(pb::Watched { request, answers: 1, digest, ..Default::default() })
+            }
+            Up::Fetch(pb::Fetch { request, files, .. }) => {
+                self.fetches += files.len();
+                let held = |it: pb::WantedFile| pb::FileNews {
+                    lane: it.lane,
+                    file: it.file,
+                    is_held: true,
+                    ..Default::default()
+                };
+                Down::Fetched(pb::Fetched {
+                    request,
+                    news: files.into_iter().map(held).collect(),
+                    ..Default::default()
+                })
+            }
+            _ => return None,
+        })
+    }
+
+    fn serve(&mut self, phone: &mut Phone) {
+        while let frames @ [_, ..] = &phone.drain()[..] {
+            frames.iter().filter_map(|frame| self.answer(frame.clone())).for_each(|it| phone.hear(it));
+        }
+    }
+
+    /// One call in a new process, whose verdict comes last. Returns whether it is done.
+    fn sync(&mut self, authority: &Authority, phone: &mut Phone, budget: u64) -> bool {
+        phone.restart();
+        phone.device.set_budget(Some(budget));
+        phone.device.fetch_outcomes();
+        phone.connect(authority, Mode::Collect);
+        self.serve(phone);
+        if phone.device.cut_short_by().is_none() {
+            phone.verdict(Reason::Unspecified);
+            self.serve(phone);
+        }
+        let is_done = phone.device.cut_short_by().is_none();
+        assert!(!is_done || phone.device.unfinished().is_none(), "the call hangs");
+        phone.set_mode(Mode::Offline);
+        is_done
+    }
+
+    fn sync_until_done(&mut self, authority: &Authority, phone: &mut Phone, budget: u64) {
+        assert!((0..60).any(|_| self.sync(authority, phone, budget)), "never done on {budget} bytes");
+    }
+}
+
+fn send_files(phone: &mut Phone, to: &[&str], count: usize, bytes: usize) -> Sent {
+    let mut attach = || {
+        let mut sealer = phone.device.begin_file("note.txt", "text/plain").unwrap();
+        phone.device.store_pieces(&Vec::from_iter(sealer.seal(&vec![7; bytes]).unwrap())).unwrap();
+        sealer.finish()
+    };
+    let files = &Vec::from_iter((0..count).map(|_| attach()));
+    let to = Vec::from_iter(to.iter().map(|name| name.to_string()));
+    let draft = Draft::new(Recipients::Names(&to), b"see", Expiry::After(HOUR));
+    phone.device.send(phone.now, Draft { files, ..draft }).unwrap()
+}
+
+/// Has the outbox's one bundle accepted, and none of its files.
+fn post_without_files(authority: &Authority, phone: &mut Phone) -> Down {
+    phone.connect(authority, Mode::SendOnly);
+    let submits = phone.submits();
+    phone.stored(&submits);
+    phone.set_mode(Mode::Offline);
+    parcel(&submits[0])
+}
+
+fn file_states(phone: &mut Phone, sent: Sent, to: &str) -> Vec<FileState> {
+    let copies = phone.device.file_deliveries(sent.id).unwrap();
+    copies.into_iter().filter(|it| it.to == to).map(|it| it.state).collect()
+}
+
+#[test]
+fn files_under_a_lapsed_grant_let_others_pass_and_go_once_it_is_renewed() {
+    for (budget, bytes) in BUDGETS.into_iter().flat_map(|budget| [(budget, 300), (budget, 9_000)]) {
+        let (mut authority, mut alice, _, to_bob) = pair();
+        let carol = Phone::join(&mut authority, "carol");
+        authority.grant(alice.device.id(), carol.device.id(), EPOCH);
+        alice.post(&authority);
+        let shared = send_files(&mut alice, &["bob", "carol"], 4, bytes);
+        post_without_files(&authority, &mut alice);
+        alice.send("waits for the renewal");
+        let later = send_files(&mut alice, &["carol"], 1, bytes);
+
+        let mut relay = Relay { lapsed: [to_bob].into(), ..Relay::default() };
+        for _ in 0..2 {
+            relay.sync_until_done(&authority, &mut alice, budget);
+            assert!(std::mem::take(&mut relay.refusals) >= 4, "it is done without trying them all");
+            assert_eq!(file_states(&mut alice, shared, "carol"), [FileState::Accepted; 4]);
+            assert_eq!(file_states(&mut alice, later, "carol"), [FileState::Accepted]);
+        }
+        while relay.refusals == 0 {
+            relay.sync(&authority, &mut alice, budget);
+        }
+        relay.lapsed.clear();
+        relay.sync_until_done(&authority, &mut alice, budget);
+        assert_eq!(file_states(&mut alice, shared, "bob"), [FileState::Accepted; 4]);
+    }
+}
+
+#[test]
+fn asking_for_files_that_are_held_leaves_room_for_sending_and_for_the_verdict() {
+    for (budget, count) in BUDGETS.into_iter().flat_map(|budget| (4..12).map(move |count| (budget, count))) {
+        let (mut authority, mut alice, mut bob, _) = pair();
+        authority.grant(bob.device.id(), alice.device.id(), EPOCH);
+        alice.post(&authority);
+        send_files(&mut alice, &["bob"], count, 10);
+        let parcel = post_without_files(&authority, &mut alice);
+        let mut relay = Relay::default();
+        bob.connect(&authority, Mode::Collect);
+        bob.hear(parcel);
+        bob.verdict(Reason::Unspecified);
+        bob.set_mode(Mode::Offline);
+        let reply = bob.send_for(&["alice"], &[7; 9_000], HOUR);
+
+        for _ in 0..2 {
+            relay.sync_until_done(&authority, &mut bob, budget);
+            assert!(std::mem::take(&mut relay.fetches) >= count, "it is done without asking for them all");
+            assert_eq!(bob.state(reply), State::Accepted);
+        }
+    }
+}
