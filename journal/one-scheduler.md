@@ -58,3 +58,31 @@ Sending, with its outcomes, and collecting share the budget, and take turns if i
 If relays that do not serve use a budget up, the next call begins with one that does. No call can count what was still on its way down a link that failed.
 Short bundles and long ones take turns too. Edges that relays have refused are tried again with what is left, and first on every fifth connection if nothing is. That also holds without a budget, on a link too slow for the timeout.
 If one budget cannot try all those edges, or fetch all the receipts that are owed, the next goes on from there, and the call that gets to the last is done. If a receipt comes or an edge opens meanwhile, or the calls pause for over a minute, all are asked about again.
+
+## Receipts that nobody had allowed for
+
+The scene of phone-105 failed in two of four full runs of CI, and never alone: 15,550 bytes on a budget of 2,000. The stored receipts that a frame brought were bounded, but three paths were not.
+Every `Watch`, `Submit` and `Cancel` subscribed its sender to the edge's later receipts, and on a busy machine 100 of those reached the relay after the question. A bound was a range, read up to 200 ms later. And two ranges on one edge were joined, with all between them.
+
+| option | verdict |
+| --- | --- |
+| The sender's own relay drops receipts past an allowance | Dropped on paper. It cannot tell those that a `Watched` vouches for from the others |
+| The `Hello` says that the link has a budget | Dropped on paper. A budget can begin and end on a link that stays |
+| Each frame says so, and brings one later receipt for its own position | Built (`accept/watchers.rs`). The stored ones are picked run by run when the frame comes |
+
+**Left,** by reading: a repeat at a position that one branch's long run covers brings the other branches' receipts below that run's end, since the sender would be blind to them afterwards. A phone or relay on 0.4.0 lacks the flag.
+
+## Files that cannot move
+
+Five seeds never finished a `sync` (943001496, 943002502, 943016064 and 943021149 at `d5e52527`, 965000109 at `b9daf128`). All had files under a lapsed grant. *Done* needs every part to be done in one call, and only the parts for bundles remembered anything from call to call.
+
+| seeds | what each call did | now |
+| --- | --- | --- |
+| 943001496, 943021149, 965000109 | Sent the same short pieces, which were refused. A repeat counted as a question and not as a turn, so files led for good, and in one seed bundles were never sent | Refused copies have a rota like refused edges. A leader that has used up a budget goes to the back |
+| 943002502 | Asked for six held files, and had too little left to wait for the verdict. No parcel came, so mail led for good | The same rule for leaders, and a finished round of fetches holds for a minute |
+| 943016064 | Tried a refused edge in one call of five, which then had nothing left for the files' receipts. The refusal was forgotten at once, since the bundles' part was done | Nothing is forgotten until the whole `sync` is done |
+
+Pausing all of an edge's copies at one refusal had been tried, and did not help: the lead stayed with the files. The rota is by copy, since a quota or a leaving refuses one file and not the next.
+The directed test found one more: when the last other source ended without a frame, retries were not offered the link again, and the call idled until some timer.
+
+phone-180 is of the same kind, since what a link has learnt of gaps ends with it. It stays open: that knowledge decides *caught up* and the order of branches, and was too much to change just before a release.

@@ -1,7 +1,8 @@
 //! What a small budget may be passed by, and that nothing waits for ever behind it.
 
 use postern_device::{Mode, Reason};
-use postern_wire::pb;
+use postern_wire::limits::CHUNK_BYTES;
+use postern_wire::{Message, pb};
 
 use crate::stage::*;
 
@@ -113,4 +114,68 @@ fn relays_are_told_of_a_budget_and_asked_for_all_receipts_once_it_has_ended() {
     alice.device.set_budget(None);
     alice.poll();
     assert_eq!(limits(alice.drain()), [("watch", false)]);
+}
+
+#[test]
+#[should_panic(expected = "phone-180")]
+fn a_budget_that_is_smaller_than_the_bundles_behind_a_gap_comes_to_be_done() {
+    let (authority, mut alice, mut bob, _) = pair();
+    alice.send("at no relay");
+    alice.send_for(&["bob"], &[7; 3_000], HOUR);
+    alice.connect(&authority, Mode::SendOnly);
+    let behind_gap = parcel(&alice.submits()[1]);
+    let mut is_done_on = |budget| {
+        bob.restart();
+        bob.device.set_budget(Some(budget));
+        bob.connect(&authority, Mode::Collect);
+        let (mut is_due, mut has_credit) = (true, false);
+        while let frames @ [_, ..] = &bob.drain()[..] {
+            for frame in frames {
+                match frame {
+                    Up::Rewind(_) => is_due = true,
+                    Up::Credit(limit) => has_credit = *limit > 0,
+                    _ => {}
+                }
+            }
+            if has_credit && std::mem::take(&mut is_due) {
+                bob.hear(behind_gap.clone());
+                bob.hear(Down::Verdict(pb::Verdict { request: bob.request, ..Default::default() }));
+            }
+        }
+        bob.device.unfinished().is_none()
+    };
+    assert!(is_done_on(60_000));
+    assert!((0..20).any(|_| is_done_on(2_000)), "phone-180");
+}
+
+#[test]
+#[should_panic(expected = "past its allowance")]
+fn the_greetings_of_other_relays_keep_to_the_allowance() {
+    let (authority, mut alice, mut bob, _) = pair();
+    alice.send_for(&["bob"], &[7; 16_300], HOUR);
+    let parcels = alice.post(&authority);
+    bob.restart();
+    bob.device.set_budget(Some(1));
+    bob.connect(&authority, Mode::Collect);
+    let first = bob.link;
+    bob.wait(millis(1_000));
+    for rival in Vec::from_iter(bob.wires.open.keys().copied().filter(|link| *link != first)) {
+        let mut welcome = authority.welcome(&bob.wires.dialled[rival.0 as usize], bob.time());
+        // As long as one that tells of a new signing key.
+        while welcome.encoded_len() < 1_500 {
+            welcome.custodians.push(welcome.custodians[0].clone());
+        }
+        bob.link = rival;
+        bob.answer(Down::Welcome(pb::Welcome { serving: false, ..welcome }));
+    }
+    bob.link = first;
+    bob.hear(parcels[0].clone());
+    bob.drain();
+    assert_within_allowance(&bob, authority.directory().encoded_len());
+}
+
+/// For a process that has made one call, on a budget of one byte.
+pub(crate) fn assert_within_allowance(phone: &Phone, directory_bytes: usize) {
+    let bytes = phone.device.spent_bytes() as usize - directory_bytes;
+    assert!(bytes <= 1 + 3_000 + CHUNK_BYTES, "{bytes} bytes are past its allowance");
 }

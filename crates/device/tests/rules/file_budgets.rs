@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use postern_device::{Draft, Expiry, FileState, Mode, Reason, Recipients, Sent, State};
-use postern_wire::{Envelope, GrantId, pb};
+use postern_wire::{Envelope, GrantId, Message, pb};
 
 use crate::stage::*;
 
@@ -161,4 +161,32 @@ fn asking_for_files_that_are_held_leaves_room_for_sending_and_for_the_verdict() 
             assert_eq!(bob.state(reply), State::Accepted);
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "past its allowance")]
+fn fetching_a_file_after_a_long_greeting_keeps_to_the_allowance() {
+    let (authority, mut alice, mut bob, _) = pair();
+    send_files(&mut alice, &["bob"], 1, 16_360);
+    let bundle = post_without_files(&authority, &mut alice);
+    let piece = alice.post(&authority).remove(0);
+    bob.connect(&authority, Mode::Collect);
+    bob.hear(bundle);
+    bob.verdict(Reason::Unspecified);
+
+    bob.restart();
+    bob.device.set_budget(Some(1));
+    bob.set_mode(Mode::Collect);
+    let mut welcome = authority.welcome(bob.open_addresses()[0], bob.time());
+    // A card and a retirement make a greeting long too.
+    while bob.device.spent_bytes() as usize + welcome.encoded_len() < 2_400 {
+        welcome.custodians.push(welcome.custodians[0].clone());
+    }
+    bob.answer(Down::Welcome(welcome));
+    bob.hear(Down::Synced(pb::Synced {}));
+    assert!(bob.drain().iter().any(|frame| matches!(frame, Up::Fetch(_))));
+    bob.hear(piece);
+    bob.hear(Down::Fetched(pb::Fetched { request: 1, ..Default::default() }));
+    bob.drain();
+    crate::budgets::assert_within_allowance(&bob, 0);
 }
