@@ -160,11 +160,11 @@ fn keyless_card(state: &State, id: [u8; 16]) -> Option<pb::DeviceCard> {
     })
 }
 
-/// One that was logged while the time was unknown has too early a date. But it came before its commit, and before the
-/// edge was opened again.
-fn issued_by(revocation: &Revocation, reopened_at: Time) -> Time {
+/// Releases before 0.5.0 noted no later time for one that they logged while the time was unknown. But it came before
+/// its commit, and before the edge was opened again.
+fn issued_by(state: &State, revocation: &Revocation, reopened_at: Time) -> Time {
     let latest = reopened_at.before(REOPENING_GAP).min(revocation.committed_at.unwrap_or(reopened_at));
-    revocation.issue.at.max(latest)
+    state.logged_by(revocation).max(latest)
 }
 
 fn grant(state: &State, index: GrantIndex) -> pb::Grant {
@@ -233,7 +233,7 @@ fn grant(state: &State, index: GrantIndex) -> pb::Grant {
         issuer: state.operators.id(grant.issue.by).to_bytes(),
         issued_at: grant.issue.at.0,
         follows: follows.map(|(_, grant)| grant.to_bytes()).unwrap_or_default(),
-        follows_at: state.revocations.get(revocation).map_or(0, |it| issued_by(it, grant.not_before).0),
+        follows_at: state.revocations.get(revocation).map_or(0, |it| issued_by(state, it, grant.not_before).0),
         missions: (!named.is_empty()).then(|| tags.concat().into()),
         is_held,
         after_revocation,

@@ -283,4 +283,8 @@ pub(crate) enum Change {
     },
     /// These relays have each saved the checkpoint with this number. A disk with an earlier one is old.
     NoteSaved(Vec<(RelayId, u64)>),
+    /// The revocations that may have been logged without the time were logged by then.
+    BoundBlindDates {
+        by: Time,
+    },
 }

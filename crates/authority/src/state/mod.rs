@@ -6,6 +6,7 @@
 
 mod audit;
 mod authors;
+mod blind_dates;
 mod brake;
 mod change;
 mod clearances;
@@ -499,6 +500,7 @@ impl State {
             }
             Change::SetAuthors(all) => all.iter().for_each(|it| self.set_author(it.0.clone())),
             Change::NoteLag(lag) => self.note_lag(lag.dossier(false)),
+            Change::BoundBlindDates { by } => self.bound_blind_dates(*by),
             Change::NoteGap(gap) => self.note_lag(gap.dossier(true)),
             Change::SetUtcOffset { at, offset, founded_at } => self.set_utc_offset(*at, *offset, *founded_at),
             Change::NoteLeavers(notes) => {

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use postern_admin::*;
-use postern_wire::pb;
+use postern_wire::{Time, pb};
 
 use crate::operators::add_operator;
-use crate::requests::{DAY_MS, ask, device, device_rows, grant_rows};
+use crate::requests::{DAY_MS, ask, device, device_rows, edge, grant_rows};
 use crate::rig::{Rig, seconds};
 
 const MINUTE_MS: i64 = 60_000;
@@ -286,19 +286,66 @@ fn whatever_takes_permission_away_while_the_time_is_unknown_is_in_the_first_chec
     }
 }
 
+fn revoke_the_edge(rig: &mut Rig) {
+    let restrict = rig.restriction(Action::Revoke, vec![edge("hq", "ben")]);
+    ask!(rig, Request::Restrict(restrict) => Restricted);
+}
+
+fn regrant() -> Request {
+    Request::AddGrants(AddGrants { regrant: true, ..grant_rows(&[("hq", "ben")]) })
+}
+
+/// A sender lets what it has queued after this time go on a new grant.
+fn follows_at(rig: &mut Rig) -> Time {
+    rig.run(seconds(2));
+    let grants = rig.relays[0].grants.values().map(|(_, grant)| grant);
+    Time(grants.filter(|grant| !grant.follows.is_empty()).map(|grant| grant.follows_at).min().unwrap())
+}
+
 #[test]
 fn a_new_grant_does_not_date_the_revocation_before_it_by_clocks_that_nobody_believes() {
-    let mut rig = without_the_time(false);
-    let (revoked_at, restrict) =
-        (rig.true_time(), rig.restriction(Action::Revoke, vec![crate::requests::edge("hq", "ben")]));
-    ask!(rig, Request::Restrict(restrict) => Restricted);
-    assert_eq!(confirm(&mut rig), Ok(Response::Done));
-    rig.run(seconds(20));
-    rig.ask(Request::AddGrants(postern_admin::AddGrants { regrant: true, ..grant_rows(&[("hq", "ben")]) }))
-        .unwrap();
-    rig.run(seconds(2));
-    let latest = rig.relays[0].grants.values().map(|(_, grant)| grant.follows_at).max();
-    assert!(latest >= Some(revoked_at.0), "what was queued during the outage would go");
+    for pause in [0, 20] {
+        let mut rig = without_the_time(false);
+        let revoked_at = rig.true_time();
+        revoke_the_edge(&mut rig);
+        assert_eq!(confirm(&mut rig), Ok(Response::Done));
+        rig.run(seconds(pause));
+        rig.ask(regrant()).unwrap();
+        let (answered_at, follows_at) = (rig.true_time(), follows_at(&mut rig));
+        assert!(follows_at >= revoked_at, "what was queued during the outage would go");
+        assert!(follows_at.0 + 990 <= answered_at.0, "what is queued after the answer would not go");
+    }
+}
+
+#[test]
+fn nor_does_one_that_is_made_before_the_time_is_known() {
+    let (request, name, reason) = (postern_wire::RequestId([1; 16]), "ben".into(), String::new());
+    let replace = Request::ReplaceDevice { request, name, reason, shown: None, is_broken: false };
+    for request in [regrant(), replace] {
+        for (is_restored, changes_leader) in [(false, false), (false, true), (true, false)] {
+            let mut rig = without_the_time(is_restored);
+            let revoked_at = rig.true_time();
+            if matches!(request, Request::AddGrants(_)) {
+                revoke_the_edge(&mut rig);
+            }
+            let error = rig.ask(request.clone()).unwrap_err();
+            assert!(error.message.starts_with("it is logged"), "{request:?}: {error:?}");
+            let undated = rig.backup();
+            if changes_leader {
+                rig.take_over(Some(&undated));
+                rig.run(seconds(5));
+            }
+            assert_eq!(confirm(&mut rig), Ok(Response::Done));
+            let first = follows_at(&mut rig);
+            assert!(first >= revoked_at, "{request:?}: what was queued during the outage would go");
+
+            rig.take_over(Some(&undated));
+            rig.run(seconds(5));
+            rig.relays[0].wipe();
+            rig.run(seconds(5));
+            assert_eq!(follows_at(&mut rig), first, "{request:?}: a restore has moved the time");
+        }
+    }
 }
 
 #[test]
@@ -315,7 +362,7 @@ fn since_finds_what_was_granted_while_the_time_was_unknown_and_nothing_once_it_i
         let found = ask!(rig, Request::Restrict(restrict) => Restricted);
         (found.devices, found.edges)
     };
-    let stolen_at = postern_wire::Time(rig.true_time().0 - 600_000);
+    let stolen_at = Time(rig.true_time().0 - 600_000);
     rig.ask(Request::AddGrants(grant_rows(&[("hq", "cho")]))).unwrap_err();
     assert_eq!(confirm(&mut rig), Ok(Response::Done));
     assert_eq!(edges_since(&mut rig, stolen_at), (0, 1));

@@ -179,7 +179,9 @@ impl Opening {
             return;
         }
         self.phase = Phase::Informed;
-        if !is_closed {
+        if !is_closed && state.blindly_dated().next().is_some() {
+            self.hearing.learn(turn, log, vec![Change::BoundBlindDates { by: timekeeping.time(turn).late }]);
+        } else if !is_closed {
             // A lost log may have used the announced key. Its checkpoints would pass for later than this reign's.
             if may_open && !state.keys.is_announcing() && turn.unlogged_members().is_none() {
                 self.phase = Phase::Open;

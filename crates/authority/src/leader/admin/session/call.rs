@@ -183,7 +183,7 @@ impl<'t> Call<'_, 't> {
     /// How long until senders can tell that what they queue comes after this revocation.
     pub(crate) fn wait_for_senders(&self, revocation: u64) -> Duration {
         self.state().revocations.get(revocation).map_or(Duration::ZERO, |revocation| {
-            (revocation.issue.at + REOPENING_GAP - self.time().early).min(REOPENING_WAIT_MAX)
+            (self.state().logged_by(revocation) + REOPENING_GAP - self.time().early).min(REOPENING_WAIT_MAX)
         })
     }
 
