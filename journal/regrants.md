@@ -50,4 +50,21 @@ A grant names the one before it, and a time by which that had ended. The sender 
 
 - **The name.** A restore had lost the second grant and got its revocation back, so the third named the first. We thought of barring every edge behind any revocation of an unknown grant. But ids are hashes of the two phones and a count, so the authority can compute the edge's earlier ids, and look for those among the revocations that match nothing.
 - **The date.** We took the name for the whole cause, and the seed still failed. The revocation had been logged after a blackout, while the time was unknown, so it bore a date from before the outage. The new grant's start would do, but a test showed that senders need a second between the two.
-  So the time is now that of the commit, or a second before the new grant if that is earlier, and never before the date. If the edge is also granted again before the time is confirmed, what was queued during the outage still goes.
+  So the time is now that of the commit, or a second before the new grant if that is earlier, and never before the date.
+
+## A time that is surely later
+
+That repair guessed the time from its neighbours, and left three ways open. In seed 943015999 (at `d5e52527`) a bundle was queued at 16.71 s and the edge revoked at 16.82, during the hearing.
+The regrant at 16.92 did not wait, since the date looked old, and "a second before the new grant" was then earlier than the bundle. A regrant or a `device replace` *before* the time was known had no true time at all.
+
+| option | outcome |
+| --- | --- |
+| Let the regrant wait a second after the commit | Mends only the seed's way |
+| Refuse regrants and replacements without the time | A replacement also revokes, and must be in the log before the first delivery |
+| Go by the commit for every revocation | A silent relay delays it by 10 s, and a replacement's grants go out before it |
+| Go by the next checkpoint for every revocation | Needs a stored time for each, and slow disks would put it behind the replacement's answer |
+| **A reign notes its first time for each revocation that no checkpoint has followed** | Chosen, and the only one built (`state/blind_dates.rs`) |
+
+No grant leaves the authority before that, so none bears the early date, and the wait for senders counts from the same time. It is a card, so a restore does not move it. The date that operators see stays, since for quarantine the earlier one is the safe one.
+The log does not say which dates were blind, so a revocation from just before a change of leader gets the later time too. An offline sender may then give up what it queued during that election.
+The old guess stays for what earlier releases logged. A time that the authority believes, and that is behind, still dates a revocation too early.

@@ -308,7 +308,7 @@ fn a_new_grant_does_not_date_the_revocation_before_it_by_clocks_that_nobody_beli
         let mut rig = without_the_time(false);
         let revoked_at = rig.true_time();
         revoke_the_edge(&mut rig);
-        assert_eq!(confirm(&mut rig), Ok(Response::Done));
+        rig.ask(Request::ConfirmClocks { now: rig.true_time() }).unwrap();
         rig.run(seconds(pause));
         rig.ask(regrant()).unwrap();
         let (answered_at, follows_at) = (rig.true_time(), follows_at(&mut rig));
