@@ -233,7 +233,10 @@ fn grant(state: &State, index: GrantIndex) -> pb::Grant {
         issuer: state.operators.id(grant.issue.by).to_bytes(),
         issued_at: grant.issue.at.0,
         follows: follows.map(|(_, grant)| grant.to_bytes()).unwrap_or_default(),
-        follows_at: state.revocations.get(revocation).map_or(0, |it| issued_by(state, it, grant.not_before).0),
+        follows_at: state
+            .revocations
+            .get(revocation)
+            .map_or(0, |it| issued_by(state, it, grant.not_before).0),
         missions: (!named.is_empty()).then(|| tags.concat().into()),
         is_held,
         after_revocation,

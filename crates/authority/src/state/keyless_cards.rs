@@ -222,7 +222,9 @@ impl State {
                 self.people.set(person);
                 Some(())
             }
-            Some(Kind::CommittedAt(_) | Kind::LoggedBy(_) | Kind::RequestIsJudged(_) | Kind::Author(_)) => Some(()),
+            Some(Kind::CommittedAt(_) | Kind::LoggedBy(_) | Kind::RequestIsJudged(_) | Kind::Author(_)) => {
+                Some(())
+            }
             Some(Kind::Setback(step)) => {
                 self.directory.dates.adopt(step);
                 Some(())
