@@ -1,6 +1,6 @@
 //! The files that a device has asked for: which piece the stream is to read next, and why a file does not come.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use postern_gate::{Stamp, Verdict};
@@ -11,6 +11,7 @@ use postern_wire::{BootTime, BundleId, DeviceId, GrantId, LinkId, MissionTag, Pl
 
 use super::Delivering;
 use super::order::Rank;
+use super::seconding::{PATIENCE, QUESTIONS_MAX};
 use super::session::Stage;
 use crate::custody::{Custody, Edge, Entry, Queue, run_key};
 use crate::fence::Sockets;
@@ -18,8 +19,6 @@ use crate::view::View;
 use crate::work::counted;
 
 const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
-/// After that the device is told to keep its receipts.
-const SYNC_PATIENCE: Duration = Duration::from_secs(2);
 /// A device may be done with a file a review sooner than the relay is.
 const WANTED_MAX: usize = 4 * FETCHED_FILES_MAX;
 
@@ -33,9 +32,18 @@ pub(super) struct WantedFiles {
     has_unknown_lane: bool,
     /// No parcel need draw it again, so the device is told.
     has_dropped_receipt: bool,
-    /// For that reason too, the answer to the next request waits until receipts are on the disk.
+    /// For that reason too, the answer to the next request waits until receipts are on two zones' disks.
     has_new_receipts: bool,
-    unsynced: Option<(SyncPoint, BootTime)>,
+    /// The numbers of the questions about them that no co-custodian has answered.
+    unseconded: BTreeSet<u64>,
+    unsynced: Option<SyncWait>,
+}
+
+#[derive(Clone, Copy)]
+struct SyncWait {
+    point: SyncPoint,
+    last_question: u64,
+    until: BootTime,
 }
 
 struct Want {
@@ -78,14 +86,30 @@ impl WantedFiles {
         }
     }
 
-    pub(super) fn note_receipts(&mut self, has_dropped_any: bool) {
+    pub(super) fn note_receipts(&mut self, has_dropped_any: bool, question: Option<u64>) {
         self.has_new_receipts = true;
         self.has_dropped_receipt |= has_dropped_any;
+        self.unseconded.extend(question);
+        if self.unseconded.len() > QUESTIONS_MAX {
+            self.give_up_sync();
+        }
+    }
+
+    pub(super) fn note_seconded(&mut self, question: u64) {
+        self.unseconded.remove(&question);
+    }
+
+    fn give_up_sync(&mut self) {
+        (self.has_dropped_receipt, self.unsynced) = (true, None);
+        self.unseconded.clear();
     }
 
     fn awaits_sync(&mut self, now: BootTime, durable: SyncPoint) -> bool {
-        self.unsynced.take_if(|(point, _)| *point <= durable);
-        self.has_dropped_receipt |= self.unsynced.take_if(|(_, until)| *until <= now).is_some();
+        let is_seconded = |through| self.unseconded.first().is_none_or(|first| *first > through);
+        self.unsynced.take_if(|it| it.point <= durable && is_seconded(it.last_question));
+        if self.unsynced.is_some_and(|it| it.until <= now) {
+            self.give_up_sync();
+        }
         self.unsynced.is_some()
     }
 
@@ -165,8 +189,9 @@ impl Delivering<'_> {
         }
         (stream.files.unanswered, stream.files.review_at) = (Some(fetch.request), self.view.now);
         if std::mem::take(&mut stream.files.has_new_receipts) {
-            let until = stream.files.unsynced.map_or(self.view.now + SYNC_PATIENCE, |(_, until)| until);
-            stream.files.unsynced = Some((self.custody.sync_point(), until));
+            let until = stream.files.unsynced.map_or(self.view.now + PATIENCE, |it| it.until);
+            let last_question = stream.files.unseconded.last().copied().unwrap_or(0);
+            stream.files.unsynced = Some(SyncWait { point: self.custody.sync_point(), last_question, until });
         }
         for asked in counted(fetch.files.into_iter()) {
             let (lane, file) = (GrantId::parse(&asked.lane)?, BundleId::parse(&asked.file)?);

@@ -7,7 +7,7 @@
 //!    `cutoffs` keeps bundles that are about to expire from ending each of the device's links.
 //!    `fetch` adds the pieces of the files that it asks for, and `leads` bounds what urgent edges gain.
 //! 4. `caught_up` says when nothing is missing, by `comparing` the mailbox with the co-custodians.
-//! 5. `receipts` frees what it has acknowledged, and tells the co-custodians.
+//! 5. `receipts` frees what it has acknowledged, and tells the co-custodians. `seconding` learns when one has a file's.
 
 mod beats;
 mod caught_up;
@@ -26,6 +26,7 @@ mod receipts;
 mod reminders;
 mod reviews;
 mod rotation;
+mod seconding;
 mod serving;
 mod session;
 mod stranded;
@@ -45,6 +46,7 @@ use self::line::Line;
 use self::load::Load;
 use self::overload::Overload;
 use self::reviews::Reviews;
+use self::seconding::Seconding;
 use self::session::Session;
 use self::stranded::Stranded;
 use crate::custody::Custody;
@@ -76,6 +78,7 @@ pub(crate) struct Sessions {
     overload: Overload,
     /// For each peer, and whether it should pass them on. Nobody waits for them, so they go once a tick.
     receipt_copies: BTreeMap<(RelayId, bool), Vec<pb::Acknowledgement>>,
+    seconding: Seconding,
     rounds: u64,
     forgetful: Forgetful,
     stranded: Stranded,

@@ -61,10 +61,11 @@ impl Delivering<'_> {
         });
         news.into_iter().for_each(|(partition, batch)| self.copy_receipts(partition, batch, None));
         let has_dropped = of_files.iter().any(|(lane, place)| self.may_lose_receipt(*lane, place));
+        let question = if has_dropped { None } else { self.ask_to_second(link, &of_files) };
         if !of_files.is_empty()
             && let Some(stream) = self.sessions.wake(link).and_then(|it| it.stream.as_mut())
         {
-            stream.files.note_receipts(has_dropped);
+            stream.files.note_receipts(has_dropped, question);
         }
         outcome
     }

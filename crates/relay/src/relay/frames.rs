@@ -128,6 +128,7 @@ impl Relay {
             PeerRequest::Mark(_) => reply(net, caller.link, PeerReply::Taken(true)),
             PeerRequest::MarkSeen(_) => self.repair().mark_seen(net, caller.link),
             PeerRequest::Receipts(copies) => self.deliver().take_receipt_copies(caller.relay, copies)?,
+            PeerRequest::Seconding(question) => self.deliver().take_seconding(caller.link, question),
             PeerRequest::Summary(summary) => self.repair().take_summary(net, caller, summary)?,
             PeerRequest::Enough(_) => self.repair().cut_answers_short(net, caller.link),
             PeerRequest::Offer(partition) => self.repair().take_offer(caller.relay, partition),
@@ -192,6 +193,7 @@ impl Relay {
             PeerReply::Cleared(clear) => self.record().take_cleared(Some(peer), &clear)?,
             PeerReply::Statement(statement) => self.record().take_statement(peer, statement),
             PeerReply::GiveUps(vote) => _ = self.record().take_vote(peer, vote),
+            PeerReply::Seconded(answer) => self.sessions.take_seconded(&answer),
             PeerReply::Lost(epoch) => {
                 self.peers.guide(net, self.ledger.view(self.now), &self.custody, peer, epoch)
             }

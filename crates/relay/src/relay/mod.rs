@@ -286,6 +286,8 @@ impl Relay {
         self.accept().end_idle_links(net);
         self.accept().send_owed_receipts(net);
         self.sessions.send_receipt_copies(net, &mut self.peers);
+        self.sessions.send_secondings(net, &mut self.peers);
+        self.deliver().second_receipts(net);
         self.deliver().tick_sessions(net);
         self.redating.step(&mut self.custody.mail_mut());
         self.follow().tick_feed(net);

@@ -154,6 +154,28 @@ fn a_receipt_that_its_signer_may_forget_outlasts_a_power_cut() {
 }
 
 #[test]
+fn one_zones_disk_lets_no_receipt_be_forgotten() {
+    let rig = &mut with_map();
+    [1, 2].into_iter().for_each(|relay| rig.disk(relay).stall(true));
+    assert!(!sign_for_map(rig));
+    rig.disk(2).stall(false);
+    assert!(sign_for_map(rig));
+}
+
+#[test]
+fn a_receipt_that_its_signer_may_forget_outlasts_its_relay_and_a_power_cut() {
+    let rig = &mut with_map();
+    assert!(sign_for_map(rig));
+    rig.stop(0);
+    for relay in [1, 2] {
+        rig.disk(relay).lose_power();
+        rig.restart(relay);
+    }
+    rig.run(300);
+    assert_eq!([1, 2].map(|relay| rig.report(relay).bundles), [0; 2]);
+}
+
+#[test]
 fn a_relay_whose_disk_hangs_lets_no_receipt_be_forgotten() {
     let rig = &mut with_map();
     rig.disk(0).stall(true);
