@@ -24,7 +24,7 @@ def test_a_lost_bundle_does_not_block_a_phone_of_the_last_release(net, control):
     assert net.dev("ana", "recv", "--timeout", "10s", must=False, program=program).texts == ["leave now"]
 
 
-@open_bug("truth-190")
+@pytest.mark.bug("truth-190")
 def test_a_files_sender_hears_delivered_though_the_relay_with_its_receipt_is_lost(net, control):
     """Its peers freeze, and die with their copies unread. Control: that relay keeps its disk."""
     net.pair("hq", "ana", zone="north")
