@@ -173,7 +173,9 @@ fn settle(world: &mut World) -> Option<()> {
     wait(world, "receipts", SECOND, |world| {
         let is_waiting = world.now() < deadline && phones.iter().any(|&host| awaits_notice(world, host));
         is_waiting.then(String::new)
-    })
+    })?;
+    // An application may have sent something in the last moment.
+    wait(world, "phones", 250 * MS, unsettled_phone)
 }
 
 fn awaits_notice(world: &mut World, host: HostId) -> bool {
