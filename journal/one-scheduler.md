@@ -78,11 +78,15 @@ Five seeds never finished a `sync` (943001496, 943002502, 943016064 and 94302114
 
 | seeds | what each call did | now |
 | --- | --- | --- |
-| 943001496, 943021149, 965000109 | Sent the same short pieces, which were refused. A repeat counted as a question and not as a turn, so files led for good, and in one seed bundles were never sent | Refused copies have a rota like refused edges. A leader that has used up a budget goes to the back |
+| 943001496, 943021149, 965000109 | Sent the same short pieces, which were refused. A repeat counted as a question and not as a turn, so files led for good, and in one seed bundles were never sent | Refused copies have a rota like refused edges. A link's first leader that has used up the budget goes to the back |
 | 943002502 | Asked for six held files, and had too little left to wait for the verdict. No parcel came, so mail led for good | The same rule for leaders, and a finished round of fetches holds for a minute |
 | 943016064 | Tried a refused edge in one call of five, which then had nothing left for the files' receipts. The refusal was forgotten at once, since the bundles' part was done | Nothing is forgotten until the whole `sync` is done |
 
 Pausing all of an edge's copies at one refusal had been tried, and did not help: the lead stayed with the files. The rota is by copy, since a quota or a leaving refuses one file and not the next.
 The directed test found one more: when the last other source ended without a frame, retries were not offered the link again, and the call idled until some timer.
 
-phone-180 is of the same kind, since what a link has learnt of gaps ends with it. It stays open: that knowledge decides *caught up* and the order of branches, and was too much to change just before a release.
+At first any leader went to the back that was leading when the budget ended. A long piece that others had left only enough for its question then never moved: three of 2,608 seeds with budgets, on a lowered overdraft.
+
+[phone-180](bugs/phone-180-small-budget-behind-a-gap.md) is of the same kind, since what a link has learnt of gaps ends with it. It is mended in part.
+
+Seed 1100047591 passed its allowance by 36 bytes: a greeting of 1.4 KB, a kilobyte of work, and then a file's chunk with its requests and receipts. Lowering the overdraft from 2,400 to 2,000 or 2,200 was tried and dropped: after a long greeting, a `sync` was then never done.

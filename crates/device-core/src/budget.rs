@@ -9,6 +9,8 @@ const WORK_BYTES: u64 = 1 << 10;
 /// The greeting and that work together pass a budget by no more than this. With the envelope that comes ahead of a
 /// chunk, it makes the 3 KB that the manual allows.
 const OVERDRAFT_BYTES_MAX: u64 = 2_400;
+/// A loan is paid out in steps, since it can end at any frame, and credit that is given cannot be taken back at once.
+const LOAN_STEP_BYTES: u64 = 1 << 10;
 /// What is left after any greeting: enough to ask for one frame.
 const WORK_BYTES_MIN: u64 = 128;
 
@@ -24,6 +26,8 @@ pub(crate) struct Budget {
     greeting_bytes: Option<u64>,
     /// Other links have taken much of what the smallest budget has for work.
     pub has_had_detour: bool,
+    /// How far it may be passed at present, in place of the one chunk by which any budget may.
+    pub loan_bytes: u64,
     /// Rises with each budget that is set.
     number: u64,
 }
@@ -32,7 +36,7 @@ impl Budget {
     pub(crate) fn set(&mut self, bytes: Option<u64>) {
         self.limit = bytes.map(|bytes| self.spent_bytes.saturating_add(bytes)).filter(|it| *it < u64::MAX);
         (self.greeting_bytes, self.number) = (bytes.filter(|bytes| *bytes > 0).map(|_| 0), self.number + 1);
-        self.has_had_detour = false;
+        (self.has_had_detour, self.loan_bytes) = (false, 0);
     }
 
     pub(crate) fn count(&mut self, frame_bytes: usize) {
@@ -64,7 +68,9 @@ impl Budget {
 
     /// `u64::MAX` without a limit.
     pub(crate) fn left(&self) -> u64 {
-        self.limit.map_or(u64::MAX, |limit| limit.saturating_sub(self.spent_bytes))
+        let Some(limit) = self.limit else { return u64::MAX };
+        let with_loan = limit.saturating_add(self.loan_bytes).saturating_sub(self.spent_bytes);
+        limit.saturating_sub(self.spent_bytes).max(with_loan.min(LOAN_STEP_BYTES))
     }
 
     /// Whether it pays for no further attempt to be greeted.

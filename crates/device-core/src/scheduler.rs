@@ -86,6 +86,7 @@ pub(crate) struct Scheduler {
     stored_waits: [u8; SOURCES.len()],
     /// With the end of its time.
     leader: Option<(Source, BootTime)>,
+    first_leader: Option<Source>,
     /// What is not spent yet, and how much of that is kept for answers in this round.
     unspent: u64,
     set_aside: u64,
@@ -146,7 +147,7 @@ impl Scheduler {
             let is_awaiting = seat.demand.awaited_bytes > 0;
             seat.has_lost_lead |= until <= now && !is_awaiting;
             // It has had the whole budget. If that has achieved nothing, neither would the next.
-            if self.unspent == 0 {
+            if self.unspent == 0 && self.first_leader == Some(leader) {
                 seat.waits = 0;
             }
             let is_over = match seat.has_had_turn {
@@ -166,6 +167,7 @@ impl Scheduler {
             };
             let until = now + LEAD_TIME_MAX + 4 * handshake;
             self.leader = self.line.iter().copied().find(may_lead).map(|source| (source, until));
+            self.first_leader = self.first_leader.or(self.leader());
         }
         (self.leader(), self.is_idle()) != last
     }

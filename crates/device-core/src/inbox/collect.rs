@@ -43,6 +43,7 @@ pub(crate) struct Collector {
     rewind_at: Option<BootTime>,
     rewinds: u32,
     downloading: BTreeMap<GrantId, Parcel>,
+    has_taken_any: bool,
 }
 
 /// What became of a parcel.
@@ -69,6 +70,15 @@ impl Collector {
     /// Whether confirmed receipts wait for a budget.
     pub(crate) fn is_behind(&self) -> bool {
         self.unacknowledged.is_behind()
+    }
+
+    pub(crate) fn has_gaps(&self) -> bool {
+        !self.gaps.is_empty()
+    }
+
+    /// Whether any parcel has come that the next link need not bring again.
+    pub(crate) fn has_taken_any(&self) -> bool {
+        self.has_taken_any
     }
 
     pub(crate) fn has_begun(&self) -> bool {
@@ -148,7 +158,9 @@ impl Collector {
     ) -> Result<()> {
         let header = *parcel.envelope.header();
         self.downloading.remove(&header.grant);
-        match self.handle(tx, directory, inbox, &mut parcel)? {
+        let handled = self.handle(tx, directory, inbox, &mut parcel)?;
+        self.has_taken_any |= matches!(handled, Handled::Done | Handled::Download);
+        match handled {
             Handled::Done => self.unacknowledged.note(tx, inbox, header)?,
             Handled::Download => {
                 self.gaps.withdraw_losses_behind(&header);

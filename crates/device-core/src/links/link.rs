@@ -13,6 +13,7 @@ use super::credit::Credit;
 use super::files::FileTraffic;
 use super::pulse::Pulse;
 use super::route::Target;
+use super::stalls::Stalls;
 use crate::budget::{Budget, GREETING_BYTES_MAX};
 use crate::directory::ShownLease;
 use crate::inbox::{Collector, Intake, Parcel};
@@ -63,6 +64,7 @@ pub(super) struct Link {
     pub uplink: Uplink,
     pub credit: Credit,
     pulse: Pulse,
+    pub stalls: Stalls,
     pub unpacker: Unpacker,
     /// Set once the relay has shown its lease.
     pub lease: Option<ShownLease>,
@@ -120,6 +122,7 @@ impl Link {
             uplink: Uplink::new(now, connect, way == Way::Noise),
             credit: Credit::new(connect),
             pulse: Pulse::default(),
+            stalls: Stalls::default(),
             unpacker: Unpacker::default(),
             lease: None,
             serving: false,
@@ -278,6 +281,9 @@ impl Link {
         self.submitter.end_turn(tx, is_done)?;
         self.files.uploader.end_turn(tx, is_done)?;
         self.files.fetcher.end_turn(tx, inbox, is_done)?;
+        if let Some(collector) = self.collector.as_ref().filter(|_| budget.is_limited()) {
+            self.stalls.follow(tx, collector)?;
+        }
         if self.uplink.scheduler.is_spent() {
             self.flush_through = self.uplink.sent_bytes();
         }

@@ -12,6 +12,7 @@ mod link;
 mod pulse;
 mod route;
 mod search;
+mod stalls;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -84,6 +85,7 @@ impl Links {
         link.uplink.hear(at);
         if let Input::Parcels(_, bytes) | Input::Frame(_, bytes) | Input::Unknown(bytes) = &input {
             link.credit.count(*bytes);
+            link.stalls.note_frame(*bytes);
             if !matches!(input, Input::Frame(Frame::Reminders(_), _)) {
                 link.cost_bytes += *bytes as u64 + FRAME_OVERHEAD_BYTES;
             }
@@ -476,6 +478,14 @@ impl Links {
     /// What the serving link has cost, once it has greeted.
     pub(crate) fn greeting_bytes(&self) -> Option<u64> {
         self.serving.as_ref().filter(|_| self.is_synced()).map(|link| link.cost_bytes)
+    }
+
+    /// By how much a budget may be passed, to get past a [gap](stalls).
+    pub(crate) fn loan_bytes(&self) -> u64 {
+        self.serving
+            .as_ref()
+            .and_then(|link| Some(link.stalls.loan_bytes(link.collector.as_ref()?)))
+            .unwrap_or(0)
     }
 
     /// Whether it is still too early to call the custodians unreachable.

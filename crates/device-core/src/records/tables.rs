@@ -149,6 +149,8 @@ tables! {
     /// The custodians that have used up budgets in vain since the device was last done, the latest last.
     spent_in_vain_at = b"$": Vec<PublicKey>;
     lap = b"2": Lap;
+    /// How many budgets in a row have met a gap, and taken no parcel.
+    stalls = b"/g": u8;
     /// By grant: how far budgets have read the receipts of an edge that has ended or is held.
     last_receipts = b"<": LastReceipts;
     /// By the number of the inbox that must be confirmed first, grant and run.

@@ -117,11 +117,20 @@ fn relays_are_told_of_a_budget_and_asked_for_all_receipts_once_it_has_ended() {
 }
 
 #[test]
+fn a_small_budget_gets_past_a_gap_with_a_short_bundle_behind_it() {
+    sync_past_a_gap(3_000);
+}
+
+#[test]
 #[should_panic(expected = "phone-180")]
-fn a_budget_that_is_smaller_than_the_bundles_behind_a_gap_comes_to_be_done() {
+fn a_small_budget_gets_past_a_gap_with_a_long_bundle_behind_it() {
+    sync_past_a_gap(12_000);
+}
+
+fn sync_past_a_gap(bytes_behind: usize) {
     let (authority, mut alice, mut bob, _) = pair();
     alice.send("at no relay");
-    alice.send_for(&["bob"], &[7; 3_000], HOUR);
+    alice.send_for(&["bob"], &vec![7; bytes_behind], HOUR);
     alice.connect(&authority, Mode::SendOnly);
     let behind_gap = parcel(&alice.submits()[1]);
     let mut is_done_on = |budget| {
@@ -142,10 +151,11 @@ fn a_budget_that_is_smaller_than_the_bundles_behind_a_gap_comes_to_be_done() {
                 bob.hear(Down::Verdict(pb::Verdict { request: bob.request, ..Default::default() }));
             }
         }
+        assert!(bob.device.spent_bytes() <= budget + 3_000 + CHUNK_BYTES as u64);
         bob.device.unfinished().is_none()
     };
     assert!(is_done_on(60_000));
-    assert!((0..20).any(|_| is_done_on(2_000)), "phone-180");
+    assert!((0..40).any(|_| is_done_on(2_000)), "phone-180");
 }
 
 #[test]

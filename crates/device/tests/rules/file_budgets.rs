@@ -190,3 +190,28 @@ fn fetching_a_file_after_a_long_greeting_keeps_to_the_allowance() {
     bob.drain();
     crate::budgets::assert_within_allowance(&bob, 0);
 }
+
+#[test]
+fn a_long_piece_keeps_its_place_in_line_if_others_have_left_it_only_enough_to_ask() {
+    for budget in (1_500..3_500).step_by(100) {
+        let (authority, mut alice, _, _) = pair();
+        send_files(&mut alice, &["bob"], 1, 40_000);
+        post_without_files(&authority, &mut alice);
+        let mut uploads_a_chunk = || {
+            alice.restart();
+            alice.device.set_budget(Some(budget));
+            alice.device.fetch_outcomes();
+            alice.connect(&authority, Mode::Collect);
+            let held = vec![pb::Held { grant: vec![0; 16].into(), ..Default::default() }; 15];
+            let mut said = alice.drain();
+            alice.hear(Down::Verdict(pb::Verdict { request: alice.request, held, ..Default::default() }));
+            said.extend(alice.answer_watches());
+            if let Some(Up::Submit(question)) = said.iter().find(|it| matches!(it, Up::Submit(_))).cloned() {
+                alice.refuse(&question, Reason::BodyMissing, 0);
+                said.extend(alice.answer_watches());
+            }
+            said.iter().any(|it| matches!(it, Up::Upload(_)))
+        };
+        assert!((0..12).filter(|_| uploads_a_chunk()).count() >= 3, "it starves on {budget} bytes");
+    }
+}
