@@ -60,6 +60,7 @@ const QUICK: &[&str] = &[
     "sim: sender told that a file was stopped",
     "sim: sender told that its mail is held",
     "sim: stored answer checked against the disks",
+    "sim: stored piece checked against the disks",
     "sim: sync done",
     "sim: sync out of bytes",
     "sim: urgent bundle delivered",

@@ -123,7 +123,7 @@ impl World {
         };
         match self.try_call(host, draft, send)? {
             Ok((sent, files)) => {
-                self.files.note_sent(sent.id, sent.expires_at, &files, &contents);
+                self.files.note_sent(sent.id, &files, &contents);
                 let line = self.observer.history.len();
                 self.record_sent(host, draft, sent, self.phone_time());
                 if draft.audience == Audience::Mission {

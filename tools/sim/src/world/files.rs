@@ -5,7 +5,7 @@
 use postern_device::{Attachment, Device, Error, FileDelivery, FileState, IncomingFile};
 use postern_history::Event;
 use postern_wire::limits::{CHUNK_PLAIN_BYTES, PIECE_BYTES};
-use postern_wire::{BundleId, Hash, Header, IdMap, IdSet, Time, pb};
+use postern_wire::{BundleId, Hash, Header, IdMap, IdSet, pb};
 
 use super::hosts::{HostId, Role};
 use super::observer::MARKER;
@@ -23,8 +23,8 @@ pub(crate) struct Files {
     /// The percentage of bundles that have some.
     share: u64,
     large_left: u32,
-    /// By bundle: its files' ids and hashes, and its expiry.
-    sent: IdMap<BundleId, (Vec<(BundleId, Hash)>, Time)>,
+    /// By bundle: its files' ids and hashes.
+    sent: IdMap<BundleId, Vec<(BundleId, Hash)>>,
     /// By a piece's id: its file's.
     pieces: IdMap<BundleId, BundleId>,
     /// Each by file and recipient. `missed` has those of which a sender was told that they never come whole.
@@ -60,28 +60,19 @@ impl Files {
         (0..count).map(content).collect()
     }
 
-    pub(super) fn note_sent(
-        &mut self,
-        bundle: BundleId,
-        expires_at: Time,
-        ids: &[BundleId],
-        contents: &[Vec<u8>],
-    ) {
+    pub(super) fn note_sent(&mut self, bundle: BundleId, ids: &[BundleId], contents: &[Vec<u8>]) {
         let files = Vec::from_iter(ids.iter().zip(contents).map(|(id, content)| (*id, Hash::of(&[content]))));
-        self.sent.extend((!files.is_empty()).then_some((bundle, (files, expires_at))));
+        self.sent.extend((!files.is_empty()).then_some((bundle, files)));
     }
 
     fn listed(&self, bundle: BundleId, index: u16) -> (BundleId, Hash) {
-        self.sent[&bundle].0[usize::from(index)]
+        self.sent[&bundle][usize::from(index)]
     }
 
     /// Of a piece, the bundle that lists its file.
     pub(super) fn bundle_of(&self, piece: BundleId) -> Option<BundleId> {
         let file = self.pieces.get(&piece)?;
-        self.sent
-            .iter()
-            .find(|(_, (files, _))| files.iter().any(|(id, _)| id == file))
-            .map(|(bundle, _)| *bundle)
+        self.sent.iter().find(|(_, files)| files.iter().any(|(id, _)| id == file)).map(|(bundle, _)| *bundle)
     }
 }
 
@@ -195,18 +186,16 @@ impl World {
         let Some(outcome) = told.outcome else { return Ok(()) };
         tracing::trace!("{told:?}");
         let copy = (self.files.listed(told.bundle, told.index).0, told.to.clone());
-        // One that was queued undated can expire before any envelope has shown its date.
-        if let Some(Ok(Some(sent))) = self.device(host).map(|device| device.sent(told.bundle)) {
-            self.files
-                .sent
-                .entry(told.bundle)
-                .and_modify(|(_, expiry)| *expiry = sent.expires_at.min(*expiry));
-        }
+        // One that was queued undated can be dated and expire in one turn.
+        self.review_dates(host);
         let has_cause = match told.state {
             FileState::Cancelled => Some(self.was_asked_to_cancel(told.bundle, &told.to)),
             FileState::Expired => Some(self.may_have_expired(told.bundle)),
             FileState::NotMember => Some(self.is_order(told.bundle)),
-            FileState::Withheld => Some(!self.roster.ever_revoked.is_empty()),
+            FileState::Withheld => {
+                let mut phones = self.observer.device_ids.keys();
+                Some(phones.any(|&to| self.name(to) == told.to && self.was_ever_revoked(host, to)))
+            }
             _ => None,
         };
         let is_true = match told.state {
@@ -237,10 +226,12 @@ impl World {
         self.observer.history.iter().any(|it| matches!(it, Event::Ordered { id, .. } if *id == text))
     }
 
+    /// By the date that the bundle itself is judged by, which is checked against true time.
     fn may_have_expired(&self, bundle: BundleId) -> bool {
         let margin = postern_history::Options::default().expiry_margin;
-        let expiries = self.observer.expiries_of(bundle).chain([self.files.sent[&bundle].1]);
-        expiries.min().is_some_and(|at| at <= true_time(self.now()) + margin)
+        let (text, by) = (bundle.to_string(), (true_time(self.now()) + margin).0 * MS);
+        let mut history = self.observer.history.iter();
+        history.any(|it| matches!(it, Event::Sent { id, expires_at, .. } if *id == text && *expires_at <= by))
     }
 
     /// A file on an open edge that its sender has under way, and whose recipient has read of it.

@@ -92,11 +92,6 @@ impl Observer {
         self.lease_starts.get(&relay).copied().unwrap_or(0)
     }
 
-    /// As its envelopes have it.
-    pub(super) fn expiries_of(&self, bundle: BundleId) -> impl Iterator<Item = postern_wire::Time> {
-        self.tickets.values().filter(move |(it, _)| it.bundle() == bundle).map(|(it, _)| it.expires_at)
-    }
-
     pub(crate) fn verdict_asked_at(&self, device: HostId) -> Option<Micros> {
         self.verdicts.get(&device).copied()
     }
@@ -331,12 +326,19 @@ impl World {
             return;
         }
         trace::count("stored answer checked against the disks");
+        if header.file.is_some() {
+            trace::count("stored piece checked against the disks");
+        }
         // Two copies of a sender can date one bundle differently at one position. The first header then stands.
         let is_same =
             |it: &&Header| (it.grant, it.place, it.bundle()) == (header.grant, header.place, header.bundle());
         let is_dated_twice = self.undated.is_dated_twice(header.file.map_or(header.bundle(), |it| it.bundle));
         // They can also have a piece's bundle at different positions.
-        let may_stand = |it: &&Header| is_dated_twice || Header { file: header.file, ..**it } == header;
+        let listing = |it: &Header| it.file.map(|file| (file.id, file.bundle));
+        let may_stand = |it: &&Header| {
+            listing(it) == listing(&header)
+                && (is_dated_twice || Header { file: header.file, ..**it } == header)
+        };
         let others = self.observer.tickets.values().map(|(header, _)| header).filter(may_stand);
         // So it does if only one of the two has the mark.
         let either = |it: &Header| [false, true].map(|is_marked| Header { is_marked, ..*it }.encode());
