@@ -140,6 +140,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Making the tests dependable](dependable-tests.md)
 - [Can the tests fail?](mutations.md)
 - [Checking the promises from outside](independent-check.md)
+- [The independent check of 0.5.0](independent-check-0.5.md)
 - [Faults found in the releases](faults.md)
 - [The test of an empty reconnect did not wait for an empty mailbox](empty-reconnect-was-not-empty.md)
 - [A test's sender took one bundle's answer for the next one's](raw-sender-took-a-stale-answer.md)
