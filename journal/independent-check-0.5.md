@@ -62,36 +62,59 @@ a dead zone; and a zone that is wiped while the only other copy is frozen. Cuts 
 
 ## Results
 
-At `35343266` no promise was broken, and all 32 plants were caught. `chaos` (seed 885007940) passed both checkers, with 1,770,470 accepted copies.
+**P1 to P7 held in all three passes. The last trial failed one check:** `status` said `device_cloned` after two of the standby's six takeovers.
+One fell in the story of the frozen only copy, and one in the cut of the leader's zone. Each time the standby got its `restored` notice for an edge in two parts, so it
+may have counted one takeover twice. That is not traced, and is among the [known issues](../docs/known-issues.md). No mail was lost or repeated.
+The twelve takeovers of the earlier passes did not show it, but they ran before `44af0bf0` changed that count.
 
-| check | cases: commands and HTTP + fleet |
-| --- | --- |
-| `p1_custody` | 5,414 + 284,053 |
-| `p2_revocation` | 1,726 + 15,605 |
-| `p2_suspension` | 1,745 |
-| `p2_leaving` | 728 |
-| `p3_expiry` | 6,441 + 412,990 |
-| `p4_freshness` | 125 + 13,997 |
-| `p5_order` | 9,078 + 347,324 |
-| `p5_once` | 10,018 + 347,662 |
-| `p5_no_gaps` | 2,090 + 189,040 |
-| `p6_secrecy` | 352 |
-| `p7_caught_up` | 5,069 + 292,589 |
-| `content` | 10,018 + 347,662 |
-| `urgent_marks` | 10,018 + 347,662 |
-| `files_come` | 609 + 276 |
-| `orders_reach_all` | 2,550 + 20,366 |
-| `queued_mail_goes` | 90 |
-| `standby_loses_nothing` | 1,363 |
-| `takeover_is_no_clone` | 16 |
-| `repeats_are_one` | 813 |
-| `cancelled_never_comes` | 4 |
-| `outcomes_are_true` | 9,492 + 354,839 |
-| `revoked_is_true` | 475 |
-| `reports_are_true` | 20 |
-| `commits_last` | 32 + 103 |
-| `tokens_are_checked` | 124 |
-| `faults_cost_only_time` | 16 + 2 |
+All are optimized builds on one shared machine with 32 cores. Its load average was about 170 late in the last pass, in which the fleet noted 808 spans when it could not watch
+its sockets (4 and 42 before). A handover in such a span is dated at its start, so that pass times P2 to P4 less sharply.
+
+| trial | `35343266` | `038d1ac3` | `6977b86b`, the last |
+| --- | --- | --- | --- |
+| Seed | 3249850443 | 3545624306 | 47623240 |
+| Stories; takeovers | 15; 7 | 14; 5 | 12; 6 |
+| Deliveries over `wss` | 3,253 | 3,715 | 2,272 |
+| Violations | 0 | 0 | **3**, all of `takeover_is_no_clone` |
+| Plants caught, of 32 | 32 | 31 | 32 |
+| *Cases: commands and HTTP + fleet* | | | |
+| `p1_custody` | 5,414 + 284,053 | 5,605 + 284,203 | 3,845 + 284,076 |
+| `p2_revocation` | 1,726 + 15,605 | 2,166 + 13,265 | 1,003 + 13,328 |
+| `p2_suspension` | 1,745 | 1,874 | 1,325 |
+| `p2_leaving` | 728 | 626 | 331 |
+| `p3_expiry` | 6,441 + 412,990 | 7,175 + 421,123 | 4,420 + 416,050 |
+| `p4_freshness` | 125 + 13,997 | 125 + 25,845 | 297 + 10,280 |
+| `p5_order` | 9,078 + 347,324 | 9,441 + 346,860 | 6,075 + 345,711 |
+| `p5_once` | 10,018 + 347,662 | 10,292 + 347,212 | 6,611 + 346,068 |
+| `p5_no_gaps` | 2,090 + 189,040 | 2,984 + 185,287 | 2,560 + 237,456 |
+| `p6_secrecy` | 352 | 345 | 333 |
+| `p7_caught_up` | 5,069 + 292,589 | 5,857 + 291,687 | 3,587 + 291,531 |
+| `content` | 10,018 + 347,662 | 10,292 + 347,212 | 6,611 + 346,068 |
+| `urgent_marks` | 10,018 + 347,662 | 10,292 + 347,212 | 6,611 + 346,068 |
+| `files_come` | 609 + 276 | 442 + 269 | 344 + 292 |
+| `orders_reach_all` | 2,550 + 20,366 | 2,680 + 20,366 | 1,967 + 20,366 |
+| `queued_mail_goes` | 90 | 146 | 51 |
+| `standby_loses_nothing` | 1,363 | 1,180 | 809 |
+| `takeover_is_no_clone` | 16 | 15 | 13 |
+| `repeats_are_one` | 813 | 863 | 530 |
+| `cancelled_never_comes` | 4 | 14 | 6 |
+| `outcomes_are_true` | 9,492 + 354,839 | 9,509 + 354,224 | 6,833 + 352,978 |
+| `revoked_is_true` | 475 | 394 | 473 |
+| `reports_are_true` | 20 | 20 | 19 |
+| `commits_last` | 32 + 103 | 32 + 103 | 32 + 103 |
+| `tokens_are_checked` | 124 | 118 | 120 |
+| `faults_cost_only_time` | 16 + 2 | 15 + 2 | 13 + 2 |
+
+The plant that was missed had fallen on a revoked phone, which may sign for a bundle that it never shows. Put on another phone in the same record, it is caught. It can fall so again.
+
+| `chaos` | `35343266` | `038d1ac3` |
+| --- | --- | --- |
+| Seed | 885007940 | 3545624306 |
+| Accepted copies | 1,770,470 | 1,765,684 |
+| Bundles and handovers on revoked edges | 74,284 | 86,733 |
+| Both checkers | Passed | Passed |
+
+Each had 1,480 files, 2,600 urgent bundles, 30 orders to the whole fleet, and 80 kills, pauses, cuts and lost disks.
 
 ## Wrong guesses
 
