@@ -127,6 +127,9 @@ struct RunArgs {
     /// End where this phase would start, with figures but no check of the history.
     #[arg(long, value_name = "PHASE")]
     stop_before: Option<String>,
+    /// Begin each of these phases only after a line of standard input, to keep step with faults from outside.
+    #[arg(long, value_name = "PHASES", value_delimiter = ',', requires = "admin")]
+    cued: Vec<String>,
     /// How the fault `pause` stops a node. The cgroup freezers need root.
     #[arg(long, value_enum, default_value_t, conflicts_with = "admin")]
     pause_by: PauseBy,
@@ -257,6 +260,7 @@ impl RunArgs {
             restart_after: self.restart_after,
             sqlite: self.sqlite,
             stop_before: self.stop_before,
+            cued: self.cued,
             freezer: self.pause_by.freezer(),
             threads: self.threads,
             worker_program: Some(this),

@@ -21,6 +21,8 @@ pub struct Options {
     pub sqlite: bool,
     /// Ends the run where this phase would start. It then has figures, but no finale and no check.
     pub stop_before: Option<String>,
+    /// Phases that each begin only after a line of standard input.
+    pub cued: Vec<String>,
     /// What a `pause` of a node uses in place of SIGSTOP.
     pub freezer: Option<Freezer>,
     /// Threads that play devices. By default it follows the machine's cores and the fleet's size.
@@ -66,6 +68,7 @@ impl Options {
             restart_after: None,
             sqlite: false,
             stop_before: None,
+            cued: Vec::new(),
             freezer: None,
             threads: None,
             worker_program: None,

@@ -43,6 +43,10 @@ impl Run<'_> {
 
     pub(super) fn begin_phase(&mut self, name: String, timed: bool) -> Result<()> {
         self.await_dispatched()?;
+        if self.options.cued.contains(&name) {
+            self.shared.say(format_args!("awaiting the cue for {name}"));
+            std::io::stdin().lines().next().context("standard input has ended before a cue")??;
+        }
         self.shared.meeting.meet(true)?;
         let start = clock::now() + if timed { PHASE_LEAD } else { 0 };
         self.shared.say(format_args!("phase {name}"));

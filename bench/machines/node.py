@@ -1,0 +1,85 @@
+"""This machine's relay or authority node, and the faults that befall it."""
+
+import json
+import os
+import shutil
+import signal
+import socket
+import time
+from pathlib import Path
+
+from layout import HERE, LOGS, METRICS_PORT, NODE, NODE_PORT, WORK, group, hosts, place_in_zone, run, start
+
+RELAY_MEMORY = 4 << 30
+MEMORY_GROUP = Path("/sys/fs/cgroup/memory/postern-bench")
+LIVE_DISK, OLD_DISK = NODE / "data", WORK / "old-disk"
+TARGET = f"relay:{HERE.zone}:{place_in_zone()}" if HERE.role == "relay" else f"authority:{HERE.zone}"
+
+
+def launch() -> None:
+    if HERE.role == "authority":
+        start("node", "postern", "authority", "run", "--dir", NODE)
+        return
+    # The limit counts the page cache too.
+    MEMORY_GROUP.mkdir(exist_ok=True)
+    (MEMORY_GROUP / "memory.limit_in_bytes").write_text(str(RELAY_MEMORY))
+    limited = "sh", "-c", f'echo $$ >{MEMORY_GROUP}/cgroup.procs && exec "$@"', "-"
+    start("node", *limited, "postern", "relay", "run", "--dir", NODE, "--metrics", f"127.0.0.1:{METRICS_PORT}")
+
+
+def suffer(action: str) -> None:
+    # The history wants an undoing dated before it begins, and a fault once it is in force.
+    began = time.time()
+    match action:
+        case "kill":
+            kill_in_silence()
+        case "rollback":
+            kill_in_silence()
+            LIVE_DISK.rename(WORK / "lost-disk")
+            OLD_DISK.rename(LIVE_DISK)
+        case "cut_authority":
+            addresses = ",".join(socket.gethostbyname(host.name) for host in hosts("authority"))
+            drop(f"ip saddr {{{addresses}}} tcp sport", f"ip daddr {{{addresses}}} tcp dport")
+        case "heal":
+            drop()
+        case "start":
+            drop()
+            launch()
+        case "pause" | "resume":
+            os.killpg(group("node"), signal.SIGSTOP if action == "pause" else signal.SIGCONT)
+        case _:
+            raise SystemExit(f"there is no way to cause {action} here")
+    at = began if action in ("start", "heal", "resume") else time.time()
+    with (LOGS / "faults.jsonl").open("a") as lines:
+        print(json.dumps({"ev": "fault", "at": int(at * 1e6), "action": action, "target": TARGET}), file=lines)
+
+
+def kill_in_silence() -> None:
+    """As when the machine stops: no peer gets a reset, and nothing in memory tells that the disk is the same."""
+    drop("tcp sport", "tcp dport")
+    os.killpg(group("node"), signal.SIGKILL)
+    while run("pgrep", "--pgroup", group("node"), "--runstates", "R,S,D", check=False):
+        time.sleep(0.02)
+    forget_boot()
+
+
+def forget_boot() -> None:
+    for witness in Path("/dev/shm").glob("postern-witness-*"):
+        witness.unlink()
+
+
+def drop(*matches: str) -> None:
+    rules = "".join(f"{match} {NODE_PORT} drop;" for match in matches)
+    chains = (f"chain {way} {{ type filter hook {way} priority 0; {rules} }}\n" for way in ("input", "output"))
+    run("nft", "-f", "-", text=f"table ip bench\ndelete table ip bench\ntable ip bench {{\n{''.join(chains)}}}")
+
+
+def copy_disk_aside() -> None:
+    """Copies it while the relay runs, and stops that only for what has changed since."""
+    copy = "rsync", "--archive", "--delete", "--modify-window=-1", f"{LIVE_DISK}/", OLD_DISK
+    shutil.rmtree(OLD_DISK, ignore_errors=True)
+    # At the disk's whole rate the relay would count as slow, and lose its partitions.
+    run(*copy, "--bwlimit=70m", "--fsync", check=False)
+    suffer("pause")
+    run(*copy)
+    suffer("resume")
