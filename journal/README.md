@@ -127,6 +127,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [A relay that waits for memory](cache-misses-and-tempo.md)
 - [Speed against Valkey](speed-against-valkey.md)
 - [Separate machines, and what stood in for them](separate-machines.md)
+- [The national incident on separate machines](national-on-machines.md)
+- [Figures before 0.5.0](figures-before-0.5.0.md)
 - [The figures of release 0.1.0](figures-of-0.1.0.md)
 - [Timing the fixes of 0.3.0](checks-of-0.3.0.md)
 - [Past figures from the operator's pages](past-figures-operations.md)

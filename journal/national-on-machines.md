@@ -10,3 +10,25 @@ One machine has one disk, no distance, and cores for a quarter of the fleet at m
 | Does a real power cut, of one machine or all, lose anything in the new store? | The same six |
 | With 1,000 relays, was the revocation's 2 s the product's, or the one loaded machine's? | The same machines, with many relays each |
 | Were the tails of 10 to 110 s at 100,000 phones starvation, as [we took them](hundred-thousand-phones.md), or a collapse? What do hubs, the authority and a lost region do at 400,000? | 60 relays, and drivers enough. Also for 50,000 bundles a second |
+
+## Method
+
+`bench/machines` played `35343266`. [Performance](../docs/performance.md#the-incident-on-separate-machines) has the figures. Relays died in silence, and the old disk was copied before anything was timed. Traffic crossed tunnels that used the machines' own cores.
+
+## Six relays
+
+We expected the disk to be the wall. Mostly it was the serving thread, on processors without AVX-512, and the faults themselves.
+
+- **Seed 4101, 68 s.** Our copy of the old disk took the disk's whole rate, and that relay's partitions then moved to its neighbour, as from a slow disk. So two zones met the incident with one relay each. The copy is now paced.
+- **Seed 4102, 44 s.** The copy was made while the fill was still unsorted, which lasts some 160 s. The start on it read the disk for 20 s, and the relay then sat at 3,000 reads a second for 25 s. A real restart after such a burst would do the same. The rig now waits for a quiet disk.
+- Six relays are no small model of 60. Four of them are under a fault, and with three out no majority can save the revocation, which waits for the cut to heal.
+
+## 60 relays
+
+Seed 4201 had 36 drivers of eight cores, and stopped after the redial, so its history is not checked. Before any fault, accept p99 was 0.23 s. Relays reached 1.6 GB of memory and 5.9 GB of disk, and authority nodes 1.7 GB. Importing the grants took 128 s.
+
+The tail is not the faults' alone: with every relay healthy, 290,000 phones coming online had a p99 of 23 s. Hosts took up to 5.3 of a driver's eight cores, and 2.4 of a relay's four. The redial's slowest phone had 28,184 bundles, so hubs are a suspect too. We did not separate these.
+
+## Not answered
+
+The results of an earlier large run, with the stress of 50,000 a second, were lost with their machines before we had fetched them. Power cuts were not run. The revocation with 1,000 relays is a whole command, 120 ms from the leader, and is not traced.
