@@ -58,7 +58,7 @@ enum Command {
         backlog: Option<usize>,
     },
     /// Plays a workload on a new cluster, or on one that runs already, and checks the history.
-    Run(RunArgs),
+    Run(Box<RunArgs>),
     /// Checks a history, which is a file or a folder, against the promises.
     Check {
         history: PathBuf,
