@@ -62,7 +62,7 @@ a dead zone; and a zone that is wiped while the only other copy is frozen. Cuts 
 
 ## Results
 
-**P1 to P7 held in all three passes. The last trial failed one check:** `status` said `device_cloned` after two of the standby's six takeovers.
+**P1 to P7 held in all three trials, but not in [the last `chaos` run](#the-last-chaos-run-failed). The last trial failed one check:** `status` said `device_cloned` after two of the standby's six takeovers.
 One fell in the story of the frozen only copy, and one in the cut of the leader's zone. Each time the standby got its `restored` notice for an edge in two parts, so it
 may have counted one takeover twice. That is not traced, and is among the [known issues](../docs/known-issues.md). No mail was lost or repeated.
 The twelve takeovers of the earlier passes did not show it, but they ran before `44af0bf0` changed that count.
@@ -148,3 +148,15 @@ Of 3,000 fresh seeds, none failed a stricter check. Two failed others, as they d
 - Restores of the authority, rotations of keys, seized nodes, quarantine, lapsing grants, rosters, drains, full disks, upgrades and older phones. Only `chaos` has wrong clocks, damaged disks and restored phones.
 - How much sooner urgent mail comes, wakes, the web app, the bindings, the gateway's event stream, TLS on the HTTP APIs, and their limits.
 - Most cancellations end as *maybe* or *too late* once relays have restarted, so few answers of *cancelled* are judged.
+
+## The last chaos run failed
+
+It had seed 47623240, at `6977b86b`. The machine was overloaded, and the driver began some sends over 30 s late. That may explain the first two rows, but we have not shown it, and have not repeated the run.
+
+| checker | finding | what the history shows |
+| --- | --- | --- |
+| Both: P1 and P5 in the first, P5 in the second | One of 1,742,533 accepted bundles was called *expired* too soon | The notice came 4.28 s before its expiry, where 4 s are allowed. It was never delivered, and its sender heard *unknown* |
+| The second: P3 | 13 bundles reached their application after their expiry | The three that we read had been handed over 5 to 23 s before it. Neither checker found a late handover |
+| Both: progress | One phone did not settle within 180 s | It was *caught up*, with nothing unanswered. So it probably waited for a file, as in the known stall on a standing link |
+
+P2, P4, P6 and P7 held.
