@@ -41,7 +41,7 @@ The tests that need root are left out of `./test`, which is how the commit got i
 
 CI had races of its own. Cargo gives `postern` other features when it also builds a test or an example, so stages that each ran
 cargo swapped `target/debug/postern` under running tests. Others shared apt, micromamba and the Python environment without a lock.
-Now all Rust is built first, `postern` only once, and then all tests run side by side, with those in simulated time at a lower priority.
+Now all Rust is built first, `postern` only once, and the tests after it. We first ran them all side by side, with those in simulated time at a lower priority. That passed twice, but a third run, of 851 s, failed five tests, with stale checkpoints and a leader in term 8. We took that for starvation, so the stages take turns again, and miss the aim of 15 minutes.
 That is meant to cost no steadiness, since tests with real leases mostly wait. On 32 cores that other work shared, at loads of up to 200,
 a cold build took 395 s and the tests 672 s, where the Rust tests and the scenes had taken 473 s and 630 s in turn.
 Scenes are not sorted by length: only two take over 90 s.

@@ -38,6 +38,9 @@ def submit(cluster, device, envelope, body):
     with Thief(device, cluster.relays).raw_link(device.custodians[0]) as link:
         link.send(pb.FromDevice(submit=pb.Submit(envelopes=[pb.Ticketed(ticket=1, envelope=envelope)], body=body)))
         frame = await_frame(link, "answers")
+        # A frame that only says `retry_now` or `is_behind` answers no ticket.
+        while frame and not (frame.answers.stored or frame.answers.refused):
+            frame = await_frame(link, "answers")
     return frame and ("stored" if frame.answers.stored else pb.Reason.Name(frame.answers.refused[0].reason))
 
 
