@@ -26,8 +26,16 @@ A phone forgot a file's receipt once a second link's relay had it in memory. Rec
 | Relays list the files that they hold unasked, and the phone keeps each receipt | Survives any loss, but each connection pays for all that is put off. Not built |
 | The answer waits for the relay's sync, and says `sign_again` after 2 s | Chosen. One disk then has it, and copies have been sent |
 
-One of the next 3,300 seeds wiped a relay that had taken the receipt while it was alone. Such a relay now says `sign_again`. That narrows the gap, but only the first option would close it.
+One of the next 3,300 seeds wiped a relay that had taken the receipt while it was alone. Such a relay now says `sign_again`. That narrows the gap, and seeds 943000273 and 943011527 (at `d5e52527`) went through the rest: the one disk was wiped or rolled back, and no peer's copy outlasted a kill or a power cut.
 The phone also took an answer as covering receipts that it had sent after the request.
+
+Now the answer also waits until a peer says that it has synced the receipt (`deliver/seconding.rs`), which is what a bundle gets. It costs phones no bytes, and each peer a sync.
+We did not build the other way, in which a phone keeps every receipt and repeats them to each new boot of a relay. A hub would send weeks of them after every restart.
+
+## A file that the stream had passed by
+
+In seed 1100054417 a phone asked afresh from piece 2, and then signed for it. The receipt freed the piece in mid-stream, so the stream went on to later files.
+The review moved the want to piece 3, but nothing turned the stream back, and the file stood still for as long as the link lasted. The review now does that.
 
 ## A link's bulk that stood still
 

@@ -70,6 +70,11 @@ impl WantedFiles {
         self.on(lane, Time(0)).find(|rank| rank.place.run == run)
     }
 
+    fn behind_receipt(&self, news: &pb::FileNews) -> Option<(GrantId, Rank)> {
+        let lane = GrantId::parse(&news.lane).ok().filter(|_| news.signed_through > 0)?;
+        Some((lane, self.rank(lane, Place::of_piece(BundleId::parse(&news.file).ok()?, 1).run)?))
+    }
+
     /// A file stops at a piece that is not here, and the next file goes on meanwhile.
     pub(super) fn first_from(&self, lane: GrantId, queue: &Queue, from: Rank) -> Option<(Rank, Entry)> {
         self.on(lane, from.time)
@@ -218,6 +223,11 @@ impl Delivering<'_> {
         let is_due = stream.files.is_review_due(self.view.now);
         (is_due || stream.files.unanswered.is_some()).then(|| self.view.gate.open(self.view.now).ok())??;
         let news = if is_due { stream.files.review(self.view, self.custody) } else { Vec::new() };
+        // A receipt may have freed the piece at which the stream was, and the stream has then passed the file by.
+        for (lane, rank) in Vec::from_iter(news.iter().filter_map(|it| stream.files.behind_receipt(it))) {
+            stream.include_file(lane, rank);
+            stream.is_cut_short = true;
+        }
         let has_written = stream.files.unanswered.is_some() && stream.has_written_files();
         let awaits_sync = stream.files.awaits_sync(self.view.now, self.custody.store().durable());
         let request = stream.files.unanswered.take_if(|_| has_written && !awaits_sync).unwrap_or(0);

@@ -55,9 +55,13 @@ fn held(rig: &Rig) -> [u64; 3] {
 }
 
 fn gets_map(rig: &mut Rig, relay: usize) -> bool {
+    gets_map_among(rig, relay, 1)
+}
+
+fn gets_map_among(rig: &mut Rig, relay: usize, pieces: u32) -> bool {
     let (phone, piece) = (rig.connect(relay, EDGE), sole_piece(MAP));
     let (lane, file) = (piece.grant.to_bytes(), piece.bundle().to_bytes());
-    let files = vec![pb::WantedFile { lane, file, from: 1, pieces: 1, ..Default::default() }];
+    let files = vec![pb::WantedFile { lane, file, from: 1, pieces, ..Default::default() }];
     rig.send(phone, collect(1));
     rig.send(phone, FromDevice::Fetch(pb::Fetch { request: 1, files, afresh: false }));
     rig.run(100);
@@ -151,6 +155,18 @@ fn a_receipt_that_its_signer_may_forget_outlasts_a_power_cut() {
     }
     rig.run(300);
     assert_eq!(held(rig), [0; 3]);
+}
+
+#[test]
+fn a_file_goes_on_when_a_receipt_has_freed_the_piece_that_was_asked_for() {
+    let (rig, sole) = (&mut rig_with(Config::default()), sole_piece(MAP));
+    let first = Header { place: sole.place, file: sole.file, ..sole_piece(b"legend") };
+    submit(rig, first, b"legend");
+    submit(rig, Header { place: Place::of_piece(sole.bundle(), 2), ..sole }, MAP);
+    rig.run(50);
+    assert!(sign_for_map(rig));
+    assert_eq!(held(rig), [1; 3]);
+    assert!(gets_map_among(rig, 0, 2));
 }
 
 #[test]
