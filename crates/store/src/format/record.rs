@@ -98,9 +98,38 @@ impl Frame {
 
 /// The first frame with a sound header at or after `from` in a segment's `data`.
 pub(crate) fn find(data: &[u8], salt: u64, from: usize) -> Option<Frame> {
-    (from..data.len()).find_map(|start| {
+    let mut start = from;
+    loop {
         let offset = u32::try_from(start).ok()?;
-        let header = Header::read(&data[start..], salt, offset)?;
-        Some(Frame { offset, intact: header.body(&data[start..]).is_some(), header })
-    })
+        let rest = data.get(start..)?;
+        if let Some(header) = Header::read(rest, salt, offset) {
+            return Some(Frame { offset, intact: header.body(rest).is_some(), header });
+        }
+        // A segment ends in zeros, and no header has only those.
+        start += first_nonzero(rest)?.saturating_sub(HEADER_BYTES - 1).max(1);
+    }
+}
+
+fn first_nonzero(data: &[u8]) -> Option<usize> {
+    const BLANK: [u8; 64] = [0; _];
+    let passed = data.as_chunks::<{ BLANK.len() }>().0.iter().take_while(|chunk| **chunk == BLANK).count()
+        * BLANK.len();
+    Some(passed + data[passed..].iter().position(|byte| *byte != 0)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_is_found_behind_any_number_of_zeros() {
+        for (zeros, body) in (0..300).flat_map(|zeros| [(zeros, &b""[..]), (zeros, b"order")]) {
+            let mut data = BytesMut::zeroed(zeros);
+            write(&mut data, 7, zeros as u32, 0, 0, &[body]);
+            data.put_bytes(0, zeros);
+            let frame = find(&data, 7, 0).unwrap();
+            assert_eq!((frame.offset as usize, &data[frame.body()]), (zeros, body));
+            assert!(find(&data, 7, zeros + 1).is_none());
+        }
+    }
 }
