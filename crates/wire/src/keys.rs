@@ -15,6 +15,10 @@ byte_string!(
 
 impl PublicKey {
     pub fn verifies(&self, message: &[u8], signature: &[u8]) -> bool {
+        #[cfg(debug_assertions)]
+        if crate::OwnSignatures::include(*self, message, signature) {
+            return true;
+        }
         crate::verify::verify(&self.0, message, signature)
     }
 
@@ -87,7 +91,11 @@ impl SigningKey {
     }
 
     pub fn sign(&self, message: &[u8]) -> [u8; 64] {
-        self.pair.sign(message).as_ref().try_into().expect("an Ed25519 signature has 64 bytes")
+        let signature =
+            self.pair.sign(message).as_ref().try_into().expect("an Ed25519 signature has 64 bytes");
+        #[cfg(debug_assertions)]
+        crate::OwnSignatures::note(self.public(), message, signature);
+        signature
     }
 
     /// No signature of one kind or network passes for another's.

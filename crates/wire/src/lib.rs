@@ -19,6 +19,8 @@ mod lineage;
 mod link;
 pub mod merkle;
 mod nodes;
+#[cfg(debug_assertions)]
+mod own_signatures;
 mod pace;
 mod pack;
 mod pass;
@@ -56,6 +58,8 @@ pub use keys::{PublicKey, SigningKey};
 pub use lineage::Lineage;
 pub use link::{LinkId, Network, Node, Service};
 pub use nodes::{Floor, KnownNodes, Statement, UnprovenNodes, are_most, digest_of_nodes};
+#[cfg(debug_assertions)]
+pub use own_signatures::OwnSignatures;
 pub use pace::Pace;
 pub use pack::{Packer, Unpacker};
 pub use pass::{DialNonce, Knock, Pass, PassCheck, PassKey};

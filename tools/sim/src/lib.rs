@@ -24,6 +24,10 @@ pub use marks::{QUICK_SEEDS, unreached};
 pub use scenes::Scene;
 pub use trace::{Counters, Timings};
 
+/// One seed in so many checks even the signatures that it has made itself.
+#[cfg(debug_assertions)]
+const FULL_ARITHMETIC_EVERY: u64 = 17;
+
 /// What one seed led to.
 pub struct Outcome {
     /// Broken invariants and promises, each starting with its kind and a colon. Empty if the seed passed.
@@ -53,6 +57,9 @@ pub fn faults_of(seed: u64) -> Vec<&'static str> {
 
 /// Runs one seed. With `trace`, prints every log line and observation as it happens.
 pub fn run(seed: u64, trace: bool) -> Outcome {
+    #[cfg(debug_assertions)]
+    let _signatures =
+        (!seed.is_multiple_of(FULL_ARITHMETIC_EVERY)).then(postern_wire::OwnSignatures::remember);
     run_script(trace, || world::World::new(seed, faults::ALL, true), script::play)
 }
 

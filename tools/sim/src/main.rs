@@ -9,6 +9,9 @@ use clap::{ArgGroup, Parser};
 use postern_sim::{Counters, Outcome, Scene, Timings, fault_names, faults_of, run, run_scene, unreached};
 use rayon::prelude::*;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const PROGRESS_SEEDS: u64 = 1_000;
 
 /// Runs Postern's relays, authority and devices under simulated faults, and checks the promises.
