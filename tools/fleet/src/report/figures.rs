@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
-use super::{Delay, Latency};
+use super::{Delay, Latency, Step};
 use crate::clock::Micros;
 
-pub(super) const SECOND: Micros = 1_000_000;
+pub(crate) const SECOND: Micros = 1_000_000;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Figures {
@@ -33,6 +33,8 @@ pub(crate) struct PhaseFigures {
     pub accept: Waits,
     /// Those that took over a second, by the second in which they were due.
     pub slow_accepts: BTreeMap<u64, u64>,
+    pub slow_accepts_by_sender: BTreeMap<String, u64>,
+    pub slow_accepts_by_relay: BTreeMap<String, u64>,
     /// By the sender's zone, from shares that play one zone each.
     pub accept_by_zone: BTreeMap<String, Waits>,
     pub live_delivery: Waits,
@@ -42,6 +44,7 @@ pub(crate) struct PhaseFigures {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Reconnect {
     pub device: String,
+    pub shard: String,
     pub due: Micros,
     /// When it was caught up, or else gave up.
     pub ended: Micros,
@@ -49,6 +52,7 @@ pub(crate) struct Reconnect {
     pub bundles: u64,
     /// As its relay last named them.
     pub custodians: Vec<String>,
+    pub steps: Vec<Step>,
 }
 
 /// Microseconds, to three digits. It travels as pairs of a value and a count.
@@ -86,6 +90,8 @@ impl Figures {
             add_counts(&mut own.setbacks, other.setbacks);
             own.accept.extend(other.accept.into());
             add_counts(&mut own.slow_accepts, other.slow_accepts);
+            add_counts(&mut own.slow_accepts_by_sender, other.slow_accepts_by_sender);
+            add_counts(&mut own.slow_accepts_by_relay, other.slow_accepts_by_relay);
             for (zone, waits) in other.accept_by_zone {
                 own.accept_by_zone.entry(zone).or_default().extend(waits.into());
             }
@@ -96,11 +102,10 @@ impl Figures {
 }
 
 impl PhaseFigures {
-    pub(crate) fn record_accept(&mut self, due: Micros, at: Micros) {
-        self.accept.record(due, at);
-        if at > due + SECOND {
-            *self.slow_accepts.entry(due / SECOND).or_default() += 1;
-        }
+    pub(crate) fn count_slow_accept(&mut self, due: Micros, sender: &str, relay: &str) {
+        *self.slow_accepts.entry(due / SECOND).or_default() += 1;
+        *self.slow_accepts_by_sender.entry(sender.into()).or_default() += 1;
+        *self.slow_accepts_by_relay.entry(relay.into()).or_default() += 1;
     }
 }
 

@@ -5,6 +5,7 @@ mod figures;
 mod nodes;
 mod phases;
 mod summary;
+mod tail;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -14,10 +15,11 @@ use postern_history::Event;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::delays::Delay;
-pub(crate) use self::figures::{Figures, PhaseFigures, Reconnect, Waits};
+pub(crate) use self::figures::{Figures, PhaseFigures, Reconnect, SECOND, Waits};
 pub(crate) use self::nodes::Outage;
 pub use self::nodes::{NodeUse, Sample};
 pub(crate) use self::phases::{Phase, phase_reports};
+pub use self::tail::{Step, Tail};
 use crate::clock::Micros;
 
 pub struct Outcome {
@@ -72,6 +74,9 @@ pub struct PhaseReport {
     pub accept: Latency,
     /// Sends that took over a second, by the second of the phase in which they were due.
     pub slow_accepts: BTreeMap<u64, u64>,
+    pub slow_accepts_by_sender: BTreeMap<String, u64>,
+    /// By the relay that the sender had in the end.
+    pub slow_accepts_by_relay: BTreeMap<String, u64>,
     pub accept_by_zone: BTreeMap<String, Latency>,
     pub live_delivery: Latency,
     /// Unfinished ones count with the time that they had waited.
@@ -79,7 +84,9 @@ pub struct PhaseReport {
     pub reconnects_unfinished: usize,
     pub reconnect_with_two_custodians_out: Latency,
     pub reconnect_otherwise: Latency,
+    /// The slowest 1%, and at least ten.
     pub slowest_reconnects: Vec<SlowReconnect>,
+    pub tail: Tail,
     /// From when a phone was told so, or came online in vain, until it was caught up or left.
     pub delayed: Latency,
     pub delayed_with_two_custodians_up: Latency,
@@ -102,10 +109,12 @@ pub struct Latency {
 #[derive(Debug, Serialize)]
 pub struct SlowReconnect {
     pub device: String,
+    pub shard: String,
     pub due_ms: u64,
     pub took_ms: f64,
     pub bundles: u64,
     pub custodians: Vec<String>,
+    pub steps: Vec<Step>,
 }
 
 /// A `settle` or an `await_repair`.

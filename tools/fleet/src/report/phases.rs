@@ -2,10 +2,10 @@
 
 use super::figures::SECOND;
 use super::nodes::{Outage, Sample};
-use super::{Figures, PhaseReport, Reconnect, SlowReconnect, Wait, Waits};
+use super::{Figures, PhaseReport, Reconnect, SlowReconnect, Tail, Wait, Waits};
 use crate::clock::Micros;
 
-const SLOWEST_LISTED: usize = 10;
+const SLOWEST_LISTED_MIN: usize = 10;
 
 pub(crate) struct Phase {
     pub name: String,
@@ -41,12 +41,15 @@ pub(crate) fn phase_reports(
         let mean = |cpu: fn(&Sample) -> f64| {
             samples.iter().map(|it| cpu(it)).sum::<f64>() / samples.len().max(1) as f64
         };
+        let slowest = &reconnects[..(reconnects.len() / 100).max(SLOWEST_LISTED_MIN).min(reconnects.len())];
         let slow = |it: &&Reconnect| SlowReconnect {
             device: it.device.clone(),
+            shard: it.shard.clone(),
             due_ms: (it.due - phase.start) / 1_000,
             took_ms: it.ended.saturating_sub(it.due) as f64 / 1e3,
             bundles: it.bundles,
             custodians: it.custodians.clone(),
+            steps: it.steps.clone(),
         };
         PhaseReport {
             name: phase.name.clone(),
@@ -67,6 +70,8 @@ pub(crate) fn phase_reports(
                 .iter()
                 .map(|(due, count)| (due.saturating_sub(phase.start / SECOND), *count))
                 .collect(),
+            slow_accepts_by_sender: own.slow_accepts_by_sender,
+            slow_accepts_by_relay: own.slow_accepts_by_relay,
             accept_by_zone: own
                 .accept_by_zone
                 .iter()
@@ -77,7 +82,8 @@ pub(crate) fn phase_reports(
             reconnects_unfinished: reconnects.iter().filter(|it| !it.finished).count(),
             reconnect_with_two_custodians_out: two_out.latency(),
             reconnect_otherwise: served.latency(),
-            slowest_reconnects: reconnects.iter().take(SLOWEST_LISTED).map(slow).collect(),
+            slowest_reconnects: slowest.iter().map(slow).collect(),
+            tail: Tail::of(slowest),
             delayed: delayed.latency(),
             delayed_with_two_custodians_up: needlessly.latency(),
             driver_lag: own.lag.latency(),

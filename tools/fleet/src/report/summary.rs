@@ -1,10 +1,12 @@
 //! The report as a screen of text.
 
+use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 
 use super::{Latency, PhaseReport, Report};
 
 const LISTED_MAX: usize = 20;
+const LARGEST_SHOWN: usize = 5;
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -85,8 +87,26 @@ impl Display for PhaseReport {
         }
         row(f, "delayed", self.delayed)?;
         row(f, "  two custodians up", self.delayed_with_two_custodians_up)?;
-        row(f, "driver's lag", self.driver_lag)
+        row(f, "driver's lag", self.driver_lag)?;
+        largest(f, "slowest reconnects, mean ms by step", &self.tail.by_step, |ms| ms as u64)?;
+        largest(f, "  by relay", &self.tail.by_relay, |ms| ms as u64)?;
+        largest(f, "  by shard", &self.tail.by_shard, |ms| ms as u64)?;
+        largest(f, "accepts over a second, by relay", &self.slow_accepts_by_relay, |count| count)?;
+        largest(f, "  by sender", &self.slow_accepts_by_sender, |count| count)
     }
+}
+
+fn largest<T: Copy>(
+    f: &mut Formatter<'_>,
+    name: &str,
+    all: &BTreeMap<String, T>,
+    size: fn(T) -> u64,
+) -> fmt::Result {
+    let mut all =
+        Vec::from_iter(all.iter().map(|(what, it)| (size(*it), what)).filter(|(size, _)| *size > 0));
+    all.sort_by(|a, b| b.cmp(a));
+    let shown = all.iter().take(LARGEST_SHOWN).map(|(size, what)| format!("{} {size}", what.escape_debug()));
+    if all.is_empty() { Ok(()) } else { writeln!(f, "  {name}: {}", Vec::from_iter(shown).join(", ")) }
 }
 
 fn row(f: &mut Formatter<'_>, name: &str, Latency { count, p50_ms, p99_ms, max_ms }: Latency) -> fmt::Result {

@@ -12,6 +12,7 @@ use postern_proxy::{Exchange, Line, Speed};
 use postern_wire::limits::DEVICE_SILENCE_MAX;
 use postern_wire::{Approach, BootTime, IdMap, LinkId, Network, PublicKey, Service, Unpacker};
 
+use super::trail::Trail;
 use super::{arrivals, source};
 use crate::clock::{self, Micros};
 use crate::order::Slot;
@@ -47,6 +48,8 @@ pub(super) struct Radio {
     identity: Identity,
     line: Option<Line>,
     links: Vec<LinkId>,
+    /// While a reconnect is measured.
+    pub trail: Option<Trail>,
 }
 
 /// The [`Network`] of one device.
@@ -103,7 +106,12 @@ impl Links {
 
 impl Radio {
     pub(super) fn new(slot: Slot, identity: Identity) -> Self {
-        Self { slot, identity, line: None, links: vec![] }
+        Self { slot, identity, line: None, links: vec![], trail: None }
+    }
+
+    /// That of its oldest link.
+    pub(super) fn relay<'l>(&self, links: &'l Links) -> &'l str {
+        self.links.first().and_then(|link| links.get(*link)).map_or("none", |link| &link.relay)
     }
 
     pub(super) fn is_slow(&self) -> bool {
@@ -162,6 +170,7 @@ impl Network for Air<'_> {
             asked_at: clock::now(),
             unpacker: Rc::default(),
         };
+        self.radio.trail.iter_mut().for_each(|trail| trail.add("dial", &record.relay, record.asked_at));
         let dial = Dial::new(&self.radio.identity, service, detour.as_deref().unwrap_or(address), key);
         let link = self.links.reactor.dial_as(Dial {
             approach,

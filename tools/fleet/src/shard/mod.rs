@@ -10,6 +10,7 @@ mod source;
 mod tap;
 mod tasks;
 mod thief;
+mod trail;
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};

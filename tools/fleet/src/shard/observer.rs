@@ -13,6 +13,8 @@ use crate::report::{Delay, Figures, PhaseFigures, Reconnect};
 const WARNINGS_MAX: usize = 5;
 
 pub(super) struct Observer {
+    /// Its share and thread, as in its file's name.
+    pub shard: String,
     recorder: Recorder,
     figures: Figures,
     phase_starts: Vec<Micros>,
@@ -21,6 +23,7 @@ pub(super) struct Observer {
 impl Observer {
     pub(super) fn create(history_file: &Path) -> Result<Self> {
         Ok(Self {
+            shard: history_file.file_stem().unwrap_or_default().to_string_lossy().into(),
             recorder: Recorder::create(history_file)?,
             figures: Figures::default(),
             phase_starts: vec![],

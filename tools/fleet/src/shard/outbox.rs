@@ -16,6 +16,7 @@ use crate::clock::{self, Micros};
 use crate::order::{Addressees, mission_of};
 use crate::payload;
 use crate::recorder::Hex;
+use crate::report::SECOND;
 
 /// Of a bundle that has a file.
 const CAPTION_BYTES: u32 = 64;
@@ -187,14 +188,14 @@ impl Outbox {
         }
     }
 
-    /// Takes what one poll of the device brought.
-    pub(super) fn hear(&mut self, mut news: Vec<Delivery>, observer: &mut Observer) {
-        let at = clock::now();
+    /// Takes what one poll of the device brought. Returns when each send was due that took over a second to be accepted.
+    pub(super) fn hear(&mut self, mut news: Vec<Delivery>, observer: &mut Observer) -> Vec<Micros> {
+        let (at, mut slow) = (clock::now(), vec![]);
         // One line for all recipients of a bundle keeps the history small. The sort is stable.
         news.sort_by_key(|delivery| delivery.id);
         for alike in news.chunk_by(|a, b| (a.id, a.state) == (b.id, b.state)) {
             let (id, state) = (Hex::of(alike[0].id.0), alike[0].state);
-            let (id, to) = (id.as_str(), self.answer(alike, at, observer));
+            let (id, to) = (id.as_str(), self.answer(alike, at, observer, &mut slow));
             match state {
                 _ if to.is_empty() => {}
                 State::Accepted => observer.record(Event::Accepted { at, id, to }),
@@ -208,10 +209,17 @@ impl Outbox {
                     .for_each(|it| observer.record(Event::Told { at, id, to: &it.to, state: state.code() }));
             }
         }
+        slow
     }
 
     /// Returns the recipients for which this is the first answer.
-    fn answer<'d>(&mut self, alike: &'d [Delivery], at: Micros, observer: &mut Observer) -> Vec<&'d str> {
+    fn answer<'d>(
+        &mut self,
+        alike: &'d [Delivery],
+        at: Micros,
+        observer: &mut Observer,
+        slow: &mut Vec<Micros>,
+    ) -> Vec<&'d str> {
         let (id, state) = (alike[0].id, alike[0].state);
         let Some(waiting) = self.waiting.get_mut(&id).filter(|_| state != State::Queued) else {
             return vec![];
@@ -231,7 +239,8 @@ impl Outbox {
             }
             figures.accepted += 1;
             if waiting.measured {
-                figures.record_accept(waiting.due, at);
+                figures.accept.record(waiting.due, at);
+                slow.extend((at > waiting.due + SECOND).then_some(waiting.due));
             }
         }
         self.unanswered -= to.len();

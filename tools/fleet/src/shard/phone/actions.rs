@@ -13,6 +13,7 @@ use super::{Air, Batch, Phone, Session, Thief, World};
 use crate::clock::{self, Micros};
 use crate::order::Action;
 use crate::shard::outbox::Author;
+use crate::shard::trail::Trail;
 
 impl Phone {
     pub(in crate::shard) fn act(&mut self, action: Action, due: Micros, world: &mut World) -> Result<()> {
@@ -76,6 +77,7 @@ impl Phone {
             world.observer.record(Event::Online { at, due_at: due, device: &self.name });
             self.session =
                 Some(Session::begin(at, (!self.condemned && self.hostile.is_none()).then_some(due)));
+            self.radio.trail = Some(Trail::begin(due));
             self.arm_thief();
         }
     }

@@ -13,6 +13,9 @@ use crate::payload;
 use crate::recorder::Hex;
 use crate::report::{Delay, Reconnect};
 
+/// The steps of quicker reconnects are not worth their memory.
+const TRACED_MIN: Micros = 100_000;
+
 /// One stay online.
 pub(super) struct Session {
     /// When it was due to begin. `None` once the reconnect has been measured, or if it is not to be.
@@ -70,12 +73,23 @@ impl Phone {
                 self.custodians.iter().map(|it| world.links.relay_name(it).to_string()).collect();
             world.observer.add_delay(Delay { span: since..clock::now().max(since), custodians });
         }
-        let Some(due) = session.due.take() else { return };
+        let (Some(due), Some(trail)) = (session.due.take(), self.radio.trail.take()) else { return };
         session.note_custodians(&self.custodians);
         let custodians =
             session.custodians.iter().map(|address| world.links.relay_name(address).to_string()).collect();
         let (device, ended, bundles) = (self.name.to_string(), clock::now(), session.bundles);
-        world.observer.add_reconnect(Reconnect { device, due, ended, finished, bundles, custodians });
+        let steps = if ended >= due + TRACED_MIN { trail.end() } else { vec![] };
+        let shard = world.observer.shard.clone();
+        world.observer.add_reconnect(Reconnect {
+            device,
+            shard,
+            due,
+            ended,
+            finished,
+            bundles,
+            custodians,
+            steps,
+        });
     }
 
     /// Recording and confirming are one step, since a kill comes only between polls.
@@ -135,7 +149,10 @@ impl Phone {
         if read_through.is_some() || !deliveries.is_empty() {
             self.headway_at = BootTime::now();
         }
-        self.outbox.hear(deliveries, &mut world.observer);
+        for due in self.outbox.hear(deliveries, &mut world.observer) {
+            let relay = self.radio.relay(&world.links);
+            world.observer.phase_of(due).count_slow_accept(due, &self.name, relay);
+        }
         if let (Some(device), Some(number)) = (&mut self.device, read_through) {
             device.confirm(number)?;
         }

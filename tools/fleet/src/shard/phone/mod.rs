@@ -130,6 +130,14 @@ impl Phone {
     /// Takes an event of one of its links.
     pub(super) fn take(&mut self, event: Event, world: &mut World) {
         let link = event.link();
+        if let (Some(trail), Some(link)) = (&mut self.radio.trail, world.links.get(link)) {
+            match event {
+                Event::Connected { .. } => trail.add("connect", &link.relay, clock::now()),
+                Event::Opened { .. } => trail.add("handshake", &link.relay, clock::now()),
+                Event::Closed { .. } => trail.add("close", &link.relay, clock::now()),
+                Event::Frame { .. } | Event::Drained { .. } => {}
+            }
+        }
         let for_device = match &event {
             Event::Frame { frame, at, .. } => self.tap(link, frame, *at, world),
             Event::Opened { .. } if self.hostile.is_none() => {
@@ -221,8 +229,12 @@ impl Phone {
     fn tap(&mut self, link: LinkId, frame: &Bytes, at: BootTime, world: &mut World) -> bool {
         let Ok(pb::ToDevice { kind: Some(kind) }) = pb::ToDevice::decode(frame.clone()) else { return true };
         let at = world.time_of(at);
-        world.observer.count_setbacks(&kind, at);
+        // Joining and a thief's dials are shown the way as a matter of course.
+        if self.card.is_some() && self.hostile.is_none() {
+            world.observer.count_setbacks(&kind, at);
+        }
         if let Some(link) = world.links.get(link) {
+            self.radio.trail.iter_mut().for_each(|trail| trail.see(&kind, &link.relay, at));
             world.tap.see(&kind, at, &self.name, link, &mut world.observer);
         }
         if let Some(thief) = &mut self.thief {
