@@ -51,6 +51,23 @@ So with free cores the bound is about 200 MB/s, which no run has shown yet. Slow
 - **`unsupported`.** The list is inside the bundle's id, so it is decided at queueing. Always listing would alter every payload for an old phone. Now only a connected sender leaves it out, and the word waits for a current directory.
 - **Small budgets.** Asking for files from a random start never came to an end. The store now keeps where the last budget stopped.
 
+## Files that stayed *accepted*
+
+A file ends only by a receipt or by its own fence, and nothing draws either a second time. The tests are in `rules/file_ends.rs`.
+
+**A receipt from before the `Collect`** (seed 1300022337 at `0b25a8f8`). A phone declined a file while it was only sending. A stale relay dropped the receipt, and had no stream in which to note that.
+The phone then collected on the same link, where the receipt counted as sent. We had guessed at the stream that passed a file by, which played no part.
+A link now signs again when it begins to collect. By reading, a superseded link loses its stream too, so it also asks afresh.
+Noting drops in the relay's session would save those few bytes, but not mend the second case.
+
+**A refused cancellation** (seed 1100050275 at `d5e52527`). The bundle's request was answered *maybe*. The sender was suspended 10 ms later, so the file's was refused, and the file went on for a recipient who would never read of it.
+
+| option | outcome |
+| --- | --- |
+| End it as *unknown* | A recipient who did read the bundle waits until the expiry, and the pieces stay |
+| Never let a refused file go on | *Barred* would be false: a thief's request would act after the `resume` |
+| It goes on only if its bundle surely does, and otherwise asks again | Chosen. Once refused, it no longer keeps the bundle's answer *pending* |
+
 ## In the web app
 
 Pieces lie in the app's one log, so encryption, checksums and the wipe cover them with no new code. The price is twice their size, and compactions that copy them. Separate files would have needed a second way to do all of that.

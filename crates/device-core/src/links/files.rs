@@ -61,6 +61,7 @@ impl FileTraffic {
                 self.uploader.start_over();
                 self.inquirer.start_over();
             }
+            Frame::Verdict(verdict) => self.fetcher.take_verdict(parts.tx.now, verdict),
             Frame::Fetched(answer) => self.fetcher.take_answer(&mut parts.tx, &mut parts.inbox, answer)?,
             Frame::Download(download) => {
                 return self.fetcher.take_download(

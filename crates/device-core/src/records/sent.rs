@@ -364,6 +364,10 @@ impl SentCopy {
 }
 
 impl TakeBack {
+    pub(crate) fn may_have_blocked(self) -> bool {
+        self.is_pending() || matches!(self, Self::Blocked | Self::Refused(Cancelled::Unknown))
+    }
+
     pub(crate) fn is_pending(self) -> bool {
         matches!(self, Self::Asked | Self::Marking | Self::Marked)
     }

@@ -9,13 +9,13 @@ use crate::stage::*;
 
 const MINUTE: Duration = Duration::from_secs(60);
 
-fn questions(alice: &mut Phone) -> Vec<pb::Cancel> {
+pub(crate) fn questions(alice: &mut Phone) -> Vec<pb::Cancel> {
     alice.poll();
     alice.drain().into_iter().filter_map(|it| if let Up::Cancel(it) = it { Some(it) } else { None }).collect()
 }
 
 /// Returns the questions.
-fn answer(alice: &mut Phone, answer: pb::CancelAnswer) -> Vec<pb::Cancel> {
+pub(crate) fn answer(alice: &mut Phone, answer: pb::CancelAnswer) -> Vec<pb::Cancel> {
     let asked = questions(alice);
     let answer_to =
         |it: &pb::Cancel| Down::CancelAnswer(pb::CancelAnswer { cancel: Some(it.clone()), ..answer.clone() });
@@ -23,16 +23,16 @@ fn answer(alice: &mut Phone, answer: pb::CancelAnswer) -> Vec<pb::Cancel> {
     asked
 }
 
-fn vouched(never_handed: bool) -> pb::CancelAnswer {
+pub(crate) fn vouched(never_handed: bool) -> pb::CancelAnswer {
     pb::CancelAnswer { never_handed, ..Default::default() }
 }
 
-fn cancel(alice: &mut Phone, sent: Sent) -> Cancelled {
+pub(crate) fn cancel(alice: &mut Phone, sent: Sent) -> Cancelled {
     alice.device.cancel(sent.id, &[]).unwrap();
     answer_of(alice, sent)
 }
 
-fn answer_of(alice: &mut Phone, sent: Sent) -> Cancelled {
+pub(crate) fn answer_of(alice: &mut Phone, sent: Sent) -> Cancelled {
     alice.device.cancellations(sent.id, &[]).unwrap()[0].answer
 }
 

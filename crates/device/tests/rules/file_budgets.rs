@@ -86,7 +86,7 @@ impl Relay {
     }
 }
 
-fn send_files(phone: &mut Phone, to: &[&str], count: usize, bytes: usize) -> Sent {
+pub(crate) fn send_files(phone: &mut Phone, to: &[&str], count: usize, bytes: usize) -> Sent {
     let mut attach = || {
         let mut sealer = phone.device.begin_file("note.txt", "text/plain").unwrap();
         phone.device.store_pieces(&Vec::from_iter(sealer.seal(&vec![7; bytes]).unwrap())).unwrap();
@@ -99,7 +99,7 @@ fn send_files(phone: &mut Phone, to: &[&str], count: usize, bytes: usize) -> Sen
 }
 
 /// Has the outbox's one bundle accepted, and none of its files.
-fn post_without_files(authority: &Authority, phone: &mut Phone) -> Down {
+pub(crate) fn post_without_files(authority: &Authority, phone: &mut Phone) -> Down {
     phone.connect(authority, Mode::SendOnly);
     let submits = phone.submits();
     phone.stored(&submits);
@@ -107,7 +107,7 @@ fn post_without_files(authority: &Authority, phone: &mut Phone) -> Down {
     parcel(&submits[0])
 }
 
-fn file_states(phone: &mut Phone, sent: Sent, to: &str) -> Vec<FileState> {
+pub(crate) fn file_states(phone: &mut Phone, sent: Sent, to: &str) -> Vec<FileState> {
     let copies = phone.device.file_deliveries(sent.id).unwrap();
     copies.into_iter().filter(|it| it.to == to).map(|it| it.state).collect()
 }

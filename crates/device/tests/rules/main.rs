@@ -16,6 +16,7 @@ mod damage;
 mod doubts;
 mod failover;
 mod file_budgets;
+mod file_ends;
 mod formats;
 mod held_receipts;
 mod histories;

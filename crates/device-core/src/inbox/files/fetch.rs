@@ -33,6 +33,10 @@ const RECEIPTS_IN_FRAME_MAX: usize = 1_024;
 #[derive(Default)]
 pub(crate) struct Fetcher {
     request: u32,
+    /// Only then does the relay remember what is wanted, and tell of the receipts that it drops.
+    is_collecting: bool,
+    /// By the last verdict, another link collects there in this one's place.
+    is_superseded: bool,
     /// Files have been asked for since the last answer.
     is_expecting: bool,
     /// The edition of the application's wishes that the requests follow.
@@ -85,7 +89,9 @@ impl Fetcher {
         credit: Option<u64>,
         is_collecting: bool,
     ) -> Result<()> {
-        if self.sign_again_at.take_if(|at| *at <= tx.now).is_some() {
+        let is_collecting = is_collecting && !self.is_superseded;
+        let begins = !std::mem::replace(&mut self.is_collecting, is_collecting) && is_collecting;
+        if self.sign_again_at.take_if(|at| *at <= tx.now).is_some() || begins {
             (self.signed, self.signed_off) = Default::default();
         }
         let (stored, mut due) = (&mut inbox.files.stored, Vec::new());
@@ -332,6 +338,15 @@ impl Fetcher {
                 self.progress_at = tx.now + PROGRESS_INTERVAL;
                 Ok(true)
             }
+        }
+    }
+
+    pub(crate) fn take_verdict(&mut self, now: BootTime, verdict: &pb::Verdict) {
+        if verdict.delayed() == pb::Reason::Superseded {
+            (self.is_superseded, self.is_collecting) = (true, false);
+            self.repeated.clear();
+        } else if std::mem::take(&mut self.is_superseded) && self.request > 0 {
+            self.ask_afresh_at = Some(now);
         }
     }
 

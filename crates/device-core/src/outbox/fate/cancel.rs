@@ -82,7 +82,7 @@ pub(crate) fn cancellations(s: &mut Sender, bundle: BundleId, to: &[String]) -> 
         TakeBack::No => Cancelled::Maybe,
     };
     let with_files = |(id, copy): (CopyId, SentCopy)| {
-        let is_pending = s.files.is_cancelling(sent.number, sent.files, id);
+        let is_pending = s.files.is_cancelling(&sent, id, copy.take_back);
         Cancellation { answer: if is_pending { Cancelled::Pending } else { answer(&copy) }, to: copy.name }
     };
     Ok(copies.into_iter().map(with_files).collect())

@@ -11,7 +11,7 @@ use postern_wire::{BootTime, GrantId, Lane, Place, Receipt, SkipReason, pb};
 use super::course::{stop, word_for_missed};
 use super::{SentFiles, change, end};
 use crate::outbox::{Sender, copies};
-use crate::records::{Course, FileCopy, FileCopyId, Passage};
+use crate::records::{Course, FileCopy, FileCopyId, Passage, TakeBack};
 use crate::scheduler::{Demand, RECEIPT_BYTES, Source};
 use crate::timing::{backoff, earliest};
 use crate::uplink::Uplink;
@@ -245,10 +245,15 @@ impl Inquirer {
         let Some(((FileCopy { id, course: Course::Stopping(word), .. }, passage), took_back)) = found else {
             return Ok(());
         };
-        let bundle = copies::find(s, id.copy)?.map(|it| it.state);
+        let (bundle, request) = copies::find(s, id.copy)?.map(|it| (it.state, it.take_back)).unzip();
         match bundle.and_then(word_for_missed).or(answer.never_handed.then_some(word)) {
             Some(word) => end(s, id, word),
             None if answer.refusal != 0 && word == FileState::Cancelled => {
+                // Nobody would ask for the file of a blocked bundle, so only its own fence can end it.
+                if request.is_some_and(TakeBack::may_have_blocked) {
+                    s.files.refused.insert(id);
+                    return Ok(());
+                }
                 change(s, id, |it| it.course = Course::Going)
             }
             None if answer.refusal != 0 => Ok(()),

@@ -20,7 +20,9 @@ pub(crate) use upload::Uploader;
 
 use super::Sender;
 use crate::files::Ends;
-use crate::records::{self, CopyId, Course, FileCopy, FileCopyId, Passage, Records, SentFile};
+use crate::records::{
+    self, CopyId, Course, FileCopy, FileCopyId, Passage, Records, SentBundle, SentFile, TakeBack,
+};
 use crate::transaction::Transaction;
 use crate::{Event, FileDelivery, FileState, Result};
 
@@ -32,6 +34,8 @@ pub(crate) struct SentFiles {
     /// The copies that have not ended.
     open: BTreeMap<FileCopyId, FileCopy>,
     outcomes: Ends,
+    /// Those whose cancellation a custodian has refused, and that stay stopped with their bundles.
+    refused: BTreeSet<FileCopyId>,
     /// A link keeps the directory current, while a bundle is being queued.
     pub has_current_cards: bool,
 }
@@ -60,9 +64,13 @@ impl SentFiles {
         timed.map(|(_, passage)| passage.expires_at).min()
     }
 
-    pub(super) fn is_cancelling(&self, number: u64, files: u16, copy: CopyId) -> bool {
-        let mut copies = (0..files).filter_map(|file| self.open.get(&FileCopyId { number, file, copy }));
-        copies.any(|it| it.passage.is_some() && it.course == Course::Stopping(FileState::Cancelled))
+    /// Whether the answer to the bundle's cancellation has to wait for its files'.
+    pub(super) fn is_cancelling(&self, sent: &SentBundle, copy: CopyId, request: TakeBack) -> bool {
+        (0..sent.files)
+            .map(|file| FileCopyId { number: sent.number, file, copy })
+            .filter(|id| !(request.may_have_blocked() && self.refused.contains(id)))
+            .filter_map(|id| self.open.get(&id))
+            .any(|it| it.passage.is_some() && it.course == Course::Stopping(FileState::Cancelled))
     }
 
     pub(crate) fn has_queued(&self) -> bool {
@@ -160,6 +168,9 @@ fn change(s: &mut Sender, id: FileCopyId, edit: impl FnOnce(&mut FileCopy)) -> R
     edit(copy);
     if *copy == before {
         return Ok(());
+    }
+    if copy.course != before.course {
+        s.files.refused.remove(&id);
     }
     s.tx.records.put(&id.key(), copy)?;
     let mut file = s.tx.records.get(&id.file_key())?;
