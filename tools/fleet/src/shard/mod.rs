@@ -21,7 +21,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use postern_history::Event;
 use postern_net::{Reactor, Routes};
-use postern_wire::{BootTime, Entropy, SigningKey};
+use postern_wire::{BootTime, Entropy, Network, SigningKey};
 
 use self::links::Links;
 use self::observer::Observer;
@@ -114,8 +114,11 @@ impl Shard {
                 }
             }
             self.end_jobs()?;
-            let tasks_due = self.start_tasks()?;
-            self.ring_alarms();
+            // Tasks and alarms wait for the frames that came before they were due. Otherwise the phones of a shard that
+            // is behind give up on answers that lie unread, and their new dials keep it from ever reading those.
+            let behind = self.world.links.reactor.delay(BootTime::now());
+            let tasks_due = self.start_tasks(behind)?;
+            self.ring_alarms(behind);
             self.poll_phones()?;
             self.report_goal()?;
 
@@ -186,10 +189,11 @@ impl Shard {
         }
     }
 
-    fn ring_alarms(&mut self) {
+    fn ring_alarms(&mut self, behind: Duration) {
         let (now, most) = (BootTime::now(), self.stirred.len() + TURN_PHONES_MAX);
         while self.stirred.len() < most
-            && let Some(&Reverse((at, slot))) = self.alarms.peek().filter(|Reverse((at, _))| *at <= now)
+            && let Some(&Reverse((at, slot))) =
+                self.alarms.peek().filter(|Reverse((at, _))| *at + behind <= now)
         {
             self.alarms.pop();
             if self.phones[slot as usize].alarm.take_if(|alarm| *alarm == at).is_some() {

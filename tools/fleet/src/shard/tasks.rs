@@ -46,14 +46,14 @@ impl Shard {
     }
 
     /// Returns when to come again.
-    pub(super) fn start_tasks(&mut self) -> Result<BootTime> {
+    pub(super) fn start_tasks(&mut self, behind: Duration) -> Result<BootTime> {
         let mut allowance = TURN_BUNDLES_MAX;
         while let Some(task) = self.tasks.front() {
             match task.due {
                 _ if allowance == 0 || self.stirred.len() >= super::TURN_PHONES_MAX => {
                     return Ok(BootTime::now());
                 }
-                Some(due) if due > clock::now() => {
+                Some(due) if due + clock::micros(behind) > clock::now() => {
                     return Ok(BootTime::now() + clock::until(due).min(JOB_PERIOD));
                 }
                 None if !self.has_room_for(task.slot) => break,
