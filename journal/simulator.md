@@ -10,11 +10,28 @@ replay. [The simulator's page](../tools/sim/README.md) describes what was built.
   need is a kernel queue that goes on draining while its process is frozen, since P2 turns on that. Neither library was tried.
 - **Raft is a model.** The authority's logic sees only `apply`, `leading` and `following`. A model gives the rare orders (a lost
   tail, a leader that does not know that it is deposed, a term that goes back) in most runs. The price: openraft is not tested here.
-- **Real cryptography.** It is 32% of the time of a run, which costs about 100 ms of one core for 45 simulated seconds. Stubbing
-  it would need a switch in the product. `mimalloc` saved 6% in one comparison, and was left out.
+- **Real cryptography.** Stubbing it would need a switch in the product. A run only [spares itself](#what-a-seed-costs) the checks of
+  signatures that it has just made.
 - **A few kinds of fault in each seed,** not all of them in every seed, so that a run keeps hitting the same pair.
 - **One checker for the simulator and for real clusters.** It sorts compact records by edge, and judges each edge apart. The first
   version took 12 s and 3.5 GB for 60 million lines on 12 threads, so no other was built.
+
+## What a seed costs
+
+A seed had grown from 0.1 to 0.4 s of a core, and 500,000 were asked for. These are processor seconds for seeds 2000000000 to 2000000199, in three alternating runs on a busy machine. All counters stayed the same.
+
+| change, on top of those above | seconds | its share of the profile before |
+| --- | --- | --- |
+| `0b25a8f8`, built without LTO | 89, 77, 85 | |
+| A search for records skips zeros, and `mimalloc`, with the profile's thin LTO | 42, 43, 43 | 16%, and 13% in the kernel with 4% in `malloc`. These three were not timed apart |
+| A run's own signatures are looked up | 29, 30, 31 | 19% |
+| Not kept: one codegen unit, and debug assertions in only two crates | 25, 27, 28, against 31, 30, 35 | It checks less, and builds three times as long |
+
+Seeds with large files have 8 MiB segments, and each start of a relay tried every byte of their zeros as a header. Real relays did that too.
+
+The lookup needs the same key, message and signature, so it changes no verdict. It is compiled only with debug assertions, since Cargo would turn a feature on for every program of a workspace build. One seed in 17 does without it.
+
+We had also suspected checks that rescan the history, and hashing. Neither reaches 2%. What is left is flat: the relays' logic 31%, the phones' 16%, the authority's 13%, the disks 7% and their audit 5%. Turning off huge pages or the allocator's purging gained nothing.
 
 ## Bugs found
 

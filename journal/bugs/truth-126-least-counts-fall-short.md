@@ -1,9 +1,19 @@
-# truth-126: with both ends restored, least counts fall shorter than the checker allows (open)
+# truth-126: a restored recipient says "at least 0" of one expired bundle (open)
 
 **Found by** the simulator: seed 63036080 on `35c4ea76`, the only failure in 60,000.
 
-**How it shows.** A sender and its recipient are each restored several times within seconds. The checker finds an expired bundle with no notice to stand for it.
+**Cause.** We had guessed that it took branches, and so a restored sender. The edge had none.
 
-**What we traced.** The recipient did get a notice, with a count of 1, just before the next bundle, and one with "at least 0" before that. The checker lets a least count fall short by the numbers that a restored sender has used again, and earlier gaps had used that allowance up. So no notice was false, but one of them, or the allowance, is one short. We did not find out which, and have not widened the check.
+1. The recipient is restored to position 8. Its relay has missed some receipts, and reminds it of 14 to 33. The notice rightly counts 25.
+2. That relay still has position 9, which comes again, marked `late`. No reminder so far links its run to 33, so it may be on a sibling branch. The tally takes it as a new bundle, and is then one ahead of the line.
+3. Position 36 has expired. A line of 36 bundles, less 36 that were told, leaves "at least 0".
 
-**Test.** None: the seed plays another run on later code.
+The notice is true, and the sender hears *unknown*. But the checker allows a shortfall only for a restored sender, and fails the seed. We have not widened it.
+
+| option | why not |
+| --- | --- |
+| Leave a bundle out of the tally if its position was forgotten | If it is a sibling's after all, a later header can stand for it, and a notice would count a bundle that has come |
+| Count exactly whenever a header names its bundle | An earlier notice on another branch may have counted it with no name |
+| Keep each run's share of the tally, and take it back when a reminder links that run | Right, but a new stored record for one number in a true notice. Not built |
+
+**Test.** `a_forgotten_bundle_that_comes_again_shortens_no_later_count`, in `rules/branches.rs`, is expected to fail.

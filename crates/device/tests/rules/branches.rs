@@ -253,6 +253,29 @@ fn a_late_reminder_of_an_earlier_run_is_not_counted_again() {
     assert_eq!(bob.story(), ["3 restored", "0+ restored", "1 expired"]);
 }
 
+/// truth-126.
+#[test]
+#[should_panic(expected = "the count is short")]
+fn a_forgotten_bundle_that_comes_again_shortens_no_later_count() {
+    let (authority, mut alice, mut bob, _) = pair();
+    let backup = bob.store.snapshot();
+    (0..3).for_each(|_| _ = send_in_new_run(&mut alice, "forgotten"));
+    let parcels = alice.post(&authority);
+    bob.connect(&authority, Mode::Collect);
+    bob.hear_all(parcels.clone());
+    let last = bob.receipts().receipts.into_iter().max_by_key(|it| Receipt::parse(it).unwrap().place);
+    send_brief_in_new_run(&mut alice);
+    let brief = shrunk(&alice.post(&authority)[0]);
+    bob.wait(millis(2000));
+    bob.restore(backup);
+    bob.connect(&authority, Mode::Collect);
+    bob.hear(Down::Reminders(pb::Receipts { receipts: Vec::from_iter(last) }));
+    bob.hear_all([parcels[0].clone(), brief]);
+    let story = bob.story();
+    assert!(story[0] == "3 restored" && story.contains(&"forgotten".into()), "{story:?}");
+    assert_eq!(story.last().unwrap(), "1 expired", "the count is short");
+}
+
 #[test]
 fn each_branch_has_its_own_count() {
     let (authority, mut alice, mut bob, _) = pair();
