@@ -67,4 +67,26 @@ The regrant at 16.92 did not wait, since the date looked old, and "a second befo
 
 No grant leaves the authority before that, so none bears the early date, and the wait for senders counts from the same time. It is a card, so a restore does not move it. The date that operators see stays, since for quarantine the earlier one is the safe one.
 The log does not say which dates were blind, so a revocation from just before a change of leader gets the later time too. An offline sender may then give up what it queued during that election.
-The old guess stays for what earlier releases logged. A time that the authority believes, and that is behind, still dates a revocation too early.
+The old guess stays for what earlier releases logged.
+
+## A time that is believed, and behind
+
+Every machine is off for an hour and boots with the time of its shutdown. A phone counts on through that hour and queues a bundle. The revocation a minute later is dated 59 minutes *before* it.
+`corrections::a_revocation_by_a_time_that_is_behind_frees_nothing_that_was_queued_before_it` shows the bundle going on the new grant.
+
+The earlier repairs looked for a better date. Here there is none: the authority's time is all that it has. The fault is in comparing two counts that no running clock connects.
+
+| option | outcome |
+| --- | --- |
+| Sign the grants again with a later date when the time steps forward | The step may never come, and the first edition is out |
+| The phone moves its dates back by what it has counted too much | It cannot measure that across its own reboot, and a ticket is not in its store. A grant can also come before the Welcome that shows the step |
+| Never carry a bundle over by time | Deletes every patch above. But after each `device replace`, every offline contact loses all that it sends until it next connects |
+| **Times compare only within one *era*** | Chosen, and the only one built |
+
+An era is a value of the checkpoints' `stepped_ms`. A bundle or a ticket keeps the era that it was counted from, and a grant signs its own. A gap that no running machine spans now always adds to the sum: clocks that had missed all of an outage added nothing.
+The test is for equality, since a restore can lose a gap's card and lower the sum.
+
+The price: a phone that was offline through a blackout and a revocation gives up what it has queued for that edge, though the clocks were right. It hears `in_doubt`.
+
+`blind_dates.rs` stays, and a second reading found no hole in it. After a reboot, eras make it needless for phones of 0.5.0. But phones of 0.4.0 read no era, and the time can also be unknown while machines keep running, which is no step.
+Phones of 0.4.0 keep the leak of this section, since only the sender can know what it has counted from.

@@ -1,7 +1,7 @@
 //! Tells the other processes on a store which edges and peers have changed, so that they read only those.
 
 use crate::Result;
-use crate::records::{self, Changes, Edge, Peer, Receiving, Records, Sending};
+use crate::records::{self, Changes, Edge, EdgeRow, Peer, Receiving, Records, Sending};
 
 /// A device with fewer edges keeps no log, and reads them all. Edges are never removed, so once a process has
 /// seen this many, every later writer has too.
@@ -36,10 +36,12 @@ impl ChangeLog {
         let changes = if was_followed { self.through(records, count)? } else { None };
         self.count = count;
         let Some(Changes { edges, peers }) = changes else {
-            let edges = records.all(&records::edges())?;
+            let edges = records.all(&records::edges())?.into_iter().map(EdgeRow::into_shares).collect();
             return Ok(Rows { are_all: true, edges, peers: records.all(&records::peers())? });
         };
-        let edges = edges.iter().map(|id| records.get(&records::edges().id(&id.0))).collect::<Result<_>>()?;
+        let edge =
+            |id: &postern_wire::GrantId| records.get(&records::edges().id(&id.0)).map(EdgeRow::into_shares);
+        let edges = edges.iter().map(edge).collect::<Result<_>>()?;
         let peers = peers.iter().map(|id| records.get(&records::peers().id(&id.0))).collect::<Result<_>>()?;
         Ok(Rows { are_all: false, edges, peers })
     }

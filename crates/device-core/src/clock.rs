@@ -5,7 +5,7 @@ use std::time::Duration;
 use postern_wire::{BootId, BootTime, Entropy, Reading, Time, TimeBounds};
 
 use crate::Clocks;
-use crate::records::{Anchor, Moment, Steps};
+use crate::records::{Anchor, Era, Moment, Steps};
 
 /// A relay's time may be this far from the device's own count. With the age at which a relay calls its lease
 /// stale, that makes the 10 s for which a lease holds.
@@ -50,6 +50,7 @@ pub(crate) struct Clock {
     boot: BootId,
     saved: Option<Anchor>,
     reading: Reading,
+    era: Era,
     footing: Footing,
     utc_offset: Duration,
 }
@@ -79,6 +80,7 @@ impl Clock {
             boot,
             saved,
             reading,
+            era: saved.map(Anchor::era).unwrap_or_default(),
             footing,
             utc_offset: saved.map(Anchor::utc_offset).unwrap_or_default(),
         }
@@ -126,13 +128,14 @@ impl Clock {
     pub(crate) fn set(&mut self, told: Reading, steps: Steps, saved: Option<Anchor>) -> Option<Anchor> {
         let now = told.answered;
         // A reading that overturns the count is a first one too.
-        let is_borne_out = self.reading.at(now).meets(told.at(now));
+        let is_same_era = std::mem::replace(&mut self.era, steps.era()) == steps.era();
+        let is_borne_out = is_same_era && self.reading.at(now).meets(told.at(now));
         let may_have_waited = match self.footing {
             Footing::Firm if is_borne_out => false,
             Footing::SlowAnswer if is_borne_out => told.asked < self.reading.answered,
             _ => now - told.asked > FIRST_LAG_MAX,
         };
-        self.reading = if self.is_anchored() { self.reading.followed_by(told) } else { told };
+        self.reading = if self.is_anchored() && is_same_era { self.reading.followed_by(told) } else { told };
         self.footing = if may_have_waited { Footing::SlowAnswer } else { Footing::Firm };
         let Reading { bounds, asked, .. } = self.reading;
         let is_saved = saved.is_some_and(|saved| {
@@ -159,8 +162,11 @@ impl Clock {
     /// Takes a correction that another process has stored, so that all of them date by the same time.
     pub(crate) fn follow(&mut self, saved: Option<Anchor>) {
         self.utc_offset = saved.map(Anchor::utc_offset).unwrap_or_default();
-        if let Some(anchor) = saved.filter(|_| self.is_sure() && self.disputes(saved)) {
-            (self.reading, self.saved) = (anchor.reading(), saved);
+        let is_of_another_era = |it: &Anchor| it.boot == Some(self.boot) && it.era() != self.era;
+        if let Some(anchor) =
+            saved.filter(|it| self.is_sure() && (self.disputes(saved) || is_of_another_era(it)))
+        {
+            (self.reading, self.era, self.saved) = (anchor.reading(), anchor.era(), saved);
         }
     }
 
@@ -223,6 +229,11 @@ impl Clock {
         self.reading.bounds.early + (now - self.reading.answered)
     }
 
+    /// That of the time which it counts from.
+    pub(crate) fn era(&self) -> Era {
+        self.era
+    }
+
     /// How far authority time is ahead of UTC.
     pub(crate) fn utc_offset(&self) -> Duration {
         self.utc_offset
@@ -273,6 +284,10 @@ impl Anchor {
 
     fn utc_offset(self) -> Duration {
         self.steps.unwrap_or_default().utc_offset
+    }
+
+    fn era(self) -> Era {
+        self.steps.unwrap_or_default().era()
     }
 
     fn reading(self) -> Reading {

@@ -237,6 +237,7 @@ fn grant(state: &State, index: GrantIndex) -> pb::Grant {
             .revocations
             .get(revocation)
             .map_or(0, |it| issued_by(state, it, grant.not_before).0),
+        stepped_ms: follows.map_or(0, |_| state.steps.sum_forward().as_millis() as u64),
         missions: (!named.is_empty()).then(|| tags.concat().into()),
         is_held,
         after_revocation,

@@ -28,7 +28,12 @@ pub(crate) struct Lag {
 impl Lag {
     /// `None` unless the new time is surely later.
     pub(crate) fn between(old: TimeBounds, new: TimeBounds, checkpoint: u64) -> Option<Self> {
-        (old.late < new.early).then(|| Self { checkpoint, until: new.early, at_most: new.late - old.early })
+        (old.late < new.early).then(|| Self::across_gap(old, new, checkpoint))
+    }
+
+    /// It is never nothing. Clocks that have missed the whole outage show no gap, and phones must learn that there was one.
+    pub(crate) fn across_gap(old: TimeBounds, new: TimeBounds, checkpoint: u64) -> Self {
+        Self { checkpoint, until: new.early, at_most: (new.late - old.early).max(Duration::from_millis(1)) }
     }
 
     pub(super) fn dossier(self, is_gap: bool) -> pb::LagDossier {

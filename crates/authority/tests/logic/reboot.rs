@@ -349,6 +349,37 @@ fn nor_does_one_that_is_made_before_the_time_is_known() {
 }
 
 #[test]
+fn a_new_grant_shows_senders_that_the_time_may_have_stood_still_before_its_revocation() {
+    let skew_ms = -20 * MINUTE_MS;
+    let mut rig = Rig::new(1);
+    let last = rig.relays[0].checkpoint().number;
+    while rig.relays[0].checkpoint().number == last {
+        rig.step();
+    }
+    let (before, backup) = (rig.relays[0].checkpoint().stepped_ms, rig.backup());
+    (rig.now, rig.wall_skew_ms) = (rig.now + seconds(1_200), skew_ms);
+    for relay in &mut rig.relays {
+        relay.restart();
+        relay.wall_skew_ms = skew_ms;
+    }
+    rig.take_over(Some(&backup));
+    rig.run(seconds(2));
+    let revoked_at = rig.true_time();
+    rig.add_devices("m", &["hq", "ben"]);
+    rig.grant(&[("hq", "ben")]);
+    revoke_the_edge(&mut rig);
+    rig.ask(regrant()).unwrap();
+    assert!(follows_at(&mut rig) < revoked_at);
+    let mut grants = rig.relays[0].grants.values().map(|(_, grant)| grant);
+    let signed = grants.find(|grant| !grant.follows.is_empty()).unwrap().stepped_ms;
+    assert_ne!(signed, before, "what was queued during the outage would go");
+
+    rig.elect();
+    rig.run(seconds(2));
+    assert_eq!(signed, rig.relays[0].checkpoint().stepped_ms, "what is queued now would not go");
+}
+
+#[test]
 fn since_finds_what_was_granted_while_the_time_was_unknown_and_nothing_once_it_is_known() {
     let mut rig = without_the_time(false);
     let edges_since = |rig: &mut Rig, since| {

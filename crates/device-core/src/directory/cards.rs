@@ -6,7 +6,7 @@ use super::Directory;
 use super::missions::{learn_missions, names_unknown_mission};
 use crate::Result;
 use crate::identity::Me;
-use crate::records::{self, Edge, Peer};
+use crate::records::{self, Edge, Era, Peer};
 use crate::transaction::Transaction;
 
 impl Directory {
@@ -112,6 +112,7 @@ impl Directory {
             not_before: Time(grant.not_before),
             follows: follows.or(known.and_then(|edge| edge.follows)),
             revoked: grant.standing != pb::Standing::Good as i32 || known.is_some_and(|edge| edge.revoked),
+            era: known.filter(|_| follows.is_none()).map_or(Era(grant.stepped_ms), |edge| edge.era),
         })
     }
 

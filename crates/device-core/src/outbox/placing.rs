@@ -280,7 +280,8 @@ fn bar(s: &Sender, sent: &SentBundle, waiting: &Waiting, edge: &Edge) -> Option<
     }
     let ended = waiting.meant_for.filter(|old| !s.edges.is_live(s.directory, *old));
     let follows_revocation = edge.follows.map_or(ended.is_none(), |(last, revoked_by)| {
-        waiting.known_dead == Some(last) || sent.dates.queued_after > revoked_by
+        waiting.known_dead == Some(last)
+            || sent.dates.era == Some(edge.era) && sent.dates.queued_after > revoked_by
     });
     let precedes_grant = sent.dates.queued_by < edge.not_before;
     if follows_revocation && !(ended.is_some() && precedes_grant) {

@@ -71,6 +71,17 @@ pub(crate) struct Steps {
     pub utc_offset: Duration,
 }
 
+impl Steps {
+    pub(crate) fn era(self) -> Era {
+        Era(self.forward.as_millis() as u64)
+    }
+}
+
+/// A stretch in which running clocks have carried authority time on, named by the sum of the steps before it.
+/// Between two eras that time may have stood still, while the device's count went on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Era(pub u64);
+
 #[derive(Default, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Counters {
     pub sent: u64,
@@ -118,6 +129,18 @@ pub(crate) struct Edge {
     /// The last grant before it to the same name, and a time by which that was revoked.
     pub follows: Option<(GrantId, Time)>,
     pub revoked: bool,
+    /// In which the time in `follows` was signed. It is stored last in the [`EdgeRow`].
+    #[serde(skip)]
+    pub era: Era,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct EdgeRow(Edge, Sending, Receiving, #[serde(deserialize_with = "added_later")] Era);
+
+impl EdgeRow {
+    pub(crate) fn into_shares(self) -> (Edge, Sending, Receiving) {
+        (Edge { era: self.3, ..self.0 }, self.1, self.2)
+    }
 }
 
 /// The edges and peers that one transaction wrote.

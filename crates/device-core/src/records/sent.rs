@@ -6,6 +6,7 @@ use bytes::Bytes;
 use postern_wire::{self as wire, BootId, BundleId, GrantId, Hash, Lineage, MissionTag, Time, TimeBounds};
 use serde::{Deserialize, Serialize};
 
+use super::Era;
 use super::Key;
 use crate::added_later::added_later;
 use crate::{Cancelled, Error, Result, Sent, State};
@@ -46,6 +47,8 @@ pub(crate) struct Dates {
     /// The earliest and the latest that it can have been queued.
     pub queued_after: Time,
     pub queued_by: Time,
+    /// That of the time which they were counted from. `None` if they were counted back into another.
+    pub era: Option<Era>,
     /// When it was queued by this device's own count. `queued_after` allows for the worst drift, and recipients compare
     /// the times of two bundles to the millisecond.
     pub signed_at: Time,

@@ -10,8 +10,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::{
-    Changes, Counters, Edge, Entry, HeldReceipt, Identity, InLine, InboxItem, KnownNetwork, Label, Lap,
-    LastReceipts, Lost, Outcome, Outsider, Partial, Peer, Reach, Receiving, Reminding, Repeatable, Run,
+    Changes, Counters, Edge, EdgeRow, Entry, HeldReceipt, Identity, InLine, InboxItem, KnownNetwork, Label,
+    Lap, LastReceipts, Lost, Outcome, Outsider, Partial, Peer, Reach, Receiving, Reminding, Repeatable, Run,
     Sending, SentBundle, SentCopy, Subject, Turns,
 };
 use super::{FetchRound, FileCopy, FileCopyId, FileReceipt, Piece, ReceivedFile, SentFile, Staged};
@@ -73,7 +73,7 @@ tables! {
     /// By device.
     peers = b"p": Peer;
     /// By grant. The directory, the outbox and the inbox each keep their share in memory.
-    edges = b"e": (Edge, Sending, Receiving);
+    edges = b"e": EdgeRow;
     /// By slot, each with its number.
     changes = b"L": (u64, Changes);
     change_count = b"N": u64;
@@ -325,7 +325,7 @@ impl Records {
     }
 
     pub(crate) fn put_edge(&mut self, edge: &Edge, sending: &Sending, receiving: &Receiving) -> Result<()> {
-        self.0.put(&edges().id(&edge.grant.0).0, encode(&(edge, sending, receiving)))
+        self.0.put(&edges().id(&edge.grant.0).0, encode(&(edge, sending, receiving, edge.era)))
     }
 
     pub(crate) fn delete_all(&mut self) -> Result<()> {

@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use crate::added_later::added_later;
 use crate::outbox::{Sender, add_copy, joiners_mark, set_joiners};
 use crate::records::{
-    self, Basis, Caveat, CopyId, Dates, Intent, Joiners, Key, Moment, Recalled, SentBundle, SentCopy, Stage,
-    TakeBack, Waiting,
+    self, Basis, Caveat, CopyId, Dates, Era, Intent, Joiners, Key, Moment, Recalled, SentBundle, SentCopy,
+    Stage, TakeBack, Waiting,
 };
 use crate::{Cancelled, Error, Result, State};
 
@@ -188,6 +188,7 @@ fn convert(s: &mut Sender, lists: &Lists, old: Bundle) -> Result<()> {
         dates: Dates {
             queued_after: old.queued_after,
             queued_by: old.queued_by,
+            era: Some(Era::default()),
             signed_at: of_bundle(s, b"q", id)?.unwrap_or(old.queued_after),
             expires_at: old.expires_at,
             other_expiry: of_bundle(s, b"E", id)?,

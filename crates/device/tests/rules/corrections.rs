@@ -167,3 +167,50 @@ fn a_phone_whose_clocks_went_back_claims_no_close_time_for_what_it_queued() {
     let header = *envelope(&alice.submits()[0]).header();
     assert_eq!((header.queued_at(), header.expires_at), (None, sent.expires_at));
 }
+
+/// Every machine is off for an hour, and boots with the time of its shutdown. Alice counts on meanwhile.
+#[test]
+fn a_revocation_by_a_time_that_is_behind_frees_nothing_that_was_queued_before_it() {
+    for (is_corrected, has_rebooted) in [(false, false), (true, false), (true, true)] {
+        let (mut authority, mut alice, _, grant) = pair();
+        let shutdown = alice.time();
+        if has_rebooted {
+            alice
+                .restart_on(alice.store.clone(), Clocks { boot: Some(BootId([2; 16])), ..clocks(alice.now) });
+        }
+        alice.wait(HOUR);
+        let before = alice.send_for(&["bob"], b"before", 3 * HOUR);
+        alice.wait(MINUTE);
+        authority.stepped = millis(1);
+        let new = authority.regrant(grant, shutdown + MINUTE, shutdown + 2 * MINUTE);
+        alice.wait(2 * MINUTE);
+        let behind = if is_corrected { Duration::ZERO } else { HOUR };
+        (alice.network_lags_by, authority.stepped) = (behind, authority.stepped + HOUR - behind);
+        alice.connect(&authority, Mode::SendOnly);
+        let after = alice.send("after");
+        let submits = alice.submits();
+        let headers = submits.iter().map(|submit| *envelope(submit).header()).filter(|it| it.grant == new);
+        assert_eq!(
+            Vec::from_iter(headers.map(|it| it.bundle())),
+            [after.id],
+            "{is_corrected} {has_rebooted}"
+        );
+        alice.answer_watches();
+        assert_eq!(alice.state(before), State::InDoubt);
+    }
+}
+
+#[test]
+fn a_sender_that_has_heard_the_time_since_a_gap_tells_again_what_came_after_a_revocation() {
+    let (mut authority, mut alice, _, grant) = pair();
+    let store = Box::new(alice.store.clone());
+    let mut other = Device::open(store, Config::default(), Entropy::from_seed(1), clocks(alice.now)).unwrap();
+    authority.stepped = HOUR;
+    expiries(&mut alice, &authority);
+    authority.regrant(grant, alice.time(), alice.time());
+    alice.wait(MINUTE);
+    let outgoing = Outgoing { to: &["bob".into()], payload: b"", valid_for: MINUTE, idempotency_key: None };
+    let sent = [alice.send("later"), other.send(alice.now, outgoing).unwrap()];
+    expiries(&mut alice, &authority);
+    assert_eq!(sent.map(|it| alice.state(it)), [State::Accepted; 2]);
+}

@@ -109,6 +109,7 @@ impl Authority {
         let id = self.grant(sender, recipient, from);
         let grant = self.grants.get_mut(&id).unwrap();
         (grant.follows, grant.follows_at) = (old.to_bytes(), revoked_at.0);
+        grant.stepped_ms = self.stepped.as_millis() as u64;
         id
     }
 
@@ -309,6 +310,7 @@ pub(crate) struct Phone {
     pub now: BootTime,
     /// How long after the epoch its monotonic clock began.
     pub booted_after: Duration,
+    pub network_lags_by: Duration,
     /// The number of the last Collect that `said` came across.
     pub request: u64,
     due: BootTime,
@@ -356,6 +358,7 @@ impl Phone {
             link: LinkId(0),
             now,
             booted_after: Duration::ZERO,
+            network_lags_by: Duration::ZERO,
             request: 0,
             handed: Vec::new(),
             leaves_marks_to_test: false,
@@ -419,7 +422,7 @@ impl Phone {
     }
 
     pub(crate) fn time(&self) -> Time {
-        EPOCH + self.booted_after + self.now.0
+        (EPOCH + self.booted_after + self.now.0).before(self.network_lags_by)
     }
 
     pub(crate) fn poll(&mut self) {

@@ -243,7 +243,7 @@ impl Opening {
         match timekeeping.carried_time(turn, logged) {
             Some(carried) => Lag::between(carried, time, checkpoint).map(Change::NoteLag),
             None if logged == TimeBounds::default() => None,
-            None => Lag::between(logged, time, checkpoint).map(Change::NoteGap),
+            None => Some(Change::NoteGap(Lag::across_gap(logged, time, checkpoint))),
         }
     }
 

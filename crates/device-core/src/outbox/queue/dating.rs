@@ -33,8 +33,16 @@ pub(super) fn date(tx: &mut Transaction, valid_for: Duration, basis: Basis) -> R
     let (queued_after, queued_by) = (tx.clock.passed(tx.now), tx.clock.latest(tx.now));
     let (expires_at, mut signed_at) =
         (tx.clock.counted(tx.now) + valid_for, tx.clock.counted(tx.now).max(queued_after));
-    let mut dates =
-        Dates { queued_after, queued_by, signed_at, expires_at, other_expiry: None, basis, is_repeat: false };
+    let mut dates = Dates {
+        queued_after,
+        queued_by,
+        era: Some(tx.clock.era()),
+        signed_at,
+        expires_at,
+        other_expiry: None,
+        basis,
+        is_repeat: false,
+    };
     if !tx.clock.can_date() {
         (dates.signed_at, dates.basis) = (queued_after, Basis::Undated(tx.clock.moment(tx.now), valid_for));
     } else if tx.settings.failover {
@@ -64,6 +72,7 @@ pub(crate) fn dated(tx: &mut Transaction, bundle: BundleId) -> Result<Option<Sen
             (dates.expires_at, dates.other_expiry) = (expires_at, Some(late + *valid_for));
             (dates.queued_after, dates.queued_by, dates.signed_at, dates.basis) =
                 (early, late, signed_at, Basis::Validity);
+            dates.era = dates.era.filter(|era| *era == tx.clock.era());
         }
         // No checkpoint would ever follow it.
         _ if tx.clock.is_anchored() && dates.queued_by > latest => dates.queued_by = latest,

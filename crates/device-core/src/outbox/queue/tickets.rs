@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use super::{check, dating, recipients, store, time_left};
 use crate::outbox::placing::await_step;
 use crate::outbox::{Sender, copies, place_waiting, sent};
-use crate::records::{self, Basis, CopyId, Dates, SentCopy, Stage, Waiting};
+use crate::records::{self, Basis, CopyId, Dates, Era, SentCopy, Stage, Waiting};
 use crate::transaction::Transaction;
 use crate::{Error, Reason, Recipients, Result, Sent, State};
 
@@ -41,6 +41,7 @@ struct Terms {
     salt: [u8; 16],
     queued_after: Time,
     queued_by: Time,
+    era: Option<Era>,
     /// The time of queueing that its headers sign.
     signed_at: Time,
     ends_at: Time,
@@ -112,7 +113,7 @@ pub(crate) fn prepare(s: &mut Sender, to: Recipients, payload: &[u8], deadline: 
     let valid_for = time_left(s.tx, deadline)?;
     check(s, to, payload, valid_for)?;
     let (mission, names) = recipients(s, to)?;
-    let Dates { queued_after, queued_by, signed_at, expires_at: ends_at, .. } =
+    let Dates { queued_after, queued_by, era, signed_at, expires_at: ends_at, .. } =
         dating::date(s.tx, valid_for, Basis::Ticket)?;
     s.tx.records.put(&records::last_prepared(), &signed_at)?;
     let copies = names.into_iter().map(|name| {
@@ -120,8 +121,17 @@ pub(crate) fn prepare(s: &mut Sender, to: Recipients, payload: &[u8], deadline: 
         Address { name: name.into(), meant_for, known_dead }
     });
     let (copies, salt) = (copies.collect(), s.tx.entropy.bytes());
-    let terms =
-        Terms { salt, queued_after, queued_by, signed_at, ends_at, expires_at: deadline, mission, copies };
+    let terms = Terms {
+        salt,
+        queued_after,
+        queued_by,
+        era,
+        signed_at,
+        ends_at,
+        expires_at: deadline,
+        mission,
+        copies,
+    };
     Ok(Ticket { id: terms.seal(s.tx, payload)?.0, terms, is_urgent: false })
 }
 
@@ -138,7 +148,7 @@ pub(crate) fn queue_prepared(
     } else if let Some(earlier) = sent(s.tx, *id)? {
         return Ok(earlier);
     }
-    let Terms { queued_after, queued_by, signed_at, ends_at: expires_at, mission, .. } = *terms;
+    let Terms { queued_after, queued_by, era, signed_at, ends_at: expires_at, mission, .. } = *terms;
     time_left(s.tx, expires_at.before(s.tx.clock.utc_offset()))?;
     let is_repeat = s.tx.records.find(&records::last_prepared())? < Some(signed_at);
     if s.tx.records.find(&records::last_signed_time())? < Some(signed_at) {
@@ -147,6 +157,7 @@ pub(crate) fn queue_prepared(
     let dates = Dates {
         queued_after,
         queued_by,
+        era,
         signed_at,
         expires_at,
         other_expiry: None,
