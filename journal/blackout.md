@@ -54,3 +54,23 @@ With all of them a minute behind, the span was nothing once they reached the che
 ## What is left
 
 Machines that are rolled back with their memory seem to have kept running, and a revocation whose savers are all rolled back is lost. No rule can see either.
+
+## An election that waited for a dead zone
+
+`with_a_zone_down_the_survivors_lose_their_disks_in_turn` once stood still for eight minutes on a loaded machine. Its log is lost, so this cause is inferred. The logic rig shows the same symptom every time (`an_election_among_running_nodes_needs_no_second_witness`).
+
+One zone is down, and a survivor's relay starts on an empty or old disk. It is no witness until it has had a lease. If a reign begins in that moment, it wants two witnesses before it gives a lease, and has one.
+
+Two rules asked whether the log is old. The first wanted half of the relays as witnesses. The one above takes any of three proofs: every relay, half that have kept running, or most nodes that have run since the log's last checkpoint.
+The first two proofs imply the first rule, so all that it still did was to overrule the third.
+
+| option | why, or why not |
+| --- | --- |
+| Count a relay as a witness once a peer has refilled it | That is one witness counted twice. The peer may have missed the revocation |
+| Go on if the witness had a lease in the last 10 s, so that nothing can have committed without it | A longer freeze stalls again |
+| **Half of the relays must be heard, witnesses or not. Then any of the three proofs will do** | Chosen. A closed log still needs its witnesses |
+
+The cost lies within a stated limit. If most nodes are rolled back with their memory, a saver that had lost its disk used to stop them, by luck, and one that was rolled back did not. Now neither does.
+
+If one of the two surviving nodes has restarted too, the wait is forced. That node and the dead one may have committed a revocation, which the wiped relay and the dead one saved, while the third zone was cut off. With that node on an old disk, no byte in reach differs.
+`status` then says `blackout` first, and names the relay. It used to lead with `zone_down`.

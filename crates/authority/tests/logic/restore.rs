@@ -260,6 +260,47 @@ fn nothing_is_signed_until_a_majority_of_witnesses_is_heard() {
     assert!(rig.relays.iter().all(|relay| relay.revocations.len() == 2));
 }
 
+/// One zone is down, and a survivor has just lost its disk. It would be a witness again after one lease.
+fn with_one_witness(is_wiped: bool) -> Rig {
+    let mut rig = network();
+    rig.relays[2].silent = true;
+    rig.run(seconds(15));
+    if is_wiped {
+        rig.relays[1].wipe()
+    } else {
+        rig.relays[1].restart()
+    }
+    rig.relays[1].has_lost_data = !is_wiped;
+    rig
+}
+
+#[test]
+fn an_election_among_running_nodes_needs_no_second_witness() {
+    for is_wiped in [true, false] {
+        let mut rig = with_one_witness(is_wiped);
+        rig.elect();
+        rig.authority.hear_uptime(rig.nodes[2].key, seconds(0), rig.now);
+        rig.run(seconds(1));
+        assert!(rig.relays[1].leased_at.is_some());
+    }
+}
+
+#[test]
+fn one_running_node_and_one_witness_wait_for_the_dead_zone_and_say_why() {
+    let mut rig = with_one_witness(true);
+    rig.now = rig.now + seconds(2);
+    rig.elect();
+    for second in 0..30 {
+        rig.tell_uptime(seconds(second));
+        rig.authority.hear_uptime(rig.nodes[1].key, rig.now.0, rig.now);
+        rig.run(seconds(1));
+    }
+    assert_eq!(rig.relays[1].leased_at, None);
+    let first = rig.status().problems.remove(0);
+    assert_eq!(first.code, "blackout");
+    assert_eq!(first.mend.as_deref(), Some("postern relay write-off r2 --root-key FILE"));
+}
+
 #[test]
 fn wiped_relays_do_not_block_a_new_leader_once_all_have_spoken() {
     let mut rig = network();

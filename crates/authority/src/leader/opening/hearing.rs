@@ -140,6 +140,11 @@ impl Hearing {
         self.heard.contains_key(&relay)
     }
 
+    /// Witnesses or not.
+    pub(super) fn has_heard_half(&self, state: &State) -> bool {
+        state.roster.short_of_hearing(&self.heard.keys().map(|relay| (*relay, true)).collect()) == 0
+    }
+
     pub(super) fn witnesses_missing(&self, state: &State) -> usize {
         state.roster.short_of_hearing(&self.heard)
     }

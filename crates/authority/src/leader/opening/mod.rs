@@ -99,7 +99,11 @@ impl Opening {
     /// The relays that the hearing of a log that is not closed waits for, though half of the relays are heard.
     pub(super) fn stragglers(&self, state: &State) -> Vec<RelayId> {
         let is_over = self.is_informed() || state.restore.is_closed;
-        if is_over || self.witnesses_missing(state) > 0 { Vec::new() } else { self.hearing.stragglers(state) }
+        if is_over || !self.hearing.has_heard_half(state) {
+            Vec::new()
+        } else {
+            self.hearing.stragglers(state)
+        }
     }
 
     /// Whether the log has all that has been learnt of keys, placements and numbers.
@@ -159,8 +163,8 @@ impl Opening {
         }
         let has_heard = self.hearing.is_settled(log)
             && !turn.has_lost_placement()
-            && self.hearing.witnesses_missing(state) == 0
-            && (!is_closed || self.restoring.has_operators(log));
+            && self.hearing.has_heard_half(state)
+            && (!is_closed || self.witnesses_missing(state) == 0 && self.restoring.has_operators(log));
         if !has_heard {
             return timekeeping.call_off_search();
         } else if timekeeping.clock().is_none() {
@@ -168,6 +172,7 @@ impl Opening {
                 return self.hearing.learn(turn, log, vec![offset]);
             }
             let clock = timekeeping.search(turn, self.hearing.last_time(state));
+            // A log is not old if every relay bears it out, or half that have kept running, or most nodes that have.
             let is_in_doubt = !is_closed && !was_informed && !self.hearing.stragglers(state).is_empty();
             if is_in_doubt && clock.is_none_or(|clock| !have_run_through(turn, clock.at(turn.now))) {
                 timekeeping.call_off_search();
