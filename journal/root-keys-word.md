@@ -31,7 +31,7 @@ The cost: a rotation no longer cuts the chain short. A new relay walks it from t
 | what was wrong | options | chosen |
 | --- | --- | --- |
 | `resume` said *open* while a lost revocation kept all leases back | Accept the loss for the operator, which a seized leader could then ask for. Or exit with 0 only once `status` shows deliveries | The second. It exits with 3, and gives the next step |
-| `restore` emptied all three nodes, and exited with 0, if none could decrypt the backup | Always refuse a node that is no reader, which breaks "restore on all three" after one replacement. Or compare the backup's readers with `members.toml` | The second. A folder from before its node joined still lists its predecessor, so it needs two readers. Older copies can still be emptied in vain, but the newest node's folder refuses |
+| `restore` emptied all three nodes, and exited with 0, if none could decrypt the backup | Always refuse a node that is no reader, which breaks "restore on all three" after one replacement. Or compare the backup's readers with `members.toml` | The second. A folder from before its node joined still lists its predecessor, so it needs two readers. Older copies were still emptied in vain, and no folder can know better. But the nodes go on from the newest state anyway, so a node that is no reader now keeps its data. The comparison only chooses the exit code |
 | `backup` saved a 0.4.0 leader's plaintext | Encrypt in the command, which gives a file that the running release cannot restore. Or refuse, as the admin API did | The second, in the one list of requests that an old leader misreads |
 | A later `--since` passed for the repeat of a held-up revocation, and opened deliveries to what lay between | Let a length count as the same length. But `2h`, ten minutes later, does miss ten minutes. Or put the second into the mark's id | The second. `--clocks-were-right` narrows too, and has a bit |
 

@@ -117,8 +117,8 @@ pub fn key_of_node(dir: &Path, root: PublicKey) -> Result<PublicKey, Error> {
 /// Puts a backup in the place of a stopped node's data, which is set aside. When the node starts, it
 /// waits for both others and goes on from whichever of the three has the newest state.
 ///
-/// Returns false if the backup is not encrypted to this node, which was no member then. The node is left empty,
-/// to copy the state of one that was.
+/// Returns false if the backup is not encrypted to this node, which was no member then. It keeps its data: the folder
+/// may be too old to know whether any node that can decrypt the backup is left.
 pub fn restore(dir: &Path, backup: &Path, root: Option<&SigningKey>) -> Result<bool, Error> {
     let folder = Folder::read(dir)?;
     if root.is_some_and(|root| root.public() != folder.genesis.root) {
@@ -129,10 +129,7 @@ pub fn restore(dir: &Path, backup: &Path, root: Option<&SigningKey>) -> Result<b
     let read = storage::read_backup(backup, folder.genesis.root, root.unwrap_or(&folder.key));
     let checked = match read.map_err(|error| Error::bad_file(backup, error))? {
         Ok(checked) => checked,
-        Err(readers) if has_peer_among(&folder, &readers.0) => {
-            storage::abandon(&folder.data())?;
-            return Ok(false);
-        }
+        Err(readers) if has_peer_among(&folder, &readers.0) => return Ok(false),
         Err(_) => {
             let advice = "this node cannot decrypt it, and knows of no present node that can; nothing was changed. \
                           Add --root-key FILE";

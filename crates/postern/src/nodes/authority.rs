@@ -162,8 +162,8 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
         Command::Restore { file, dir, root_key } => {
             let root = root_key.map(|path| postern_net::read_key(&path)).transpose().map_err(bad_input)?;
             if !postern_authority_node::restore(&dir, &file, root.as_ref())? {
-                let text = "This node was no member when the backup was taken, and cannot decrypt it. Its data is set aside, and it will copy a restored node's. If that goes for all three, repeat this with --root-key.";
-                return out.result(&json!({"dir": dir, "state": "emptied"}), text);
+                let text = "This node was no member when the backup was taken, and cannot decrypt it. Nothing was changed, and the nodes go on from the newest state that any of them has. If that goes for all three, or this node's data must go, repeat this with --root-key.";
+                return out.result(&json!({"dir": dir, "state": "unchanged"}), text);
             }
             let text = "Restored. Start the nodes once all three are restored; they deliver again once every relay has given back what came later. Repeat any revocation that was not committed.";
             out.result(&json!({"dir": dir, "state": "restored"}), text)

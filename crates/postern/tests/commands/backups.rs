@@ -35,7 +35,8 @@ fn a_backup_is_encrypted_and_restores_with_no_flag_though_two_nodes_are_newer() 
     desk.run(&restore(1, "saved --root-key net/authority-north/node.key")).exits(2).says("root key");
     assert_eq!(desk.json(&restore(1, "saved --root-key net/root.key"))["state"], "restored");
     let outcomes = [0, 1, 2].map(|at| desk.json(&restore(at, "saved")));
-    assert_eq!(column(&outcomes, "state"), ["restored", "emptied", "emptied"]);
+    assert_eq!(column(&outcomes, "state"), ["restored", "unchanged", "unchanged"]);
+    present[1..].iter().for_each(|node| fs::remove_dir_all(&node.data).unwrap());
     present.iter().for_each(|node| cluster.start(&node.name).unwrap());
     assert_eq!(desk.json("revoke --device Quentin-Nowak --yes")["state"], "committed");
     // Had relays given the entry back, its number would be far higher.
@@ -67,6 +68,9 @@ fn a_backup_that_no_present_node_can_decrypt_sets_nothing_aside() {
     }
     // It still lists the node that it was to replace.
     desk.run("authority restore saved --dir stored-west").exits(2).says("--root-key");
+    // This one has not heard that the two other readers are gone.
+    desk.run("authority restore saved --dir stored-north").exits(0).says("--root-key");
+    assert!(desk.path("stored-north/data/log").exists());
 }
 
 #[test]
