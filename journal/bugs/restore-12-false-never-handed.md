@@ -18,3 +18,5 @@ Lone survivors still deliver. Snapshots that include memory still fool it.
 **Why no fix is possible for those** while a lone survivor delivers. If the nodes and that relay go back with their memory and their clocks, no byte anywhere differs from the run in which the phone never called:
 the other two custodians were down, and the phone is the thief's. The report would have to say *unknown* whenever two custodians have been down, and rollbacks of all three would still fool it.
 `nothing_is_never_handed_that_machines_released_before_they_were_rolled_back_with_their_memory` is expected to fail.
+
+**The checker had not learnt this cost.** After real power cuts of every machine, it failed 1,206 of 3,679 reported edges for being *unknown*. It now treats a kill of `all` like a restore: only for an account that says it is in doubt, and only for an edge with mail from before the return or the minute after.

@@ -634,6 +634,13 @@ fn a_restore_excuses_only_an_account_in_doubt_of_an_edge_that_was_in_use() {
     reported(&wiped(252.0), true).passes();
     reported(&wiped(270.0), true).breaks(&["reports"]);
     reported(&[(250.0, "wipe", "authority:west")], true).breaks(&["reports"]);
+    let outage = |target, end| [(100.0, "kill", target), (end, "start", target)];
+    reported(&outage("all", 131.0), true).passes();
+    reported(&outage("all", 131.0), false).breaks(&["reports"]);
+    reported(&outage("all", 129.0), true).breaks(&["reports"]);
+    reported(&outage("authority:all", 131.0), true).breaks(&["reports"]);
+    let restart = [(240.0, "kill", "authority:west"), (250.0, "start", "authority:west")];
+    reported(&[outage("all", 129.0), restart].concat(), true).breaks(&["reports"]);
     let [rollback, start, wipe] = wiped(100.0);
     reported(&[wipe, (240.0, "snapshot", "authority:all"), rollback, start], true).breaks(&["reports"]);
     let starts = ["authority:north", "authority:west"].map(|node| (251.0, "start", node));
