@@ -10,6 +10,7 @@ One machine has one disk, no distance, and cores for a quarter of the fleet at m
 | Does a real power cut, of one machine or all, lose anything in the new store? | The same six |
 | With 1,000 relays, was the revocation's 2 s the product's, or the one loaded machine's? | The same machines, with many relays each |
 | Were the tails of 10 to 110 s at 100,000 phones starvation, as [we took them](hundred-thousand-phones.md), or a collapse? What do hubs, the authority and a lost region do at 400,000? | 60 relays, and drivers enough. Also for 50,000 bundles a second |
+| Where do the slowest reconnects spend their time, when each relay has a national share, its own capped disk and real distance? | The six relays with a profiler, then a quarter of the fleet on 15 |
 
 ## Method
 

@@ -151,7 +151,10 @@ impl Raw {
                 Reason::BodyMissing if began.elapsed() < PATIENCE => {
                     self.upload(&header, body, refusal.next_chunk)
                 }
-                Reason::Busy if began.elapsed() < PATIENCE => std::thread::sleep(Duration::from_millis(20)),
+                // Neither is final: a relay says the second while both its peers are 300 ms late.
+                Reason::Busy | Reason::NoSecondZone if began.elapsed() < PATIENCE => {
+                    std::thread::sleep(Duration::from_millis(20))
+                }
                 reason => return Err(reason),
             }
         }
