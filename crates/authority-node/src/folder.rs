@@ -84,6 +84,15 @@ impl Folder {
         write_toml(&self.dir.join(CONFIG), "An authority node's settings, read when it starts.", &self.config)
     }
 
+    /// Operators copy a folder to its machine, and tools that copy do not sync.
+    pub(crate) fn sync(&self) -> Result<(), Error> {
+        for name in [CONFIG, KEY, GENESIS, MEMBERS, "."] {
+            let path = self.dir.join(name);
+            File::open(&path).and_then(|file| file.sync_all()).map_err(about(path.display()))?;
+        }
+        Ok(())
+    }
+
     pub(crate) fn data(&self) -> PathBuf {
         self.dir.join(&self.config.data)
     }

@@ -42,6 +42,7 @@ const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(50);
 pub fn run(dir: &Path) -> Result<(), Error> {
     let folder = Folder::read(dir)?;
     let _lock = folder.lock()?;
+    folder.sync()?;
     let (key, config, data) = (folder.key.public(), &folder.config, folder.data());
     let mount = Site { dir, data: &data }.await_mount()?;
     let mut logic = Authority::new(&folder.genesis, key, Entropy::from_os())
