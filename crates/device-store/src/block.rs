@@ -25,6 +25,8 @@ pub(super) struct Block {
     pub(super) is_changed: bool,
     /// It was split off in memory, so no row ends where it does.
     pub(super) is_lower_half: bool,
+    /// How long a beginning all keys of its range have in common.
+    stem_bytes: usize,
     /// In the order of their keys.
     slots: Vec<Slot>,
     /// Each key with its value behind it, and some that have been replaced.
@@ -35,6 +37,8 @@ pub(super) struct Block {
 
 #[derive(Clone, Copy)]
 struct Slot {
+    /// Its key's first bytes after the stem. They spare most steps of a search a look at the heap.
+    head: u64,
     start: u32,
     key_end: u32,
     end: u32,
@@ -69,12 +73,15 @@ struct Packed<'a> {
 }
 
 impl Block {
+    fn new(keys: Range<KeyBytes>, heap_bytes: usize) -> Self {
+        let stem_bytes = shared_bytes(&keys.start, &keys.end);
+        Self { keys, stem_bytes, heap: Vec::with_capacity(heap_bytes), ..Self::default() }
+    }
+
     /// The row's key says where its range ends.
     pub(super) fn unpack(row: &[u8], end: &[u8]) -> Result<Self> {
         let (Whole(start), mut unread) = postcard::take_from_bytes(row).map_err(Error::damaged)?;
-        let heap = Vec::with_capacity(2 * row.len());
-        let (mut block, mut key) =
-            (Self { keys: start.into()..end.into(), heap, ..Self::default() }, start.to_vec());
+        let (mut block, mut key) = (Self::new(start.into()..end.into(), 2 * row.len()), start.to_vec());
         while !unread.is_empty() {
             let packed: Packed;
             (packed, unread) = postcard::take_from_bytes(unread).map_err(Error::damaged)?;
@@ -135,19 +142,26 @@ impl Block {
     }
 
     fn part(&self, places: Range<usize>, keys: Range<KeyBytes>) -> Self {
-        let mut part = Self {
-            keys,
-            is_changed: true,
-            is_lower_half: self.is_lower_half,
-            heap: Vec::with_capacity(self.held_bytes),
-            ..Self::default()
-        };
+        let mut part = Self::new(keys, self.held_bytes);
+        (part.is_changed, part.is_lower_half) = (true, self.is_lower_half);
         self.slots[places].iter().for_each(|slot| part.push(slot.record(&self.heap)));
         part
     }
 
     fn place_of(&self, key: &[u8]) -> usize {
-        self.slots.partition_point(|slot| slot.record(&self.heap).0 < key)
+        let stem = &self.keys.start[..self.stem_bytes];
+        if !key.starts_with(stem) {
+            return if key < stem { 0 } else { self.slots.len() };
+        }
+        let head = self.head_of(key);
+        self.slots.partition_point(|slot| match slot.head == head {
+            true => slot.record(&self.heap).0 < key,
+            false => slot.head < head,
+        })
+    }
+
+    fn head_of(&self, key: &[u8]) -> u64 {
+        u64::from_be_bytes(std::array::from_fn(|at| key.get(self.stem_bytes + at).copied().unwrap_or(0)))
     }
 
     fn push(&mut self, record: Record) {
@@ -161,7 +175,7 @@ impl Block {
         self.heap.extend_from_slice(value.unwrap_or_default());
         self.held_bytes += self.heap.len() - start;
         let [start, key_end, end] = [start, start + key.len(), self.heap.len()].map(|at| at as u32);
-        Slot { start, key_end, end, has_value: value.is_some() }
+        Slot { head: self.head_of(key), start, key_end, end, has_value: value.is_some() }
     }
 }
 
@@ -199,7 +213,7 @@ pub(super) fn pack<'a>(
 
 impl<'a> Packed<'a> {
     fn after(last: &[u8], (key, value): Record<'a>) -> Self {
-        let shared = last.iter().zip(key).take_while(|(one, other)| one == other).count();
+        let shared = shared_bytes(last, key);
         let value = value.filter(|it| it.len() <= PACKED_VALUE_BYTES_MAX).map(Whole);
         Self { shared, rest: Whole(&key[shared..]), value }
     }
@@ -209,6 +223,25 @@ impl<'a> Packed<'a> {
     }
 }
 
+fn shared_bytes(one: &[u8], other: &[u8]) -> usize {
+    one.iter().zip(other).take_while(|(one, other)| one == other).count()
+}
+
 pub(super) fn append(bytes: &mut Vec<u8>, item: &impl Serialize) {
     postcard::to_io(item, bytes).expect("a vector takes any write");
+}
+
+#[test]
+fn a_search_agrees_with_the_order_of_whole_keys_in_any_range() {
+    let ends: [&[u8]; _] = [&[], &[0], &[0, 0], &[0, 1], &[1], &[255]];
+    let begun = |length| ends.map(|end| [&vec![1; length], end].concat());
+    let keys = Vec::from_iter(std::collections::BTreeSet::from_iter([0, 2, 9, 12].map(begun).concat()));
+    for (first, last) in (0..keys.len()).flat_map(|last| (0..last).map(move |first| (first, last))) {
+        let (mut block, held) =
+            (Block::new(keys[first][..].into()..keys[last][..].into(), 0), &keys[first..last]);
+        held.iter().rev().for_each(|key| _ = block.put((key, None)));
+        for key in &keys {
+            assert!(block.records_from(key).map(|(key, _)| key).eq(held.iter().filter(|it| *it >= key)));
+        }
+    }
 }
