@@ -4,8 +4,7 @@ use std::collections::btree_map::{BTreeMap, Entry};
 use std::time::Duration;
 
 use bytes::Bytes;
-use postern_wire::limits::CHUNK_BYTES;
-use postern_wire::limits::PARTIALS_MAX;
+use postern_wire::limits::{CHUNK_BYTES, PARTIALS_MAX, PIECE_BYTES};
 use postern_wire::{BootTime, BundleId, GrantId, Header, Time, chunk_count, pb};
 
 use crate::records::{self, Key, Partial};
@@ -14,6 +13,8 @@ use crate::{Error, Result};
 
 /// How much of a download a killed process has to fetch again.
 const UNSAVED_TIME_MAX: Duration = Duration::from_secs(1);
+/// Memory for a file's whole piece is taken at once, and that for a longer body as it comes.
+const RESERVED_BYTES_MAX: usize = PIECE_BYTES + CHUNK_BYTES;
 
 pub(super) enum Progress {
     Continues,
@@ -25,7 +26,7 @@ pub(super) enum Progress {
 /// The chunks that follow the stored ones. On a fast link a whole body comes before any is written.
 struct Unsaved {
     first: u32,
-    chunks: Vec<Bytes>,
+    chunks: Vec<u8>,
     expires_at: Time,
     body_bytes: u32,
     save_at: BootTime,
@@ -75,13 +76,13 @@ impl Downloads {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(new) => new.insert(Unsaved {
                 first: tx.records.find(&partial_key(grant, bundle))?.map_or(0, |(_, partial)| partial.chunks),
-                chunks: Vec::new(),
+                chunks: Vec::with_capacity(RESERVED_BYTES_MAX.min(header.body_bytes as usize)),
                 expires_at: header.expires_at,
                 body_bytes: header.body_bytes,
                 save_at: tx.now + UNSAVED_TIME_MAX,
             }),
         };
-        let have = unsaved.first + unsaved.chunks.len() as u32;
+        let have = unsaved.first + (unsaved.chunks.len() / CHUNK_BYTES) as u32;
         if index < have {
             return Ok(Progress::Continues);
         }
@@ -89,7 +90,7 @@ impl Downloads {
         if index > have || data.len() != left.min(CHUNK_BYTES) {
             return Ok(Progress::Broken);
         }
-        unsaved.chunks.push(Bytes::copy_from_slice(data));
+        unsaved.chunks.extend_from_slice(data);
         if index + 1 < chunk_count(header.body_bytes) {
             return Ok(Progress::Continues);
         }
@@ -97,19 +98,20 @@ impl Downloads {
             Err(Error::Damaged(_)) => return self.drop_partial(tx, grant, bundle).map(|()| Progress::Broken),
             saved => saved?,
         };
-        body.append(&mut unsaved.chunks);
+        body.push(std::mem::take(&mut unsaved.chunks).into());
         self.drop_partial(tx, grant, bundle)?;
-        Ok(Progress::Complete(body.concat().into()))
+        Ok(Progress::Complete(if let [whole] = &body[..] { whole.clone() } else { body.concat().into() }))
     }
 
     /// Writes `all` chunks, or those that are due. Returns when the next are.
     pub(super) fn save_chunks(&mut self, tx: &mut Transaction, all: bool) -> Result<Option<BootTime>> {
         let due = self.unsaved.extract_if(.., |_, unsaved| all || unsaved.save_at <= tx.now);
         for ((grant, bundle), Unsaved { first, chunks, expires_at, body_bytes, .. }) in due {
-            for (index, chunk) in (first..).zip(&chunks) {
-                tx.records.put(&chunks_key(grant, bundle).number(index), chunk)?;
+            for (index, chunk) in (first..).zip(chunks.chunks(CHUNK_BYTES)) {
+                tx.records.put(&chunks_key(grant, bundle).number(index), &Bytes::copy_from_slice(chunk))?;
             }
-            let partial = Partial { bundle, chunks: first + chunks.len() as u32, expires_at, body_bytes };
+            let chunks = first + (chunks.len() / CHUNK_BYTES) as u32;
+            let partial = Partial { bundle, chunks, expires_at, body_bytes };
             // The log would count against the room for the rest.
             tx.needs_scrub = true;
             tx.records.put(&partial_key(grant, bundle), &(grant, partial))?;
