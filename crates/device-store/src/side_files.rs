@@ -85,7 +85,10 @@ impl SideFiles {
 
     /// For a value whose row comes in a later transaction.
     pub(super) fn park(&mut self, value: Vec<u8>) -> Result<Written> {
-        self.append(self.parking.upgrade(), value).inspect(|it| self.parking = Arc::downgrade(&it.file))
+        let written = self.append(self.parking.upgrade(), value)?;
+        postern_sys::start_writeback(&written.file.handle);
+        self.parking = Arc::downgrade(&written.file);
+        Ok(written)
     }
 
     /// Makes it a part of the open transaction, and returns what its row is to hold.

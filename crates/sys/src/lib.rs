@@ -25,6 +25,7 @@ mod shutter;
 mod sqlite_forks;
 #[cfg(feature = "sqlite")]
 mod sqlite_locks;
+mod writeback;
 
 pub use boot::boot_id;
 #[cfg(feature = "sqlite")]
@@ -41,6 +42,7 @@ pub use raw::{
 };
 #[cfg(target_os = "linux")]
 pub use shutter::Shutter;
+pub use writeback::start_writeback;
 
 #[cfg(not(target_os = "linux"))]
 pub fn unacknowledged_bytes(_socket: std::os::fd::BorrowedFd<'_>) -> std::io::Result<usize> {

@@ -145,9 +145,9 @@ impl Client {
         // Always the same name, so that the next try clears away what a killed one has left.
         let part = format!(".{}.part", path.file_name().unwrap_or_default().display());
         std::fs::remove_file(folder.join(&part)).ok();
-        let mut file =
+        let file =
             tempfile::Builder::new().prefix(&part).rand_bytes(0).tempfile_in(folder).map_err(naming)?;
-        self.read_file(number, &mut file)?;
+        self.read_file(number, WrittenBack(file.as_file()))?;
         file.as_file().sync_all().map_err(naming)?;
         file.persist(&path).map_err(|failure| naming(failure.error))?;
         File::open(folder).and_then(|folder| folder.sync_all()).map_err(naming)
@@ -156,6 +156,19 @@ impl Client {
     /// Erases a received file. One that is still coming is declined, and its sender is told so.
     pub fn remove_file(&self, number: u64) -> Result<()> {
         self.write(|device| device.remove_file(number))
+    }
+}
+
+/// Keeps the disk at work while the next piece is read.
+struct WrittenBack<'a>(&'a File);
+
+impl Write for WrittenBack<'_> {
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        self.0.write(bytes).inspect(|_| postern_sys::start_writeback(self.0))
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        self.0.flush()
     }
 }
 
