@@ -2,6 +2,7 @@
 
 use postern_wire::BundleId;
 
+use super::files;
 use crate::Result;
 use crate::records::{self, CopyId, SentBundle, SentCopy, Stage, Waiting};
 use crate::transaction::Transaction;
@@ -12,25 +13,29 @@ const READ_AT_ONCE: usize = 64;
 /// How far a wait has got through a bundle's copies. See [`Device::is_over`](crate::Device::is_over).
 pub struct Awaiting {
     next: CopyId,
-    is_awaited: fn(&SentBundle, &SentCopy) -> bool,
+    goal: Goal,
+}
+
+enum Goal {
+    Acceptance,
+    AcceptanceOfFiles,
+    Cancellation,
 }
 
 impl Awaiting {
     /// Until no copy is queued, but for an order's copies for members who have not joined.
     pub fn acceptance(bundle: BundleId) -> Self {
-        let is_awaited = |sent: &SentBundle, copy: &SentCopy| {
-            let is_parked = matches!(copy.stage, Stage::Waiting(Waiting { parked_until: Some(_), .. }));
-            copy.shown() == State::Queued && !(is_parked && sent.mission.is_some())
-        };
-        Self { next: CopyId { bundle, index: 0 }, is_awaited }
+        Self { next: CopyId { bundle, index: 0 }, goal: Goal::Acceptance }
+    }
+
+    /// The same for the copies of its files.
+    pub fn acceptance_of_files(bundle: BundleId) -> Self {
+        Self { next: CopyId { bundle, index: 0 }, goal: Goal::AcceptanceOfFiles }
     }
 
     /// Until custodians have answered for each copy that is still on its way.
     pub fn cancellation(bundle: BundleId) -> Self {
-        Self {
-            next: CopyId { bundle, index: 0 },
-            is_awaited: |_, copy| copy.is_open() && copy.take_back.is_pending(),
-        }
+        Self { next: CopyId { bundle, index: 0 }, goal: Goal::Cancellation }
     }
 
     pub(crate) fn bundle(&self) -> BundleId {
@@ -44,11 +49,25 @@ impl Awaiting {
         let last = CopyId { index: u32::MAX, ..self.next }.key();
         loop {
             let copies = tx.records.between(&self.next.key(), &last, READ_AT_ONCE)?;
-            let done = copies.iter().take_while(|copy| !(self.is_awaited)(&sent, copy)).count();
-            self.next.index += done as u32;
-            if done < READ_AT_ONCE {
-                return Ok(done == copies.len());
+            for copy in &copies {
+                if self.awaits_next(tx, &sent, copy)? {
+                    return Ok(false);
+                }
+                self.next.index += 1;
             }
+            if copies.len() < READ_AT_ONCE {
+                return Ok(true);
+            }
+        }
+    }
+
+    fn awaits_next(&self, tx: &mut Transaction, sent: &SentBundle, copy: &SentCopy) -> Result<bool> {
+        let is_parked = matches!(copy.stage, Stage::Waiting(Waiting { parked_until: Some(_), .. }));
+        match self.goal {
+            Goal::Cancellation => Ok(copy.is_open() && copy.take_back.is_pending()),
+            _ if is_parked && sent.mission.is_some() => Ok(false),
+            Goal::Acceptance => Ok(copy.shown() == State::Queued),
+            Goal::AcceptanceOfFiles => files::is_any_queued(tx, sent, self.next),
         }
     }
 }

@@ -11,7 +11,7 @@ use postern_wire::limits::PIECE_BYTES;
 
 use super::Client;
 use crate::{
-    Attachment, BundleId, Device, Draft, Error, FileDelivery, FileInfo, FileState, IncomingFile, Mode,
+    Attachment, Awaiting, BundleId, Device, Draft, Error, FileDelivery, FileInfo, IncomingFile, Mode,
     ParkedPieces, Result, SealedPiece, Sent,
 };
 
@@ -85,11 +85,11 @@ impl Client {
     }
 
     /// Connects if need be, and waits until none of the bundle's files is queued for any recipient, or the time is over.
+    /// An order waits for no member who has not joined.
     pub fn wait_files_accepted(&self, id: BundleId, timeout: Duration) -> Result<Vec<FileDelivery>> {
         self.stay(Mode::SendOnly)?;
-        self.shared.wait_for(timeout, |state| {
-            Ok(state.device.file_deliveries(id)?.iter().all(|it| it.state != FileState::Queued).then_some(()))
-        })?;
+        let mut acceptance = Awaiting::acceptance_of_files(id);
+        self.shared.wait_for(timeout, |state| Ok(state.device.is_over(&mut acceptance)?.then_some(())))?;
         self.file_deliveries(id)
     }
 

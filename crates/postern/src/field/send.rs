@@ -62,8 +62,8 @@ pub(crate) fn run(Options { draft, idempotency_key, ticket }: Options, context: 
     };
     let began = Instant::now();
     let deliveries = device.wait_accepted(sent.id, timeout)?;
-    let files =
-        sent_files::await_accepted(&device, sent.id, timeout.saturating_sub(began.elapsed()), context)?;
+    let time_left = || timeout.saturating_sub(began.elapsed());
+    let files = sent_files::await_accepted(&device, sent.id, &deliveries, time_left(), context)?;
     let sent = device.sent(sent.id)?.unwrap_or(sent);
 
     // Relays keep what is held, so it is no failure: sending it again would double it.
@@ -82,10 +82,7 @@ pub(crate) fn run(Options { draft, idempotency_key, ticket }: Options, context: 
     }
     context.out.result(&outcome, format!("{} {state}", sent.id))?;
     // Its own end is told already, whatever becomes of these.
-    if has_earlier
-        && send_earlier(&device, sent.number, || timeout.saturating_sub(began.elapsed())) == Ok(false)
-        && waiting.is_none()
-    {
+    if has_earlier && send_earlier(&device, sent.number, time_left) == Ok(false) && waiting.is_none() {
         context.out.hint(super::STILL_QUEUED);
     }
     if !failed.is_empty() {

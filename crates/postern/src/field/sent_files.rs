@@ -1,9 +1,10 @@
 //! What `send` does for a bundle's files, once the bundle is queued.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use postern_device::{BundleId, Client, FileDelivery, FileState};
+use postern_device::{BundleId, Client, Delivery, FileDelivery, FileState, State};
 
 use super::files::Transfer;
 use crate::context::Context;
@@ -12,18 +13,23 @@ use crate::human;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 
-/// The default timeout does not cut off an upload that is moving.
+/// The default timeout does not cut off an upload that is moving. Where the wait for the bundle has left it queued,
+/// its files are not awaited either.
 pub(super) fn await_accepted(
     device: &Client,
     id: BundleId,
+    deliveries: &[Delivery],
     timeout: Duration,
     context: &Context,
 ) -> Result<Vec<FileDelivery>> {
+    let left_out =
+        BTreeSet::from_iter(deliveries.iter().filter(|it| it.state == State::Queued).map(|it| &it.to));
+    let is_awaited = |file: &&FileDelivery| !left_out.contains(&file.to);
     let (mut files, mut transfer) = (device.file_deliveries(id)?, None);
-    while files.iter().any(|file| file.state == FileState::Queued) {
+    while files.iter().filter(is_awaited).any(|file| file.state == FileState::Queued) {
         let transfer =
             transfer.get_or_insert_with(|| Transfer::begin("Sending", device, Instant::now() + timeout));
-        transfer.show(files.iter().map(|file| (file.accepted_bytes, file.info.bytes)));
+        transfer.show(files.iter().filter(is_awaited).map(|file| (file.accepted_bytes, file.info.bytes)));
         let Some(left) = transfer.time_left(device, context) else { break };
         files = device.wait_files_accepted(id, left.min(LOOK_INTERVAL))?;
     }

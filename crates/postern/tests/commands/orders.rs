@@ -172,3 +172,25 @@ fn one_order_goes_to_a_large_fleet_and_waits_for_nobody_to_join() {
     assert!(missing.len() == 2_102 && missing.iter().all(|it| it["to"] != "ana"));
     desk.run(&format!("--home hq --timeout 1 deliveries {id} --follow")).exits(3).says("2,100 queued");
 }
+
+#[test]
+fn an_orders_file_waits_for_nobody_to_join_and_still_reaches_a_joiner() {
+    let desk = two_missions();
+    let invite = desk.json("device add eva --mission ridge");
+    eventually("hq knows of her", || {
+        desk.list("--home hq recv");
+        desk.list("--home hq contacts").iter().any(|it| it["name"] == "eva")
+    });
+    desk.write("map.txt", "north road");
+    let sent = desk
+        .run("--home hq --json --timeout 1h send --attach map.txt --mission ridge leave")
+        .exits(3)
+        .object();
+    assert_eq!(column(sent["files"].as_array().unwrap(), "state"), ["accepted", "accepted", "queued"]);
+
+    desk.join("eva", &invite);
+    eventually("she has the file", || {
+        desk.list("--home hq recv");
+        desk.list("--home eva recv --save saved").iter().any(|it| it["event"] == "file")
+    });
+}

@@ -133,6 +133,16 @@ pub(crate) fn deliveries(tx: &mut Transaction, bundle: BundleId) -> Result<Vec<F
     Ok(copies.iter().filter_map(|copy| Some(copy.delivery(files.get(usize::from(copy.id.file))?))).collect())
 }
 
+pub(super) fn is_any_queued(tx: &mut Transaction, sent: &SentBundle, copy: CopyId) -> Result<bool> {
+    // The last is uploaded last.
+    for id in (0..sent.files).rev().map(|file| FileCopyId { number: sent.number, file, copy }) {
+        if find_delivery(tx, id)?.is_some_and(|it| it.state == FileState::Queued) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// And the ends that are not confirmed.
 pub(crate) fn unfinished(tx: &mut Transaction) -> Result<Vec<FileDelivery>> {
     let mut ids = BTreeSet::from_iter(tx.records.all(&records::open_file_copies())?);
