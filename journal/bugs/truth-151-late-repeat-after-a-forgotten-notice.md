@@ -13,4 +13,6 @@
 
 A second reader agreed: nobody was told *cancelled*, and the application itself asked for the repeat. `branches_go_by_time` now takes a cancellation's notice as the bundle's turn, but only if the recipient has forgotten it, the sender brought the bundle back, and it comes marked `late`.
 
+That mended one case. In seed 2300007659 on `f44d85e0` the forgotten notice was `not_member`, and the sender had returned to the mission. Both checks now share `has_forgotten_turn`.
+
 **Test.** `a_repeat_may_come_late_after_a_forgotten_notice`, in `tools/history/tests/planted.rs`. The same history without the notice still breaks P5.

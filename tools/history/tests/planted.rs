@@ -875,6 +875,33 @@ fn a_repeat_may_come_late_after_a_forgotten_notice() {
 }
 
 #[test]
+fn a_stopped_order_may_come_late_only_after_a_forgotten_notice() {
+    let story = |has_notice: bool, is_forgotten: bool, late: bool| {
+        let story = Story::new().fault(3.0, "snapshot", "device:a").fault(3.0, "snapshot", "device:b");
+        let story = story.order(4.0, "x").moves("leave", 5.0, "a");
+        let story = if has_notice { story.stopped(7.0, "x") } else { story };
+        let story = if is_forgotten { story.fault(8.0, "rollback", "device:b") } else { story };
+        story
+            .moves("return", 9.0, "a")
+            .fault(11.0, "rollback", "device:a")
+            .sent(12.0, "y", FAR)
+            .got(13.0, "y")
+            .line("repeated", 14.0, json!({"id": "x", "to": "b"}))
+            .line("accepted", 14.1, json!({"id": "x", "to": ["b"]}))
+            .handed(15.0, "x")
+            .line(
+                "delivered",
+                15.0,
+                json!({"id": "x", "device": "b", "from": "a", "digest": "x", "late": late}),
+            )
+    };
+    story(true, true, true).passes();
+    story(false, true, true).breaks(&["P5"]);
+    story(true, false, true).breaks(&["P5", "missions"]);
+    story(true, true, false).breaks(&["P5"]);
+}
+
+#[test]
 fn a_standbys_repeat() {
     let repeated = |story: Story, at| story.line("repeated", at, json!({"id": "x", "to": "b"}));
     let got_late = |story: Story, at, id: &str| {

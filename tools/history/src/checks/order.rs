@@ -79,10 +79,16 @@ fn each_edge(edge: &Edge, finding: &mut Finding) {
 /// Whether a backup of its sender has brought it back on a second branch, which no history shows, and the recipient could
 /// not drop it: it has forgotten the bundle or its notice, or that notice went by another copy's earlier date.
 fn may_come_again(edge: &Edge, parcel: &Parcel, now: Micros) -> bool {
-    let mut dealt_with = [parcel.delivered_at, parcel.withdrawn_at, parcel.stopped_at].into_iter();
     edge.was_brought_back(parcel, now)
-        && (dealt_with.any(|at| edge.recipient.forgot(at, now))
+        && (has_forgotten_turn(edge, parcel, now)
             || edge.context.latest_expiries.contains_key(&parcel.sent.id))
+}
+
+/// The recipient had the bundle, or a notice in its place, and was restored to before that.
+fn has_forgotten_turn(edge: &Edge, parcel: &Parcel, now: Micros) -> bool {
+    [parcel.delivered_at, parcel.withdrawn_at, parcel.stopped_at]
+        .iter()
+        .any(|at| edge.recipient.forgot(*at, now))
 }
 
 /// A standby's repeat has no place in any line, nor has an order that a backup has given a late joiner. It still must
@@ -126,7 +132,7 @@ fn branches_go_by_time(edge: &Edge, finding: &mut Finding) {
         // A notice took its place, and this is the recipient's second time.
         let has_had_turn = delivery.late
             && edge.was_brought_back(parcel, delivery.at)
-            && edge.recipient.forgot(parcel.withdrawn_at, delivery.at);
+            && has_forgotten_turn(edge, parcel, delivery.at);
         let overtaker =
             youngest.filter(|it| !has_had_turn && parcel.accepted_at.saturating_add(doubt) < it.sent.at);
         if let Some(later) =
