@@ -59,7 +59,6 @@ A move now overtakes a change of members too, unless that changes the same devic
 - A roster and a sync of grants can take away too, but wait for a whole job that changes members (permit-140). We worked both out on paper.
   A roster speaks of every device, so it could only end the job, and would have to do so before it knows whether it is refused itself.
   A sync would judge edges of which one end has moved: it would skip rows that either order grants, and withdraw edges that both missions permit.
-- After a restore, a later `--until` for a huge mission that had ended reopens held edges because the mission *was* over. If the job dies half way, its repeat cannot see that, and needs `--talk` too. The one mechanism does not end this.
 
 ## What waits for a job, as of 0.5.0
 

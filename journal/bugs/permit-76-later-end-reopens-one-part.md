@@ -8,4 +8,4 @@
 
 **Test.** `a_later_end_reopens_every_part_after_a_restore`.
 
-**What is left** is [permit-141](permit-141-repeat-of-a-later-end.md).
+**What that left** was [permit-141](permit-141-repeat-of-a-later-end.md).

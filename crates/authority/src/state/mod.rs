@@ -146,6 +146,7 @@ pub(crate) struct Version5 {
     audit_jumps: audit::Jumps,
     versions_read: directory::VersionsRead,
     saved_checkpoints: BTreeMap<RelayId, u64>,
+    ruled_anew: BTreeSet<MissionIndex>,
 }
 
 impl Image {
@@ -188,6 +189,7 @@ impl State {
         let mut directory = Directory::open(image.directory, image.directory_additions, &keys.names);
         directory.dates = image.version_4.dates;
         directory.versions_read = image.version_5.versions_read;
+        directory.ruled_anew = image.version_5.ruled_anew;
         directory.joinings = image.version_4.joinings;
         directory.earlier_issues = image.version_4.earlier_issues;
         for (number, revocation) in (1..).map_while(|number| Some((number, revocations.get(number)?))) {
@@ -254,6 +256,7 @@ impl State {
                 audit_jumps: self.audit.jumps.clone(),
                 versions_read: self.directory.versions_read.clone(),
                 saved_checkpoints: self.saved_checkpoints.clone(),
+                ruled_anew: self.directory.ruled_anew.clone(),
             },
             version_4: Version4 {
                 testimony_parts: self.revocations.testimony_parts.clone(),
@@ -445,7 +448,7 @@ impl State {
             }
             Change::SetRuleInPart { part, order, now } => self.rearrange(&part.rearrangement(), order, *now),
             Change::RearrangeInPart { part, order, now } => {
-                self.rearrange(&part.rearrangement(), order, *now)
+                self.rearrange_in_part(&part.rearrangement(), order, *now)
             }
             Change::SyncGrants { cuts, order, now } => self.sync_grants(cuts, order, *now),
             Change::Relist { change, order, now } => self.relist(change, order, *now),

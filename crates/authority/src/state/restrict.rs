@@ -71,6 +71,16 @@ impl State {
         })
     }
 
+    pub(super) fn rearrange_in_part(&mut self, part: &Rearrangement, order: &Order, now: Time) {
+        if self.revocations.number_of(order.request).is_none() {
+            self.rearrange(part, order, now);
+            let ruled = part.rules.iter().map(|(mission, _)| mission).filter(|it| part.anew.contains(it));
+            let missions = self.directory.missions();
+            let ruled = Vec::from_iter(ruled.filter_map(|it| missions.by_name(it)));
+            self.directory.ruled_anew.extend(ruled);
+        }
+    }
+
     fn revokes_restricted_device(&self, measure: &pb::Measure) -> bool {
         let devices = subjects(measure).filter_map(|id| self.directory.devices().by_id(DeviceId(id)));
         let mut restrictions = devices.map(|device| self.directory.devices()[device].restriction);
@@ -190,6 +200,7 @@ impl State {
         of_operators.flat_map(|it| subjects(&it.0)).for_each(|id| _ = self.operators.reserve(&id));
         let number = self.revocations.latest() + 1;
         self.revocations.recovered.insert(number);
+        self.directory.ruled_anew.clear();
         if follows {
             self.append(&order, signed.clone());
         } else {

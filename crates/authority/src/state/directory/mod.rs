@@ -76,6 +76,8 @@ pub(crate) struct Directory {
     pub(super) dates: Dates,
     pub(super) versions_read: VersionsRead,
     pub(super) earlier_issues: EarlierIssues,
+    /// The missions whose permits a job has brought about since the last hold came back from a relay. That outlives the job.
+    pub(super) ruled_anew: BTreeSet<MissionIndex>,
     numbers: Numbers,
     history: History,
     unwritten_lists: BTreeSet<DeviceIndex>,
@@ -116,6 +118,7 @@ impl Directory {
             dates: Dates::default(),
             versions_read: VersionsRead::default(),
             earlier_issues: EarlierIssues::default(),
+            ruled_anew: BTreeSet::new(),
             unwritten_lists: BTreeSet::new(),
             rezoned: Vec::new(),
             is_replaying_release: false,

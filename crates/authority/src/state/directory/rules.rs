@@ -249,7 +249,7 @@ impl Outlook {
     /// `red` goes from `--talk all` to `--talk none`, and only the hold has reached the relays. The restored log then
     /// has `red` at `all`, and that rule must not reopen the edge. Which of the log's rules, memberships and grants
     /// are outdated cannot be told, so none counts. Only this very change does: it must say who may talk, bring a permit
-    /// about, grant the edge again, or bring back a leaver who has an explicit grant.
+    /// about, grant the edge again, or bring back a leaver who has an explicit grant. So does a job that has begun since.
     fn permits_anew(&self, directory: &Directory, index: GrantIndex, now: Time) -> bool {
         let Grant { sender, recipient, .. } = directory.grants()[index];
         let is_new = |mission| {
@@ -257,6 +257,7 @@ impl Outlook {
             let mut earlier = earlier.filter(|permit| now < permit.until || directory.is_replaying_release);
             (self.sets_talk && self.rules.contains_key(&mission))
                 || self.anew.contains(&mission)
+                || directory.ruled_anew.contains(&mission)
                 || earlier.all(|permit| permit.mission != mission)
         };
         let mut permits = self.permits_between(directory, sender, recipient);

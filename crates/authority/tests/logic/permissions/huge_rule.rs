@@ -93,7 +93,6 @@ fn a_later_end_reopens_every_part_after_a_restore() {
 }
 
 #[test]
-#[should_panic(expected = "permit-141")]
 fn the_repeat_of_a_later_end_reopens_the_parts_that_a_lost_leader_has_left() {
     let (mut rig, later) = restored_after_its_end();
     begin(&mut rig, Request::SetMissions(later.clone()));
@@ -101,7 +100,21 @@ fn the_repeat_of_a_later_end_reopens_the_parts_that_a_lost_leader_has_left() {
     rig.await_ready();
     rig.set(later);
     assert!(rig.is_open("d0", "d1"));
-    assert!(rig.is_open("d229", "d228"), "permit-141");
+    assert!(rig.is_open("d229", "d228"));
+}
+
+#[test]
+fn a_job_from_before_a_restore_reopens_nothing_that_a_lost_rule_had_closed() {
+    let mut rig = huge_mission();
+    // Only with the edges in place is it a job.
+    rig.set(rule("huge", Talk::All));
+    let (backup, disks) = (rig.backup(), rig.relays.clone());
+    rig.set(rule("huge", Talk::None));
+    rig.relays.iter_mut().zip(disks).for_each(|(relay, disk)| relay.cards = disk.cards);
+    rig.take_over(Some(&backup));
+    rig.await_ready();
+    rig.set(SetMissions { until: Some(rig.true_time() + seconds(86_400)), ..of("huge") });
+    assert_eq!(count(&rig, MeasureKind::ReopenGrant), 0);
 }
 
 #[test]
