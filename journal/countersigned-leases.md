@@ -21,6 +21,15 @@ A lease also needs the own keys of most nodes, over the root of its nonces. A li
 **The upgrade.** A network of 0.4.0 may have replaced nodes whose keys are gone, so it has no chain from its genesis. Its relays take the first flagged placement on the signing key's word, and never an unflagged one again.
 A relay notes its list outside `data`, or an old disk would undo that. The leader gives `rotate-key` the digest, so that a new command cannot make relays demand signatures from an old authority.
 
+**A new relay** knew no list either, so in an upgraded network the signing key alone could claim it. In any network it began at the first list, which two replaced nodes' keys could fork.
+Its invite, which already brings it the root key, now names the nodes of the present placement.
+
+| option | |
+| --- | --- |
+| Go by the invite's `authorities` | Needs no field. But 0.4.0 writes those too and signs no placement, and a node can be listed before its step is signed |
+| Start from the invite's list, in place of the root key's | The first plan. The relay would lose the floors of earlier steps, and a seized leader could name nodes of its own |
+| **The first placement must follow from both** | Chosen. It only adds a check |
+
 ## The model
 
 `crates/wire/tests/stolen_keys.rs` runs the real rules and signatures. Nodes are replaced, with the step signed or not, keys rotate, and a relay hears of that or not, and loses its disk. The thief has every signing key.

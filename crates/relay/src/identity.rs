@@ -9,6 +9,8 @@ pub struct Identity {
     pub root: PublicKey,
     /// The authority's nodes when the relay was invited. The placement names the present ones.
     pub authorities: Vec<pb::Contact>,
+    /// See [`pb::Invite::nodes()`].
+    pub invited_by: Option<KnownNodes>,
     /// What [`crate::Relay::known_nodes`] last said.
     pub known_nodes: Option<KnownNodes>,
     pub enrolment: pb::Signed,
@@ -32,6 +34,7 @@ impl Identity {
             key,
             root,
             authorities: invite.authorities.clone(),
+            invited_by: invite.nodes(),
             known_nodes: None,
             enrolment: enrolment.sign(root.network(), 0, &invite.key()?),
             port: 0,

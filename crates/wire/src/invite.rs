@@ -2,7 +2,7 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use prost::Message;
 
-use crate::{SigningKey, WireError, pb};
+use crate::{Hash, KnownNodes, SigningKey, WireError, pb};
 
 const PREFIX: &str = "postern1";
 
@@ -16,6 +16,13 @@ impl pb::Invite {
         let text: String = text.split_whitespace().collect();
         let bytes = text.strip_prefix(PREFIX).and_then(|rest| URL_SAFE_NO_PAD.decode(rest).ok());
         bytes.and_then(|bytes| Self::decode(&bytes[..]).ok()).ok_or(WireError::Malformed("invite"))
+    }
+
+    /// A relay's first placement must follow from these too. The root key's cards may name no nodes, or replaced ones.
+    ///
+    /// They do not stand in for those cards, since a seized leader may have made the invite.
+    pub fn nodes(&self) -> Option<KnownNodes> {
+        Some(KnownNodes { signer: self.signer, digest: Hash::parse(&self.nodes).ok()?, ..Default::default() })
     }
 
     /// The key that signs the enrolment. The authority keeps only its public half.

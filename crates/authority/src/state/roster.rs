@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use postern_names::is_same_name;
-use postern_wire::{Partition, PublicKey, RelayId, Signable, Time, pb};
+use postern_wire::{KnownNodes, Partition, PublicKey, RelayId, Signable, Time, pb};
 use serde::{Deserialize, Serialize};
 
 use crate::Contact;
@@ -169,6 +169,11 @@ impl Roster {
             }
             Some(_) => None,
         }
+    }
+
+    /// As a relay that has the placement knows them.
+    pub(crate) fn known_nodes(&self) -> Option<KnownNodes> {
+        KnownNodes::of(self.placed.as_ref()?.signed.0.signer, self.placement()?)
     }
 
     pub(crate) fn witnesses(&self) -> BTreeSet<RelayId> {

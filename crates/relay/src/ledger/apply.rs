@@ -240,10 +240,14 @@ impl Applying<'_> {
         if !held.map_or(is_later, |held| voids(signed, &held) || (is_later && !voids(&held, signed))) {
             return Ok(());
         }
-        let known_nodes =
-            KnownNodes::after(self.ledger.known_nodes(), &self.ledger.keys, signed.signer, &placement)
-                .inspect_err(|error| tracing::warn!(%error, "refusing a placement"))
-                .map_err(|_| WireError::BadSignature("list of nodes"))?;
+        let after = |known| KnownNodes::after(known, &self.ledger.keys, signed.signer, &placement);
+        let known_nodes = match self.ledger.known_nodes() {
+            None => after(self.ledger.invited_by.as_ref()).and_then(|_| after(None)),
+            known => after(known),
+        };
+        let known_nodes = known_nodes
+            .inspect_err(|error| tracing::warn!(%error, "refusing a placement"))
+            .map_err(|_| WireError::BadSignature("list of nodes"))?;
         tracing::info!(epoch = placement.epoch, "new placement");
         let old = std::mem::replace(&mut self.ledger.layout, Layout::parse(placement)?);
         let was_lease_checked =

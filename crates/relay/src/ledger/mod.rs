@@ -27,6 +27,7 @@ pub(crate) struct Ledger {
     layout: Layout,
     /// Later than the layout's after a start on an old disk. Absent while the authority is of release 0.4.0.
     known_nodes: Option<KnownNodes>,
+    invited_by: Option<KnownNodes>,
     bulletin: pb::Bulletin,
     /// It is not saved: a boot serves nobody before its first lease, and this comes first.
     pass_key: Option<PassKey>,
@@ -82,6 +83,7 @@ impl Ledger {
             gate: Gate::default(),
             layout: Layout::default(),
             known_nodes: identity.known_nodes.clone(),
+            invited_by: identity.invited_by.clone(),
             bulletin: pb::Bulletin::default(),
             pass_key: None,
             checkpoint: None,

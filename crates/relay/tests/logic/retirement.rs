@@ -118,9 +118,20 @@ fn custodians_that_hear_of_a_retirement_from_nobody_release_nothing() {
 
 #[test]
 fn an_empty_disk_does_not_take_a_relay_back_to_the_signing_key_alone() {
+    assert_that_no_thief_opens_an_empty_relay(|rig| rig.has_folders = true);
+}
+
+#[test]
+fn a_new_relay_in_an_upgraded_network_follows_only_the_nodes_of_its_invite() {
+    assert_that_no_thief_opens_an_empty_relay(|rig| {
+        rig.invited_by = rig.members[1].relay.known_nodes().cloned()
+    });
+}
+
+fn assert_that_no_thief_opens_an_empty_relay(prepare: fn(&mut Rig)) {
     for thief in THIEVES {
         let mut rig = with_a_bundle();
-        rig.has_folders = true;
+        prepare(&mut rig);
         rig.members[0].disk = MemoryDisk::new(9);
         rig.restart(0);
         rig.members[0].impostor = Some(thief());

@@ -151,7 +151,13 @@ impl Checker for Checks {
 }
 
 impl Member {
-    fn boot(relay: u8, disk: MemoryDisk, store: Config, steps: u64, known_nodes: Option<KnownNodes>) -> Self {
+    fn boot(
+        relay: u8,
+        disk: MemoryDisk,
+        store: Config,
+        steps: u64,
+        [invited_by, known_nodes]: [Option<KnownNodes>; 2],
+    ) -> Self {
         let authority = pb::Contact { key: root().public().to_bytes(), ..Default::default() };
         let identity = Identity {
             port: 0,
@@ -159,6 +165,7 @@ impl Member {
             key: key(relay).public(),
             root: root().public(),
             authorities: vec![authority],
+            invited_by,
             known_nodes,
             enrolment: pb::Signed::default(),
         };
@@ -214,6 +221,8 @@ pub(crate) struct Rig {
     pub authority: Authority,
     /// Relays keep the nodes that they know apart from their disks.
     pub has_folders: bool,
+    /// For the relays that restart.
+    pub invited_by: Option<KnownNodes>,
     /// What the feed brings.
     pub directory: pb::Directory,
     /// What the authority's log has, for any device.
@@ -258,10 +267,11 @@ impl Rig {
         Self {
             members: (0..RELAYS)
                 .zip(disks)
-                .map(|(relay, disk)| Member::boot(relay, disk, store.clone(), 0, None))
+                .map(|(relay, disk)| Member::boot(relay, disk, store.clone(), 0, [None, None]))
                 .collect(),
             authority: Authority::default(),
             has_folders: false,
+            invited_by: None,
             directory: directory(),
             logged_clearances: Vec::new(),
             grants_clearances: false,
@@ -370,7 +380,8 @@ impl Rig {
         let disk = self.members[relay].disk.clone();
         disk.kill();
         let known_nodes = self.members[relay].relay.known_nodes().filter(|_| self.has_folders).cloned();
-        self.members[relay] = Member::boot(relay as u8, disk, store, self.steps, known_nodes);
+        self.members[relay] =
+            Member::boot(relay as u8, disk, store, self.steps, [self.invited_by.clone(), known_nodes]);
     }
 
     /// Brings one relay the present directory unasked.

@@ -238,9 +238,7 @@ impl Admitting<'_> {
             let placement =
                 ring.open::<pb::Placement>(&signed).ok().filter(|it| it.epoch > state.roster.epoch())?;
             let is_named = placement.relays.iter().any(|card| card.key == applicant.key.0[..]);
-            let logged = state.roster.placed.as_ref().zip(state.roster.placement());
-            let nodes =
-                logged.and_then(|(placed, placement)| KnownNodes::of(placed.signed.0.signer, placement));
+            let nodes = state.roster.known_nodes();
             ((is_known || is_named)
                 && KnownNodes::may_follow(nodes.as_ref(), &ring, signed.signer, &placement))
             .then_some((placement.epoch, signed))

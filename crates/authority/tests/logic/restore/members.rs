@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use postern_admin::Request;
-use postern_wire::{KnownNodes, SigningKey, digest_of_nodes};
+use postern_admin::{AddRelay, Request, Response};
+use postern_wire::{KnownNodes, SigningKey, digest_of_nodes, pb};
 
 use super::confirmed::silence;
 use super::network;
@@ -74,6 +74,23 @@ fn the_chain_leads_through_the_replacement_of_every_node_and_back() {
         replace(&mut rig, zone);
         assert!(is_followed(&mut rig));
     }
+}
+
+#[test]
+fn a_relays_invite_leads_to_later_nodes_and_not_to_earlier_ones() {
+    let mut rig = network();
+    let earlier = rig.relays[0].placement.clone().unwrap();
+    replace(&mut rig, 0);
+    assert!(is_followed(&mut rig));
+    let new = AddRelay { name: "new".into(), zone: "west".into(), address: "new:1".into() };
+    let Ok(Response::RelayInvites(invites)) = rig.ask(Request::AddRelays(vec![new])) else { panic!() };
+    let nodes = pb::Invite::from_text(&invites[0].invite).unwrap().nodes();
+    replace(&mut rig, 1);
+    assert!(is_followed(&mut rig));
+    let taken = [earlier, rig.relays[0].placement.clone().unwrap()].map(|(signed, placement)| {
+        KnownNodes::after(nodes.as_ref(), rig.relays[0].ring(), signed.signer, &placement).is_ok()
+    });
+    assert_eq!(taken, [false, true]);
 }
 
 #[test]

@@ -101,9 +101,12 @@ fn invite(state: &State, added: &AddRelay) -> Option<RelayInvite> {
     let is_as_added =
         |relay: &&Relay| !relay.is_gone() && (&relay.zone, &relay.address) == (&added.zone, &added.address);
     let relay = state.roster.relays.get(&id).filter(is_as_added)?;
+    let nodes = state.roster.known_nodes();
     let invite = pb::Invite {
         authorities: state.roster.authorities.iter().map(Into::into).collect(),
         own_address: relay.address.clone(),
+        nodes: nodes.as_ref().map(|it| it.digest.to_bytes()).unwrap_or_default(),
+        signer: nodes.map_or(0, |it| it.signer),
         ..state.keys.invite(id.0, relay.invite_expiry)
     };
     Some(RelayInvite {
