@@ -110,11 +110,15 @@ fn a_job_from_before_a_restore_reopens_nothing_that_a_lost_rule_had_closed() {
     rig.set(rule("huge", Talk::All));
     let (backup, disks) = (rig.backup(), rig.relays.clone());
     rig.set(rule("huge", Talk::None));
-    rig.relays.iter_mut().zip(disks).for_each(|(relay, disk)| relay.cards = disk.cards);
+    rig.run(seconds(5));
+    for (relay, disk) in rig.relays.iter_mut().zip(disks) {
+        (relay.cards, relay.grants, relay.cursors) = (disk.cards, disk.grants, disk.cursors);
+    }
     rig.take_over(Some(&backup));
     rig.await_ready();
     rig.set(SetMissions { until: Some(rig.true_time() + seconds(86_400)), ..of("huge") });
-    assert_eq!(count(&rig, MeasureKind::ReopenGrant), 0);
+    rig.run(seconds(2));
+    assert!(!rig.is_open("d0", "d1"));
 }
 
 #[test]
