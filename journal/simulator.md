@@ -356,3 +356,7 @@ These replay on `a7d8e10`.
 The operators' model agreed on 20,000 seeds at `aed22e8`. At `43deca6` five had disagreed, for two faults that a fix of that same hour had brought in.
 The month of rosters passed once with 40,000 devices, at `95e6652`: 655,051 bundles collected, 83,881 of them after being held, and 23,103 notices. It took 26 minutes on 8 cores, and 25 GB.
 It passed again at `9c443d1` with the same counts, and there the model agreed on 20,000 more seeds, as it did at `c71ef753`.
+
+## Batches on the way to 0.5.0
+
+In seed 3300100153, on a branch, the audit of stored answers missed a piece. A restored sender had submitted it again, and the relays kept the first header. A core dump showed both: their bundle was queued undated, and the two copies had signed times 5 ms apart, with one expiry. The audit knew of two datings only by two expiries. It now lets the time of queueing differ, for such bundles alone.

@@ -4,7 +4,7 @@
 use postern_history::Event;
 use postern_wire::limits::CHECKPOINT_WIDTH_MAX;
 use postern_wire::pb::to_device::Kind;
-use postern_wire::{BootId, BundleId, IdMap, Message, Service, Time, TimeBounds, pb};
+use postern_wire::{BootId, BundleId, Header, IdMap, Message, Service, Time, TimeBounds, pb};
 
 use crate::clock::{MS, Micros, SECOND, true_time};
 use crate::trace;
@@ -32,8 +32,17 @@ struct Late {
 }
 
 impl Undated {
-    pub(crate) fn is_dated_twice(&self, id: BundleId) -> bool {
-        self.bundles.iter().any(|late| late.id == id && late.expiries.len() > 1)
+    /// Whether two headers of one position differ only as those of two copies of their sender can.
+    pub(crate) fn may_stand_for(&self, first: &Header, header: &Header) -> bool {
+        // Two copies can have a piece's bundle at different positions.
+        let listing = |it: &Header| it.file.map(|file| (file.id, file.bundle));
+        let bundle = header.file.map_or(header.bundle(), |it| it.bundle);
+        let late = self.bundles.iter().find(|late| late.id == bundle);
+        // Each works out when an undated bundle was queued, and they can differ in that alone.
+        let queued_after = if late.is_some() { header.queued_after } else { first.queued_after };
+        listing(first) == listing(header)
+            && (late.is_some_and(|it| it.expiries.len() > 1)
+                || Header { file: header.file, queued_after, ..*first } == *header)
     }
 
     /// The history has only the earliest.
@@ -125,5 +134,28 @@ impl World {
         if expiry.0.abs_diff(true_expiry.0) > allowed_ms {
             self.fail("dates", format!("{id} was to expire at {true_expiry:?}, and is dated {expiry:?}"));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_undated_bundle_may_have_two_times_of_queueing() {
+        let (header, mut undated) = (Header::default(), Undated::default());
+        let first = Header { queued_after: Time(5), ..header };
+        assert!(!undated.may_stand_for(&first, &header));
+        undated.bundles.push(Late {
+            id: header.bundle(),
+            sender: 0,
+            boot: BootId::default(),
+            line: 0,
+            guess: Time(0),
+            true_expiry: header.expires_at,
+            expiries: vec![header.expires_at],
+        });
+        assert!(undated.may_stand_for(&first, &header));
+        assert!(!undated.may_stand_for(&Header { expires_at: Time(5), ..header }, &header));
     }
 }

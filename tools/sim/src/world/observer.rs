@@ -332,14 +332,8 @@ impl World {
         // Two copies of a sender can date one bundle differently at one position. The first header then stands.
         let is_same =
             |it: &&Header| (it.grant, it.place, it.bundle()) == (header.grant, header.place, header.bundle());
-        let is_dated_twice = self.undated.is_dated_twice(header.file.map_or(header.bundle(), |it| it.bundle));
-        // They can also have a piece's bundle at different positions.
-        let listing = |it: &Header| it.file.map(|file| (file.id, file.bundle));
-        let may_stand = |it: &&Header| {
-            listing(it) == listing(&header)
-                && (is_dated_twice || Header { file: header.file, ..**it } == header)
-        };
-        let others = self.observer.tickets.values().map(|(header, _)| header).filter(may_stand);
+        let submitted = self.observer.tickets.values().map(|(header, _)| header);
+        let others = submitted.filter(|first| self.undated.may_stand_for(first, &header));
         // So it does if only one of the two has the mark.
         let either = |it: &Header| [false, true].map(|is_marked| Header { is_marked, ..*it }.encode());
         let wanted = BTreeSet::from_iter(others.filter(is_same).chain([&header]).flat_map(either));
