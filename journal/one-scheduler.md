@@ -44,9 +44,6 @@ Each source keeps its own cursor (the lap of receipts, the refused edges, the si
 Under a budget, mail starts one round trip later, since no relay has credit before it serves. The request still rides in the first flight, so an empty mailbox costs none.
 With less than 34 KiB left, sources go one after another until a bundle has moved, at a round trip or two each. Neither was timed.
 
-**Left,** both by reading. Parcels behind a predecessor that no relay has are dropped and come again, so a budget smaller than they are is never done until that one comes or expires.
-A rival that is greeted while the serving link crosses a budget of a few hundred bytes can pass the page's bound by about as much.
-
 ## A turn that is spent on the wrong frame
 
 A source gets a turn, but two sources have two kinds of frame each, of which one comes again on every link. On a budget of 1.5 KB that one took the turn each time: a round of receipts that a thief had signed falsely kept an ended edge's last receipts from being read (seed 930010659), and the request for a new checkpoint kept the questions from being asked (930019807).
@@ -87,6 +84,23 @@ The directed test found one more: when the last other source ended without a fra
 
 At first any leader went to the back that was leading when the budget ended. A long piece that others had left only enough for its question then never moved: three of 2,608 seeds with budgets, on a lowered overdraft.
 
-[phone-180](bugs/phone-180-small-budget-behind-a-gap.md) is of the same kind, since what a link has learnt of gaps ends with it. It is mended in part.
+[phone-180](bugs/phone-180-small-budget-behind-a-gap.md) is of the same kind, since what a link has learnt of gaps ends with it.
 
 Seed 1100047591 passed its allowance by 36 bytes: a greeting of 1.4 KB, a kilobyte of work, and then a file's chunk with its requests and receipts. Lowering the overdraft from 2,400 to 2,000 or 2,200 was tried and dropped: after a long greeting, a `sync` was then never done.
+
+## The allowance is spent once
+
+Budgets still passed their allowance by up to a few hundred bytes (seeds 1300070840 and 1300079444, once the loan was gone). One number, the overdraft, bounded two things: the work after a greeting, which must be about 1 KB for a call ever to be *done*, and what may precede a chunk, which must be under 2 KB.
+And a rival was dialled whenever any of that kilobyte was left.
+
+Now each part of the allowance has one use (`budget.rs`). Work in short frames always gets its kilobyte, since an unused chunk pays for it. A chunk begins only within 1,900 bytes past the budget. A rival is dialled only within the application's own budget, so the allowance's handshake pays for it.
+A call that wants a rival and cannot pay ends after 8 s of quiet, and the next begins elsewhere. Until a link has greeted no chunk can come, so rivals are dialled beside a doubted relay.
+
+| option | verdict |
+| --- | --- |
+| A hard ceiling that relays are told of | Dropped on paper. Relays on 0.4.0 lack it, and the device knows all that it would need: any credit can bring one chunk |
+| No chunk after any long greeting | Dropped on paper. A phone whose every greeting is long would never get mail. So only the Welcome's news counts against the chunk, since the next call is spared that |
+| Leave the retirement out of a tiny budget's Hello | Dropped. A relay that is cut off can hear of it in no other way |
+| Take the credit back while a rival is dialled | Dropped on paper. If the rivals are dead, mail starves |
+
+The test of a stuck call also found a busy loop: a first round of receipts that no budget had paid for left its timer in the past.

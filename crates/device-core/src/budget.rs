@@ -1,4 +1,10 @@
 //! Counts the bytes that cross the links, against the application's budget.
+//!
+//! The manual lets a call pass it by a handshake of 3 KB and one chunk, and each of those is spent once:
+//!
+//! - The handshake is the last that began within the budget. So a rival is dialled only while some of that is left.
+//! - The chunk is one frame that crosses the limit, and only if the handshake has left room for what comes with it.
+//!   Otherwise it pays for the rest of a long greeting, and for a little work in short frames.
 
 /// A frame's length, and the header and tag of the record that it travels in.
 pub(crate) const FRAME_OVERHEAD_BYTES: u64 = 26;
@@ -6,13 +12,27 @@ pub(crate) const FRAME_OVERHEAD_BYTES: u64 = 26;
 pub(crate) const GREETING_BYTES_MAX: u64 = 8 << 10;
 /// What the smallest budget has after the greeting: enough to ask how much of a body the relay has, and begin a chunk.
 const WORK_BYTES: u64 = 1 << 10;
-/// The greeting and that work together pass a budget by no more than this. With the envelope that comes ahead of a
-/// chunk, it makes the 3 KB that the manual allows.
-const OVERDRAFT_BYTES_MAX: u64 = 2_400;
-/// A loan is paid out in steps, since it can end at any frame, and credit that is given cannot be taken back at once.
-const LOAN_STEP_BYTES: u64 = 1 << 10;
-/// What is left after any greeting: enough to ask for one frame.
-const WORK_BYTES_MIN: u64 = 128;
+/// What is left of the 3 KB beside a chunk of mail: its requests, envelope and receipt, and the pings behind it.
+const HANDSHAKE_BYTES: u64 = 1_900;
+/// A chunk that is sent has this much less around it, which pays for the question that goes first.
+const QUESTION_BYTES: u64 = 512;
+
+/// What one link has cost until it was greeted, but for reminders.
+#[derive(Default, Clone, Copy)]
+pub(crate) struct Greeting {
+    pub bytes: u64,
+    /// Of those, what the Welcome had about keys and relays. The next link's need not.
+    pub news_bytes: u64,
+    /// And its grants and cards, which the manual allows on top.
+    pub directory_bytes: u64,
+}
+
+/// How much more may be spent before a chunk that crosses the limit. 0 if none may.
+#[derive(Default, Clone, Copy)]
+pub(crate) struct Room {
+    pub to_receive: u64,
+    pub to_send: u64,
+}
 
 #[derive(Default)]
 pub(crate) struct Budget {
@@ -20,14 +40,15 @@ pub(crate) struct Budget {
     pub traffic_bytes: u64,
     /// The same with their overhead.
     pub spent_bytes: u64,
-    /// The count of spent bytes at which it ends.
+    /// The count of spent bytes at which the application's budget ends.
     limit: Option<u64>,
+    /// The least counts up to which there is work, and a chunk may begin.
+    works_until: u64,
+    crosses_until: u64,
     /// Until a link has greeted: how much has been spent.
     greeting_bytes: Option<u64>,
     /// Other links have taken much of what the smallest budget has for work.
     pub has_had_detour: bool,
-    /// How far it may be passed at present, in place of the one chunk by which any budget may.
-    pub loan_bytes: u64,
     /// Rises with each budget that is set.
     number: u64,
 }
@@ -36,7 +57,7 @@ impl Budget {
     pub(crate) fn set(&mut self, bytes: Option<u64>) {
         self.limit = bytes.map(|bytes| self.spent_bytes.saturating_add(bytes)).filter(|it| *it < u64::MAX);
         (self.greeting_bytes, self.number) = (bytes.filter(|bytes| *bytes > 0).map(|_| 0), self.number + 1);
-        (self.has_had_detour, self.loan_bytes) = (false, 0);
+        (self.has_had_detour, self.works_until, self.crosses_until) = Default::default();
     }
 
     pub(crate) fn count(&mut self, frame_bytes: usize) {
@@ -46,14 +67,17 @@ impl Budget {
         self.greeting_bytes = self.greeting_bytes.map(|before| before + bytes);
     }
 
-    /// Only one greeting comes on top of a small budget: that of the link which serves, and has cost this much.
-    pub(crate) fn note_greeted(&mut self, link_bytes: u64) {
-        if let Some((greeting_bytes, limit)) = self.greeting_bytes.take().zip(self.limit) {
-            let spent_bytes = self.spent_bytes - greeting_bytes.saturating_sub(link_bytes);
-            let room = limit.saturating_add(OVERDRAFT_BYTES_MAX).saturating_sub(spent_bytes);
-            let work_bytes = room.clamp(WORK_BYTES_MIN, WORK_BYTES);
-            self.limit = Some(limit.max(spent_bytes + work_bytes));
-            self.has_had_detour = self.left() < work_bytes / 2;
+    /// For the link that serves. Other links' greetings come out of its work.
+    pub(crate) fn note_greeted(&mut self, greeting: Greeting) {
+        if let Some((of_all_links, limit)) = self.greeting_bytes.take().zip(self.limit) {
+            let spent_bytes = self.spent_bytes - of_all_links.saturating_sub(greeting.bytes);
+            self.works_until = spent_bytes + WORK_BYTES;
+            // If no later greeting would be shorter, no later call would move the chunk either.
+            let shortest = spent_bytes.saturating_sub(greeting.news_bytes) + 1;
+            self.crosses_until =
+                shortest.max(limit.saturating_add(HANDSHAKE_BYTES + greeting.directory_bytes));
+            self.has_had_detour =
+                self.left() < WORK_BYTES / 2 || self.room().to_receive == 0 && spent_bytes < self.spent_bytes;
         }
     }
 
@@ -68,33 +92,27 @@ impl Budget {
 
     /// `u64::MAX` without a limit.
     pub(crate) fn left(&self) -> u64 {
-        let Some(limit) = self.limit else { return u64::MAX };
-        let with_loan = limit.saturating_add(self.loan_bytes).saturating_sub(self.spent_bytes);
-        limit.saturating_sub(self.spent_bytes).max(with_loan.min(LOAN_STEP_BYTES))
+        self.limit.map_or(u64::MAX, |limit| limit.max(self.works_until).saturating_sub(self.spent_bytes))
+    }
+
+    pub(crate) fn room(&self) -> Room {
+        let until = self.limit.unwrap_or(u64::MAX).saturating_add(HANDSHAKE_BYTES).max(self.crosses_until);
+        Room {
+            to_receive: until.saturating_sub(self.spent_bytes),
+            to_send: until.saturating_add(QUESTION_BYTES).saturating_sub(self.spent_bytes),
+        }
+    }
+
+    /// Whether another relay may be greeted beside the one that serves, and so many rivals.
+    pub(crate) fn pays_for_rival(&self, rivals: usize) -> bool {
+        match self.greeting_bytes {
+            Some(_) => !self.is_spent(),
+            None => self.limit.is_none_or(|limit| self.spent_bytes + rivals as u64 * HANDSHAKE_BYTES < limit),
+        }
     }
 
     /// Whether it pays for no further attempt to be greeted.
     pub(crate) fn is_spent(&self) -> bool {
         self.left() == 0 && self.greeting_bytes.is_none_or(|bytes| bytes >= GREETING_BYTES_MAX)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn left_after_greeting(bytes: u64) -> u64 {
-        let mut budget = Budget::default();
-        budget.set(Some(1));
-        budget.count((bytes - FRAME_OVERHEAD_BYTES) as usize);
-        budget.note_greeted(bytes);
-        budget.left()
-    }
-
-    #[test]
-    fn a_long_greeting_leaves_less_for_work_but_never_nothing() {
-        assert_eq!(left_after_greeting(700), 1024);
-        assert!(2_100 + left_after_greeting(2_100) < 2_500);
-        assert!(left_after_greeting(6_000) > 0);
     }
 }

@@ -666,8 +666,7 @@ impl Device {
             }
             // What a budget has left is known only once the receipts for what has come are paid.
             links.take_backlog(parts, budget.is_limited())?;
-            links.greeting_bytes().into_iter().for_each(|bytes| budget.note_greeted(bytes));
-            budget.loan_bytes = links.loan_bytes();
+            links.greeting().into_iter().for_each(|greeting| budget.note_greeted(greeting));
             let Parts { tx, directory, outbox, inbox, .. } = parts;
             if inbox.has_lost() && directory.is_revoked() {
                 inbox.stop_waiting(tx, directory, &[])?;

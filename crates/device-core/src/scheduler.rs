@@ -16,7 +16,7 @@ use postern_wire::BootTime;
 use postern_wire::limits::CHUNK_BYTES;
 
 use crate::Result;
-use crate::budget::Budget;
+use crate::budget::{Budget, Room};
 use crate::records;
 use crate::transaction::Transaction;
 
@@ -90,6 +90,7 @@ pub(crate) struct Scheduler {
     /// What is not spent yet, and how much of that is kept for answers in this round.
     unspent: u64,
     set_aside: u64,
+    room: Room,
     /// For the receipts that what was sent may yet bring.
     expected_bytes: u64,
     /// The relay's credit, for as long as mail may be on its way.
@@ -119,7 +120,7 @@ impl Scheduler {
             };
         }
         self.is_open |= is_served || !self.has_budget();
-        self.unspent = budget.left();
+        (self.unspent, self.room) = (budget.left(), budget.room());
         Ok(())
     }
 
@@ -198,7 +199,10 @@ impl Scheduler {
         let (share, is_paid) = (self.share(source), bytes <= self.free(source));
         let is_first = self.seat(source).first_offered == Some(self.left());
         let is_alone = |it: &Source| *it == source || self.seat(*it).demand.awaited_bytes == 0;
-        let may_cross = self.leads(source) && self.credit.is_none() && SOURCES.iter().all(is_alone);
+        let may_cross = self.leads(source)
+            && self.room.to_send > 0
+            && self.credit.is_none()
+            && SOURCES.iter().all(is_alone);
         self.has_refused |= !is_paid && !may_cross;
         if is_paid { is_first || bytes <= share } else { may_cross && self.unspent > 0 }
     }
@@ -229,8 +233,12 @@ impl Scheduler {
             return 0;
         }
         let (least, most) = (self.share(Mail).div_ceil(MAIL_COST), self.free(Mail).div_ceil(MAIL_COST));
+        // The leader's credit may have to wait for the relay, which costs a few pings.
+        let room =
+            self.room.to_receive.saturating_sub(self.set_aside + self.expected_bytes).div_ceil(MAIL_COST);
+        let most = most.min(room.max(if self.leads(Mail) { outstanding } else { 0 }));
         self.has_refused |= most == 0 && self.seat(Mail).demand.has_work;
-        outstanding.clamp(least, most)
+        outstanding.max(least).min(most)
     }
 
     /// For each round. `None` if no mail is on its way, and none will be sent.
@@ -260,7 +268,13 @@ impl Scheduler {
     }
 
     pub(crate) fn charge(&mut self, bytes: u64) {
-        self.unspent = self.unspent.saturating_sub(bytes);
+        for left in [&mut self.unspent, &mut self.room.to_receive, &mut self.room.to_send] {
+            *left = left.saturating_sub(bytes);
+        }
+    }
+
+    pub(crate) fn unspent(&self) -> u64 {
+        self.unspent
     }
 
     pub(crate) fn has_budget(&self) -> bool {

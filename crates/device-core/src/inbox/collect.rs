@@ -43,7 +43,6 @@ pub(crate) struct Collector {
     rewind_at: Option<BootTime>,
     rewinds: u32,
     downloading: BTreeMap<GrantId, Parcel>,
-    has_taken_any: bool,
 }
 
 /// What became of a parcel.
@@ -72,13 +71,14 @@ impl Collector {
         self.unacknowledged.is_behind()
     }
 
-    pub(crate) fn has_gaps(&self) -> bool {
-        !self.gaps.is_empty()
-    }
-
-    /// Whether any parcel has come that the next link need not bring again.
-    pub(crate) fn has_taken_any(&self) -> bool {
-        self.has_taken_any
+    /// For the link that serves.
+    pub(crate) fn end_turn(
+        &mut self,
+        tx: &mut Transaction,
+        directory: &Directory,
+        inbox: &Inbox,
+    ) -> Result<()> {
+        self.gaps.save(tx, directory, inbox)
     }
 
     pub(crate) fn has_begun(&self) -> bool {
@@ -115,14 +115,19 @@ impl Collector {
         inbox: &mut Inbox,
         uplink: &mut Uplink,
     ) -> Result<Option<BootTime>> {
+        if uplink.has_budget() && !self.has_begun() {
+            self.gaps.resume(tx, uplink.scheduler.unspent())?;
+        }
         self.drop_closed_gaps(tx, directory, inbox)?;
         // A budget may end before the verdict. A Rewind brings the reminders that a restored device lacks.
-        if uplink.has_budget() && self.rewinds == 0 && self.gaps.any(Cause::Predecessor) {
+        let has_waiting = || self.gaps.any(Cause::Predecessor) || self.gaps.any(Cause::OtherBranch);
+        if uplink.has_budget() && self.rewinds == 0 && has_waiting() {
             self.rewind_at = Some(tx.now);
         }
-        if self.rewind_at.take_if(|at| *at <= tx.now).is_some() {
-            for grant in self.gaps.rewind(self.request + 1) {
-                uplink.send(Kind::Rewind(pb::Rewind { grant: grant.to_bytes() }));
+        let is_in_vain = self.rewinds > 0 && uplink.scheduler.unspent() == 0;
+        if self.rewind_at.take_if(|at| *at <= tx.now && !is_in_vain).is_some() {
+            for rewind in self.gaps.rewind(tx, directory, inbox, self.request + 1, uplink.has_budget())? {
+                uplink.send(Kind::Rewind(rewind));
             }
             self.rewinds += 1;
             self.ask_again();
@@ -146,7 +151,7 @@ impl Collector {
         if !self.gaps.is_empty() && self.verdict.is_some() && self.rewind_at.is_none() {
             self.rewind_at = Some(tx.now + backoff(&mut tx.entropy, REWIND_MIN, REWIND_MAX, self.rewinds));
         }
-        Ok(self.rewind_at)
+        Ok(self.rewind_at.filter(|_| !is_in_vain))
     }
 
     pub(crate) fn take_parcel(
@@ -159,7 +164,6 @@ impl Collector {
         let header = *parcel.envelope.header();
         self.downloading.remove(&header.grant);
         let handled = self.handle(tx, directory, inbox, &mut parcel)?;
-        self.has_taken_any |= matches!(handled, Handled::Done | Handled::Download);
         match handled {
             Handled::Done => self.unacknowledged.note(tx, inbox, header)?,
             Handled::Download => {
@@ -167,9 +171,10 @@ impl Collector {
                 self.downloading.insert(header.grant, parcel);
             }
             Handled::Gap(cause) => {
-                self.gaps.note(tx, inbox, &parcel, cause)?;
-                let sender = directory.sender_key(header.grant).filter(|_| header.is_marked);
-                if sender.is_some_and(|sender| parcel.has_true_header(&mut tx.me, &sender)) {
+                let sender = directory.sender_key(header.grant);
+                let is_true = sender.is_some_and(|sender| parcel.has_true_header(&mut tx.me, &sender));
+                self.gaps.note(tx, inbox, &parcel, cause, is_true)?;
+                if is_true && header.is_marked {
                     self.gaps.note_acceptance(header.grant, header.place);
                 }
             }
@@ -190,7 +195,7 @@ impl Collector {
     /// For a parcel that did not fit. Another branch's may be on their way, and must not get past it.
     pub(crate) fn postpone(&mut self, tx: &mut Transaction, inbox: &Inbox, parcel: &Parcel) -> Result<()> {
         self.gaps.withdraw_losses_behind(parcel.envelope.header());
-        if parcel.turn > 0 { self.gaps.note(tx, inbox, parcel, Cause::Room) } else { Ok(()) }
+        if parcel.turn > 0 { self.gaps.note(tx, inbox, parcel, Cause::Room, false) } else { Ok(()) }
     }
 
     fn handle(
@@ -328,7 +333,13 @@ impl Collector {
             }
             Progress::Broken => {
                 self.downloading.remove(&envelope.header().grant);
-                self.gaps.note(tx, inbox, &Parcel::new(envelope, Default::default(), turn), Cause::Body)
+                self.gaps.note(
+                    tx,
+                    inbox,
+                    &Parcel::new(envelope, Default::default(), turn),
+                    Cause::Body,
+                    false,
+                )
             }
         }
     }
@@ -365,7 +376,9 @@ impl Collector {
         self.drop_closed_gaps(tx, directory, inbox)?;
         let held = BTreeSet::from_iter(self.held_edges());
         let may_be_withheld = |grant: &GrantId| verdict.may_be_purged || held.contains(grant);
-        if self.gaps.weigh_verdict(tx, directory, inbox, self.request, may_be_withheld)? {
+        if self.gaps.weigh_verdict(tx, directory, inbox, self.request, may_be_withheld)?
+            || self.gaps.wants_left_out(tx, directory, inbox)?
+        {
             (self.verdict, self.rewind_at) = (None, Some(tx.now));
         }
         Ok(())
@@ -388,7 +401,9 @@ impl Collector {
     }
 
     fn drop_closed_gaps(&mut self, tx: &mut Transaction, directory: &Directory, inbox: &Inbox) -> Result<()> {
-        if self.gaps.review(tx, directory, inbox)? && self.verdict == Some(Ok(())) {
+        if self.gaps.review(tx, directory, inbox)? && self.verdict == Some(Ok(()))
+            || self.gaps.wants_left_out(tx, directory, inbox)?
+        {
             (self.verdict, self.rewind_at) = (None, Some(tx.now));
         }
         if self.gaps.is_empty() && self.verdict.is_some() {

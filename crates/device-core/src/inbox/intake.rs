@@ -134,7 +134,11 @@ impl Intake {
             let bytes = Downloads::room_needed(tx, &header)?;
             // Each rewind wastes what is on the way, so it waits for room for more than one.
             if has_expired || directory.edge(grant).revoked || self.take_room(tx, bytes, 3 * SENDING_BYTES)? {
-                uplink.send(Kind::Rewind(pb::Rewind { grant: grant.to_bytes() }));
+                uplink.send(Kind::Rewind(pb::Rewind {
+                    grant: grant.to_bytes(),
+                    is_budgeted: uplink.has_budget(),
+                    gaps: Vec::new(),
+                }));
             } else {
                 self.refuse(tx, inbox, header)?;
             }

@@ -13,8 +13,7 @@ use super::credit::Credit;
 use super::files::FileTraffic;
 use super::pulse::Pulse;
 use super::route::Target;
-use super::stalls::Stalls;
-use crate::budget::{Budget, GREETING_BYTES_MAX};
+use crate::budget::{Budget, GREETING_BYTES_MAX, Greeting};
 use crate::directory::ShownLease;
 use crate::inbox::{Collector, Intake, Parcel};
 use crate::outbox::{self, Asker, Outbox, ReceiptWatcher, Submitter};
@@ -64,7 +63,6 @@ pub(super) struct Link {
     pub uplink: Uplink,
     pub credit: Credit,
     pulse: Pulse,
-    pub stalls: Stalls,
     pub unpacker: Unpacker,
     /// Set once the relay has shown its lease.
     pub lease: Option<ShownLease>,
@@ -72,8 +70,7 @@ pub(super) struct Link {
     pub serving: bool,
     /// It has sent the grants and cards that it has.
     pub synced: bool,
-    /// What its frames have cost a budget, but for reminders.
-    pub cost_bytes: u64,
+    pub greeting: Greeting,
     pub submitter: Submitter,
     watcher: ReceiptWatcher,
     asker: Asker,
@@ -122,12 +119,11 @@ impl Link {
             uplink: Uplink::new(now, connect, way == Way::Noise),
             credit: Credit::new(connect),
             pulse: Pulse::default(),
-            stalls: Stalls::default(),
             unpacker: Unpacker::default(),
             lease: None,
             serving: false,
             synced: false,
-            cost_bytes: 0,
+            greeting: Greeting::default(),
             submitter: Submitter::default(),
             watcher: ReceiptWatcher::default(),
             asker: Asker::default(),
@@ -168,6 +164,13 @@ impl Link {
     }
 
     pub(super) fn take_welcome(&mut self, parts: &mut Parts, welcome: &pb::Welcome, peer: PublicKey) {
+        let pb::Welcome { signers, bulletin, custodians, .. } = welcome;
+        let news = signers
+            .iter()
+            .chain(bulletin)
+            .map(Message::encoded_len)
+            .chain(custodians.iter().map(Message::encoded_len));
+        self.greeting.news_bytes += news.sum::<usize>() as u64;
         // A relay can answer a call before the device has seen the link open.
         let opened_at = if self.way == Way::Noise { self.uplink.spoke_at } else { self.uplink.opened_at() };
         let hello = if welcome.unasked { None } else { self.unanswered.take() };
@@ -263,7 +266,7 @@ impl Link {
                 break;
             }
         }
-        let Parts { tx, outbox, inbox, .. } = parts;
+        let Parts { tx, directory, outbox, inbox, .. } = parts;
         due = earliest(due, self.uplink.scheduler.end_turn(tx)?);
         due = earliest(due, earliest(self.uplink.spare_room_at(), self.credit.renew_at(now)));
         if std::mem::take(&mut self.flushes_next_turn) {
@@ -281,8 +284,8 @@ impl Link {
         self.submitter.end_turn(tx, is_done)?;
         self.files.uploader.end_turn(tx, is_done)?;
         self.files.fetcher.end_turn(tx, inbox, is_done)?;
-        if let Some(collector) = self.collector.as_ref().filter(|_| budget.is_limited()) {
-            self.stalls.follow(tx, collector)?;
+        if let Some(collector) = &mut self.collector {
+            collector.end_turn(tx, directory, inbox)?;
         }
         if self.uplink.scheduler.is_spent() {
             self.flush_through = self.uplink.sent_bytes();

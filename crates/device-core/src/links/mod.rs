@@ -12,7 +12,6 @@ mod link;
 mod pulse;
 mod route;
 mod search;
-mod stalls;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -29,7 +28,7 @@ use link::Link;
 use route::Fault;
 use search::Search;
 
-use crate::budget::{Budget, FRAME_OVERHEAD_BYTES};
+use crate::budget::{Budget, FRAME_OVERHEAD_BYTES, Greeting};
 use crate::inbox::Parcel;
 use crate::parts::Parts;
 use crate::scheduler::Source;
@@ -67,6 +66,8 @@ pub(crate) struct Links {
     dismissal: Option<Reason>,
     /// Links given up as silent since one last brought anything.
     silences: u32,
+    /// Since when another custodian is wanted, and the budget pays for none.
+    stuck_since: Option<BootTime>,
     pub invite_refused: bool,
     /// Addresses that have shown a lease for which this device's authority does not vouch.
     pub foreign: BTreeSet<String>,
@@ -85,9 +86,11 @@ impl Links {
         link.uplink.hear(at);
         if let Input::Parcels(_, bytes) | Input::Frame(_, bytes) | Input::Unknown(bytes) = &input {
             link.credit.count(*bytes);
-            link.stalls.note_frame(*bytes);
             if !matches!(input, Input::Frame(Frame::Reminders(_), _)) {
-                link.cost_bytes += *bytes as u64 + FRAME_OVERHEAD_BYTES;
+                link.greeting.bytes += *bytes as u64 + FRAME_OVERHEAD_BYTES;
+            }
+            if matches!(input, Input::Frame(Frame::Directory(_), _)) {
+                link.greeting.directory_bytes += *bytes as u64;
             }
             if matches!(input, Input::Parcels(..) | Input::Frame(Frame::Download(_), _)) {
                 link.uplink.scheduler.note_turn(Source::Mail);
@@ -320,11 +323,17 @@ impl Links {
             due = earliest(due, self.homing.pump(parts, link));
             due = earliest(due, link.pump(parts, collect, budget)?);
         }
-        self.follow_spending(parts, budget)?;
         let (wants_another, review_at) = self.review_serving(parts);
-        due = earliest(due, review_at);
+        if self.serving.is_some() && !budget.pays_for_rival(0) {
+            self.search.keep_only(None);
+        }
+        let pays_for_rival = budget.pays_for_rival(self.search.links().count());
+        let is_stuck = self.serving.is_some() && wants_another && !pays_for_rival;
+        self.stuck_since = is_stuck.then(|| self.stuck_since.unwrap_or(parts.tx.now));
+        self.follow_spending(parts, budget)?;
+        due = earliest(due, earliest(review_at, self.gives_up_at().filter(|at| *at > parts.tx.now)));
         let dial_at = match self.serving.as_deref() {
-            Some(_) if budget.left() == 0 => None,
+            Some(_) if !pays_for_rival => None,
             Some(serving) if !wants_another => self.homing.dial(parts, net, &mut self.search, serving),
             serving => self.search.pump(parts, net, serving),
         };
@@ -339,17 +348,29 @@ impl Links {
         Ok(due)
     }
 
+    /// When a call ends that is stuck with its relay, unless that is heard.
+    fn gives_up_at(&self) -> Option<BootTime> {
+        Some(self.stuck_since?.max(self.serving.as_ref()?.uplink.heard_at) + PATIENCE_MAX)
+    }
+
     /// A budget that some custodians have used up in vain pays for no other, so the next must begin elsewhere.
     fn follow_spending(&mut self, parts: &mut Parts, budget: &Budget) -> Result<()> {
         let link = self.serving.as_deref().filter(|link| link.synced);
+        // On a slow link, a short silence is no fault of the relay's.
+        let is_slow =
+            |link: &Link| link.silent_at(self.least_patience()).is_some_and(|at| at <= parts.tx.now);
+        let stuck =
+            link.filter(|link| self.gives_up_at().is_some_and(|at| at <= parts.tx.now || !is_slow(link)));
         let is_in_vain = |key: &PublicKey| match link.filter(|link| link.has_spent()) {
+            _ if stuck.is_some() => stuck.and_then(|link| link.peer) == Some(*key),
             Some(link) if link.submitter.trouble().is_some() => link.peer == Some(*key),
             Some(link) => budget.has_had_detour && link.peer != Some(*key),
             None => false,
         };
         let custodians = parts.directory.relays().iter().filter(|it| it.custodian).map(|it| it.key);
         let in_vain = Vec::from_iter(custodians.filter(is_in_vain));
-        let is_done = parts.outbox.edges.unaccepted().is_empty()
+        let is_done = stuck.is_none()
+            && parts.outbox.edges.unaccepted().is_empty()
             && link.is_some_and(|link| {
                 (link.collector.is_none() || link.has_verdict())
                     && link.has_outcomes(&parts.tx, &parts.outbox)
@@ -416,7 +437,7 @@ impl Links {
             let early_frames = std::mem::take(&mut link.uplink.early_frames);
             for (index, frame) in std::mem::take(&mut link.uplink.frames).into_iter().enumerate() {
                 budget.count(frame.len());
-                link.cost_bytes += frame.len() as u64 + FRAME_OVERHEAD_BYTES;
+                link.greeting.bytes += frame.len() as u64 + FRAME_OVERHEAD_BYTES;
                 if index < early_frames { net.send_early(link.id, &frame) } else { net.send(link.id, &frame) }
             }
         }
@@ -425,10 +446,11 @@ impl Links {
     /// Whether the budget has achieved all that it can. Hanging up sooner would waste what it has paid for.
     pub(crate) fn has_spent(&self, budget: &Budget, now: BootTime) -> bool {
         let Some(link) = &self.serving else { return budget.is_spent() };
-        let is_silent = link.silent_at(self.least_patience()).is_some_and(|at| at + PATIENCE_MAX <= now);
         // What comes before the end of the greeting is kept as it comes, unless the relay is doubted.
         let is_greeting = !link.synced && link.proof_due_at().is_none_or(|at| at <= now);
-        link.has_spent() || budget.is_spent() && (is_silent || is_greeting && !link.submitter.awaits_answer())
+        link.has_spent()
+            || self.gives_up_at().is_some_and(|at| at <= now)
+            || budget.is_spent() && is_greeting && !link.submitter.awaits_answer()
     }
 
     /// About bundles that have expired.
@@ -476,16 +498,8 @@ impl Links {
     }
 
     /// What the serving link has cost, once it has greeted.
-    pub(crate) fn greeting_bytes(&self) -> Option<u64> {
-        self.serving.as_ref().filter(|_| self.is_synced()).map(|link| link.cost_bytes)
-    }
-
-    /// By how much a budget may be passed, to get past a [gap](stalls).
-    pub(crate) fn loan_bytes(&self) -> u64 {
-        self.serving
-            .as_ref()
-            .and_then(|link| Some(link.stalls.loan_bytes(link.collector.as_ref()?)))
-            .unwrap_or(0)
+    pub(crate) fn greeting(&self) -> Option<Greeting> {
+        self.serving.as_ref().filter(|_| self.is_synced()).map(|link| link.greeting)
     }
 
     /// Whether it is still too early to call the custodians unreachable.

@@ -311,6 +311,22 @@ pub(crate) struct HeldReceipt {
     pub serial: u64,
 }
 
+/// A run's parcels that were dropped, and would be dropped again. The inbox's `Gap` explains the fields.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(crate) struct WaitingGap {
+    pub grant: GrantId,
+    #[serde(with = "PlaceLayout")]
+    pub place: Place,
+    pub turn: u64,
+    pub horizon: Time,
+    /// Otherwise it waits for another branch.
+    pub lacks_predecessor: bool,
+    pub can_go_alone: bool,
+    pub last: u64,
+    pub confirmed: bool,
+    pub accepted_before: u64,
+}
+
 /// A body of which the first chunks have come.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Partial {

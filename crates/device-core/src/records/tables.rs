@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use super::{
     Changes, Counters, Edge, EdgeRow, Entry, HeldReceipt, Identity, InLine, InboxItem, KnownNetwork, Label,
     Lap, LastReceipts, Lost, Outcome, Outsider, Partial, Peer, Reach, Receiving, Reminding, Repeatable, Run,
-    Sending, SentBundle, SentCopy, Subject, Turns,
+    Sending, SentBundle, SentCopy, Subject, Turns, WaitingGap,
 };
 use super::{FetchRound, FileCopy, FileCopyId, FileReceipt, Piece, ReceivedFile, SentFile, Staged};
 use crate::store::{KeyBytes, Parked};
@@ -149,8 +149,8 @@ tables! {
     /// The custodians that have used up budgets in vain since the device was last done, the latest last.
     spent_in_vain_at = b"$": Vec<PublicKey>;
     lap = b"2": Lap;
-    /// How many budgets in a row have met a gap, and taken no parcel.
-    stalls = b"/g": u8;
+    /// As the last link on a budget left them.
+    waiting_gaps = b"/h": Vec<WaitingGap>;
     /// By grant: how far budgets have read the receipts of an edge that has ended or is held.
     last_receipts = b"<": LastReceipts;
     /// By the number of the inbox that must be confirmed first, grant and run.

@@ -117,49 +117,6 @@ fn relays_are_told_of_a_budget_and_asked_for_all_receipts_once_it_has_ended() {
 }
 
 #[test]
-fn a_small_budget_gets_past_a_gap_with_a_short_bundle_behind_it() {
-    sync_past_a_gap(3_000);
-}
-
-#[test]
-#[should_panic(expected = "phone-180")]
-fn a_small_budget_gets_past_a_gap_with_a_long_bundle_behind_it() {
-    sync_past_a_gap(12_000);
-}
-
-fn sync_past_a_gap(bytes_behind: usize) {
-    let (authority, mut alice, mut bob, _) = pair();
-    alice.send("at no relay");
-    alice.send_for(&["bob"], &vec![7; bytes_behind], HOUR);
-    alice.connect(&authority, Mode::SendOnly);
-    let behind_gap = parcel(&alice.submits()[1]);
-    let mut is_done_on = |budget| {
-        bob.restart();
-        bob.device.set_budget(Some(budget));
-        bob.connect(&authority, Mode::Collect);
-        let (mut is_due, mut has_credit) = (true, false);
-        while let frames @ [_, ..] = &bob.drain()[..] {
-            for frame in frames {
-                match frame {
-                    Up::Rewind(_) => is_due = true,
-                    Up::Credit(limit) => has_credit = *limit > 0,
-                    _ => {}
-                }
-            }
-            if has_credit && std::mem::take(&mut is_due) {
-                bob.hear(behind_gap.clone());
-                bob.hear(Down::Verdict(pb::Verdict { request: bob.request, ..Default::default() }));
-            }
-        }
-        assert!(bob.device.spent_bytes() <= budget + 3_000 + CHUNK_BYTES as u64);
-        bob.device.unfinished().is_none()
-    };
-    assert!(is_done_on(60_000));
-    assert!((0..40).any(|_| is_done_on(2_000)), "phone-180");
-}
-
-#[test]
-#[should_panic(expected = "past its allowance")]
 fn the_greetings_of_other_relays_keep_to_the_allowance() {
     let (authority, mut alice, mut bob, _) = pair();
     alice.send_for(&["bob"], &[7; 16_300], HOUR);
@@ -182,6 +139,39 @@ fn the_greetings_of_other_relays_keep_to_the_allowance() {
     bob.hear(parcels[0].clone());
     bob.drain();
     assert_within_allowance(&bob, authority.directory().encoded_len());
+}
+
+#[test]
+fn a_call_that_pays_for_no_rival_ends_and_the_next_begins_elsewhere() {
+    for is_silent in [false, true] {
+        let (authority, _, mut bob, _) = pair();
+        let mut call = || {
+            bob.restart();
+            bob.device.set_budget(Some(1));
+            bob.connect(&authority, Mode::Collect);
+            let relay = bob.open_addresses()[0].to_owned();
+            if !is_silent {
+                bob.verdict(Reason::NotWhole);
+            }
+            bob.wait(millis(9_500));
+            assert!(bob.device.cut_short_by().is_some());
+            relay
+        };
+        assert_ne!(call(), call());
+    }
+}
+
+#[test]
+fn a_tiny_budget_tries_another_relay_beside_one_that_is_doubted() {
+    let (authority, _, mut bob, _) = pair();
+    bob.wait(HOUR);
+    bob.device.set_budget(Some(1));
+    bob.set_mode(Mode::Collect);
+    let doubted = bob.link;
+    bob.answer(Down::Welcome(authority.welcome(bob.open_addresses()[0], EPOCH)));
+    assert!(bob.drain().iter().any(|frame| matches!(frame, Up::Hello(it) if !it.challenge.is_empty())));
+    bob.wait(millis(3_000));
+    assert_ne!(bob.newest_link(), doubted);
 }
 
 /// For a process that has made one call, on a budget of one byte.

@@ -164,7 +164,6 @@ fn asking_for_files_that_are_held_leaves_room_for_sending_and_for_the_verdict() 
 }
 
 #[test]
-#[should_panic(expected = "past its allowance")]
 fn fetching_a_file_after_a_long_greeting_keeps_to_the_allowance() {
     let (authority, mut alice, mut bob, _) = pair();
     send_files(&mut alice, &["bob"], 1, 16_360);
@@ -178,17 +177,25 @@ fn fetching_a_file_after_a_long_greeting_keeps_to_the_allowance() {
     bob.device.set_budget(Some(1));
     bob.set_mode(Mode::Collect);
     let mut welcome = authority.welcome(bob.open_addresses()[0], bob.time());
-    // A card and a retirement make a greeting long too.
+    // As long as one that tells of a new signing key.
     while bob.device.spent_bytes() as usize + welcome.encoded_len() < 2_400 {
         welcome.custodians.push(welcome.custodians[0].clone());
     }
     bob.answer(Down::Welcome(welcome));
     bob.hear(Down::Synced(pb::Synced {}));
+    assert!(!bob.drain().iter().any(|frame| matches!(frame, Up::Credit(1..))));
+    bob.wait(millis(3_000));
+    bob.drain();
+    assert!(bob.device.cut_short_by().is_some());
+
+    bob.restart();
+    bob.device.set_budget(Some(1));
+    bob.connect(&authority, Mode::Collect);
     assert!(bob.drain().iter().any(|frame| matches!(frame, Up::Fetch(_))));
     bob.hear(piece);
     bob.hear(Down::Fetched(pb::Fetched { request: 1, ..Default::default() }));
     bob.drain();
-    crate::budgets::assert_within_allowance(&bob, 0);
+    crate::budgets::assert_within_allowance(&bob, authority.directory().encoded_len());
 }
 
 #[test]

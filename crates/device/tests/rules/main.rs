@@ -18,6 +18,7 @@ mod failover;
 mod file_budgets;
 mod file_ends;
 mod formats;
+mod gap_budgets;
 mod held_receipts;
 mod histories;
 mod hubs;

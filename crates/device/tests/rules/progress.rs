@@ -168,7 +168,7 @@ fn a_budget_is_not_spent_on_what_another_stale_relay_has_stored() {
     for seq in 1..=2 {
         alice.device.set_budget(Some(5_000));
         alice.set_mode(Mode::SendOnly);
-        alice.answer(Down::Welcome(authority.stale_welcome("north", EPOCH, alice.time())));
+        alice.answer(Down::Welcome(authority.stale_welcome(alice.open_addresses()[0], EPOCH, alice.time())));
         alice.hear_directory(&authority);
         alice.answer_ping();
         alice.wait(millis(1_100));

@@ -240,7 +240,9 @@ fn a_sender_of_many_branches_is_made_to_rest_and_a_flood_of_rewinds_stops_no_rel
 
     let mut recipient = b.greet(&relay, None);
     ask(&mut recipient, Request::Collect(pb::Collect::new(1)));
-    (0..2_600).for_each(|_| ask(&mut recipient, Request::Rewind(pb::Rewind { grant: grant.clone() })));
+    (0..2_600).for_each(|_| {
+        ask(&mut recipient, Request::Rewind(pb::Rewind { grant: grant.clone(), ..Default::default() }))
+    });
     for link in [&mut recipient, &mut sender] {
         ask(link, Request::Ping(pb::Ping::default()));
         while !matches!(reply(link), Reply::Pong(_)) {}

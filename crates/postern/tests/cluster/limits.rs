@@ -166,7 +166,7 @@ fn garbage_on_any_port_costs_only_its_connection() {
                     partials: vec![pb::Partial { bundle, chunks: index }],
                 }),
                 3 => Request::Acknowledge(pb::Acknowledgement::untagged(vec![junk])),
-                4 => Request::Rewind(pb::Rewind { grant }),
+                4 => Request::Rewind(pb::Rewind { grant, ..Default::default() }),
                 5 => Request::Watch(pb::Watch { grants: vec![grant], ..Default::default() }),
                 _ => Request::Join(pb::Join {
                     enrolment: Some(pb::Signed { payload: junk, ..Default::default() }),

@@ -90,7 +90,7 @@ fn unacknowledged_bundles_of_a_revoked_edge_are_not_resent() {
         let mut thief = Raw::connect(&site.b, relay);
         let (mut parcels, verdict) = thief.collect();
         assert_eq!((parcels.len(), verdict), (1, Some(Reason::Unspecified)));
-        thief.send(Request::Rewind(pb::Rewind { grant: revoked.to_bytes() }));
+        thief.send(Request::Rewind(pb::Rewind { grant: revoked.to_bytes(), ..Default::default() }));
         parcels.extend(thief.collect().0);
         assert!(parcels.iter().chain(&again.parcels).all(|parcel| grant_of(parcel) != revoked));
     }

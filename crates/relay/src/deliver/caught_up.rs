@@ -131,6 +131,9 @@ impl Delivering<'_> {
         let stream = session
             .stream
             .get_or_insert_with(|| Stream::of(device, care, self.custody, leads, self.view, &collect));
+        for (grant, unwanted) in std::mem::take(&mut session.unwanted) {
+            stream.leave_out(grant, unwanted);
+        }
         stream.envelope_version = collect.envelope_version.max(1);
         stream.unblock();
         self.fence.shorten(link, &collect);

@@ -25,6 +25,7 @@ mod overload;
 mod receipts;
 mod reminders;
 mod reviews;
+mod rewind;
 mod rotation;
 mod seconding;
 mod serving;

@@ -1,5 +1,6 @@
 //! One device's connection, and the dispatch of its frames.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,9 +14,10 @@ use smallvec::SmallVec;
 use super::beats::Beats;
 use super::caught_up::Request;
 use super::directory_sync::UnsentPapers;
+use super::rewind::Unwanted;
 use super::stream::Stream;
 use super::{Delivering, Sessions};
-use crate::custody::{Edge, ReceiptFeed, Wanted};
+use crate::custody::{Edge, ReceiptFeed};
 use crate::fence::Sockets;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -62,6 +64,8 @@ pub(super) struct Session {
     /// Both are there once the device collects.
     pub(super) stream: Option<Stream>,
     pub(super) request: Option<Request>,
+    /// By Rewinds that have come before that.
+    pub(super) unwanted: BTreeMap<GrantId, Box<Unwanted>>,
     pub(super) reminders: ReceiptFeed,
     pub(super) is_welcome_due: bool,
     pub(super) is_awake: bool,
@@ -101,6 +105,7 @@ impl Sessions {
 
             stream: None,
             request: None,
+            unwanted: BTreeMap::new(),
             reminders: ReceiptFeed::default(),
             is_welcome_due: false,
             is_awake: false,
@@ -290,17 +295,7 @@ impl Delivering<'_> {
                 self.sessions.wake(link);
             }
             (Stage::Served { device, .. }, FromDevice::Rewind(rewind)) => {
-                let grant = GrantId::parse(&rewind.grant)?;
-                if self.is_recipient(device, grant) {
-                    self.stream_afresh(grant);
-                    if let Some(word) = self.custody.notes().acceptance(device, grant) {
-                        self.fence.tell(net, link, ToDevice::Acceptance(word));
-                    }
-                    if let Some(session) = self.sessions.wake(link) {
-                        session.reminders.want(grant, Wanted::default());
-                        session.unsent_papers.repeat_card(self.custody.directory()[grant].terms.sender);
-                    }
-                }
+                self.rewind(net, link, device, &rewind)?
             }
         }
         Ok(None)

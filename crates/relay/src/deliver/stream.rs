@@ -21,6 +21,7 @@ use super::cutoffs::Care;
 use super::fetch::WantedFiles;
 use super::leads::Leads;
 use super::order::{Order, Rank};
+use super::rewind::Unwanted;
 use super::rotation::Rotation;
 use crate::custody::run_key;
 use crate::custody::{Custody, Edge, Entry, Queue, ReadAhead, Reader, StoredBundle, chunk_data};
@@ -76,6 +77,7 @@ pub(super) struct Flow {
     /// How many of the edge's bundles were cancelled at the last look.
     cancelled: usize,
     lane: Lane,
+    unwanted: Option<Box<Unwanted>>,
 }
 
 struct Piece {
@@ -308,6 +310,11 @@ impl Stream {
         (flow.order, flow.quarantined) = (None, 0);
         flow.rewind(Rank::default());
         self.include(grant, Rank::default());
+    }
+
+    /// For an edge that is at its start, or is about to start again.
+    pub(super) fn leave_out(&mut self, grant: GrantId, unwanted: Box<Unwanted>) {
+        self.flows.entry(grant).and_modify(|flow| flow.unwanted = Some(unwanted));
     }
 
     /// Makes sure that the edge is streamed from `rank` on.
@@ -756,8 +763,14 @@ impl Flow {
 
     /// What is to be read next.
     fn next(&mut self, queue: &Queue) -> Option<(Rank, Entry)> {
-        let planned = self.planned;
-        self.order(queue).first_from(queue, planned)
+        loop {
+            let planned = self.planned;
+            let (rank, entry) = self.order(queue).first_from(queue, planned)?;
+            if !self.unwanted.as_mut().is_some_and(|unwanted| unwanted.leaves_out(rank.place)) {
+                return Some((rank, entry));
+            }
+            (self.planned, self.next_chunk) = (rank.next(), None);
+        }
     }
 
     pub(super) fn owes(&mut self, queue: &Queue) -> bool {

@@ -50,7 +50,10 @@ fn a_relay_that_has_forgotten_a_card_asks_on_a_new_link() {
 fn a_phone_that_was_never_sent_a_card_gets_it_when_it_rewinds() {
     let mut rig = Rig::new();
     let phone = rig.connect_with_directory(0, EDGE, directory().through);
-    rig.send(phone, FromDevice::Rewind(pb::Rewind { grant: GrantId([EDGE; 16]).to_bytes() }));
+    rig.send(
+        phone,
+        FromDevice::Rewind(pb::Rewind { grant: GrantId([EDGE; 16]).to_bytes(), ..Default::default() }),
+    );
     rig.run(10);
     let has_card = |told: &ToDevice| matches!(told, ToDevice::Directory(it) if it.cards == [card(SENDER)]);
     assert!(rig.told(phone).iter().any(has_card));

@@ -97,7 +97,14 @@ fn hostile(kind: &FromDevice, device: u8, count: u64, entropy: &mut Entropy) -> 
                 1 + count,
             )]))
         }
-        FromDevice::Rewind(_) => FromDevice::Rewind(pb::Rewind { grant: edge_id() }),
+        FromDevice::Rewind(_) => FromDevice::Rewind(pb::Rewind {
+            grant: edge_id(),
+            gaps: vec![
+                pb::Gap { run: 7, seq: 2, first: 1, parent: 0, unwanted_through: u64::MAX };
+                64 * (count % 2) as usize
+            ],
+            ..Default::default()
+        }),
         FromDevice::Watch(_) => FromDevice::Watch(pb::Watch {
             grants: vec![edge_id(); 100],
             request: 1,

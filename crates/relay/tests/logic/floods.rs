@@ -118,7 +118,10 @@ fn a_full_disk_takes_only_the_receipts_that_free_something() {
     let recipient = rig.connect(0, EDGE);
     rig.send(recipient, acknowledge(EDGE, Place { run: 99, ..place(5) }));
     rig.send(recipient, acknowledge(EDGE, place(1)));
-    rig.send(recipient, FromDevice::Rewind(pb::Rewind { grant: vec![EDGE; 16].into() }));
+    rig.send(
+        recipient,
+        FromDevice::Rewind(pb::Rewind { grant: vec![EDGE; 16].into(), ..Default::default() }),
+    );
     rig.run(1);
     let kept = pb::Receipts { receipts: vec![receipt(EDGE, place(1))] };
     assert_eq!(rig.told(recipient).pop(), Some(ToDevice::Reminders(kept)));
@@ -142,7 +145,10 @@ fn an_edge_keeps_the_receipt_of_every_run() {
         recipient,
         FromDevice::Acknowledge(pb::Acknowledgement::untagged(vec![signed_receipt(EDGE, &newest)])),
     );
-    rig.send(recipient, FromDevice::Rewind(pb::Rewind { grant: vec![EDGE; 16].into() }));
+    rig.send(
+        recipient,
+        FromDevice::Rewind(pb::Rewind { grant: vec![EDGE; 16].into(), ..Default::default() }),
+    );
     rig.run(1);
     let Some(ToDevice::Reminders(kept)) = rig.told(recipient).pop() else { panic!("no reminders") };
     let kept: Vec<_> = kept.receipts.iter().map(|signed| Receipt::parse(signed).unwrap().place.seq).collect();

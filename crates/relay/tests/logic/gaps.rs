@@ -50,7 +50,7 @@ fn only_a_gap_brings_a_question_and_its_answer_outlasts_a_restart_at_every_custo
     rig.run(300);
     for relay in 0..3 {
         let recipient = rig.connect(relay, EDGE);
-        rig.send(recipient, FromDevice::Rewind(pb::Rewind { grant: GRANT.to_bytes() }));
+        rig.send(recipient, FromDevice::Rewind(pb::Rewind { grant: GRANT.to_bytes(), ..Default::default() }));
         rig.run(5);
         assert!(rig.told(recipient).contains(&ToDevice::Acceptance(word.clone())));
     }

@@ -192,10 +192,9 @@ impl Thief {
                     air.reset(*link);
                     return false;
                 }
-                let rewinds = self
-                    .grants
-                    .iter()
-                    .map(|grant| from_device::Kind::Rewind(pb::Rewind { grant: grant.clone() }));
+                let rewinds = self.grants.iter().map(|grant| {
+                    from_device::Kind::Rewind(pb::Rewind { grant: grant.clone(), ..Default::default() })
+                });
                 rewinds.chain([collect()]).for_each(|kind| say(air, *link, kind));
                 true
             });

@@ -163,7 +163,7 @@ impl ReceiptWatcher {
         if !s.tx.config.track_delivery || !(is_first || is_serving) {
             return Ok(None);
         }
-        let is_due = is_first || self.due.take_if(|at| *at <= s.tx.now).is_some();
+        let is_due = self.due.take_if(|at| *at <= s.tx.now).is_some() || is_first;
         // Nobody waits for these, so they get only what is to spare.
         if is_due && uplink.scheduler.share(Source::Receipts) >= RECEIPT_BYTES {
             if self.round.unread.is_empty() {

@@ -180,6 +180,22 @@ impl Receipts {
         Some(begun.map(|(_, held)| held.seq).fold(self.cut_after(after, 1)?, u64::max))
     }
 
+    /// The run of a receipt that shows the position's predecessor to have been collected. A receipt names only its
+    /// run and that one's parent.
+    pub(crate) fn proof_of_predecessor(&self, place: &Place) -> Option<RunKey> {
+        let (before, seq) = place.predecessor()?;
+        let names = |run| run == before || run == place.run;
+        let proves = |((first, run), held): &(RunKey, &HeldReceipt)| {
+            names(*run) && held.seq >= seq || names(held.parent) && *first > seq
+        };
+        self.iter_from(self.first_run_above(seq - 1)).find(proves).map(|(run, _)| run)
+    }
+
+    /// The run of the edge's oldest receipt, if release 0.1.0 has signed that.
+    pub(crate) fn oldest_if_undated(&self) -> Option<RunKey> {
+        self.iter().next().filter(|(_, held)| held.spare_from == u32::MAX).map(|(run, _)| run)
+    }
+
     /// Those skips of a run's receipt that reach into the run.
     pub(crate) fn own_skips(&self, key: RunKey) -> &[Skip] {
         self.own_skips.get(&key).map_or(&[], |skips| skips)

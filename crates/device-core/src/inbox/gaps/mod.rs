@@ -3,17 +3,20 @@
 //! A predecessor that no relay has may still be in its sender's outbox. It is *lost* only if its sender says that
 //! it was accepted, and a request from after that word is met without it.
 
+mod frugal;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use postern_wire::limits::CHECKPOINT_WIDTH_MAX;
-use postern_wire::{GrantId, Header, Place, Time};
+use postern_wire::{GrantId, Header, Place, Time, pb};
 
 use super::Inbox;
 use super::open::Parcel;
 use super::version1::{OldReminders, can_go_alone};
 use crate::Result;
 use crate::directory::Directory;
+use crate::records::WaitingGap;
 use crate::transaction::Transaction;
 
 /// A Rewind brings the whole edge again, so its first few gaps stand for any others.
@@ -30,10 +33,19 @@ fn runs_of(grant: GrantId) -> RangeInclusive<(GrantId, RunKey)> {
     (grant, (0, 0, 0))..=(grant, (u64::MAX, u64::MAX, u64::MAX))
 }
 
+fn lacks_predecessor(tx: &mut Transaction, inbox: &Inbox, grant: GrantId, place: Place) -> Result<bool> {
+    let (run, seq) = place.predecessor().unwrap_or_default();
+    Ok(inbox.through(tx, grant, run)? < seq)
+}
+
 /// By grant and run.
 #[derive(Default)]
 pub(super) struct Gaps {
     open: BTreeMap<(GrantId, RunKey), Gap>,
+    /// The sequence numbers that the last Rewinds have called unwanted.
+    left_out: BTreeMap<(GrantId, RunKey), RangeInclusive<u64>>,
+    /// What the store has, if this link has resumed from that.
+    stored: Option<Vec<WaitingGap>>,
     pub(super) old_reminders: OldReminders,
 }
 
@@ -62,6 +74,8 @@ struct Dropped {
     horizon: Time,
     cause: Cause,
     can_go_alone: bool,
+    /// Its header is known to be its sender's.
+    is_true: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -121,10 +135,11 @@ impl Gaps {
         inbox: &Inbox,
         parcel: &Parcel,
         cause: Cause,
+        is_true: bool,
     ) -> Result<()> {
         let Parcel { ref envelope, turn, .. } = *parcel;
         let Header { grant, place, horizon, .. } = *envelope.header();
-        let dropped = Dropped { place, turn, horizon, cause, can_go_alone: can_go_alone(envelope) };
+        let dropped = Dropped { place, turn, horizon, cause, can_go_alone: can_go_alone(envelope), is_true };
         let gap = self.open.entry((grant, run_key(place))).or_insert(Gap::new(dropped));
         gap.last = gap.last.max(place.seq);
         let has_moved = cause != Cause::Directory
@@ -205,6 +220,7 @@ impl Gaps {
             let Dropped { place, horizon, cause, .. } = gap.first;
             let may_come = cause != Cause::Predecessor
                 || may_close(gap)
+                || !lacks_predecessor(tx, inbox, grant, place)?
                 || tx.clock.has_expired(tx.now, horizon)
                 || self.is_beyond_proof(inbox, grant, place)
                 || self.follows_loss(grant, place);
@@ -226,7 +242,9 @@ impl Gaps {
     ) -> Result<bool> {
         for earlier in directory.edges_of_earlier_phones(grant).filter(|it| !directory.edge(*it).revoked) {
             for Gap { first: Dropped { place, cause, .. }, .. } in self.on_edge(earlier) {
-                if *cause != Cause::Predecessor && inbox.through(tx, earlier, place.run)? < place.seq {
+                let can_come =
+                    *cause != Cause::Predecessor || !lacks_predecessor(tx, inbox, earlier, *place)?;
+                if can_come && inbox.through(tx, earlier, place.run)? < place.seq {
                     return Ok(true);
                 }
             }
@@ -234,12 +252,24 @@ impl Gaps {
         Ok(false)
     }
 
-    /// Returns the edges to rewind before `request`.
-    pub(super) fn rewind(&mut self, request: u64) -> BTreeSet<GrantId> {
+    /// Returns the Rewinds to send before `request`.
+    pub(super) fn rewind(
+        &mut self,
+        tx: &mut Transaction,
+        directory: &Directory,
+        inbox: &Inbox,
+        request: u64,
+        is_budgeted: bool,
+    ) -> Result<Vec<pb::Rewind>> {
         for gap in self.open.values_mut() {
             (gap.rewound, gap.again, gap.is_owed) = (Some(request), None, gap.lacks_accepted_bundle());
         }
-        self.open.keys().map(|(grant, _)| *grant).collect()
+        let (left_out, mut rewinds) = (std::mem::take(&mut self.left_out), Vec::new());
+        for grant in BTreeSet::from_iter(self.open.keys().chain(left_out.keys()).map(|(grant, _)| *grant)) {
+            let gaps = if is_budgeted { self.name(tx, directory, inbox, grant)? } else { Vec::new() };
+            rewinds.push(pb::Rewind { grant: grant.to_bytes(), is_budgeted, gaps });
+        }
+        Ok(rewinds)
     }
 
     /// Takes a caught-up verdict, and returns whether another Rewind has to come before it counts. On some edges,
@@ -255,8 +285,10 @@ impl Gaps {
         // From here on, a relay may have let a header of another branch stand for it.
         let may_have_expired_by = tx.clock.latest(tx.now) + CHECKPOINT_WIDTH_MAX;
         let mut try_again = false;
-        self.open.retain(|(grant, _), gap| {
-            match gap.again {
+        self.open.retain(|key @ (grant, _), gap| {
+            let is_left_out =
+                self.left_out.get(key).is_some_and(|range| range.contains(&gap.first.place.seq));
+            match if is_left_out { Some(gap.first) } else { gap.again } {
                 _ if gap.rewound != Some(request) => {}
                 // What did not come again has been acknowledged, or has expired behind another header.
                 None => return false,
