@@ -104,3 +104,5 @@ A call that wants a rival and cannot pay ends after 8 s of quiet, and the next b
 | Take the credit back while a rival is dialled | Dropped on paper. If the rivals are dead, mail starves |
 
 The test of a stuck call also found a busy loop: a first round of receipts that no budget had paid for left its timer in the past.
+
+Two of 6,338 seeds with restored senders then showed relays sending what no credit covered, after the phone had spent its chunk on an upload: a parcel that had been read before the credit was recalled (1400045484), and reminders that a comparison had turned up (1400031653). On a budget, both now wait for credit.

@@ -26,6 +26,8 @@ pub(crate) const RECEIPT_BYTES: u64 = 200;
 pub(crate) const RETRY_SHARE: u8 = 4;
 /// What a byte of mail can cost, since a short bundle's receipt is nearly as long.
 const MAIL_COST: u64 = 2;
+/// More than a few pongs take of it.
+const CREDIT_BYTES_MIN: u64 = 64;
 /// Kept for the leader: its own longest frame, and the one by which mail can pass its credit.
 const LEAD_BYTES: u64 = 2 * (CHUNK_BYTES as u64 + (1 << 10));
 /// How long a leader may wait for something that may never come, on top of the link's own delays.
@@ -225,7 +227,7 @@ impl Scheduler {
     }
 
     /// How much mail the relay may start to send, if it has that much credit now. Any credit can bring a whole chunk.
-    pub(crate) fn credit_for_mail(&mut self, outstanding: u64) -> u64 {
+    pub(crate) fn credit_for_mail(&mut self, outstanding: Option<u64>) -> u64 {
         let has_work = |it: &Source| self.seat(*it).demand.has_work;
         if !self.has_budget() {
             return u64::MAX;
@@ -236,9 +238,10 @@ impl Scheduler {
         // The leader's credit may have to wait for the relay, which costs a few pings.
         let room =
             self.room.to_receive.saturating_sub(self.set_aside + self.expected_bytes).div_ceil(MAIL_COST);
-        let most = most.min(room.max(if self.leads(Mail) { outstanding } else { 0 }));
+        let is_waiting = self.leads(Mail) && (room > 0 || outstanding.is_some());
+        let most = most.min(room.max(if is_waiting { CREDIT_BYTES_MIN } else { 0 }));
         self.has_refused |= most == 0 && self.seat(Mail).demand.has_work;
-        outstanding.max(least).min(most)
+        outstanding.unwrap_or(0).max(least).min(most)
     }
 
     /// For each round. `None` if no mail is on its way, and none will be sent.

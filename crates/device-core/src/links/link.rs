@@ -374,7 +374,7 @@ impl Link {
         }
         let outstanding = self.credit.outstanding(&self.uplink);
         let bytes = match asks && !self.intake.is_paused() {
-            true => self.uplink.scheduler.credit_for_mail(outstanding.unwrap_or(0)),
+            true => self.uplink.scheduler.credit_for_mail(outstanding),
             false => 0,
         };
         if bytes == 0 && self.uplink.has_budget() && self.collector.is_some() {

@@ -134,6 +134,7 @@ impl Delivering<'_> {
         for (grant, unwanted) in std::mem::take(&mut session.unwanted) {
             stream.leave_out(grant, unwanted);
         }
+        stream.frugal_from = collect.frugal_from;
         stream.envelope_version = collect.envelope_version.max(1);
         stream.unblock();
         self.fence.shorten(link, &collect);

@@ -12,6 +12,7 @@ use crate::fence::{Fence, Sockets};
 const BACKLOG_BYTES_MAX: usize = 64 << 10;
 /// Few are longer, so a batch seldom passes the device's limit by more than one.
 const RECEIPT_BYTES_GUESS: u64 = 256;
+const LATE_REMINDERS_MAX: usize = 256;
 
 impl Session {
     /// Returns whether all are sent.
@@ -22,6 +23,11 @@ impl Session {
         fence: &mut Fence,
         custody: &mut Custody,
     ) -> bool {
+        // Nobody has asked for these, so a budget has set nothing aside for them but its credit.
+        let is_frugal = self.stream.as_ref().is_some_and(|stream| stream.frugal_from > 0);
+        if !is_frugal || fence.credit_left(link) > 0 {
+            self.want_late_reminders();
+        }
         while !self.reminders.is_idle()
             && net.backlog(link) < BACKLOG_BYTES_MAX
             && let count_max @ 1.. = self.reminder_bytes_left.div_ceil(RECEIPT_BYTES_GUESS)
@@ -36,7 +42,13 @@ impl Session {
         if self.reminders.is_idle() && std::mem::take(&mut self.is_end_due) && self.wants_ends {
             fence.tell(net, link, ToDevice::Synced(pb::Synced {}));
         }
-        self.reminders.is_idle()
+        self.reminders.is_idle() && self.late_reminders.is_empty()
+    }
+
+    fn want_late_reminders(&mut self) {
+        for (grant, wanted) in std::mem::take(&mut self.late_reminders) {
+            self.reminders.want(grant, wanted);
+        }
     }
 }
 
@@ -45,7 +57,10 @@ impl Sessions {
     pub(crate) fn remind(&mut self, device: DeviceId, grant: GrantId, wanted: Wanted) {
         for link in self.by_device.get(&device).cloned().unwrap_or_default() {
             if let Some(session) = self.wake(link) {
-                session.reminders.want(grant, wanted);
+                session.late_reminders.push((grant, wanted));
+                if session.late_reminders.len() > LATE_REMINDERS_MAX {
+                    session.want_late_reminders();
+                }
             }
         }
     }

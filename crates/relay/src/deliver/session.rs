@@ -17,7 +17,7 @@ use super::directory_sync::UnsentPapers;
 use super::rewind::Unwanted;
 use super::stream::Stream;
 use super::{Delivering, Sessions};
-use crate::custody::{Edge, ReceiptFeed};
+use crate::custody::{Edge, ReceiptFeed, Wanted};
 use crate::fence::Sockets;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -67,6 +67,8 @@ pub(super) struct Session {
     /// By Rewinds that have come before that.
     pub(super) unwanted: BTreeMap<GrantId, Box<Unwanted>>,
     pub(super) reminders: ReceiptFeed,
+    /// Of receipts that have come from peers.
+    pub(super) late_reminders: Vec<(GrantId, Wanted)>,
     pub(super) is_welcome_due: bool,
     pub(super) is_awake: bool,
 }
@@ -107,6 +109,7 @@ impl Sessions {
             request: None,
             unwanted: BTreeMap::new(),
             reminders: ReceiptFeed::default(),
+            late_reminders: Vec::new(),
             is_welcome_due: false,
             is_awake: false,
         };

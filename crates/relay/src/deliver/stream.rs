@@ -422,6 +422,13 @@ impl Stream {
         self.reading.first()?.queued_after.filter(|queued| *queued >= cleared_until)
     }
 
+    /// A device on a budget may have taken its credit back while the envelope was read, and spent it on something else.
+    fn lacks_credit(&self, context: &Context) -> bool {
+        self.frugal_from > 0
+            && self.reading.first().is_some_and(|piece| piece.chunk.is_none())
+            && context.fence.credit_left(context.link) == 0
+    }
+
     fn pump(&mut self, context: &mut Context) {
         if let Some(filled_at) = self.filled_at.take_if(|_| context.net.backlog(context.link) == 0) {
             // A crowded relay may itself hold a window's last frames for that long.
@@ -432,6 +439,7 @@ impl Stream {
         // An edge that is blocked takes none of the window.
         for _ in 0..2 * EDGES_AT_ONCE {
             while self.uncleared(context.cleared_until).is_none()
+                && !self.lacks_credit(context)
                 && let Some((piece, records)) = self.reading.pop()
             {
                 self.write(context, &piece, records);
