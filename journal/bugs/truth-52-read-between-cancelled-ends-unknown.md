@@ -8,5 +8,6 @@
 
 **Not fixed, and no code was tried.** Ending every run at 128 bundles would have relays keep a receipt for each 128. Leaving cancelled positions out would tell a backup that they were delivered.
 A cure needs longer receipts, or several for one run, and released relays take neither.
+A new reason byte for "only cancelled ones are missing in this range" would pass released relays, which read it as *unknown*. But a backup or standby of the sender does not know which were cancelled, and would call those delivered.
 
 **Test.** `test_bundles_that_were_read_between_many_cancelled_ones_end_as_delivered` is expected to fail.

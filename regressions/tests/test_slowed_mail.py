@@ -9,12 +9,12 @@ from harness.deployment import ZONES
 from harness.library import HOUR, accepted, load, seconds
 from harness.radio import Radio
 
-open_bug = pytest.mark.open_bug
+bug = pytest.mark.bug
 heavy = pytest.mark.heavy
 
 
 @heavy
-@open_bug("truth-79")
+@bug("truth-79")
 def test_cancellations_do_not_slow_another_senders_mail(deploy, control):
     """The link carries the large bundle in 20 s. Control: the orders beside it are not cancelled."""
     net, rate = deploy(init=False), 30_000

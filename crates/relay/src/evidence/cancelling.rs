@@ -97,8 +97,13 @@ pub(super) struct Inquiries {
     ration: Ration,
     edges_ration: Ration<GrantId>,
     /// This relay's statements, until its fence is on the disk, each with the link of the peer that asked.
-    unsynced: Unsynced<(Option<ServerLink>, pb::Statement)>,
+    unsynced: Unsynced<Unsent>,
+    /// And then for as long as their recipients are `draining`.
+    held: Vec<Unsent>,
+    pub(super) draining: BTreeMap<DeviceId, BootTime>,
 }
+
+type Unsent = (Option<ServerLink>, DeviceId, pb::Statement);
 
 impl Inquiries {
     /// Notes a question, and returns whether the same was asked too long ago for a true receipt not to have ended that.
@@ -278,7 +283,7 @@ impl Recording<'_> {
         };
         let is_saved = fence.until == 0 || self.custody.keep_note(&note).ok()?;
         if let Some(statement) = self.statement(fence, cancel).filter(|_| is_saved) {
-            self.evidence.inquiries.unsynced.push(self.custody.sync_point(), (asker, statement));
+            self.evidence.inquiries.unsynced.push(self.custody.sync_point(), (asker, device, statement));
         }
         Some(())
     }
@@ -377,7 +382,10 @@ impl Recording<'_> {
 
     pub(super) fn tick_inquiries(&mut self, net: &mut Sockets) {
         let (now, durable) = (self.view.now, self.custody.store().durable());
-        while let Some((asker, statement)) = self.evidence.inquiries.unsynced.pop(durable) {
+        let Inquiries { unsynced, held, draining, .. } = &mut self.evidence.inquiries;
+        held.extend(std::iter::from_fn(|| unsynced.pop(durable)));
+        let ready = Vec::from_iter(held.extract_if(.., |(_, device, _)| !draining.contains_key(device)));
+        for (asker, _, statement) in ready {
             match asker {
                 Some(link) => reply(net, link, pb::peer_reply::Kind::Statement(statement)),
                 None => self.take_statement(self.view.own, statement),

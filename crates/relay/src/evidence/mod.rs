@@ -13,6 +13,8 @@ mod reuse;
 mod testimony;
 mod unpurged;
 
+use std::collections::BTreeMap;
+
 use postern_wire::{BootTime, DeviceId, Header, Partition, Time, pb};
 
 use self::cancelling::Inquiries;
@@ -36,6 +38,11 @@ pub(crate) struct Evidence {
 }
 
 impl Evidence {
+    /// The devices whose sockets still hold a cancelled bundle, and since when.
+    pub(crate) fn draining(&mut self) -> &mut BTreeMap<DeviceId, BootTime> {
+        &mut self.inquiries.draining
+    }
+
     /// Bundles that were queued before this may go to the device.
     pub(crate) fn cleared_until(&self, view: View, device: DeviceId, partition: Partition) -> Time {
         tenure(view, partition).map_or(Time(0), |tenure| self.clearing.granted(device, tenure))

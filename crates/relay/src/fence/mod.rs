@@ -20,6 +20,8 @@ pub(crate) use self::sockets::Sockets;
 
 /// How often outlets forget what has left, while nothing in any of them is near its end.
 const TIDY_INTERVAL: Duration = Duration::from_millis(500);
+/// A slow link empties its socket in about this time, and an inquiry waits for longer.
+const DRAIN_TIME_MAX: Duration = Duration::from_secs(3);
 
 /// A timer that has the kernel kill the process, even a frozen one, and with it every connection.
 pub trait DeadMan {
@@ -137,6 +139,18 @@ impl Fence {
         if self.outlets.get_mut(&link).is_some_and(|outlet| outlet.holds(net, is_picked)) {
             self.reset(net, link, effects);
         }
+    }
+
+    /// Whether the link's socket holds a picked bundle, and is spared a reset for the sake of others that it holds.
+    pub(crate) fn lets_drain(
+        &mut self,
+        net: &Sockets,
+        link: LinkId,
+        is_picked: impl Fn(GrantId, BundleId) -> bool,
+        waited: Duration,
+    ) -> bool {
+        let outlet = self.outlets.get_mut(&link).filter(|_| waited < DRAIN_TIME_MAX);
+        outlet.is_some_and(|it| it.holds(net, &is_picked) && it.holds(net, |grant, id| !is_picked(grant, id)))
     }
 
     pub(crate) fn reset_all(&mut self, net: &mut Sockets, effects: &mut Effects) {

@@ -308,15 +308,25 @@ impl Relay {
         }
     }
 
-    /// Must come before this relay's statements leave: after *maybe*, no socket may send the bundle again.
+    /// After *maybe*, no socket may send the bundle again. So this relay's statements wait until none holds it.
     fn take_back_cancelled(&mut self, net: &mut Sockets) {
+        let draining = self.evidence.draining();
         for device in self.custody.take_newly_fenced() {
             self.sessions.review_soon(device);
-            let is_cancelled = |grant, bundle| self.custody.notes().is_cancelled(device, grant, bundle);
-            for link in self.sessions.links_of(device) {
-                self.fence.take_back(net, *link, is_cancelled, &mut self.effects);
-            }
+            draining.entry(device).or_insert(self.now);
         }
+        draining.retain(|device, since| {
+            let is_cancelled = |grant, bundle| self.custody.notes().is_cancelled(*device, grant, bundle);
+            let mut is_draining = false;
+            for link in self.sessions.links_of(*device) {
+                if self.fence.lets_drain(net, *link, is_cancelled, self.now - *since) {
+                    is_draining = true;
+                } else {
+                    self.fence.take_back(net, *link, is_cancelled, &mut self.effects);
+                }
+            }
+            is_draining
+        });
         self.pass_on_effects(net);
     }
 

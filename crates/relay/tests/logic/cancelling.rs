@@ -474,6 +474,25 @@ fn a_cancelled_bundle_is_taken_back_from_a_socket_that_still_holds_it() {
     }
 }
 
+#[test]
+fn a_socket_that_holds_other_mail_too_may_drain_for_a_while_and_the_answer_waits() {
+    for (steps_on_the_way, drains) in [(250, true), (5_000, false)] {
+        let (mut rig, order) = with_order();
+        let sender = rig.connect(0, SENDER);
+        rig.submit(sender, &[envelope(EDGE, place(2), b"others", NEXT_DAY)], b"others");
+        rig.run(100);
+        let recipient = rig.connect(2, EDGE);
+        rig.set_distance(recipient, steps_on_the_way);
+        rig.send(recipient, collect(1));
+        rig.run(100);
+        assert_eq!(rig.report(2).handed, 2);
+        assert_eq!(cancel(&mut rig, SENDER, &order), None);
+        assert!(rig.is_connected(recipient));
+        assert_eq!((0..8).find_map(|_| cancel(&mut rig, SENDER, &order)), Some(false));
+        assert_eq!(rig.is_connected(recipient), drains);
+    }
+}
+
 /// Any answer would make a standby on release 0.4.0 take its repeat for a new order.
 #[test]
 fn a_question_about_a_first_attempt_is_refused() {
