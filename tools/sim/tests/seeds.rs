@@ -49,7 +49,18 @@ fn an_overloaded_relay_finishes_one_drain_after_another() {
 #[test]
 fn one_bad_relay_costs_the_phones_no_more_than_each_scene_allows() {
     use Scene::*;
-    let scenes = [SilentHome, SecondRestart, FrozenAbroad, Hang, SilentDeath, SlowMiddleDisk, SlowMiddleLink];
+    let scenes = [
+        SilentHome,
+        SilentZone,
+        SilentAndStale,
+        SilentAndMoved,
+        SecondRestart,
+        FrozenAbroad,
+        Hang,
+        SilentDeath,
+        SlowMiddleDisk,
+        SlowMiddleLink,
+    ];
     scenes.into_par_iter().flat_map(|scene| (0..12).into_par_iter().map(move |seed| (scene, seed))).for_each(
         |(scene, seed)| {
             assert_eq!(postern_sim::run_scene(scene, seed, false).failures, [""; 0], "{scene:?}, seed {seed}")

@@ -43,11 +43,13 @@ pub(super) struct Approaches {
 }
 
 impl Approaches {
+    /// `doubts_detour` if TLS has gone unanswered. A relay takes that for a stranger's, and in a flood those wait for long.
     pub(super) fn dial(
         &mut self,
         tx: &mut Transaction,
         net: &mut dyn Network,
         target: &Target,
+        doubts_detour: bool,
     ) -> (LinkId, Way) {
         let (approach, way) = if target.key.is_none() {
             let seed = tx.entropy.secret();
@@ -55,7 +57,8 @@ impl Approaches {
         } else if self.unanswered.contains(&target.address) {
             (Approach::Plain, Way::Detour)
         } else {
-            call(tx).map_or((Approach::Plain, Way::Tls), |call| (call, Way::Noise))
+            let call = if doubts_detour { call_despite_detour(tx) } else { call(tx) };
+            call.map_or((Approach::Plain, Way::Tls), |call| (call, Way::Noise))
         };
         (net.dial_by(approach, Service::Device, &target.address, target.key), way)
     }
@@ -75,16 +78,22 @@ impl Approaches {
 
 /// A record that cannot be read costs only the bytes of TLS.
 pub(crate) fn call(tx: &mut Transaction) -> Option<Approach> {
-    let pass = Pass::parse(&tx.records.find(&records::pass()).ok()??)?;
     let (likely, detour) = (tx.clock.counted(tx.now), tx.records.find(&records::detour()).ok()?);
     let is_on_detour = detour.is_some_and(|since| (likely - since).max(since - likely) < DETOUR_TIME);
-    let time = CallTime { likely, passed: tx.clock.moment(tx.now).floor };
-    (!is_on_detour).then_some(Approach::Calling { device: tx.me.id, pass, time })
+    call_despite_detour(tx).filter(|_| !is_on_detour)
+}
+
+fn call_despite_detour(tx: &mut Transaction) -> Option<Approach> {
+    let pass = Pass::parse(&tx.records.find(&records::pass()).ok()??)?;
+    let time = CallTime { likely: tx.clock.counted(tx.now), passed: tx.clock.moment(tx.now).floor };
+    Some(Approach::Calling { device: tx.me.id, pass, time })
 }
 
 /// Only from a custodian that has shown a fresh lease.
 pub(super) fn keep_pass(tx: &mut Transaction, way: Way, welcome: &pb::Welcome) -> Result<()> {
-    if Pass::parse(&welcome.pass).is_none() {
+    if way == Way::Noise && matches!(tx.records.find(&records::detour()), Ok(Some(_))) {
+        tx.records.delete(&records::detour())
+    } else if Pass::parse(&welcome.pass).is_none() {
         Ok(())
     } else if tx.records.find(&records::pass())?.as_ref() != Some(&welcome.pass) {
         tx.records.put(&records::pass(), &welcome.pass)

@@ -749,6 +749,11 @@ impl Link {
             })
     }
 
+    /// Unless it has named a trouble of its own. Overloaded relays also take each other for silent.
+    pub(super) fn may_be_overloaded(&self, parts: &Parts) -> bool {
+        matches!(self.trouble(parts), None | Some(Reason::Busy | Reason::NoSecondZone))
+    }
+
     fn is_behind(&self, at: BootTime) -> bool {
         at < self.behind_until
     }

@@ -172,8 +172,15 @@ impl Links {
                     // They are stored before the link can be left as silent.
                     self.backlog.gather(at, parts.tx.config.gather_time, link.uplink.patience() / 2);
                 }
+                let is_pong = matches!(input, Input::Frame(Frame::Pong(_), _));
                 self.backlog.push(input);
                 self.take_backlog(parts, false)?;
+                // A quick one shows that a slow handshake was the relay's doing, which must not slow the next search.
+                if let Some(link) = self.serving.as_ref().filter(|_| is_pong)
+                    && let Some(peer) = link.peer
+                {
+                    parts.directory.note_handshake(peer, link.uplink.link_handshake());
+                }
             }
             Input::Connected | Input::Parcels(..) | Input::Frame(..) | Input::Unknown(_) => {}
         }
@@ -294,7 +301,10 @@ impl Links {
         }
         parts.directory.note_handshake(peer, handshake);
         if let Some((rival, trouble)) = rival {
-            let is_no_better = trouble == Some(Reason::CheckpointStale) || self.homing.has_dialled(id);
+            // A stale relay hands nothing over, though it stores what is sent.
+            let is_no_better = trouble == Some(Reason::CheckpointStale)
+                || trouble == Some(Reason::NotWhole) && parts.outbox.edges.unaccepted().is_empty()
+                || self.homing.has_dialled(id);
             if lease.stale && is_no_better && !rival_is_silent {
                 return self.end(parts, id, Fault::Unhelpful);
             }

@@ -266,7 +266,8 @@ impl Search {
     /// When the last hello will be late, unless all are.
     fn next_hello_at(&self, parts: &Parts, serving: Option<&Link>) -> Option<BootTime> {
         // The silence of a link that served may mean overload, to which a quick race would add.
-        let others = (self.links().chain(serving).count().saturating_sub(1)).min(HELLO_GAPS.len() - 1);
+        let late = self.links().chain(serving.filter(|link| link.may_be_overloaded(parts)));
+        let others = late.count().saturating_sub(1).min(HELLO_GAPS.len() - 1);
         let late_at = |link: &Link| {
             let wait = if link.uplink.is_answered() {
                 link.uplink.patience()
@@ -348,7 +349,9 @@ impl Search {
     }
 
     pub(super) fn dial(&mut self, tx: &mut Transaction, net: &mut dyn Network, target: Target) -> LinkId {
-        let (id, way) = self.approaches.dial(tx, net, &target);
+        let doubts_detour = self.links().any(|link| link.way == Way::Tls && !link.uplink.is_answered())
+            && self.dials.iter().all(|dial| dial.way != Way::Noise);
+        let (id, way) = self.approaches.dial(tx, net, &target, doubts_detour);
         net.hold(id);
         tracing::trace!(link = id.0, target.address, "dialling");
         (self.dialled_at, self.was_fallback) = (Some(tx.now), !target.is_custodian);

@@ -113,6 +113,22 @@ fn so_it_is_if_the_connect_had_to_wait_for_the_relay_to_boot() {
 }
 
 #[test]
+fn a_phone_that_waits_among_strangers_calls_another_custodian_and_ends_its_detour() {
+    let (authority, _, mut bob, _) = pair();
+    bob.set_mode(Mode::Collect);
+    give_pass(&mut bob, &authority, 0);
+    refuse(&mut bob);
+    give_pass(&mut bob, &authority, 0);
+    assert_eq!(last_dial(&bob), ("north", "tls"));
+    bob.wait(millis(60));
+    assert!(matches!(bob.wires.approaches[..], [.., Approach::Calling { .. }, Approach::Plain]));
+    bob.welcome(&authority, *bob.wires.open.keys().last().unwrap());
+    bob.restart();
+    bob.set_mode(Mode::Collect);
+    assert_eq!(last_dial(&bob), ("north", "noise"));
+}
+
+#[test]
 fn where_calls_vanish_tls_is_greeted_within_seconds() {
     let (authority, _, mut bob, _) = pair();
     bob.set_mode(Mode::Collect);

@@ -770,3 +770,37 @@ fn beats_stand_for_pings_until_they_stop() {
     bob.wait(millis(600));
     assert_ne!(bob.open_addresses(), ["north"]);
 }
+
+#[test]
+fn a_home_that_was_once_overloaded_is_soon_raced_when_it_has_died() {
+    let (authority, _, mut bob, _) = pair();
+    bob.set_mode(Mode::Collect);
+    welcome_slowly(&mut bob, &authority, 4_000);
+    bob.verdict(CAUGHT_UP);
+    for _ in 0..1_200 {
+        bob.wait(millis(10));
+        bob.drain();
+    }
+    bob.set_mode(Mode::Offline);
+    bob.wires.unreachable = vec!["north"];
+    bob.set_mode(Mode::Collect);
+    bob.wait(millis(300));
+    assert!(!bob.wires.open.is_empty());
+}
+
+#[test]
+fn a_relay_that_is_not_whole_is_left_for_a_stale_one_only_to_send() {
+    for (sends, serving) in [(false, "north"), (true, "south")] {
+        let (authority, mut alice, _, _) = pair();
+        alice.wait(HOUR);
+        alice.wires.unreachable = vec!["west"];
+        alice.connect(&authority, Mode::Collect);
+        if sends {
+            alice.send("1");
+        }
+        alice.verdict(Reason::NotWhole);
+        alice.link = *alice.wires.open.keys().last().unwrap();
+        alice.answer(Down::Welcome(authority.stale_welcome("south", EPOCH, alice.time())));
+        assert_eq!(alice.device.status().relay.as_deref(), Some(serving));
+    }
+}

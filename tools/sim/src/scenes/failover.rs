@@ -6,12 +6,12 @@ use postern_history::Event;
 use postern_wire::IdMap;
 
 use crate::clock::{MS, Micros, SECOND, unix};
-use crate::faults::drain_relay;
+use crate::faults::{both_ways, cut, drain_relay};
 use crate::net::Presence;
 use crate::script::{add_phones, await_cluster, found, open_order, wait};
 use crate::trace;
 use crate::world::World;
-use crate::world::hosts::{HostId, ZONES};
+use crate::world::hosts::{AUTHORITIES, HostId, ZONES};
 use crate::world::mix::Mix;
 use crate::world::orders::{Edge, LONG};
 
@@ -40,6 +40,56 @@ pub(super) fn silent_home(world: &mut World) -> Option<()> {
         set_modes(world, &locals, Mode::Offline);
     }
     world.resume(home);
+    end(world, &phones)
+}
+
+pub(super) fn silent_zone(world: &mut World) -> Option<()> {
+    let phones = begin(world, 3)?;
+    let (zone, rest) = (world.dice.index(ZONES.len()), world.dice.within(SECOND..10 * SECOND));
+    in_zones(world, &world.nodes(), |it| it == zone).into_iter().for_each(|node| world.power_off(node));
+    world.run_for(rest).then_some(())?;
+    let (since, locals) = (world.now(), in_zones(world, &phones, |it| it == zone));
+    traffic(world, &locals, SECOND / 2)?;
+    world.run_for(8 * SECOND).then_some(())?;
+    time_bundles(world, since, &locals, Stage::Accepted, SECOND)?;
+    end(world, &phones)
+}
+
+pub(super) fn silent_and_stale(world: &mut World) -> Option<()> {
+    beside_a_silent_relay(world, 1, |world, relay| {
+        cut(world, both_ways(&[relay], &Vec::from_iter(AUTHORITIES)), 35 * SECOND)
+    })
+}
+
+pub(super) fn silent_and_moved(world: &mut World) -> Option<()> {
+    beside_a_silent_relay(world, 2, |world, relay| _ = drain_relay(world, relay))
+}
+
+/// While the phones are away, `strike` gets one relay, and then one of another zone falls silent.
+fn beside_a_silent_relay(
+    world: &mut World,
+    relays_a_zone: usize,
+    strike: fn(&mut World, HostId),
+) -> Option<()> {
+    let phones = begin(world, relays_a_zone)?;
+    set_modes(world, &phones, Mode::Offline);
+    let (zone, other) = (world.dice.index(ZONES.len()), 1 + world.dice.index(2));
+    let [struck, silent] = [zone, (zone + other) % ZONES.len()].map(|zone| relay_of(world, zone));
+    strike(world, struck);
+    world.run_for(20 * SECOND).then_some(())?;
+    world.dice.one_of([World::power_off, World::pause])(world, silent);
+    let is_frozen = world.presence(silent) == Presence::Paused;
+    let lead = world.dice.within(MS..4 * SECOND);
+    world.run_for(lead).then_some(())?;
+    set_modes(world, &phones, Mode::Collect);
+    time_catching_up(
+        world,
+        &phones,
+        if is_frozen { "reconnect, one frozen" } else { "reconnect, one off" },
+        SECOND,
+    )?;
+    world.resume(silent);
+    world.run_for(15 * SECOND).then_some(())?;
     end(world, &phones)
 }
 

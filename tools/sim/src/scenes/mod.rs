@@ -30,6 +30,12 @@ pub enum Scene {
     SlowDisks,
     /// Phones reconnect while their own zone's relay is silent
     SilentHome,
+    /// Idle phones begin to send after their zone has died in silence
+    SilentZone,
+    /// Phones reconnect while one relay is silent, and another has no lease
+    SilentAndStale,
+    /// Phones reconnect after their mailboxes have moved, while one relay is silent
+    SilentAndMoved,
     /// A zone is down, and another's relay restarts
     SecondRestart,
     /// A zone is down, and the other authority nodes' syncs take 2 s
@@ -69,6 +75,9 @@ impl Scene {
             Self::Trickle => trickle(world),
             Self::SlowDisks => slow_disks(world),
             Self::SilentHome => failover::silent_home(world),
+            Self::SilentAndStale => failover::silent_and_stale(world),
+            Self::SilentAndMoved => failover::silent_and_moved(world),
+            Self::SilentZone => failover::silent_zone(world),
             Self::SecondRestart => failover::second_restart(world),
             Self::SecondSlowAuthority => failover::second_slow_authority(world),
             Self::SecondSlowRelay => failover::second_slow_relay(world),
