@@ -40,6 +40,16 @@ Under `strace`, 5.4 of a send's 9.3 s were 2,100 syncs: a commit takes four, and
 The upload now waits for the first relay's one thread, which copies each chunk to two peers. It ran for 1.3 s, and waited 1.1 s for a core. Two passes of SHA-256 take the device 0.64 s.
 So with free cores the bound is about 200 MB/s, which no run has shown yet. Slow uplinks lose about 3% to TCP's acknowledgements of the relay's signs of life, and the rest to round trips at both ends of the command.
 
+On 32 idle cores at `0b25a8f8`, 1 GiB went up at 137, 142 and 139 MB/s, and down at 178, 197 and 197. So free cores were not what it lacked. About a quarter of the relays' serving threads went to scans around `Replica::may_merge`.
+Two changes followed, which were timed only together: the disk starts on each piece as it is written, and a piece's chunks go into one buffer. Their gain is within that machine's noise.
+
+| 384 MiB, alternately, at a load of 44 to 70 | before | after | after, on a later commit |
+| --- | --- | --- | --- |
+| Send, MB/s | 72, 79, 138 | 85, 69, 136 | 100, 98, 96 |
+| Receive, MB/s | 143, 177, 197 | 157, 176, 227 | 230, 246, 157 |
+| Resident MB: send | 34, 30, 29 | 33, 33, 31 | 32, 32, 32 |
+| Receive | 31, 31, 31 | 31, 29, 28 | 30, 31, 30 |
+
 | not done | why |
 | --- | --- |
 | Uploading during the copy | A piece's header names its file by the last piece's hash, and `send` must not return before the store has all of it |

@@ -47,6 +47,18 @@ All was measured on 12 of 32 cores while the machine's load was 110 to 200, with
 About 70% of the gateway's CPU is spent under the device's lock, which makes the roofline about 11,000 a second at 130 µs. In a profile with phones collecting, HTTP took 25%, half of it in the kernel;
 sealing and queueing 8%; waits 3%; and the store's commits, merges and scrubs about 40%. So the next gain is in the store.
 
+On 32 idle cores at `0b25a8f8`, three runs took 9,107, 9,287 and 9,424 a second on a disk, and 12,834, 12,971 and 12,759 on tmpfs. With phones collecting they took 5,207, 5,869 and 5,808 on the disk.
+
+The largest single cost was then the search inside a [block](device-blocks.md), which missed the cache at each step. A slot now has its key's first eight bytes after the block's common beginning.
+These are alternating runs on a busy machine, on tmpfs. The rate on a quiet disk was not measured again.
+
+| | before | after |
+| --- | --- | --- |
+| Accepted a second | 9,813, 8,511 | 10,901, 9,274 |
+| CPU of the three threads that take the device's lock, µs an order | 96, 100 | 87, 93 |
+| A desk learns 100,000 members, s of user time | 8.1, 8.1, 7.9 | 7.5, 7.1, 7.5 |
+| Its order to them, whose keys lie side by side | 10.6, 13.0, 12.4 | 12.0, 10.5, 12.5 |
+
 One run failed with reset connections. A pool of 2,048 had connected before sending a token, and the server kept only 512 strangers. It now keeps as many as it takes requests.
 
 ## Checks

@@ -50,6 +50,25 @@ Relays took 500 cancellations a second from a sender. Each edge now has one a mi
 | `postern send`, twice | 2.9; 2.5 | 11.3; 11.2 | 3 |
 | `postern cancel` | 1.5 | 7.3 | 1.5, to make 400,000 in 15 |
 
+## On a quiet machine
+
+`bench/announce order` at `0b25a8f8`, with nine relays on 32 idle cores and one disk. The load had hidden less than we hoped.
+
+| | 40,000, three runs | 400,000, one run | aim |
+| --- | --- | --- | --- |
+| From a store in memory: accepted, s | 3.0, 2.4, 2.4 | 21.3 | 3; 15 |
+| On 99% of the connected, s | 2.9, 2.3, 2.3 | 21.1 | 4 |
+| Others' accept p99, ms, where 7 to 8 is usual | 22, 20, 19 | 51 | Twice |
+| `postern send`, twice in each run, s | 3.2 to 3.9 | Not reached in 400 s, with the set-up | 3; 15 |
+| `postern cancel`, s | 2.5, 2.5, 2.1 | Nor that | 1.5; 15 |
+| A new desk learns its members, s | 6.9, 6.7, 5.4 | Nor that | |
+
+At 100,000, on a busy machine, `send` spent 80 µs a copy outside its sealing threads, and the aim leaves 37. Placing took 17, submitting 14, commits and merges 17, answers 9, opening the store 9 and queueing 6.
+`cancel` spent 57. No one of them is enough, so the aim needs a copy that is not four records.
+Half of the learning is signatures. We wrote their check on several threads and dropped it untimed: a frame has only 64 papers, and a desk learns once.
+
+The same trial by hand showed that `send --mission --attach` sat out its timeout for a member who had not joined. Files had a wait of their own, without the order's rule. Both now use `Awaiting`.
+
 ## What is left
 
 We had expected the sealing to bound an order. The curves take about a seventh of the desk's 10 s of CPU. The rest is a flat profile on one thread: SQLite's B-trees, and look-ups by name.
