@@ -28,7 +28,7 @@ We expected the disk to be the wall. Mostly it was the serving thread, on proces
 
 Seed 4201 had 36 drivers of eight cores, and stopped after the redial, so its history is not checked. Before any fault, accept p99 was 0.23 s. Relays reached 1.6 GB of memory and 5.9 GB of disk, and authority nodes 1.7 GB. Importing the grants took 128 s.
 
-The tail is not the faults' alone: with every relay healthy, 290,000 phones coming online had a p99 of 23 s. Hosts took up to 5.3 of a driver's eight cores, and 2.4 of a relay's four. The redial's slowest phone had 28,184 bundles, so hubs are a suspect too. We did not separate these.
+The tail is not the faults' alone: with every relay healthy, 290,000 phones coming online had a p99 of 23 s. Hosts took up to 5.3 of a driver's eight cores, and 2.4 of a relay's four. The redial's slowest phone had 28,184 bundles, so hubs are a suspect too. We did not separate these. [Later runs](the-national-tail.md) traced the tail.
 
 ## Not answered
 
