@@ -174,6 +174,39 @@ fn a_tiny_budget_tries_another_relay_beside_one_that_is_doubted() {
     assert_ne!(bob.newest_link(), doubted);
 }
 
+/// Makes one call in a network whose every greeting is long. Returns the phone, and its directory's size.
+fn collect_after_a_long_greeting() -> (Phone, usize) {
+    let (authority, mut alice, mut bob, _) = pair();
+    alice.send_for(&["bob"], &[7; 16_300], HOUR);
+    let parcels = alice.post(&authority);
+    bob.restart();
+    bob.device.set_budget(Some(1));
+    bob.set_mode(Mode::Collect);
+    let padding = Some(Box::new(pb::Signed { payload: vec![0; 2_000].into(), ..Default::default() }));
+    let welcome = authority.welcome(bob.open_addresses()[0], bob.time());
+    let (signers, bulletin, custodians) = Default::default();
+    bob.answer(Down::Welcome(pb::Welcome { signers, bulletin, custodians, directions: padding, ..welcome }));
+    bob.hear_directory(&authority);
+    let credit = bob.drain().into_iter().rfind(|frame| matches!(frame, Up::Credit(_)));
+    if matches!(credit, Some(Up::Credit(1..))) {
+        bob.hear(parcels[0].clone());
+        bob.drain();
+    }
+    (bob, authority.directory().encoded_len())
+}
+
+#[test]
+fn mail_comes_though_every_greeting_is_long() {
+    assert_eq!(collect_after_a_long_greeting().0.story().len(), 1);
+}
+
+#[test]
+#[should_panic(expected = "past its allowance")]
+fn a_chunk_after_a_long_greeting_keeps_to_the_allowance() {
+    let (bob, directory_bytes) = collect_after_a_long_greeting();
+    assert_within_allowance(&bob, directory_bytes);
+}
+
 /// For a process that has made one call, on a budget of one byte.
 pub(crate) fn assert_within_allowance(phone: &Phone, directory_bytes: usize) {
     let bytes = phone.device.spent_bytes() as usize - directory_bytes;
