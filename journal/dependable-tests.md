@@ -32,7 +32,7 @@ The tests that need root are left out of `./test`, which is how the commit got i
 | test | how often | cause | remedy |
 | --- | --- | --- | --- |
 | The app's *she sees how far her file has got* | 10 of 24, then 0 of 18 | It took the first line of `recv --save`. Being caught up waits for no file, so that line can come first. I first suspected what a fresh machine lacks | It checks all other lines |
-| `any_two_custodians_wake_a_phone` | 7 of 40, then 0 of 40 | It killed a relay that alone had the phone's receipt, so the others kept their five minutes of quiet | It waits until the receipt has spread. Real relays still have this gap, since a wake is only a hint |
+| `any_two_custodians_wake_a_phone` | 7 of 40, then 0 of 40 | It killed a relay that alone had the phone's receipt, so the others kept their five minutes of quiet | At first it waited until the receipt had spread. Now [the relays end that quiet](waking.md#a-receipt-that-dies-with-its-relay) |
 | `test_no_relay_keeps_a_void_placement…` | Once | north-0 shared no partition with south-1, the relay to be drained | It drains a relay that does share one |
 | `test_status_counts_on_no_hung_disk…` | Once | By reading: a dial has rivals after 50 ms, and if west serves the phone, north never reads | The path to west is cut for that call |
 | `test_all_of_an_edges_receipts…` | Once | A call brings two receipts, or one, as its timing has it. 250 took 129 to 133 calls in four runs, and 150 were allowed | It allows a call for each, and now bounds all their bytes too |

@@ -70,13 +70,26 @@ relay learns of it by one call of its own. When a new token voided the failure, 
 | Retries of dead tokens used up the one retry a second, and kept `status` on | They have a pace of their own, and go last. They are trouble only if no relay's call has gone through, or 20 new ones fail with none going through | Judge by a relay's own calls: the later custodians call nothing but dead tokens |
 | With one name server dead, a look-up took 5 s and a call had 4 | Look-ups run apart, and their last answer is kept | Give calls longer, which would overlap the shifts |
 
+## A receipt that dies with its relay
+
+A phone heeded its call and collected at one custodian, which died before the receipt had gone to the others. They kept their five minutes of quiet, so the next order waited that long.
+`any_two_custodians_wake_a_phone` had shown it in 7 of 40 runs, and had been made to wait for the receipt. That wait is gone again.
+
+| option | verdict |
+| --- | --- |
+| Tell the peers as a phone begins to collect | A frame on every reconnect, and it can die with the relay too |
+| Keep no quiet while a custodian is away | A zone that is down for an hour would have busy sleepers called every 5 s |
+| **A lost link to a custodian counts as a visit of each phone that shares it** | Chosen. It ends one quiet, and draws no call unless new mail waits. It also covers a phone with failover on, which signs nothing |
+
+In `a_receipt_that_dies_with_its_relay_puts_off_no_wake`, no call came within 20 s before, and one does now. Each restart of a custodian can bring one put-off call forward.
+
 ## The schedule of calls, as of 0.5.0
 
 | when | the relays |
 | --- | --- |
 | Mail has waited for a second | Make one call between them. If that fails or takes over 4 s, another custodian calls 5 s later, or once the first has no more calls waiting |
 | The wake's `TTL` is over, and mail still waits | Call again. If the answer has shortened the `TTL`, that is after 5 minutes at the soonest, and ever more rarely, down to hourly |
-| More ordinary mail comes | Call again after 5 minutes at the soonest, or after 5 s if the phone has collected meanwhile or held mail was freed |
+| More ordinary mail comes | Call again after 5 minutes at the soonest, or after 5 s if the phone has collected meanwhile, a custodian was lost or held mail was freed |
 | The mail cannot be handed over, as to a revoked phone | Make no call. They call within about 10 s once held mail is freed |
 | The answer is not 2xx, or there is none | Try again after 15 s, with one retry a second at most until one goes through |
 | The answer is 404 or 410 | Do the same, but after four minutes ever more rarely, down to every 15 minutes. A new token is called at once |

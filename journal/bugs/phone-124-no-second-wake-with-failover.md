@@ -12,4 +12,4 @@
 
 **Test.** The scene `test_a_phone_with_failover_that_has_collected_is_woken_for_new_mail_only`, seen to fail without the fix.
 
-**Cost.** None that we know of. If that relay then dies, the others still wait out their five minutes.
+**Cost.** None that we know of. If that relay then dies, [the others end their quiet too](../waking.md#a-receipt-that-dies-with-its-relay).

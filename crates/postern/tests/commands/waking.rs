@@ -138,10 +138,6 @@ fn any_two_custodians_wake_a_phone() {
         endpoint.await_calls("asleep", before + 1);
         desk.cluster().start_all().unwrap();
         assert_eq!(desk.collect("asleep"), ["order"]);
-        // If the receipt died with the next relay, the others would rightly keep their five minutes of quiet.
-        for other in RELAYS.into_iter().filter(|other| *other != relay) {
-            eventually("the receipt has spread", || metric(&desk, other, "postern_relay_bundles ") == 0.0);
-        }
     }
 }
 

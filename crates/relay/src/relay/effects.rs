@@ -91,6 +91,7 @@ impl Relay {
                 self.accept().peer_lost(net, peer);
                 if was_ready {
                     self.repair().peer_lost(peer);
+                    self.wake().peer_lost(peer);
                 }
             }
 

@@ -74,7 +74,8 @@ struct Sleeper {
     /// When this relay began its last call, and when the phone last signed for mail.
     called_at: Option<BootTime>,
     collected_at: Option<BootTime>,
-    caught_up_at: Option<BootTime>,
+    /// When the phone may last have collected, though no receipt has come.
+    visited_at: Option<BootTime>,
     /// Some of the mail that no call has told of is urgent.
     has_urgent: bool,
     /// How long after the last call urgent mail draws none.
@@ -133,6 +134,11 @@ impl Sleeper {
     fn is_since_call(&self, at: Option<BootTime>, now: BootTime) -> bool {
         let is_recent = |at: &BootTime| now - *at <= SHIFT;
         at.filter(is_recent) > self.called_at.filter(is_recent)
+    }
+
+    fn note_visit(&mut self, now: BootTime) {
+        self.visited_at = Some(now);
+        self.end_quiet_soon();
     }
 
     /// The last call has done its work, or cannot have told of what waits now.
@@ -266,8 +272,16 @@ impl Waking<'_> {
     /// With failover on, its receipts come only with its next call.
     pub(crate) fn caught_up(&mut self, device: DeviceId) {
         if let Some(sleeper) = self.wakes.sleepers.get_mut(&device) {
-            sleeper.caught_up_at = Some(self.view.now);
-            sleeper.end_quiet_soon();
+            sleeper.note_visit(self.view.now);
+        }
+    }
+
+    /// Any of its phones may have collected there, and the receipt be lost. At worst, new mail draws its call sooner.
+    pub(crate) fn peer_lost(&mut self, peer: RelayId) {
+        for sleeper in self.wakes.sleepers.values_mut() {
+            if self.view.co_custodians(sleeper.partition).any(|other| other == peer) {
+                sleeper.note_visit(self.view.now);
+            }
         }
     }
 
@@ -420,7 +434,7 @@ impl Waking<'_> {
         // A phone can collect, and get more mail, before the call is answered. The call has not told of that.
         let sleeper = self.wakes.sleepers.get(&device);
         let is_overtaken = sleeper.is_some_and(|it| it.is_since_call(it.collected_at, now));
-        let has_come = is_overtaken || sleeper.is_some_and(|it| it.is_since_call(it.caught_up_at, now));
+        let has_come = is_overtaken || sleeper.is_some_and(|it| it.is_since_call(it.visited_at, now));
         if !is_overtaken {
             self.record_call(device, life);
         }

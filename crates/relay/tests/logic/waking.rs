@@ -121,6 +121,37 @@ fn a_phone_that_collects_just_after_a_restart_is_woken_for_its_next_mail() {
     assert_eq!(callers(&mut rig, 3, &ALL), [0]);
 }
 
+#[test]
+fn a_receipt_that_dies_with_its_relay_puts_off_no_wake() {
+    for is_before_the_answer in [false, true] {
+        let mut rig = with_token("token");
+        send(&mut rig, 0, 1);
+        rig.run(200);
+        let now = rig.now();
+        let call = rig.members[0].relay.next_wake_call(now).unwrap();
+        let answer = |rig: &mut Rig| {
+            let now = rig.now();
+            rig.members[0].relay.wake_call_went_through(now, call.device, WAKE_LIFE);
+        };
+        if !is_before_the_answer {
+            answer(&mut rig);
+        }
+        let phone = rig.connect(2, EDGE);
+        rig.send(phone, crate::rig::acknowledge(EDGE, place(1)));
+        rig.wipe(2);
+        rig.run(50);
+        if is_before_the_answer {
+            answer(&mut rig);
+        }
+        assert!(callers(&mut rig, 20, &ALL).iter().all(|relay| *relay == 2), "no mail is new");
+        assert_eq!(rig.report(0).bundles, 1, "the receipt is lost");
+        send(&mut rig, 0, 2);
+        assert_eq!(callers(&mut rig, 20, &ALL).len(), 1);
+        send(&mut rig, 0, 3);
+        assert!(callers(&mut rig, 240, &ALL).is_empty());
+    }
+}
+
 /// The phone has had its call, and may have come while the gate held its mail back.
 fn is_told_once_more(hold: impl Fn(&mut Rig), free: impl Fn(&mut Rig)) {
     let mut rig = with_token("token");
