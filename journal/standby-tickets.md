@@ -45,6 +45,29 @@ Two takeovers looked like a clone, since each standby says `forgot`, and the aut
 its takeovers. A copy of the last standby gives the next number, and a copy that does not descend from it repeats one. Only a process's first lapse is a takeover, so a running server that is
 overtaken twice still raises the alarm. A server of one-shot commands whose thief never says `forgot` does not.
 
+### One lapse that comes in parts
+
+[The independent check](independent-check-0.5.md) saw `device_cloned` after two of six takeovers, each with its `restored` notice in two parts. `44af0bf0` had let a takeover last until the first verdict.
+That was too short, though no worse than before. The trial's record was gone, so these come from reading, and each then failed a test in `rules/lapses.rs`:
+
+| more reminders come | the device said |
+| --- | --- |
+| After a verdict of *delayed*, from a relay that could not compare. Both failing takeovers fell in such a fault | `forgot` with 1, then with 0 for each further link |
+| After *caught up*, from the third custodian. A relay that is cut off hands over bundles that only it has, and alone gets their receipts | 1, then 0 |
+| After the standby was stopped to be copied | 1, then 2, which its copy would repeat |
+| To a restored phone without failover, on a second link | 0 each time |
+
+| option | verdict |
+| --- | --- |
+| End a takeover only at *caught up* | Mends the first row alone |
+| Put the signer's count of lapses in each receipt | Exact between honest copies, but 0.4.0 cannot read such a receipt, and a thief's client would sign 0 |
+| Count again only past a bundle that this copy has collected, and that is newer than the last lapse | Never a false alarm. But a silent thief who takes all the mail would never raise one either |
+| **Store the lapse. It lasts until *caught up*, and once more until *caught up* for the third custodian** | Chosen. It is forgotten after a day, as relays forget it |
+
+Two copies of a phone still raise the alarm at their second turn, since each tells of its own first lapse. The price: a copy that never says `forgot` is found at its third turn, where it was the second.
+And within a day of a takeover the next is not told, so two copies of that standby are found only by taking the mailbox from each other three times.
+A standby that is copied before it has had any reminder is still an earlier copy, so the manual now says to wait for *caught up*.
+
 ## Behind another copy's undated bundle
 
 The simulator found a repeat unmarked behind a newer bundle, once in some 60,000 seeds. One standby had queued that bundle between two reboots, so its header had only the earliest time. A second standby sent the repeat, and knew nothing of it.

@@ -15,7 +15,7 @@ use crate::inbox::{Inbox, StoredFiles};
 use crate::outbox::{self, Outbox, Sender};
 use crate::records::{self, Anchor, Changes, Counters, Records};
 use crate::released::migrate;
-use crate::transaction::{Events, Overtaken, Transaction};
+use crate::transaction::{Events, Transaction};
 use crate::{Clocks, Config, Error, Event, MemoryStore, Result, Settings};
 
 pub(crate) struct Parts {
@@ -54,7 +54,6 @@ impl Parts {
                 counters: Counters::default(),
                 events: Events::default(),
                 needs_scrub: true,
-                overtaken: Overtaken::No,
                 signs_once_confirmed: false,
             },
             outbox: Outbox::default(),

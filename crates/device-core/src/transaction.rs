@@ -6,8 +6,8 @@ use postern_wire::{BootTime, Entropy};
 
 use crate::clock::Clock;
 use crate::identity::Me;
-use crate::records::{self, Counters, Records};
-use crate::{Config, Event, Result, Settings};
+use crate::records::{Counters, Records};
+use crate::{Config, Event, Settings};
 
 /// The store, the time and the events of the present transaction. Between two, it serves for reading.
 pub(crate) struct Transaction {
@@ -23,18 +23,8 @@ pub(crate) struct Transaction {
     pub events: Events,
     /// Plaintext or a payload key was deleted, and may linger in the store's log.
     pub needs_scrub: bool,
-    pub overtaken: Overtaken,
     /// Whatever the settings say.
     pub signs_once_confirmed: bool,
-}
-
-/// Whether this process has found that another copy of the device has collected.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Overtaken {
-    No,
-    /// A standby is still learning how far its primary had got, which can take several links.
-    TakingOver,
-    Yes,
 }
 
 impl Transaction {
@@ -51,30 +41,6 @@ impl Transaction {
     /// For an event that may also be the stored outcome with that number.
     pub(crate) fn emit_stored(&mut self, event: Event, outcome: Option<u64>) {
         self.events.0.push_back(Unread { follows: self.counters.inbox, event, outcome });
-    }
-
-    /// For when another copy has collected. A standby finds that once, as it starts. Returns that takeover's number, 0 for
-    /// any other lapse, and `None` for more of a takeover that is counted.
-    pub(crate) fn count_takeover(&mut self) -> Result<Option<u32>> {
-        match self.overtaken {
-            Overtaken::TakingOver => Ok(None),
-            Overtaken::No if self.settings.failover => {
-                self.overtaken = Overtaken::TakingOver;
-                let count = self.records.find(&records::takeovers())?.unwrap_or(0).saturating_add(1);
-                self.records.put(&records::takeovers(), &count).map(|()| Some(count))
-            }
-            Overtaken::No | Overtaken::Yes => {
-                self.overtaken = Overtaken::Yes;
-                Ok(Some(0))
-            }
-        }
-    }
-
-    /// For a verdict, which follows the reminders.
-    pub(crate) fn end_takeover(&mut self) {
-        if self.overtaken == Overtaken::TakingOver {
-            self.overtaken = Overtaken::Yes;
-        }
     }
 }
 

@@ -373,6 +373,7 @@ impl Collector {
         if verdict.delayed != 0 {
             return Ok(());
         }
+        super::lapses::note_caught_up(tx)?;
         self.drop_closed_gaps(tx, directory, inbox)?;
         let held = BTreeSet::from_iter(self.held_edges());
         let may_be_withheld = |grant: &GrantId| verdict.may_be_purged || held.contains(grant);

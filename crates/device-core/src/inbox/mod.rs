@@ -8,6 +8,7 @@ mod gaps;
 mod intake;
 mod items;
 mod kept;
+mod lapses;
 mod lateness;
 mod lost;
 mod open;
@@ -26,6 +27,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use postern_wire::{BootTime, GrantId};
 
+pub(crate) use self::lapses::note_lapse;
 pub(crate) use collect::Collector;
 use download::Downloads;
 pub(crate) use files::{Fetcher, ReceivedFiles, StoredFiles};

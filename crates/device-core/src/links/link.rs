@@ -15,7 +15,7 @@ use super::pulse::Pulse;
 use super::route::Target;
 use crate::budget::{Budget, GREETING_BYTES_MAX, Greeting};
 use crate::directory::ShownLease;
-use crate::inbox::{Collector, Intake, Parcel};
+use crate::inbox::{Collector, Intake, Parcel, note_lapse};
 use crate::outbox::{self, Asker, Outbox, ReceiptWatcher, Submitter};
 use crate::parts::Parts;
 use crate::records::{self, Reminding};
@@ -666,8 +666,8 @@ impl Link {
                 self.reminder_bytes_left = self.reminder_bytes_left.map(|left| left.saturating_sub(bytes));
                 let (receipts, was_ahead) = inbox.take_reminders(tx, directory, &reminders.receipts)?;
                 collector.iter_mut().for_each(|collector| collector.note_reminders(&receipts));
-                if was_ahead && let Some(takeover) = tx.count_takeover()? {
-                    self.uplink.send(Kind::Forgot(pb::Forgot { takeover }));
+                if was_ahead && let Some(forgot) = note_lapse(tx)? {
+                    self.uplink.send(Kind::Forgot(forgot));
                 }
             }
             (Frame::Download(download), Some(collector)) => {
@@ -677,7 +677,6 @@ impl Link {
             (Frame::MoreHeld(more), Some(collector)) => collector.take_more_held(more),
             (Frame::Verdict(verdict), Some(collector)) => {
                 self.intake.take_verdict(&verdict);
-                tx.end_takeover();
                 collector.take_verdict(tx, directory, inbox, verdict)?
             }
             (Frame::Pong(pong), _) => {

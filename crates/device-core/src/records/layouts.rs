@@ -9,6 +9,7 @@ use postern_wire::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::Moment;
 use crate::added_later::added_later;
 use crate::{Bundle, Delivery, FileDelivery, IncomingFile, Skipped};
 
@@ -211,6 +212,28 @@ pub(crate) struct Receiving {
     pub lateness: Lateness,
     #[serde(deserialize_with = "added_later")]
     pub undated: Undated,
+}
+
+/// A time that the device has found that another copy of it had collected.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Lapse {
+    /// When a relay was told.
+    pub told_at: Time,
+    /// When the latest reminders of it came.
+    pub reminded: Moment,
+    pub learning: Learning,
+    /// How many this store and those that it is a copy of have told of.
+    pub takeovers: u32,
+}
+
+/// How much of the other copy's collecting the device has been reminded of.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Learning {
+    Begun,
+    /// It has been caught up, which takes only two custodians.
+    AllButThirdCustodian,
+    FromThirdCustodian,
+    Done,
 }
 
 /// By when the bundles were queued that their sender could not date. Their headers have only the earliest time.

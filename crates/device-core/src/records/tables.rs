@@ -11,8 +11,8 @@ use serde::de::DeserializeOwned;
 
 use super::{
     Changes, Counters, Edge, EdgeRow, Entry, HeldReceipt, Identity, InLine, InboxItem, KnownNetwork, Label,
-    Lap, LastReceipts, Lost, Outcome, Outsider, Partial, Peer, Reach, Receiving, Reminding, Repeatable, Run,
-    Sending, SentBundle, SentCopy, Subject, Turns, WaitingGap,
+    Lap, Lapse, LastReceipts, Lost, Outcome, Outsider, Partial, Peer, Reach, Receiving, Reminding,
+    Repeatable, Run, Sending, SentBundle, SentCopy, Subject, Turns, WaitingGap,
 };
 use super::{FetchRound, FileCopy, FileCopyId, FileReceipt, Piece, ReceivedFile, SentFile, Staged};
 use crate::store::{KeyBytes, Parked};
@@ -68,8 +68,7 @@ tables! {
     detour = b"~": Time;
     counters = b"c": Counters;
     settings = b"S": Settings;
-    /// How many this store and those that it is a copy of have seen.
-    takeovers = b":": u32;
+    last_lapse = b":": Lapse;
     /// By device.
     peers = b"p": Peer;
     /// By grant. The directory, the outbox and the inbox each keep their share in memory.

@@ -22,6 +22,7 @@ mod gap_budgets;
 mod held_receipts;
 mod histories;
 mod hubs;
+mod lapses;
 mod large_stores;
 mod lost;
 mod old_leases;

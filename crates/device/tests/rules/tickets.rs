@@ -357,33 +357,3 @@ fn a_repeat_is_late_behind_another_copys_undated_bundle_unless_it_was_prepared_a
         assert_eq!(Vec::from_iter(marks), [false, is_prepared_first, is_prepared_first]);
     }
 }
-
-/// The authority calls a device cloned that has forgotten twice.
-#[test]
-fn a_takeover_counts_once_though_its_link_breaks_and_a_later_lapse_counts_again() {
-    let (authority, mut alice, mut bob, _) = pair();
-    bob.device.set_failover(true).unwrap();
-    let standby = bob.store.snapshot();
-    bob.connect(&authority, Mode::Collect);
-    let [first, second, thiefs] = ["1", "2", "3"].map(|text| {
-        alice.send(text);
-        bob.hear_all(alice.post(&authority));
-        bob.events();
-        bob.device.confirm(text.parse().unwrap()).unwrap();
-        bob.poll();
-        bob.receipts()
-    });
-    bob.restore(standby);
-    let lapses = |bob: &mut Phone, reminders| {
-        bob.set_mode(Mode::Offline);
-        bob.connect(&authority, Mode::Collect);
-        bob.hear(Down::Reminders(reminders));
-        let number = |frame| if let Up::Forgot(it) = frame { Some(it.takeover) } else { None };
-        Vec::from_iter(bob.said().into_iter().filter_map(number))
-    };
-    assert_eq!([lapses(&mut bob, first), lapses(&mut bob, second)].concat(), [1]);
-    bob.set_mode(Mode::Offline);
-    bob.connect(&authority, Mode::Collect);
-    bob.verdict(CAUGHT_UP);
-    assert_eq!(lapses(&mut bob, thiefs), [0]);
-}
