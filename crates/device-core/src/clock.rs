@@ -52,6 +52,7 @@ pub(crate) struct Clock {
     reading: Reading,
     era: Era,
     footing: Footing,
+    was_answer_slow: bool,
     utc_offset: Duration,
 }
 
@@ -82,6 +83,7 @@ impl Clock {
             reading,
             era: saved.map(Anchor::era).unwrap_or_default(),
             footing,
+            was_answer_slow: false,
             utc_offset: saved.map(Anchor::utc_offset).unwrap_or_default(),
         }
     }
@@ -97,6 +99,11 @@ impl Clock {
 
     pub(crate) fn can_date(&self) -> bool {
         self.is_sure() && self.reading.at(self.reading.answered).width() <= DOUBT_MAX
+    }
+
+    /// Whether the [count](Self::counted) rests on slow answers alone, and so may be seconds behind.
+    pub(crate) fn may_lag(&self) -> bool {
+        self.was_answer_slow && self.reading.at(self.reading.answered).width() > FIRST_LAG_MAX
     }
 
     /// What is to be believed of a time that rests on a relay's word. `None` if this clock speaks against it.
@@ -130,10 +137,11 @@ impl Clock {
         // A reading that overturns the count is a first one too.
         let is_same_era = std::mem::replace(&mut self.era, steps.era()) == steps.era();
         let is_borne_out = is_same_era && self.reading.at(now).meets(told.at(now));
+        self.was_answer_slow = now - told.asked > FIRST_LAG_MAX;
         let may_have_waited = match self.footing {
             Footing::Firm if is_borne_out => false,
             Footing::SlowAnswer if is_borne_out => told.asked < self.reading.answered,
-            _ => now - told.asked > FIRST_LAG_MAX,
+            _ => self.was_answer_slow,
         };
         self.reading = if self.is_anchored() && is_same_era { self.reading.followed_by(told) } else { told };
         self.footing = if may_have_waited { Footing::SlowAnswer } else { Footing::Firm };

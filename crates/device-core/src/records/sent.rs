@@ -305,7 +305,8 @@ impl Dates {
         self.other_expiry.is_some()
     }
 
-    /// Whether they are only the earliest that it can have, since the device rebooted before it learnt the time.
+    /// Whether they are only the earliest that it can have, since the device rebooted before it learnt the time,
+    /// or learnt it only from slow answers.
     pub(crate) fn is_unsure(&self) -> bool {
         wire::is_unsure_time(self.signed_at) && wire::is_unsure_time(self.expires_at)
     }

@@ -239,6 +239,35 @@ fn only_a_bundle_whose_date_is_sure_is_called_expired() {
     }
 }
 
+/// Each answer waits in the socket of a sender that gets no CPU, so the time in it is behind by as much.
+#[test]
+fn a_bundle_that_slow_answers_have_dated_is_not_called_expired_before_its_time() {
+    let (authority, mut alice, mut bob, _) = pair();
+    let lag = millis(7_000);
+    // A wall clock that is as far behind spares it the challenge.
+    power_on(&mut alice, 2 * HOUR, (EPOCH + 2 * HOUR).before(lag), 2);
+    let true_expiry = alice.time() + millis(26_000);
+    alice.send_for(&["bob"], b"1", millis(26_000));
+    alice.set_mode(Mode::SendOnly);
+    alice.shake_hands();
+    for _ in 0..2 {
+        while !alice.drain().iter().any(|it| matches!(it, Up::Hello(_))) {
+            assert!(alice.time() < true_expiry, "it does not ask for the time");
+            alice.wait(millis(100));
+        }
+        let welcome = authority.welcome("north", alice.time());
+        alice.now = alice.now + lag;
+        alice.hear(Down::Welcome(welcome));
+        alice.hear_directory(&authority);
+    }
+    assert!(alice.device.knows_time());
+    let parcels = alice.post_on_link();
+    bob.wait(true_expiry.before(millis(5_000)) - EPOCH);
+    bob.connect(&authority, Mode::Collect);
+    bob.hear_all(parcels);
+    assert_eq!(bob.story(), ["1 unknown"]);
+}
+
 #[test]
 fn what_expires_before_its_recipient_joins_leaves_notices_in_its_place_and_one_header_for_a_prefix() {
     let mut authority = Authority::default();

@@ -66,7 +66,8 @@ pub(crate) fn dated(tx: &mut Transaction, bundle: BundleId) -> Result<Option<Sen
             let (TimeBounds { early, late }, likeliest) = tx.clock.date(tx.now, moment);
             // Another process may be a restored backup's, whose original has signed an earlier time.
             let signed_at = if tx.clock.is_from_this_process(moment) { likeliest.max(early) } else { early };
-            let is_unsure = !tx.clock.has_run_since(tx.now, moment) && late - likeliest > CLOSE_SPAN;
+            let is_unsure = tx.clock.may_lag()
+                || !tx.clock.has_run_since(tx.now, moment) && late - likeliest > CLOSE_SPAN;
             let [early, signed_at, expires_at] = [early, signed_at, likeliest + *valid_for]
                 .map(|it| if is_unsure { unsure_time(it) } else { it });
             (dates.expires_at, dates.other_expiry) = (expires_at, Some(late + *valid_for));
