@@ -103,14 +103,15 @@ def expiry(history: History) -> Findings:
             grants = history.grants[copy.edge if copy else (handed["from"], handed["device"])]
             in_date = any(grant.asked <= came_by(handed) and at <= grant.expires for grant in grants)
             yield unless(in_date, "handed with no grant in date:", handed)
-    # A bundle that came in time waits in the inbox for an application that is slow, or not running.
+    # A bundle that came in time waits in the socket or the inbox for an application that is slow, or not running.
     judged = {(handed.get("id"), handed["device"]) for handed in history.events["handed"]}
     for event in history.events["delivered"]:
         if copy := history.copy_of(event):
-            due = copy.sent["expires_at"]
+            at, due = event["at"], copy.sent["expires_at"]
             if (event["id"], copy.to) in judged:
-                due = max([due, *(start for start in history.starts[copy.to] if start <= event["at"])]) + CLOCK_MARGIN
-            yield unless(event["at"] <= due, "delivered after", copy.sent["expires_at"], event)
+                due = max([due, *(start for start in history.starts[copy.to] if start <= at)]) + CLOCK_MARGIN
+                at = event.get("slow_since", at)
+            yield unless(at <= due, "delivered after", copy.sent["expires_at"], event)
 
 
 def freshness(history: History) -> Findings:
@@ -175,7 +176,7 @@ def gaps(history: History) -> Findings:
             yield unless(event["reason"] != "lost", "an accepted bundle was skipped as lost:", event)
             for named in history.named_in(event):
                 is_expiry = event["reason"] in ("expired", "unknown")
-                early = is_expiry and event["at"] + EXPIRY_MARGIN < named.sent["expires_at"]
+                early = is_expiry and event["at"] + EXPIRY_MARGIN < named.owed_until
                 yield unless(not early, named, "was called expired at", event["at"])
                 earlier_deliveries = (at for at in named.deliveries if at < event["at"])
                 came = any(not history.forgot(named.to, at, event["at"]) for at in earlier_deliveries)
@@ -187,7 +188,7 @@ def gaps(history: History) -> Findings:
                 if min(copy.deliveries, default=NEVER) <= event["at"] or history.withheld_from(copy) < event["at"]:
                     continue
                 notices[copy.edge] -= 1
-                is_over = copy.sent["expires_at"] < event["at"] + EXPIRY_MARGIN or copy.stopped <= event["at"]
+                is_over = copy.owed_until < event["at"] + EXPIRY_MARGIN or copy.stopped <= event["at"]
                 yield unless(is_over, copy, "was passed over:", event)
                 uncounted[copy.edge] += notices[copy.edge] < 0
                 is_told = notices[copy.edge] >= 0 or uncounted[copy.edge] <= allowed[copy.edge]
@@ -243,7 +244,7 @@ def senders_left_waiting(history: History) -> Findings:
     }
     for key, copy in history.copies.items():
         sender, since = copy.edge[0], asked.get(copy.to, 0)
-        if copy.deliveries or max(copy.accepted, copy.sent["expires_at"]) >= since or sender in history.hostile:
+        if copy.deliveries or max(copy.accepted, copy.owed_until) >= since or sender in history.hostile:
             continue
         forgotten = history.life(sender, copy.sent["at"]) < history.life(sender, NEVER)
         if not forgotten and end < history.withheld_from(copy) and history.is_surely_open(copy.edge, since, end):
@@ -327,7 +328,7 @@ def report_on_edge(history: History, report: Event, sent: list[Copy], got: list[
     yield unless(counted <= len(sent) or device in history.hostile, "only", len(sent), "were sent:", *about)
     until = revocation.committed if revocation in history.revocations[device] else report["at"]
     gone = history.left_before(device, until) + CLEARED_AFTER
-    lasting = (copy for copy in sent if report["at"] + EXPIRY_MARGIN < copy.sent["expires_at"])
+    lasting = (copy for copy in sent if report["at"] + EXPIRY_MARGIN < copy.owed_until)
     cleared = sum(gone < copy.sent["at"] and copy.accepted < revocation.asked for copy in lasting)
     yield unless(said["never_handed"] >= cleared, cleared, "came long after the device had left:", *about)
 

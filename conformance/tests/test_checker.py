@@ -144,6 +144,24 @@ def test_a_bundle_is_shown_as_urgent_only_if_it_was_sent_so():
     assert broken(more=[queued, *rest]) == {"P1"}
 
 
+def test_a_bundle_that_was_dated_later_is_held_to_that_date_and_gains_no_validity():
+    def dated(expires_at, last):
+        return broken(more=[*sent(4, 30, expires_at=60), event("dated", 30.05, id="4", expires_at=expires_at), last])
+
+    assert not dated(53, event("skipped", 49.1, count=1, reason="unknown", ids=["4"]))
+    assert dated(53, event("skipped", 48.9, count=1, reason="unknown", ids=["4"])) == {"P5"}
+    assert dated(70, handed(4, 60.1)) == {"P3"}
+
+
+def test_a_bundle_may_reach_the_application_late_only_by_as_long_as_its_device_was_slow():
+    def slow(since, *handovers):
+        late = delivered(4, 60) | {"slow_since": int(since * SECOND)}
+        return broken(more=[*sent(4, 30, expires_at=40), *handovers, late])
+
+    assert not slow(41.9, handed(4, 35))
+    assert slow(42.1, handed(4, 35)) == slow(40.1, handed(4, 40.1)) == slow(35) == {"P3"}
+
+
 def alert(*more, comes):
     """From c, who has no grant."""
     queued, accepted = sent(4, 30)

@@ -149,6 +149,7 @@ impl Crew {
                     all.extend(stragglers);
                     missing -= 1;
                 }
+                Some(Note::Orphans(files)) => self.tell_all(|| Order::Orphans(files.clone())),
                 Some(_) => {}
                 None => return Ok(None),
             }

@@ -12,6 +12,10 @@ use crate::report::Figures;
 /// A device's number within its shard.
 pub(crate) type Slot = u32;
 
+/// A file's id and a recipient, for whom it was not yet accepted when a rollback made its sender forget it.
+/// Its bundle may have come, and the rest of it never will.
+pub(crate) type Orphan = ([u8; 16], String);
+
 /// What a shard starts from.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Brief {
@@ -44,6 +48,8 @@ pub(crate) enum Order {
     Condemned(Slot),
     /// The revocation of the device, or of an edge to it, is committed.
     Committed { slot: Slot, device: bool },
+    /// No goal waits for these.
+    Orphans(Vec<Orphan>),
     /// Answered with [`Note::Figures`].
     Finish,
 }
@@ -111,6 +117,8 @@ pub(crate) enum Note {
         token: u64,
         stragglers: Vec<String>,
     },
+    /// For every shard to hear. It comes before a `Reached`.
+    Orphans(Vec<Orphan>),
     Figures(Figures),
     Failed(String),
 }

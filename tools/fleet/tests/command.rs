@@ -209,6 +209,19 @@ fn a_relay_that_is_paused_by_cgroup_hands_a_stalling_thief_nothing_late() {
 }
 
 #[test]
+fn a_file_that_its_restored_sender_has_forgotten_is_not_waited_for() {
+    let (dir, _) = (tempfile::tempdir().unwrap(), postern());
+    let dir = dir.path();
+    let mut work = Builder::create(&dir.join("work"), Layout::new("orphan", 1, 1)).unwrap();
+    work.mission("m", &["a", "b"]).phase("connect").slow_link(&["a"], 512, 0).online(&["a", "b"]).settle(60);
+    // The file would take a minute and a half.
+    work.phase("main").fault(FaultAction::Snapshot, "device:a").send_file("a", &["b"], 6_000_000);
+    work.at(2_000).fault(FaultAction::Rollback, "device:a").settle(60);
+    work.finish().unwrap();
+    answer(start(dir, "run work --out out"), 0);
+}
+
+#[test]
 fn three_shares_drive_a_running_cluster_and_their_histories_check_together() {
     let dir = tempfile::tempdir().unwrap();
     let dir = dir.path();

@@ -53,6 +53,7 @@ fn write(folder: &Path, file: u64, bundles: u64) -> std::io::Result<()> {
             id: Some(id),
         })?;
         writer.write(&Event::Delivered {
+            slow_since: None,
             lane: None,
             at: at + 3,
             id,

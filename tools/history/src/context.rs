@@ -32,6 +32,8 @@ pub(crate) struct Context {
 
 impl Context {
     pub(crate) fn new(mut records: Records, names: Names, options: &Options) -> Self {
+        let mut latest_expiries = records.apply_dates();
+        latest_expiries.extend(options.latest_expiries.iter().map(|(id, at)| (Id::of(id), *at)));
         // Stable sorts: lines of the same microsecond keep their file's order.
         records.sent.par_sort_by_key(|sent| (sent.ends, sent.at, sent.n));
         records.answers.par_sort_by_key(|answer| (answer.to, answer.id, answer.at));
@@ -51,7 +53,7 @@ impl Context {
             clock_error: micros(options.clock_error),
             transit: micros(options.transit),
             expiry_margin: micros(options.expiry_margin),
-            latest_expiries: options.latest_expiries.iter().map(|(id, at)| (Id::of(id), *at)).collect(),
+            latest_expiries,
             isolated: relays
                 .map(|(name, text)| (name, isolation::isolated(text, &timeline.faults)))
                 .collect(),

@@ -61,6 +61,9 @@ pub enum Event<S = String> {
         device: S,
         from: S,
         digest: S,
+        /// If it took the device over a second to get here: since when the frames or the poll that led to it had waited.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        slow_since: Option<Micros>,
         /// The application was told that it may be behind a later one.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         late: bool,
@@ -180,6 +183,13 @@ pub enum Event<S = String> {
         bytes: u64,
         found: Vec<S>,
     },
+    /// Extra: a sender has learnt the time, and dates a bundle whose `sent` has the expiry that was asked for.
+    /// The bundle is owed until the earlier of the two, and may be handed over until the one in `sent`.
+    Dated {
+        at: Micros,
+        id: S,
+        expires_at: Micros,
+    },
     /// Extra: a recorder could not watch its sockets. What it dates in this span may have come as early as `since`.
     Unwatched {
         at: Micros,
@@ -287,6 +297,7 @@ impl<S> Event<S> {
                 | Self::Told { .. }
                 | Self::CancelAsked { .. }
                 | Self::Searched { .. }
+                | Self::Dated { .. }
                 | Self::Unwatched { .. }
                 | Self::SuspendAsked { .. }
                 | Self::SuspendCommitted { .. }

@@ -229,6 +229,22 @@ fn expiry() {
 }
 
 #[test]
+fn a_bundle_that_was_dated_later_is_held_to_that_date_and_gains_no_validity() {
+    let dated = |expiry| {
+        Story::new().sent(5.0, "x", 30.0).line(
+            "dated",
+            5.05,
+            json!({"id": "x", "expires_at": micros(expiry)}),
+        )
+    };
+    let notice = || json!({"device": "b", "from": "a", "count": 1, "reason": "expired", "ids": ["x"]});
+    dated(23.0).line("skipped", 19.1, notice()).passes();
+    dated(23.0).line("skipped", 18.9, notice()).breaks(&["P1"]);
+    dated(23.0).got(29.9, "x").passes();
+    dated(40.0).got(30.1, "x").breaks(&["P3"]);
+}
+
+#[test]
 fn a_bundle_that_was_dated_twice_may_go_until_the_later_expiry() {
     let options = Options { latest_expiries: vec![("x".into(), micros(20.0))], ..Options::default() };
     let report = |id, at| {

@@ -7,6 +7,7 @@ use postern_wire::{BundleId, Hash, IdMap};
 
 use super::observer::Observer;
 use crate::clock::{self, Micros};
+use crate::order::Orphan;
 use crate::payload;
 use crate::recorder::Hex;
 
@@ -36,6 +37,11 @@ impl UnansweredFiles {
 
     pub(super) fn add(&mut self, bundle: BundleId, to: &[String], file: BundleId) {
         self.0.extend(to.iter().map(|name| ((bundle, name.clone()), file)));
+    }
+
+    pub(super) fn missing_from(&self, backup: &Self) -> impl Iterator<Item = Orphan> {
+        let missing = self.0.iter().filter(|(key, _)| !backup.0.contains_key(*key));
+        missing.map(|((_, to), file)| (file.0, to.clone()))
     }
 
     pub(super) fn hear(&mut self, told: &FileDelivery, observer: &mut Observer) {

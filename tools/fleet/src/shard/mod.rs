@@ -11,6 +11,7 @@ mod tap;
 mod tasks;
 mod thief;
 mod trail;
+mod undated;
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
@@ -21,7 +22,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use postern_history::Event;
 use postern_net::{Reactor, Routes};
-use postern_wire::{BootTime, Entropy, Network, SigningKey};
+use postern_wire::{BootTime, BundleId, Entropy, Network, SigningKey};
 
 use self::links::Links;
 use self::observer::Observer;
@@ -29,7 +30,7 @@ use self::phone::Phone;
 use self::tap::Tap;
 use self::tasks::{Job, Task};
 use crate::clock::{self, Micros};
-use crate::order::{Brief, Goal, Note, Order, Slot};
+use crate::order::{Brief, Goal, Note, Order, Orphan, Slot};
 
 /// Beyond this many waiting tasks the shard takes no more orders.
 const TASKS_MAX: usize = 16_384;
@@ -60,6 +61,7 @@ struct World {
     entropy: Entropy,
     /// [`clock::boot`], as of this turn.
     boot: Micros,
+    untold_orphans: Vec<Orphan>,
 }
 
 impl World {
@@ -87,6 +89,7 @@ impl Shard {
             observer: Observer::create(&brief.history_file)?,
             entropy: Entropy::from_os(),
             boot: clock::boot(),
+            untold_orphans: vec![],
         };
         let phone = |(slot, (name, invite)): (Slot, (String, String))| {
             let home = brief.homes.as_ref().map(|homes| homes.join(slot.to_string()));
@@ -172,6 +175,12 @@ impl Shard {
                 self.phones[slot as usize].hear_of_commit(device);
                 self.stir(slot);
             }
+            Order::Orphans(files) => {
+                for phone in &mut self.phones {
+                    let own = files.iter().filter(|(_, to)| **to == *phone.name);
+                    phone.orphans.extend(own.map(|(id, _)| BundleId(*id)));
+                }
+            }
             Order::Finish => {
                 self.phones.iter_mut().for_each(|phone| phone.end_reconnect(false, &mut self.world));
                 self.record_gaps();
@@ -242,6 +251,9 @@ impl Shard {
     fn reached(&mut self, token: u64, stragglers: Vec<String>) -> Result<()> {
         self.record_gaps();
         self.world.observer.flush()?;
+        if !self.world.untold_orphans.is_empty() {
+            let _ = self.notes.send(Note::Orphans(std::mem::take(&mut self.world.untold_orphans)));
+        }
         let _ = self.notes.send(Note::Reached { token, stragglers });
         Ok(())
     }

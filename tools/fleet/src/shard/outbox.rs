@@ -12,6 +12,7 @@ use postern_workload::Lane;
 use super::World;
 use super::files::{self, UnansweredFiles};
 use super::observer::Observer;
+use super::undated::Undated;
 use crate::clock::{self, Micros};
 use crate::order::{Addressees, mission_of};
 use crate::payload;
@@ -39,6 +40,7 @@ pub(super) struct Outbox {
     unanswered: usize,
     bytes: u64,
     pub files: UnansweredFiles,
+    pub undated: Undated,
 }
 
 #[derive(Clone)]
@@ -117,7 +119,11 @@ impl Outbox {
             let (id, expires_at) = match &sent {
                 Ok(sent) if author.device.knows_time() => (Hex::of(sent.id.0), sent.expires_at.0 * 1_000),
                 // The library's date is only a guess for now, so the bundle is held to what was asked.
-                Ok(sent) => (Hex::of(sent.id.0), at + clock::micros(valid_for)),
+                Ok(sent) => {
+                    let asked = at + clock::micros(valid_for);
+                    self.undated.add(sent.id, file.map(|(id, _)| id), asked);
+                    (Hex::of(sent.id.0), asked)
+                }
                 Err(_) => (Hex::of(world.entropy.bytes()), at + clock::micros(valid_for)),
             };
             *author.queued += 1;

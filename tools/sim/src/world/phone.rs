@@ -215,6 +215,7 @@ impl World {
                     trace::count("urgent bundle delivered");
                 }
                 self.observer.record(Line::Delivered {
+                    slow_since: None,
                     at,
                     id,
                     device,

@@ -186,6 +186,7 @@ impl Phone {
             FaultAction::Rollback => {
                 self.kill(world);
                 let (backup, outbox) = self.machine.snapshot.as_ref().context("it has no snapshot")?;
+                world.untold_orphans.extend(self.outbox.files.missing_from(&outbox.files));
                 self.outbox = outbox.copy_for_rollback();
                 self.machine.storage.restore(backup)?;
                 self.machine.boot = BootId(world.entropy.bytes());

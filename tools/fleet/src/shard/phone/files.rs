@@ -8,6 +8,7 @@ use postern_wire::{BootTime, Hash};
 use super::{Phone, World};
 use crate::clock::Micros;
 use crate::recorder::Hex;
+use crate::report::SECOND;
 
 impl Phone {
     pub(super) fn take_file(&mut self, file: &IncomingFile, at: Micros, world: &mut World) -> Result<()> {
@@ -26,6 +27,7 @@ impl Phone {
             let digest = Hex::of(Hash::of(&Vec::from_iter(pieces.iter().map(|it| &it[..]))).first_half());
             let (id, digest) = (id.as_str(), digest.as_str());
             world.observer.record(Event::Delivered {
+                slow_since: self.turn_began.filter(|since| *since + SECOND < at),
                 at,
                 id,
                 device,

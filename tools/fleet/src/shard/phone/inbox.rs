@@ -11,7 +11,7 @@ use super::{Phone, World};
 use crate::clock::{self, Micros};
 use crate::payload;
 use crate::recorder::Hex;
-use crate::report::{Delay, Reconnect};
+use crate::report::{Delay, Reconnect, SECOND};
 
 /// The steps of quicker reconnects are not worth their memory.
 const TRACED_MIN: Micros = 100_000;
@@ -164,6 +164,7 @@ impl Phone {
         let (id, digest) = (id.as_str(), digest.as_str());
         let (device, from, late) = (&*self.name, bundle.from.as_str(), bundle.late);
         world.observer.record(Event::Delivered {
+            slow_since: self.turn_began.filter(|since| *since + SECOND < at),
             at,
             id,
             device,

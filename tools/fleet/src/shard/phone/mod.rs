@@ -25,7 +25,7 @@ use super::World;
 use super::links::{Air, Radio};
 use super::outbox::{Batch, Outbox};
 use super::thief::Thief;
-use crate::clock;
+use crate::clock::{self, Micros};
 use crate::order::{Goal, Habits, Slot};
 
 pub(super) struct Phone {
@@ -35,6 +35,9 @@ pub(super) struct Phone {
     machine: Machine,
     radio: Radio,
     pub outbox: Outbox,
+    /// When the first frame came that has been read since the last poll, or else when the present poll began.
+    turn_began: Option<Micros>,
+    pub orphans: IdSet<BundleId>,
     /// Those that it has read of, and that relays do not hold back.
     coming_files: IdSet<BundleId>,
     queued: u64,
@@ -104,6 +107,8 @@ impl Phone {
             device: Some(device),
             machine,
             outbox: Outbox::default(),
+            turn_began: None,
+            orphans: IdSet::default(),
             coming_files: IdSet::default(),
             queued: 0,
             restart_after,
@@ -166,9 +171,12 @@ impl Phone {
             device.set_mode(mode);
         }
         let (mut air, now) = (Air { radio: &mut self.radio, links: &mut world.links }, BootTime::now());
+        self.turn_began.get_or_insert_with(clock::now);
         let thief_due = self.thief.as_mut().map(|thief| thief.poll(&mut air, now));
         let due = device.poll(&mut air, now);
+        self.outbox.undated.record(device, &mut world.observer);
         self.read_events(world)?;
+        self.turn_began = None;
         Ok(Some(if self.wanted_mode() == mode { thief_due.map_or(due, |other| other.min(due)) } else { now }))
     }
 
@@ -186,7 +194,7 @@ impl Phone {
             Goal::Answered => self.is_answered(),
             Goal::CaughtUp => {
                 session.is_caught_up()
-                    && self.coming_files.is_empty()
+                    && self.coming_files.is_subset(&self.orphans)
                     && !self.device.as_ref().is_some_and(|it| it.awaits_custodians())
             }
         }
@@ -229,6 +237,7 @@ impl Phone {
     fn tap(&mut self, link: LinkId, frame: &Bytes, at: BootTime, world: &mut World) -> bool {
         let Ok(pb::ToDevice { kind: Some(kind) }) = pb::ToDevice::decode(frame.clone()) else { return true };
         let at = world.time_of(at);
+        self.turn_began.get_or_insert(at);
         // Joining and a thief's dials are shown the way as a matter of course.
         if self.card.is_some() && self.hostile.is_none() {
             world.observer.count_setbacks(&kind, at);
@@ -239,6 +248,9 @@ impl Phone {
         }
         if let Some(thief) = &mut self.thief {
             thief.frame(&mut Air { radio: &mut self.radio, links: &mut world.links }, link, &kind);
+        }
+        if let Kind::Welcome(welcome) = &kind {
+            self.outbox.undated.see(welcome);
         }
         match kind {
             Kind::Directory(directory) => {
