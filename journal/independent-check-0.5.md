@@ -64,7 +64,7 @@ a dead zone; and a zone that is wiped while the only other copy is frozen. Cuts 
 
 **P1 to P7 held in all three trials, but not in [the last `chaos` run](#the-last-chaos-run-failed). The last trial failed one check:** `status` said `device_cloned` after two of the standby's six takeovers.
 One fell in the story of the frozen only copy, and one in the cut of the leader's zone. Each time the standby got its `restored` notice for an edge in two parts, so it
-may have counted one takeover twice. That is not traced, and is among the [known issues](../docs/known-issues.md). No mail was lost or repeated.
+may have counted one takeover twice. That has [since been mended](standby-tickets.md#one-lapse-that-comes-in-parts), and a trial with the same seed then passed, with five takeovers. No mail was lost or repeated.
 The twelve takeovers of the earlier passes did not show it, but they ran before `44af0bf0` changed that count.
 
 All are optimized builds on one shared machine with 32 cores. Its load average was about 170 late in the last pass, in which the fleet noted 808 spans when it could not watch
@@ -151,7 +151,7 @@ Of 3,000 fresh seeds, none failed a stricter check. Two failed others, as they d
 
 ## The last chaos run failed
 
-It had seed 47623240, at `6977b86b`. The machine was overloaded, and the driver began some sends over 30 s late. That may explain the first two rows, but we have not shown it, and have not repeated the run.
+It had seed 47623240, at `6977b86b`. The machine was overloaded, and the driver began some sends over 30 s late. All three rows have [since been traced](starved-driver.md).
 
 | checker | finding | what the history shows |
 | --- | --- | --- |
