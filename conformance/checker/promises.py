@@ -110,7 +110,7 @@ def expiry(history: History) -> Findings:
             at, due = event["at"], copy.sent["expires_at"]
             if (event["id"], copy.to) in judged:
                 due = max([due, *(start for start in history.starts[copy.to] if start <= at)]) + CLOCK_MARGIN
-                at = event.get("slow_since", at)
+                at = event.get("slow_since") or at
             yield unless(at <= due, "delivered after", copy.sent["expires_at"], event)
 
 
