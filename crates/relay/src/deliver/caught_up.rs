@@ -158,19 +158,17 @@ impl Delivering<'_> {
         Ok(())
     }
 
-    /// The partitions whose caught-up devices can no longer be kept current.
+    /// The partitions whose caught-up devices can no longer be kept current, even with the gate open.
     pub(super) fn troubled_partitions(&self) -> IdSet<Partition> {
-        let is_closed = self.view.gate.open(self.view.now).is_err();
-        let is_any_silent = !self.peers.do_co_custodians_answer(self.view.now, ISOLATION_PATIENCE);
-        if !(is_closed || is_any_silent || self.replicas.has_missed_lately(self.view.now)) {
+        let now = self.view.now;
+        let is_any_silent = !self.peers.do_co_custodians_answer(now, ISOLATION_PATIENCE);
+        if !(is_any_silent || self.replicas.has_missed_lately(now)) {
             return IdSet::default();
         }
-        let is_troubled = |partition: &Partition| {
-            is_closed
-                || is_any_silent && self.is_isolated(*partition)
-                || self.has_missed_since(*partition, BootTime::default())
-        };
-        self.replicas.iter().map(|(partition, _)| partition).filter(is_troubled).collect()
+        let troubled = self.replicas.iter().filter(|(partition, replica)| {
+            is_any_silent && self.is_isolated(*partition) || replica.missed_unmended(now).is_some()
+        });
+        troubled.map(|(partition, _)| partition).collect()
     }
 
     /// Whether the other two custodians could be accepting bundles behind this relay's back.

@@ -15,6 +15,8 @@ use crate::work;
 /// With 40,000 sessions a round takes half a second, so those that wait for the disk still hear of it in time.
 const REVIEWS_A_TICK: usize = 4_096;
 const SETTLED_INTERVAL: Duration = Duration::from_secs(1);
+/// While a peer is down, the search goes through all partitions. What it finds has been so for a second or more.
+const TROUBLE_SEARCH_INTERVAL: Duration = Duration::from_millis(250);
 const AT_ONCE: BootTime = BootTime(Duration::ZERO);
 
 #[derive(Default)]
@@ -25,6 +27,9 @@ pub(super) struct Reviews {
     left: Vec<LinkId>,
     /// The last revocation for which all were looked at.
     revocation: u64,
+    /// The partitions whose sessions the present round wakes.
+    troubled: IdSet<Partition>,
+    search_at: BootTime,
 }
 
 impl Reviews {
@@ -66,9 +71,9 @@ impl Sessions {
 
 impl Delivering<'_> {
     pub(super) fn review_some(&mut self, net: &mut Sockets) {
-        let (now, troubled) = (self.view.now, self.troubled_partitions());
+        let (now, is_closed) = (self.view.now, self.view.gate.open(self.view.now).is_err());
         if self.sessions.reviews.left.is_empty() {
-            self.begin_reviews(!troubled.is_empty());
+            self.begin_reviews(is_closed);
         }
         let left = &mut self.sessions.reviews.left;
         for link in work::counted(left.split_off(left.len().saturating_sub(REVIEWS_A_TICK)).into_iter()) {
@@ -76,17 +81,23 @@ impl Delivering<'_> {
                 self.tell_to_stay(net, link);
             }
             self.review_load(net, link);
-            self.review(net, link, &troubled);
+            self.review(net, link, is_closed);
         }
         if self.sessions.reviews.left.is_empty() {
             self.sessions.load.end_round();
         }
     }
 
-    fn begin_reviews(&mut self, is_troubled: bool) {
+    fn begin_reviews(&mut self, is_closed: bool) {
         let (now, revocation) = (self.view.now, self.view.gate.revocations.number());
+        self.sessions.reviews.troubled.clear();
+        if !is_closed && now >= self.sessions.reviews.search_at {
+            self.sessions.reviews.troubled = self.troubled_partitions();
+            self.sessions.reviews.search_at = now + TROUBLE_SEARCH_INTERVAL;
+        }
         let concerns_all = std::mem::replace(&mut self.sessions.reviews.revocation, revocation) != revocation
-            || is_troubled
+            || is_closed
+            || !self.sessions.reviews.troubled.is_empty()
             || self.sessions.is_behind(now);
         let Reviews { due, left, .. } = &mut self.sessions.reviews;
         left.extend(due.iter().filter(|(_, at)| concerns_all || **at <= now).map(|(link, _)| *link));
@@ -96,7 +107,7 @@ impl Delivering<'_> {
     }
 
     /// Ends a session that is silent, and wakes one that waits for time to pass.
-    fn review(&mut self, net: &mut Sockets, link: LinkId, troubled: &IdSet<Partition>) {
+    fn review(&mut self, net: &mut Sockets, link: LinkId, is_closed: bool) {
         let (now, Some(session)) = (self.view.now, self.sessions.all.get_mut(&link)) else { return };
         let patience = if session.served().is_some() { DEVICE_SILENCE_MAX } else { HANDSHAKE_TIME_MAX };
         // On the slowest links one chunk can take that long to arrive.
@@ -114,8 +125,9 @@ impl Delivering<'_> {
         let beat_at = session.beats.next_at(self.fence.quiet_since(link));
         self.sessions.reviews.due.insert(link, beat_at.map_or(due, |at| at.min(due)));
 
-        let has_trouble =
-            troubled.contains(&partition) || self.view.gate.revocations.is_device_suspended(device);
+        let has_trouble = is_closed
+            || self.sessions.reviews.troubled.contains(&partition)
+            || self.view.gate.revocations.is_device_suspended(device);
         let is_waiting = session.request.as_ref().is_some_and(|request| has_trouble || !request.is_met());
         let has_work = |stream: &mut Stream| {
             stream.follow_cancellations(device, self.custody)
