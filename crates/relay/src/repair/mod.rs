@@ -71,7 +71,7 @@ pub(crate) struct Repairing<'a> {
 impl Merges {
     /// Has the next turn look for partition merges to start.
     pub(crate) fn wake(&mut self) {
-        self.schedule.may_start_more = true;
+        self.schedule.is_outdated = true;
     }
 
     pub(crate) fn expect_body(&mut self, key: BodyKey, now: BootTime) {

@@ -1,5 +1,7 @@
 //! When partitions are merged: a few at a time, the needed ones first, and moves at a set pace.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use postern_store::Room;
@@ -13,6 +15,7 @@ use crate::coverage::Coverage;
 use crate::fence::Sockets;
 use crate::replicas::{Due, Replica};
 use crate::unsynced::Unsynced;
+use crate::work;
 
 /// Partitions at a time, in each lane.
 const PARTITION_MERGES_MAX: usize = 12;
@@ -41,25 +44,36 @@ pub(super) const FULL_DISK_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// A copy that is not whole may have gigabytes to fetch, and a whole one nearly nothing. In one line, a relay that is
 /// taking over from a dead one would not pair with another survivor for a minute, and would need a third custodian
 /// for all that time.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Lane {
     Filling,
+    /// Filling that can wait. It takes that lane's places.
+    Moving,
     Checking,
 }
 
-impl Lane {
-    fn of(replica: &Replica) -> Self {
-        if replica.is_whole() { Self::Checking } else { Self::Filling }
-    }
+const LANES: [Lane; 3] = [Lane::Filling, Lane::Moving, Lane::Checking];
+
+/// A merge that could start. The least goes first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Ripe {
+    /// It is not for pairing.
+    can_wait: bool,
+    is_routine: bool,
+    at: BootTime,
+    partition: Partition,
+    /// Among the replica's due merges.
+    index: usize,
 }
 
 #[derive(Default)]
 pub(super) struct Schedule {
     /// Finished merges of partitions, with the peer's coverage. They count once durable.
     pub(super) settling: Unsynced<(Merge, Coverage)>,
-    /// The partitions that are being merged, in each lane.
-    running: [Vec<Partition>; 2],
-    pub(super) may_start_more: bool,
+    running: Vec<(Partition, Lane)>,
+    /// For each lane. Thousands of merges can end in a second, so only a tick or other news looks at all partitions.
+    waiting: [BinaryHeap<Reverse<Ripe>>; LANES.len()],
+    pub(super) is_outdated: bool,
     moves_rest_until: Option<BootTime>,
     /// The count of accepted bundles, and when it last rose.
     traffic: (u64, BootTime),
@@ -84,56 +98,87 @@ impl Repairing<'_> {
         if self.merges.schedule.traffic.0 != stored {
             self.merges.schedule.traffic = (stored, self.view.now);
         }
-        if self.merges.schedule.moves_rest_until.take_if(|until| *until <= self.view.now).is_some() {
-            self.merges.wake();
-        }
-        if !std::mem::take(&mut self.merges.schedule.may_start_more)
-            // A full disk may lack nothing, and is whole once it knows that.
-|| self.view.accepting(self.custody).is_err_and(|reason| reason != Reason::DiskFull) || self.custody.store().is_backed_up()
+        self.merges.schedule.moves_rest_until.take_if(|until| *until <= self.view.now);
+        // A full disk may lack nothing, and is whole once it knows that.
+        if self.view.accepting(self.custody).is_err_and(|reason| reason != Reason::DiskFull)
+            || self.custody.store().is_backed_up()
         {
             return;
         }
-        let idle = self
-            .replicas
-            .iter()
-            .filter(|(_, replica)| replica.running.is_none() && replica.may_merge(self.view));
-        let startable = idle.filter_map(|(partition, replica)| {
-            let ripe =
-                replica.due.iter().enumerate().filter(|(_, due)| {
-                    due.at <= self.view.now && self.peers.is_healthy(due.peer, self.view.now)
-                });
-            // Partitions start with different peers, so that repair draws on all of them.
-            let (index, due) = ripe.min_by_key(|(index, due)| {
+        if std::mem::take(&mut self.merges.schedule.is_outdated) {
+            let mut waiting: [Vec<_>; LANES.len()] = Default::default();
+            let all = self.replicas.iter().filter_map(|(partition, replica)| self.ripe(partition, replica));
+            all.for_each(|(lane, ripe)| waiting[lane as usize].push(Reverse(ripe)));
+            self.merges.schedule.waiting = waiting.map(BinaryHeap::from);
+        }
+        while let Some((lane, ripe)) = self.call_next(net) {
+            self.start_merge(net, lane, ripe);
+        }
+    }
+
+    /// The partition's most pressing merge, if any can start.
+    fn ripe(&self, partition: Partition, replica: &Replica) -> Option<(Lane, Ripe)> {
+        work::count(1);
+        let is_ripe = |due: &Due| due.at <= self.view.now && self.peers.is_healthy(due.peer, self.view.now);
+        let ripe = replica.due.iter().enumerate().filter(|(_, due)| is_ripe(due));
+        // Partitions start with different peers, so that repair draws on all of them.
+        let (index, due) = ripe
+            .min_by_key(|(index, due)| {
                 (!due.is_needed, due.at, (index + partition as usize) % replica.due.len())
-            })?;
-            let pairs = replica.unpaired_with(self.view, partition).is_some_and(|(with, _)| with == due.peer);
-            Some(((!pairs, !due.is_needed, due.at), partition, index))
-        });
-        let mut startable: Vec<_> = startable.collect();
-        startable.sort_unstable();
-        let is_moving =
-            |(partition, replica): (_, &Replica)| replica.running.is_some() && self.is_moving_in(partition);
+            })
+            .filter(|_| replica.running.is_none() && replica.may_merge(self.view))?;
+        let pairs = replica.unpaired_with(self.view, partition).is_some_and(|(with, _)| with == due.peer);
+        let lane = match replica.is_whole() {
+            true => Lane::Checking,
+            false if replica.merged().is_empty() && self.is_kept_by_all_earlier(partition) => Lane::Moving,
+            false => Lane::Filling,
+        };
+        Some((lane, Ripe { can_wait: !pairs, is_routine: !due.is_needed, at: due.at, partition, index }))
+    }
+
+    fn line_up(&mut self, partition: Partition) {
+        if let Some((lane, ripe)) = self.replicas.get(partition).and_then(|it| self.ripe(partition, it)) {
+            self.merges.schedule.waiting[lane as usize].push(Reverse(ripe));
+        }
+    }
+
+    /// Takes the first of those whose lanes have room.
+    fn call_next(&mut self, net: &Sockets) -> Option<(Lane, Ripe)> {
+        let first = |lane| Some((lane, self.merges.schedule.waiting[lane as usize].peek()?.0));
+        let callable =
+            LANES.into_iter().filter_map(first).filter(|(lane, ripe)| self.has_place(net, *lane, ripe));
+        let (lane, ripe) = callable.min_by_key(|(_, ripe)| *ripe)?;
+        self.merges.schedule.waiting[lane as usize].pop();
+        Some((lane, ripe))
+    }
+
+    fn has_place(&self, net: &Sockets, lane: Lane, ripe: &Ripe) -> bool {
+        let Schedule { running, moves_rest_until, traffic, .. } = &self.merges.schedule;
+        let count = |lanes: &[Lane]| running.iter().filter(|(_, lane)| lanes.contains(lane)).count();
         let factor =
             (self.view.layout.partitions().len() / PARTITIONS_PLANNED_FOR).clamp(1, MERGES_FACTOR_MAX);
-        let moves_max = if self.merges.schedule.moves_rest_until.is_none() { factor } else { 0 };
-        let mut moves = self.replicas.iter().filter(|it| is_moving(*it)).count()..moves_max;
-        let is_idle = self.view.now - self.merges.schedule.traffic.1 >= IDLE_AFTER;
-        startable
-            .retain(|(_, partition, _)| is_idle || !self.is_moving_in(*partition) || moves.next().is_some());
-        let is_busy = net.delay(self.view.now) >= BUSY_FROM;
-        for ((can_wait, ..), partition, index) in startable {
-            let Some(replica) = self.replicas.get_mut(partition) else { continue };
-            let lane = &mut self.merges.schedule.running[Lane::of(replica) as usize];
-            if lane.len()
-                >= factor * if is_busy && can_wait { BUSY_PARTITION_MERGES_MAX } else { PARTITION_MERGES_MAX }
-            {
-                continue;
-            }
-            lane.push(partition);
-            let (due, generation) =
-                (*replica.running.insert(replica.due.swap_remove(index)), replica.generation);
-            self.ask_to_merge(net, due.peer, partition, Purpose::Partition { generation });
-        }
+        let may_move = || {
+            self.view.now - traffic.1 >= IDLE_AFTER
+                || moves_rest_until.is_none() && count(&[Lane::Moving]) < factor
+        };
+        let taken = match lane {
+            Lane::Moving if !may_move() => return false,
+            Lane::Filling | Lane::Moving => count(&[Lane::Filling, Lane::Moving]),
+            Lane::Checking => count(&[Lane::Checking]),
+        };
+        let gives_way = ripe.can_wait && net.delay(self.view.now) >= BUSY_FROM;
+        taken < factor * if gives_way { BUSY_PARTITION_MERGES_MAX } else { PARTITION_MERGES_MAX }
+    }
+
+    /// If anything has changed since the partition was lined up, it is lined up again instead.
+    fn start_merge(&mut self, net: &mut Sockets, lane: Lane, ripe @ Ripe { partition, index, .. }: Ripe) {
+        let present = self.replicas.get(partition).and_then(|replica| self.ripe(partition, replica));
+        let Some(replica) = self.replicas.get_mut(partition).filter(|_| present == Some((lane, ripe))) else {
+            return self.line_up(partition);
+        };
+        self.merges.schedule.running.push((partition, lane));
+        let (due, generation) = (*replica.running.insert(replica.due.swap_remove(index)), replica.generation);
+        self.ask_to_merge(net, due.peer, partition, Purpose::Partition { generation });
     }
 
     pub(super) fn ask_for_receipts_if_full(&mut self, net: &mut Sockets) {
@@ -163,6 +208,7 @@ impl Repairing<'_> {
             let ahead = BootTime(due.at.0.saturating_sub(Duration::from_nanos(1)));
             replica.schedule(Due { at: if delay.is_zero() { ahead } else { self.view.now + delay }, ..due });
         }
+        self.line_up(merge.partition);
     }
 
     fn settle_merge(&mut self, net: &mut Sockets, merge: &Merge, coverage: Coverage) {
@@ -207,23 +253,20 @@ impl Repairing<'_> {
             replica
                 .need(survivor, self.view.now + if was_in_vain { UNWHOLE_INTERVAL } else { Duration::ZERO });
         }
+        self.line_up(partition);
     }
 
     fn stop_running(&mut self, partition: Partition) -> Option<Due> {
-        for lane in &mut self.merges.schedule.running {
-            lane.retain(|running| *running != partition);
-        }
-        self.merges.wake();
+        self.merges.schedule.running.retain(|(running, _)| *running != partition);
         self.replicas.get_mut(partition)?.running.take()
     }
 
-    /// Whether the partition's bulk is still to come, while its three earlier custodians are there to keep it.
-    fn is_moving_in(&self, partition: Partition) -> bool {
+    /// Whether the three custodians from before a move are all there.
+    fn is_kept_by_all_earlier(&self, partition: Partition) -> bool {
         let is_there = |former: &RelayId| {
             self.view.is_member(*former) && self.peers.is_worth_trying(*former, self.view.now)
         };
-        self.replicas.get(partition).is_some_and(|replica| !replica.is_whole() && replica.merged().is_empty())
-            && self.view.layout.former(partition).iter().any(is_there)
+        self.view.layout.former(partition).iter().any(is_there)
             && !self.peers.has_unhealthy_co_custodian(self.view, partition)
     }
 }

@@ -5,8 +5,11 @@ mod openings;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use foldhash::fast::FixedState;
+use indexmap::IndexMap;
 use postern_wire::Time;
 use postern_wire::{BootTime, Header, Partition, RelayId};
+use smallvec::SmallVec;
 
 pub(crate) use self::openings::Openings;
 use crate::coverage::{Coverage, Heard};
@@ -58,7 +61,7 @@ pub(crate) struct Replica {
     paired_in: Option<u64>,
     /// Until whole: whom it has merged from.
     merged: Vec<(RelayId, Coverage)>,
-    pub(crate) due: Vec<Due>,
+    pub(crate) due: SmallVec<[Due; 2]>,
     pub(crate) running: Option<Due>,
     /// When a peer last had a bundle or a receipt that this relay did not get, or could not take.
     missed_at: Option<BootTime>,
@@ -210,7 +213,8 @@ impl Left {
 
 #[derive(Default)]
 pub(crate) struct Replicas {
-    own: BTreeMap<Partition, Replica>,
+    /// In the order of the partitions. Every bundle and receipt looks one up, and every tick goes through all.
+    own: IndexMap<Partition, Replica, FixedState>,
     left: BTreeMap<Partition, Left>,
     /// The epoch of the milestone that the boot found, unless the disk is known to have lost something since.
     seems_unbroken_from: Option<u64>,
@@ -337,6 +341,7 @@ impl Replicas {
                 self.become_whole_if_merged(view, partition);
             }
         }
+        self.own.sort_unstable_keys();
         self.generations != generations
     }
 
@@ -432,17 +437,17 @@ impl Replicas {
     pub(crate) fn fall_behind(&mut self, view: View, peer: RelayId, partition: Option<Partition>) {
         let at = view.now + MERGE_DELAY;
         let range = match partition {
-            Some(partition) => partition..=partition,
+            Some(partition) => self.own.get_index_of(&partition).map_or(0..0, |index| index..index + 1),
             // Nothing that the last call scheduled can have started yet.
             None if self.behind_since.get(&peer).is_some_and(|since| view.now < *since + MERGE_DELAY) => {
                 return;
             }
             None => {
                 self.behind_since.insert(peer, view.now);
-                0..=Partition::MAX
+                0..self.own.len()
             }
         };
-        for (partition, replica) in self.own.range_mut(range) {
+        for (partition, replica) in &mut self.own[range] {
             if view.layout.custodian(*partition, peer).is_some() {
                 replica.schedule(Due {
                     peer,

@@ -301,3 +301,15 @@ fn and_bring_an_old_receipt_from_among_more_than_one_frame_lists() {
     assert!(rig.longest_frame() < list_bytes);
     assert_eq!(rig.report(2).bundles, 0);
 }
+
+#[test]
+fn and_the_end_of_one_costs_no_look_at_every_partition() {
+    const PARTITIONS: usize = 2_048;
+    let mut rig = Rig::cold(postern_store::MemoryDisk::new(0), Default::default());
+    rig.authority.further_partitions = PARTITIONS - 1;
+    let before = postern_relay::steps_taken();
+    rig.run(1_000);
+    let each = (postern_relay::steps_taken() - before) / (3 * PARTITIONS as u64);
+    assert_eq!(rig.report(0).partitions.iter().filter(|partition| partition.whole).count(), PARTITIONS);
+    assert!(each < 250, "{each} steps for each replica in 200 ticks");
+}
