@@ -19,8 +19,8 @@ use super::schedule::FULL_DISK_RETRY_DELAY;
 use super::schedule::RETRY_DELAY;
 use crate::coverage::Coverage;
 use crate::custody::{
-    Arrival, BodyKey, Kept, NotKept, Queue, RECENT_RUNS, RunKey, SIFTED_AT_ONCE, SignedKind, Unkept,
-    body_key, false_receipt_note,
+    Arrival, BodyKey, EdgeWalk, Kept, NotKept, Queue, RECENT_RUNS, RunKey, SIFTED_AT_ONCE, SignedKind,
+    Unkept, body_key, false_receipt_note,
 };
 use crate::effect::{Effect, MailboxCheck};
 use crate::fence::Sockets;
@@ -86,7 +86,7 @@ pub(super) struct Unsent {
     merge: u64,
     /// The partition's version when the summary began.
     epoch: u64,
-    grants: std::vec::IntoIter<GrantId>,
+    grants: EdgeWalk,
     /// An edge whose receipts are listed in parts, and where the next one starts.
     resumed: Option<(GrantId, RunKey)>,
     /// Of the senders so far.
@@ -159,7 +159,13 @@ impl Repairing<'_> {
         self.merges.asked.insert(merge, Merge { stirred_at: self.view.now, ..asked });
         self.send_summary_frame(
             net,
-            Unsent { merge, epoch, grants: grants.into_iter(), resumed: None, arriving: BTreeSet::new() },
+            Unsent {
+                merge,
+                epoch,
+                grants: EdgeWalk::through(grants),
+                resumed: None,
+                arriving: BTreeSet::new(),
+            },
         );
         true
     }
@@ -184,8 +190,10 @@ impl Repairing<'_> {
         let (mut edges, mut bytes) = (Vec::new(), 0);
         while bytes < SUMMARY_FRAME_BYTES
             && !slice.is_over()
-            && let Some((grant, from)) =
-                unsent.resumed.take().or_else(|| Some((unsent.grants.next()?, (0, 0))))
+            && let Some((grant, from)) = unsent
+                .resumed
+                .take()
+                .or_else(|| Some((unsent.grants.next(self.custody.directory())?, (0, 0))))
         {
             work::count(1);
             let Some(edge) = self.custody.directory().edge(grant) else { continue };
@@ -219,7 +227,7 @@ impl Repairing<'_> {
             Purpose::Mailbox(asker) => asker.device.to_bytes(),
             Purpose::Partition { .. } | Purpose::Receipts => Default::default(),
         };
-        let more = unsent.grants.len() > 0 || unsent.resumed.is_some();
+        let more = !unsent.grants.is_over() || unsent.resumed.is_some();
         let has_logbooks = !more && mailbox.is_empty();
         let logbooks = if has_logbooks { self.custody.logbooks().summary(partition) } else { Vec::new() };
         // The peer sends all pages of a logbook that is left out, which does no harm.

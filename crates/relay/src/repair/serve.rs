@@ -15,8 +15,8 @@ use super::Repairing;
 use super::bodies::name_of;
 use crate::coverage::Coverage;
 use crate::custody::{
-    BodyKey, Comparison, Custody, Edge, NOTES_A_FRAME, Queue, ReadAhead, Reader, RunKey, StoredBundle,
-    TIMES_A_FRAME, TheirEdge, chunk_data, receipt_data, run_key,
+    BodyKey, Comparison, Custody, Directory, Edge, EdgeWalk, NOTES_A_FRAME, Queue, ReadAhead, Reader, RunKey,
+    StoredBundle, TIMES_A_FRAME, TheirEdge, chunk_data, receipt_data, run_key,
 };
 use crate::fence::Sockets;
 use crate::links::{Bulk, Caller, Window, reply};
@@ -130,15 +130,17 @@ pub(super) struct Question {
     /// See [`Answer::coverage`]. A bundle that was here then is still here when its edge's turn comes, or else its
     /// receipt is, or the generation has changed.
     coverage: Option<(Coverage, u64)>,
-    unplanned: std::vec::IntoIter<GrantId>,
+    unplanned: EdgeWalk,
     /// An edge with more receipts than are compared at once.
     resumed: Option<(GrantId, TheirEdge)>,
     plan: Plan,
 }
 
 impl Question {
-    fn next_edge(&mut self) -> Option<(GrantId, TheirEdge)> {
-        let next = || self.unplanned.next().map(|it| (it, self.theirs.edges.remove(&it).unwrap_or_default()));
+    fn next_edge(&mut self, directory: &Directory) -> Option<(GrantId, TheirEdge)> {
+        let next = || {
+            self.unplanned.next(directory).map(|it| (it, self.theirs.edges.remove(&it).unwrap_or_default()))
+        };
         self.resumed.take().or_else(next)
     }
 }
@@ -160,6 +162,7 @@ impl Repairing<'_> {
         }
         let mut theirs = serving.partial.remove(&summary.merge).unwrap_or_default();
         theirs.bytes += summary.encoded_len();
+        theirs.edges.reserve(summary.edges.len());
         for edge in work::counted(std::mem::take(&mut summary.edges).into_iter()) {
             theirs.edges.entry(GrantId::parse(&edge.grant)?).or_default().add(edge);
         }
@@ -201,7 +204,7 @@ impl Repairing<'_> {
             summary,
             theirs,
             coverage,
-            unplanned: grants.into_iter(),
+            unplanned: EdgeWalk::through(grants),
             resumed: None,
             plan,
         };
@@ -227,7 +230,7 @@ impl Repairing<'_> {
     /// Lists the receipts and bundles that the asker lacks, and begins to send them once all are listed.
     fn plan_some(&mut self, net: &mut Sockets, mut question: Question, slice: Slice) {
         while !(question.plan.more && question.plan.bodies.is_empty())
-            && let Some((grant, mut theirs)) = question.next_edge()
+            && let Some((grant, mut theirs)) = question.next_edge(self.custody.directory())
         {
             work::count(1);
             if let Some(edge) = self.custody.directory().edge(grant) {

@@ -55,6 +55,7 @@ pub(crate) use receipts::{
 pub(super) use recovery::FoundMail;
 pub(crate) use usage::RECORD_OVERHEAD_BYTES;
 use usage::Usage;
+pub(crate) use warming::EdgeWalk;
 pub(super) use write_off::{Losses, Search};
 
 #[derive(Default)]

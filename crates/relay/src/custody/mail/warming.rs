@@ -6,6 +6,33 @@ use smallvec::SmallVec;
 
 use super::{Directory, Edge, Queue};
 
+const WARMED_AT_ONCE: usize = 32;
+
+/// Edges that a job goes through, perhaps in several turns. Any may be gone by then.
+pub(crate) struct EdgeWalk {
+    left: std::vec::IntoIter<GrantId>,
+    warmed: usize,
+}
+
+impl EdgeWalk {
+    pub(crate) fn through(grants: Vec<GrantId>) -> Self {
+        Self { left: grants.into_iter(), warmed: 0 }
+    }
+
+    pub(crate) fn is_over(&self) -> bool {
+        self.left.len() == 0
+    }
+
+    pub(crate) fn next(&mut self, directory: &Directory) -> Option<GrantId> {
+        if self.warmed == 0 {
+            directory.warm(self.left.as_slice().iter().copied().take(WARMED_AT_ONCE));
+            self.warmed = WARMED_AT_ONCE;
+        }
+        self.warmed -= 1;
+        self.left.next()
+    }
+}
+
 impl Directory {
     /// Returns those that have a queue here.
     pub(crate) fn warm(&self, grants: impl Iterator<Item = GrantId>) -> SmallVec<[&Edge; 128]> {
