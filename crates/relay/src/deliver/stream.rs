@@ -115,6 +115,8 @@ pub(super) struct Stream {
     retry_at: BootTime,
     reading: ReadAhead<Piece>,
     prefetch: Prefetch,
+    /// The edges for that, until the drain first reads. Many sessions end before, to try another custodian.
+    unplanned: Vec<GrantId>,
     window: usize,
     filled_at: Option<BootTime>,
     /// For some bodies, how many chunks the device has or has been sent. So an edge that starts again resumes them.
@@ -192,12 +194,12 @@ impl Stream {
             .collect();
         let first = self.frugal_from as usize % waiting.len().max(1);
         waiting.rotate_left(first);
-        let due = || waiting.iter().filter(|(grant, _)| !is_held(*grant)).map(|(_, queue)| *queue);
+        let due = || waiting.iter().filter(|(grant, _)| !is_held(*grant));
         let was_short = self.is_short();
-        (self.bundles, self.bytes) =
-            due().fold((self.bundles, self.bytes), |sum, queue| (sum.0 + queue.bundles, sum.1 + queue.bytes));
+        (self.bundles, self.bytes) = due()
+            .fold((self.bundles, self.bytes), |sum, (_, queue)| (sum.0 + queue.bundles, sum.1 + queue.bytes));
         if was_short && !self.is_short() {
-            self.prefetch = custody.mail().plan_drain(due());
+            self.unplanned = due().map(|(grant, _)| *grant).collect();
         }
         let prompt_reads = if self.is_short() { PROMPT_READS_MAX } else { 0 };
         let time = view.gate.time(view.now).unwrap_or_default().late;
@@ -266,6 +268,7 @@ impl Stream {
             retry_at: BootTime::default(),
             reading: ReadAhead::default(),
             prefetch: Prefetch::default(),
+            unplanned: Vec::new(),
             window: WINDOW_BYTES_FIRST,
             filled_at: None,
             partials: BTreeMap::new(),
@@ -563,6 +566,11 @@ impl Stream {
         let drains = flow.prompt_reads == 0 && !is_hurried;
         let reader = if drains { Reader::Drain(context.link) } else { Reader::Session(context.link) };
         if drains {
+            if !self.unplanned.is_empty() {
+                let edges = std::mem::take(&mut self.unplanned).into_iter();
+                let queues = edges.filter_map(|grant| context.custody.directory().queue(grant));
+                self.prefetch = context.custody.mail().plan_drain(queues);
+            }
             [Some(at), second]
                 .into_iter()
                 .flatten()
@@ -907,7 +915,9 @@ impl Delivering<'_> {
         let cleared_until = self.evidence.cleared_until(self.view, device, partition);
         stream.is_in_line = false;
         stream.go_on_looking(self.custody, &self.sessions.leads, self.view);
-        if !stream.is_paused || stream.complete_before.is_some() {
+        // A closed gate would only block each edge in turn. The request is then unmet, so every tick comes back here.
+        let is_open = self.view.gate.open(self.view.now).is_ok();
+        if is_open && (!stream.is_paused || stream.complete_before.is_some()) {
             let (line, before) = (&mut self.sessions.line, stream.ahead_bytes(net, link));
             let may_drain = is_called
                 || (stream.rotation.has_backlog()
