@@ -23,6 +23,8 @@ const PARTITION_MERGES_MAX: usize = 12;
 /// exempt, since until then a second failure delays phones for as long as the first lasts.
 const BUSY_FROM: Duration = Duration::from_millis(3);
 const BUSY_PARTITION_MERGES_MAX: usize = 1;
+/// After a restart, busy or not. Each brings little, so their number sets the pace.
+const RETURNING_MERGES_MAX: usize = 48;
 /// These and the moves are for so many partitions. With more, each is smaller and as many more run, or a start would take more round trips.
 const PARTITIONS_PLANNED_FOR: usize = 1_024;
 const MERGES_FACTOR_MAX: usize = 4;
@@ -49,15 +51,17 @@ enum Lane {
     Filling,
     /// Filling that can wait. It takes that lane's places.
     Moving,
+    /// Filling after a restart. Until that ends, one more failure delays phones for as long as it lasts.
+    Returning,
     Checking,
 }
 
-const LANES: [Lane; 3] = [Lane::Filling, Lane::Moving, Lane::Checking];
+const LANES: [Lane; 4] = [Lane::Filling, Lane::Moving, Lane::Returning, Lane::Checking];
 
 /// A merge that could start. The least goes first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Ripe {
-    /// It is not for pairing.
+    /// It is not for pairing, nor for a returning copy that no survivor stands in for.
     can_wait: bool,
     is_routine: bool,
     at: BootTime,
@@ -130,10 +134,12 @@ impl Repairing<'_> {
         let pairs = replica.unpaired_with(self.view, partition).is_some_and(|(with, _)| with == due.peer);
         let lane = match replica.is_whole() {
             true => Lane::Checking,
+            false if replica.has_been_away() => Lane::Returning,
             false if replica.merged().is_empty() && self.is_kept_by_all_earlier(partition) => Lane::Moving,
             false => Lane::Filling,
         };
-        Some((lane, Ripe { can_wait: !pairs, is_routine: !due.is_needed, at: due.at, partition, index }))
+        let can_wait = if lane == Lane::Returning { self.has_stand_ins(partition) } else { !pairs };
+        Some((lane, Ripe { can_wait, is_routine: !due.is_needed, at: due.at, partition, index }))
     }
 
     fn line_up(&mut self, partition: Partition) {
@@ -164,6 +170,7 @@ impl Repairing<'_> {
         let taken = match lane {
             Lane::Moving if !may_move() => return false,
             Lane::Filling | Lane::Moving => count(&[Lane::Filling, Lane::Moving]),
+            Lane::Returning => return count(&[Lane::Returning]) < factor * RETURNING_MERGES_MAX,
             Lane::Checking => count(&[Lane::Checking]),
         };
         let gives_way = ripe.can_wait && net.delay(self.view.now) >= BUSY_FROM;
@@ -259,6 +266,11 @@ impl Repairing<'_> {
     fn stop_running(&mut self, partition: Partition) -> Option<Due> {
         self.merges.schedule.running.retain(|(running, _)| *running != partition);
         self.replicas.get_mut(partition)?.running.take()
+    }
+
+    /// Whether the other two have paired while this relay was away, so that either can make it whole.
+    fn has_stand_ins(&self, partition: Partition) -> bool {
+        self.view.layout.vacancy(partition).is_some_and(|it| it.relay == self.view.own && it.paired > 0)
     }
 
     /// Whether the three custodians from before a move are all there.

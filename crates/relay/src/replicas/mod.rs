@@ -81,6 +81,11 @@ impl Replica {
         self.whole
     }
 
+    /// Its disk shows that it was whole before this boot, so it lacks only what has come since.
+    pub(crate) fn has_been_away(&self) -> bool {
+        self.whole_at > Time(0)
+    }
+
     pub(crate) fn is_paired(&self, view: View, partition: Partition) -> bool {
         view.layout.vacancy(partition).is_some_and(|it| it.until.is_none() && self.paired_in == Some(it.from))
     }

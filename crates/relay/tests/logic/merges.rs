@@ -313,3 +313,18 @@ fn and_the_end_of_one_costs_no_look_at_every_partition() {
     assert_eq!(rig.report(0).partitions.iter().filter(|partition| partition.whole).count(), PARTITIONS);
     assert!(each < 250, "{each} steps for each replica in 200 ticks");
 }
+
+#[test]
+fn and_make_a_restarted_relay_whole_in_few_round_trips_however_busy_it_is() {
+    let mut rig = Rig::cold(postern_store::MemoryDisk::new(0), Default::default());
+    rig.authority.further_partitions = 255;
+    rig.run(1_000);
+    rig.restart(0);
+    rig.set_delay(0, std::time::Duration::from_millis(20));
+    let whole = |rig: &Rig| rig.report(0).partitions.iter().filter(|partition| partition.whole).count();
+    while whole(&rig) == 0 {
+        rig.run(1);
+    }
+    rig.run(50);
+    assert_eq!(whole(&rig), 256);
+}
