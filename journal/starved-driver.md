@@ -34,6 +34,9 @@ The mark rounds the expiry down by up to a second more. A bundle that is dated a
 
 The driver now writes a `dated` line, as the simulator has always corrected its history. It takes the library's date only as far as the last Welcome's age, which the driver measures itself, and that second explain it. The 4 s are as they were.
 
+A second reader found that one `dated` line also let a bundle follow its own notice, which the promise allows only if two copies have dated it. That now takes two lines.
+Neither checker asks that an early notice says *unknown*, so only the device's own test holds it to the mark.
+
 ## The late deliveries
 
 The checker was wrong. P3 is about the handover: bytes that have left the relay still arrive, and what is collected stays in the inbox. In the second run at least 6,858 parcels were read from the socket after their expiry, and none had arrived after it.

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use rayon::prelude::*;
 
 use crate::names::{Id, Name, Names};
@@ -23,6 +23,8 @@ pub(crate) struct Context {
     pub(crate) transit: Micros,
     pub(crate) expiry_margin: Micros,
     pub(crate) latest_expiries: HashMap<Id, Micros>,
+    /// The bundles to which several copies of their sender have each given an expiry.
+    pub(crate) dated_twice: HashSet<Id>,
     /// For each relay, when it could get no checkpoint.
     pub(crate) isolated: HashMap<Name, Vec<Range<Micros>>>,
     /// Whether the recorder kept what senders heard of their bundles' ends.
@@ -32,6 +34,8 @@ pub(crate) struct Context {
 
 impl Context {
     pub(crate) fn new(mut records: Records, names: Names, options: &Options) -> Self {
+        let mut dated_twice = records.dated_twice();
+        dated_twice.extend(options.latest_expiries.iter().map(|(id, _)| Id::of(id)));
         let mut latest_expiries = records.apply_dates();
         latest_expiries.extend(options.latest_expiries.iter().map(|(id, at)| (Id::of(id), *at)));
         // Stable sorts: lines of the same microsecond keep their file's order.
@@ -54,6 +58,7 @@ impl Context {
             transit: micros(options.transit),
             expiry_margin: micros(options.expiry_margin),
             latest_expiries,
+            dated_twice,
             isolated: relays
                 .map(|(name, text)| (name, isolation::isolated(text, &timeline.faults)))
                 .collect(),

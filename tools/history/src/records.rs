@@ -235,6 +235,11 @@ impl Records {
         all
     }
 
+    pub(crate) fn dated_twice(&self) -> HashSet<Id> {
+        let mut seen = HashSet::default();
+        self.dated.iter().map(|(id, _)| *id).filter(|id| !seen.insert(*id)).collect()
+    }
+
     /// Gives each bundle that was dated later its earliest expiry, and returns those that had been asked for.
     pub(crate) fn apply_dates(&mut self) -> HashMap<Id, Micros> {
         self.dated.sort_unstable_by_key(|(_, expires_at)| Reverse(*expires_at));

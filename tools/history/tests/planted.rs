@@ -245,6 +245,23 @@ fn a_bundle_that_was_dated_later_is_held_to_that_date_and_gains_no_validity() {
 }
 
 #[test]
+fn only_a_bundle_that_was_dated_twice_may_follow_its_own_notice() {
+    let story = |expiries: &[f64]| {
+        let date = |story: Story, expiry: &f64| {
+            story.line("dated", 5.05, json!({"id": "x", "expires_at": micros(*expiry)}))
+        };
+        let notice = json!({"device": "b", "from": "a", "count": 1, "reason": "unknown", "ids": ["x"]});
+        let late = json!({"id": "x", "device": "b", "from": "a", "digest": "x", "late": true});
+        let story = expiries.iter().fold(Story::new().sent(5.0, "x", 30.0), date);
+        let story = story.sent(6.0, "y", FAR).fault(7.0, "snapshot", "device:a");
+        let story = story.line("skipped", 24.0, notice).got(24.1, "y").fault(25.0, "rollback", "device:a");
+        story.handed(26.0, "x").line("delivered", 26.0, late)
+    };
+    story(&[23.0, 29.0]).passes();
+    story(&[23.0]).breaks(&["P5"]);
+}
+
+#[test]
 fn a_bundle_that_was_dated_twice_may_go_until_the_later_expiry() {
     let options = Options { latest_expiries: vec![("x".into(), micros(20.0))], ..Options::default() };
     let report = |id, at| {

@@ -80,8 +80,7 @@ fn each_edge(edge: &Edge, finding: &mut Finding) {
 /// not drop it: it has forgotten the bundle or its notice, or that notice went by another copy's earlier date.
 fn may_come_again(edge: &Edge, parcel: &Parcel, now: Micros) -> bool {
     edge.was_brought_back(parcel, now)
-        && (has_forgotten_turn(edge, parcel, now)
-            || edge.context.latest_expiries.contains_key(&parcel.sent.id))
+        && (has_forgotten_turn(edge, parcel, now) || edge.context.dated_twice.contains(&parcel.sent.id))
 }
 
 /// The recipient had the bundle, or a notice in its place, and was restored to before that.
