@@ -10,6 +10,15 @@ use crate::support::{Desk, POSTERN, Ran, column, eventually};
 
 #[test]
 fn a_backup_is_encrypted_and_restores_with_no_flag_though_two_nodes_are_newer() {
+    restore_after_two_replacements(|node| fs::remove_dir_all(&node.data).unwrap());
+}
+
+#[test]
+fn restored_nodes_go_on_with_a_newer_one_that_has_kept_its_data() {
+    restore_after_two_replacements(|_| ());
+}
+
+fn restore_after_two_replacements(befalls_newer_node: fn(&Node)) {
     let desk = Desk::with_devices(&["Quentin-Nowak"]);
     let cluster = desk.cluster();
     desk.json("authority backup saved");
@@ -36,7 +45,7 @@ fn a_backup_is_encrypted_and_restores_with_no_flag_though_two_nodes_are_newer() 
     assert_eq!(desk.json(&restore(1, "saved --root-key net/root.key"))["state"], "restored");
     let outcomes = [0, 1, 2].map(|at| desk.json(&restore(at, "saved")));
     assert_eq!(column(&outcomes, "state"), ["restored", "unchanged", "unchanged"]);
-    present[1..].iter().for_each(|node| fs::remove_dir_all(&node.data).unwrap());
+    present[1..].iter().copied().for_each(befalls_newer_node);
     present.iter().for_each(|node| cluster.start(&node.name).unwrap());
     assert_eq!(desk.json("revoke --device Quentin-Nowak --yes")["state"], "committed");
     // Had relays given the entry back, its number would be far higher.
