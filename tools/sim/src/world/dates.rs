@@ -1,6 +1,7 @@
 //! Checks the time in each checkpoint, and the expiry that a phone gives each bundle, against true time. A phone
 //! that does not know the time dates a bundle later, and then the history is corrected.
 
+use postern_device::State;
 use postern_history::Event;
 use postern_wire::limits::CHECKPOINT_WIDTH_MAX;
 use postern_wire::pb::to_device::Kind;
@@ -76,10 +77,10 @@ impl World {
         for late in all.iter_mut().filter(|late| late.sender == host) {
             let Some(device) = self.device(host) else { break };
             let expiry = device.sent(late.id).expect("memory can be read").map(|sent| sent.expires_at);
-            // A full disk can roll back the turn that told it the time, and the dating with it.
-            let has_dated = device.knows_time() && device.store_failure().is_none();
-            let is_new = |time: &Time| (has_dated || *time != late.guess) && !late.expiries.contains(time);
-            let Some(expiry) = expiry.filter(is_new) else { continue };
+            let Some(expiry) = expiry.filter(|time| !late.expiries.contains(time)) else { continue };
+            if expiry == late.guess && !self.has_acted_on_guess(late) {
+                continue;
+            }
             trace::count("bundle dated after it was queued");
             // A second reboot may shorten a validity, but nothing may lengthen one.
             if self.hosts[host].clock.boot == late.boot || expiry > late.true_expiry {
@@ -89,6 +90,20 @@ impl World {
             self.correct_history(late.line, late.expiries.iter().min().copied());
         }
         self.undated.bundles = all;
+    }
+
+    /// A date can equal the guess. Knowing the time does not show that, since a phone dates its bundles in steps, and a
+    /// full disk rolls those back.
+    fn has_acted_on_guess(&mut self, late: &Late) -> bool {
+        let Some(device) = self.device(late.sender).filter(|device| device.knows_time()) else {
+            return false;
+        };
+        let copies = device.deliveries(late.id).expect("memory can be read");
+        copies.iter().any(|copy| copy.state != State::Queued)
+            || self
+                .observer
+                .submitted_headers()
+                .any(|it| (it.bundle(), it.expires_at) == (late.id, late.guess))
     }
 
     fn correct_history(&mut self, line: usize, expiry: Option<Time>) {
