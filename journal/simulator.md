@@ -362,3 +362,7 @@ It passed again at `9c443d1` with the same counts, and there the model agreed on
 In seed 3300100153, on a branch, the audit of stored answers missed a piece. A restored sender had submitted it again, and the relays kept the first header. A core dump showed both: their bundle was queued undated, and the two copies had signed times 5 ms apart, with one expiry. The audit knew of two datings only by two expiries. It now lets the time of queueing differ, for such bundles alone.
 
 In seed 2500013971 at `7f26f81a`, the check of dates took a phone's first guess, 57 years off, for its date. It held that a phone which knows the time, and whose store works, has dated everything. But that goes in steps, and a full disk had rolled the first back. A guess now counts as a date once it is in a submitted header, or a copy has ended by it. Every other expiry is checked at once, as before.
+
+In seed 2500011062, on the same commit, a long Welcome left a tiny budget no room for mail. The verdict was *suspended*, so mail counted as dealt with, and the call was neither done nor out of bytes. After the `resume` the relay had no credit with which to reach another verdict. Mail now stays owed during a suspension.
+
+**Open:** seed 2500009293, on the same commit, calls a phone delayed for 15 s. It was downloading all that time, from disks that take up to 21 ms for each operation, and changed its link eight times while relays refused its own bundles as busy. The check is unchanged.

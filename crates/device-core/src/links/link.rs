@@ -295,7 +295,10 @@ impl Link {
 
     /// Tells the scheduler what each source has to do. Returns whether it may admit others now.
     fn plan(&mut self, Parts { tx, outbox, inbox, .. }: &Parts, collect: bool) -> bool {
-        let is_owed = !self.has_verdict() || self.files.fetcher.wants_pieces(inbox);
+        // No other relay is tried then. This one needs credit for its next verdict, or the call has to end.
+        let is_suspended =
+            self.collector.as_ref().and_then(Collector::delay) == Some(Delay::Relay(Reason::Suspended));
+        let is_owed = !self.has_verdict() || is_suspended || self.files.fetcher.wants_pieces(inbox);
         let wants_mail = collect && is_owed && !self.intake.is_paused();
         let is_signing = collect && self.collector.as_ref().is_some_and(Collector::is_behind);
         let wants_checkpoint = outbox.needs_checkpoint() && !self.is_stale();

@@ -161,6 +161,31 @@ fn a_call_that_pays_for_no_rival_ends_and_the_next_begins_elsewhere() {
     }
 }
 
+/// After the `resume`, the relay could send no mail, and so no verdict.
+#[test]
+fn a_suspended_phones_call_does_not_wait_without_credit() {
+    for (budget, custodians) in [1, 2_000].into_iter().flat_map(|budget| (0..40).map(move |it| (budget, it)))
+    {
+        let (authority, _, mut bob, _) = pair();
+        bob.device.set_budget(Some(budget));
+        bob.set_mode(Mode::Collect);
+        let mut welcome = authority.welcome(bob.open_addresses()[0], bob.time());
+        welcome.custodians.extend(vec![welcome.custodians[0].clone(); custodians]);
+        bob.answer(Down::Welcome(welcome));
+        bob.hear(Down::Synced(pb::Synced {}));
+        let mut said = bob.verdict(Reason::Suspended);
+        for _ in 0..10 {
+            said.extend(bob.drain());
+            bob.wait(millis(500));
+        }
+        let credit = said.iter().rev().find_map(|it| if let Up::Credit(it) = it { Some(*it) } else { None });
+        assert!(
+            credit > Some(0) || bob.device.cut_short_by().is_some(),
+            "{budget} B, {custodians} custodians"
+        );
+    }
+}
+
 #[test]
 fn a_tiny_budget_tries_another_relay_beside_one_that_is_doubted() {
     let (authority, _, mut bob, _) = pair();
