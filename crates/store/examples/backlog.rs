@@ -9,8 +9,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use postern_store::{
-    Abridger, Completion, Config, Contents, Disk, Event, FileName, Lane, Location, Mark, MemoryDisk, Op,
-    Store, Urgency,
+    Abridger, Completion, Config, Contents, Digest, Disk, Event, FileName, Lane, Location, Mark, MemoryDisk,
+    Op, Store, Urgency,
 };
 use postern_wire::{BootTime, Entropy};
 
@@ -19,7 +19,8 @@ const MAILBOX_MEAN: u64 = 625;
 const RECORD_BYTES: usize = 717;
 /// As for a relay's envelopes, of which three in ten have a shared body.
 const LABEL_BYTES: usize = 130;
-const ABRIDGED_BYTES: usize = 18;
+/// Of a record that follows one of its own mailbox, and of any other.
+const ABRIDGED_BYTES: [usize; 2] = [18, 46];
 const TURN: Duration = Duration::from_millis(4);
 
 struct Counting(MemoryDisk, Arc<AtomicU64>);
@@ -66,20 +67,28 @@ impl Disk for Counting {
 }
 
 /// With how far a walk has come.
+#[derive(Default)]
 struct Mailboxes(Vec<Vec<Location>>, usize);
 
 #[derive(Default)]
-struct Shortening;
+struct Shortening(Option<[u8; 8]>);
 
 impl Abridger for Shortening {
     fn abridge(&mut self, label: &[u8], out: &mut Vec<u8>) {
-        out.extend(&label[..ABRIDGED_BYTES]);
+        let mailbox = label.first_chunk().copied();
+        out.extend(&label[..ABRIDGED_BYTES[usize::from(std::mem::replace(&mut self.0, mailbox) != mailbox)]]);
+    }
+}
+
+impl Digest for Mailboxes {
+    type Abridger = Shortening;
+
+    fn add(&mut self, _: Location, _: &[u8]) {
+        unreachable!("the store is new");
     }
 }
 
 impl Contents for Mailboxes {
-    type Abridger = Shortening;
-
     fn rewind(&mut self) {
         self.1 = 0;
     }
@@ -140,7 +149,7 @@ fn main() {
     };
     let (written, mut dice) = (Arc::new(AtomicU64::new(0)), Entropy::from_seed(1));
     let disk = Counting(MemoryDisk::new(1), written.clone());
-    let (mut store, _) = Store::open(Box::new(disk), config, |_, _| {}).expect("a new store");
+    let (mut store, ..) = Store::open_digesting::<Mailboxes>(Box::new(disk), config).expect("a new store");
     let mut mailboxes = Mailboxes(vec![Vec::new(); (records / MAILBOX_MEAN) as usize], 0);
     let turns_a_minute = (60_000 / TURN.as_millis()) as u64;
     let (mut now, mut record, mut appended) = (BootTime::default(), [0; RECORD_BYTES], 0);

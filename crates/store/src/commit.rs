@@ -9,7 +9,7 @@ use crate::disk::{Lane, Op, Outcome};
 use crate::format::index;
 use crate::format::record::{HEADER_BYTES, STAMP};
 use crate::log::{Job, Log, RETRY_PAUSE};
-use crate::segment::{Phase, Segment};
+use crate::segment::{Phase, Segment, UnwrittenIndex};
 use crate::space::Space;
 use crate::{Location, Mark, SyncPoint};
 
@@ -194,7 +194,8 @@ impl Writer {
     pub(crate) fn roll(&mut self, log: &mut Log, space: &mut Space) {
         let index = std::mem::take(&mut self.index);
         let active = log.active();
-        active.unwritten_index = Some(index.finish(active.stem, active.end.max(active.stem.capacity.into())));
+        active.unwritten_index =
+            UnwrittenIndex::whole(index.finish(active.stem, active.end.max(active.stem.capacity.into())));
         let started = active.first_append;
         space.note_roll(started, log.now, log.config.youth);
         let next = log.upcoming();

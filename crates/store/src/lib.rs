@@ -30,13 +30,14 @@ pub use disk::{
     Work, Written,
 };
 pub use error::OpenError;
+pub use format::index::Abridger;
 pub use format::location::{Location, SegmentId, SyncPoint};
 pub use format::name::FileName;
 pub use log::Event;
 pub use read::{Prefetch, ReadLoad, Urgency};
 pub use recover::{Digest, Recovery};
 pub use segment::Subject;
-pub use sort::{Abridger, Contents, Copied};
+pub use sort::{Contents, Copied};
 pub use space::Room;
 pub use store::Store;
 pub use witness::Mark;

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use postern_wire::BootTime;
 
 use crate::disk::{Completion, Disk, JobError, Lane, Op, Outcome, Volume};
+use crate::format::index::Abridge;
 use crate::rush::Rush;
 use crate::segment::{Segment, Spare};
 use crate::tail::Tail;
@@ -47,12 +48,11 @@ pub(crate) enum Job {
         number: u64,
     },
     Sort,
+    AbridgeIndex(SegmentId),
     WriteIndex {
         segment: SegmentId,
         draft: u64,
-        stub_bytes: Option<u64>,
     },
-    RebuildIndex(SegmentId),
     MakeSpare(u64),
     Retire {
         segment: SegmentId,
@@ -71,6 +71,7 @@ pub(crate) struct Log {
     pub config: Config,
     pub segments: BTreeMap<SegmentId, Segment>,
     pub tail: Tail,
+    pub abridge: Abridge,
     /// The time of the latest poll.
     pub now: BootTime,
     /// See [`crate::Store::set_round_trip`].
@@ -97,12 +98,14 @@ impl Log {
         config: Config,
         segments: BTreeMap<SegmentId, Segment>,
         line: Option<Line>,
+        abridge: Abridge,
     ) -> Self {
         // An old segment never takes another record: what a crash tore off its end must stay dead.
         let first = segments.keys().rfind(|id| !id.is_of_run()).map_or(SegmentId(0), |last| last.next());
         Self {
             config,
             line,
+            abridge,
             segments,
             tail: Tail::new(first),
             now: BootTime::default(),

@@ -12,7 +12,7 @@ use crate::format::VERSION;
 use crate::format::name::{Name, Stem};
 use crate::segment::{Phase, Segment};
 use crate::witness::Line;
-use crate::{Config, Location, Mark, SegmentId};
+use crate::{Abridger, Config, Location, Mark, SegmentId};
 
 /// Files are read and gone through by the threads of all these.
 const LANES: [Lane; 3] = [Lane::Read, Lane::PromptRead, Lane::Bulk];
@@ -21,11 +21,15 @@ const SEGMENT_END: u32 = u32::MAX;
 
 /// What the owner makes of one file's labels. A disk thread fills it.
 pub trait Digest: Default + Send + 'static {
+    type Abridger: Abridger;
+
     /// Takes the file's next intact record.
     fn add(&mut self, at: Location, label: &[u8]);
 }
 
 impl Digest for Vec<(Location, Box<[u8]>)> {
+    type Abridger = ();
+
     fn add(&mut self, at: Location, label: &[u8]) {
         self.push((at, label.into()));
     }

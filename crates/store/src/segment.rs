@@ -47,6 +47,22 @@ pub(crate) enum Phase {
     Leaving,
 }
 
+#[derive(Clone)]
+pub(crate) struct UnwrittenIndex {
+    pub data: Bytes,
+    pub is_abridged: bool,
+}
+
+impl UnwrittenIndex {
+    pub(crate) fn whole(data: Bytes) -> Option<Self> {
+        Some(Self { data, is_abridged: false })
+    }
+
+    pub(crate) fn abridged(data: Bytes) -> Option<Self> {
+        Some(Self { data, is_abridged: true })
+    }
+}
+
 pub(crate) struct Segment {
     pub stem: Stem,
     pub file: FileName,
@@ -56,12 +72,9 @@ pub(crate) struct Segment {
     pub file_bytes: u64,
     pub index_bytes: u64,
     /// The finished index, from the last append until it is on disk.
-    pub unwritten_index: Option<Bytes>,
-    /// It has only a stub, and a whole index would have to be made from its records.
-    pub is_index_dropped: bool,
+    pub unwritten_index: Option<UnwrittenIndex>,
     pub index_at: BootTime,
     pub records: u64,
-    pub last_record: Option<Location>,
     pub live_bytes: u64,
     pub dead_bytes: u64,
     /// Whose secrets are among the dead.
@@ -101,10 +114,8 @@ impl Segment {
             file_bytes,
             index_bytes: 0,
             unwritten_index: None,
-            is_index_dropped: false,
             index_at: BootTime::default(),
             records: 0,
-            last_record: None,
             live_bytes: 0,
             dead_bytes: 0,
             buried: Vec::new(),
@@ -129,7 +140,6 @@ impl Segment {
         // A gap that is more than a stamp was a record, and nobody can tell whose.
         self.is_condemned |= u64::from(at.offset) > self.end + HEADER_BYTES as u64;
         self.records += 1;
-        self.last_record = Some(at);
         self.live_bytes += at.framed_bytes();
         self.end = self.end.max(at.end());
     }
@@ -139,7 +149,8 @@ impl Segment {
     }
 
     pub(crate) fn disk_bytes(&self) -> u64 {
-        self.file_bytes + self.unwritten_index.as_ref().map_or(self.index_bytes, |index| index.len() as u64)
+        self.file_bytes
+            + self.unwritten_index.as_ref().map_or(self.index_bytes, |index| index.data.len() as u64)
     }
 
     pub(crate) fn free_bytes(&self) -> u64 {

@@ -20,7 +20,7 @@ use crate::disk::{Lane, Op, Outcome};
 use crate::format::name::{FileName, Name};
 use crate::log::{Event, Job, Log};
 use crate::read::Reads;
-use crate::segment::{Phase, Segment};
+use crate::segment::{Phase, Segment, UnwrittenIndex};
 use crate::space::{Room, Space};
 use crate::witness::Line;
 use crate::{Location, Mark, SegmentId};
@@ -37,17 +37,8 @@ const CROWDED: Duration = Duration::from_millis(20);
 const RESTS_A_JOB_MAX: f64 = 4.0;
 const REST_MAX: Duration = Duration::from_secs(1);
 
-/// Makes one file's index short. A [`crate::Digest`] is shown the file's abridged labels in order and without holes, or
-/// else its whole ones.
-pub trait Abridger: Default + 'static {
-    /// Appends what the index has in place of the file's next label.
-    fn abridge(&mut self, label: &[u8], out: &mut Vec<u8>);
-}
-
 /// The owner's index of the records that belong in runs.
 pub trait Contents {
-    type Abridger: Abridger;
-
     fn rewind(&mut self);
 
     /// Offers some more live records, in the order in which they should lie, until `take` says that it has enough.
@@ -146,13 +137,13 @@ impl Sorter {
     }
 
     /// `durable` is the end of the last commit.
-    pub(crate) fn step<C: Contents>(
+    pub(crate) fn step(
         &mut self,
         log: &mut Log,
         space: &mut Space,
         reads: &Reads,
         durable: Option<Mark>,
-        contents: &mut C,
+        contents: &mut impl Contents,
     ) {
         self.chooser.follow_journal(log, durable);
         if self.started_at.is_some() || log.now < self.next_step {
@@ -191,7 +182,7 @@ impl Sorter {
         log.submit(Lane::Sort, Job::Discard, vec![pass.batch.free()]);
     }
 
-    fn advance<C: Contents>(&mut self, log: &mut Log, contents: &mut C) {
+    fn advance(&mut self, log: &mut Log, contents: &mut impl Contents) {
         let Some(pass) = &mut self.pass else { return };
         let mut ops = Vec::new();
         match &mut pass.stage {
@@ -230,7 +221,7 @@ impl Sorter {
                     }
                 } else {
                     let (id, salt) = (self.next_file, pass.line.salt(log.random()));
-                    ops.push(pass.batch.lay_out::<C::Abridger>(id, salt, log.config.segment_bytes));
+                    ops.push(pass.batch.lay_out(id, salt, log.config.segment_bytes));
                     pass.stage = Stage::LayingOut;
                 }
             }
@@ -298,7 +289,7 @@ impl Sorter {
             (Stage::Writing { run, written, .. }, Ok(_)) if written == run.data.len() => {
                 let segment = log.segment(run.stem.id);
                 run.copies.iter().for_each(|copy| segment.add(copy.to));
-                (segment.phase, segment.unwritten_index) = (Phase::Sealed, Some(run.index));
+                (segment.phase, segment.unwritten_index) = (Phase::Sealed, UnwrittenIndex::whole(run.index));
                 self.written_bytes += segment.live_bytes;
                 log.segment(run.stem.id).is_condemned = pass.erasures != log.erasures;
                 log.emit(Event::Copied(run.copies));

@@ -7,10 +7,9 @@ use std::time::Duration;
 use postern_wire::BootTime;
 
 use crate::disk::{JobError, Lane, Op, Outcome, Work};
-use crate::format::index;
 use crate::format::name::{FileName, Name, Stem};
 use crate::log::{Job, Log, RETRY_PAUSE};
-use crate::segment::{Phase, Residue, Segment, Spare};
+use crate::segment::{Phase, Residue, Segment, Spare, UnwrittenIndex};
 use crate::{SegmentId, SyncPoint};
 
 /// A segment that fills faster than this shows a load at which bandwidth counts, not the time of one sync.
@@ -25,8 +24,6 @@ const YOUTHS_OF_HOARDING: u32 = 6;
 /// Files are kept for runs until the next pass is overdue. Then they go one by one, since each is wiped.
 const YOUTHS_OF_KEEPING: u32 = 15;
 const RETURNED_A_YOUTH: u32 = 3;
-/// An index that would take more of its segment's size does not wait in memory beside a stub. Few are ever needed.
-const WAITING_INDEX_ONE_IN: u64 = 32;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Room {
@@ -65,7 +62,6 @@ pub(crate) struct Space {
     at_budget: bool,
     retry_at: BootTime,
     index_retry_at: BootTime,
-    is_rebuilding_index: bool,
     hurried_until: BootTime,
     hoarding_until: BootTime,
     /// Further files that are kept for runs, since a pass empties as many as it has filled, but only at its end.
@@ -207,7 +203,7 @@ impl Space {
         let Activity { appended, durable, is_disk_needed } = activity;
         let (now, may_index) = (log.now, log.now >= self.index_retry_at);
         let is_out_of_files = self.is_starved || self.disk_full && self.ready_segments(log) < 0;
-        let (mut dead, mut unindexed, mut dropped, mut leaving) = (Vec::new(), Vec::new(), None, 0);
+        let (mut dead, mut unindexed, mut leaving) = (Vec::new(), Vec::new(), 0);
         for (&id, segment) in &mut log.segments {
             if segment.phase == Phase::Sealed && segment.live_bytes == 0 {
                 segment.phase = Phase::Dead(appended);
@@ -225,11 +221,7 @@ impl Space {
                     segment.unwritten_index = None
                 }
                 Phase::Sealed if now < segment.index_at => {}
-                Phase::Sealed if now < segment.sorting_until && segment.index_bytes > 0 => {}
                 Phase::Sealed if may_index && segment.unwritten_index.is_some() => unindexed.push(id),
-                Phase::Sealed if may_index && segment.is_index_dropped && !segment.damaged => {
-                    dropped = Some(id)
-                }
                 _ => {}
             }
         }
@@ -243,9 +235,6 @@ impl Space {
             }
         }
         unindexed.into_iter().for_each(|id| self.write_index(log, id));
-        if let Some(id) = dropped.filter(|_| !self.is_rebuilding_index) {
-            self.rebuild_index(log, id);
-        }
     }
 
     /// Gives the oldest segment without a file a spare, or else a new file.
@@ -397,72 +386,44 @@ impl Space {
         }
     }
 
-    fn rebuild_index(&mut self, log: &mut Log, id: SegmentId) {
-        let segment = log.segment(id);
-        (segment.pins, self.is_rebuilding_index) = (segment.pins + 1, true);
-        let Segment { stem, file_bytes, records, end, .. } = *segment;
-        let rebuild =
-            Work::yielding(move |data| index::rebuild(data, stem, file_bytes, records).unwrap_or_default());
-        let ops = vec![segment.read(0, end), rebuild];
-        log.submit(Lane::Bulk, Job::RebuildIndex(id), ops);
-    }
-
-    pub(crate) fn index_rebuilt(&mut self, log: &mut Log, id: SegmentId, outcome: Outcome) {
-        let segment = log.segment(id);
-        (segment.pins, self.is_rebuilding_index) = (segment.pins - 1, false);
-        match outcome {
-            Ok(index) if !index.is_empty() => {
-                (segment.unwritten_index, segment.is_index_dropped) = (Some(index), false)
-            }
-            Err(error) if !error.is_missing() => self.put_off_indexes(log, &error),
-            _ => log.note_damage(id),
-        }
-    }
-
-    fn put_off_indexes(&mut self, log: &Log, error: &JobError) {
-        tracing::warn!(%error, "an index stays unwritten for now");
-        self.index_retry_at = log.now + 10 * RETRY_PAUSE;
-    }
-
+    /// Has a disk thread abridge it first.
     fn write_index(&mut self, log: &mut Log, id: SegmentId) {
+        let (abridge, segment) = (log.abridge, log.segment(id));
+        let Some(UnwrittenIndex { data, is_abridged }) = segment.unwritten_index.clone() else { return };
+        let (stem, to) = (segment.stem, segment.index_file());
+        segment.pins += 1;
+        if !is_abridged {
+            let work = Work::yielding(move |_| abridge(&data, stem));
+            return log.submit(Lane::Bulk, Job::AbridgeIndex(id), vec![work]);
+        }
         let draft = log.random();
         let file = Name::Draft(draft).file();
-        let (now, segment) = (log.now, log.segment(id));
-        segment.pins += 1;
-        let is_stub = now < segment.sorting_until;
-        let stub = is_stub.then(|| index::stub(segment.stem, segment.file_bytes, segment.last_record));
-        let stub_bytes = stub.as_ref().map(|stub| stub.len() as u64);
-        let data = stub.or(segment.unwritten_index.clone()).unwrap_or_default();
         let ops = vec![
             Op::Create { file: file.clone(), bytes: 0, prewrite: false },
             Op::Write { file: file.clone(), offset: 0, data },
             Op::Sync { file: file.clone() },
-            Op::Rename { file, to: segment.index_file() },
+            Op::Rename { file, to },
         ];
-        log.submit(Lane::Bulk, Job::WriteIndex { segment: id, draft, stub_bytes }, ops);
+        log.submit(Lane::Bulk, Job::WriteIndex { segment: id, draft }, ops);
+    }
+
+    pub(crate) fn index_abridged(&mut self, log: &mut Log, id: SegmentId, outcome: Outcome) {
+        let segment = log.segment(id);
+        segment.pins -= 1;
+        segment.unwritten_index = outcome.ok().and_then(UnwrittenIndex::abridged);
     }
 
     /// An index only speeds up opening, so a failure is no reason to stop.
-    pub(crate) fn index_written(
-        &mut self,
-        log: &mut Log,
-        id: SegmentId,
-        draft: u64,
-        stub_bytes: Option<u64>,
-        outcome: Outcome,
-    ) {
+    pub(crate) fn index_written(&mut self, log: &mut Log, id: SegmentId, draft: u64, outcome: Outcome) {
         let segment = log.segment(id);
         segment.pins -= 1;
         match outcome {
             Ok(_) => {
-                let whole = || segment.unwritten_index.take().map_or(0, |data| data.len() as u64);
-                segment.index_bytes = stub_bytes.unwrap_or_else(whole);
-                let bytes_max = segment.file_bytes / WAITING_INDEX_ONE_IN;
-                segment.is_index_dropped =
-                    segment.unwritten_index.take_if(|it| it.len() as u64 > bytes_max).is_some();
+                segment.index_bytes = segment.unwritten_index.take().map_or(0, |it| it.data.len() as u64)
             }
             Err(error) => {
-                self.put_off_indexes(log, &error);
+                tracing::warn!(%error, "an index stays unwritten for now");
+                self.index_retry_at = log.now + 10 * RETRY_PAUSE;
                 log.submit(Lane::Bulk, Job::Discard, vec![Op::Shred { file: Name::Draft(draft).file() }]);
             }
         }

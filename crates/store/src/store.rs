@@ -13,6 +13,7 @@ use crate::commit::Writer;
 use crate::disk::{Disk, Outcome};
 use crate::erase::Eraser;
 use crate::error::OpenError;
+use crate::format::index;
 use crate::log::{Event, Job, Log};
 use crate::read::{Prefetch, ReadLoad, Reads, Urgency};
 use crate::recover::{Digest, Found, Recovery, recover};
@@ -55,7 +56,8 @@ impl Store {
         config: Config,
     ) -> Result<(Self, Recovery, Vec<D>), OpenError> {
         let (Found { segments, spares, recovery, mark, line }, digests) = recover(&mut *disk, &config)?;
-        let (mut log, mut space) = (Log::new(disk, config, segments, line), Space::new(spares));
+        let (mut log, mut space) =
+            (Log::new(disk, config, segments, line, index::abridge::<D::Abridger>), Space::new(spares));
         let first = log.tail.segment();
         space.add_segment(&mut log, first);
         let ((reads, eraser, cleaner), sorter) = (Default::default(), Sorter::new(&log));
@@ -330,10 +332,8 @@ impl Store {
             Job::Read { queue, number } => reads.answer(log, queue, number, outcome),
             Job::Sort => sorter.job_done(log, space, outcome),
             Job::Bind { segment, spare } => space.bound(log, segment, spare, outcome),
-            Job::WriteIndex { segment, draft, stub_bytes } => {
-                space.index_written(log, segment, draft, stub_bytes, outcome)
-            }
-            Job::RebuildIndex(segment) => space.index_rebuilt(log, segment, outcome),
+            Job::AbridgeIndex(segment) => space.index_abridged(log, segment, outcome),
+            Job::WriteIndex { segment, draft } => space.index_written(log, segment, draft, outcome),
             Job::MakeSpare(spare) => space.spare_made(log, spare, outcome),
             Job::Retire { segment, spare } => space.retired(log, segment, spare, outcome),
             Job::Shred(segment) => space.shredded(log, segment, outcome),

@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use postern_store::{Abridger, Config, Contents, Event, Location, MemoryDisk, Store};
+use postern_store::{Config, Contents, Event, Location, MemoryDisk, Store};
 use postern_wire::BootTime;
 
 use crate::edits::edits;
@@ -69,18 +69,7 @@ struct Held {
     walked: usize,
 }
 
-#[derive(Default)]
-struct Verbatim;
-
-impl Abridger for Verbatim {
-    fn abridge(&mut self, label: &[u8], out: &mut Vec<u8>) {
-        out.extend(label);
-    }
-}
-
 impl Contents for Held {
-    type Abridger = Verbatim;
-
     fn rewind(&mut self) {
         self.walked = 0;
     }

@@ -1,18 +1,29 @@
 //! An index lists a sealed segment's records, so that opening need not read the segment. Each entry is three varints
 //! (the gap since the last record, length, label length) and the label. Two little-endian `u64` follow the last: the
-//! length of the segment's file with the flags below, and the CRC-64 of all before it, xor the salt.
+//! length of the segment's file with the flag below, and the CRC-64 of all before it, xor the salt.
 
 use bytes::{Buf, BufMut, Bytes};
 use prost::{decode_length_delimiter, encode_length_delimiter};
 
 use super::name::Stem;
-use super::record;
 use crate::Location;
 
 /// Format 1 lacks it, and has three little-endian `u32` for the varints, of which the first is the offset.
 const HAS_VARINTS: u64 = 1 << 63;
-/// It has only the last record's entry, with no label. That exposes a segment that is missing or has lost its end.
-const IS_STUB: u64 = 1 << 62;
+
+/// Makes one file's index short. A [`crate::Digest`] is shown the file's abridged labels in order and without holes, or
+/// else its whole ones.
+pub trait Abridger: Default {
+    /// Appends what the index has in place of the file's next label.
+    fn abridge(&mut self, label: &[u8], out: &mut Vec<u8>);
+}
+
+/// Leaves labels whole.
+impl Abridger for () {
+    fn abridge(&mut self, label: &[u8], out: &mut Vec<u8>) {
+        out.put_slice(label);
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Builder {
@@ -41,28 +52,25 @@ impl Builder {
     }
 }
 
-pub(crate) fn stub(stem: Stem, file_bytes: u64, last: Option<Location>) -> Bytes {
-    let mut index = Builder::default();
-    last.into_iter().for_each(|at| index.push(at, 0, &[]));
-    index.finish(stem, file_bytes | IS_STUB)
-}
+/// [`abridge`] with the owner's abridger.
+pub(crate) type Abridge = fn(&[u8], Stem) -> Bytes;
 
-/// From a segment's `data`. `None` unless that has so many intact `records`.
-pub(crate) fn rebuild(data: &[u8], stem: Stem, file_bytes: u64, records: u64) -> Option<Bytes> {
-    let (mut index, mut intact) = (Builder::default(), 0);
-    let next = |from| record::find(data, stem.salt, from);
-    for frame in std::iter::successors(next(0), |last| next(last.body().end)).filter(|it| it.is_record()) {
-        let at = Location { segment: stem.id, offset: frame.offset, bytes: frame.header.bytes };
-        index.push(at, frame.header.label_bytes as usize, &[&data[frame.body()]]);
-        intact += 1;
+/// `whole` is from a [`Builder`].
+pub(crate) fn abridge<A: Abridger>(whole: &[u8], stem: Stem) -> Bytes {
+    let whole = Index::read(whole, stem).expect("it has never left memory");
+    let (mut abridger, mut index, mut short) = (A::default(), Builder::default(), Vec::new());
+    let file_bytes = whole.file_bytes;
+    for (at, label) in whole {
+        short.clear();
+        abridger.abridge(label, &mut short);
+        index.push(at, short.len(), &[&short]);
     }
-    (intact == records).then(|| index.finish(stem, file_bytes))
+    index.finish(stem, file_bytes)
 }
 
 /// Yields each record's location and label.
 pub(crate) struct Index<'a> {
     pub file_bytes: u64,
-    pub is_stub: bool,
     has_varints: bool,
     stem: Stem,
     entries: &'a [u8],
@@ -75,8 +83,7 @@ impl<'a> Index<'a> {
         let (entries, flagged) = checked.split_last_chunk()?;
         let flagged = u64::from_le_bytes(*flagged);
         (crc_fast::crc64_nvme(checked) ^ stem.salt == u64::from_le_bytes(*checksum)).then_some(Self {
-            file_bytes: flagged & !(HAS_VARINTS | IS_STUB),
-            is_stub: flagged & IS_STUB != 0,
+            file_bytes: u32::try_from(flagged & !HAS_VARINTS).ok()?.into(),
             has_varints: flagged & HAS_VARINTS != 0,
             stem,
             entries,

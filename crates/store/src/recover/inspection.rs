@@ -1,15 +1,11 @@
 //! Finding one segment's records, by its index or else by reading it all. That is a disk thread's work.
 
-use std::time::Duration;
-
-use postern_wire::BootTime;
-
 use super::{Digest, Recovery, SEGMENT_END};
 use crate::disk::Op;
 use crate::format::index::{Builder, Index};
 use crate::format::name::Name;
 use crate::format::record;
-use crate::segment::{Residue, Segment};
+use crate::segment::{Residue, Segment, UnwrittenIndex};
 use crate::{Location, Mark};
 
 pub(super) struct Inspection<D> {
@@ -25,14 +21,13 @@ pub(super) struct Inspection<D> {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Step {
     Index,
-    /// With where its records end, if a stub says so.
-    Scan(Option<u64>),
+    Scan,
     Done,
 }
 
 impl<D: Digest> Inspection<D> {
     pub(super) fn new(segment: Segment, witnessed: Option<Mark>) -> Self {
-        let step = if segment.index_bytes > 0 { Step::Index } else { Step::Scan(None) };
+        let step = if segment.index_bytes > 0 { Step::Index } else { Step::Scan };
         Self {
             segment,
             digest: D::default(),
@@ -52,9 +47,8 @@ impl<D: Digest> Inspection<D> {
         let (file, whole) = (self.segment.file.clone(), self.segment.read(0, self.segment.file_bytes));
         match self.step {
             Step::Index => vec![self.segment.read_index()],
-            Step::Scan(Some(_)) => vec![whole],
             // After a failed sync the cache can hold what the medium does not, so only the medium is believed.
-            Step::Scan(None) => vec![Op::Sync { file: file.clone() }, Op::Uncache { file }, whole],
+            Step::Scan => vec![Op::Sync { file: file.clone() }, Op::Uncache { file }, whole],
             Step::Done => Vec::new(),
         }
     }
@@ -62,10 +56,10 @@ impl<D: Digest> Inspection<D> {
     pub(super) fn take(&mut self, data: &[u8]) {
         match self.step {
             Step::Index => match Index::read(data, self.segment.stem) {
-                Some(index) if !index.is_stub => self.follow_index(index),
-                stub => return self.step = Step::Scan(stub.and_then(Iterator::last).map(|(at, _)| at.end())),
+                Some(index) => self.follow_index(index),
+                None => return self.step = Step::Scan,
             },
-            Step::Scan(end) => self.scan(data, end),
+            Step::Scan => self.scan(data),
             Step::Done => {}
         }
         self.step = Step::Done;
@@ -97,13 +91,13 @@ impl<D: Digest> Inspection<D> {
             self.found.report_gap(stem, SEGMENT_END, "its end is cut off");
             // No wipe of its end would reach what is left of a run's last record.
             self.segment.is_condemned |= stem.id.is_of_run();
-            self.segment.unwritten_index = Some(rebuilt.finish(stem, file_bytes));
+            self.segment.unwritten_index = UnwrittenIndex::abridged(rebuilt.finish(stem, file_bytes));
         }
     }
 
-    fn scan(&mut self, data: &[u8], end: Option<u64>) {
+    fn scan(&mut self, data: &[u8]) {
         let Segment { stem, file_bytes, index_bytes, .. } = self.segment;
-        if index_bytes > 0 && end.is_none() {
+        if index_bytes > 0 {
             self.found.report(Name::Index(stem), "it fails its checksum");
         }
         let mut index = Builder::default();
@@ -122,12 +116,8 @@ impl<D: Digest> Inspection<D> {
             }
         }
         let segment = &mut self.segment;
-        segment.unwritten_index = Some(index.finish(stem, file_bytes));
-        if end.is_some() {
-            // Opening, in which the time stands at zero, need not wait for that index.
-            segment.index_at = BootTime(Duration::from_nanos(1));
-        }
-        if end.or(stem.id.is_of_run().then_some(stem.capacity.into())).is_some_and(|end| segment.end < end) {
+        segment.unwritten_index = UnwrittenIndex::whole(index.finish(stem, file_bytes));
+        if stem.id.is_of_run() && segment.end < stem.capacity.into() {
             holes.push(segment.end as usize);
             segment.is_condemned = true;
         }

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::{Bytes, BytesMut};
 
-use super::{Abridger, Copied, STEP_BYTES};
+use super::{Copied, STEP_BYTES};
 use crate::disk::{Op, Work};
 use crate::extent::{Extent, Reach, extents};
 use crate::format::index;
@@ -87,8 +87,8 @@ impl Batch {
         self.op(move |state, read| state.take_in(span, salt, read))
     }
 
-    pub(super) fn lay_out<A: Abridger>(&self, id: SegmentId, salt: u64, capacity: u32) -> Op {
-        self.op(move |state, _| state.file = state.lay_out(Stem { id, salt, capacity }, A::default()))
+    pub(super) fn lay_out(&self, id: SegmentId, salt: u64, capacity: u32) -> Op {
+        self.op(move |state, _| state.file = state.lay_out(Stem { id, salt, capacity }))
     }
 
     /// The segments that were found damaged, and the next file unless all are out.
@@ -132,10 +132,10 @@ impl State {
     }
 
     /// A file that is nearly full is padded to the size of a spare. Any other is as long as its records.
-    fn lay_out(&mut self, mut stem: Stem, mut abridger: impl Abridger) -> Option<RunFile> {
+    fn lay_out(&mut self, mut stem: Stem) -> Option<RunFile> {
         let capacity = stem.capacity as usize;
         let (mut data, mut index) = (BytesMut::with_capacity(capacity), index::Builder::default());
-        let (mut placed, mut abridged) = (Vec::new(), Vec::new());
+        let mut placed = Vec::new();
         while let Some(&Slot { from, start, label_bytes }) = self.slots.get(self.laid_out)
             && (data.is_empty() || data.len() + from.framed_bytes() as usize <= capacity)
         {
@@ -144,11 +144,8 @@ impl State {
             let record = &self.data[start..][..from.bytes as usize];
             let to = Location { segment: stem.id, offset: data.len() as u32, ..from };
             record::write(&mut data, stem.salt, to.offset, to.offset, label_bytes, &[record]);
-            let label = &record[..label_bytes as usize];
-            abridged.clear();
-            abridger.abridge(label, &mut abridged);
-            index.push(to, abridged.len(), &[&abridged]);
-            placed.push((from, to, label.len()));
+            index.push(to, label_bytes as usize, &[record]);
+            placed.push((from, to, label_bytes as usize));
         }
         placed.first()?;
         stem.capacity = data.len() as u32;

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use postern_store::{
-    Abridger, Config, Contents, Copied, Disk, Event, Location, MemoryDisk, Recovery, Room, Store, Subject,
-    SyncPoint, Urgency,
+    Config, Contents, Copied, Disk, Event, Location, MemoryDisk, Recovery, Room, Store, Subject, SyncPoint,
+    Urgency,
 };
 use postern_wire::BootTime;
 
@@ -34,18 +34,7 @@ fn key_of(record: &[u8]) -> u64 {
 /// With the group and the key that the walk has come to.
 struct Index<'a>(&'a BTreeMap<u64, Location>, &'a mut (u64, u64), &'a Cell<u64>);
 
-#[derive(Default)]
-struct Verbatim;
-
-impl Abridger for Verbatim {
-    fn abridge(&mut self, label: &[u8], out: &mut Vec<u8>) {
-        out.extend(label);
-    }
-}
-
 impl Contents for Index<'_> {
-    type Abridger = Verbatim;
-
     fn rewind(&mut self) {
         *self.1 = (0, 0);
     }

@@ -313,7 +313,7 @@ fn a_disk_that_is_four_fifths_full_is_sorted_in_place() {
     assert_whole(&mut owner);
 }
 
-/// Of the runs' files, or else of the segments that wait for sorting and so have only a stub for an index.
+/// Of the runs' files, or else of the segments that wait for sorting.
 #[test]
 fn a_file_that_is_missing_or_has_lost_its_end_shows_at_the_next_start() {
     for (is_run, harm) in [false, true].into_iter().flat_map(|it| (0..3).map(move |harm| (it, harm))) {
@@ -323,11 +323,6 @@ fn a_file_that_is_missing_or_has_lost_its_end_shows_at_the_next_start() {
         owner.pass(if is_run { SORTING_TIME } else { Duration::from_secs(1) });
         let files = disk.files().into_iter().map(|(name, _)| name);
         let file = files.filter(|it| it.ends_with(".log") && it.starts_with('3') == is_run).nth(5).unwrap();
-        let index = file.replace(".log", ".index");
-        assert!(
-            is_run || disk.files().iter().any(|(name, bytes)| name[..] == index && *bytes < 32),
-            "no stub"
-        );
         let last_record = |data: &[u8]| data.iter().rposition(|byte| *byte != 0).unwrap() - RECORD_BYTES - 20;
         match harm {
             0 => disk.submit(Lane::Bulk, 0, vec![Op::Remove { file }]),
@@ -346,16 +341,18 @@ fn a_file_that_is_missing_or_has_lost_its_end_shows_at_the_next_start() {
 }
 
 #[test]
-fn segments_that_sorting_does_not_come_to_get_whole_indexes_which_hide_no_damage() {
+fn a_start_reads_no_segment_that_waits_for_sorting_and_their_indexes_hide_no_damage() {
     let disk = MemoryDisk::new(1);
     let mut owner = few_scattered(&disk);
     owner.sorts = false;
     owner.pass(Duration::from_secs(1));
-    let stubs = || disk.files().into_iter().filter(|(name, bytes)| name.ends_with(".index") && *bytes < 32);
-    let (stub, _) = stubs().nth(5).unwrap();
-    disk.edit(&stub.replace(".index", ".log"), |data| data[50] ^= 1).unwrap();
-    owner.pass(Duration::from_secs(10));
-    assert_eq!((stubs().count(), owner.lost.len()), (0, 1));
+    let (file, _) = disk.files().into_iter().filter(|(name, _)| name.ends_with(".log")).nth(5).unwrap();
+    disk.edit(&file, |data| data[50] ^= 1).unwrap();
+    let mut owner = Owner::open(disk.clone(), &small());
+    assert_eq!((owner.held.len() as u64, owner.recovery.damaged), (FEW, 0), "the start has read it");
+    owner.read_all();
+    owner.pass(Duration::from_secs(4));
+    assert_eq!(owner.lost.len(), 1);
     let again = Owner::open(disk, &small());
     assert_eq!((again.held, again.recovery.damaged), (owner.held, 0));
 }

@@ -1,4 +1,4 @@
-//! What a run's index has of an envelope: about 12 bytes in place of its header's 130, and little to parse.
+//! What an index has of an envelope: in place of its header's 130 bytes, about 12 in a run and 45 in the journal.
 //!
 //! | field | when |
 //! | --- | --- |
@@ -43,7 +43,7 @@ fn successor(place: Place) -> Place {
 }
 
 #[derive(Default)]
-pub(super) struct Abridging {
+pub(in crate::custody) struct Abridging {
     last: Option<Listed>,
     bodies: BTreeMap<NamedBody, usize>,
 }

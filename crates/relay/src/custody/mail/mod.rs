@@ -37,6 +37,7 @@ use postern_wire::{
 
 use super::record::{self, BodyKey, Form};
 use crate::work;
+pub(super) use abridged::Abridging;
 pub(crate) use acknowledge::Unkept;
 pub(crate) use allowance::{Budget, Claim, Objection};
 use bodies::Bodies;

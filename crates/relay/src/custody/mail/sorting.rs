@@ -7,7 +7,7 @@ use postern_store::{Contents, Copied, Location, Prefetch};
 use postern_wire::{BootTime, BundleId, DeviceId, GrantId, Partition, Place};
 
 use super::record::Label;
-use super::{Bodies, Directory, Mail, MailWriter, Queue, abridged, after, subject};
+use super::{Bodies, Directory, Mail, MailWriter, Queue, after, subject};
 use crate::work::{self, Slice};
 
 /// To plan more at once would hold up the relay. By then a stream reads a large window at a time.
@@ -33,8 +33,6 @@ struct Walking<'a> {
 }
 
 impl Contents for Walking<'_> {
-    type Abridger = abridged::Abridging;
-
     fn rewind(&mut self) {
         let devices = self.directory.devices.iter();
         let placed =
