@@ -37,6 +37,7 @@ const PROMPT_ARRIVAL: Duration = Duration::from_secs(1);
 /// So few spans are looked through again at each arrival, in case a seeming fork has closed.
 const FEW_SPANS: usize = 8;
 const SPANS_MOVED_A_STEP: usize = 8;
+const ENTRIES_MOVED_A_STEP: usize = 16;
 const SHRUNK: u32 = 1 << 31;
 const OUTLIVES_ANCESTORS: u32 = 1 << 30;
 const VERSION_SHIFT: u32 = 28;
@@ -248,6 +249,19 @@ impl Span {
             self.dips.splice(undercut..later, [(seq, time)]);
         }
         true
+    }
+
+    fn take_before(&mut self, seq: u64) -> Self {
+        let mut front = Self { entries: VecDeque::new(), dips: Vec::new(), ..*self };
+        if self.dips.last().is_some_and(|(dip, _)| *dip >= seq) {
+            // The dips that it has undercut must be found again.
+            self.remove_through(seq - 1, u64::MAX, &mut |entry| front.push(entry));
+        } else {
+            front.entries.extend(self.entries.drain(..(seq - self.start.seq) as usize));
+            (front.dips, self.start.seq) = (std::mem::take(&mut self.dips), seq);
+            work::count(front.entries.len() / ENTRIES_MOVED_A_STEP);
+        }
+        front
     }
 
     /// Removes `count` at most, and returns how many. May leave the span empty.
@@ -612,8 +626,7 @@ impl Queue {
     pub(crate) fn remove(&mut self, place: &Place) -> Option<Entry> {
         let (entry, index) = (self.get(place)?, self.span_from(place));
         let span = &mut self.spans[index];
-        let mut front = Span { entries: VecDeque::new(), dips: Vec::new(), ..*span };
-        span.remove_through(place.seq - 1, u64::MAX, &mut |entry| front.push(entry));
+        let front = span.take_before(place.seq);
         span.remove_through(place.seq, 1, &mut drop);
         if span.entries.is_empty() {
             self.remove_spans(index..index + 1);
