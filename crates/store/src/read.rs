@@ -164,6 +164,9 @@ impl Reads {
     /// Call it when every completion is taken.
     pub(crate) fn adapt(&mut self, log: &mut Log) {
         self.queues.iter_mut().for_each(|queue| queue.adapt(log.now));
+        if self.are_drains_waiting() {
+            self.queues[Urgency::Background as usize].narrow();
+        }
         self.submit_all(log);
         self.fetched.forget_old(log.now);
         self.oldest.follow(&self.queues, log.now);

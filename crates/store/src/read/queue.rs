@@ -76,6 +76,10 @@ impl Queue {
         }
     }
 
+    pub(super) fn narrow(&mut self) {
+        self.window = self.window_min;
+    }
+
     /// How long the disk has had its oldest read.
     pub(super) fn delay(&self, now: BootTime) -> Duration {
         self.running.first_key_value().map_or(Duration::ZERO, |(_, (since, ..))| now - *since)

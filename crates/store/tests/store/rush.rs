@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use postern_store::{MemoryDisk, Urgency};
+use postern_store::{Event, MemoryDisk, Urgency};
 
 use crate::owner::Owner;
 
@@ -34,4 +34,25 @@ fn behind_a_late_commit_chores_and_background_reads_wait_but_not_for_long() {
     assert!(Vec::from_iter(owner.reads.keys()) == [&0] && segments().all(is_kept));
     keep_disk_behind(&mut owner, 55..70);
     assert!(owner.reads.is_empty() && !segments().all(is_kept));
+}
+
+#[test]
+fn background_reads_leave_most_of_the_disk_to_drains_that_wait_for_it() {
+    let disk = MemoryDisk::new(0);
+    let mut owner = Owner::on(&disk);
+    owner.fill(0..40, 4_000);
+    disk.stall(true);
+    for token in 0..2_000 {
+        let urgency = [Urgency::Drain, Urgency::Background][token as usize % 2];
+        assert_eq!(owner.store.read(owner.held[&0], token, urgency), None);
+        owner.store.commit();
+    }
+    let mut done = [0; 2];
+    while done[0] < 900 {
+        disk.finish();
+        while let Some(Event::Read { token, .. }) = owner.store.poll(owner.now) {
+            done[token as usize % 2] += 1;
+        }
+    }
+    assert!((1..100).contains(&done[1]), "{done:?}");
 }
