@@ -18,8 +18,10 @@ pub struct Config {
     pub clean_patience: Duration,
     /// A record that has lived this long is likely to stay, and is sorted into a run.
     pub youth: Duration,
-    /// The most that is sorted into one run from the journal. With less than a segment, nothing is sorted.
+    /// The most that a small store sorts into one run from the journal. With less than a segment, nothing is sorted.
     pub sort_bytes: u64,
+    /// A large store sorts up to so many times as much.
+    pub sort_growth_max: u64,
     /// Less than this stays in the journal.
     pub run_bytes_min: u64,
     pub scrub_bytes_per_second: u64,
@@ -39,6 +41,7 @@ impl Default for Config {
             clean_patience: Duration::from_secs(180),
             youth: Duration::from_secs(3),
             sort_bytes: 256 << 20,
+            sort_growth_max: 3,
             run_bytes_min: 256 << 10,
             scrub_bytes_per_second: 1 << 20,
             scrub_rest: Duration::from_secs(3600),
@@ -56,6 +59,7 @@ impl Config {
             clean_patience: Duration::from_secs(10),
             youth: Duration::from_millis(200),
             sort_bytes: 64 << 10,
+            sort_growth_max: 1,
             run_bytes_min: 512,
             scrub_bytes_per_second: 64 << 10,
             scrub_rest: Duration::from_secs(5),

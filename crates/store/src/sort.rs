@@ -1,7 +1,7 @@
 //! Copies what waits in the journal into *runs*, where records that are read together lie side by side, and merges runs.
 //!
 //! Either is one *pass*: a walk through the owner's index picks the records, a batch at a time. A disk thread reads them
-//! in the order of the disk, and lays them out in the order of the walk. Each file of a run gets its name only when it
+//! in the order of the disk, and lays them out in the order of the walk, which meanwhile picks the next. Each file of a run gets its name only when it
 //! is whole and durable, and only then is the owner told. So a crash can do no more than leave some records twice.
 //!
 //! This file drives and paces a pass, `choice` chooses it, and `batch` is the disk thread's part.
@@ -27,12 +27,11 @@ use crate::{Location, Mark, SegmentId};
 
 /// A commit waits behind no more of a run than this.
 const STEP_BYTES: usize = 1 << 20;
-/// Only a batch is in memory. Each goes through the same stretch of the journal, which is new, and so mostly cached.
-const BATCHES_A_SORT: u64 = 4;
 const WALK_PAUSE: Duration = Duration::from_millis(1);
 const GIVING_WAY_PAUSE: Duration = Duration::from_millis(50);
 /// After each job it rests as long as the job took, which leaves others half of any disk. A read or write that takes
-/// longer than this shows a crowded disk, and the rest grows to at most so many times the job.
+/// longer than this shows a crowded disk, and the rest grows to at most so many times the job. A flood leaves no time
+/// for rests.
 const CROWDED: Duration = Duration::from_millis(20);
 const RESTS_A_JOB_MAX: f64 = 4.0;
 const REST_MAX: Duration = Duration::from_secs(1);
@@ -72,10 +71,33 @@ struct Pass {
     /// As when it began. After another erasure, a batch may hold what that has erased.
     erasures: u64,
     is_walked: bool,
+    next_walk: BootTime,
     has_written: bool,
     batch: Batch,
     picked: Picked,
     stage: Stage,
+}
+
+impl Pass {
+    fn is_picking(&self) -> bool {
+        !self.is_walked && self.picked.in_whole_files.1 < self.batch_bytes
+    }
+
+    fn pick(&mut self, log: &Log, contents: &mut impl Contents) {
+        if self.is_picking() && log.now >= self.next_walk {
+            self.next_walk = log.now + WALK_PAUSE;
+            self.is_walked = contents.walk(|at| {
+                if self.source.has(at) {
+                    self.picked.push(at, log.config.segment_bytes);
+                }
+                self.picked.in_whole_files.1 >= self.batch_bytes
+            });
+        }
+    }
+
+    fn waits_for_walk(&self) -> bool {
+        matches!(self.stage, Stage::Picking) && self.is_picking()
+    }
 }
 
 enum Stage {
@@ -129,7 +151,9 @@ impl Sorter {
     }
 
     pub(crate) fn due(&self) -> Option<BootTime> {
-        (self.pass.is_some() && self.started_at.is_none()).then_some(self.next_step)
+        let pass = self.pass.as_ref()?;
+        let step = (self.started_at.is_none() && !pass.waits_for_walk()).then_some(self.next_step);
+        step.into_iter().chain(pass.is_picking().then_some(pass.next_walk)).min()
     }
 
     pub(crate) fn written_bytes(&self) -> u64 {
@@ -146,6 +170,12 @@ impl Sorter {
         contents: &mut impl Contents,
     ) {
         self.chooser.follow_journal(log, durable);
+        if let Some(pass) = &mut self.pass {
+            if reads.is_giving_way(log) {
+                pass.next_walk = log.now + GIVING_WAY_PAUSE;
+            }
+            pass.pick(log, contents);
+        }
         if self.started_at.is_some() || log.now < self.next_step {
             return;
         }
@@ -155,20 +185,21 @@ impl Sorter {
             self.end(log, false);
         } else if !is_amid_file && (space.room(log) == Room::Busy || reads.is_giving_way(log)) {
             self.next_step = log.now + GIVING_WAY_PAUSE;
-        } else {
-            self.advance(log, contents);
+        } else if !pass.waits_for_walk() {
+            self.advance(log);
         }
     }
 
     fn begin(&mut self, log: &mut Log, space: &Space, contents: &mut impl Contents) {
-        let Some((source, sort_bytes)) = self.chooser.choose(log, space) else { return };
+        let Some((source, batch_bytes)) = self.chooser.choose(log, space) else { return };
         contents.rewind();
         self.pass = Some(Pass {
             source,
             line: Line::of(log.random()),
-            batch_bytes: sort_bytes.min(log.config.sort_bytes / BATCHES_A_SORT),
+            batch_bytes,
             erasures: log.erasures,
             is_walked: false,
+            next_walk: log.now,
             has_written: false,
             batch: Batch::default(),
             picked: Picked::default(),
@@ -182,24 +213,16 @@ impl Sorter {
         log.submit(Lane::Sort, Job::Discard, vec![pass.batch.free()]);
     }
 
-    fn advance(&mut self, log: &mut Log, contents: &mut impl Contents) {
+    fn advance(&mut self, log: &mut Log) {
         let Some(pass) = &mut self.pass else { return };
         let mut ops = Vec::new();
         match &mut pass.stage {
-            Stage::Picking if pass.is_walked => return self.end(log, true),
             Stage::Picking => {
-                let (picked, is_full) =
-                    (&mut pass.picked, |it: &Picked| it.in_whole_files.1 >= pass.batch_bytes);
-                pass.is_walked = contents.walk(|at| {
-                    if pass.source.has(at) {
-                        picked.push(at, log.config.segment_bytes);
-                    }
-                    is_full(picked)
-                });
-                if pass.is_walked && !pass.has_written && picked.bytes < log.config.run_bytes_min {
+                let picked = &mut pass.picked;
+                if picked.records.is_empty()
+                    || pass.is_walked && !pass.has_written && picked.bytes < log.config.run_bytes_min
+                {
                     return self.end(log, true);
-                } else if !pass.is_walked && !is_full(picked) {
-                    return self.next_step = log.now + WALK_PAUSE;
                 }
                 tracing::debug!("sorting");
                 let records =
@@ -230,12 +253,14 @@ impl Sorter {
                 if !std::mem::replace(is_created, true) {
                     ops.push(Op::Create { file: file(), bytes: bytes as u64, prewrite: false });
                 }
-                let (offset, data) =
-                    (*written as u64, run.data.slice(*written..bytes.min(*written + STEP_BYTES)));
-                let seconds = data.len() as f64 / log.config.clean_bytes_per_second.max(1) as f64;
-                (*written, self.next_step) =
-                    (*written + data.len(), log.now + Duration::from_secs_f64(seconds));
-                ops.extend([Op::Write { file: file(), offset, data }, Op::Sync { file: file() }]);
+                let steps = if self.chooser.is_flooded() { usize::MAX } else { 1 };
+                for start in (*written..bytes).step_by(STEP_BYTES).take(steps) {
+                    let (offset, data) = (start as u64, run.data.slice(start..bytes.min(start + STEP_BYTES)));
+                    let seconds = data.len() as f64 / log.config.clean_bytes_per_second.max(1) as f64;
+                    (*written, self.next_step) =
+                        (start + data.len(), log.now + Duration::from_secs_f64(seconds));
+                    ops.extend([Op::Write { file: file(), offset, data }, Op::Sync { file: file() }]);
+                }
                 if *written == bytes {
                     ops.extend([Op::Rename { file: file(), to: Name::Log(run.stem).file() }, Op::SyncFolder]);
                 }
@@ -254,7 +279,11 @@ impl Sorter {
             crowded *= reads;
         }
         let rest = took.mul_f64(took.div_duration_f64(crowded).clamp(1.0, RESTS_A_JOB_MAX));
-        self.next_step = self.next_step.max(log.now + rest.min(REST_MAX));
+        self.next_step = if self.chooser.is_flooded() {
+            log.now
+        } else {
+            self.next_step.max(log.now + rest.min(REST_MAX))
+        };
         match (std::mem::replace(&mut pass.stage, Stage::LayingOut), outcome) {
             (Stage::Writing { run, draft, .. }, Err(error)) if error.lacks_space() => {
                 log.segments.remove(&run.stem.id);

@@ -29,6 +29,12 @@ const FINAL_SORTS: u64 = 4;
 const MERGEABLE_MIN: usize = 5;
 /// Old copies go only some time after the new ones are written, and must not fill the disk meanwhile.
 const FREE_SORTS_MIN: u64 = 4;
+/// A sort grows with the store, to one byte in this many. Larger runs need fewer merges, and a larger store has more cache.
+const SORTED_AT_ONCE_ONE_IN: u64 = 3;
+/// Only a batch is in memory. Each goes through the same stretch of the journal, which is new, and so mostly cached.
+const BATCHES_A_SORT: u64 = 4;
+/// With its rests, sorting keeps up with no more than one part in this many of its highest pace. More is a *flood*.
+const FLOOD_ONE_IN: f64 = 4.0;
 
 type Place = (SegmentId, u64);
 
@@ -64,40 +70,65 @@ pub(super) struct Chooser {
     /// What a merge has left of these runs is the cleaner's.
     merged: BTreeSet<Line>,
     next_look: BootTime,
+    /// Whether so much has lived through the last youth.
+    is_flooding: bool,
+    /// From then until sorting has caught up.
+    is_flooded: bool,
+}
+
+/// At most so much is live between two places of the journal, in each segment.
+fn live_between(log: &Log, from: Place, to: Place) -> impl Iterator<Item = (SegmentId, u64)> {
+    log.segments.range(from.0..=to.0).map(move |(&id, segment)| {
+        let within = |(other, offset): Place, otherwise| if other == id { offset } else { otherwise };
+        (id, segment.live_bytes.min(within(to, segment.end) - within(from, 0)))
+    })
 }
 
 impl Chooser {
+    pub(super) fn is_flooded(&self) -> bool {
+        self.is_flooded
+    }
+
     pub(super) fn follow_journal(&mut self, log: &Log, durable: Option<Mark>) {
         if log.now >= self.next_end {
+            if let [Some(from), Some(to)] = self.ends {
+                let ripened: u64 = live_between(log, from, to).map(|(_, bytes)| bytes).sum();
+                let pace = log.config.clean_bytes_per_second as f64;
+                self.is_flooding = ripened as f64 * FLOOD_ONE_IN > pace * log.config.youth.as_secs_f64();
+                self.is_flooded |= self.is_flooding;
+            }
             self.ends = [self.ends[1], durable.map(|mark| (mark.segment, mark.end))];
             self.next_end = log.now + log.config.youth;
         }
     }
 
-    /// Also returns how much the disk has room to sort at once.
+    /// Also returns the size of a batch.
     pub(super) fn choose(&mut self, log: &mut Log, space: &Space) -> Option<(Source, u64)> {
         if log.now < self.next_look {
             return None;
         }
         self.next_look = log.now + log.config.youth / LOOKS_A_YOUTH;
         let free_bytes = space.free_bytes(log);
-        let sort_bytes = log.config.sort_bytes.min(free_bytes / FREE_SORTS_MIN);
+        let (live, least) =
+            (log.segments.values().map(|it| it.live_bytes).sum::<u64>(), log.config.sort_bytes);
+        let wanted = (live / SORTED_AT_ONCE_ONE_IN).clamp(least, log.config.sort_growth_max * least);
+        let sort_bytes = wanted.min(free_bytes / FREE_SORTS_MIN);
         if sort_bytes < log.config.segment_bytes.into() || space.room(log) == Room::Full {
             log.sorting_time = Duration::ZERO;
             return None;
         }
         log.sorting_time = YOUTHS_OF_SORTING * log.config.youth;
-        let source =
-            self.choose_from_journal(log, sort_bytes).or_else(|| self.choose_runs(log, free_bytes))?;
-        Some((source, sort_bytes))
+        let source = self.choose_from_journal(log, sort_bytes).or_else(|| self.choose_runs(log, free_bytes));
+        let is_much_left = self.level.0 * u64::from(log.config.segment_bytes) >= least / MUCH_ONE_IN;
+        self.is_flooded &=
+            self.is_flooding || source.is_some() || self.waiting_since.is_some() && is_much_left;
+        Some((source?, sort_bytes.min(wanted / BATCHES_A_SORT)))
     }
 
     fn choose_from_journal(&mut self, log: &Log, sort_bytes: u64) -> Option<Source> {
         let (ripe, sorted) = (self.ends[0]?, self.sorted_before.unwrap_or((SegmentId(0), 0)));
         let mut unsorted = 0;
-        for (&id, segment) in log.segments.range(sorted.0..=ripe.0) {
-            let within = |(other, offset): Place, otherwise| if other == id { offset } else { otherwise };
-            let bytes = segment.live_bytes.min(within(ripe, segment.end) - within(sorted, 0));
+        for (id, bytes) in live_between(log, sorted, ripe) {
             if unsorted > 0 && unsorted + bytes > sort_bytes {
                 return Some(Source::Journal { before: (id, 0) });
             }
@@ -134,7 +165,7 @@ impl Chooser {
         runs.sort_by_key(|(bytes, _)| *bytes);
         // Besides a batch, a merge leaves one file of each run partly copied.
         runs.truncate((free_bytes / FREE_SORTS_MIN / u64::from(log.config.segment_bytes)) as usize);
-        if !are_too_many || runs.len() < MERGEABLE_MIN {
+        if !are_too_many || self.is_flooding || runs.len() < MERGEABLE_MIN {
             return None;
         }
         let mut total = 0;

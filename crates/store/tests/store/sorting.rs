@@ -209,6 +209,39 @@ fn sorting_leaves_most_of_a_crowded_disk_to_others_but_goes_on() {
     assert!(usual < 650 && crowded < 400, "{usual} and {crowded}");
 }
 
+/// Has so many records come in each millisecond, to a disk whose jobs take one. Returns how many are not sorted at the end.
+fn pour(config: &Config, records_a_ms: u64) -> (Owner, u64) {
+    let disk = MemoryDisk::new(1);
+    let mut owner = Owner::open(disk.clone(), config);
+    owner.sorts = true;
+    disk.stall(true);
+    for key in 0..3 * RECORDS {
+        owner.put(key, RECORD_BYTES);
+        if key % records_a_ms == 0 {
+            owner.now = owner.now + Duration::from_millis(1);
+            owner.turn();
+            disk.finish();
+        }
+    }
+    disk.stall(false);
+    let unsorted = owner.held.values().filter(|at| !at.segment().is_of_run()).count();
+    (owner, unsorted as u64)
+}
+
+#[test]
+fn sorting_keeps_up_with_a_flood_beyond_its_usual_pace() {
+    let (_, unsorted) = pour(&Config { clean_bytes_per_second: 128 << 10, ..Config::tiny() }, 3);
+    let (a_youth, a_sort) = (3 * 200, Config::tiny().sort_bytes / FRAME_BYTES as u64);
+    assert!(unsorted <= 2 * a_youth + 2 * a_sort, "{unsorted}");
+}
+
+#[test]
+fn a_large_store_sorts_more_at_once_and_so_need_not_merge() {
+    let (mut owner, _) = pour(&Config { sort_bytes: 256 << 10, sort_growth_max: 3, ..Config::tiny() }, 30);
+    owner.pass(SORTING_TIME);
+    assert_eq!(owner.store.sorted_bytes(), (3 * RECORDS - 1) * FRAME_BYTES as u64, "all but the last, once");
+}
+
 /// Has the disk do one operation at a time until nothing is left to sort, and calls `look` after each.
 fn step_by_step(owner: &mut Owner, disk: &MemoryDisk, mut look: impl FnMut(&mut Owner)) {
     disk.stall(true);
