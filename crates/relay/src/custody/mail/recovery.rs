@@ -1,10 +1,11 @@
 //! Rebuilds the mail's index from its records, which come in any order, and some twice.
 
+use std::cell::LazyCell;
 use std::cmp::Reverse;
 use std::mem::take;
 use std::ops::Range;
 
-use postern_store::Location;
+use postern_store::{Location, Store};
 use postern_wire::{
     BootTime, DeviceId, GrantId, Header, IdMap, Partition, Place, Receipt, TimeBounds, WireError,
 };
@@ -12,7 +13,11 @@ use postern_wire::{
 use super::abridged::{Listed, NamedBody};
 use super::queue::{Entry, Queue};
 use super::record::{BodyKey, Form, SignedRecord};
-use super::{Bodies, Edge, Mail, MailWriter, claim, subject, weight};
+use super::{Bodies, Directory, Edge, Mail, MailWriter, subject, weight};
+use crate::custody::crew::Crew;
+
+/// Then the files that are used up are freed, and their memory serves for the next queues.
+const QUEUES_AT_ONCE: usize = 8_192;
 
 /// What one file has.
 #[derive(Default)]
@@ -21,8 +26,29 @@ pub(in crate::custody) struct FoundMail {
     grants: Vec<Box<Edge>>,
     cards: Vec<SignedRecord>,
     chunks: Vec<(BodyKey, u32, Location)>,
-    receipts: Vec<(GrantId, Place, Location, Box<[u8]>)>,
+    receipts: Vec<FoundReceipt>,
     envelopes: Envelopes,
+}
+
+type FoundReceipt = (GrantId, Place, Location, Box<[u8]>);
+
+/// What all files have for the queues.
+pub(in crate::custody) struct Unqueued {
+    files: Vec<Envelopes>,
+    last_stretches: IdMap<GrantId, StretchId>,
+    receipts: Vec<FoundReceipt>,
+}
+
+/// A queue, with what others have to be told of it.
+#[derive(Default)]
+struct Built {
+    queue: Box<Queue>,
+    record_bytes: u64,
+    is_undated: bool,
+    bodies: Vec<usize>,
+    dead: Vec<Location>,
+    /// That of each of its stretches.
+    files: Vec<usize>,
 }
 
 #[derive(Default)]
@@ -30,10 +56,10 @@ struct Envelopes {
     entries: Vec<Entry>,
     stretches: Vec<Stretch>,
     last: Option<Listed>,
-    /// What the entries' body indexes stand for.
+    /// What the entries' body indexes stand for, until those are [looked up](Self::look_up_bodies).
     bodies: Vec<NamedBody>,
-    /// For each of those: the last sender under which it was looked up, and the outcome.
-    looked_up: Vec<Option<(DeviceId, Option<usize>)>>,
+    /// The entries whose bodies were not found, in rising order.
+    bodiless: Vec<u32>,
     /// How many of the stretches are in their queues.
     used: usize,
 }
@@ -61,44 +87,35 @@ fn rank(entry: &Entry) -> impl Ord + use<> {
 }
 
 impl MailWriter<'_> {
-    /// Takes the grants and cards, and frees those of which a newer one is here.
-    pub(in crate::custody) fn recover_papers(&mut self, file: &mut FoundMail) -> Result<(), WireError> {
-        take(&mut file.grants)
-            .into_iter()
-            .for_each(|edge| _ = self.mail.directory.add_grant(self.store, edge));
-        for record in take(&mut file.cards) {
-            let (signed, mut unkept) = (record.signed(), Some(record));
-            let keep = |_: &mut _| unkept.take().expect("it is asked for once");
-            self.mail.directory.add_card(self.store, &signed, keep)?;
-            unkept.into_iter().for_each(|record| record.free(self.store));
-        }
-        Ok(())
+    /// Frees those of which a newer one is here.
+    pub(in crate::custody) fn recover_papers_and_bodies(
+        &mut self,
+        crew: Crew,
+        mut found: Vec<FoundMail>,
+        now: BootTime,
+    ) -> Result<Unqueued, WireError> {
+        let mut files = Vec::from_iter(found.iter_mut().map(|file| take(&mut file.envelopes)));
+        let chunks = Vec::from_iter(found.iter_mut().map(|file| take(&mut file.chunks)));
+        let grants = found.iter().map(|file| file.grants.len()).sum();
+        let mut last_stretches = IdMap::with_capacity_and_hasher(grants, Default::default());
+        let Mail { directory, bodies, .. } = self.mail;
+        let (papers, (dead, ())) = crew.both(
+            || found.iter_mut().try_for_each(|file| file.move_papers(directory, self.store)),
+            || crew.both(|| recover_bodies(bodies, chunks, now), || link(&mut files, &mut last_stretches)),
+        );
+        dead.into_iter().for_each(|at| self.store.free(at));
+        let receipts = found.into_iter().flat_map(|file| file.receipts).collect();
+        papers.map(|()| Unqueued { files, last_stretches, receipts })
     }
 
-    /// The papers must be here already. Returns the devices for which an envelope of version 1 waits.
-    pub(in crate::custody) fn recover(
-        &mut self,
-        mut files: Vec<FoundMail>,
-        now: BootTime,
-    ) -> Vec<(DeviceId, Partition)> {
-        self.recover_bodies(files.iter_mut().flat_map(|file| take(&mut file.chunks)).collect(), now);
-        let receipts = files.iter_mut().flat_map(|file| take(&mut file.receipts)).collect();
-        let undated = self.recover_queues(files.into_iter().map(|file| file.envelopes).collect());
-        self.recover_receipts(receipts);
+    /// Returns the devices for which an envelope of version 1 waits.
+    pub(in crate::custody) fn recover(&mut self, crew: Crew, found: Unqueued) -> Vec<(DeviceId, Partition)> {
+        let undated = self.recover_queues(crew, found.files, found.last_stretches);
+        self.recover_receipts(found.receipts);
         undated
     }
 
-    /// Of two records of one chunk, the journal's is kept, or else the later.
-    fn recover_bodies(&mut self, mut chunks: Vec<(BodyKey, u32, Location)>, now: BootTime) {
-        chunks.sort_unstable_by_key(|&(key, index, at)| (key, index, at.segment().is_of_run(), Reverse(at)));
-        for (key, index, at) in chunks {
-            if !self.mail.bodies.recover(now, key, index, at) {
-                self.store.free(at);
-            }
-        }
-    }
-
-    fn recover_receipts(&mut self, mut receipts: Vec<(GrantId, Place, Location, Box<[u8]>)>) {
+    fn recover_receipts(&mut self, mut receipts: Vec<FoundReceipt>) {
         // A run's highest first. And children first, while the ancestors of a version 1 receipt can still be traced.
         receipts.sort_unstable_by_key(|&(grant, place, at, _)| Reverse((grant, place, at)));
         for (grant, _, at, bytes) in receipts {
@@ -115,34 +132,83 @@ impl MailWriter<'_> {
         }
     }
 
-    /// Each queue is built at one go, and so has no room to spare.
-    fn recover_queues(&mut self, mut files: Vec<Envelopes>) -> Vec<(DeviceId, Partition)> {
-        let mut last = IdMap::with_capacity_and_hasher(self.mail.directory.count_edges(), Default::default());
-        for (number, file) in (0..).zip(&mut files) {
-            for (index, stretch) in (0..).zip(&mut file.stretches) {
-                stretch.earlier = last.insert(stretch.grant, (number, index));
+    fn recover_queues(
+        &mut self,
+        crew: Crew,
+        mut files: Vec<Envelopes>,
+        last_stretches: IdMap<GrantId, StretchId>,
+    ) -> Vec<(DeviceId, Partition)> {
+        last_stretches.keys().for_each(|id| self.open_lane(*id));
+        let Mail { directory, bodies, .. } = &*self.mail;
+        let mut grants = Vec::from_iter(last_stretches);
+        // In the order of runs, each file is soon used up.
+        let order =
+            |&(grant, last): &_| (directory.edge(grant).map(|it| (it.partition, it.terms.recipient)), last);
+        crew.both(
+            || grants.sort_by_cached_key(order),
+            || crew.map(&mut files, &|file| file.look_up_bodies(directory, bodies)),
+        );
+        let mut undated = Vec::new();
+        for grants in grants.chunks_mut(QUEUES_AT_ONCE) {
+            let Mail { directory, bodies, .. } = &*self.mail;
+            let built = crew.map(grants, &|&mut (grant, last)| {
+                Built::of(last, &files, directory.edge(grant).is_some()).counted(bodies)
+            });
+            for (&(grant, _), built) in grants.iter().zip(built) {
+                built.files.iter().for_each(|file| files[*file].note_used());
+                undated.extend(self.adopt_queue(grant, built));
             }
         }
-        last.keys().for_each(|id| self.open_lane(*id));
-        let mut grants = Vec::from_iter(last);
-        // In the order of runs, each file is soon used up, and its memory serves for the next queues.
-        grants.sort_by_cached_key(|&(grant, last)| {
-            (self.mail.directory.edge(grant).map(|edge| (edge.partition, edge.terms.recipient)), last)
-        });
-        let recover = |(grant, last)| {
-            let queue = self.build_queue(grant, last, &mut files);
-            self.adopt_queue(grant, queue)
-        };
-        grants.into_iter().filter_map(recover).collect()
+        undated
     }
 
-    /// What has lost its grant or its body is dead or damaged. A merge brings back the latter.
-    fn build_queue(&mut self, grant: GrantId, last: StretchId, files: &mut [Envelopes]) -> Queue {
-        let sender = self.mail.directory.edges.get(&grant).map(|edge| edge.terms.sender);
-        // Without its grant, no revocation would find the edge.
-        if sender.is_none() {
+    /// Returns the edge's recipient if an envelope of version 1 waits.
+    fn adopt_queue(&mut self, grant: GrantId, built: Built) -> Option<(DeviceId, Partition)> {
+        let (Mail { directory, bodies, usage, .. }, queue) = (&mut *self.mail, built.queue);
+        built.dead.into_iter().for_each(|at| self.store.free_secret(at, subject(grant)));
+        let Some(edge) = directory.edges.get_mut(&grant) else {
+            // Without its grant, no revocation would find the edge.
             self.store.erase(subject(grant));
+            return None;
+        };
+        if queue.bundles == 0 {
+            return None;
         }
+        let shelf = directory.shelves.entry(edge.partition).or_default();
+        let claimed: u64 = built.bodies.into_iter().map(|body| bodies.claim(body, edge.partition)).sum();
+        shelf.bytes += built.record_bytes + claimed;
+        shelf.bundles += queue.bundles;
+        usage.envelopes.charge_all(edge.terms.sender, queue.bundles, built.record_bytes);
+        usage.queue_grew(grant, queue.bytes);
+        edge.queue = Some(queue);
+        built.is_undated.then_some((edge.terms.recipient, edge.partition))
+    }
+}
+
+/// Of two records of one chunk, the journal's is kept, or else the later. Returns the others.
+fn recover_bodies(
+    bodies: &mut Bodies,
+    files: Vec<Vec<(BodyKey, u32, Location)>>,
+    now: BootTime,
+) -> Vec<Location> {
+    let mut chunks = Vec::from_iter(files.into_iter().flatten());
+    chunks.sort_unstable_by_key(|&(key, index, at)| (key, index, at.segment().is_of_run(), Reverse(at)));
+    chunks.retain(|&(key, index, at)| !bodies.recover(now, key, index, at));
+    chunks.into_iter().map(|(.., at)| at).collect()
+}
+
+fn link(files: &mut [Envelopes], last_stretches: &mut IdMap<GrantId, StretchId>) {
+    for (number, file) in (0..).zip(files) {
+        for (index, stretch) in (0..).zip(&mut file.stretches) {
+            stretch.earlier = last_stretches.insert(stretch.grant, (number, index));
+        }
+    }
+}
+
+impl Built {
+    /// A queue is built at one go, and so has no room to spare. What has lost its grant or its body is dead or damaged.
+    /// A merge brings back the latter.
+    fn of(last: StretchId, files: &[Envelopes], has_grant: bool) -> Self {
         let stretch = |(file, index): StretchId| {
             (file as usize, files[file as usize].stretches[index as usize].clone())
         };
@@ -150,7 +216,7 @@ impl MailWriter<'_> {
             Vec::from_iter(std::iter::successors(Some(stretch(last)), |(_, it)| it.earlier.map(stretch)));
         stretches
             .sort_unstable_by_key(|(_, Stretch { start, .. })| Reverse((start.first, start.run, start.seq)));
-        let mut queue = Queue::default();
+        let mut built = Self { files: stretches.iter().map(|(file, _)| *file).collect(), ..Self::default() };
         let mut span: Vec<Candidate> =
             Vec::with_capacity(stretches.iter().map(|(_, it)| it.entries.len()).sum());
         while let Some(mut start) = stretches.last().map(|(_, stretch)| stretch.start) {
@@ -158,9 +224,10 @@ impl MailWriter<'_> {
                 (next.first, next.run) == (start.first, start.run)
                     && next.seq <= start.seq + span.len() as u64
             }) {
-                let file = &mut files[file];
+                let file = &files[file];
                 for (index, found) in ((stretch.start.seq - start.seq) as usize..).zip(stretch.entries) {
-                    let mut candidate = file.candidate(found as usize, sender, &self.mail.bodies);
+                    let is_whole = has_grant && file.bodiless.binary_search(&found).is_err();
+                    let mut candidate = (file.entries[found as usize], is_whole);
                     let Some(twin) = span.get_mut(index) else {
                         span.push(candidate);
                         continue;
@@ -168,49 +235,45 @@ impl MailWriter<'_> {
                     if rank(&candidate.0) < rank(&twin.0) {
                         std::mem::swap(twin, &mut candidate);
                     }
-                    self.store.free_secret(candidate.0.at, subject(grant));
-                }
-                file.used += 1;
-                if file.used == file.stretches.len() {
-                    *file = Envelopes::default();
+                    built.dead.push(candidate.0.at);
                 }
             }
             for whole in span.split(|(_, is_whole)| !is_whole) {
-                queue.append(start, whole.iter().map(|(entry, _)| *entry));
+                built.queue.append(start, whole.iter().map(|(entry, _)| *entry));
                 start.seq += whole.len() as u64 + 1;
             }
-            for (entry, _) in span.drain(..).filter(|(_, is_whole)| !is_whole) {
-                self.store.free_secret(entry.at, subject(grant));
-            }
+            built.dead.extend(span.drain(..).filter(|(_, is_whole)| !is_whole).map(|(entry, _)| entry.at));
         }
-        queue
+        built
     }
 
-    /// Gives the edge its queue, and counts that. Returns its recipient if an envelope of version 1 waits.
-    fn adopt_queue(&mut self, grant: GrantId, mut queue: Queue) -> Option<(DeviceId, Partition)> {
-        let Mail { directory, bodies, usage, .. } = self.mail;
-        let edge = directory.edges.get_mut(&grant)?;
-        queue.last()?;
-        let shelf = directory.shelves.entry(edge.partition).or_default();
-        let (mut bundles, mut shrunk, mut bytes, mut record_bytes, mut is_undated) = (0, 0, 0, 0, false);
-        for (_, ref entry) in queue.iter() {
+    fn counted(mut self, bodies: &Bodies) -> Self {
+        let (mut bundles, mut shrunk, mut bytes) = (0, 0, 0);
+        self.queue.iter().for_each(|(_, ref entry)| {
             bundles += 1;
             shrunk += u64::from(entry.is_shrunk());
             bytes += weight(bodies, entry);
-            record_bytes += u64::from(entry.at.bytes());
-            shelf.bytes += claim(bodies, entry, edge.partition);
-            is_undated |= entry.envelope_version() == 1;
-        }
-        (queue.bundles, queue.shrunk, queue.bytes) = (bundles, shrunk, bytes);
-        shelf.bundles += bundles;
-        usage.envelopes.charge_all(edge.terms.sender, bundles, record_bytes);
-        usage.queue_grew(grant, bytes);
-        edge.queue = Some(queue.into());
-        is_undated.then_some((edge.terms.recipient, edge.partition))
+            self.record_bytes += u64::from(entry.at.bytes());
+            self.bodies.extend(entry.body());
+            self.is_undated |= entry.envelope_version() == 1;
+        });
+        (self.queue.bundles, self.queue.shrunk, self.queue.bytes) = (bundles, shrunk, bytes);
+        self
     }
 }
 
 impl FoundMail {
+    fn move_papers(&mut self, directory: &mut Directory, store: &mut Store) -> Result<(), WireError> {
+        take(&mut self.grants).into_iter().for_each(|edge| _ = directory.add_grant(store, edge));
+        for record in take(&mut self.cards) {
+            let (signed, mut unkept) = (record.signed(), Some(record));
+            let keep = |_: &mut _| unkept.take().expect("it is asked for once");
+            directory.add_card(store, &signed, keep)?;
+            unkept.into_iter().for_each(|record| record.free(store));
+        }
+        Ok(())
+    }
+
     pub(in crate::custody) fn add_grant(&mut self, record: SignedRecord) -> Result<(), WireError> {
         Edge::of(&record.signed(), record).map(|edge| self.grants.push(edge))
     }
@@ -267,15 +330,30 @@ impl Envelopes {
         }
     }
 
-    /// `sender` is that of its grant, if that is here.
-    fn candidate(&mut self, index: usize, sender: Option<DeviceId>, bodies: &Bodies) -> Candidate {
-        let entry = self.entries[index];
-        let Some((named, sender)) = entry.body().zip(sender) else { return (entry, sender.is_some()) };
-        self.looked_up.resize(self.bodies.len(), None);
-        let ((bundle, bytes), known) = (self.bodies[named], &mut self.looked_up[named]);
-        known.take_if(|(other, _)| *other != sender);
-        let find = || bodies.find(&(sender, bundle)).filter(|(_, body)| body.bytes == bytes);
-        let (_, body) = *known.get_or_insert_with(|| (sender, find().map(|(index, _)| index)));
-        (entry.with_body(body), body.is_some())
+    /// Gives the entries the indexes of these `bodies`.
+    fn look_up_bodies(&mut self, directory: &Directory, bodies: &Bodies) {
+        let named = take(&mut self.bodies);
+        // The last sender under which each was looked up, and the outcome.
+        let mut looked_up = vec![None; named.len()];
+        for stretch in &self.stretches {
+            let sender = LazyCell::new(|| directory.edge(stretch.grant).map(|edge| edge.terms.sender));
+            for index in stretch.entries.clone() {
+                let entry = &mut self.entries[index as usize];
+                let Some(name) = entry.body() else { continue };
+                let ((bundle, bytes), known) = (named[name], &mut looked_up[name]);
+                known.take_if(|(other, _)| *other != *sender);
+                let find = || bodies.find(&((*sender)?, bundle)).filter(|(_, body)| body.bytes == bytes);
+                let (_, body) = *known.get_or_insert_with(|| (*sender, find().map(|(index, _)| index)));
+                *entry = entry.with_body(body);
+                self.bodiless.extend(body.is_none().then_some(index));
+            }
+        }
+    }
+
+    fn note_used(&mut self) {
+        self.used += 1;
+        if self.used == self.stretches.len() {
+            *self = Self::default();
+        }
     }
 }
