@@ -2,13 +2,20 @@
 # For benchmarks that watch a run's relays, or give them cold disks. They set $programs and $dir, and call
 # stop_watching when they exit.
 : "${programs:?}" "${dir:?}"
-groups=/sys/fs/cgroup/blkio/postern-bench-$$
+groups=/sys/fs/cgroup/blkio/postern-bench-$$ iops=3000 bps=$((125 << 20))
 
 # As root, and where the kernel has the blkio controller, every start of a relay is in that relay's cgroup.
+# If $disk_gb is set, each relay also has a file system of its own, so that its writes can be capped without holding up others' syncs.
 cat >"$dir/postern" <<END
 #!/bin/sh
 if [ "\$1 \$2" = 'relay run' ] && [ -d "$groups" ]; then
   mkdir -p "$groups/\${4##*/}" && echo \$\$ >"$groups/\${4##*/}/cgroup.procs"
+  if [ -n "${disk_gb:-}" ] && ! mountpoint -q "\$4/data"; then
+    mkfs.ext4 -q -m 0 -E lazy_itable_init=0 "\$4.image" "${disk_gb:-}G" && mount --mkdir -o loop "\$4.image" "\$4/data" || exit
+    for cap in read_iops:$iops write_iops:$iops read_bps:$bps write_bps:$bps; do
+      echo "\$(mountpoint -d "\$4/data") \${cap#*:}" >"$groups/\${4##*/}/blkio.throttle.\${cap%:*}_device"
+    done
+  fi
 fi
 exec "$(realpath "$programs/postern")" "\$@"
 END
@@ -49,6 +56,7 @@ print_longest_turn() {
 # Reads and bytes read a second, for each relay. 0 is no limit.
 cap_reads() {
   local disk group
+  [ -z "${disk_gb:-}" ] || return 0
   disk=$(findmnt --noheadings --raw --output MAJ:MIN --target "$dir")
   for group in "$groups"/*/; do
     [ -d "$group" ] || continue
@@ -65,7 +73,7 @@ chill_disks() {
     trap exit TERM
     declare -A trimmed
     while :; do
-      cap_reads 3000 $((125 << 20))
+      cap_reads "$iops" "$bps"
       while read -r data; do
         [ -v "trimmed[$data]" ] || { "$programs/postern-fleet" trim-cache "$data" & trimmed[$data]=$!; }
       done < <(relays data)
@@ -85,8 +93,32 @@ disk_reads() {
   { cat "$groups"/*/blkio.throttle.io_serviced 2>/dev/null || true; } | awk '$2 == "Read" { sum += $3 } END { print sum + 0 }'
 }
 
+# Of one relay, after a run that has kept its data.
+time_starts() {
+  local data=$dir/run/cluster/relay-north-0/data cache began took relay cpu memory
+  for cache in cold cached cold cached cold cached; do
+    [ "$cache" = cached ] || find "$data" -type f -exec dd if={} iflag=nocache count=0 status=none \;
+    : >"$dir/log"
+    began=$(date +%s%3N)
+    "$dir/postern" relay run --dir "$(dirname "$data")" >"$dir/log" 2>&1 &
+    until grep -q listening "$dir/log"; do
+      kill -0 $! || { cat "$dir/log" >&2; exit 1; }
+      sleep 0.01
+    done
+    took=$(($(date +%s%3N) - began))
+    relay=$(pgrep -n -P $!)
+    cpu=$(awk '{ print ($14 + $15) * 10 }' "/proc/$relay/stat")
+    sleep 2
+    memory=$(awk '/^VmHWM/ { peak = $2 } /^VmRSS/ { printf "%d MiB after a peak of %d", $2 / 1024, peak / 1024 }' "/proc/$relay/status")
+    echo "$cache: $took ms, $cpu ms of CPU, $memory"
+    kill $!
+    wait $! || true
+  done
+}
+
 stop_watching() {
   jobs -p | xargs -r kill 2>/dev/null || true
   wait
+  umount --quiet --lazy "$dir"/run/cluster/relay-*/data 2>/dev/null || true
   rmdir "$groups"/*/ "$groups" 2>/dev/null || true
 }
