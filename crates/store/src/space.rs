@@ -24,6 +24,8 @@ const YOUTHS_OF_HOARDING: u32 = 6;
 /// Files are kept for runs until the next pass is overdue. Then they go one by one, since each is wiped.
 const YOUTHS_OF_KEEPING: u32 = 15;
 const RETURNED_A_YOUTH: u32 = 3;
+/// So do emptied segments, or fast enough to cover the store this many times in one patience. Commits wait behind wipes.
+const RETURNED_STORES_A_PATIENCE: u32 = 3;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Room {
@@ -68,6 +70,8 @@ pub(crate) struct Space {
     kept_for_runs: i64,
     /// When that is one fewer.
     keeping_until: BootTime,
+    /// When the next emptied segment may be wiped.
+    next_return: BootTime,
 }
 
 impl Space {
@@ -226,7 +230,7 @@ impl Space {
             }
         }
         // A file that is not recycled is wiped, which takes the disk from others. Meanwhile it may yet be needed.
-        let waits = self.room(log) != Room::Full && is_disk_needed;
+        let waits = self.room(log) != Room::Full && (is_disk_needed || now < self.next_return);
         for (id, is_dangerous) in dead {
             let is_wanted = self.surplus(log) < self.surplus_max(log);
             if is_wanted || leaving == 0 && (is_dangerous || !waits) {
@@ -344,6 +348,10 @@ impl Space {
         let segment = &log.segments[&id];
         let reusable = !segment.damaged && segment.file_bytes == u64::from(log.config.segment_bytes);
         let spare = (reusable && self.surplus(log) < self.surplus_max(log)).then(|| log.random());
+        if spare.is_none() {
+            let pause = log.config.clean_patience / RETURNED_STORES_A_PATIENCE / log.segments.len() as u32;
+            self.next_return = log.now + pause.min(log.config.youth / RETURNED_A_YOUTH);
+        }
         let segment = log.segment(id);
         segment.phase = Phase::Leaving;
         // A file that a crash leaves half wiped must not pass for a damaged one, so it becomes a draft.

@@ -200,3 +200,17 @@ fn a_store_that_has_run_out_of_files_reuses_those_whose_records_were_given_up_an
         assert_eq!(owner.store.durable() >= sync_point, !is_moved);
     }
 }
+
+#[test]
+fn files_that_empty_at_once_are_wiped_one_by_one() {
+    let disk = MemoryDisk::new(1);
+    let mut owner = Owner::on(&disk);
+    owner.fill(0..800, 4_000);
+    owner.pass(Duration::from_secs(3));
+    let before = disk.used_bytes();
+    owner.purge_where(|_| true);
+    owner.pass(Duration::from_millis(500));
+    assert!((before * 3 / 4..before).contains(&disk.used_bytes()));
+    owner.pass(Config::tiny().clean_patience);
+    assert!(disk.used_bytes() < before / 10);
+}
