@@ -107,6 +107,11 @@ fn a_dead_relay_of_three_is_made_up_for_with_a_zone_down() {
 }
 
 #[test]
+fn a_revocation_commits_unaided_with_a_zone_and_one_more_relay_down() {
+    assert_eq!(play_twelve(Scene::SecondDeathAndTheft), [""; 0]);
+}
+
+#[test]
 fn a_slow_relay_holds_nothing_up_after_a_minute_with_a_zone_down() {
     assert_eq!(play_twelve(Scene::SecondSlowRelay), [""; 0]);
 }

@@ -1,6 +1,7 @@
 //! What one bad relay costs the phones, with round trips of 40, 80 and 120 ms between the zones and each phone
 //! beside its own zone's relay. Every scene times what users wait for, and fails if that passes a bound.
 
+use postern_admin::Action;
 use postern_device::Mode;
 use postern_history::Event;
 use postern_wire::IdMap;
@@ -13,7 +14,7 @@ use crate::trace;
 use crate::world::World;
 use crate::world::hosts::{AUTHORITIES, HostId, ZONES};
 use crate::world::mix::Mix;
-use crate::world::orders::{Edge, LONG};
+use crate::world::orders::{Edge, LONG, Subject};
 
 pub(super) const ROUND_TRIPS_MS: [[Micros; 3]; 3] = [[1, 40, 80], [40, 1, 120], [80, 120, 1]];
 /// Its neighbours are 40 and 120 ms away, so it has the longest way round the nearer one.
@@ -125,12 +126,32 @@ pub(super) fn second_dead_relay(world: &mut World) -> Option<()> {
     after_a_zone(world, 3, 20 * SECOND, |world, relay| world.power_off(relay))
 }
 
+/// Five of nine relays are left, and nobody writes one off. The commit waits only for the dead one's lease.
+pub(super) fn second_death_and_theft(world: &mut World) -> Option<()> {
+    let phones = begin(world, 3)?;
+    let relay = lose_a_zone(world, &phones)?;
+    world.power_off(relay);
+    let (since, stolen) = (world.now(), world.dice.pick(&phones)?);
+    world.restrict(Action::Revoke, Subject::Device(stolen), |_| {});
+    wait(world, "the revocation", 100 * MS, open_order)?;
+    judge(world, "revocation", vec![world.now() - since], 15 * SECOND)?;
+    end(world, &phones)
+}
+
 fn finish_jobs_every_3_s(world: &mut World, relay: HostId) {
     world.relay(relay).disk.finish();
     world.wake(relay);
     if world.relay(relay).disk_stuck {
         world.after(3 * SECOND, move |world| finish_jobs_every_3_s(world, relay));
     }
+}
+
+/// Returns a relay of another zone.
+fn lose_a_zone(world: &mut World, phones: &[HostId]) -> Option<HostId> {
+    let zone = world.dice.index(ZONES.len());
+    in_zones(world, &world.nodes(), |it| it == zone).into_iter().for_each(|node| world.power_off(node));
+    send_every(world, phones, 4 * SEND_GAP, 15 * SECOND)?;
+    Some(relay_of(world, (zone + 1) % ZONES.len()))
 }
 
 /// A zone goes down, and then `strike` gets a relay of another. After the `grace`, no bundle may wait.
@@ -141,10 +162,7 @@ fn after_a_zone(
     strike: fn(&mut World, HostId),
 ) -> Option<()> {
     let phones = begin(world, relays_a_zone)?;
-    let zone = world.dice.index(ZONES.len());
-    in_zones(world, &world.nodes(), |it| it == zone).into_iter().for_each(|node| world.power_off(node));
-    send_every(world, &phones, 4 * SEND_GAP, 15 * SECOND)?;
-    let relay = relay_of(world, (zone + 1) % ZONES.len());
+    let relay = lose_a_zone(world, &phones)?;
     strike(world, relay);
     send_every(world, &phones, 4 * SEND_GAP, grace)?;
     let since = world.now();

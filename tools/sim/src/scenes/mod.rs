@@ -44,6 +44,8 @@ pub enum Scene {
     SecondSlowRelay,
     /// A zone is down, and one of another's three relays dies
     SecondDeadRelay,
+    /// A phone is revoked just as that relay dies
+    SecondDeathAndTheft,
     /// Phones have moved to another zone's relay, which then freezes
     FrozenAbroad,
     /// A busy relay hangs for 6 s
@@ -82,6 +84,7 @@ impl Scene {
             Self::SecondSlowAuthority => failover::second_slow_authority(world),
             Self::SecondSlowRelay => failover::second_slow_relay(world),
             Self::SecondDeadRelay => failover::second_dead_relay(world),
+            Self::SecondDeathAndTheft => failover::second_death_and_theft(world),
             Self::FrozenAbroad => failover::frozen_abroad(world),
             Self::Hang => failover::hang(world),
             Self::SilentDeath => failover::silent_death(world),
