@@ -43,3 +43,4 @@ and count the replaced custodian's copies. So a commit needs four.
 - Have the four drop the dead zone from the witnesses beforehand, so that three of four will do. That is an automatic write-off of witnesses, and leaves a revocation on fewer disks.
 
 So the manual and `status` ask for three a zone. Then (`dead_relay`) the longest wait for an accept is 13.7, 13.9 and 11.8 s, and nobody is needed.
+Two scenes in the simulator hold that. Without `replace_urgently`, deliveries in `second-dead-relay` wait 40 s in all twelve seeds. With two relays a zone, the revocation in `second-death-and-theft` is still pending after 150 s.
