@@ -6,15 +6,16 @@
 
 ## How they were found again
 
-All runs had its seed, 47623240. In the last two, 30% of the bundles were valid for 2 to 30 s, and the 68 threads that play phones shared one core for over two minutes. The third had a busy loop on that core too.
+All runs had its seed, 47623240. In the last three, 30% of the bundles were valid for 2 to 30 s, and the 68 threads that play phones shared one core for over two minutes. The last two had a busy loop on that core too.
 
 | run | driver's worst lag | early expiry | deliveries after expiry | unsettled phones |
 | --- | --- | --- | --- | --- |
 | Ten minutes at `0b25a8f8`, not starved | Not noted | 0 | 0 | 0 |
 | Three minutes at `0b25a8f8`, starved | 115 s | 1, by 6.0 s | 15 | 0 |
 | The same with `dated` lines, and the first try at the second failure | 95 s | 0 | 23 | 1 |
+| The same with all that follows | 106 s | 0 | 7, each within a slow turn. Both checkers pass | 0 |
 
-Each had the picture of the lost run, down to the sender that heard *unknown*. That the lost run had the same causes is an inference from that.
+Each failure had the picture of the lost run, down to the sender that heard *unknown*. That the lost run had the same causes is an inference from that.
 
 ## The early expiry
 
