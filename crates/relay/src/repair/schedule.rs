@@ -134,7 +134,7 @@ impl Repairing<'_> {
         let pairs = replica.unpaired_with(self.view, partition).is_some_and(|(with, _)| with == due.peer);
         let lane = match replica.is_whole() {
             true => Lane::Checking,
-            false if replica.has_been_away() => Lane::Returning,
+            false if replica.has_been_away() && due.is_needed => Lane::Returning,
             false if replica.merged().is_empty() && self.is_kept_by_all_earlier(partition) => Lane::Moving,
             false => Lane::Filling,
         };
