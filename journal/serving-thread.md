@@ -42,4 +42,7 @@ From 46 µs, 36 needs a fifth of everything, or half of all that lies above the 
 ## A race that the simulator met
 
 With the first five changes, seed 92 of `busy-slow-middle-link` had an accept of 1,141 ms, against a bound of 1 s. It was one of 300 seeds, and without them the worst was 972 ms. Both had a p99 of 345 or 346 ms.
-No merge of a partition ran then. Three phones left their relay 46 ms after its `Resubmit`, before the answers could come, and submitted everything a third time elsewhere. That is not mended.
+No merge of a partition ran then: the changes had only shifted the seed's course. A forwarder had recalled 400 bundles from the slow custodian. The next one, short of a spare file in the simulator's tiny store, refused the first of that burst as *busy*.
+
+We first guessed that the phones had run out of patience. Then we had the forwarder keep those refusals to itself and ask again, which gave 1,047 ms, since the repeats queued behind the burst.
+Now a forwarded repeat needs only the room that a copy does, since the slow custodian is about to send one anyway.

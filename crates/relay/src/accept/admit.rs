@@ -30,6 +30,8 @@ const QUEUED_AHEAD_MAX: Duration = Duration::from_secs(60);
 #[derive(Clone, Copy)]
 pub(super) enum Write<'a> {
     Envelope(&'a Envelope),
+    /// An envelope that is forwarded again, most often in a burst that was recalled from another custodian.
+    Repeat(&'a Envelope),
     /// The next chunk of a body that is meant for this edge.
     Chunk(GrantId, BodyKey),
 }
@@ -37,7 +39,7 @@ pub(super) enum Write<'a> {
 impl Write<'_> {
     pub(super) fn grant(&self) -> GrantId {
         match self {
-            Self::Envelope(envelope) => envelope.header().grant,
+            Self::Envelope(envelope) | Self::Repeat(envelope) => envelope.header().grant,
             Self::Chunk(grant, _) => *grant,
         }
     }
@@ -57,7 +59,11 @@ impl Accepting<'_> {
             }
             reason => reason,
         })?;
-        self.second_zone(net, partition, matches!(write, Write::Envelope(it) if is_bulk(it)))?;
+        self.second_zone(
+            net,
+            partition,
+            matches!(write, Write::Envelope(it) | Write::Repeat(it) if is_bulk(it)),
+        )?;
         self.check_disks(partition)?;
         Ok(partition)
     }
@@ -95,7 +101,7 @@ impl Accepting<'_> {
         self.replicas.get(edge.partition).ok_or(Reason::NotCustodian)?;
         self.custody.directory().is_in_service(edge).then_some(()).ok_or(Reason::DirectoryBehind)?;
         let time = self.view.gate.time(self.view.now).ok_or(Reason::Starting)?;
-        if let Write::Envelope(envelope) = write {
+        if let Write::Envelope(envelope) | Write::Repeat(envelope) = write {
             check_header(edge, envelope, time)?;
             self.check_mission(edge, envelope)?;
         }
@@ -103,10 +109,16 @@ impl Accepting<'_> {
             return Err(Reason::GrantLapsed);
         }
         match write {
-            Write::Envelope(envelope) => self.check_envelope_space(edge, envelope)?,
+            Write::Envelope(envelope) | Write::Repeat(envelope) => {
+                self.check_envelope_space(edge, envelope)?
+            }
             Write::Chunk(_, key) => self.check_chunk_space(Some(edge), key)?,
         }
-        self.view.accepting(self.custody).map(|()| edge.partition)
+        match write {
+            // That custodian's copy would be taken a moment later.
+            Write::Repeat(_) if self.has_room_for_copies() => Ok(edge.partition),
+            _ => self.view.accepting(self.custody).map(|()| edge.partition),
+        }
     }
 
     /// An order's header alone passes whoever has left, since its position must be filled.

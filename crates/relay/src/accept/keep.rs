@@ -66,11 +66,13 @@ impl Accepting<'_> {
             repeat: submit.repeat,
             from_member: envelopes.iter().all(|(_, envelope)| self.is_members_order(envelope.header())),
         };
+        let is_forwarded_again = submit.repeat && route.via.is_some();
         let mut batches = Batches::new();
         for (ticket, envelope) in envelopes {
             let shrunk = (envelope.header().expires_at <= time.early).then(|| envelope.shrunk());
             let envelope = shrunk.as_ref().unwrap_or(envelope);
-            let partition = match self.admit(net, sender, Write::Envelope(envelope)) {
+            let write = if is_forwarded_again { Write::Repeat(envelope) } else { Write::Envelope(envelope) };
+            let partition = match self.admit(net, sender, write) {
                 Ok(partition) => partition,
                 Err(reason) => {
                     let key = (sender, envelope.header().bundle());
