@@ -66,6 +66,8 @@ struct Answer {
     has_failed: bool,
     /// See [`Plan::sent_bodies`].
     sent_bodies: Option<BTreeSet<BodyKey>>,
+    /// The long bodies that it brings for the answers behind it too.
+    carried: BTreeSet<BodyKey>,
 }
 
 #[derive(Default)]
@@ -250,7 +252,11 @@ impl Repairing<'_> {
             self.end_answer(net, link, &mut answer);
         } else if let Some(serving) = self.merges.serving.get_mut(&link) {
             let lines = if is_long { &mut serving.long } else { &mut serving.short };
-            lines[usize::from(is_for_partition)].push_back(answer);
+            let line = &mut lines[usize::from(is_for_partition)];
+            if answer.sent_bodies.is_some() {
+                answer.leave_bodies_to(line);
+            }
+            line.push_back(answer);
             self.serve_merges(net, link);
         }
     }
@@ -309,6 +315,7 @@ impl Repairing<'_> {
             unsure: plan.unsure,
             has_failed: false,
             sent_bodies: plan.sent_bodies,
+            carried: BTreeSet::new(),
         }
     }
 
@@ -386,6 +393,17 @@ impl Repairing<'_> {
 }
 
 impl Answer {
+    /// Many partitions are merged at once, and a summary can name only the bodies that have come.
+    fn leave_bodies_to(&mut self, ahead: &VecDeque<Self>) {
+        self.items.retain(|item| {
+            let Item::Chunk(key, index) = item else { return true };
+            if *index == 0 && !work::counted(ahead.iter()).any(|answer| answer.carried.contains(key)) {
+                self.carried.insert(*key);
+            }
+            self.carried.contains(key)
+        });
+    }
+
     /// Sends what the link has room for. Returns whether all is sent.
     fn advance(&mut self, net: &mut Sockets, outlet: &mut Outlet, custody: &mut Custody) -> bool {
         let Outlet { link, slice, .. } = *outlet;

@@ -2,24 +2,20 @@
 
 use postern_store::{Config, MemoryDisk};
 use postern_wire::limits::CHUNK_BYTES;
-use postern_wire::pb;
 use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::to_device::Kind as ToDevice;
+use postern_wire::{Envelope, pb};
 
-use crate::authority::{RECIPIENTS, SENDER};
+use crate::authority::{RECIPIENTS, SENDER, grant, reissued};
 use crate::rig::{Device, NEXT_DAY, Rig, collect, envelope, is_caught_up, place};
 
 const EDGE: u8 = RECIPIENTS[0];
 const BYTES: usize = 64 * CHUNK_BYTES;
 
-/// Relay 0 has just got all of it.
-fn submitted() -> (Rig, Device) {
-    let (mut rig, body) = (Rig::cold(MemoryDisk::new(0), Config::default()), vec![1; BYTES]);
-    rig.run(100);
-    let (sender, envelope) = (rig.connect(0, SENDER), envelope(EDGE, place(1), &body, NEXT_DAY));
+fn upload(rig: &mut Rig, sender: Device, envelopes: &[Envelope], body: &[u8]) {
+    let header = envelopes[0].header();
     for (index, data) in (0..).zip(body.chunks(CHUNK_BYTES)) {
-        let (bundle, grants) =
-            (envelope.header().bundle().to_bytes(), vec![envelope.header().grant.to_bytes()]);
+        let (bundle, grants) = (header.bundle().to_bytes(), vec![header.grant.to_bytes()]);
         rig.send(
             sender,
             FromDevice::Upload(pb::Upload {
@@ -31,7 +27,15 @@ fn submitted() -> (Rig, Device) {
             }),
         );
     }
-    rig.submit(sender, &[envelope], &[]);
+    rig.submit(sender, envelopes, &[]);
+}
+
+/// Relay 0 has just got all of it.
+fn submitted() -> (Rig, Device) {
+    let (mut rig, body) = (Rig::cold(MemoryDisk::new(0), Config::default()), vec![1; BYTES]);
+    rig.run(100);
+    let (sender, envelope) = (rig.connect(0, SENDER), envelope(EDGE, place(1), &body, NEXT_DAY));
+    upload(&mut rig, sender, &[envelope], &body);
     (rig, sender)
 }
 
@@ -97,4 +101,25 @@ fn it_is_refused_if_both_links_end_before_its_turn() {
     (1..3).for_each(|peer| rig.sever(0, peer));
     rig.run(5);
     assert_eq!(answered(&mut rig, sender), (vec![], vec![1]));
+}
+
+#[test]
+fn merges_that_run_at_once_bring_it_once_from_each_peer() {
+    let (mut rig, body) = (Rig::cold(MemoryDisk::new(0), Config::default()), vec![1; BYTES]);
+    let edges = 100..112;
+    rig.authority.further_partitions = edges.len() - 1;
+    for (partition, edge) in (0..).zip(edges.clone()) {
+        let grant = grant(edge, (SENDER, edge), edge.into(), u64::MAX);
+        rig.directory.grants.push(reissued(&grant, |grant| grant.recipient_partition = partition));
+    }
+    rig.run(100);
+    let sender = rig.connect(0, SENDER);
+    let envelopes = Vec::from_iter(edges.map(|edge| envelope(edge, place(1), &body, NEXT_DAY)));
+    upload(&mut rig, sender, &envelopes, &body);
+    rig.run(100);
+    rig.wipe(2);
+    rig.run(200);
+    assert_eq!(rig.report(2).bundles, envelopes.len() as u64);
+    assert!(rig.report(2).partitions.iter().all(|partition| partition.whole));
+    assert!(rig.merge_bytes < BYTES * 22 / 10, "{} bytes", rig.merge_bytes);
 }
