@@ -128,6 +128,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [Speed against Valkey](speed-against-valkey.md)
 - [Separate machines, and what stood in for them](separate-machines.md)
 - [The national incident on separate machines](national-on-machines.md)
+- [Where the national tail came from](the-national-tail.md)
+- [The serving thread in the incident](serving-thread.md)
 - [Figures before 0.5.0](figures-before-0.5.0.md)
 - [The figures of release 0.1.0](figures-of-0.1.0.md)
 - [Timing the fixes of 0.3.0](checks-of-0.3.0.md)
@@ -143,6 +145,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Can the tests fail?](mutations.md)
 - [Checking the promises from outside](independent-check.md)
 - [The independent check of 0.5.0](independent-check-0.5.md)
+- [Three failures of `chaos` with a starved driver](starved-driver.md)
 - [Faults found in the releases](faults.md)
 - [The test of an empty reconnect did not wait for an empty mailbox](empty-reconnect-was-not-empty.md)
 - [A test's sender took one bundle's answer for the next one's](raw-sender-took-a-stale-answer.md)

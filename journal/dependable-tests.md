@@ -36,6 +36,7 @@ The tests that need root are left out of `./test`, which is how the commit got i
 | `test_no_relay_keeps_a_void_placement…` | Once | north-0 shared no partition with south-1, the relay to be drained | It drains a relay that does share one |
 | `test_status_counts_on_no_hung_disk…` | Once | By reading: a dial has rivals after 50 ms, and if west serves the phone, north never reads | The path to west is cut for that call |
 | `test_all_of_an_edges_receipts…` | Once | A call brings two receipts, or one, as its timing has it. 250 took 129 to 133 calls in four runs, and 150 were allowed | It allows a call for each, and now bounds all their bytes too |
+| `oversized_longest_and_unopenable…` | Once, beside builds | A relay said `no_second_zone`, as it does while both peers are 300 ms late. That is not final, but the test's own sender did not repeat | It repeats, as for *busy* |
 | The admin API under schemathesis | Once | The document demanded `rows` of a 404 that reaches no operation | The document is mended. Eight fresh seeds for each API then passed, and CI keeps to one |
 | `a_minute_without_the_authority…`, `a_zone_that_returns…` | Once each, with no log | Not found: 3 and 9 runs under load passed. The first does fail in its set-up if two copies run in one checkout, since its folder is named after it | None |
 

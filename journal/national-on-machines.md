@@ -18,10 +18,11 @@ One machine has one disk, no distance, and cores for a quarter of the fleet at m
 
 ## Six relays
 
-We expected the disk to be the wall. Mostly it was the serving thread, on processors without AVX-512, and the faults themselves.
+We expected the disk to be the wall. Then we blamed the serving threads, which were saturated. Mostly it was [the faults themselves](serving-thread.md).
 
 - **Seed 4101, 68 s.** Our copy of the old disk took the disk's whole rate, and that relay's partitions then moved to its neighbour, as from a slow disk. So two zones met the incident with one relay each. The copy is now paced.
 - **Seed 4102, 44 s.** The copy was made while the fill was still unsorted, which lasts some 160 s. The start on it read the disk for 20 s, and the relay then sat at 3,000 reads a second for 25 s. A real restart after such a burst would do the same. The rig now waits for a quiet disk.
+- **Seed 6101, 43 s,** at `0b25a8f8`, with a quiet disk. Sorting took 230 s after the fill. In the incident the disks made under 300 reads a second, and the serving threads were 65 to 99% busy.
 - Six relays are no small model of 60. Four of them are under a fault, and with three out no majority can save the revocation, which waits for the cut to heal.
 
 ## 60 relays
@@ -30,6 +31,14 @@ Seed 4201 had 36 drivers of eight cores, and stopped after the redial, so its hi
 
 The tail is not the faults' alone: with every relay healthy, 290,000 phones coming online had a p99 of 23 s. Hosts took up to 5.3 of a driver's eight cores, and 2.4 of a relay's four. The redial's slowest phone had 28,184 bundles, so hubs are a suspect too. We did not separate these. [Later runs](the-national-tail.md) traced the tail.
 
+## Power cuts
+
+Six relays at `0b25a8f8` played `harrowgate` at half its size, with seed 6102 and 10 million bundles queued. In place of its faults, one relay lost its power at second 20 of the incident, and every relay and authority node at second 45. Unsynced writes were dropped.
+
+- **No authority node started again.** Its key, settings and genesis were empty files. We had copied the folders to their machines, as the manual says, and nothing had synced them. A real kernel would within a minute or so, but a node now syncs them when it starts. We copied them back, which made the outage six minutes long, so the driver's wait timed out.
+- **No accepted bundle was lost.** Both checkers found P1 to P3 and P5 to P7 whole. P4 had no case.
+- **One report failed the fleet's checker,** for calling mail from before the blackout *unknown*. The manual has that limit, and [the checker lacked it](bugs/restore-12-false-never-handed.md). That history was not checked again.
+
 ## Not answered
 
-The results of an earlier large run, with the stress of 50,000 a second, were lost with their machines before we had fetched them. Power cuts were not run. The revocation with 1,000 relays is a whole command, 120 ms from the leader, and is not traced.
+The results of an earlier large run, with the stress of 50,000 a second, were lost with their machines before we had fetched them. The revocation with 1,000 relays is a whole command, 120 ms from the leader, and is not traced.
