@@ -48,7 +48,9 @@ pub(crate) mod ticket {
     use postern_device_core::Ticket;
 
     pub(crate) fn samples() -> Vec<Vec<u8>> {
-        let (id_and_salt, times, mission) = ([7; 32], [1, 2, 3, 4, 5], [1; 9]);
+        let (id_and_salt, mission) = ([7; 32], [1; 9]);
+        let (queued, era, signed_and_ends) = ([1, 2], [1, 6], [3, 4, 5]);
+        let times = [&queued[..], &era, &signed_and_ends].concat();
         vec![[&id_and_salt[..], &times, &mission, b"\x01\x03ana", &[1; 17], &[0, 1]].concat()]
     }
 
