@@ -141,7 +141,8 @@ def test_the_root_key_vouches_for_nodes_whose_chain_is_lost(deploy):
     net.replace_node("north")
     net.replace_node("south")
     net.nodes.stop(*net.nodes.authorities)
-    net.nodes.wipe(*net.nodes.relays)
+    # The newer nodes cannot decrypt the backup, so `restore` would leave them their data, and the chain in it.
+    net.nodes.wipe(*net.nodes.authorities, *net.nodes.relays)
     net.nodes.give_up_data(*net.nodes.relays)
     for name in net.nodes.authorities:
         (net.nodes[name].folder / "relays.toml").unlink()
