@@ -29,6 +29,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A mailbox's records together, and erasing them](mailbox-layout.md)
 - [Sorted runs in place of gathering](sorted-runs.md)
 - [A relay's memory and start](relay-memory-and-start.md)
+- [Sorting a flood, and starting amid one](floods.md)
 - [How the log writes](store-writing.md)
 - [When the log cleans](store-cleaning.md)
 - [Late disks and former disks](late-and-former-disks.md)
