@@ -62,15 +62,17 @@ a dead zone; and a zone that is wiped while the only other copy is frozen. Cuts 
 
 ## Results
 
-**P1 to P7 held in all three trials, but not in [the last `chaos` run](#the-last-chaos-run-failed). The last trial failed one check:** `status` said `device_cloned` after two of the standby's six takeovers.
+**After the last fix, at `38ade87e` with seed 1152904108, the trial passed every check, and `chaos` passed both checkers.** Those had been [corrected](starved-driver.md) since the earlier passes, which follow.
+
+**P1 to P7 held in the first three trials, but not in [the third `chaos` run](#a-chaos-run-that-failed). The third trial failed one check:** `status` said `device_cloned` after two of the standby's six takeovers.
 One fell in the story of the frozen only copy, and one in the cut of the leader's zone. Each time the standby got its `restored` notice for an edge in two parts, so it
 may have counted one takeover twice. That has [since been mended](standby-tickets.md#one-lapse-that-comes-in-parts), and a trial with the same seed then passed, with five takeovers. No mail was lost or repeated.
 The twelve takeovers of the earlier passes did not show it, but they ran before `44af0bf0` changed that count.
 
-All are optimized builds on one shared machine with 32 cores. Its load average was about 170 late in the last pass, in which the fleet noted 808 spans when it could not watch
+All are optimized builds on one shared machine with 32 cores. Its load average was about 170 late in the third pass, in which the fleet noted 808 spans when it could not watch
 its sockets (4 and 42 before). A handover in such a span is dated at its start, so that pass times P2 to P4 less sharply.
 
-| trial | `35343266` | `038d1ac3` | `6977b86b`, the last |
+| trial | `35343266` | `038d1ac3` | `6977b86b` |
 | --- | --- | --- | --- |
 | Seed | 3249850443 | 3545624306 | 47623240 |
 | Stories; takeovers | 15; 7 | 14; 5 | 12; 6 |
@@ -149,7 +151,7 @@ Of 3,000 fresh seeds, none failed a stricter check. Two failed others, as they d
 - How much sooner urgent mail comes, wakes, the web app, the bindings, the gateway's event stream, TLS on the HTTP APIs, and their limits.
 - Most cancellations end as *maybe* or *too late* once relays have restarted, so few answers of *cancelled* are judged.
 
-## The last chaos run failed
+## A chaos run that failed
 
 It had seed 47623240, at `6977b86b`. The machine was overloaded, and the driver began some sends over 30 s late. All three rows have [since been traced](starved-driver.md).
 

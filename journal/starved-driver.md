@@ -2,7 +2,7 @@
 
 ## The problem
 
-[One overloaded run](independent-check-0.5.md#the-last-chaos-run-failed) had a bundle that was called expired 4.28 s early, 13 that reached their application after their expiry, and a phone that never settled. Its history was gone.
+[One overloaded run](independent-check-0.5.md#a-chaos-run-that-failed) had a bundle that was called expired 4.28 s early, 13 that reached their application after their expiry, and a phone that never settled. Its history was gone.
 
 ## How they were found again
 
