@@ -33,8 +33,8 @@ def pytest_collection_modifyitems(config, items):
             item.add_marker(pytest.mark.skip(reason="heavy"))
         is_control = hasattr(item, "callspec") and item.callspec.params.get("control")
         if (mark := item.get_closest_marker("open_bug")) and not is_control:
-            # Not strict, since some are races.
-            item.add_marker(pytest.mark.xfail(reason=mark.args[0], strict=False))
+            # Only its own assertion counts, so a broken set-up fails the run. Not strict, since some are races.
+            item.add_marker(pytest.mark.xfail(reason=mark.args[0], raises=AssertionError, strict=False))
     items[:] = kept
 
 

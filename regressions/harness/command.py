@@ -12,6 +12,7 @@ from typing import Any
 Record = dict[str, Any]
 
 CURRENT = Path(os.environ["POSTERN_BIN"], "postern")
+ROOT = Path(__file__).parents[2]
 MIB = 1 << 20
 
 

@@ -14,6 +14,7 @@ from .command import CURRENT, Answer, Record, need, wait_for
 from .nodes import Node, Nodes
 
 ZONES = ("north", "south", "west")
+RELAYS = [f"{zone}-0" for zone in ZONES]
 networks = itertools.count(1)
 
 

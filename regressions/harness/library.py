@@ -1,5 +1,6 @@
 """Devices that are driven through the Python binding, and through the conformance tests' own client."""
 
+from collections.abc import Iterable, Sequence
 from datetime import timedelta
 from typing import Any
 
@@ -66,3 +67,23 @@ def send_recorded(net: Network, device: Any, key: str, to: str | list[str], payl
         prepare = device.prepare_for_mission if isinstance(to, str) else device.prepare
         net.tickets[key] = prepare(to, payload, until).text
     return device.send_prepared(net.tickets[key], payload)
+
+
+def sender_and_phones(net: Network, phones: Sequence[str], sender: str = "hq") -> Any:
+    """Gives the open sender, who may write to each of the phones."""
+    net.join(net.import_devices(*(f"{name},team-{name}" for name in [sender, *phones])))
+    net.grant_all((sender, name) for name in phones)
+    device = load(net, sender)
+    device.sync(seconds(30))
+    return device
+
+
+def send_all(device: Any, bundles: Iterable[tuple[Any, ...]]) -> Any:
+    """Each is its recipients, its payload and maybe its validity. Returns once all are accepted."""
+    bundles = [(*bundle, HOUR)[:3] for bundle in bundles]
+    sent = device.send_all([postern.Outgoing(to=to, payload=payload, valid_for=life) for to, payload, life in bundles])
+    # Accepted means that all before it on its edge are, too.
+    for last in {tuple(to): it for (to, *_), it in zip(bundles, sent, strict=True)}.values():
+        states = {it.state.name for it in device.wait_accepted(last.id, seconds(120))}
+        need(states <= {"ACCEPTED", "DELIVERED"}, f"a bundle is {states}")
+    return sent

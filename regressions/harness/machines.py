@@ -66,3 +66,11 @@ def let_hours_pass(net: Deployment, hours: int, *devices: str) -> None:
     time.sleep(6)
     net.op("authority", "confirm-time")
     net.settle()
+
+
+def preload(net: Deployment, machine: str, source: str, **variables: str) -> None:
+    """Compiles a library, which that machine's processes load from now on."""
+    file = net.root / f"{machine}-fault.c"
+    file.write_text("#define _GNU_SOURCE\n" + source)
+    subprocess.run(["cc", "-shared", "-fPIC", file, "-o", file.with_suffix(".so"), "-ldl"], check=True)
+    net.nodes.environments[machine] = {"LD_PRELOAD": str(file.with_suffix(".so")), **variables}

@@ -1,0 +1,52 @@
+"""A phone whose disk is full hears that it is revoked, erases nothing, and goes on showing its mail.
+
+The app has 17 MB of mail, and a download takes whatever room the disk has. In the control the disk is as full, but
+nothing else writes to it, as under the quota of the app's own test.
+
+Promise (docs/app.md): when it hears that it is revoked, it erases everything.
+
+Cause: giving the reserve up takes a compaction, which first hands one whole file's room back to the file system
+(crates/app-store/src/log.rs). If another program takes some of that, the files no longer fit, and every later write
+fails (log.rs). The wipe waits until the device has stored its revocation (crates/app/src/engine.rs,
+crates/device-core/src/parts.rs), though erasing needs no room.
+"""
+
+import contextlib
+import os
+import shutil
+import threading
+import time
+
+import pytest
+
+from harness.browser import team
+from harness.command import MIB, need, wait_for
+
+
+@pytest.mark.open_bug("app-3")
+def test_it_erases_everything(deploy, control):
+    net, ana = team(deploy, prepare=lambda phone: phone.net.mount(phone.profile, 192))
+    file = net.root / "map.pdf"
+    file.write_bytes(os.urandom(8 * MIB))
+    for text in ("The convoy's route", "The convoy leaves at dawn"):
+        net.dev("hq", "send", "--to", "ana", "--attach", file, "--", text)
+    ana.open("hq")
+    need(wait_for(lambda: ana.text().count("Save (") == 2, 60), "the files did not come")
+    is_over = threading.Event()
+    net.cleanups.callback(is_over.set)
+
+    def download():
+        with (ana.profile / "video").open("ab", buffering=0) as video:
+            while not is_over.wait(0.005):
+                with contextlib.suppress(OSError):
+                    video.write(bytes(MIB // 4))
+
+    threading.Thread(target=download, daemon=True).start()
+    need(wait_for(lambda: not shutil.disk_usage(ana.profile).free, 30), "the disk is not full")
+    if control:
+        is_over.set()
+    net.send_bytes("hq", "ana", 20_000)
+    time.sleep(3)
+
+    net.op("revoke", "--device", "ana", "--yes")
+    assert ana.shows("This phone was removed", 45), f"45 s after the commit it shows {ana.text()[:300]!r}"

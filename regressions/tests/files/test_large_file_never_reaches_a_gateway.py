@@ -1,0 +1,35 @@
+"""A file that is larger than its edge's share of the relays' disks never reaches a gateway that is connected all
+along.
+
+The gateway has fetched all that the relays hold, and the sender's `outbox` says `recipient_to_collect`. Each waits
+for the other until the expiry, and the sender's later files for the gateway wait too. The control shows that `recv`
+gets the same file through the same disks. Promise: docs/device-library.md, "The files follow". No limit says that a
+gateway needs room at the relays for the whole file. On a well-filled relay the share is small.
+
+Cause: crates/device-core/src/inbox/files/fetch.rs signs for no piece while the device `signs_late`, which a gateway
+always does (crates/postern/src/field/gateway.rs), so the relays free none.
+"""
+
+import pytest
+
+from harness.command import MIB
+from harness.disks import small_relays
+from harness.files import attach, make_file
+from harness.servers import Server
+
+
+@pytest.mark.open_bug("file-13")
+def test_a_connected_gateway_gets_a_large_file_and_the_next(deploy, control):
+    net = small_relays(deploy)
+    net.pair("ana", "desk")
+    if control:
+        out = net.cleanups.enter_context((net.root / "received").open("w"))
+        net.spawn_dev("desk", "recv", "--follow", "--save", net.root / "saved", out=out)
+    else:
+        Server(net, "desk")
+
+    film = attach(net, "ana", "desk", make_file(net, "film.mp4", 36 * MIB), "--timeout", "60s", must=control)
+    photo = attach(net, "ana", "desk", make_file(net, "photo.jpg", 200_000), "--timeout", "20s", must=control)
+    net.dev("ana", "outbox")
+    # The film may also end with a refusal.
+    assert (film.code != 3, photo.code) == (True, 0), f"{film.errors} {photo.errors}"
