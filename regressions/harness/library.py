@@ -80,10 +80,10 @@ def sender_and_phones(net: Network, phones: Sequence[str], sender: str = "hq") -
 
 def send_all(device: Any, bundles: Iterable[tuple[Any, ...]]) -> Any:
     """Each is its recipients, its payload and maybe its validity. Returns once all are accepted."""
-    bundles = [(*bundle, HOUR)[:3] for bundle in bundles]
-    sent = device.send_all([postern.Outgoing(to=to, payload=payload, valid_for=life) for to, payload, life in bundles])
+    whole: list[Any] = [(*bundle, HOUR)[:3] for bundle in bundles]
+    sent = device.send_all([postern.Outgoing(to=to, payload=payload, valid_for=life) for to, payload, life in whole])
     # Accepted means that all before it on its edge are, too.
-    for last in {tuple(to): it for (to, *_), it in zip(bundles, sent, strict=True)}.values():
+    for last in {tuple(to): it for (to, *_), it in zip(whole, sent, strict=True)}.values():
         states = {it.state.name for it in device.wait_accepted(last.id, seconds(120))}
         need(states <= {"ACCEPTED", "DELIVERED"}, f"a bundle is {states}")
     return sent
