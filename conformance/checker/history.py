@@ -47,8 +47,6 @@ class Copy:
 
     sent: Event
     to: str
-    # Its expiry, or an earlier one that its sender gave it on learning the time.
-    owed_until: int
     accepted: int = NEVER
     refused: int = NEVER
     in_doubt: bool = False
@@ -74,13 +72,7 @@ class History:
         for event in self.timeline:
             self.events[event["ev"]].append(event)
 
-        latest_first = sorted(self.events["dated"], key=lambda each: -each["expires_at"])
-        dates = {each["id"]: each["expires_at"] for each in latest_first}
-        self.copies = {
-            (sent["id"], to): Copy(sent, to, min(sent["expires_at"], dates.get(sent["id"], NEVER)))
-            for sent in self.events["sent"]
-            for to in sent["to"]
-        }
+        self.copies = {(sent["id"], to): Copy(sent, to) for sent in self.events["sent"] for to in sent["to"]}
         for answer in self.events["accepted"] + self.events["refused"]:
             for copy in filter(None, (self.copies.get((answer["id"], to)) for to in answer["to"])):
                 setattr(copy, answer["ev"], min(getattr(copy, answer["ev"]), answer["at"]))
@@ -248,7 +240,7 @@ class History:
         )
 
     def is_releasable(self, copy: Copy, start: int, end: int) -> bool:
-        in_date: bool = end + EXPIRY_MARGIN < copy.owed_until
+        in_date: bool = end + EXPIRY_MARGIN < copy.sent["expires_at"]
         is_due = end < min(self.withheld_from(copy), copy.stopped)
         return in_date and is_due and self.is_surely_open(copy.edge, start, end)
 

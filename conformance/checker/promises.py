@@ -176,7 +176,7 @@ def gaps(history: History) -> Findings:
             yield unless(event["reason"] != "lost", "an accepted bundle was skipped as lost:", event)
             for named in history.named_in(event):
                 is_expiry = event["reason"] in ("expired", "unknown")
-                early = is_expiry and event["at"] + EXPIRY_MARGIN < named.owed_until
+                early = is_expiry and event["at"] + EXPIRY_MARGIN < named.sent["expires_at"]
                 yield unless(not early, named, "was called expired at", event["at"])
                 earlier_deliveries = (at for at in named.deliveries if at < event["at"])
                 came = any(not history.forgot(named.to, at, event["at"]) for at in earlier_deliveries)
@@ -188,7 +188,7 @@ def gaps(history: History) -> Findings:
                 if min(copy.deliveries, default=NEVER) <= event["at"] or history.withheld_from(copy) < event["at"]:
                     continue
                 notices[copy.edge] -= 1
-                is_over = copy.owed_until < event["at"] + EXPIRY_MARGIN or copy.stopped <= event["at"]
+                is_over = copy.sent["expires_at"] < event["at"] + EXPIRY_MARGIN or copy.stopped <= event["at"]
                 yield unless(is_over, copy, "was passed over:", event)
                 uncounted[copy.edge] += notices[copy.edge] < 0
                 is_told = notices[copy.edge] >= 0 or uncounted[copy.edge] <= allowed[copy.edge]
@@ -244,7 +244,7 @@ def senders_left_waiting(history: History) -> Findings:
     }
     for key, copy in history.copies.items():
         sender, since = copy.edge[0], asked.get(copy.to, 0)
-        if copy.deliveries or max(copy.accepted, copy.owed_until) >= since or sender in history.hostile:
+        if copy.deliveries or max(copy.accepted, copy.sent["expires_at"]) >= since or sender in history.hostile:
             continue
         forgotten = history.life(sender, copy.sent["at"]) < history.life(sender, NEVER)
         if not forgotten and end < history.withheld_from(copy) and history.is_surely_open(copy.edge, since, end):
@@ -328,7 +328,7 @@ def report_on_edge(history: History, report: Event, sent: list[Copy], got: list[
     yield unless(counted <= len(sent) or device in history.hostile, "only", len(sent), "were sent:", *about)
     until = revocation.committed if revocation in history.revocations[device] else report["at"]
     gone = history.left_before(device, until) + CLEARED_AFTER
-    lasting = (copy for copy in sent if report["at"] + EXPIRY_MARGIN < copy.owed_until)
+    lasting = (copy for copy in sent if report["at"] + EXPIRY_MARGIN < copy.sent["expires_at"])
     cleared = sum(gone < copy.sent["at"] and copy.accepted < revocation.asked for copy in lasting)
     yield unless(said["never_handed"] >= cleared, cleared, "came long after the device had left:", *about)
 

@@ -144,12 +144,12 @@ def test_a_bundle_is_shown_as_urgent_only_if_it_was_sent_so():
     assert broken(more=[queued, *rest]) == {"P1"}
 
 
-def test_a_bundle_that_was_dated_later_is_held_to_that_date_and_gains_no_validity():
+def test_a_bundle_that_was_dated_later_is_held_to_the_expiry_that_was_asked_for():
     def dated(expires_at, last):
         return broken(more=[*sent(4, 30, expires_at=60), event("dated", 30.05, id="4", expires_at=expires_at), last])
 
-    assert not dated(53, event("skipped", 49.1, count=1, reason="unknown", ids=["4"]))
-    assert dated(53, event("skipped", 48.9, count=1, reason="unknown", ids=["4"])) == {"P5"}
+    assert not dated(53, event("skipped", 56.1, count=1, reason="unknown", ids=["4"]))
+    assert dated(53, event("skipped", 55.9, count=1, reason="unknown", ids=["4"])) == {"P5"}
     assert dated(70, handed(4, 60.1)) == {"P3"}
 
 

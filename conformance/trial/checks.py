@@ -10,7 +10,7 @@ from .common import Line
 Cases = Iterator[tuple[bool, object]]
 SECOND = 1_000_000
 EARLY_EXPIRY = 4 * SECOND
-# The fleet's dates of arrival are at most so late, unless it notes that it could not watch.
+# The fleet's dates of arrival are at most so late, unless it was starved. Such a run may fail, and is not excused.
 LATE_DATE = 10_000
 NEVER_HAD = ("expired", "withheld", "not_member", "cancelled", "no_grant")
 
@@ -50,10 +50,8 @@ class Facts:
 
     def arrivals(self) -> Iterator[tuple[Line, int]]:
         """What reached a device, with the earliest time at which it can have come. Its `at` is the latest."""
-        blind = self.of["unwatched"]
         for line in self.of["handed"]:
-            index = bisect_left(blind, line["at"], key=lambda it: it["at"])
-            yield line, min([line["at"] - LATE_DATE, *(it["since"] for it in blind[index : index + 1])])
+            yield line, line["at"] - LATE_DATE
         for line in self.got.values():
             # A command may print what an earlier one has collected.
             if (sessions := self.by_device.get(("session", line["device"]))) and (sent := self.sent.get(line["id"])):

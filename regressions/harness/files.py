@@ -33,9 +33,9 @@ def file_states(answer: Answer) -> list[str]:
     return [record["state"] for record in answer.records if record.get("event", "").startswith("file")]
 
 
-def send_text_but_not_file(device: Any, to: list[str], path: str, valid_for: timedelta) -> Any:
+def send_text_but_not_file(device: Any, to: list[str], path: Path | str, valid_for: timedelta) -> Any:
     """The phone loses its signal once the bundle is accepted."""
-    sent = device.send(to, b"see the film", valid_for, attach=[path])
+    sent = device.send(to, b"see the film", valid_for, attach=[str(path)])
     for _ in range(20):
         device.sync(seconds(20), 30_000)
         if all(it.state.name != "QUEUED" for it in device.deliveries(sent.id)):

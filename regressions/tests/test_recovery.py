@@ -874,6 +874,21 @@ def test_one_bad_bit_does_not_keep_the_authority_shut_while_a_relay_is_dead(smal
     assert revokes_and_delivers(net)
 
 
+@open_bug("restore-216")
+def test_a_power_cut_from_which_one_relay_does_not_return_ends_by_itself(small, control):
+    """Control: the relay returns."""
+    net = small
+    net.add("hq")
+    net.grant("hq", "ben")
+    net.send("hq", "ben", "first")
+    net.nodes.kill(RELAYS[2])
+    time.sleep(20)
+    net.nodes.kill(*net.nodes)
+    Machines(net, *net.nodes).boot("later")
+    net.nodes.start(*net.nodes.authorities, *RELAYS[: 3 if control else 2])
+    assert revokes_and_delivers(net)
+
+
 @bug("restore-58")
 @heavy
 def test_a_relay_that_comes_back_from_another_host_with_its_data_is_a_witness(small, control):

@@ -325,9 +325,7 @@ def test_a_budget_is_not_done_while_a_reopened_edge_has_mail(net, control):
     assert {ana.deliveries(it.id)[0].state.name for it in sent} == {"ACCEPTED"}
 
 
-@bug("phone-81")
-@pytest.mark.parametrize("case", ["revoked", "submitted-again", "expired-in-a-backup"])
-def test_all_of_an_edges_receipts_keep_to_a_budget(net, control, case):
+def with_many_receipts_due(net, control, case):
     net.pair("ana", "hq")
     net.recv("ana")
     ana = load(net, "ana")
@@ -343,12 +341,22 @@ def test_all_of_an_edges_receipts_keep_to_a_budget(net, control, case):
     time.sleep(9 if case == "expired-in-a-backup" else 2)
     if case == "revoked":
         net.op("revoke", "--edge", "ana:hq", "--yes")
-        # A call brings one of the last receipts or two, as its timing has it.
-        costs = costs_until_done(load(net, "ana"), 2_000, calls_max=250)
-    else:
-        costs = costs_until_done(load(net, "backup"), 2_000)
+    return load(net, "ana" if case == "revoked" else "backup")
+
+
+@bug("phone-81")
+@pytest.mark.parametrize("case", ["revoked", "submitted-again", "expired-in-a-backup"])
+def test_all_of_an_edges_receipts_keep_to_a_budget(net, control, case):
+    """The next scene holds a revoked edge's calls to the usual number."""
+    costs = costs_until_done(with_many_receipts_due(net, control, case), 2_000, 250 if case == "revoked" else 150)
     assert max(costs) < 2_000 + 3_000
     assert sum(costs) < 250 * 1_000
+
+
+@pytest.mark.open_bug("phone-208")
+def test_each_call_brings_as_many_of_an_edges_last_receipts_as_fit(net, control):
+    """A race: a call that has room for two sometimes brings one."""
+    assert len(costs_until_done(with_many_receipts_due(net, control, "revoked"), 2_000, 250)) <= 150
 
 
 def report_often(net, count):

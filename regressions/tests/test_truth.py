@@ -750,6 +750,11 @@ def report_on_three_read_bundles_after_a_lost_relay(net, control):
     return net.revoke_and_report("ana")
 
 
+@pytest.mark.open_bug("truth-27")
+def test_a_report_counts_what_only_a_lost_relay_had_handed_over(net, control):
+    assert may_have_been_read(report_on_three_read_bundles_after_a_lost_relay(net, control)) >= 3
+
+
 @bug("truth-27")
 def test_a_report_gives_no_exact_count_that_misses_what_a_lost_relay_had_handed_over(net, control):
     report = report_on_three_read_bundles_after_a_lost_relay(net, control)

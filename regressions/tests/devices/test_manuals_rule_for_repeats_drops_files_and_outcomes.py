@@ -5,7 +5,7 @@ whose `id` you have already." A `file` event has its bundle's `id`, so it is dro
 the photo, and the sender hears `delivered`. An order's outcomes share one `id` too, so the desk never learns who
 missed it. No fault is needed.
 
-Promise: docs/http.md:21-24, "To lose and repeat nothing".
+Promise: docs/http.md, "To lose and repeat nothing".
 
 Cause: docs/http.md takes `id` for an event's own. crates/gateway/src/lines.rs gives a file its bundle's, and line
 67 gives each recipient's outcome the order's. Fix: either ids of their own, or another rule. The scene obeys the
@@ -19,14 +19,14 @@ from pathlib import Path
 
 import pytest
 
-from harness.command import need
+from harness.command import ROOT, need
 from harness.servers import Gateway
 
 RULE = "Store each event and file before you confirm it, and drop those whose `id` you have already."
 
 
 def manual_has_the_rule():
-    manual = Path(os.environ.get("POSTERN_ROOT", "."), "docs/http.md").read_text()
+    manual = Path(ROOT, "docs/http.md").read_text()
     return re.search(re.escape(RULE) + "$", manual, re.MULTILINE)
 
 

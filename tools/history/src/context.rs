@@ -36,8 +36,7 @@ impl Context {
     pub(crate) fn new(mut records: Records, names: Names, options: &Options) -> Self {
         let mut dated_twice = records.dated_twice();
         dated_twice.extend(options.latest_expiries.iter().map(|(id, _)| Id::of(id)));
-        let mut latest_expiries = records.apply_dates();
-        latest_expiries.extend(options.latest_expiries.iter().map(|(id, at)| (Id::of(id), *at)));
+        let latest_expiries = options.latest_expiries.iter().map(|(id, at)| (Id::of(id), *at)).collect();
         // Stable sorts: lines of the same microsecond keep their file's order.
         records.sent.par_sort_by_key(|sent| (sent.ends, sent.at, sent.n));
         records.answers.par_sort_by_key(|answer| (answer.to, answer.id, answer.at));

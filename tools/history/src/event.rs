@@ -184,7 +184,7 @@ pub enum Event<S = String> {
         found: Vec<S>,
     },
     /// Extra: a sender has learnt the time, and dates a bundle whose `sent` has the expiry that was asked for.
-    /// The bundle is owed until the earlier of the two, and may be handed over until the one in `sent`.
+    /// Only the expiry in `sent` counts. A bundle with two such lines may follow its own notice.
     Dated {
         at: Micros,
         id: S,

@@ -182,9 +182,7 @@ impl<'a> Recorder<'a> {
             Event::Settled { at, timed_out } => {
                 self.records.facts.push((*at, Fact::Settled { timed_out: *timed_out }));
             }
-            Event::Dated { id, expires_at, .. } => {
-                self.records.dated.push((Id::of(id.as_ref()), *expires_at))
-            }
+            Event::Dated { id, .. } => self.records.dated.push(Id::of(id.as_ref())),
             Event::Unwatched { at, since } => {
                 self.records.facts.push((*at, Fact::Unwatched { since: *since }))
             }

@@ -1,7 +1,5 @@
 //! The compact form of a history's lines.
 
-use std::cmp::Reverse;
-
 use foldhash::{HashMap, HashSet};
 
 use crate::Micros;
@@ -203,7 +201,7 @@ pub(crate) enum Fact {
 pub(crate) struct Records {
     pub(crate) lines: u64,
     pub(crate) sent: Vec<Sent>,
-    pub(crate) dated: Vec<(Id, Micros)>,
+    pub(crate) dated: Vec<Id>,
     pub(crate) answers: Vec<Answer>,
     pub(crate) handovers: Vec<Handover>,
     pub(crate) deliveries: Vec<Delivery>,
@@ -237,18 +235,7 @@ impl Records {
 
     pub(crate) fn dated_twice(&self) -> HashSet<Id> {
         let mut seen = HashSet::default();
-        self.dated.iter().map(|(id, _)| *id).filter(|id| !seen.insert(*id)).collect()
-    }
-
-    /// Gives each bundle that was dated later its earliest expiry, and returns those that had been asked for.
-    pub(crate) fn apply_dates(&mut self) -> HashMap<Id, Micros> {
-        self.dated.sort_unstable_by_key(|(_, expires_at)| Reverse(*expires_at));
-        let earliest = HashMap::from_iter(self.dated.drain(..));
-        let shorten = |sent: &mut Sent| {
-            let expires_at = sent.expires_at.min(*earliest.get(&sent.id)?);
-            Some((sent.id, std::mem::replace(&mut sent.expires_at, expires_at)))
-        };
-        self.sent.iter_mut().filter_map(shorten).collect()
+        self.dated.iter().copied().filter(|id| !seen.insert(*id)).collect()
     }
 
     /// Takes out what is about files, in its order. Answers stay, since they are found by id.

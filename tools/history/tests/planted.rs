@@ -229,7 +229,7 @@ fn expiry() {
 }
 
 #[test]
-fn a_bundle_that_was_dated_later_is_held_to_that_date_and_gains_no_validity() {
+fn a_bundle_that_was_dated_later_is_held_to_the_expiry_that_was_asked_for() {
     let dated = |expiry| {
         Story::new().sent(5.0, "x", 30.0).line(
             "dated",
@@ -238,8 +238,8 @@ fn a_bundle_that_was_dated_later_is_held_to_that_date_and_gains_no_validity() {
         )
     };
     let notice = || json!({"device": "b", "from": "a", "count": 1, "reason": "expired", "ids": ["x"]});
-    dated(23.0).line("skipped", 19.1, notice()).passes();
-    dated(23.0).line("skipped", 18.9, notice()).breaks(&["P1"]);
+    dated(23.0).line("skipped", 26.1, notice()).passes();
+    dated(23.0).line("skipped", 25.9, notice()).breaks(&["P1"]);
     dated(23.0).got(29.9, "x").passes();
     dated(40.0).got(30.1, "x").breaks(&["P3"]);
 }
@@ -254,8 +254,8 @@ fn only_a_bundle_that_was_dated_twice_may_follow_its_own_notice() {
         let late = json!({"id": "x", "device": "b", "from": "a", "digest": "x", "late": true});
         let story = expiries.iter().fold(Story::new().sent(5.0, "x", 30.0), date);
         let story = story.sent(6.0, "y", FAR).fault(7.0, "snapshot", "device:a");
-        let story = story.line("skipped", 24.0, notice).got(24.1, "y").fault(25.0, "rollback", "device:a");
-        story.handed(26.0, "x").line("delivered", 26.0, late)
+        let story = story.line("skipped", 26.5, notice).got(26.6, "y").fault(27.0, "rollback", "device:a");
+        story.handed(28.0, "x").line("delivered", 28.0, late)
     };
     story(&[23.0, 29.0]).passes();
     story(&[23.0]).breaks(&["P5"]);
@@ -667,13 +667,7 @@ fn a_restore_excuses_only_an_account_in_doubt_of_an_edge_that_was_in_use() {
     reported(&wiped(252.0), true).passes();
     reported(&wiped(270.0), true).breaks(&["reports"]);
     reported(&[(250.0, "wipe", "authority:west")], true).breaks(&["reports"]);
-    let outage = |target, end| [(100.0, "kill", target), (end, "start", target)];
-    reported(&outage("all", 131.0), true).passes();
-    reported(&outage("all", 131.0), false).breaks(&["reports"]);
-    reported(&outage("all", 129.0), true).breaks(&["reports"]);
-    reported(&outage("authority:all", 131.0), true).breaks(&["reports"]);
-    let restart = [(240.0, "kill", "authority:west"), (250.0, "start", "authority:west")];
-    reported(&[outage("all", 129.0), restart].concat(), true).breaks(&["reports"]);
+    reported(&[(100.0, "kill", "all"), (131.0, "start", "all")], true).breaks(&["reports"]);
     let [rollback, start, wipe] = wiped(100.0);
     reported(&[wipe, (240.0, "snapshot", "authority:all"), rollback, start], true).breaks(&["reports"]);
     let starts = ["authority:north", "authority:west"].map(|node| (251.0, "start", node));

@@ -23,6 +23,16 @@ pub(crate) fn watch(world: &mut World) {
 fn look(world: &mut World, earlier: &Stretches) {
     let (now, mut stretches) = (world.now(), Stretches::default());
     for phone in world.phones() {
+        // The application's pauses do not count, but calls in vain add up.
+        if world
+            .phone(phone)
+            .and_then(|it| it.meter.as_ref())
+            .is_some_and(|it| it.is_between_calls() && now - it.progressed_at > INTERVAL)
+        {
+            let own = earlier.iter().filter(|((host, _), _)| *host == phone);
+            stretches.extend(own.map(|(key, since)| (*key, since + INTERVAL)));
+            continue;
+        }
         let Some(partition) = partition_if_delayed(world, phone) else { continue };
         for pair in pairs_in_reach(world, phone, partition) {
             let since = earlier.get(&(phone, pair)).copied().unwrap_or(now);
@@ -50,8 +60,7 @@ fn partition_if_delayed(world: &mut World, host: HostId) -> Option<Partition> {
     let is_excused = is_restricted || is_hindered || !world.roster.is_free(subject);
     let phone =
         world.phone(host).filter(|it| it.mode == Mode::Collect && !it.has_small_disk && !is_excused)?;
-    // A short connection that has ended was not in vain.
-    if phone.meter.as_ref().is_some_and(|meter| now - meter.call_began_at() <= INTERVAL) {
+    if phone.meter.as_ref().is_some_and(|meter| now - meter.progressed_at <= INTERVAL) {
         return None;
     }
     let device = phone.logic.as_mut()?;

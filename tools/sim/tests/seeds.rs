@@ -24,7 +24,13 @@ fn so_do_seeds_that_split_every_list_item_by_item() {
 #[test]
 fn a_delivery_takes_no_more_signature_checks_syncs_bytes_or_system_calls_than_it_did() {
     (0..4).into_par_iter().for_each(|seed| {
-        assert_eq!(postern_sim::run_scene(Scene::Costs, seed, false).failures, [""; 0], "seed {seed}");
+        for scene in [Scene::Costs, Scene::CrowdedCosts] {
+            assert_eq!(
+                postern_sim::run_scene(scene, seed, false).failures,
+                [""; 0],
+                "{scene:?}, seed {seed}"
+            );
+        }
     });
 }
 
@@ -114,6 +120,31 @@ fn a_revocation_commits_unaided_with_a_zone_and_one_more_relay_down() {
 #[test]
 fn a_slow_relay_holds_nothing_up_after_a_minute_with_a_zone_down() {
     assert_eq!(play_twelve(Scene::SecondSlowRelay), [""; 0]);
+}
+
+/// For an open bug. Only a wait or a waste may fail these seeds.
+fn assert_brisk(bug: &str, scene: Scene) {
+    let failures = play_twelve(scene);
+    assert!(failures.iter().all(|it| it.starts_with("slow:") || it.starts_with("wasteful:")), "{failures:?}");
+    assert_eq!(failures, [""; 0], "{bug}");
+}
+
+#[test]
+#[should_panic(expected = "custody-215")]
+fn nor_does_one_whose_every_operation_is_slow() {
+    assert_brisk("custody-215", Scene::SecondCrawlingRelay);
+}
+
+#[test]
+#[should_panic(expected = "custody-216")]
+fn relays_with_tiny_segments_waste_nothing_of_thin_links() {
+    assert_brisk("custody-216", Scene::ThinLinksAndTinyStores);
+}
+
+#[test]
+#[should_panic(expected = "restore-218")]
+fn deliveries_go_on_through_an_election_beside_slow_disks() {
+    assert_brisk("restore-218", Scene::SlowElection);
 }
 
 #[test]

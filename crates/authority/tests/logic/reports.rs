@@ -341,6 +341,19 @@ fn nothing_is_never_handed_that_machines_released_before_they_were_rolled_back_w
     assert_eq!(counts(&mut rig)[3], 0, "never handed, though it was cleared");
 }
 
+#[test]
+#[should_panic(expected = "restore-217")]
+fn a_plain_power_cut_puts_nothing_in_doubt() {
+    let mut rig = revoked(|rig| {
+        rig.run(seconds(20));
+        rig.relays.iter_mut().for_each(|relay| relay.restart());
+        rig.take_over(Some(&rig.backup()));
+        rig.run(seconds(3));
+    });
+    (0..3).for_each(|relay| testify(&mut rig, relay, false, 2, ten_bundles()));
+    assert_eq!(counts(&mut rig), [2, 0, 0, 8], "restore-217");
+}
+
 /// A disk that is as old as the log looks just like one that has been through a power cut.
 #[test]
 fn only_a_relay_that_ran_through_an_outage_leaves_no_doubt_though_it_missed_a_retirement() {

@@ -103,10 +103,9 @@ fn it_is_refused_if_both_links_end_before_its_turn() {
     assert_eq!(answered(&mut rig, sender), (vec![], vec![1]));
 }
 
-#[test]
-fn merges_that_run_at_once_bring_it_once_from_each_peer() {
+/// What it takes to refill a wiped relay with one body that these edges share, each in a partition of its own.
+fn merge_bytes(edges: std::ops::Range<u8>) -> usize {
     let (mut rig, body) = (Rig::cold(MemoryDisk::new(0), Config::default()), vec![1; BYTES]);
-    let edges = 100..112;
     rig.authority.further_partitions = edges.len() - 1;
     for (partition, edge) in (0..).zip(edges.clone()) {
         let grant = grant(edge, (SENDER, edge), edge.into(), u64::MAX);
@@ -121,5 +120,18 @@ fn merges_that_run_at_once_bring_it_once_from_each_peer() {
     rig.run(200);
     assert_eq!(rig.report(2).bundles, envelopes.len() as u64);
     assert!(rig.report(2).partitions.iter().all(|partition| partition.whole));
-    assert!(rig.merge_bytes < BYTES * 22 / 10, "{} bytes", rig.merge_bytes);
+    rig.merge_bytes
+}
+
+#[test]
+fn merges_that_run_at_once_bring_it_once_from_each_peer() {
+    let bytes = merge_bytes(100..112);
+    assert!(bytes < BYTES * 22 / 10, "{bytes} bytes");
+}
+
+#[test]
+#[should_panic(expected = "custody-211")]
+fn so_do_as_many_merges_as_a_restarted_relay_runs() {
+    let bytes = [100..113, 60..252].map(merge_bytes);
+    assert!(bytes.iter().all(|it| *it < BYTES * 22 / 10), "custody-211: {bytes:?} bytes");
 }

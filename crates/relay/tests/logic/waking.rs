@@ -106,8 +106,8 @@ fn a_restart_neither_loses_nor_hastens_a_call_that_is_put_off() {
     assert_eq!(callers(&mut rig, 60, &ALL), [0]);
 }
 
-#[test]
-fn a_phone_that_collects_just_after_a_restart_is_woken_for_its_next_mail() {
+/// The phone collects just after a restart, and its next mail comes so many steps later.
+fn callers_after_a_restart(pause: u64, seconds: u64) -> Vec<usize> {
     let mut rig = with_token("token");
     send(&mut rig, 0, 1);
     assert_eq!(callers(&mut rig, 20, &ALL), [0]);
@@ -115,10 +115,21 @@ fn a_phone_that_collects_just_after_a_restart_is_woken_for_its_next_mail() {
     rig.run(300);
     let phone = rig.connect(0, EDGE);
     rig.send(phone, crate::rig::acknowledge(EDGE, place(1)));
-    rig.run(50);
+    rig.run(pause);
     send(&mut rig, 0, 2);
     rig.run(50);
-    assert_eq!(callers(&mut rig, 3, &ALL), [0]);
+    callers(&mut rig, seconds, &ALL)
+}
+
+#[test]
+fn a_phone_that_collects_just_after_a_restart_is_woken_for_its_next_mail() {
+    assert_eq!(callers_after_a_restart(50, 3), [0]);
+}
+
+#[test]
+#[should_panic(expected = "wake-2")]
+fn such_a_phone_is_woken_only_once() {
+    assert_eq!(callers_after_a_restart(600, 20), [0], "wake-2");
 }
 
 #[test]

@@ -121,7 +121,7 @@ impl Outbox {
                 // The library's date is only a guess for now, so the bundle is held to what was asked.
                 Ok(sent) => {
                     let asked = at + clock::micros(valid_for);
-                    self.undated.add(sent.id, file.map(|(id, _)| id), asked);
+                    self.undated.add(sent.id, file.map(|(id, _)| id));
                     (Hex::of(sent.id.0), asked)
                 }
                 Err(_) => (Hex::of(world.entropy.bytes()), at + clock::micros(valid_for)),

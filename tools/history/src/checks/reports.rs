@@ -87,9 +87,8 @@ fn fault(edge: &Edge, report: &Reported, share: &ReportedShare) -> Option<String
         |it: &&Parcel| it.answers.iter().any(|it| it.word == Word::Delivered && it.at < revoked.asked);
     let first_sent = edge.parcels.iter().find(|it| !is_signed_for(it))?.sent.at;
     let faults = &edge.context.timeline.faults;
-    let restores = faults.iter().filter(|it| it.action == "restore" || loses_clearances(faults, it));
-    let mut doubts = restores.map(|it| it.at).chain(faults.iter().filter_map(|it| blackout_end(faults, it)));
-    if report.in_doubt && doubts.any(|at| at < report.at && first_sent < at + DOUBTED_AFTER_RESTORE) {
+    let mut restores = faults.iter().filter(|it| it.action == "restore" || loses_clearances(faults, it));
+    if report.in_doubt && restores.any(|it| it.at < report.at && first_sent < it.at + DOUBTED_AFTER_RESTORE) {
         return None;
     }
     // Where only the edge has ended, the device may come back before a late custodian has testified.
@@ -109,23 +108,11 @@ fn fault(edge: &Edge, report: &Reported, share: &ReportedShare) -> Option<String
     })
 }
 
-fn of_any_node(fault: &NodeFault) -> bool {
-    fault.target.starts_with("authority") || fault.target == "all"
-}
-
-/// When the authority came back, if the fault ended every node and relay. Nothing tells that from a rollback of them all.
-fn blackout_end(faults: &[NodeFault], fault: &NodeFault) -> Option<Micros> {
-    if fault.action != "kill" || fault.target != "all" {
-        return None;
-    }
-    let later = faults.iter().filter(|it| it.at > fault.at && of_any_node(it));
-    later.take_while(|it| it.action == "start").last().map(|it| it.at)
-}
-
 /// The fleet names its faults by node. A rolled-back authority takes its clearances back from the relays, unless it
 /// has no state at all, or a relay was stopped between the copy and the authority's return. One node's loss is none.
 fn loses_clearances(faults: &[NodeFault], fault: &NodeFault) -> bool {
     let of_authority = |it: &NodeFault| ["authority:all", "all"].contains(&it.target.as_str());
+    let of_any_node = |it: &NodeFault| it.target.starts_with("authority") || it.target == "all";
     let started = faults.iter().find(|it| it.at > fault.at && it.action == "start" && of_any_node(it));
     let copied = faults.iter().rfind(|it| it.at < fault.at && it.action == "snapshot" && of_authority(it));
     let heard_by = started.map_or(NEVER, |it| it.at + HEARING);

@@ -1,9 +1,10 @@
-//! Counts what three crowded relays do for each live delivery. Nothing is timed, so a change that makes deliveries dearer
+//! Counts what three relays do for each live delivery. Nothing is timed, so a change that makes deliveries dearer
 //! fails on any machine.
 
 use postern_device::Mode;
 use postern_history::Event;
 
+use super::failover::Load;
 use crate::clock::{MS, SECOND};
 use crate::script::{add_phones, await_cluster, found, open_order, wait};
 use crate::world::World;
@@ -13,16 +14,16 @@ use crate::world::orders::{Edge, LONG};
 const PHONES: usize = 12;
 const DELIVERIES: usize = 1_200;
 const PAYLOAD_BYTES: usize = 1_024;
-/// For each delivery, over all relays. A stray merge may check a few signatures. The rest have a tenth to spare.
-const LIMITS: [(&str, f64); 5] = [
-    ("public-key operations", 0.02),
-    ("syncs", 0.82),
-    ("bytes written", 6_050.0),
-    ("writes to sockets", 5.5),
-    ("steps through indexes", 40.0),
+/// For each delivery, over all relays, when they are quiet and when crowded. A stray merge may check a few signatures.
+const LIMITS: [(&str, f64, f64); 5] = [
+    ("public-key operations", 0.02, 0.02),
+    ("syncs", 1.3, 0.82),
+    ("bytes written", 9_900.0, 6_050.0),
+    ("writes to sockets", 7.3, 5.5),
+    ("steps through indexes", f64::INFINITY, 40.0),
 ];
 
-pub(crate) fn play(world: &mut World) -> Option<()> {
+pub(super) fn play(world: &mut World, load: Load) -> Option<()> {
     let mix = Mix::draw(&mut world.dice, crate::faults::ALL);
     world.mix =
         Mix { relays: [1; 3], has_tiny_stores: false, disk_delay: 2 * MS, scheduling_delay: 200, ..mix };
@@ -39,11 +40,13 @@ pub(crate) fn play(world: &mut World) -> Option<()> {
             phones.iter().any(|&host| world.phone(host).is_some_and(|it| it.caught_up_at.is_none()));
         open_order(world).or_else(|| is_late.then(String::new))
     })?;
-    world.relays().into_iter().for_each(|host| world.net.stations[host].is_crowded = true);
+    let is_crowded = matches!(load, Load::Busy);
+    world.relays().into_iter().for_each(|host| world.net.stations[host].is_crowded = is_crowded);
     deliver(world, PHONES)?;
     let before = counts(world);
     deliver(world, DELIVERIES)?;
-    for (((what, limit), before), after) in LIMITS.into_iter().zip(before).zip(counts(world)) {
+    for (((what, quiet, crowded), before), after) in LIMITS.into_iter().zip(before).zip(counts(world)) {
+        let limit = if is_crowded { crowded } else { quiet };
         let each = (after - before) as f64 / DELIVERIES as f64;
         tracing::info!("COST {each:.3} {what}");
         if each > limit {

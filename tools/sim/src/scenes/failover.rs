@@ -122,6 +122,24 @@ pub(super) fn second_slow_relay(world: &mut World) -> Option<()> {
     })
 }
 
+pub(super) fn second_crawling_relay(world: &mut World) -> Option<()> {
+    after_a_zone(world, 2, 60 * SECOND, |world, relay| world.relay(relay).disk_delay = Some(3 * SECOND))
+}
+
+/// The bound is that of a relay that hangs.
+pub(super) fn slow_election(world: &mut World) -> Option<()> {
+    let phones = begin(world, 2)?;
+    world.consensus.slow_syncs = [Some(2 * SECOND); 3];
+    send_every(world, &phones, 4 * SEND_GAP, 15 * SECOND)?;
+    let (zone, since) = (world.hosts[world.consensus.leader?].zone, world.now());
+    in_zones(world, &world.nodes(), |it| it == zone).into_iter().for_each(|node| world.power_off(node));
+    send_every(world, &phones, 4 * SEND_GAP, 60 * SECOND)?;
+    world.run_for(2 * SECOND).then_some(())?;
+    time_bundles(world, since, &phones, Stage::Delivered, 4 * SECOND)?;
+    world.consensus.slow_syncs = Default::default();
+    end(world, &phones)
+}
+
 pub(super) fn second_dead_relay(world: &mut World) -> Option<()> {
     after_a_zone(world, 3, 20 * SECOND, |world, relay| world.power_off(relay))
 }
@@ -171,6 +189,7 @@ fn after_a_zone(
     time_bundles(world, since, &phones, Stage::Delivered, SECOND)?;
     time_bundles(world, since, &phones, Stage::Accepted, SECOND)?;
     (world.consensus.slow_syncs, world.relay(relay).disk_stuck) = Default::default();
+    world.relay(relay).disk_delay = None;
     end(world, &phones)
 }
 
@@ -229,10 +248,10 @@ pub(super) fn silent_death(world: &mut World) -> Option<()> {
 }
 
 /// The 4 MB are in one bundle, or in many.
-pub(super) fn thin_links(world: &mut World) -> Option<()> {
+pub(super) fn thin_links(world: &mut World, has_tiny_stores: bool) -> Option<()> {
     const BYTES: u64 = 4_000_000;
     let (relays_a_zone, count) = (world.dice.one_of([1, 3]), world.dice.one_of([1, 1, 20, 250]));
-    world.mix.has_tiny_stores = false;
+    world.mix.has_tiny_stores = has_tiny_stores;
     let phones = begin(world, relays_a_zone)?;
     world.net.paths.limit_between_zones(10_000_000 / 8);
     let ((senders, others), since) = (phones.split_at(ZONES.len()), world.now());

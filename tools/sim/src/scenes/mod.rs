@@ -24,6 +24,8 @@ pub enum Scene {
     Storm,
     /// A dozen phones exchange live mail, and what relays do for each delivery is counted
     Costs,
+    /// The same, at relays that are crowded
+    CrowdedCosts,
     /// Mail piles up slowly for a phone that is away, so that relays sort and merge it
     Trickle,
     /// The drill in which survivors restart, with the slowest disks and the most long bodies that seeds draw
@@ -42,6 +44,10 @@ pub enum Scene {
     SecondSlowAuthority,
     /// A zone is down, and a relay's syncs take 3 s
     SecondSlowRelay,
+    /// A zone is down, and each operation of a relay's disk takes 3 s
+    SecondCrawlingRelay,
+    /// The authority's syncs take 2 s, and then its leader's zone goes down
+    SlowElection,
     /// A zone is down, and one of another's three relays dies
     SecondDeadRelay,
     /// A phone is revoked just as that relay dies
@@ -62,6 +68,8 @@ pub enum Scene {
     BusySlowMiddleLink,
     /// Three phones each send 4 MB, with 10 Mbit/s between the zones
     ThinLinks,
+    /// The same, at relays whose segments are tiny
+    ThinLinksAndTinyStores,
     /// A phone leaves its mission while a new grant for its revoked edge is under way
     OvertakenGrant,
     /// Orders go in steps to a mission of all phones, and revocations race them
@@ -73,7 +81,8 @@ impl Scene {
         match self {
             Self::Incident => incident::play(world),
             Self::Storm => storm::play(world),
-            Self::Costs => costs::play(world),
+            Self::Costs => costs::play(world, failover::Load::Quiet),
+            Self::CrowdedCosts => costs::play(world, failover::Load::Busy),
             Self::Trickle => trickle(world),
             Self::SlowDisks => slow_disks(world),
             Self::SilentHome => failover::silent_home(world),
@@ -83,6 +92,8 @@ impl Scene {
             Self::SecondRestart => failover::second_restart(world),
             Self::SecondSlowAuthority => failover::second_slow_authority(world),
             Self::SecondSlowRelay => failover::second_slow_relay(world),
+            Self::SecondCrawlingRelay => failover::second_crawling_relay(world),
+            Self::SlowElection => failover::slow_election(world),
             Self::SecondDeadRelay => failover::second_dead_relay(world),
             Self::SecondDeathAndTheft => failover::second_death_and_theft(world),
             Self::FrozenAbroad => failover::frozen_abroad(world),
@@ -92,7 +103,8 @@ impl Scene {
             Self::BusySlowMiddleDisk => failover::slow_middle_disk(world, failover::Load::Busy),
             Self::SlowMiddleLink => failover::slow_middle_link(world, failover::Load::Quiet),
             Self::BusySlowMiddleLink => failover::slow_middle_link(world, failover::Load::Busy),
-            Self::ThinLinks => failover::thin_links(world),
+            Self::ThinLinks => failover::thin_links(world, false),
+            Self::ThinLinksAndTinyStores => failover::thin_links(world, true),
             Self::OvertakenGrant => overtaken_grant(world),
             Self::WholeFleet => whole_fleet::play(world),
         }?;

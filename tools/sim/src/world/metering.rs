@@ -29,6 +29,8 @@ pub(crate) struct Meter {
     call: Call,
     /// When the last call began that collected, and finished.
     finished_call_at: Option<Micros>,
+    /// When a call last moved mail or its receipts, or was done.
+    pub(crate) progressed_at: Micros,
 }
 
 /// The latest. Its bytes count until the next begins.
@@ -52,8 +54,8 @@ enum Stage {
 }
 
 impl Meter {
-    pub(crate) fn call_began_at(&self) -> Micros {
-        self.call.began_at
+    pub(crate) fn is_between_calls(&self) -> bool {
+        self.wanted == Mode::Collect && self.call.stage == Stage::Over
     }
 
     pub(crate) fn has_finished_since(&self, time: Micros) -> bool {
@@ -86,7 +88,13 @@ impl World {
         };
         tracing::info!("METER at {} of {budget:?} B", self.name(host));
         self.set_mode(host, Mode::Offline);
-        let meter = Meter { budget, wanted, call: Call::default(), finished_call_at: None };
+        let meter = Meter {
+            budget,
+            wanted,
+            call: Call::default(),
+            finished_call_at: None,
+            progressed_at: self.now(),
+        };
         self.phone(host).expect("it is a phone").meter = Some(meter);
         self.after(MS, move |world| world.keep_syncing(host));
         true
@@ -140,6 +148,7 @@ impl World {
                 None => {
                     meter.finished_call_at =
                         Some(meter.call.began_at).filter(|_| phone.mode == Mode::Collect);
+                    meter.progressed_at = now;
                     "sync done"
                 }
             };
@@ -163,6 +172,12 @@ impl World {
     pub(super) fn meter_departure(&mut self, departure: &Departure) {
         let Departure { from, to, service, link, from_dialler, dialled_at, ref frame, .. } = *departure;
         let host = if from_dialler { from } else { to };
+        let now = self.now();
+        if let Some(meter) =
+            self.meter(host).filter(|_| service == Service::Device && is_mail(frame, from_dialler))
+        {
+            meter.progressed_at = now;
+        }
         let Some(Meter { budget: Some(budget), call, .. }) = self.meter(host) else { return };
         if service != Service::Device || call.began_at == 0 || dialled_at < call.began_at {
             return;
@@ -177,6 +192,20 @@ impl World {
             self.fail("budget", format!("{} has used {bytes} B on a budget of {budget}", self.name(host)));
         }
     }
+}
+
+fn is_mail(frame: &Bytes, is_from_phone: bool) -> bool {
+    use pb::from_device::Kind::{Submit, Upload};
+    if is_from_phone {
+        return matches!(
+            pb::FromDevice::decode(frame.clone()).map(|it| it.kind),
+            Ok(Some(Submit(_) | Upload(_)))
+        );
+    }
+    matches!(
+        pb::ToDevice::decode(frame.clone()).map(|it| it.kind),
+        Ok(Some(Kind::Parcel(_) | Kind::Download(_) | Kind::Packed(_) | Kind::Receipts(_)))
+    )
 }
 
 fn cost_to_receive(frame: &Bytes) -> u64 {

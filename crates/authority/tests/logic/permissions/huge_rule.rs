@@ -105,20 +105,28 @@ fn the_repeat_of_a_later_end_reopens_the_parts_that_a_lost_leader_has_left() {
 
 #[test]
 fn a_job_from_before_a_restore_reopens_nothing_that_a_lost_rule_had_closed() {
-    let mut rig = huge_mission();
-    // Only with the edges in place is it a job.
-    rig.set(rule("huge", Talk::All));
-    let (backup, disks) = (rig.backup(), rig.relays.clone());
-    rig.set(rule("huge", Talk::None));
-    rig.run(seconds(5));
-    for (relay, disk) in rig.relays.iter_mut().zip(disks) {
-        (relay.cards, relay.grants, relay.cursors) = (disk.cards, disk.grants, disk.cursors);
+    for loses_grants in [false, true] {
+        let mut rig = huge_mission();
+        // Only with the edges in place is it a job.
+        rig.set(rule("huge", Talk::All));
+        let (backup, disks) = (rig.backup(), rig.relays.clone());
+        rig.set(rule("huge", Talk::None));
+        if loses_grants {
+            rig.run(seconds(5));
+        }
+        for (relay, disk) in rig.relays.iter_mut().zip(disks) {
+            relay.cards = disk.cards;
+            if loses_grants {
+                (relay.grants, relay.cursors) = (disk.grants, disk.cursors);
+            }
+        }
+        rig.take_over(Some(&backup));
+        rig.await_ready();
+        rig.set(SetMissions { until: Some(rig.true_time() + seconds(86_400)), ..of("huge") });
+        rig.run(seconds(2));
+        assert_eq!(count(&rig, MeasureKind::ReopenGrant), 0, "{loses_grants}");
+        assert!(!rig.is_open("d0", "d1"), "{loses_grants}");
     }
-    rig.take_over(Some(&backup));
-    rig.await_ready();
-    rig.set(SetMissions { until: Some(rig.true_time() + seconds(86_400)), ..of("huge") });
-    rig.run(seconds(2));
-    assert!(!rig.is_open("d0", "d1"));
 }
 
 #[test]

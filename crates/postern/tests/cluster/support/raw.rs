@@ -22,7 +22,11 @@ pub(crate) struct Raw {
     pub link: Client,
     key: SigningKey,
     directory: pb::Directory,
+    refusals_for_late_peers: u32,
 }
+
+/// A loaded machine has caused one in 200 bodies of 16 MiB. More are a relay's own fault.
+const REFUSALS_FOR_LATE_PEERS_MAX: u32 = 3;
 
 /// A run of bundles that a [`Raw`] sends on one edge.
 pub(crate) struct Chain {
@@ -50,7 +54,7 @@ impl Raw {
         let key = core.signing_key().clone();
         let link =
             Client::connect(Service::Device, &relay.address.to_string(), &key, None, PATIENCE).unwrap();
-        let mut raw = Self { link, key, directory: Default::default() };
+        let mut raw = Self { link, key, directory: Default::default(), refusals_for_late_peers: 0 };
         raw.send(Request::Hello(pb::Hello::new(core.card().cloned())));
         raw
     }
@@ -151,9 +155,11 @@ impl Raw {
                 Reason::BodyMissing if began.elapsed() < PATIENCE => {
                     self.upload(&header, body, refusal.next_chunk)
                 }
-                // Neither is final: a relay says the second while both its peers are 300 ms late.
-                Reason::Busy | Reason::NoSecondZone if began.elapsed() < PATIENCE => {
-                    std::thread::sleep(Duration::from_millis(20))
+                Reason::Busy if began.elapsed() < PATIENCE => std::thread::sleep(Duration::from_millis(20)),
+                // It is not final: a relay says so while both its peers are 300 ms late.
+                Reason::NoSecondZone if self.refusals_for_late_peers < REFUSALS_FOR_LATE_PEERS_MAX => {
+                    self.refusals_for_late_peers += 1;
+                    std::thread::sleep(Duration::from_secs(1))
                 }
                 reason => return Err(reason),
             }

@@ -249,9 +249,6 @@ impl Phone {
         if let Some(thief) = &mut self.thief {
             thief.frame(&mut Air { radio: &mut self.radio, links: &mut world.links }, link, &kind);
         }
-        if let Kind::Welcome(welcome) = &kind {
-            self.outbox.undated.see(welcome);
-        }
         match kind {
             Kind::Directory(directory) => {
                 self.grants_heard = self.grants_heard.saturating_add(directory.grants.len() as u32)
