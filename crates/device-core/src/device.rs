@@ -1,5 +1,7 @@
 mod files;
+mod revocation;
 mod serving;
+mod set_aside;
 
 use std::time::Duration;
 
@@ -301,9 +303,18 @@ impl Device {
         self.parts.transact(self.parts.tx.now, contacts).map(|all| self.in_utc(all))
     }
 
-    /// The missions that it may send orders to, as of its last connection, each with whom an order would reach.
+    /// Its own missions that it may send orders to, as of its last connection, each with whom an order would reach.
     pub fn missions(&mut self) -> Result<Vec<(String, Vec<String>)>> {
         self.parts.transact(self.parts.tx.now, |parts| outbox::missions(&mut parts.sender()))
+    }
+
+    /// Has the next connection bring every grant again. Releases before 0.6.0 did not keep which of a grant's missions
+    /// are the device's own, so until then [`missions`](Self::missions) lists them all.
+    pub fn fetch_grants_again(&mut self) -> Result<()> {
+        self.change(|parts| {
+            parts.directory.start_over();
+            Ok(())
+        })
     }
 
     /// The senders whose mail relays keep back at present. Empty without a connection.

@@ -29,6 +29,8 @@ pub(crate) struct Parts {
     is_wiped: bool,
     /// The application knows that the device is revoked, or has an event to say so.
     has_told_revoked: bool,
+    /// It stays if the transaction fails.
+    pub has_heard_revocation: bool,
 }
 
 impl Parts {
@@ -64,6 +66,7 @@ impl Parts {
             is_wiped: false,
             // Going online tells of a revocation from before this start.
             has_told_revoked: true,
+            has_heard_revocation: false,
         };
         // Before the transaction, so that other processes need not wait while a long directory is read.
         parts.load().ok();
@@ -166,6 +169,7 @@ impl Parts {
             self.tx.emit(Event::Joined);
         }
         if self.directory.is_revoked() {
+            self.has_heard_revocation = true;
             self.follow_edges(&self.directory.edges().map(|edge| edge.grant).collect())?;
         }
         Ok(())

@@ -37,6 +37,12 @@ pub struct Config {
     /// How long the bundles of a catch-up may wait for the rest, so that one sync serves them all. A
     /// [`Client`](crate::Client) allows a second. A store in memory has nothing to gain.
     pub gather_time: Duration,
+    /// Whether to [set aside](crate::Device::set_aside) a bundle whose age is unknown after two reboots, and may be more
+    /// than its validity. If not, it ends as `Unknown`, and its recipient gets a notice.
+    ///
+    /// Off, since it takes a person to ask, and a store that is never restored: a backup's original may have sent the
+    /// bundle. See `journal/bugs/app-4-dropped-after-a-week-offline.md`.
+    pub sets_aside: bool,
 }
 
 impl Default for Config {
@@ -49,6 +55,7 @@ impl Default for Config {
             copies_a_step: const { NonZero::new(2_000).unwrap() },
             seal_threads: 1,
             gather_time: Duration::ZERO,
+            sets_aside: false,
         }
     }
 }

@@ -72,7 +72,10 @@ impl Directory {
             Some(known) if known.number == edge.number => {
                 is_outgoing
                     && !edge.revoked
-                    && tx.records.find(&records::reach().id(&id.0))?.is_none_or(|reach| !reach.is_complete)
+                    && tx
+                        .records
+                        .find(&records::reach().id(&id.0))?
+                        .is_none_or(|reach| !reach.is_complete || reach.outside_of.is_none())
             }
             // A recipient keeps nothing that a renewal changes.
             Some(known) => {

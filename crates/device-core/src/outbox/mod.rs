@@ -23,6 +23,7 @@ mod placing;
 mod progress;
 mod queue;
 mod rota;
+pub(crate) mod set_aside;
 mod stepping;
 mod submit;
 

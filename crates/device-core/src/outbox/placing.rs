@@ -4,11 +4,11 @@ use postern_seal::{PayloadKey, SealingPublicKey};
 use postern_wire::limits::VALIDITY_MAX;
 use postern_wire::{GrantId, Header, MissionTag, Time};
 
-use super::Sender;
 use super::bundles::{envelop, sent_bundle};
 use super::copies::{self, change, settle};
 use super::fate::{give_up, last_word, was_given_up};
 use super::queue::{dated, may_come_unmarked, sign_in_turn};
+use super::{Sender, set_aside};
 use crate::directory::takes_orders;
 use crate::records::{Basis, CopyId, Edge, InLine, SentBundle, SentCopy, Stage, Waiting};
 use crate::transaction::Transaction;
@@ -161,6 +161,7 @@ fn step(s: &mut Sender, row @ &InLine { copy: id, number, .. }: &InLine, is_firs
     let sent = match dated(s.tx, id.bundle)? {
         Some(sent) => sent,
         None if s.directory.is_revoked() => sent_bundle(s.tx, id.bundle)?,
+        None if set_aside::put_if_too_old(s, id)? => return Ok(true),
         None => {
             s.lines.await_checkpoint(&row.name);
             s.lines.keep(&row.name, number, false, None);

@@ -167,6 +167,9 @@ pub(crate) struct Reach {
     /// The grant's other word on missions has been kept too: whose orders it takes, and whether it is held.
     #[serde(deserialize_with = "added_later")]
     pub is_complete: bool,
+    /// Those of the recipient's missions that this device has never been in. Releases before 0.6.0 did not keep that.
+    #[serde(deserialize_with = "added_later")]
+    pub outside_of: Option<Vec<MissionTag>>,
 }
 
 /// The missions of this device that an incoming grant's sender has never been in.

@@ -94,6 +94,14 @@ pub(crate) enum Joiners {
     Barred,
 }
 
+/// A bundle that never left, since it may have been too old.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SetAside {
+    pub bundle: BundleId,
+    /// Each with the number under which its pieces are still stored.
+    pub files: Vec<(u64, crate::files::listing::Listed)>,
+}
+
 /// What a send with an idempotency key asked for.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Intent {

@@ -104,6 +104,8 @@ tables! {
     lines = b"@": InLine;
     /// By the bundle's number, the copy's index and the topic, each with when a link last had no answer.
     questions = b"6": (Subject, Option<Time>);
+    /// By bundle.
+    set_aside = b"/z": super::SetAside;
     /// By the key's hash.
     idempotency = b"y": BundleId;
     /// No copy that has a position and may still come expires before this.

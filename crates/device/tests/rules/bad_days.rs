@@ -413,13 +413,27 @@ fn a_revocation_that_a_full_disk_did_not_take_is_fetched_again() {
     let dismissal = Down::Dismissal(pb::Dismissal { card: Some(card), ..Default::default() });
     alice.store.leave_free(Some(0));
     alice.hear(dismissal.clone());
-    assert!(alice.events().is_empty() && !alice.device.is_revoked());
+    assert!(alice.events().is_empty() && !alice.device.is_revoked() && alice.device.has_heard_revocation());
 
     alice.store.leave_free(None);
     alice.wait(millis(1000));
     alice.link = alice.newest_link();
     alice.answer(dismissal);
     assert_eq!(alice.events(), [Event::Revoked]);
+}
+
+#[test]
+fn a_lookout_hears_of_a_revocation_behind_a_welcome_that_the_disk_would_not_take() {
+    let (mut authority, mut alice, _, _) = pair();
+    reboot(&mut alice, DAY, EPOCH + DAY);
+    alice.send("1");
+    alice.store.leave_free(Some(0));
+    alice.device = alice.device.lookout(Entropy::from_seed(1), clocks(alice.now)).unwrap();
+    alice.connect(&authority, Mode::SendOnly);
+    assert!(alice.submits().is_empty() && !alice.device.has_heard_revocation());
+    let card = authority.change_card(alice.device.id(), |card| card.set_standing(pb::Standing::Revoked));
+    alice.hear(Down::Dismissal(pb::Dismissal { card: Some(card), ..Default::default() }));
+    assert!(alice.device.has_heard_revocation());
 }
 
 #[test]

@@ -35,6 +35,7 @@ mod rig;
 mod rollback;
 mod sample;
 mod sending;
+mod set_aside;
 mod stage;
 mod storage;
 mod tickets;

@@ -16,6 +16,9 @@ use crate::records::{self, Basis, Dates, Entry, LATE_BY, SentBundle};
 use crate::transaction::Transaction;
 use crate::{Error, Result};
 
+/// With only such a part of its validity left, a bundle would hardly find its recipient.
+const USELESS_REST_DIVISOR: u32 = 16;
+
 /// The validity that ends at the deadline in UTC, for a bundle that is queued in this transaction.
 pub(crate) fn time_left(tx: &Transaction, deadline: Time) -> Result<Duration> {
     match from_utc(tx, deadline)? - tx.clock.counted(tx.now) {
@@ -61,7 +64,7 @@ pub(crate) fn dated(tx: &mut Transaction, bundle: BundleId) -> Result<Option<Sen
     let (mut sent, latest) = (sent_bundle(tx, bundle)?, tx.clock.latest(tx.now));
     let dates = &mut sent.dates;
     match &dates.basis {
-        Basis::Undated(..) if !tx.clock.can_date() => return Ok(None),
+        Basis::Undated(..) if !tx.clock.can_date() || may_be_too_old(tx, dates) => return Ok(None),
         Basis::Undated(moment, valid_for) => {
             let (TimeBounds { early, late }, likeliest) = tx.clock.date(tx.now, moment);
             // Another process may be a restored backup's, whose original has signed an earlier time.
@@ -80,6 +83,15 @@ pub(crate) fn dated(tx: &mut Transaction, bundle: BundleId) -> Result<Option<Sen
         _ => return Ok(Some(sent)),
     }
     save(tx, &sent).map(|()| Some(sent))
+}
+
+/// Whether an undated bundle is to be [set aside](crate::outbox::set_aside).
+pub(crate) fn may_be_too_old(tx: &Transaction, dates: &Dates) -> bool {
+    let Basis::Undated(moment, valid_for) = &dates.basis else { return false };
+    let greatest_age = || tx.clock.latest(tx.now) - tx.clock.date(tx.now, moment).1;
+    tx.config.sets_aside
+        && tx.clock.can_date()
+        && greatest_age() >= *valid_for - *valid_for / USELESS_REST_DIVISOR
 }
 
 /// The time for the edge's next header. A ticket that follows a newer bundle gets one by which the recipient marks it late.

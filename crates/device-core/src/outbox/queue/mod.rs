@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 pub(crate) use dating::follow_correction;
 use dating::time_left;
-pub(super) use dating::{dated, may_come_unmarked, sign_in_turn};
+pub(super) use dating::{dated, may_be_too_old, may_come_unmarked, sign_in_turn};
 pub(super) use orders::has_lapsed;
 pub(crate) use orders::{address_orders, missions};
 use postern_names::name_key;

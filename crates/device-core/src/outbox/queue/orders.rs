@@ -37,14 +37,32 @@ pub(super) fn audience_of(s: &mut Sender, mission: &str) -> Result<(MissionTag, 
 pub(crate) fn missions(s: &mut Sender) -> Result<Vec<(String, Vec<String>)>> {
     let mut missions = Vec::new();
     for name in s.tx.records.all(&records::mission_names())? {
-        let members = members(s, s.tx.me.names.mission_tag(&name))?;
-        let mut members = Vec::from_iter(members.into_iter().map(|(member, _)| member.to_owned()));
-        if !members.is_empty() {
+        let mission = s.tx.me.names.mission_tag(&name);
+        let members = members(s, mission)?;
+        if is_own(s, mission, &members)? {
+            let mut members = Vec::from_iter(members.into_iter().map(|(member, _)| member.to_owned()));
             sort(&mut members);
             missions.push((name, members));
         }
     }
     Ok(missions)
+}
+
+/// A grant names all of its recipient's missions, such as a lead's other ones.
+fn is_own(s: &mut Sender, mission: MissionTag, members: &[(&str, GrantId)]) -> Result<bool> {
+    for (_, grant) in members {
+        if !s
+            .tx
+            .records
+            .get(&records::reach().id(&grant.0))?
+            .outside_of
+            .unwrap_or_default()
+            .contains(&mission)
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 fn sort(names: &mut [String]) {

@@ -1,0 +1,38 @@
+//! Bundles that no monotonic clock can date, in an application that has a person to ask.
+
+use std::time::Duration;
+
+use postern_device::{Clocks, Config, Device};
+use postern_wire::{BootId, BootTime, Entropy};
+
+use crate::bad_days::power_on;
+use crate::stage::*;
+
+const DAY: Duration = Duration::from_secs(24 * 3600);
+
+#[test]
+fn whatever_the_wall_clock_says_a_bundle_goes_within_its_validity_or_is_kept() {
+    for (queued, connected) in [(0, 8), (1, 6), (6, 6), (8, 8), (8, 16)] {
+        for walls in [0, 1, 8, 400].map(|then| [0, 6, 8, 400].map(|now| (then, now))).concat() {
+            let (authority, mut alice, _, _) = pair();
+            power_on(&mut alice, queued * DAY, EPOCH + walls.0 * DAY, 2);
+            let sent = alice.send_for(&["bob"], b"1", 7 * DAY);
+            let wall = EPOCH + walls.1 * DAY;
+            power_on(&mut alice, connected * DAY, wall, 3);
+            let config = Config { sets_aside: true, ..Config::default() };
+            let clocks = Clocks { now: BootTime::default(), wall, boot: Some(BootId([3; 16])) };
+            alice.device =
+                Device::open(Box::new(alice.store.clone()), config, Entropy::from_seed(1), clocks).unwrap();
+            alice.send("2");
+            let (parcels, set_aside) = (alice.post(&authority), alice.device.set_aside().unwrap());
+            if connected < 7 {
+                assert_eq!((parcels.len(), set_aside), (2, vec![]));
+                assert!(
+                    alice.device.sent(sent.id).unwrap().unwrap().expires_at <= EPOCH + (queued + 7) * DAY
+                );
+            } else {
+                assert_eq!((parcels.len(), set_aside), (1, vec![sent.id]));
+            }
+        }
+    }
+}
