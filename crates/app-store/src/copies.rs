@@ -1,4 +1,4 @@
-//! Keeps the two files alike. At every moment one of them holds the whole log, and ends where that does.
+//! Keeps the two files alike. At every moment one of them holds the whole log, and shows where that ends.
 
 use std::io::{self, ErrorKind};
 use std::ops::Range;
@@ -13,6 +13,8 @@ const HEADER: Range<u64> = 0..HEADER_BYTES;
 const COPY_STEP_BYTES: u64 = 1 << 20;
 /// A file starts with this from the first write of an erasing. Zeros there would pass for damage.
 const BEING_ERASED: &[u8] = b"being erased";
+/// It follows the log in the first file while both are longer than that. No frame has such a length.
+const TRYING_ROOM: &[u8] = b"\xff\xff\xff\xfftrying for room";
 
 pub(crate) struct Copies {
     files: Files,
@@ -156,13 +158,33 @@ impl Copies {
         Ok(())
     }
 
-    /// Whether each file can grow by so much. A browser counts that against its quota at once, and may keep it for
-    /// that file, so both must be asked, and for little at first.
-    pub(crate) fn can_grow(&mut self, end: u64, bytes: u64) -> bool {
-        self.mend(end).is_ok()
-            && BOTH
-                .into_iter()
-                .all(|file| self.files[file].resize(end + bytes).is_ok() && self.cut(file, end).is_ok())
+    /// By how much both files can grow, up to `most`. It has to be written: a browser does not tell its free space
+    /// truly, and a file that is merely made longer takes no block of the disk.
+    pub(crate) fn try_room(&mut self, end: u64, most: u64) -> u64 {
+        let mut tried = 0;
+        let mut fill = || -> Result<()> {
+            self.mend(end)?;
+            self.write(0, end, TRYING_ROOM)?;
+            self.sync(0)?;
+            let (start, zeros) =
+                (end + TRYING_ROOM.len() as u64, vec![0; most.min(COPY_STEP_BYTES) as usize]);
+            while tried < most {
+                // Little at first, since a browser may keep for one file what that has once been granted.
+                let step = (tried / 32).clamp(HEADER_BYTES, COPY_STEP_BYTES).min(most - tried);
+                BOTH.into_iter()
+                    .try_for_each(|file| self.write(file, start + tried, &zeros[..step as usize]))?;
+                tried += step;
+            }
+            Ok(())
+        };
+        fill().ok();
+        self.mend(end).map_or(0, |()| tried)
+    }
+
+    /// Whether a log whose last sound frame ends here is whole.
+    pub(crate) fn ends_at(&mut self, end: u64) -> Result<bool> {
+        Ok(self.sizes()?.contains(&end)
+            || self.read(0, end..end + TRYING_ROOM.len() as u64)?.is_some_and(|it| it == TRYING_ROOM))
     }
 
     pub(crate) fn erase(&mut self) -> Result<()> {

@@ -60,6 +60,11 @@ impl Vault {
         result.and_then(|value| log.commit().map(|()| value)).inspect_err(|_| log.roll_back())
     }
 
+    /// Has the disk's room tried for again when it next matters. Nothing tells when other programs have changed it.
+    pub fn forget_room(&self) {
+        lock(&self.0).forget_room();
+    }
+
     /// Writes both files anew, so that nothing deleted is left in them.
     pub fn compact(&self) -> Result<()> {
         lock(&self.0).compact()

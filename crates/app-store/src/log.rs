@@ -1,7 +1,7 @@
 //! The map, its open transaction, and how both get to and from the files.
 
 use std::collections::BTreeMap;
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 
 use bytes::Bytes;
 use postern_device_core::{Error, Result};
@@ -16,8 +16,8 @@ const ROW_BYTES: u64 = 24;
 const ROWS_A_FRAME: usize = 256;
 /// Less is not worth a compaction.
 const GARBAGE_BYTES_MIN: u64 = 256 << 10;
-/// The powers of two of the free bytes that are tried for. With the last, any bundle fits.
-const FREE_POWERS_TRIED: RangeInclusive<u32> = 14..=27;
+/// With so many free, any bundle fits.
+const AMPLE_BYTES: u64 = 64 << 20;
 
 /// A row that only holds space. Every key on a shelf is longer.
 const RESERVE_KEY: Bytes = Bytes::new();
@@ -51,6 +51,16 @@ pub(crate) struct Log {
     is_tight: bool,
     /// How far `live_bytes` may rise, if the open transaction has asked.
     live_bytes_max: Option<u64>,
+    tried: Tried,
+}
+
+/// What the last try for room has found. A try takes many writes, and a device asks often.
+#[derive(Default)]
+struct Tried {
+    /// Both files have reached it.
+    size: u64,
+    /// And could get no further.
+    is_all: bool,
 }
 
 impl Log {
@@ -69,6 +79,7 @@ impl Log {
             commits,
             is_tight: false,
             live_bytes_max: None,
+            tried: Tried::default(),
         }
     }
 
@@ -93,7 +104,7 @@ impl Log {
         let (sizes, encoded) = (copies.sizes()?, header.encode()?);
         let mut log = Self::new(copies, cipher, header);
         log.replay(sizes)?;
-        if !sizes.contains(&log.end) {
+        if !log.copies.ends_at(log.end)? {
             return Err(Error::damaged(format!("both files are damaged at byte {}", log.end)));
         }
         log.copies.read_sound(0..HEADER_BYTES, |bytes| (bytes == encoded).then_some(()))?;
@@ -193,7 +204,10 @@ impl Log {
             *committed = self.undo.len();
         } else if !self.undo.is_empty() {
             let appended = self.append();
-            self.is_tight |= appended == Err(Error::DiskFull);
+            if appended == Err(Error::DiskFull) {
+                self.is_tight = true;
+                self.forget_room();
+            }
             match appended {
                 Err(Error::DiskFull) if self.may_fit_anew() => self.rewrite()?,
                 appended => appended?,
@@ -218,7 +232,7 @@ impl Log {
         let growth = self.live_bytes.saturating_sub(self.end).min(added.saturating_sub(freed));
         self.live_bytes < self.end
             || freed > added.min(SHORT_BYTES_MAX as u64)
-                && (growth <= UNTRIED_GROWTH_MAX || self.copies.can_grow(self.end, 2 * growth))
+                && (growth <= UNTRIED_GROWTH_MAX || self.free_bytes(growth) == growth)
     }
 
     fn append(&mut self) -> Result<()> {
@@ -313,25 +327,35 @@ impl Log {
     /// It is tried for beforehand, since a file that ran out of room halfway would leave none for mail.
     pub(crate) fn has_room_for(&mut self, bytes: u64) -> bool {
         let growth = (self.live_bytes + bytes).saturating_sub(self.end);
-        let steps = (*FREE_POWERS_TRIED.start()..u64::BITS).map(|power| 1 << power);
-        let mut sizes = steps.take_while(|size| *size < growth).chain([growth]);
-        sizes.all(|size| self.copies.can_grow(self.end, size))
+        self.free_bytes(growth) == growth
     }
 
-    /// Browsers do not tell their free space truly, so it is tried for, and only once it has run out.
+    /// It is tried for only once it has run out.
     pub(crate) fn room(&mut self) -> u64 {
         if !self.is_tight {
             return u64::MAX;
         }
         let most = self.live_bytes_max.unwrap_or_else(|| {
-            let sizes = FREE_POWERS_TRIED.map(|power| 1 << power);
-            let free = sizes.take_while(|bytes| self.copies.can_grow(self.end, *bytes)).last().unwrap_or(0);
-            self.is_tight = free < 1 << FREE_POWERS_TRIED.end();
+            let free = self.free_bytes(AMPLE_BYTES);
+            self.is_tight = free < AMPLE_BYTES;
             let (freed, added) = self.turnover();
-            // The two files may have been offered the same space.
+            // What comes is written once more, when it moves to the history.
             self.end.max(self.live_bytes + freed - added) + free / 2
         });
         self.live_bytes_max.insert(most).saturating_sub(self.live_bytes + LAST_BYTES)
+    }
+
+    /// By how much the log can grow, up to `most`.
+    fn free_bytes(&mut self, most: u64) -> u64 {
+        if !self.tried.is_all && most > self.tried.size.saturating_sub(self.end) {
+            let free = self.copies.try_room(self.end, most);
+            self.tried = Tried { size: self.end + free, is_all: free < most };
+        }
+        self.tried.size.saturating_sub(self.end).min(most)
+    }
+
+    pub(crate) fn forget_room(&mut self) {
+        self.tried = Tried::default();
     }
 }
 

@@ -394,3 +394,18 @@ fn room_for_a_file_is_known_before_any_write_has_failed() {
     disk.leave_free(3 << 20);
     assert_eq!([1 << 20, 4 << 20].map(|bytes| vault.shelf(0).has_room_for(bytes)), [Ok(true), Ok(false)]);
 }
+
+#[test]
+fn a_try_for_room_that_loses_power_leaves_the_store_whole_and_no_longer() {
+    let (before, vault) = Disk::with_vault();
+    (0..12).for_each(|seed| play(&mut vault.shelf(0), seed).unwrap());
+    for (steps, seed) in (0..20).flat_map(|steps| (0..20).map(move |seed| (steps, seed))) {
+        let disk = before.copy();
+        let mut store = disk.open().unwrap().shelf(0);
+        disk.platters().steps_left = Some(steps);
+        store.has_room_for(before.used() as u64 / 2).ok();
+        disk.restart(&mut Entropy::from_seed(seed));
+        assert!(all(&mut disk.open().unwrap().shelf(0)) == all(&mut vault.shelf(0)));
+        assert_eq!(disk.used(), before.used());
+    }
+}
