@@ -10,8 +10,11 @@ export type Request =
   | { join: { invite: string; secret: string; passkey: string | null } }
   | { unlock: { secret: string } }
   | { erase: object }
-  | { look: { search: string; chat: Chat | null; entries: number } }
+  | { look: { search: string; chat: Chat | null } & Stretch }
   | { send: { chat: Chat; text: string; reply_to?: string; ask_ack: boolean; draft?: number } }
+  | { send_again: { chat: Chat; number: number } }
+  | { withdraw: { chat: Chat; number: number } }
+  | { keep: { chat: Chat; written: Written } }
   | { attach: { draft: number; file: Pick<NamedFile, "name" | "media_type" | "bytes"> } }
   | { add_piece: { draft: number } }
   | { detach: { draft: number } }
@@ -22,11 +25,22 @@ export type Request =
   | { remove_file: { file: number } }
   | { thumbnail: { chat: Chat; number: number; index: number } }
   | { acknowledge: { chat: Chat; number: number } }
-  | { mark_read: { chat: Chat; through: number } }
+  | { mark_read: { chat: Chat; numbers: number[] } }
   | { fetch: { chat: Chat; number: number } }
-  | { forget: { chat: Chat } }
+  | { forget: { chat: Chat; through: number; takes_unread: boolean } }
   | { redial: object }
   | { wake: { token: string | null } };
+
+export interface Stretch {
+  anchor: number;
+  before: number;
+  after: number;
+}
+
+export interface Written {
+  message: { text?: string; reply_to?: string; ask_ack?: boolean };
+  file_names: string[];
+}
 
 export type View =
   | { screen: "welcome" }
@@ -45,6 +59,7 @@ export interface Home {
   fetches_unasked: boolean;
   chats: Row[];
   has_more_chats: boolean;
+  elsewhere: Row[];
   open: Open | null;
 }
 
@@ -56,12 +71,15 @@ export interface Link {
 
 export interface Row {
   chat: Chat;
+  count: number;
   unread: number;
-  wants_ack: boolean;
+  call: Call | null;
   is_held: boolean;
   last: Entry | null;
   tone: Tone | null;
 }
+
+export type Call = "urgent" | "acknowledge" | "unsent" | "unread";
 
 export interface Open {
   chat: Chat;
@@ -69,13 +87,18 @@ export interface Open {
   members: string[];
   is_held: boolean;
   count: number;
-  read: number;
+  unread: number;
+  calls: [Call, number][];
   entries: Shown[];
+  written: Written;
+  written_quote: Entry | null;
 }
 
 export interface Shown {
   number: number;
   entry: Entry;
+  is_unread: boolean;
+  follows_gap: boolean;
   quote: Entry | null;
   fates: Fate[];
   files: ShownFile[];
@@ -106,6 +129,7 @@ export interface Entry {
   notice?: { reason: string; count: number; at_least: boolean };
   late?: true;
   urgent?: true;
+  is_sent_again?: true;
 }
 
 export interface Attachment {

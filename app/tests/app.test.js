@@ -4,6 +4,7 @@ import os from "node:os";
 import { after, before, describe, it } from "node:test";
 import { startCluster } from "../tools/local.js";
 import access from "./access.js";
+import attention from "./attention.js";
 import files from "./files.js";
 import joining from "./joining.js";
 import lasting from "./lasting.js";
@@ -16,7 +17,7 @@ describe("the app", { concurrency: Math.min(4, Math.ceil(os.availableParallelism
   before(async () => (cluster = await startCluster("127.0.0.1")));
   after(() => cluster.stop());
 
-  Object.entries({ ...networks, ...lasting, ...files, ...joining, ...talking, ...access }).forEach(
+  Object.entries({ ...networks, ...lasting, ...files, ...joining, ...talking, ...attention, ...access }).forEach(
     ([name, test], index) => {
       it(name, { timeout: 300_000 }, async (context) => {
         const own = name in networks ? await startCluster("127.0.0.1") : null;

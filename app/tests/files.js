@@ -92,6 +92,34 @@ export default {
     assert.deepEqual(await team.savedFiles(), { "bridge.jpg": files["bridge.jpg"] });
   },
 
+  async "pictures are cleaned by their contents, and every other file is named"(team) {
+    const ana = await team.member("ana");
+    const drawn = async (type) => {
+      const address = await ana.page.evaluate((type) => document.createElement("canvas").toDataURL(type), type);
+      return Buffer.concat([Buffer.from(address.split(",")[1], "base64"), Buffer.from(PLACE)]);
+    };
+    const clean = {
+      "a.pdf": await drawn("image/jpeg"),
+      b: await drawn("image/png"),
+      "c.webp": await drawn("image/webp"),
+    };
+    const others = { "d.jpg": Buffer.from(`\0\0\0\x18ftypheic${PLACE}`), "e.mp4": Buffer.from(PLACE) };
+    await ana.open(team.hq);
+    await ana.attach({ ...clean, ...others });
+    await ana.sees("with any location in it: d.jpg and e.mp4");
+    await audit(ana);
+    await ana.tap("Send");
+    await ana.sees("Sent, not yet delivered");
+    const located = Object.entries(await team.savedFiles()).map(([name, bytes]) => [name, bytes.includes(PLACE)]);
+    assert.deepEqual(Object.fromEntries(located), {
+      "a.pdf": false,
+      b: false,
+      "c.webp": false,
+      "d.jpg": true,
+      "e.mp4": true,
+    });
+  },
+
   async "a large file waits until she asks, and goes on where it was after a kill"(team) {
     const ana = await team.member("ana");
     await installed(ana);

@@ -116,6 +116,25 @@ export default {
     await ana.sees("Your organization has removed this phone");
   },
 
+  async "a colleague's invite outlasts the wipe in no window"(team) {
+    const ana = await team.member("ana");
+    const [{ link }, first, second] = [await team.invite("ben"), ana.page, await ana.context.newPage()];
+    await second.goto(link);
+    await second.getByText("Postern is open in another window").waitFor();
+    await first.goto(link);
+    await ana.sees("the invite was not used");
+    await team.admin("revoke", "--device", ana.name, "--yes");
+    for (const [page, button] of [
+      [first, "Use another invite"],
+      [second, "Use it here"],
+    ]) {
+      ana.page = page;
+      await ana.tap(button);
+      await ana.sees("Welcome to Postern");
+      assert.equal(await ana.text("Your invite is here.").count(), 0);
+    }
+  },
+
   async "a phone that is revoked while it is open wipes itself at once"(team) {
     const ana = await team.member("ana");
     await ana.open(team.hq);

@@ -33,6 +33,15 @@ export async function restartOnFullDisk(phone, freeBytes = 0) {
   await phone.unlock();
 }
 
+export function sendBacklog(team, phone, lines) {
+  const sending = promisify(execFile)(`${TARGET}/debug/examples/send_backlog`, [
+    `${team.cluster.dir}/${team.hq}`,
+    phone.name,
+  ]);
+  sending.child.stdin.end(lines.join("\n"));
+  return sending;
+}
+
 export default {
   async "10,000 messages are all there after a start"(team, context) {
     const ana = await team.member("ana");
@@ -40,12 +49,7 @@ export default {
       { length: 10_000 },
       (_, index) => `Report ${index}: ${"water and tents ".repeat(index % 13)}end`,
     );
-    const sending = promisify(execFile)(`${TARGET}/debug/examples/send_backlog`, [
-      `${team.cluster.dir}/${team.hq}`,
-      ana.name,
-    ]);
-    sending.child.stdin.end(lines.join("\n"));
-    await sending;
+    await sendBacklog(team, ana, lines);
     await ana.sees(lines.at(-1));
     for (let run = 0; run < 3; run++) {
       await ana.context.close();
@@ -133,6 +137,7 @@ export default {
       await ana.tap("About this conversation");
       await ana.tap("Delete this conversation");
       read.push(...(await ana.messages()).filter((text) => text !== "File").map((text) => text.trim()));
+      for (const tick of await ana.page.getByLabel("Also delete unread").all()) await tick.check();
       await ana.tap("Delete");
       await ana.sees("No connection.");
       await ana.comeOnline();

@@ -13,6 +13,8 @@ rightly, and relays accepted that copy, but the recipient dropped it.
 
 **Test.** `a_bundle_that_has_had_its_notice_under_an_earlier_date_comes_marked_on_another_branch`.
 
+The web app now [keeps such a message for its user](app-4-dropped-after-a-week-offline.md).
+
 **Still open.** The first notice, which calls a valid bundle expired after two reboots. To trust the wall clock there would let a wrong one lengthen a validity.
 
 No sender can tell these two histories apart. In one, the phone was off for 20 s, queued a bundle for 15 s, rebooted and connected. In the other, it queued that bundle at once with its wall clock 20 s ahead,

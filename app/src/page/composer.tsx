@@ -1,87 +1,67 @@
-import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
-import type { Chat, Entry } from "../protocol";
-import { ask } from "./engine";
+import { useEffect, useLayoutEffect, useRef } from "preact/hooks";
+import type { Draft } from "./drafts";
 import { Quote } from "./entry";
 import { FileName } from "./files";
-import { Icon, IconButton, useAction } from "./parts";
-import { isPhoto, withFiles } from "./transfer";
-import { Watched } from "./watched";
-import { isolated, plainName, t } from "./words";
-
-interface Draft {
-  text: string;
-  files: File[];
-  /** The share of the files that is in the store, while they are being sent. */
-  stored?: number;
-}
-
-/** What is written and not sent, by conversation. A sending goes on while she looks at another. */
-export const drafts = new Map<string, Watched<Draft>>();
+import { Icon, IconButton, Problem } from "./parts";
+import { isolated, listed, plainName, t, tell } from "./words";
 
 const hasKeyboard = matchMedia("(pointer: fine)");
 
-export function Composer(props: { chat: Chat; answered: Entry | null; onAnswered: () => void; onSent: () => void }) {
-  const { chat, answered } = props;
-  const key = JSON.stringify(chat);
-  const draft = drafts.get(key) ?? new Watched<Draft>({ text: "", files: [] });
-  drafts.set(key, draft);
-  const { text, files, stored } = draft.use();
-  const [shrinksPhotos, setShrinksPhotos] = useState(true);
+export function Composer({ draft, onSent }: { draft: Draft; onSent: () => void }) {
+  const { text, asksAck, replyTo, quote, files, shrinksPhotos, missing, stored, refusal, isUnsaved } = draft.use();
   const chooser = useRef<HTMLInputElement>(null);
-  const [asksAck, setAsksAck] = useState(false);
   const field = useRef<HTMLTextAreaElement>(null);
-  const { run, problem } = useAction();
+  const unclean = files.filter((it) => it.isPicture !== undefined && !it.cleanType).map(({ file }) => file.name);
 
-  useEffect(() => void (answered && field.current?.focus()), [answered]);
+  useEffect(() => void (replyTo && field.current?.focus()), [replyTo]);
   useLayoutEffect(() => {
     const box = field.current!;
     box.style.height = "0";
     box.style.height = text && `${box.scrollHeight + box.offsetHeight - box.clientHeight}px`;
   }, [text]);
 
-  const edit = (change: Partial<Draft>) => draft.set({ ...draft.value, ...change });
-  const attach = (more?: FileList | null) => edit({ files: [...draft.value.files, ...(more ?? [])] });
-  const without = (gone: File[]) => draft.value.files.filter((file) => !gone.includes(file));
-
-  async function send(written: string): Promise<void> {
-    const message = { chat, text: written.trim(), reply_to: answered?.id, ask_ack: asksAck };
-    await withFiles(files, { shrinksPhotos, onProgress: (stored) => edit({ stored }) }, (draft) =>
-      ask({ send: { ...message, draft } }),
-    ).finally(() => edit({ stored: undefined }));
-    // She may have typed on meanwhile.
-    edit({ text: draft.value.text.replace(written, ""), files: without(files) });
-    setShrinksPhotos(true);
-    setAsksAck(false);
-    props.onAnswered();
-    props.onSent();
-  }
+  const attach = (more?: FileList | null) => draft.attach([...(more ?? [])]);
 
   function submit(event: Event): void {
     event.preventDefault();
     field.current?.focus();
-    if ((text.trim() || files.length > 0) && stored === undefined) run(() => send(text));
+    void draft.send().then((isQueued) => isQueued && onSent());
   }
 
-  const label = t("write.to", { name: isolated(chat.name) });
+  const label = t("write.to", { name: isolated(draft.chat.name) });
   return (
     <form class="composer" onSubmit={submit} autocomplete="off">
-      {problem}
-      {answered && (
+      {refusal && (
         <div class="line">
-          <Quote entry={answered} />
-          <IconButton icon="close" label={t("write.no_reply")} onClick={props.onAnswered} />
+          <Problem>{tell("refusal", refusal)}</Problem>
+          <IconButton icon="close" label={t("close")} onClick={() => draft.refuse(undefined)} />
+        </div>
+      )}
+      {isUnsaved && !refusal && <p class="flag">{t("write.unsaved")}</p>}
+      {replyTo && (
+        <div class="line">
+          <Quote entry={quote} />
+          <IconButton icon="close" label={t("write.no_reply")} onClick={() => draft.edit({ replyTo: undefined })} />
+        </div>
+      )}
+      {missing.length > 0 && (
+        <div class="line">
+          <p class="flag names" tabindex={0}>
+            {t("write.missing", { names: listed(missing.map(plainName)) })}
+          </p>
+          <IconButton icon="close" label={t("close")} onClick={() => draft.edit({ missing: [] })} />
         </div>
       )}
       {files.length > 0 && (
         <ul>
-          {files.map((file, index) => (
+          {files.map(({ file }, index) => (
             <li key={index} class="line">
               <FileName name={file.name} bytes={file.size} />
               {stored === undefined && (
                 <IconButton
                   icon="close"
                   label={t("write.detach", { name: isolated(plainName(file.name)) })}
-                  onClick={() => edit({ files: without([file]) })}
+                  onClick={() => draft.edit({ files: draft.without([{ file }]) })}
                 />
               )}
             </li>
@@ -94,15 +74,24 @@ export function Composer(props: { chat: Chat; answered: Entry | null; onAnswered
           <progress value={stored} />
         </label>
       )}
-      {files.some(isPhoto) && stored === undefined && (
+      {files.some((it) => it.cleanType) && stored === undefined && (
         <label class="check">
-          <input type="checkbox" checked={shrinksPhotos} onChange={() => setShrinksPhotos(!shrinksPhotos)} />
+          <input
+            type="checkbox"
+            checked={shrinksPhotos}
+            onChange={() => draft.edit({ shrinksPhotos: !shrinksPhotos })}
+          />
           {t("write.shrink")}
         </label>
       )}
+      {unclean.length > 0 && (
+        <p class="flag names" tabindex={0}>
+          {t("write.unclean", { names: listed(unclean.map(plainName)) })}
+        </p>
+      )}
       {(text || files.length > 0 || asksAck) && stored === undefined && (
         <label class={asksAck ? "check asks" : "check"}>
-          <input type="checkbox" checked={asksAck} onChange={() => setAsksAck(!asksAck)} />
+          <input type="checkbox" checked={asksAck} onChange={() => draft.edit({ asksAck: !asksAck })} />
           {t("write.ask_ack")}
         </label>
       )}
@@ -128,7 +117,7 @@ export function Composer(props: { chat: Chat; answered: Entry | null; onAnswered
           // A browser may send the text to a server to check it.
           spellcheck={false}
           value={text}
-          onInput={(event) => edit({ text: event.currentTarget.value })}
+          onInput={(event) => draft.edit({ text: event.currentTarget.value })}
           onPaste={({ clipboardData }) => clipboardData?.getData("text") || attach(clipboardData?.files)}
           onKeyDown={(event) => {
             if (event.key === "Enter" && !event.shiftKey && !event.isComposing && hasKeyboard.matches) submit(event);

@@ -1,61 +1,74 @@
 import { Fragment } from "preact";
-import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
-import type { Entry, Open } from "../protocol";
+import { useState } from "preact/hooks";
+import type { Entry, Open, Stretch } from "../protocol";
 import { Composer } from "./composer";
-import { ask, suggest } from "./engine";
+import { draftOf } from "./drafts";
+import { ask } from "./engine";
 import { EntryView } from "./entry";
-import { Dialog, Icon, IconButton, Irreversible, useFocus } from "./parts";
+import { CallButton, Dialog, Icon, IconButton, useAction, useFocus } from "./parts";
+import { useReading } from "./reading";
 import { dayOf, isolated, isSameDay, listed, t } from "./words";
 
-const NEAR_END_PIXELS = 60;
+const ENTRIES_STEP = 50;
+const UNREAD_SHOWN_MAX = 500;
 
-/** Opens at the first unread entry, follows new ones from the end, and marks as read what has been in sight. */
-function useReading({ chat, read, entries }: Open) {
-  const scroller = useRef<HTMLDivElement>(null);
-  const isAtEnd = useRef(true);
-  const marked = useRef(0);
-
-  function review(): void {
-    const box = scroller.current;
-    if (!box || document.hidden) return;
-    isAtEnd.current = box.scrollHeight - box.scrollTop - box.clientHeight < NEAR_END_PIXELS;
-    const { bottom } = box.getBoundingClientRect();
-    const items = [...box.querySelectorAll<HTMLElement>("[data-number]")];
-    const through = Number(items.findLast((item) => item.getBoundingClientRect().top < bottom)?.dataset.number);
-    if (through > read && through !== marked.current)
-      suggest({ mark_read: { chat, through: (marked.current = through) } });
-  }
-
-  function follow(): void {
-    const box = scroller.current;
-    if (box && isAtEnd.current && !document.hidden) {
-      box.scrollTop = box.scrollHeight;
-      const firstUnread = box.querySelector<HTMLElement>(`[data-number="${read + 1}"]`);
-      if (firstUnread) box.scrollTop = Math.min(box.scrollTop, firstUnread.offsetTop - NEAR_END_PIXELS);
-    }
-    review();
-  }
-
-  useLayoutEffect(follow, [entries]);
-  useEffect(() => {
-    // The keyboard changes the box's height, and a picture its content's.
-    const observer = new ResizeObserver(follow);
-    if (scroller.current) [scroller.current, ...scroller.current.children].forEach((it) => observer.observe(it));
-    document.addEventListener("visibilitychange", follow);
-    return () => {
-      observer.disconnect();
-      document.removeEventListener("visibilitychange", follow);
-    };
-  }, [read]);
-  return { scroller, review };
+/** The entries to show when she goes to the one with this number, before which so many are unread. */
+export function stretchAt(anchor: number, unread = 0): Stretch {
+  return { anchor, before: Math.min(unread, UNREAD_SHOWN_MAX) + ENTRIES_STEP, after: UNREAD_SHOWN_MAX };
 }
 
-export function Conversation({ open, onBack, onEarlier }: { open: Open; onBack: () => void; onEarlier: () => void }) {
+/** Leads to the most pressing entry that is out of sight. */
+function OutOfSight({ open, inSight, goTo }: { open: Open; inSight: number[]; goTo: (number: number) => void }) {
+  const calls = open.calls.filter(([, number]) => !inSight.includes(number));
+  // The first unread one stays in sight if a full disk keeps it from being marked.
+  const unread = open.entries.find((it) => it.is_unread && !inSight.includes(it.number));
+  const [call, number] = calls[0] ?? ["unread", unread?.number];
+  if (number === undefined) return null;
+  const count = call === "unread" ? open.unread : calls.filter(([kind]) => kind === call).length;
+  return <CallButton call={call} whom={count} onClick={() => goTo(number)} />;
+}
+
+function Deleting({ open, onClose, onDone }: { open: Open; onClose: () => void; onDone: () => void }) {
+  // What comes while she decides is no part of her answer.
+  const [{ chat, count: through, unread }] = useState(open);
+  const [takes_unread, setTakesUnread] = useState(false);
+  const { run, problem } = useAction();
+  return (
+    <Dialog title={t("forget.label")} onClose={onClose}>
+      <p>{t("forget.warning")}</p>
+      {open.calls.length > 0 && <p>{t("forget.stays")}</p>}
+      {unread > 0 && (
+        <label class="check">
+          <input type="checkbox" checked={takes_unread} onChange={() => setTakesUnread(!takes_unread)} />
+          {t("forget.unread", { count: unread })}
+        </label>
+      )}
+      {problem}
+      <button class="danger" onClick={() => run(() => ask({ forget: { chat, through, takes_unread } }).then(onDone))}>
+        {t("forget.confirm")}
+      </button>
+    </Dialog>
+  );
+}
+
+export function Conversation(props: {
+  open: Open;
+  stretch: Stretch;
+  onStretch: (it: Stretch) => void;
+  onBack: () => void;
+}) {
+  const { open, stretch, onStretch, onBack } = props;
   const { chat, entries } = open;
-  const [firstUnread] = useState(open.read < open.count ? open.read + 1 : 0);
-  const [answered, setAnswered] = useState<Entry | null>(null);
-  const [showsDetails, setShowsDetails] = useState(false);
-  const { scroller, review } = useReading(open);
+  const [firstUnread] = useState(entries.find((it) => it.is_unread)?.number);
+  const [dialog, setDialog] = useState<"details" | "deleting">();
+  const { scroller, review, inSight, goTo } = useReading(open, (number) => onStretch(stretchAt(number)));
+  const draft = draftOf(open);
+  const answer = (quote: Entry) => draft.edit({ replyTo: quote.id, quote });
+  const gapButton = (side: "before" | "after") => (
+    <button onClick={() => onStretch({ ...stretch, [side]: stretch[side] + ENTRIES_STEP })}>
+      {t(side === "before" ? "chat.earlier" : "chat.more")}
+    </button>
+  );
   const heading = useFocus<HTMLHeadingElement>();
   const names = listed(open.members) + (open.reach > open.members.length ? "…" : "");
   const audience = chat.kind === "mission" && open.reach > 0 && t("chat.reach", { count: open.reach, names });
@@ -68,7 +81,7 @@ export function Conversation({ open, onBack, onEarlier }: { open: Open; onBack: 
         <h1 ref={heading} tabindex={-1}>
           {isolated(chat.name)} <small>{audience}</small>
         </h1>
-        <IconButton icon="info" label={t("chat.details")} onClick={() => setShowsDetails(true)} />
+        <IconButton icon="info" label={t("chat.details")} onClick={() => setDialog("details")} />
       </div>
       <div
         class="scroller thread"
@@ -79,16 +92,15 @@ export function Conversation({ open, onBack, onEarlier }: { open: Open; onBack: 
         tabindex={0}
       >
         <div>
-          {entries.length < open.count && <button onClick={onEarlier}>{t("chat.earlier")}</button>}
           {open.count === 0 && <p class="aside">{t("chat.empty")}</p>}
           {entries.map((shown, index) => {
             const before = entries[index - 1];
             return (
               <Fragment key={shown.number}>
-                {before && before.number + 1 < shown.number && <button onClick={onEarlier}>{t("chat.earlier")}</button>}
+                {shown.follows_gap && gapButton(before ? "after" : "before")}
                 {!isSameDay(shown.entry.at, before?.entry.at ?? 0) && <h2 class="day">{dayOf(shown.entry.at)}</h2>}
                 {shown.number === firstUnread && before && <h2 class="day new">{t("chat.new")}</h2>}
-                <EntryView chat={chat} shown={shown} onReply={open.reach > 0 ? setAnswered : undefined} />
+                <EntryView chat={chat} shown={shown} onReply={open.reach > 0 ? answer : undefined} />
               </Fragment>
             );
           })}
@@ -100,25 +112,23 @@ export function Conversation({ open, onBack, onEarlier }: { open: Open; onBack: 
           )}
         </div>
       </div>
-      {open.reach > 0 ? (
-        <Composer chat={chat} answered={answered} onAnswered={() => setAnswered(null)} onSent={toEnd} />
-      ) : (
-        <p class="composer aside">{t("chat.cannot_write", { name: isolated(chat.name) })}</p>
-      )}
-      {showsDetails && (
-        <Dialog title={isolated(chat.name)} onClose={() => setShowsDetails(false)}>
+      <div aria-live="polite">
+        <OutOfSight open={open} inSight={inSight} goTo={goTo} />
+      </div>
+      {open.reach === 0 && <p class="composer aside">{t("chat.cannot_write", { name: isolated(chat.name) })}</p>}
+      {(open.reach > 0 || !draft.isEmpty()) && <Composer draft={draft} onSent={toEnd} />}
+      {dialog === "details" && (
+        <Dialog title={isolated(chat.name)} onClose={() => setDialog(undefined)}>
           {audience && <p>{audience}</p>}
           <p>{t("chat.validity")}</p>
           {open.count > 0 && (
-            <Irreversible
-              label={t("forget.label")}
-              warning={t("forget.warning")}
-              confirm={t("forget.confirm")}
-              action={() => ask({ forget: { chat } }).then(onBack)}
-            />
+            <button class="quiet" onClick={() => setDialog("deleting")}>
+              {t("forget.label")}
+            </button>
           )}
         </Dialog>
       )}
+      {dialog === "deleting" && <Deleting open={open} onClose={() => setDialog(undefined)} onDone={onBack} />}
     </>
   );
 }

@@ -11,14 +11,17 @@ export const view = new Watched<View | { screen: "starting" | "other_tab" }>({ s
 /** Its message is the code of a text. */
 export class Refusal extends Error {}
 
+export const refusalOf = (error: unknown) => (error instanceof Refusal ? error.message : "other");
+
 const answers = new Map<number, (refusal: string | null, bytes: Bytes) => void>();
 let worker: Worker | undefined;
 let asked = 0;
 
 export function ask(request: Request, bytes: Bytes = new Uint8Array()): Promise<Bytes> {
   return new Promise((resolve, reject) => {
+    if (!worker) return reject(new Refusal("locked"));
     answers.set(++asked, (refusal, answer) => (refusal ? reject(new Refusal(refusal)) : resolve(answer)));
-    worker?.postMessage({ id: asked, request, bytes } satisfies ToWorker, [bytes.buffer]);
+    worker.postMessage({ id: asked, request, bytes } satisfies ToWorker, [bytes.buffer]);
   });
 }
 
@@ -31,6 +34,8 @@ export function suggest(request: Request): void {
 function stop(): void {
   worker?.terminate();
   worker = undefined;
+  answers.forEach((answer) => answer("locked", new Uint8Array()));
+  answers.clear();
 }
 
 function hear({ data }: MessageEvent<FromWorker>): void {

@@ -45,15 +45,17 @@ export function EntryView({ chat, shown, onReply }: { chat: Chat; shown: Shown; 
     );
   }
   const isOwn = from === undefined;
-  const asks = message.ask_ack && (isOwn || shown.can_ack || fates.length === 0);
-  const again = { chat, text: message.text ?? "", reply_to: message.reply_to, ask_ack: !!message.ask_ack };
+  const asks = message.ask_ack && (isOwn || shown.can_ack);
+  const standsOut = asks || (message.ask_ack && fates.length === 0);
+  const isSetAside = isOwn && fates.some(({ state }) => state === "set_aside");
+  const hasFailed = isOwn && !entry.files && fates.every(({ tone }) => ["failed", "unsure"].includes(tone));
   const acknowledge = (event: Event) => {
     // The button is about to go.
     (event.currentTarget as HTMLElement).closest("article")?.focus();
     run(() => ask({ acknowledge: { chat, number } }));
   };
   return (
-    <article class={isOwn ? "own" : asks ? "asks" : ""} data-number={number} tabindex={-1}>
+    <article class={isOwn ? "own" : standsOut ? "asks" : ""} data-number={number} tabindex={-1}>
       <b class={!isOwn && chat.kind === "mission" ? "sender" : "unseen"}>{isOwn ? t("entry.you") : isolated(from)}</b>
       {entry.urgent && <p class="flag urgent">{t("entry.urgent")}</p>}
       {asks && (
@@ -81,10 +83,19 @@ export function EntryView({ chat, shown, onReply }: { chat: Chat; shown: Shown; 
           {t("ack.give")}
         </button>
       )}
-      {asks && !isOwn && !shown.can_ack && <p class="fate">{t("chat.cannot_write", { name: isolated(from) })}</p>}
       {isOwn && fates.map((fate) => <FateView key={fate.state} fate={fate} namesThem={chat.kind === "mission"} />)}
-      {isOwn && onReply && !entry.files && fates.every((fate) => ["failed", "unsure"].includes(fate.tone)) && (
-        <button onClick={() => run(() => ask({ send: again }))}>{t("entry.again")}</button>
+      {onReply && (isSetAside || hasFailed) && !entry.is_sent_again && (
+        <button onClick={() => run(() => ask({ send_again: { chat, number } }))}>
+          {t(isSetAside ? "entry.send_now" : "entry.again")}
+        </button>
+      )}
+      {isSetAside && (
+        <Irreversible
+          label={t("withdraw.label")}
+          warning={t("withdraw.warning")}
+          confirm={t("forget.confirm")}
+          action={() => ask({ withdraw: { chat, number } })}
+        />
       )}
       {isOwn && entry.files && fates.some(isUnderWay) && (
         <Irreversible

@@ -3,11 +3,24 @@
 import type { ComponentChildren } from "preact";
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import type { Chat, Home as HomeView, Row } from "../protocol";
-import { Conversation } from "./conversation";
+import { Conversation, stretchAt } from "./conversation";
+import { keyOf, refusedChats } from "./drafts";
 import { ask, suggest } from "./engine";
 import { summaryOf } from "./entry";
-import { linkedInvite, restart } from "./invite";
-import { Dialog, Erase, Icon, IconButton, LanguageChoice, LinkState, useAction } from "./parts";
+import { hasDeclinedInvite, restart } from "./invite";
+import {
+  CallButton,
+  CallWords,
+  Dialog,
+  Erase,
+  Icon,
+  IconButton,
+  isUrgent,
+  LanguageChoice,
+  LinkState,
+  UnreadCount,
+  useAction,
+} from "./parts";
 import { announce, pushKey, renewSubscription, subscribe, unsubscribe } from "./push";
 import {
   askForLastingStorage,
@@ -20,23 +33,28 @@ import {
 } from "./upkeep";
 import { isolated, t, timeOrDateOf } from "./words";
 
-const ENTRIES_STEP = 50;
-const UNREAD_SHOWN_MAX = 500;
 const CHATS_WITHOUT_SEARCH_MAX = 8;
 
-const keyOf = (chat?: Chat | null) => chat && `${chat.kind} ${chat.name}`;
+type Destination = Pick<Row, "chat" | "count" | "unread" | "call">;
 
 export function Home({ home }: { home: HomeView }) {
   const [search, setSearch] = useState("");
   const [chat, setChat] = useState<Chat | null>(null);
-  const [entries, setEntries] = useState(0);
+  const [stretch, setStretch] = useState(stretchAt(0));
   const [showsSettings, setShowsSettings] = useState(false);
   const opener = useRef<HTMLElement>(null);
   const open = chat && keyOf(home.open?.chat) === keyOf(chat) ? home.open : null;
-  // On a phone, one conversation hides the others.
-  const elsewhere = home.chats.find((row) => row.unread > 0 && keyOf(row.chat) !== keyOf(chat));
+  const refused = refusedChats.use().find((it) => keyOf(it) !== keyOf(chat));
+  // The list has its own counts. But she may have scrolled or searched it, and on a phone a conversation hides it.
+  const calls: Destination[] = home.elsewhere.filter(({ call }) =>
+    call === "unread" ? open : call !== "unsent" || !refused,
+  );
+  if (refused) {
+    const row = home.chats.find((it) => keyOf(it.chat) === keyOf(refused));
+    calls.push({ chat: refused, count: Number.MAX_SAFE_INTEGER, unread: 0, ...row, call: "unsent" });
+  }
 
-  useLayoutEffect(() => suggest({ look: { search, chat, entries } }), [search, chat, entries]);
+  useLayoutEffect(() => suggest({ look: { search, chat, ...stretch } }), [search, chat, stretch]);
   useEffect(() => void (chat ?? opener.current?.focus()), [chat]);
   useLayoutEffect(() => void (home.is_woken && home.unread > 0 && document.hidden && announce()), [home.unread]);
   useEffect(() => {
@@ -48,12 +66,12 @@ export function Home({ home }: { home: HomeView }) {
     onpopstate = () => setChat(null);
   }, []);
 
-  function choose(row: Row, button: HTMLElement): void {
+  function choose(row: Destination, button: HTMLElement): void {
     if (!history.state) history.pushState("conversation", "");
     opener.current = button;
     setSearch("");
     setChat(row.chat);
-    setEntries(Math.min(row.unread, UNREAD_SHOWN_MAX) + ENTRIES_STEP);
+    setStretch(stretchAt(row.count, row.unread));
   }
 
   return (
@@ -61,18 +79,15 @@ export function Home({ home }: { home: HomeView }) {
       <header>
         <LinkState link={home.link} unsent={home.unsent} />
         <div aria-live="polite">
-          {open && elsewhere && (
-            <button
-              class={elsewhere.wants_ack ? "elsewhere asks" : "elsewhere"}
-              onClick={(event) => choose(elsewhere, event.currentTarget)}
-            >
-              <Icon name={elsewhere.wants_ack ? "flag" : "info"} />
-              {t("state.of", {
-                state: t(elsewhere.wants_ack ? "ack.wanted" : "chat.new"),
-                whom: isolated(elsewhere.chat.name),
-              })}
-            </button>
-          )}
+          {calls.map((row) => (
+            <CallButton
+              key={`${row.call} ${keyOf(row.chat)}`}
+              call={row.call!}
+              whom={isolated(row.chat.name)}
+              unread={row.unread}
+              onClick={(button) => choose(row, button)}
+            />
+          ))}
           {!open && home.unread > 0 && <p class="unseen">{t("list.unread", { count: home.unread })}</p>}
         </div>
       </header>
@@ -98,7 +113,7 @@ export function Home({ home }: { home: HomeView }) {
             {home.chats.map((row) => (
               <li key={keyOf(row.chat)}>
                 <button
-                  class={row.wants_ack ? "row asks" : "row"}
+                  class={isUrgent(row.call) ? "row asks" : "row"}
                   aria-current={keyOf(row.chat) === keyOf(chat)}
                   onClick={(event) => choose(row, event.currentTarget)}
                 >
@@ -118,7 +133,8 @@ export function Home({ home }: { home: HomeView }) {
             key={keyOf(chat)}
             open={open}
             onBack={() => (history.state ? history.back() : setChat(null))}
-            onEarlier={() => setEntries(entries + ENTRIES_STEP)}
+            stretch={stretch}
+            onStretch={setStretch}
           />
         ) : (
           <p class="aside">{t("list.choose")}</p>
@@ -129,7 +145,7 @@ export function Home({ home }: { home: HomeView }) {
   );
 }
 
-function RowContent({ row: { chat, last, tone, unread, wants_ack, is_held } }: { row: Row }) {
+function RowContent({ row: { chat, last, tone, unread, call, is_held } }: { row: Row }) {
   const sender = chat.kind === "mission" && last?.from ? `${isolated(last.from)}: ` : "";
   return (
     <>
@@ -146,15 +162,16 @@ function RowContent({ row: { chat, last, tone, unread, wants_ack, is_held } }: {
         )}
         {last ? <span dir="auto">{sender + summaryOf(last)}</span> : t(`list.${chat.kind}`)}
       </span>
-      {unread > 0 && (
-        <span class="count" role="img" aria-label={t("list.unread", { count: unread })}>
-          {unread}
+      <UnreadCount count={unread} />
+      {call && call !== "unread" && (
+        <span class="flag">
+          <CallWords call={call} />
         </span>
       )}
-      {(wants_ack || is_held) && (
+      {is_held && (
         <span class="flag">
-          <Icon name={wants_ack ? "flag" : "waiting"} />
-          {t(wants_ack ? "ack.wanted" : "list.held")}
+          <Icon name="waiting" />
+          {t("list.held")}
         </span>
       )}
     </>
@@ -178,9 +195,9 @@ function Install() {
 function Advice() {
   return (
     <div aria-live="polite">
-      {linkedInvite.use() && (
+      {hasDeclinedInvite.use() && (
         <Note text={t("refusal.already_joined")}>
-          <button onClick={() => linkedInvite.set("")}>{t("close")}</button>
+          <button onClick={() => hasDeclinedInvite.set(false)}>{t("close")}</button>
         </Note>
       )}
       {update.use() && (

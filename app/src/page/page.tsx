@@ -1,9 +1,9 @@
 import { render } from "preact";
 import { useEffect, useLayoutEffect } from "preact/hooks";
-import { drafts } from "./composer";
 import { start, view } from "./engine";
 import { Failed, Joining, Locked, OtherTab, Revoked, Starting, Welcome } from "./gates";
 import { Home } from "./home";
+import { dropOtherWindowsInvites, linkedInvite } from "./invite";
 import { dropSubscription } from "./push";
 import { fate, keepForOffline } from "./upkeep";
 import { language, t } from "./words";
@@ -18,7 +18,8 @@ function App() {
   useLayoutEffect(() => void (document.title = unread > 0 ? `(${unread}) Postern` : "Postern"), [unread]);
   useLayoutEffect(() => {
     if (shown.screen !== "revoked") return;
-    drafts.clear();
+    linkedInvite.set("");
+    dropOtherWindowsInvites();
     fate.set("revoked");
     void dropSubscription();
   }, [shown.screen]);

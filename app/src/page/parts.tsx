@@ -2,13 +2,13 @@
 
 import type { ComponentChildren } from "preact";
 import { useId, useLayoutEffect, useRef, useState } from "preact/hooks";
-import type { Link } from "../protocol";
+import type { Call, Link } from "../protocol";
 import { LANGUAGES, translator } from "../texts";
-import { ask, Refusal } from "./engine";
-import { restart } from "./invite";
+import { ask, refusalOf, view } from "./engine";
+import { dropOtherWindowsInvites, restart } from "./invite";
 import { dropSubscription } from "./push";
 import { fate } from "./upkeep";
-import { language, setLanguage, t, tell, timeOrDateOf } from "./words";
+import { isolated, language, setLanguage, t, tell, timeOrDateOf } from "./words";
 
 const RING = "M12 3a9 9 0 1 0 0 18 9 9 0 0 0 0-18";
 const ICONS = {
@@ -28,6 +28,12 @@ const ICONS = {
   unsure: `${RING}M9.5 9.5a2.5 2.5 0 1 1 3.5 2.3q-1 .5-1 1.5m0 3.5v.01`,
   failed: "M12 3L2 21h20zm0 7v4m0 3.5v.01",
 };
+const CALLS = {
+  urgent: ["flag", "entry.urgent"],
+  acknowledge: ["flag", "ack.wanted"],
+  unsent: ["failed", "list.unsent"],
+  unread: ["info", "chat.new"],
+} as const;
 
 export function Icon({ name }: { name: keyof typeof ICONS }) {
   return (
@@ -55,7 +61,7 @@ export function useAction() {
     setBusy((isRunning.current = true));
     setRefusal("");
     action()
-      .catch((error) => setRefusal(error instanceof Refusal ? error.message : "other"))
+      .catch((error) => setRefusal(refusalOf(error)))
       .finally(() => setBusy((isRunning.current = false)));
   };
   return { run, isBusy, problem: refusal && <Problem>{tell("refusal", refusal)}</Problem> };
@@ -77,6 +83,57 @@ export function useFocus<T extends HTMLElement>() {
   return element;
 }
 
+export const isUrgent = (call: Call | null) => call === "urgent" || call === "acknowledge";
+
+/** What waits for her, and where or how often. */
+export function CallWords({ call, whom }: { call: Call; whom?: string | number }) {
+  const [icon, key] = CALLS[call];
+  return (
+    <>
+      <Icon name={icon} />
+      {whom ? t("state.of", { state: t(key), whom }) : t(key)}
+    </>
+  );
+}
+
+export function CallButton(props: {
+  call: Call;
+  whom: string | number;
+  unread?: number;
+  onClick: (button: HTMLElement) => void;
+}) {
+  return (
+    <button
+      class={isUrgent(props.call) ? "call asks" : `call ${props.call}`}
+      onClick={(event) => props.onClick(event.currentTarget)}
+    >
+      <CallWords {...props} />
+      <UnreadCount count={props.unread ?? 0} />
+    </button>
+  );
+}
+
+export function UnreadCount({ count }: { count: number }) {
+  return count > 0 ? (
+    <span class="count" role="img" aria-label={t("list.unread", { count })}>
+      {count}
+    </span>
+  ) : null;
+}
+
+/** For a dialog, which covers the other signs of one. */
+function UrgentOrder() {
+  const home = view.use();
+  if (home.screen !== "home") return null;
+  const here = home.open?.calls.map(([call]) => ({ call, chat: home.open!.chat })) ?? [];
+  const { call, chat } = [...here, ...home.elsewhere].find(({ call }) => isUrgent(call)) ?? {};
+  return call && chat ? (
+    <p class="flag asks" role="status">
+      <CallWords call={call} whom={isolated(chat.name)} />
+    </p>
+  ) : null;
+}
+
 export function Dialog(props: { title: string; onClose: () => void; children: ComponentChildren }) {
   const [dialog, id] = [useRef<HTMLDialogElement>(null), useId()];
   useLayoutEffect(() => dialog.current?.showModal(), []);
@@ -87,6 +144,7 @@ export function Dialog(props: { title: string; onClose: () => void; children: Co
         <IconButton icon="close" label={t("close")} onClick={() => dialog.current?.close()} />
       </div>
       {props.children}
+      <UrgentOrder />
     </dialog>
   );
 }
@@ -121,6 +179,7 @@ export function Irreversible(props: {
 export async function erase(): Promise<void> {
   await ask({ erase: {} });
   fate.set("");
+  dropOtherWindowsInvites();
   await dropSubscription();
   restart();
 }

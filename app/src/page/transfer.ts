@@ -2,11 +2,11 @@
 
 import type { NamedFile } from "../protocol";
 import { ask, Refusal, suggest } from "./engine";
+import { cleaned, type Chosen } from "./photos";
 import { isPicture, shrunk } from "./pictures";
 import { plainName } from "./words";
 
 const PIECE_BYTES = 1 << 20;
-const PHOTO_SIDE_MAX = 1_600;
 const THUMBNAIL_SIDE_MAX = 480;
 /** A browser may ask where to save before it reads the address. */
 const SAVING_MS = 60_000;
@@ -16,17 +16,9 @@ let drafts = 0;
 
 const pieceCount = (bytes: number) => Math.max(1, Math.ceil(bytes / PIECE_BYTES));
 
-export const isPhoto = (file: File) => file.type === "image/jpeg";
-
-async function smaller(photo: File): Promise<File> {
-  // It must not go with its place after all.
-  const picture = await shrunk(photo, PHOTO_SIDE_MAX).catch(() => Promise.reject(new Refusal("bad_photo")));
-  return new File([picture], photo.name, { type: picture.type });
-}
-
 /** Copies the files into the store for `send`, and takes them out again unless that queues them. */
 export async function withFiles(
-  files: File[],
+  files: Chosen[],
   { shrinksPhotos, onProgress }: { shrinksPhotos: boolean; onProgress: (share: number) => void },
   send: (draft: number) => Promise<unknown>,
 ): Promise<void> {
@@ -34,7 +26,7 @@ export async function withFiles(
   try {
     for (const [place, chosen] of files.entries()) {
       onProgress(place / files.length);
-      const file = shrinksPhotos && isPhoto(chosen) ? await smaller(chosen) : chosen;
+      const file = shrinksPhotos && chosen.cleanType ? await cleaned(chosen) : chosen.file;
       const thumbnail = isPicture(file.type) ? await shrunk(file, THUMBNAIL_SIDE_MAX).catch(() => null) : null;
       const named = { name: file.name, media_type: file.type.split(";")[0] || ANY_TYPE, bytes: file.size };
       await ask({ attach: { draft, file: named } }, await bytesOf(thumbnail ?? new Blob()));

@@ -11,6 +11,11 @@ export class Watched<T> {
     this.watchers.forEach((watcher) => watcher(value));
   }
 
+  /** For as long as the page lasts. */
+  watch(watcher: (value: T) => void): void {
+    this.watchers.add(watcher);
+  }
+
   use(): T {
     const [value, setValue] = useState(this.value);
     useLayoutEffect(() => {

@@ -55,17 +55,19 @@ impl Engine {
 
     pub fn turn(&mut self, Turn { now_ms, wall, last_turn_ms, inputs }: Turn, mut bytes: Bytes) -> Outcome {
         let now = BootTime(Duration::from_secs_f64(now_ms / 1e3));
-        let at = Moment { now, wall };
+        let at = Moment { now, wall, last_turn: Duration::from_millis(last_turn_ms) };
         if std::mem::take(&mut self.has_just_viewed) {
-            self.show_at = self.show_at + VIEW_PAUSE_MAX.min(Duration::from_millis(3 * last_turn_ms));
+            self.show_at = self.show_at + VIEW_PAUSE_MAX.min(3 * at.last_turn);
         }
         inputs.into_iter().for_each(|input| self.take(input, &mut bytes, at));
         let mut due = self.session(at).map_or(now + NOTHING_DUE, |(session, sockets)| session.work(sockets));
-        if self.session(at).is_ok_and(|(session, _)| session.device.is_revoked()) {
-            // If this fails, the store still has the revocation, and the next unlocking ends here again.
+        if matches!(&self.stage, Stage::Open(session) if session.is_revoked()) {
+            // If this fails, the next unlocking or its connection ends here again.
             self.stage = self.erase().map_or_else(|error| Stage::Failed(error.into()), |()| Stage::Revoked);
         }
         if self.show_at <= now {
+            // The view must not rest on what the store has undone.
+            self.session(at).ok();
             let view = self.view().unwrap_or_else(|error| View::Failed { why: error.into() });
             (self.show_at, self.has_just_viewed) = (now + VIEW_INTERVAL, true);
             if self.shown.as_ref() != Some(&view) {
@@ -96,9 +98,12 @@ impl Engine {
             Input::Received { length, .. } | Input::Asked { length, .. } => bytes.split_to(length),
             _ => Bytes::new(),
         };
-        match (input, self.session(at).map(|(session, sockets)| (&mut session.device, sockets))) {
+        match (input, self.session(at).map(|(session, sockets)| (session.on_the_links(), sockets))) {
             (Input::Asked { id, request, .. }, _) => {
-                if !matches!(request, Request::AddPiece { .. } | Request::ReadPiece { .. }) {
+                if !matches!(
+                    request,
+                    Request::AddPiece { .. } | Request::ReadPiece { .. } | Request::Keep { .. }
+                ) {
                     self.show_at = at.now;
                 }
                 let answer = self.answer(request, &bytes, at);
@@ -128,6 +133,9 @@ impl Engine {
             Request::Send { chat, text, reply_to, ask_ack, draft } => {
                 session?.send(&chat, Message { text, reply_to, ask_ack, ack: None }, draft)?;
             }
+            Request::SendAgain { chat, number } => session?.send_again(&chat, number)?,
+            Request::Withdraw { chat, number } => session?.delete(&chat, &[number])?,
+            Request::Keep { chat, written } => session?.keep_written(&chat, &written)?,
             Request::Attach { draft, file } => session?.attach(draft, file, bytes)?,
             Request::AddPiece { draft } => session?.add_piece(draft, bytes)?,
             Request::Detach { draft } => session?.detach(draft),
@@ -138,9 +146,11 @@ impl Engine {
             Request::RemoveFile { file } => session?.remove_file(file)?,
             Request::Thumbnail { chat, number, index } => return session?.thumbnail(&chat, number, index),
             Request::Acknowledge { chat, number } => session?.acknowledge(&chat, number)?,
-            Request::MarkRead { chat, through } => session?.mark_read(&chat, through)?,
+            Request::MarkRead { chat, numbers } => session?.mark_read(&chat, &numbers)?,
             Request::Fetch { chat, number } => return session?.payload(&chat, number),
-            Request::Forget { chat } => session?.forget(&chat)?,
+            Request::Forget { chat, through, takes_unread } => {
+                session?.forget(&chat, through, takes_unread)?
+            }
             Request::Redial {} => session?.redial(),
             Request::Wake { token } => session?.device.set_wake_token(token.as_deref())?,
         }

@@ -42,6 +42,8 @@ impl Session {
         Attachment::check_count(files.len() + 1)
             .and(FileInfo::check_size(file.bytes))
             .map_err(|_| Refusal::TooLarge)?;
+        // She may have just made some.
+        self.vault.forget_room();
         if !self.history.0.has_room_for(file.bytes)? {
             return Err(Refusal::StorageFull);
         }

@@ -1,6 +1,6 @@
 //! The conversations, on a shelf of their own beside the device's. Rows are JSON, so a later release can add fields.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use postern_app_store::Shelf;
@@ -12,10 +12,10 @@ use postern_wire::{BundleId, Time};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::conversation::Conversation;
+
 /// Of a longer text, the rest is only in its attachment.
 pub(crate) const TEXT_CHARS_MAX: usize = 10_000;
-/// Each new entry writes the list of them again. Older ones can still be acknowledged where they stand.
-const ASKS_MAX: usize = 100;
 /// Of one message's files. The others wait until she asks, since data costs money.
 const UNASKED_BYTES_MAX: u64 = 10_000_000;
 
@@ -32,17 +32,13 @@ pub(crate) enum Kind {
     Contact = 1,
 }
 
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Conversation {
-    pub chat: Chat,
-    id: u64,
-    /// Entries are numbered from 1 to this.
-    pub count: u64,
-    pub read: u64,
-    /// Orders conversations by their latest entries, with no clock.
-    pub recency: u64,
-    /// The latest entries that wait to be acknowledged, with their senders.
-    pub asks: BTreeMap<u64, String>,
+/// What she has written and not sent.
+#[derive(Clone, PartialEq, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct Written {
+    pub message: Message,
+    /// A page cannot open her files again by itself, so she is asked for them.
+    pub file_names: Vec<String>,
 }
 
 #[derive(Clone, PartialEq, Default, Serialize, Deserialize)]
@@ -69,6 +65,15 @@ pub(crate) struct Entry {
     /// The bundle with which this device has acknowledged it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub own_ack: Option<BundleId>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_sent_again: bool,
+}
+
+impl Entry {
+    /// The bundle that this device has sent for it: the entry itself, or its acknowledgement.
+    pub(crate) fn sent(&self) -> Option<BundleId> {
+        if self.from.is_none() { self.id } else { self.own_ack }
+    }
 }
 
 /// A payload that is kept whole, since no text shows all of it.
@@ -127,14 +132,16 @@ enum Table {
 }
 
 const CONVERSATIONS: &[u8] = b"c";
+const WRITTEN: &[u8] = b"d";
 const CONTENTS: &[u8] = b"e";
 const PLACES: &[u8] = b"i";
+const KNOWS_OWN_MISSIONS: &[u8] = b"m";
 const RECENCY: &[u8] = b"n";
 const FETCHES_UNASKED: &[u8] = b"u";
 const WANTED_FILES: &[u8] = b"w";
 
 /// A conversation's id, and an entry's number.
-type Place = (u64, u64);
+pub(crate) type Place = (u64, u64);
 
 pub(crate) struct History(pub Shelf);
 
@@ -266,28 +273,18 @@ impl History {
         self.add(&Chat::with(&from), &Entry { at, from: Some(from), notice, ..Entry::default() }).map(drop)
     }
 
+    /// For a message that is set aside after she has deleted its entry.
+    pub(crate) fn add_notice_of_unsent(&mut self, to: &str, at: Time) -> Result<()> {
+        let notice = Some(Notice { reason: "unsent".into(), count: 0, at_least: false });
+        self.add(&Chat::with(to), &Entry { at, from: Some(to.into()), notice, ..Entry::default() }).map(drop)
+    }
+
     fn add(&mut self, chat: &Chat, entry: &Entry) -> Result<Place> {
         let recency = self.find(RECENCY)?.unwrap_or(0u64) + 1;
         self.put(RECENCY, &recency)?;
-        let new = || Conversation {
-            chat: chat.clone(),
-            id: recency,
-            count: 0,
-            read: 0,
-            recency,
-            asks: BTreeMap::new(),
-        };
-        let mut conversation = self.conversation(chat)?.unwrap_or_else(new);
-        let place @ (_, number) = (conversation.id, conversation.count + 1);
-        match &entry.from {
-            None if conversation.read == conversation.count => conversation.read = number,
-            Some(from) if entry.message.ask_ack => conversation.asks.extend([(number, from.clone())]),
-            _ => {}
-        }
-        if conversation.asks.len() > ASKS_MAX {
-            conversation.asks.pop_first();
-        }
-        (conversation.count, conversation.recency) = (number, recency);
+        let mut conversation =
+            self.conversation(chat)?.unwrap_or_else(|| Conversation::new(chat.clone(), recency));
+        let place = (conversation.id, conversation.add(entry, recency));
         self.put(&chat.key(), &conversation)?;
         self.put(&numbered(Table::Entries, place), entry)?;
         entry.id.map(|id| self.file_under(id, place)).transpose()?;
@@ -299,7 +296,7 @@ impl History {
         if self.place_of(id)?.is_none() { self.put(&place_key(id), &place) } else { Ok(()) }
     }
 
-    fn place_of(&mut self, id: BundleId) -> Result<Option<Place>> {
+    pub(crate) fn place_of(&mut self, id: BundleId) -> Result<Option<Place>> {
         self.find(&place_key(id))
     }
 
@@ -350,26 +347,65 @@ impl History {
         self.file_under(id, place)
     }
 
-    pub(crate) fn mark_read(&mut self, conversation: Conversation, through: u64) -> Result<()> {
-        let read = through.clamp(conversation.read, conversation.count);
-        self.put(&conversation.chat.key(), &Conversation { read, ..conversation })
+    pub(crate) fn note_sent_again(
+        &mut self,
+        conversation: &Conversation,
+        number: u64,
+        entry: Entry,
+    ) -> Result<()> {
+        self.put(
+            &numbered(Table::Entries, (conversation.id, number)),
+            &Entry { is_sent_again: true, ..entry },
+        )
     }
 
-    /// Returns the numbers of the files that had come with it.
-    pub(crate) fn forget(&mut self, conversation: &Conversation) -> Result<Vec<u64>> {
-        let mut received = Vec::new();
-        for number in 1..=conversation.count {
-            let Entry { id, own_ack, files, .. } = self.entry(conversation, number)?.unwrap_or_default();
-            received.extend(files.iter().filter_map(|file| file.number));
+    pub(crate) fn mark_read(&mut self, mut conversation: Conversation, numbers: &[u64]) -> Result<()> {
+        numbers.iter().for_each(|number| conversation.mark_read(*number));
+        self.put(&conversation.chat.key(), &conversation)
+    }
+
+    /// The conversation goes with its last entry.
+    pub(crate) fn remove(&mut self, mut conversation: Conversation, numbers: &[u64]) -> Result<()> {
+        for &number in numbers {
+            let place = (conversation.id, number);
+            let Entry { id, own_ack, files, .. } = self.entry_at(place)?.unwrap_or_default();
+            files.iter().filter_map(|file| file.number).try_for_each(|file| self.want_file(file, false))?;
             for id in id.into_iter().chain(own_ack) {
-                if self.place_of(id)? == Some((conversation.id, number)) {
+                if self.place_of(id)? == Some(place) {
                     self.delete(&place_key(id))?;
+                    self.delete_all(&copy_key(conversation.id, id, ""))?;
                 }
             }
+            for table in [Table::Entries, Table::Payloads, Table::Thumbnails] {
+                self.delete_all(&numbered(table, place))?;
+            }
+            conversation.remove(number);
         }
-        self.0.delete(&contents(conversation.id), &contents(conversation.id + 1))?;
-        received.iter().try_for_each(|number| self.want_file(*number, false))?;
-        self.delete(&conversation.chat.key()).map(|()| received)
+        match conversation.numbers().next() {
+            Some(_) => self.put(&conversation.chat.key(), &conversation),
+            None => {
+                self.delete_all(&contents(conversation.id))?;
+                self.delete(&conversation.chat.key())
+            }
+        }
+    }
+
+    pub(crate) fn written(&mut self, chat: &Chat) -> Result<Written> {
+        Ok(self.find(&written_key(chat))?.unwrap_or_default())
+    }
+
+    pub(crate) fn keep_written(&mut self, chat: &Chat, written: &Written) -> Result<()> {
+        let key = written_key(chat);
+        if *written == Written::default() { self.delete(&key) } else { self.put(&key, written) }
+    }
+
+    /// Whether the device has its grants from a release that tells her own missions from others.
+    pub(crate) fn knows_own_missions(&mut self) -> Result<bool> {
+        Ok(self.find(KNOWS_OWN_MISSIONS)?.unwrap_or(false))
+    }
+
+    pub(crate) fn note_own_missions(&mut self) -> Result<()> {
+        self.put(KNOWS_OWN_MISSIONS, &true)
     }
 
     fn find<T: DeserializeOwned>(&mut self, key: &[u8]) -> Result<Option<T>> {
@@ -388,6 +424,11 @@ impl History {
 
     fn delete(&mut self, key: &[u8]) -> Result<()> {
         self.0.delete(key, &[key, &[0]].concat())
+    }
+
+    /// Those that [`all`](Self::all) would find.
+    fn delete_all(&mut self, prefix: &[u8]) -> Result<()> {
+        self.0.delete(prefix, &[prefix, &[0xff]].concat())
     }
 }
 
@@ -415,6 +456,10 @@ fn thumbnail_key(place: Place, index: u16) -> Vec<u8> {
 
 fn copy_key(conversation: u64, id: BundleId, to: &str) -> Vec<u8> {
     [&contents(conversation)[..], &[Table::Copies as u8], &id.0, to.as_bytes()].concat()
+}
+
+fn written_key(chat: &Chat) -> Vec<u8> {
+    [WRITTEN, &chat.key()].concat()
 }
 
 fn place_key(id: BundleId) -> Vec<u8> {

@@ -3,13 +3,16 @@
 //! An [`Engine`] takes what has happened as a [`Turn`], and answers with what to do and to show. It reads no clock
 //! and opens no socket. In a browser it runs in a worker, as WebAssembly.
 
+mod conversation;
 mod engine;
 mod files;
 mod history;
 pub mod host;
 pub mod invite;
 mod lock;
+mod lookout;
 mod protocol;
+mod sending;
 mod session;
 mod sockets;
 mod view;

@@ -6,7 +6,7 @@ use postern_device_core::Error;
 use postern_wire::{BundleId, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::history::{Chat, File};
+use crate::history::{Chat, File, Written};
 use crate::view::View;
 
 #[derive(Deserialize)]
@@ -54,6 +54,21 @@ pub(crate) enum Request {
         /// It takes the files that were attached to this.
         draft: Option<u64>,
     },
+    /// One of her own entries. A second request for it does nothing.
+    SendAgain {
+        chat: Chat,
+        number: u64,
+    },
+    /// Deletes one of her own that is set aside.
+    Withdraw {
+        chat: Chat,
+        number: u64,
+    },
+    /// Keeps what she has written so far.
+    Keep {
+        chat: Chat,
+        written: Written,
+    },
     /// Begins a file for a message that the page has given this number. Its bytes are a thumbnail, if there is one.
     Attach {
         draft: u64,
@@ -96,15 +111,18 @@ pub(crate) enum Request {
     },
     MarkRead {
         chat: Chat,
-        through: u64,
+        numbers: Vec<u64>,
     },
     /// The answer is the payload of an entry that has an attachment.
     Fetch {
         chat: Chat,
         number: u64,
     },
+    /// Deletes the entries up to the last that she knew of, but for those that wait for her.
     Forget {
         chat: Chat,
+        through: u64,
+        takes_unread: bool,
     },
     /// The phone's network has changed.
     Redial {},
@@ -118,8 +136,10 @@ pub(crate) enum Request {
 pub(crate) struct Focus {
     pub search: String,
     pub chat: Option<Chat>,
-    /// How many of its latest entries.
-    pub entries: u64,
+    /// Besides its latest entries: so many up to the one with this number, and so many after it.
+    pub anchor: u64,
+    pub before: usize,
+    pub after: usize,
 }
 
 #[derive(Default, Serialize)]

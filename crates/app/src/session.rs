@@ -6,21 +6,21 @@ use std::time::Duration;
 use bytes::Bytes;
 use postern_app_store::Vault;
 use postern_device_core::{
-    Bundle, Clocks, Config, Delay, Device, Draft, Error, Event, Expiry, Mode, Recipients, Result, Skipped,
-    Store,
+    Bundle, Clocks, Config, Delay, Device, Error, Event, Mode, Result, Skipped, Store,
 };
 use postern_message::Message;
-use postern_wire::limits::FILE_RECIPIENTS_MAX;
-use postern_wire::{BootId, BootTime, BundleId, Entropy, Time, pb};
+use postern_wire::{BootId, BootTime, Entropy, Time, pb};
 
-use crate::files::{Attached, Drafts};
-use crate::history::{Chat, Conversation, History, Kind, TEXT_CHARS_MAX};
+use crate::conversation::Conversation;
+use crate::files::Drafts;
+use crate::history::{Chat, History};
+use crate::lookout::Lookout;
 use crate::protocol::{Answer, Refusal};
+use crate::sending::{drop_set_aside, note_recipients, set_aside_places};
 use crate::sockets::Sockets;
 
 const DEVICE_SHELF: u8 = 0;
 const HISTORY_SHELF: u8 = 1;
-const VALID_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
 /// If the wall clock gains more than this on the monotonic one, that one is taken to have stood still.
 const CLOCK_GAIN_MAX_MS: i64 = 2_000;
 /// A browser holds a dial back for seconds if others have failed, so a search may go on and on.
@@ -29,22 +29,30 @@ const BATCH_EVENTS: usize = 512;
 const BATCH_BYTES: usize = 1 << 20;
 /// Nothing tells when other programs have made room.
 const STORE_RETRY: Duration = Duration::from_secs(15);
+/// A longer turn has probably tried for much room. The next try waits so many times its excess.
+const LONG_TURN: Duration = Duration::from_secs(1);
+const LONG_TURNS_APART: u32 = 20;
+/// A turn is due at least with each `STORE_RETRY`, so after a longer pause the browser has frozen the app.
+const PAUSE_MAX: Duration = Duration::from_secs(20);
 
 /// Both clocks, at the start of a turn.
 #[derive(Clone, Copy)]
 pub(crate) struct Moment {
     pub now: BootTime,
     pub wall: Time,
+    /// How long the turn before took.
+    pub last_turn: Duration,
 }
 
 pub(crate) struct Session {
-    vault: Vault,
+    pub vault: Vault,
     pub device: Device,
     pub history: History,
     pub drafts: Drafts,
     /// The bytes that have come of each file that is under way. The store counts only whole pieces.
     pub arrived: BTreeMap<u64, u64>,
-    at: Moment,
+    lookout: Lookout,
+    pub at: Moment,
     /// Stands for a stretch in which the monotonic clock has run.
     boot: BootId,
     least_wall_lead_ms: i64,
@@ -86,6 +94,7 @@ impl Session {
             drafts: Drafts::default(),
             arrived: BTreeMap::new(),
             vault,
+            lookout: Lookout::default(),
             at,
             boot,
             least_wall_lead_ms: at.wall_lead_ms(),
@@ -99,12 +108,16 @@ impl Session {
 
     /// Must come before each use. After a sleep the device starts as after a reboot, and asks a relay for the time.
     pub(crate) fn ready(&mut self, sockets: &mut Sockets, at: Moment) -> Result<()> {
-        self.at = at;
+        let pause = (at.now - std::mem::replace(&mut self.at, at).now).saturating_sub(at.last_turn);
+        if pause > PAUSE_MAX {
+            self.redial();
+        }
         if at.wall_lead_ms() > self.least_wall_lead_ms + CLOCK_GAIN_MAX_MS {
             (self.boot, self.least_wall_lead_ms, self.must_reopen) = (new_boot(), i64::MAX, true);
         }
         self.least_wall_lead_ms = self.least_wall_lead_ms.min(at.wall_lead_ms());
-        if std::mem::take(&mut self.must_reopen) {
+        if std::mem::take(&mut self.must_reopen) || self.lookout.is_over(at.now) {
+            self.lookout.stand_in = None;
             self.device = open_device(&self.vault, None, sockets, at.clocks(self.boot))?;
             self.connecting_until = at.now + CONNECTING_TIME_MAX;
         }
@@ -114,11 +127,13 @@ impl Session {
     /// Returns when it is next due.
     pub(crate) fn work(&mut self, sockets: &mut Sockets) -> BootTime {
         let now = self.at.now;
-        if self.device.status().delay == Some(Delay::DiskFull) && self.seek_room_at <= now {
-            self.seek_room_at = now + STORE_RETRY;
-            self.device.set_mode(Mode::Collect);
+        self.seek_room();
+        let mut due = sockets.settle(self.on_the_links(), now).min(now + STORE_RETRY);
+        if self.lookout.stand_in.is_some() || self.is_revoked() {
+            return due;
+        } else if self.lookout.follow(&mut self.device, self.at.clocks(self.boot)) {
+            return now;
         }
-        let mut due = sockets.settle(&mut self.device, now).min(now + STORE_RETRY);
         self.stalled.take_if(|(_, retry_at)| *retry_at <= now);
         if self.stalled.is_none() {
             match self.take_events() {
@@ -127,13 +142,35 @@ impl Session {
                 Err(error) => (self.stalled, self.must_reopen) = (Some((error, now + STORE_RETRY)), true),
             }
         }
-        if self.delay().is_none() {
-            self.last_up_to_date = Some(self.time());
+        // A link counts as good for a while after it has died, so only the relay's last word dates this.
+        if let Some(heard_at) = sockets.last_heard_at().filter(|_| self.delay().is_none()) {
+            self.last_up_to_date = Some(self.time().before(now - heard_at));
         }
         if self.is_connecting() {
             due = due.min(self.connecting_until);
         }
         if self.must_reopen { now } else { due }
+    }
+
+    fn seek_room(&mut self) {
+        let Moment { now, last_turn, .. } = self.at;
+        self.seek_room_at =
+            self.seek_room_at.max(now + LONG_TURNS_APART * last_turn.saturating_sub(LONG_TURN));
+        if self.seek_room_at <= now {
+            self.seek_room_at = now + STORE_RETRY;
+            self.vault.forget_room();
+            if self.device.status().delay == Some(Delay::DiskFull) {
+                self.device.set_mode(Mode::Collect);
+            }
+        }
+    }
+
+    pub(crate) fn on_the_links(&mut self) -> &mut Device {
+        self.lookout.stand_in.as_mut().unwrap_or(&mut self.device)
+    }
+
+    pub(crate) fn is_revoked(&self) -> bool {
+        self.lookout.stand_in.iter().chain([&self.device]).any(Device::has_heard_revocation)
     }
 
     /// `None` once all that waited is in the history.
@@ -148,7 +185,7 @@ impl Session {
         }
     }
 
-    fn time(&self) -> Time {
+    pub(crate) fn time(&self) -> Time {
         self.device.time(self.at.now).unwrap_or(self.at.wall)
     }
 
@@ -197,6 +234,9 @@ impl Session {
                     }
                     Event::Delivery(delivery) => {
                         history.transact(|history| history.note_delivery(&delivery))?;
+                        if history.place_of(delivery.id)?.is_none() && drop_set_aside(device, delivery.id)? {
+                            history.transact(|history| history.add_notice_of_unsent(&delivery.to, time))?;
+                        }
                         outcomes.push(delivery);
                     }
                     Event::File(file) if file.state.is_end() => {
@@ -245,55 +285,9 @@ impl Session {
             .inspect_err(|_| self.must_reopen = true)
     }
 
-    /// One that asks to be acknowledged is urgent.
-    pub(crate) fn send(&mut self, chat: &Chat, message: Message, draft: Option<u64>) -> Answer<()> {
-        if message.text.chars().count() > TEXT_CHARS_MAX {
-            return Err(Refusal::TooLong);
-        }
-        let (payload, time) = (message.to_payload(), self.time());
-        let Attached { stored, named } = draft.map(|draft| self.drafts.take(draft)).unwrap_or_default();
-        let draft = Draft { urgent: message.ask_ack, files: &stored, ..draft_to(chat, &payload) };
-        self.queue(chat, draft, |history, id| history.add_sent(chat, id, message, named, time))
-            .inspect_err(|_| self.discard(&stored))
-    }
-
-    /// It goes to the entry's sender alone.
-    pub(crate) fn acknowledge(&mut self, chat: &Chat, number: u64) -> Answer<()> {
+    pub(crate) fn mark_read(&mut self, chat: &Chat, numbers: &[u64]) -> Answer<()> {
         let conversation = self.conversation(chat)?;
-        let entry = self.history.entry(&conversation, number)?.ok_or(Refusal::Failed)?;
-        let (id, sender) = entry.id.zip(entry.from.as_deref().map(Chat::with)).ok_or(Refusal::Failed)?;
-        let payload = Message { ack: Some(id), ..Message::default() }.to_payload();
-        self.queue(&sender, draft_to(&sender, &payload), |history, id| {
-            history.note_own_ack(conversation, (number, entry), id)
-        })
-    }
-
-    fn queue(
-        &mut self,
-        chat: &Chat,
-        draft: Draft,
-        keep: impl FnOnce(&mut History, BundleId) -> Result<()>,
-    ) -> Answer<()> {
-        let reach = match chat.kind {
-            Kind::Mission => {
-                self.device.missions()?.iter().find(|(name, _)| *name == chat.name).map(|(_, to)| to.len())
-            }
-            Kind::Contact => self.device.can_reach(&chat.name).then_some(1),
-        };
-        if reach.ok_or(Refusal::NobodyThere)? > FILE_RECIPIENTS_MAX && !draft.files.is_empty() {
-            return Err(Refusal::TooManyForFiles);
-        }
-        let now = self.at.now;
-        Ok(self.change(|device, history| {
-            let id = device.send(now, draft)?.id;
-            history.transact(|history| keep(history, id))?;
-            note_recipients(device, history, id)
-        })?)
-    }
-
-    pub(crate) fn mark_read(&mut self, chat: &Chat, through: u64) -> Answer<()> {
-        let conversation = self.conversation(chat)?;
-        Ok(self.history.transact(|history| history.mark_read(conversation, through))?)
+        Ok(self.history.transact(|history| history.mark_read(conversation, numbers))?)
     }
 
     pub(crate) fn payload(&mut self, chat: &Chat, number: u64) -> Answer<Bytes> {
@@ -306,11 +300,35 @@ impl Session {
         self.history.thumbnail(&conversation, number, index)?.ok_or(Refusal::Failed)
     }
 
-    pub(crate) fn forget(&mut self, chat: &Chat) -> Answer<()> {
+    /// It leaves urgent orders that are open, and her own messages that are set aside.
+    pub(crate) fn forget(&mut self, chat: &Chat, through: u64, takes_unread: bool) -> Answer<()> {
+        let conversation = self.conversation(chat)?;
+        let unsent = set_aside_places(&mut self.device, &mut self.history)?;
+        let contacts = self.device.contacts()?;
+        let stays = |number: u64| match conversation.asks.get(&number) {
+            Some(from) => conversation.is_unread(number) || contacts.iter().any(|it| it.name == *from),
+            None => {
+                conversation.is_unread(number) && !takes_unread || unsent.contains(&(conversation.id, number))
+            }
+        };
+        let numbers = Vec::from_iter(conversation.numbers().filter(|it| *it <= through && !stays(*it)));
+        self.delete(chat, &numbers)
+    }
+
+    /// With what the device keeps for them.
+    pub(crate) fn delete(&mut self, chat: &Chat, numbers: &[u64]) -> Answer<()> {
         let conversation = self.conversation(chat)?;
         self.change(|device, history| {
-            let files = history.transact(|history| history.forget(&conversation))?;
-            files.into_iter().try_for_each(|number| device.remove_file(number))
+            for number in numbers {
+                let entry = history.entry(&conversation, *number)?.unwrap_or_default();
+                entry
+                    .files
+                    .iter()
+                    .filter_map(|file| file.number)
+                    .try_for_each(|it| device.remove_file(it))?;
+                entry.sent().map(|id| drop_set_aside(device, id)).transpose()?;
+            }
+            history.transact(|history| history.remove(conversation, numbers))
         })?;
         self.make_room()
     }
@@ -318,14 +336,16 @@ impl Session {
     /// For after something is deleted.
     pub(crate) fn make_room(&mut self) -> Answer<()> {
         (self.stalled, self.seek_room_at) = (None, self.at.now);
+        self.lookout.cut_short();
         Ok(self.vault.compact()?)
     }
 
-    fn conversation(&mut self, chat: &Chat) -> Answer<Conversation> {
+    pub(crate) fn conversation(&mut self, chat: &Chat) -> Answer<Conversation> {
         self.history.conversation(chat)?.ok_or(Refusal::Failed)
     }
 
     pub(crate) fn redial(&mut self) {
+        self.lookout.cut_short();
         self.device.set_mode(Mode::Offline);
         self.device.set_mode(Mode::Collect);
         self.connecting_until = self.at.now + CONNECTING_TIME_MAX;
@@ -339,28 +359,21 @@ fn open_device(
     clocks: Clocks,
 ) -> Result<Device> {
     let store: Box<dyn Store> = Box::new(vault.shelf(DEVICE_SHELF));
+    let config = Config { sets_aside: true, ..Config::default() };
     let mut device = match invite {
-        Some(invite) => Device::create(store, invite, Config::default(), Entropy::from_os(), clocks),
-        None => Device::open(store, Config::default(), Entropy::from_os(), clocks),
+        Some(invite) => Device::create(store, invite, config, Entropy::from_os(), clocks),
+        None => Device::open(store, config, Entropy::from_os(), clocks),
     }?;
     sockets.begin_as(Some(device.signing_key()));
     device.put_files_off(true);
-    for number in History(vault.shelf(HISTORY_SHELF)).wanted_files()? {
+    let mut history = History(vault.shelf(HISTORY_SHELF));
+    if !history.knows_own_missions()? {
+        // A full disk must not keep her out. The next start tries again.
+        device.fetch_grants_again().and_then(|()| history.transact(History::note_own_missions)).ok();
+    }
+    for number in history.wanted_files()? {
         device.put_file_off(number, false);
     }
     device.set_mode(Mode::Collect);
     Ok(device)
-}
-
-fn draft_to<'a>(Chat { kind, name }: &'a Chat, payload: &'a [u8]) -> Draft<'a> {
-    let to = match kind {
-        Kind::Mission => Recipients::Mission(name),
-        Kind::Contact => Recipients::Names(std::slice::from_ref(name)),
-    };
-    Draft::new(to, payload, Expiry::After(VALID_FOR))
-}
-
-fn note_recipients(device: &mut Device, history: &mut History, id: BundleId) -> Result<()> {
-    let deliveries = device.deliveries(id)?;
-    history.transact(|history| deliveries.iter().try_for_each(|delivery| history.note_delivery(delivery)))
 }

@@ -66,6 +66,10 @@ impl Sockets {
         }
     }
 
+    pub(crate) fn last_heard_at(&self) -> Option<BootTime> {
+        self.links.values().filter_map(|link| link.heard_at).max()
+    }
+
     pub(crate) fn closed(&mut self, node: &mut dyn Node, now: BootTime, id: u64) {
         self.end(node, now, id, false);
     }

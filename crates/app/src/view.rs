@@ -11,16 +11,18 @@ use postern_names::name_key;
 use postern_wire::{BundleId, Time};
 use serde::Serialize;
 
-use crate::history::{Chat, Conversation, Entry, History, Kind, clip};
+use crate::conversation::Conversation;
+use crate::history::{Chat, Entry, History, Kind, Place, Written, clip};
 use crate::protocol::{Focus, Refusal};
+use crate::sending::set_aside_places;
 use crate::session::Session;
 
 /// A search finds the rest.
 const CHATS_MAX: usize = 200;
 const EXCERPT_CHARS: usize = 120;
 const MEMBERS_NAMED_MAX: usize = 50;
-/// Of those that are older than the entries in view.
-const OLD_ASKS_MAX: usize = 20;
+/// They show wherever in the conversation she is.
+const LATEST_ENTRIES: usize = 50;
 
 #[derive(Clone, PartialEq, Serialize)]
 #[serde(tag = "screen", rename_all = "snake_case")]
@@ -44,6 +46,8 @@ pub(crate) struct Home {
     fetches_unasked: bool,
     chats: Vec<Row>,
     has_more_chats: bool,
+    /// For each kind of call, the first conversation that has it, besides the open one. No search hides them.
+    elsewhere: Vec<Row>,
     open: Option<Open>,
 }
 
@@ -58,12 +62,25 @@ pub(crate) struct Link {
 #[derive(Clone, PartialEq, Serialize)]
 struct Row {
     chat: Chat,
+    /// The number of its latest entry.
+    count: u64,
     unread: u64,
-    wants_ack: bool,
+    call: Option<Call>,
     is_held: bool,
     last: Option<Entry>,
     /// Of the last entry, if that is this device's.
     tone: Option<Tone>,
+}
+
+/// Why an entry wants her attention, the most pressing first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Call {
+    /// What cannot be acknowledged stands out only until it is read.
+    Urgent,
+    Acknowledge,
+    Unsent,
+    Unread,
 }
 
 #[derive(Clone, PartialEq, Serialize)]
@@ -74,14 +91,22 @@ struct Open {
     members: Vec<String>,
     is_held: bool,
     count: u64,
-    read: u64,
+    unread: u64,
+    /// With their entries' numbers.
+    calls: Vec<(Call, u64)>,
     entries: Vec<Shown>,
+    written: Written,
+    /// What that answers, if it is here.
+    written_quote: Option<Entry>,
 }
 
 #[derive(Clone, PartialEq, Serialize)]
 struct Shown {
     number: u64,
     entry: Entry,
+    is_unread: bool,
+    /// Entries just before it are not shown.
+    follows_gap: bool,
     /// What it answers or acknowledges, if that is here.
     quote: Option<Entry>,
     /// Of what this device has sent: the entry, or its acknowledgement of it.
@@ -119,6 +144,7 @@ struct Viewer<'a> {
     reach: BTreeMap<Chat, Vec<String>>,
     held: BTreeSet<Chat>,
     pending: BTreeMap<(BundleId, String), Pending>,
+    set_aside: BTreeSet<Place>,
 }
 
 pub(crate) fn of(session: &mut Session, focus: &Focus) -> Result<View> {
@@ -134,6 +160,7 @@ pub(crate) fn of(session: &mut Session, focus: &Focus) -> Result<View> {
     let mut unsent = BTreeSet::from_iter(outbox.iter().filter(is_unsent).map(|it| it.sent.id));
     let mut viewer = Viewer {
         files: Files::new(device, history, arrived)?,
+        set_aside: set_aside_places(device, history)?,
         history,
         reach: missions.chain(contacts).collect(),
         held: device.held_senders().into_iter().map(Chat::with).collect(),
@@ -148,12 +175,13 @@ pub(crate) fn of(session: &mut Session, focus: &Focus) -> Result<View> {
         name,
         link,
         unsent: unsent.len(),
-        unread: conversations.iter().map(|it| it.count - it.read).sum(),
+        unread: conversations.iter().map(Conversation::unread).sum(),
         fetches_unasked: viewer.history.fetches_unasked()?,
         is_woken: viewer.device.settings().wake_token.as_ref().is_some_and(|token| !token.is_empty()),
         chats,
         has_more_chats,
-        open: focus.chat.as_ref().map(|chat| viewer.open(chat, focus.entries)).transpose()?,
+        elsewhere: viewer.elsewhere(&conversations, focus.chat.as_ref())?,
+        open: focus.chat.as_ref().map(|chat| viewer.open(chat, focus)).transpose()?,
     })))
 }
 
@@ -179,7 +207,7 @@ fn link_of(session: &mut Session) -> Link {
 }
 
 impl Viewer<'_> {
-    /// What waits to be acknowledged, then the latest, then the missions and contacts with nothing said yet.
+    /// What is urgent or unsent, then the latest, then the missions and contacts with nothing said yet.
     fn rows(&mut self, conversations: &[Conversation], search: &str) -> Result<(Vec<Row>, bool)> {
         let mut chats =
             BTreeMap::from_iter(self.reach.keys().chain(&self.held).map(|chat| (chat.clone(), None)));
@@ -190,74 +218,108 @@ impl Viewer<'_> {
                 .into_iter()
                 .filter(|(chat, _)| search.is_empty() || name_key(&chat.name).contains(&*search)),
         );
-        found.sort_by_cached_key(|(_, known)| Reverse(known.map(|it| (self.wants_ack(it), it.recency))));
+        found.sort_by_cached_key(|(_, known)| {
+            Reverse(known.map(|it| (self.call(it).is_some_and(|call| call < Call::Unread), it.recency)))
+        });
         let has_more = found.len() > CHATS_MAX;
         let rows = found.into_iter().take(CHATS_MAX).map(|(chat, known)| self.row(chat, known));
         Ok((rows.collect::<Result<_>>()?, has_more))
     }
 
+    fn elsewhere(&mut self, conversations: &[Conversation], open: Option<&Chat>) -> Result<Vec<Row>> {
+        let mut others = Vec::from_iter(conversations.iter().filter(|it| Some(&it.chat) != open));
+        // The last of each kind stays in the map.
+        others.sort_by_cached_key(|it| (it.asks.keys().any(|number| it.is_unread(*number)), it.recency));
+        let firsts = BTreeMap::from_iter(others.into_iter().filter_map(|it| Some((self.call(it)?, it))));
+        firsts.into_values().map(|it| self.row(it.chat.clone(), Some(it))).collect()
+    }
+
     fn row(&mut self, chat: Chat, known: Option<&Conversation>) -> Result<Row> {
         let is_held = self.held.contains(&chat);
         let Some(conversation) = known else {
-            return Ok(Row { chat, unread: 0, wants_ack: false, is_held, last: None, tone: None });
+            return Ok(Row { chat, count: 0, unread: 0, call: None, is_held, last: None, tone: None });
         };
-        let last = self.history.entry(conversation, conversation.count)?.map(excerpt);
+        let last =
+            self.history.entry(conversation, conversation.numbers().next_back().unwrap_or(0))?.map(excerpt);
         let own = last.as_ref().filter(|entry| entry.from.is_none()).and_then(|entry| entry.id);
         let tone = self
             .fates(conversation, own, last.as_ref().map_or(0, |entry| entry.files.len()))?
             .0
             .first()
             .map(|fate| fate.tone);
-        let (unread, wants_ack) = (conversation.count - conversation.read, self.wants_ack(conversation));
-        Ok(Row { chat, unread, wants_ack, is_held, last, tone })
+        let (count, unread, call) = (conversation.count, conversation.unread(), self.call(conversation));
+        Ok(Row { chat, count, unread, call, is_held, last, tone })
     }
 
-    /// What cannot be acknowledged stands out only until it is read.
-    fn wants_ack(&self, conversation: &Conversation) -> bool {
-        conversation.asks.iter().any(|(number, from)| *number > conversation.read || self.reaches(from))
+    fn call(&self, conversation: &Conversation) -> Option<Call> {
+        self.calls(conversation).first().map(|(call, _)| *call)
+    }
+
+    /// The most pressing first, and of those the unread. Of plain unread entries it has only the first.
+    fn calls(&self, conversation: &Conversation) -> Vec<(Call, u64)> {
+        let asks = conversation.asks.iter().filter_map(|(number, from)| match self.reaches(from) {
+            true => Some((Call::Acknowledge, *number)),
+            false => conversation.is_unread(*number).then_some((Call::Urgent, *number)),
+        });
+        let unsent = self.set_aside.range((conversation.id, 0)..=(conversation.id, u64::MAX));
+        let mut calls = Vec::from_iter(asks.chain(unsent.map(|(_, number)| (Call::Unsent, *number))));
+        calls.extend(conversation.first_unread().map(|number| (Call::Unread, number)));
+        calls.sort_by_key(|(call, number)| (*call, !conversation.is_unread(*number)));
+        calls
     }
 
     fn reaches(&self, name: &str) -> bool {
         self.reach.contains_key(&Chat::with(name))
     }
 
-    fn open(&mut self, chat: &Chat, latest: u64) -> Result<Open> {
-        let (conversation, mut entries) = (self.history.conversation(chat)?, Vec::new());
-        if let Some(conversation) = &conversation {
-            let first = conversation.count.saturating_sub(latest) + 1;
-            let old_asks = conversation.asks.range(..first).filter(|(_, from)| self.reaches(from));
-            let old_asks = Vec::from_iter(old_asks.map(|(number, _)| *number).take(OLD_ASKS_MAX));
-            for number in old_asks.into_iter().chain(first..=conversation.count) {
-                entries.push(self.shown(conversation, number)?);
-            }
-        }
-        let (count, read) = conversation.map_or((0, 0), |it| (it.count, it.read));
+    fn open(&mut self, chat: &Chat, focus: &Focus) -> Result<Open> {
+        let conversation =
+            self.history.conversation(chat)?.unwrap_or_else(|| Conversation::new(chat.clone(), 0));
+        let (entries, written) = (self.entries(&conversation, focus)?, self.history.written(chat)?);
+        let written_quote = self.quote(written.message.reply_to)?;
         let members = self.reach.get(chat).map_or(&[][..], Vec::as_slice);
         Ok(Open {
             chat: chat.clone(),
             reach: members.len(),
             members: members.iter().take(MEMBERS_NAMED_MAX).cloned().collect(),
             is_held: self.held.contains(chat),
-            count,
-            read,
+            count: conversation.count,
+            unread: conversation.unread(),
+            calls: self.calls(&conversation),
             entries,
+            written,
+            written_quote,
         })
     }
 
-    fn shown(&mut self, conversation: &Conversation, number: u64) -> Result<Shown> {
+    fn entries(&mut self, conversation: &Conversation, focus: &Focus) -> Result<Vec<Shown>> {
+        let numbers = Vec::from_iter(conversation.numbers());
+        let middle = numbers.partition_point(|number| *number <= focus.anchor);
+        let window = middle.saturating_sub(focus.before)..middle + focus.after;
+        let shows = |index: &usize| window.contains(index) || index + LATEST_ENTRIES >= numbers.len();
+        let shown = (0..numbers.len()).filter(shows);
+        shown
+            .map(|index| self.shown(conversation, numbers[index], index > 0 && !shows(&(index - 1))))
+            .collect()
+    }
+
+    fn quote(&mut self, id: Option<BundleId>) -> Result<Option<Entry>> {
+        Ok(id.map(|id| self.history.entry_of(id)).transpose()?.flatten().map(excerpt))
+    }
+
+    fn shown(&mut self, conversation: &Conversation, number: u64, follows_gap: bool) -> Result<Shown> {
         let entry = self.history.entry(conversation, number)?.unwrap_or_default();
-        let quoted = entry.message.reply_to.or(entry.message.ack);
-        let quote = quoted.map(|id| self.history.entry_of(id)).transpose()?.flatten().map(excerpt);
-        let (sent, file_count) =
-            if entry.from.is_none() { (entry.id, entry.files.len()) } else { (entry.own_ack, 0) };
-        let (fates, mut files) = self.fates(conversation, sent, file_count)?;
+        let quote = self.quote(entry.message.reply_to.or(entry.message.ack))?;
+        let file_count = if entry.from.is_none() { entry.files.len() } else { 0 };
+        let (fates, mut files) = self.fates(conversation, entry.sent(), file_count)?;
         for number in entry.files.iter().filter_map(|file| file.number) {
             files.push(self.files.received(self.device, number)?);
         }
         let can_ack = entry.message.ask_ack
             && entry.from.as_ref().is_some_and(|from| self.reaches(from))
             && fates.iter().all(|fate| fate.tone <= Tone::Unsure);
-        Ok(Shown { number, entry, quote, fates, files, can_ack })
+        let is_unread = conversation.is_unread(number);
+        Ok(Shown { number, entry, is_unread, follows_gap, quote, fates, files, can_ack })
     }
 
     /// Of a sent bundle, and of each of its files. It has got only as far as the last of them.
@@ -270,10 +332,12 @@ impl Viewer<'_> {
         let Some(id) = sent else { return Ok(Default::default()) };
         let (mut fates, mut files) = (Vec::new(), vec![ShownFile::default(); file_count]);
         let stopping = if file_count > 0 { self.stopping(id) } else { Vec::new() };
+        let is_set_aside = self.history.place_of(id)?.is_some_and(|place| self.set_aside.contains(&place));
         for copy in self.history.copies(conversation, id)? {
             // The outbox knows what a copy waits for, and of an acceptance whose event a kill has lost.
             let own = match self.pending.get(&(id, copy.to.clone())) {
                 _ if copy.acknowledged => "acknowledged",
+                _ if is_set_aside => "set_aside",
                 Some(Pending { state: State::Queued, waits_for, .. }) => queued_as(*waits_for),
                 Some(pending) => pending.state.code(),
                 None => &copy.state,

@@ -15,7 +15,7 @@ import pytest
 from harness.browser import team
 
 
-@pytest.mark.open_bug("app-11")
+@pytest.mark.bug("app-11")
 def test_she_is_asked_only_for_what_she_can_give(deploy, control):
     net, ana = team(deploy, talk="leads" if control else "announce")
     net.order("hq", "ridge", "Leave the valley", "--urgent")

@@ -18,7 +18,7 @@ import pytest
 from harness.browser import team
 
 
-@pytest.mark.open_bug("app-1")
+@pytest.mark.bug("app-1")
 def test_what_she_has_not_seen_is_unread(deploy, control):
     net, ana = team(deploy)
     ana.open("hq")

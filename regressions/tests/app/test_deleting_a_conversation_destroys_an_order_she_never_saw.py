@@ -17,7 +17,7 @@ from harness.browser import team
 from harness.command import need
 
 
-@pytest.mark.open_bug("app-5")
+@pytest.mark.bug("app-5")
 def test_the_order_is_seen_or_kept(deploy, control):
     net, ana = team(deploy)
     for number in range(12):

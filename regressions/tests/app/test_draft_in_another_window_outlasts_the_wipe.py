@@ -12,7 +12,7 @@ import pytest
 from harness.browser import team
 
 
-@pytest.mark.open_bug("app-3")
+@pytest.mark.bug("app-3")
 def test_the_next_person_sees_nothing_of_hers(deploy, control):
     net, phone = team(deploy)
     phone.open("hq")

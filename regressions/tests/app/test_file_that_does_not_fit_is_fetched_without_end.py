@@ -23,7 +23,7 @@ import pytest
 from harness.browser import team
 
 
-@pytest.mark.open_bug("app-8")
+@pytest.mark.bug("app-8")
 def test_the_file_costs_no_more_than_thrice_its_size(deploy, control):
     net, ana = team(deploy, prepare=lambda phone: phone.net.mount(phone.profile, 96))
     time.sleep(5)

@@ -21,7 +21,7 @@ from harness.browser import team
 from harness.command import need, utc
 
 
-@pytest.mark.open_bug("app-13")
+@pytest.mark.bug("app-13")
 def test_the_time_is_not_after_the_order(deploy, control):
     net, ana = team(deploy)
     if not control:

@@ -26,7 +26,7 @@ def with_location(jpeg):
     return jpeg[:2] + b"\xff\xe1" + struct.pack(">H", len(exif) + 2) + exif + jpeg[2:]
 
 
-@pytest.mark.open_bug("app-2")
+@pytest.mark.bug("app-2")
 @pytest.mark.parametrize("name", ["IMG_0042", "IMG_0042.png"])
 def test_the_recipient_gets_no_location(deploy, control, name):
     net = network_with_certificates(deploy)

@@ -14,7 +14,7 @@ from harness.browser import team
 from harness.command import wait_for
 
 
-@pytest.mark.open_bug("app-7")
+@pytest.mark.bug("app-7")
 def test_she_is_offered_only_her_own_missions(deploy, control):
     net, ana = team(deploy, talk="leads")
     net.add("ben", mission="harbour")

@@ -15,7 +15,7 @@ from harness.command import need, wait_for
 from harness.machines import let_hours_pass
 
 
-@pytest.mark.open_bug("app-4")
+@pytest.mark.bug("app-4")
 def test_it_arrives(deploy, control):
     net, ana = team(deploy)
     ana.close()
@@ -33,4 +33,8 @@ def test_it_arrives(deploy, control):
     ana.unlock()
     ana.open("hq")
     ana.expect("Up to date.")
+    # No clock of hers can show that it was not written 8 days ago.
+    if not control:
+        assert ana.shows("Not sent. It may be out of date"), ana.text("article")
+        ana.tap("Send it now")
     assert wait_for(lambda: "We need water" in net.recv("hq").texts, 20, 2), f"it shows {ana.text('article')!r}"

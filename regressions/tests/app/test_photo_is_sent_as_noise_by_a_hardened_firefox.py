@@ -32,11 +32,12 @@ SHARE_OF_RED = """return page.evaluate(async (text) => {
 }, "%s")"""
 
 
-@pytest.mark.open_bug("app-14")
+@pytest.mark.bug("app-14")
 def test_the_recipient_gets_the_photo_or_the_sender_a_refusal(deploy, control):
     net = network_with_certificates(deploy)
     net.add("hq")
     viewer, app = Phone(net), Firefox(net, {"privacy.resistFingerprinting": not control})
+    viewer.start()
     app.ask("Navigate", url=f"{viewer.url}#{net.invite('ana')}")
     app.type("//form//input[@type='text']", PASSPHRASE)
     app.click("//button[.='Join']")

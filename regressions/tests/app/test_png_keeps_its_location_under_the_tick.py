@@ -20,7 +20,7 @@ LATITUDE = struct.pack(">6I", 33, 1, 30, 1, 4711, 100)
 EXIF = b"MM\0*\0\0\0\x08" + struct.pack(">HHHIIIHHHIII", 1, 0x8825, 4, 1, 26, 0, 1, 2, 5, 3, 44, 0) + LATITUDE
 
 
-@pytest.mark.open_bug("app-2")
+@pytest.mark.bug("app-2")
 def test_no_picture_has_a_location(deploy, control):
     net, ana = team(deploy)
 

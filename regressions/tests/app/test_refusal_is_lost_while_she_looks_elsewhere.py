@@ -16,7 +16,7 @@ import pytest
 from harness.browser import team
 
 
-@pytest.mark.open_bug("app-12")
+@pytest.mark.bug("app-12")
 def test_she_is_told(deploy, control):
     net, ana = team(deploy)
     video, photo = net.root / "video.mp4", net.root / "broken.jpg"

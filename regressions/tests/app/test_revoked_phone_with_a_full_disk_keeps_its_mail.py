@@ -23,8 +23,7 @@ from harness.browser import team
 from harness.command import MIB, need, wait_for
 
 
-@pytest.mark.open_bug("app-3")
-def test_it_erases_everything(deploy, control):
+def fill_her_disk(deploy, control):
     net, ana = team(deploy, prepare=lambda phone: phone.net.mount(phone.profile, 192))
     file = net.root / "map.pdf"
     file.write_bytes(os.urandom(8 * MIB))
@@ -47,6 +46,26 @@ def test_it_erases_everything(deploy, control):
         is_over.set()
     net.send_bytes("hq", "ana", 20_000)
     time.sleep(3)
+    return net, ana, is_over
 
+
+@pytest.mark.bug("app-3")
+@pytest.mark.parametrize("app", ["open", "locked"])
+def test_it_erases_everything(deploy, control, app):
+    net, ana, _ = fill_her_disk(deploy, control)
+    if app == "locked":
+        ana.lock()
     net.op("revoke", "--device", "ana", "--yes")
+    if app == "locked":
+        ana.unlock()
     assert ana.shows("This phone was removed", 45), f"45 s after the commit it shows {ana.text()[:300]!r}"
+
+
+@pytest.mark.bug("app-3")
+def test_one_that_is_not_revoked_gets_its_mail_once_there_is_room(deploy, control):
+    net, ana, is_over = fill_her_disk(deploy, control)
+    net.send("hq", "ana", "Wait for us")
+    time.sleep(20)
+    is_over.set()
+    (ana.profile / "video").unlink()
+    assert ana.shows("Wait for us", 60), ana.text()[:300]

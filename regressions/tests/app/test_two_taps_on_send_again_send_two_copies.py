@@ -16,7 +16,7 @@ from harness.browser import team
 from harness.command import need
 
 
-@pytest.mark.open_bug("app-12")
+@pytest.mark.bug("app-12")
 def test_it_comes_once(deploy, control):
     net, ana = team(deploy)
     ana.open("hq")

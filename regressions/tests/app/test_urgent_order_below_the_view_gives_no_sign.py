@@ -15,7 +15,7 @@ from harness.browser import team
 from harness.command import need, wait_for
 
 
-@pytest.mark.open_bug("app-1")
+@pytest.mark.bug("app-1")
 def test_something_on_the_screen_tells_of_it(deploy, control):
     net, ana = team(deploy)
     ana.open("ridge")

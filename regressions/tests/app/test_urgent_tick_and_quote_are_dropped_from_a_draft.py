@@ -15,7 +15,7 @@ from harness.browser import team
 from harness.command import need
 
 
-@pytest.mark.open_bug("app-6")
+@pytest.mark.bug("app-6")
 @pytest.mark.parametrize("field", ["ask_ack", "reply_to"])
 def test_the_draft_goes_as_she_made_it(deploy, control, field):
     net, ana = team(deploy)

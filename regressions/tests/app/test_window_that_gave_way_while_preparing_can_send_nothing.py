@@ -17,7 +17,7 @@ from harness.browser import team
 from harness.command import need, wait_for
 
 
-@pytest.mark.open_bug("app-12")
+@pytest.mark.bug("app-12")
 def test_she_can_write_again(deploy, control):
     net, ana = team(deploy)
     video = net.root / "video.mp4"

@@ -1,0 +1,77 @@
+// Which entries of the open conversation are in sight. Only those count as read.
+
+import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
+import type { Open } from "../protocol";
+import { suggest } from "./engine";
+
+const NEAR_END_PIXELS = 60;
+
+const numberOf = (item: HTMLElement) => Number(item.dataset.number);
+const itemsIn = (box: HTMLElement) => [...box.querySelectorAll<HTMLElement>("[data-number]")];
+
+/** Half of it will do, or half of the box if it is higher than that. */
+function shows(box: DOMRect, item: DOMRect): boolean {
+  const height = Math.min(box.bottom, item.bottom) - Math.max(box.top, item.top);
+  return height > Math.min(box.height, item.height) / 2;
+}
+
+/** Opens at the first unread entry, and follows new ones from the end. `load` asks for an entry that is not shown. */
+export function useReading({ chat, entries }: Open, load: (number: number) => void) {
+  const scroller = useRef<HTMLDivElement>(null);
+  const isAtEnd = useRef(true);
+  const marked = useRef("");
+  const goal = useRef(0);
+  const [inSight, setInSight] = useState<number[]>([]);
+  const unread = new Set(entries.filter((it) => it.is_unread).map((it) => it.number));
+
+  function review(): void {
+    const box = scroller.current;
+    if (!box || document.hidden) return;
+    isAtEnd.current = box.scrollHeight - box.scrollTop - box.clientHeight < NEAR_END_PIXELS;
+    const frame = box.getBoundingClientRect();
+    const shown = itemsIn(box)
+      .filter((item) => shows(frame, item.getBoundingClientRect()))
+      .map(numberOf);
+    setInSight((before) => (String(before) === String(shown) ? before : shown));
+    const numbers = document.querySelector("dialog[open]") ? [] : shown.filter((number) => unread.has(number));
+    if (numbers.length > 0 && String(numbers) !== marked.current) suggest({ mark_read: { chat, numbers } });
+    marked.current = String(numbers);
+  }
+
+  function follow(): void {
+    const box = scroller.current;
+    if (!box || document.hidden) return;
+    const sought = itemsIn(box).find((item) => numberOf(item) === goal.current);
+    if (sought || isAtEnd.current) {
+      const isNext = (item: HTMLElement) => unread.has(numberOf(item)) && item.offsetTop >= box.scrollTop;
+      const stop = sought ?? itemsIn(box).find(isNext);
+      box.scrollTop = stop ? stop.offsetTop - Math.min(NEAR_END_PIXELS, box.clientHeight / 4) : box.scrollHeight;
+      if (sought) goal.current = 0;
+    }
+    review();
+  }
+
+  function goTo(number: number): void {
+    goal.current = number;
+    if (entries.some((it) => it.number === number)) follow();
+    else load(number);
+  }
+
+  const latest = useRef(follow);
+  latest.current = follow;
+  useLayoutEffect(follow, [entries]);
+  useEffect(() => {
+    const [again, ending] = [() => latest.current(), new AbortController()];
+    // The keyboard changes the box's height, and a picture its content's. Following can change it again.
+    const observer = new ResizeObserver(() => requestAnimationFrame(again));
+    if (scroller.current) [scroller.current, ...scroller.current.children].forEach((it) => observer.observe(it));
+    // A dialog's `close` does not bubble.
+    for (const event of ["visibilitychange", "close"])
+      document.addEventListener(event, again, { capture: true, signal: ending.signal });
+    return () => {
+      observer.disconnect();
+      ending.abort();
+    };
+  }, []);
+  return { scroller, review, inSight, goTo };
+}

@@ -1,0 +1,130 @@
+//! Her own messages, from the draft to the device's outbox.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use postern_device_core::{Device, Draft, Expiry, Recipients, Result};
+use postern_message::Message;
+use postern_wire::BundleId;
+use postern_wire::limits::FILE_RECIPIENTS_MAX;
+
+use crate::files::Attached;
+use crate::history::{Chat, History, Kind, Place, TEXT_CHARS_MAX, Written};
+use crate::protocol::{Answer, Refusal};
+use crate::session::Session;
+
+const VALID_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
+
+impl Session {
+    pub(crate) fn keep_written(&mut self, chat: &Chat, written: &Written) -> Answer<()> {
+        Ok(self.history.transact(|history| history.keep_written(chat, written))?)
+    }
+
+    pub(crate) fn send(&mut self, chat: &Chat, message: Message, draft: Option<u64>) -> Answer<()> {
+        if message.text.chars().count() > TEXT_CHARS_MAX {
+            return Err(Refusal::TooLong);
+        }
+        let files = draft.map(|draft| self.drafts.take(draft)).unwrap_or_default();
+        let stored = files.stored.clone();
+        self.queue(chat, message, !stored.is_empty(), |_, history| {
+            history.transact(|history| history.keep_written(chat, &Written::default())).map(|()| files)
+        })
+        .inspect_err(|_| self.discard(&stored))
+    }
+
+    /// One that was set aside never left, so the new entry takes its place.
+    pub(crate) fn send_again(&mut self, chat: &Chat, number: u64) -> Answer<()> {
+        let conversation = self.conversation(chat)?;
+        let Some(entry) = self.history.entry(&conversation, number)?.filter(|it| !it.is_sent_again) else {
+            return Ok(());
+        };
+        let id = entry.id.filter(|_| entry.from.is_none()).ok_or(Refusal::Failed)?;
+        self.queue(chat, entry.message.clone(), !entry.files.is_empty(), |device, history| {
+            let Some(stored) = device.take_set_aside(id)? else {
+                history.transact(|history| history.note_sent_again(&conversation, number, entry))?;
+                return Ok(Attached::default());
+            };
+            let mut named = Vec::new();
+            for (index, file) in (0..).zip(entry.files) {
+                named.push((
+                    file,
+                    history.thumbnail(&conversation, number, index)?.unwrap_or_default().into(),
+                ));
+            }
+            history.transact(|history| history.remove(conversation, &[number]))?;
+            Ok(Attached { stored, named })
+        })
+    }
+
+    /// It goes to the entry's sender alone.
+    pub(crate) fn acknowledge(&mut self, chat: &Chat, number: u64) -> Answer<()> {
+        let conversation = self.conversation(chat)?;
+        let entry = self.history.entry(&conversation, number)?.ok_or(Refusal::Failed)?;
+        let (id, sender) = entry.id.zip(entry.from.as_deref().map(Chat::with)).ok_or(Refusal::Failed)?;
+        self.check_reach(&sender, false)?;
+        let (payload, now) = (Message { ack: Some(id), ..Message::default() }.to_payload(), self.at.now);
+        Ok(self.change(|device, history| {
+            entry.own_ack.map(|earlier| drop_set_aside(device, earlier)).transpose()?;
+            let id = device.send(now, draft_to(&sender, &payload))?.id;
+            history.transact(|history| history.note_own_ack(conversation, (number, entry), id))?;
+            note_recipients(device, history, id)
+        })?)
+    }
+
+    /// `take` removes the message from where it has been, in the same write, and returns its files.
+    /// One that asks to be acknowledged is urgent.
+    fn queue(
+        &mut self,
+        chat: &Chat,
+        message: Message,
+        has_files: bool,
+        take: impl FnOnce(&mut Device, &mut History) -> Result<Attached>,
+    ) -> Answer<()> {
+        self.check_reach(chat, has_files)?;
+        let (payload, now, time) = (message.to_payload(), self.at.now, self.time());
+        Ok(self.change(|device, history| {
+            let Attached { stored, named } = take(device, history)?;
+            let draft = Draft { urgent: message.ask_ack, files: &stored, ..draft_to(chat, &payload) };
+            let id = device.send(now, draft)?.id;
+            history.transact(|history| history.add_sent(chat, id, message, named, time))?;
+            note_recipients(device, history, id)
+        })?)
+    }
+
+    fn check_reach(&mut self, chat: &Chat, has_files: bool) -> Answer<()> {
+        let reach = match chat.kind {
+            Kind::Mission => {
+                self.device.missions()?.iter().find(|(name, _)| *name == chat.name).map(|(_, to)| to.len())
+            }
+            Kind::Contact => self.device.can_reach(&chat.name).then_some(1),
+        };
+        if reach.ok_or(Refusal::NobodyThere)? > FILE_RECIPIENTS_MAX && has_files {
+            return Err(Refusal::TooManyForFiles);
+        }
+        Ok(())
+    }
+}
+
+fn draft_to<'a>(Chat { kind, name }: &'a Chat, payload: &'a [u8]) -> Draft<'a> {
+    let to = match kind {
+        Kind::Mission => Recipients::Mission(name),
+        Kind::Contact => Recipients::Names(std::slice::from_ref(name)),
+    };
+    Draft::new(to, payload, Expiry::After(VALID_FOR))
+}
+
+pub(crate) fn note_recipients(device: &mut Device, history: &mut History, id: BundleId) -> Result<()> {
+    let deliveries = device.deliveries(id)?;
+    history.transact(|history| deliveries.iter().try_for_each(|delivery| history.note_delivery(delivery)))
+}
+
+/// The entries for which a message or an acknowledgement has not left, since it may be too old.
+pub(crate) fn set_aside_places(device: &mut Device, history: &mut History) -> Result<BTreeSet<Place>> {
+    device.set_aside()?.into_iter().filter_map(|id| history.place_of(id).transpose()).collect()
+}
+
+/// Returns whether it was set aside.
+pub(crate) fn drop_set_aside(device: &mut Device, id: BundleId) -> Result<bool> {
+    let Some(files) = device.take_set_aside(id)? else { return Ok(false) };
+    files.into_iter().try_for_each(|file| device.discard_file(file.staging)).map(|()| true)
+}
