@@ -111,7 +111,12 @@ impl Stored {
             questions: store.all(&records::questions())?,
             outcomes: store.find(&records::outcome_count())?.unwrap_or(0),
             file_copies: SentFiles::read(store)?,
-            last_urgent: store.all(&records::last_urgent())?,
+            // This is also read before a conversion, and format 4 had another record under the bare letter.
+            last_urgent: store.between(
+                &records::last_urgent().id(&[0]),
+                &records::last_urgent(),
+                usize::MAX,
+            )?,
         })
     }
 }

@@ -274,3 +274,24 @@ fn a_conversion_with_little_room_and_a_kill_in_each_step_ends_with_the_same_reco
         assert!(kills > 0 && whole == in_steps, "{name}: {kills}");
     }
 }
+
+/// Release 0.4.0 kept an empty record under a letter that now has another table.
+#[test]
+fn a_store_opens_whose_last_sync_in_format_4_ran_out_of_budget() {
+    let [plain, marked] = [false, true].map(|ran_out| {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("device.db");
+        std::fs::copy(sample().with_file_name("device-4.db"), &path).unwrap();
+        let open = || Box::new(SqliteStore::open(&path, Some(&[1; 32])).unwrap());
+        if ran_out {
+            let mut store = open();
+            store.begin().unwrap();
+            store.put(b"!", Vec::new()).unwrap();
+            store.commit().unwrap();
+        }
+        let now = BootTime(Duration::from_secs(212));
+        drop(Device::open(open(), Config::default(), Entropy::from_seed(1), clocks(now)).unwrap());
+        open().range(b"!", b"\x7f", usize::MAX).unwrap()
+    });
+    assert!(plain == marked);
+}
