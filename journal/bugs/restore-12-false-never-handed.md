@@ -19,4 +19,4 @@ Lone survivors still deliver. Snapshots that include memory still fool it.
 the other two custodians were down, and the phone is the thief's. The report would have to say *unknown* whenever two custodians have been down, and rollbacks of all three would still fool it.
 `nothing_is_never_handed_that_machines_released_before_they_were_rolled_back_with_their_memory` is expected to fail.
 
-**The checker had not learnt this cost.** After real power cuts of every machine, it failed 1,206 of 3,679 reported edges for being *unknown*. It now treats a kill of `all` like a restore: only for an account that says it is in doubt, and only for an edge with mail from before the return or the minute after.
+**The checker had not learnt this cost.** After real power cuts of every machine, it failed 1,206 of 3,679 reported edges for being *unknown*. It now treats a kill of `all` like a restore: only for an account that says it is in doubt, and only for an edge with mail from before the return or the minute after. That excuse has since been [taken back](restore-217-unknown-after-a-power-cut.md).

@@ -177,7 +177,7 @@ fn takeovers_by_the_manual_raise_no_alarm_and_a_copy_that_returns_does() {
     desk.send("third", "a", "four");
     assert_eq!((desk.collect("a").len(), desk.collect("backup").len()), (1, 0));
     eventually("both are noted", || codes("notes") == ["device_restored"; 2]);
-    assert!(codes("problems").is_empty());
+    assert_eq!(desk.json("status")["problems"], serde_json::json!([]));
     collect("hq", "five");
     eventually("the old primary is a copy", || {
         desk.run("--json status").object()["problems"][0]["code"] == "device_cloned"

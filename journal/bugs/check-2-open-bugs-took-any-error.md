@@ -1,0 +1,11 @@
+# check-2: a broken set-up passed for an open bug, and CI played no control
+
+**Found by** an independent review of the tests.
+
+**How it showed.** `open_bug` took any exception for the expected failure. A scene that never reached its check looked just like one that showed its bug. And since CI played no control, a fix that refused ordinary use would have passed.
+
+**Fix.** Only an `AssertionError` counts, and set-ups use `need`, which raises something else. Rust tests of open bugs name their own assertion in `should_panic`. CI plays every control.
+
+**Test.** The first run with the narrower mark failed four of 175 scenes, each for a slip that we had made in moving them onto the shared harness: a browser that was not started, a path in place of a text, and a manual that was looked for in the wrong folder. The old mark would have called all four expected.
+
+**Cost.** The scenes take about twice as long in CI.

@@ -1,0 +1,9 @@
+# custody-216: a store that runs out of spare files drops an upload's chunks
+
+**Open.** Found by the simulator, whose scene then left such stores out. An independent review asked for them back.
+
+**How it shows.** With segments of 32 KiB, which only tests use, thin links between zones carry up to 393% of the bodies where 210% are allowed, in 7 of 12 seeds with the slow accepts counted. It has not been seen with real segments.
+
+**Cause,** from [the first account](../thin-links.md). The store refuses chunks while it has no spare file, and phones then move on to another relay.
+
+**Test.** `relays_with_tiny_segments_waste_nothing_of_thin_links` is expected to fail.
