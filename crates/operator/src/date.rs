@@ -110,6 +110,21 @@ pub fn authority_time(moment: Timestamp) -> postern_wire::Time {
     postern_wire::Time(moment.as_millisecond().try_into().unwrap_or(0))
 }
 
+/// Whether the text names a day, and no moment in it. Many exports write a day with the time 00:00 and no offset.
+pub(crate) fn is_whole_day(text: &str) -> bool {
+    if let Ok(moment) = text.parse::<DateTime>() {
+        return moment.time() == Time::midnight() && text.parse::<Timestamp>().is_err();
+    }
+    let Some((_, clock)) = split_off_clock(text) else { return text.parse::<Timestamp>().is_err() };
+    let names_zone = ["+", "-", "Z", "UTC", "GMT"].iter().any(|it| clock.to_uppercase().contains(it));
+    !names_zone && read_clock(clock).is_some_and(|(time, _)| time == Time::midnight())
+}
+
+fn split_off_clock(text: &str) -> Option<(&str, &str)> {
+    let date = text[..text.find(':')?].trim_end_matches(|c: char| c.is_ascii_digit());
+    Some((date.trim_end_matches('T'), &text[date.len()..]))
+}
+
 fn read(text: &str, order: DateOrder) -> Option<Timestamp> {
     if let Ok(time) = text.parse::<Timestamp>() {
         return Some(time);
@@ -117,13 +132,9 @@ fn read(text: &str, order: DateOrder) -> Option<Timestamp> {
     if let Ok(time) = text.parse::<DateTime>() {
         return TimeZone::UTC.to_timestamp(time).ok();
     }
-    let (date, time, offset) = match text.find(':') {
-        None => (text, Time::midnight(), Offset::UTC),
-        Some(colon) => {
-            let date = text[..colon].trim_end_matches(|c: char| c.is_ascii_digit());
-            let (time, offset) = read_clock(&text[date.len()..])?;
-            (date.trim_end_matches('T'), time, offset)
-        }
+    let (date, (time, offset)) = match split_off_clock(text) {
+        None => (text, (Time::midnight(), Offset::UTC)),
+        Some((date, clock)) => (date, read_clock(clock)?),
     };
     offset.to_timestamp(read_day(date, order)?.to_datetime(time)).ok()
 }

@@ -432,3 +432,41 @@ fn a_grants_length_counts_from_its_start() {
     assert_eq!(read(",30,"), Ok(postern_admin::Validity::ForMs(30 * 86_400_000)));
     stops(read("01/12/2026,300,"), 2, "could be");
 }
+
+#[test]
+fn a_last_day_with_a_time_ends_at_that_time() {
+    let stays = |day| staying(&file("End date", "", day), &today()).unwrap().len() == 2;
+    for day in ["2027-03-09T23:59:59Z", "2027-03-10 12:00", "10 Mar 2027 13:00 +02", "2027-03-10T00:00Z"] {
+        assert!(!stays(day), "{day}");
+    }
+    for day in ["2027-03-10 12:01", "2027-03-10T11:00-02:00", "2027-03-10"] {
+        assert!(stays(day), "{day}");
+    }
+    for exported_day in ["2027-03-10 00:00:00", "March 10 2027 12:00:00 AM"] {
+        assert!(stays(exported_day), "{exported_day}");
+    }
+}
+
+#[test]
+fn a_leaver_is_not_back_before_her_rehire_unless_her_status_says_so() {
+    let is_back = |status, day| {
+        let file = file("Status,End date,Rehire date", "Active,,", &format!("{status},2027-01-31,{day}"));
+        staying(&file, &mapped(r#"word."Status"."" = "neutral""#)).unwrap().len() == 2
+    };
+    assert!(is_back("", "2027-03-10") && is_back("", "2027-03-10T12:00Z") && is_back("Active", "2027-03-11"));
+    assert!(!is_back("", "2027-03-10T12:01Z") && !is_back("", "2027-03-11"));
+}
+
+#[test]
+fn no_grant_opens_before_its_start() {
+    let read = |start: &str| {
+        let file = format!("from,to,valid_from,valid_for\nhq,a,{start},8h\n");
+        read_grants(file.as_bytes(), &Mapping::default(), today().now)
+    };
+    for start in ["2027-03-10T20:00:00Z", "2027-03-10 12:01", "2027-03-10T11:00-02:00", "2027-03-11"] {
+        stops(read(start), 2, "grants at once");
+    }
+    for start in ["2027-03-10", "2027-03-10 12:00", "2027-03-11T00:00+13:00"] {
+        assert_eq!(read(start).unwrap().rows.len(), 1, "{start}");
+    }
+}

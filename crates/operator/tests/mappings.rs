@@ -98,3 +98,15 @@ fn a_slip_in_a_mapping_is_named() {
         assert!(problems.to_string().contains(cause), "{problems}");
     }
 }
+
+#[test]
+fn a_mapping_with_letters_that_cannot_be_read_is_refused() {
+    let saved =
+        |letter: &[u8]| [b"column.DN = 'status'\nword.DN.'*OU=D", letter, b"parts*' = 'left'\n"].concat();
+    // The second is what a caller of the admin API sends who has decoded the first as UTF-8.
+    for letter in [b"\xe9", "\u{fffd}".as_bytes()] {
+        let problems = Mapping::parse(&saved(letter)).unwrap_err();
+        assert!(problems.0[0].line == 2 && problems.0[0].message.contains("UTF-8"), "{problems}");
+    }
+    Mapping::parse(&saved("é".as_bytes())).unwrap();
+}

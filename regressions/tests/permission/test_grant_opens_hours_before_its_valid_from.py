@@ -17,7 +17,7 @@ import pytest
 from harness.command import utc
 
 
-@pytest.mark.open_bug("roster-202")
+@pytest.mark.bug("roster-202")
 def test_no_mail_passes_before_a_grants_start(net, control):
     net.add("hq", "ana")
     start = utc(time.time() + (15 if control else 12) * 3600)

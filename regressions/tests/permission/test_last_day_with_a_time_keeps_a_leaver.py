@@ -16,7 +16,7 @@ from harness.command import need, utc
 DAY = 86_400
 
 
-@pytest.mark.open_bug("roster-200")
+@pytest.mark.bug("roster-200")
 def test_someone_whose_last_day_ended_yesterday_gets_no_order(net, control):
     need(time.time() % DAY < DAY - 120, "it is nearly midnight")
     net.enrol("device,mission,employee id", "hq,ridge,E100", "ana,ridge,E217", "ben,ridge,E342")

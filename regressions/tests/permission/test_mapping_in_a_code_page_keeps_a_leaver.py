@@ -16,7 +16,7 @@ word."DN"."*DC=example*" = "neutral"
 """
 
 
-@pytest.mark.open_bug("roster-201")
+@pytest.mark.bug("roster-201")
 def test_a_mapping_in_a_code_page_is_read_rightly_or_refused(net, control):
     net.enrol("device,mission,employee id", "hq,ridge,E100", "ana,ridge,E217", "ben,ridge,E342")
     net.op("mission", "set", "ridge", "--talk", "all")

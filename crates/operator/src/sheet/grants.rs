@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use jiff::{SignedDuration, Timestamp};
+use jiff::Timestamp;
 use postern_admin::{GrantRow, Validity};
 use postern_names::lowercase;
 use postern_wire::Time;
@@ -15,8 +15,6 @@ use super::{OpenEnd, Problems, filled, without_repeats};
 use crate::date::DateOrders;
 use crate::{authority_time, millis, parse_duration};
 
-/// Somewhere a day has begun while it is still the day before in UTC.
-const ZONES_AHEAD: SignedDuration = SignedDuration::from_hours(14);
 const READ: [Field; 4] = [Field::From, Field::To, Field::ValidFor, Field::ValidUntil];
 
 #[derive(Debug)]
@@ -89,12 +87,15 @@ fn start<'a>(
 ) -> Result<Option<(&'a Column<'a>, &'a str)>, String> {
     let Some(column) = sheet.first(Field::ValidFrom) else { return Ok(None) };
     let (heading, cell) = (&column.heading, row.cell(column.place));
-    let has_begun = |start: Timestamp| start.duration_since(now) <= ZONES_AHEAD;
+    let has_begun = |start: Timestamp| start <= now;
     if cell.is_empty() || column.declared(cell).is_some() {
         Ok(None)
     } else if sheet.judge(column, cell, has_begun)? {
         Ok(Some((column, cell)))
     } else {
-        Err(format!("{heading:?} holds {cell:?}, but a row grants at once: delete the row until then"))
+        Err(format!(
+            "{heading:?} holds {cell:?}, but a row grants at once: delete the row until then. \
+             Without an offset, as in 2027-01-31T00:00+09:00, it is in UTC"
+        ))
     }
 }

@@ -187,7 +187,11 @@ impl Mapping {
         let mut problems = Problems::default();
         let mut note = |key: &str, value: &Spanned<String>, is_repeat: Result<bool, String>| {
             let repeat = "another line has the same in another spelling: keep one";
-            if let Some(fault) = is_repeat.map_or_else(Some, |it| it.then(|| repeat.into())) {
+            // It would match nothing, and so keep a leaver in.
+            if key.contains(char::REPLACEMENT_CHARACTER) {
+                let fault = format!("{key:?} has a letter that cannot be read: save the mapping as UTF-8");
+                problems.push(line_at(value.span().start), fault);
+            } else if let Some(fault) = is_repeat.map_or_else(Some, |it| it.then(|| repeat.into())) {
                 problems.push(line_at(value.span().start), format!("{key:?}: {fault}"));
             }
         };
@@ -199,6 +203,7 @@ impl Mapping {
             let own = &mut mapping.words.entry(heading_key(heading)).or_default().0;
             for (word, verdict) in words {
                 let add = |it| own.insert(name_key(word.trim()).into(), it).is_some_and(|old| old != it);
+                note(heading, verdict, Ok(false));
                 note(word, verdict, one_of(&VERDICTS, verdict.get_ref()).map(add));
             }
         }

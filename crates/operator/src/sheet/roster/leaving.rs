@@ -6,6 +6,7 @@ use jiff::{SignedDuration, Timestamp};
 use postern_names::name_key;
 
 use super::{Listed, Reader};
+use crate::date::is_whole_day;
 use crate::sheet::columns::Column;
 use crate::sheet::documented::SURELY_GONE;
 use crate::sheet::mapping::{Field, Verdict, line};
@@ -54,8 +55,7 @@ impl Reader<'_> {
         if column.has_no_date(day) {
             return Ok(false);
         }
-        // A count is the moment of the end, and a date the start of the last day.
-        let rest = if column.is_count() { SignedDuration::ZERO } else { DAY };
+        let rest = if !column.is_count() && is_whole_day(day) { DAY } else { SignedDuration::ZERO };
         let is_over = |end| {
             let date = Offset::UTC.to_datetime(end).date();
             let may_be_never = date < FIRST_TRUE_DAY || DAYS_FOR_NEVER.contains(&date);
@@ -70,9 +70,12 @@ impl Reader<'_> {
     /// The column with a first day that has come, and is later than the day under `last_day`.
     fn start_after(&self, field: Field, row: &Row, last_day: &Column) -> Result<Option<&Column<'_>>, String> {
         let end = row.cell(last_day.place);
+        // A day alone lets nobody back in early. Beside a status that does, it only explains the old last day.
+        let is_active = self.sheet.standing(row) == Verdict::Active;
+        let has_come = |day| day <= self.reading.now || is_active && self.may_have_come(day);
         for column in self.sheet.all(field).filter(|it| !it.has_no_date(row.cell(it.place))) {
             let is_back =
-                |end| self.sheet.judge(column, row.cell(column.place), |it| it > end && self.has_come(it));
+                |end| self.sheet.judge(column, row.cell(column.place), |it| it > end && has_come(it));
             if self.sheet.judge(last_day, end, is_back)?? {
                 return Ok(Some(column));
             }
@@ -81,7 +84,7 @@ impl Reader<'_> {
     }
 
     /// Somewhere a day has begun while it is still the day before in UTC.
-    fn has_come(&self, day: Timestamp) -> bool {
+    fn may_have_come(&self, day: Timestamp) -> bool {
         day.duration_since(self.reading.now) < DAY
     }
 
@@ -100,7 +103,7 @@ impl Reader<'_> {
             if is_start {
                 listed.hired = listed.hired.max(latest);
                 listed.begun =
-                    listed.begun.max(earliest.filter(|_| latest.is_some_and(|it| self.has_come(it))));
+                    listed.begun.max(earliest.filter(|_| latest.is_some_and(|it| self.may_have_come(it))));
             }
         }
     }
