@@ -34,6 +34,8 @@ pub(super) struct UnsentPapers {
     /// By their numbers. `None` once the last frame has gone, which may be empty.
     papers: Option<BinaryHeap<Reverse<(u64, Paper)>>>,
     carded: IdSet<DeviceId>,
+    /// A device that reads nothing can ask for the same card without end.
+    repeated: IdSet<DeviceId>,
     through: u64,
 }
 
@@ -48,7 +50,9 @@ impl UnsentPapers {
 
     /// Whatever the device is said to have. A relay before release 0.4.0 may have left the card out.
     pub(super) fn repeat_card(&mut self, device: DeviceId) {
-        self.papers.get_or_insert_default().push(Reverse((1, Paper::Card(device))));
+        if self.repeated.insert(device) {
+            self.papers.get_or_insert_default().push(Reverse((1, Paper::Card(device))));
+        }
     }
 
     fn add_card(&mut self, directory: &Directory, device: DeviceId) {

@@ -12,6 +12,8 @@ use crate::work::counted;
 
 const RANGES_MAX: usize = 1_024;
 const WORD: u64 = u64::BITS as u64;
+/// As many as one queue can have.
+const WIDE_GAPS_MAX: usize = (EDGE_QUEUE_BUNDLES_MAX / WORD) as usize;
 
 #[derive(Default)]
 pub(super) struct Numbers {
@@ -19,11 +21,18 @@ pub(super) struct Numbers {
     /// The numbers between ranges that had to be joined, a bit each, as far back as one queue can be long. Where brief
     /// and lasting bundles take turns, there is a range for every other number.
     gaps: BTreeMap<u64, u64>,
+    /// Those that would fill a word, from their first number to their last. A sender chooses how wide they are.
+    wide_gaps: BTreeMap<u64, u64>,
 }
 
 impl Numbers {
     pub(super) fn add(&mut self, seq: u64) {
         self.gaps.entry(seq / WORD).and_modify(|bits| *bits &= !(1 << (seq % WORD)));
+        if let Some((from, to)) = self.wide_gap_around(seq) {
+            self.wide_gaps.remove(&from);
+            self.note_gap(from, seq - 1);
+            self.note_gap(seq + 1, to);
+        }
         self.ranges.add(seq);
         if self.ranges.0.len() > RANGES_MAX {
             self.note_gap(self.ranges.0[0].1 + 1, self.ranges.0[1].0 - 1);
@@ -32,8 +41,16 @@ impl Numbers {
     }
 
     fn note_gap(&mut self, from: u64, to: u64) {
+        if from > to {
+            return;
+        } else if to - from >= WORD {
+            self.wide_gaps.insert(from, to);
+            if self.wide_gaps.len() > WIDE_GAPS_MAX {
+                self.wide_gaps.pop_first();
+            }
+            return;
+        }
         let oldest = to.saturating_sub(EDGE_QUEUE_BUNDLES_MAX);
-        let from = from.max(oldest);
         for word in counted(from / WORD..=to / WORD) {
             let (low, high) = (from.saturating_sub(word * WORD), (to - word * WORD).min(WORD - 1));
             *self.gaps.entry(word).or_default() |= (u64::MAX << low) & (u64::MAX >> (WORD - 1 - high));
@@ -43,8 +60,13 @@ impl Numbers {
         }
     }
 
+    fn wide_gap_around(&self, seq: u64) -> Option<(u64, u64)> {
+        self.wide_gaps.range(..=seq).next_back().map(|(from, to)| (*from, *to)).filter(|(_, to)| seq <= *to)
+    }
+
     pub(super) fn contains(&self, seq: u64) -> bool {
         self.ranges.contains(seq)
+            && self.wide_gap_around(seq).is_none()
             && self.gaps.get(&(seq / WORD)).is_none_or(|bits| (bits >> (seq % WORD)) & 1 == 0)
     }
 
@@ -96,6 +118,18 @@ mod tests {
         assert_eq!(Vec::from_iter(numbers.ranges(4)), [(1, 5), (8, 9), (12, 12), (14, 14)]);
         assert!(numbers.contains(8) && !numbers.contains(7) && !numbers.contains(15));
         assert_eq!(Vec::from_iter(numbers.ranges(2)), [(1, 12), (14, 14)]);
+    }
+
+    #[test]
+    fn numbers_that_are_far_apart_take_a_few_steps_each_and_stay_exact() {
+        for apart in [65, 1_000, 2_000_000] {
+            let (mut numbers, before) = (Numbers::default(), crate::work::steps_taken());
+            let late = [apart + 1, 2 * apart + 30, 4 * apart - 1];
+            (1..=8_000).map(|count| count * apart).chain(late).for_each(|seq| numbers.add(seq));
+            assert!(crate::work::steps_taken() - before < 3 * 8_000, "{apart}");
+            let near = (1..=8_000).flat_map(|count| count * apart - 40..count * apart + 40);
+            near.for_each(|seq| assert_eq!(numbers.contains(seq), seq % apart == 0 || late.contains(&seq)));
+        }
     }
 
     #[test]
