@@ -1,0 +1,26 @@
+"""Step 5 of the upgrade leaves one backup, and a restore from it delivers nothing until the root key is fetched.
+
+The step says to take a backup, destroy the earlier ones, and then run `rotate-key`. So the backup lacks the signing
+key.
+
+Promise: docs/authority.md says to take a backup *after* each change of key, and the step contradicts that.
+
+Cause: the order in docs/upgrading.md. A fix is to that page, so this scene only shows the effect.
+"""
+
+import pytest
+
+from harness.command import released
+
+
+@pytest.mark.open_bug("restore-222")
+def test_the_backup_of_step_5_restores_unaided(deploy, control):
+    """Control: the backup is taken last."""
+    net = deploy(released("0.4.0"), partitions=8)
+    net.upgrade(net.nodes.relays)
+    net.settle()
+    backup = net.backup()
+    folders = [net.root / "offline" / name for name in net.nodes.authorities]
+    net.op("authority", "rotate-key", "--root-key", net.root_key, "--vouch-for", *folders)
+    net.restore(net.backup("later") if control else backup)
+    assert net.becomes_well(30), net.advice()
