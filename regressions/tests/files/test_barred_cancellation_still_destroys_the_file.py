@@ -16,7 +16,7 @@ from harness.command import need
 from harness.files import file_states, make_file, recv_files
 
 
-@pytest.mark.open_bug("file-2")
+@pytest.mark.bug("file-2")
 def test_a_barred_cancellation_leaves_the_files_alone(net, control):
     net.team("ana", "hq")
     net.op("suspend", "--device", "ana", "--yes")

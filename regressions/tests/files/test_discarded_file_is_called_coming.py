@@ -19,7 +19,7 @@ from harness.command import need, wait_for
 from harness.files import file_states, make_file, recv_files
 
 
-@pytest.mark.open_bug("file-5")
+@pytest.mark.bug("file-5")
 def test_a_discarded_file_ends(net, control):
     net.team("ana", "hq")
     net.send("ana", "hq", "The photo is attached", "--attach", make_file(net))

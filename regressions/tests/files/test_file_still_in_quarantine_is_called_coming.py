@@ -21,7 +21,7 @@ from harness.files import make_file, recv_files
 from harness.library import HOUR, load, seconds
 
 
-@pytest.mark.open_bug("file-5")
+@pytest.mark.bug("file-5")
 def test_a_file_behind_a_release_is_held(net, control):
     net.team("ana", "hq")
     ana = load(net, "ana")

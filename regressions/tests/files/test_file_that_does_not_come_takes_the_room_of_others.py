@@ -20,7 +20,7 @@ from harness.files import incoming, make_file, send_text_but_not_file
 from harness.library import load, seconds
 
 
-@pytest.mark.open_bug("file-6")
+@pytest.mark.bug("file-6")
 @pytest.mark.parametrize("ben_is", ["offline", "revoked"])
 def test_a_file_that_fits_is_fetched(net, control, ben_is):
     net.mount(net.home("ana"), 100)

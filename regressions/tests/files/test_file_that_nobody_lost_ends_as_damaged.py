@@ -25,7 +25,7 @@ from harness.links import Paths
 from harness.zones import links_between_zones
 
 
-@pytest.mark.open_bug("file-21")
+@pytest.mark.bug("file-21")
 def test_a_file_outlasts_a_short_cut_between_zones(deploy, control):
     """Control: the recipient goes offline just before the cut, and not just after it."""
     net = deploy(partitions=4)

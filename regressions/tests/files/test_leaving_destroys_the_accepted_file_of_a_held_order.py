@@ -18,7 +18,7 @@ from harness.command import need
 from harness.files import file_states, make_file, recv_files
 
 
-@pytest.mark.open_bug("file-1")
+@pytest.mark.bug("file-1")
 @pytest.mark.parametrize("way", ["the recipient returns", "the leaver's reports are released"])
 def test_a_held_order_keeps_its_file(net, control, way):
     net.team("hq", "ana", "ben")

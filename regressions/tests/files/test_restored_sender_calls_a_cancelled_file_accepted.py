@@ -19,7 +19,7 @@ from harness.command import need, wait_for
 from harness.files import file_states, make_file
 
 
-@pytest.mark.open_bug("file-18")
+@pytest.mark.bug("file-18")
 def test_a_cancelled_file_ends_at_a_restored_sender(net, control):
     net.team("hq", "ana")
     sent = net.send("hq", "ana", "The map is attached", "--attach", make_file(net)).last

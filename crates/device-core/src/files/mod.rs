@@ -11,7 +11,7 @@ use std::fmt;
 
 pub(crate) use ends::Ends;
 use postern_wire::limits::{FILE_BYTES_MAX, FILE_NAME_BYTES_MAX, PIECE_BYTES};
-use postern_wire::{BundleId, Hash};
+use postern_wire::{BundleId, Hash, pb};
 pub(crate) use sealing::RunningHash;
 pub use sealing::{Attachment, FileSealer, ParkedPieces, SealedPiece, Staging};
 use serde::{Deserialize, Serialize};
@@ -86,7 +86,7 @@ impl FileInfo {
 pub enum FileState {
     /// For a sender: relays lack some of it.
     Queued,
-    /// For a sender: all of it is on disk in two zones, or collected.
+    /// For a sender: two zones have stored all of it.
     Accepted,
     /// For a recipient: some of it has yet to come.
     Coming,
@@ -139,6 +139,17 @@ impl FileState {
             Self::Restored => "restored",
             Self::Unsent => "unsent",
             Self::Unknown => "unknown",
+        }
+    }
+}
+
+/// The end of a file that its sender has taken back.
+impl From<pb::FileFault> for FileState {
+    fn from(fault: pb::FileFault) -> Self {
+        match fault {
+            pb::FileFault::None => Self::Cancelled,
+            pb::FileFault::Damaged => Self::Damaged,
+            pb::FileFault::Unsupported => Self::Unsupported,
         }
     }
 }

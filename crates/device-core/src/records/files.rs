@@ -63,9 +63,13 @@ pub(crate) struct FileCopy {
     pub pieces: u32,
     /// Known once its bundle may have reached the relays.
     pub passage: Option<Passage>,
+    /// The pieces that two zones have stored. A receipt does not show that, since one relay may be alone in having both.
     pub accepted: u32,
     pub received: u32,
     pub course: Course,
+    /// Its bundle's cancellation awaits an answer. The bundle's record has that.
+    #[serde(skip)]
+    pub is_paused: bool,
 }
 
 /// What a file takes over from its bundle's copy.

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use postern_device::{Draft, Expiry, FileState, Mode, Reason, Recipients, Sent, State};
+use postern_device::{Attachment, Draft, Expiry, FileState, Mode, Reason, Recipients, Sent, State};
+use postern_wire::limits::PIECE_BYTES;
 use postern_wire::{Envelope, GrantId, Message, pb};
 
 use crate::stage::*;
@@ -86,13 +87,16 @@ impl Relay {
     }
 }
 
+pub(crate) fn attach(phone: &mut Phone, bytes: usize) -> Attachment {
+    let mut sealer = phone.device.begin_file("note.txt", "text/plain").unwrap();
+    for piece in vec![7; bytes].chunks(PIECE_BYTES) {
+        phone.device.store_pieces(&Vec::from_iter(sealer.seal(piece).unwrap())).unwrap();
+    }
+    sealer.finish()
+}
+
 pub(crate) fn send_files(phone: &mut Phone, to: &[&str], count: usize, bytes: usize) -> Sent {
-    let mut attach = || {
-        let mut sealer = phone.device.begin_file("note.txt", "text/plain").unwrap();
-        phone.device.store_pieces(&Vec::from_iter(sealer.seal(&vec![7; bytes]).unwrap())).unwrap();
-        sealer.finish()
-    };
-    let files = &Vec::from_iter((0..count).map(|_| attach()));
+    let files = &Vec::from_iter((0..count).map(|_| attach(phone, bytes)));
     let to = Vec::from_iter(to.iter().map(|name| name.to_string()));
     let draft = Draft::new(Recipients::Names(&to), b"see", Expiry::After(HOUR));
     phone.device.send(phone.now, Draft { files, ..draft }).unwrap()

@@ -1,10 +1,11 @@
 //! Every file comes to an end at its sender, whatever a relay has dropped or refused on the way.
 
-use postern_device::{Cancelled, FileState, Mode, Reason, Sent};
+use postern_device::{Cancelled, Draft, Expiry, FileState, Mode, Reason, Recipients, Sent};
+use postern_wire::limits::PIECE_BYTES;
 use postern_wire::{Lane, Receipt, pb};
 
 use crate::custodians_word::{answer, answer_of, cancel, questions, vouched};
-use crate::file_budgets::{file_states, post_without_files, send_files};
+use crate::file_budgets::{attach, file_states, post_without_files, send_files};
 use crate::stage::*;
 
 /// Bob has read of two files, and is still collecting.
@@ -58,35 +59,19 @@ fn a_superseded_link_that_collects_again_repeats_its_receipts_and_its_wishes() {
     assert!(said.iter().any(|it| matches!(it, Up::Fetch(fetch) if fetch.files.len() == 1)));
 }
 
-/// With the questions for the bundle and for its file, both of which were accepted.
-fn cancelling() -> (Authority, Phone, Sent, [pb::Cancel; 2]) {
+/// The bundle and its file were accepted.
+fn cancelling() -> (Authority, Phone, Sent) {
     let (authority, mut alice, _, _) = pair();
     let sent = send_files(&mut alice, &["bob"], 1, 10);
     post_without_files(&authority, &mut alice);
     alice.post(&authority);
     alice.connect(&authority, Mode::SendOnly);
     assert_eq!(cancel(&mut alice, sent), Cancelled::Pending);
-    let mut asked = questions(&mut alice);
-    asked.sort_by_key(|it| it.bundle != sent.id.0[..]);
-    (authority, alice, sent, asked.try_into().unwrap())
+    (authority, alice, sent)
 }
 
 fn suspended() -> pb::CancelAnswer {
     pb::CancelAnswer { refusal: Reason::Suspended.into(), ..Default::default() }
-}
-
-fn in_both_orders(to_bundle: pb::CancelAnswer, check: impl Fn(&Authority, &mut Phone, Sent)) {
-    for first in 0..2 {
-        let (authority, mut alice, sent, [bundle, file]) = cancelling();
-        let mut answers = [(bundle, to_bundle.clone()), (file, suspended())];
-        answers.rotate_left(first);
-        alice.hear_all(
-            answers.map(|(asked, it)| Down::CancelAnswer(pb::CancelAnswer { cancel: Some(asked), ..it })),
-        );
-        alice.wait(millis(1_000));
-        answer(&mut alice, suspended());
-        check(&authority, &mut alice, sent);
-    }
 }
 
 fn state_once_resumed(authority: &Authority, alice: &mut Phone, sent: Sent) -> FileState {
@@ -98,26 +83,164 @@ fn state_once_resumed(authority: &Authority, alice: &mut Phone, sent: Sent) -> F
 
 #[test]
 fn a_blocked_bundles_file_ends_though_its_own_cancellation_was_refused() {
-    in_both_orders(vouched(false), |authority, alice, sent| {
-        assert_eq!(answer_of(alice, sent), Cancelled::Maybe);
-        assert_eq!(state_once_resumed(authority, alice, sent), FileState::Cancelled);
-    });
+    let (authority, mut alice, sent) = cancelling();
+    answer(&mut alice, vouched(false));
+    assert_eq!(answer_of(&mut alice, sent), Cancelled::Pending);
+    answer(&mut alice, suspended());
+    assert_eq!(answer_of(&mut alice, sent), Cancelled::Maybe);
+    assert_eq!(state_once_resumed(&authority, &mut alice, sent), FileState::Cancelled);
 }
 
 #[test]
 fn so_does_the_file_of_a_bundle_that_an_unanswered_request_may_have_blocked() {
-    let (authority, mut alice, sent, _) = cancelling();
+    let (authority, mut alice, sent) = cancelling();
+    assert_eq!(questions(&mut alice).len(), 1);
     alice.restart();
     alice.connect(&authority, Mode::SendOnly);
-    answer(&mut alice, suspended());
+    for _bundle_and_file in 0..2 {
+        answer(&mut alice, suspended());
+    }
     assert_eq!(answer_of(&mut alice, sent), Cancelled::Unknown);
     assert_eq!(state_once_resumed(&authority, &mut alice, sent), FileState::Cancelled);
 }
 
 #[test]
 fn a_barred_cancellation_stops_no_file_later() {
-    in_both_orders(suspended(), |authority, alice, sent| {
-        assert_eq!(answer_of(alice, sent), Cancelled::Barred);
-        assert_eq!(state_once_resumed(authority, alice, sent), FileState::Accepted);
-    });
+    for (refusal, word) in
+        [(Reason::Suspended, Cancelled::Barred), (Reason::QuotaExceeded, Cancelled::OverLimit)]
+    {
+        let (authority, mut alice, sent) = cancelling();
+        let asked = answer(&mut alice, pb::CancelAnswer { refusal: refusal.into(), ..Default::default() });
+        assert!(asked.iter().all(|it| it.bundle == sent.id.0[..]), "another custodian may fence the file");
+        assert_eq!(answer_of(&mut alice, sent), word);
+        assert_eq!(state_once_resumed(&authority, &mut alice, sent), FileState::Accepted);
+    }
+}
+
+#[test]
+fn nor_one_whose_bundle_was_still_queued() {
+    let (authority, mut alice, _, _) = pair();
+    let sent = send_files(&mut alice, &["bob"], 1, 10);
+    alice.connect(&authority, Mode::SendOnly);
+    let submit = alice.submits().remove(0);
+    alice.refuse(&submit, Reason::Suspended, 0);
+    cancel(&mut alice, sent);
+    answer(&mut alice, suspended());
+    assert_eq!(answer_of(&mut alice, sent), Cancelled::Barred);
+    alice.restart();
+    alice.post(&authority);
+    assert_eq!(file_states(&mut alice, sent, "bob"), [FileState::Accepted]);
+}
+
+#[test]
+fn no_piece_leaves_while_a_cancellation_is_pending_and_one_that_comes_too_late_passes_to_the_file() {
+    let (authority, mut alice, mut bob, _) = pair();
+    let sent = send_files(&mut alice, &["bob"], 1, 10);
+    let bundle = post_without_files(&authority, &mut alice);
+    bob.connect(&authority, Mode::Collect);
+    bob.hear(bundle);
+    cancel(&mut alice, sent);
+    alice.restart();
+    alice.connect(&authority, Mode::SendOnly);
+    assert!(alice.submits().is_empty());
+    alice.hear(Down::Receipts(bob.receipts()));
+    answer(&mut alice, vouched(true));
+    assert_eq!(answer_of(&mut alice, sent), Cancelled::TooLate);
+    assert_eq!(file_states(&mut alice, sent, "bob"), [FileState::Cancelled]);
+}
+
+#[test]
+fn a_leaving_has_no_accepted_orders_file_fenced() {
+    for is_held in [false, true] {
+        let (mut authority, mut alice, _, grant) = pair();
+        authority.name_missions(grant, &["ridge"]);
+        alice.post(&authority);
+        let files = &[attach(&mut alice, 10)];
+        let draft = Draft { files, ..Draft::new(Recipients::Mission("ridge"), b"see", Expiry::After(HOUR)) };
+        let sent = alice.device.send(alice.now, draft).unwrap();
+        alice.post(&authority);
+        authority.name_missions(grant, &[]);
+        authority.hold(grant, is_held);
+        alice.connect(&authority, Mode::SendOnly);
+        assert!(questions(&mut alice).is_empty());
+        assert_eq!(file_states(&mut alice, sent, "bob"), [FileState::Accepted]);
+    }
+}
+
+/// Has two custodians say this of the file, for as long as it is asked about. Returns the requests for a fence.
+fn say_of_file(alice: &mut Phone, kept: &pb::KeptFile) -> Vec<pb::Cancel> {
+    let mut fences = Vec::new();
+    while let frames @ [_, ..] = &alice.drain()[..] {
+        for frame in frames.iter().cloned() {
+            match frame {
+                Up::Watch(pb::Watch { grants, after, request, everywhere, .. }) if !grants.is_empty() => {
+                    let files = vec![pb::KeptFile { lane: grants[0].clone(), run: after[0], ..*kept }];
+                    let answers = 1 + u32::from(everywhere);
+                    let answer = pb::Watched { request, answers, files, ..Default::default() };
+                    alice.hear_all(vec![Down::Watched(answer); answers as usize]);
+                }
+                Up::Cancel(cancel) => fences.push(cancel),
+                _ => {}
+            }
+        }
+    }
+    fences
+}
+
+#[test]
+fn a_piece_that_is_only_signed_for_is_neither_accepted_nor_lost() {
+    let (authority, mut alice, mut bob, _) = pair();
+    let sent = send_files(&mut alice, &["bob"], 1, PIECE_BYTES + 10);
+    let bundle = post_without_files(&authority, &mut alice);
+    let unanswered = alice.store.snapshot();
+    let mut pieces = alice.post_with_chunks(&authority);
+    pieces.pop();
+    bob.connect(&authority, Mode::Collect);
+    bob.hear(bundle);
+    bob.hear_all(pieces);
+    bob.wait(millis(300));
+    let receipts = bob.receipts();
+
+    alice.connect(&authority, Mode::SendOnly);
+    alice.hear(Down::Receipts(receipts.clone()));
+    assert!(say_of_file(&mut alice, &pb::KeptFile::default()).is_empty());
+
+    alice.restore(unanswered);
+    alice.connect(&authority, Mode::SendOnly);
+    alice.hear(Down::Receipts(receipts));
+    let file = alice.device.file_deliveries(sent.id).unwrap().remove(0);
+    assert_eq!((file.accepted_bytes, file.received_bytes), (0, PIECE_BYTES as u64));
+}
+
+#[test]
+fn a_sender_learns_of_the_cancellation_that_it_has_forgotten() {
+    let (authority, mut alice, _, _) = pair();
+    let sent = send_files(&mut alice, &["bob"], 1, 10);
+    alice.post(&authority);
+    alice.connect(&authority, Mode::SendOnly);
+    let fence = Some(pb::FileFence { is_cancellation: true, ..Default::default() });
+    let cancel =
+        say_of_file(&mut alice, &pb::KeptFile { through: u32::MAX, fence, ..Default::default() }).pop();
+    alice.hear(Down::CancelAnswer(pb::CancelAnswer { cancel, ..vouched(true) }));
+    assert_eq!(file_states(&mut alice, sent, "bob"), [FileState::Cancelled]);
+}
+
+#[test]
+fn a_file_of_which_nothing_comes_keeps_no_room_and_takes_none_that_is_gone() {
+    let (authority, mut alice, mut bob, _) = pair();
+    send_files(&mut alice, &["bob"], 2, 900_000);
+    let bundle = post_without_files(&authority, &mut alice);
+    let pieces = alice.post_with_chunks(&authority);
+    bob.store.leave_free(Some(18 << 20));
+    bob.connect(&authority, Mode::Collect);
+    bob.hear(bundle);
+    for request in [1, 2] {
+        assert!(bob.drain().iter().any(|it| matches!(it, Up::Fetch(fetch) if fetch.files.len() == 1)));
+        bob.hear(Down::Fetched(pb::Fetched { request, ..Default::default() }));
+    }
+    for file in pieces.chunks(pieces.len() / 2).rev() {
+        bob.hear_all(file.to_vec());
+    }
+    let states = Vec::from_iter(bob.device.files().unwrap().iter().map(|it| it.state));
+    assert_eq!(states, [FileState::NoRoom, FileState::Delivered]);
 }

@@ -53,10 +53,10 @@ impl Accepting<'_> {
                     self.watch_file(route, grant, after, later);
                     if checked_pieces < CHECKED_PIECES_MAX
                         && files.len() < FETCHED_FILES_MAX
-                        && let Some((through, pieces)) = self.kept_of_file(grant, after)
+                        && let Some((kept, pieces)) = self.kept_of_file(grant, after)
                     {
                         checked_pieces += pieces;
-                        files.push(pb::KeptFile { lane: bytes.clone(), run: after, through });
+                        files.push(kept);
                     }
                 }
                 None => {
@@ -88,18 +88,22 @@ impl Accepting<'_> {
         Ok(())
     }
 
-    /// The piece before the file's first hole, and how many are stored up to there. `None` if a hole would show no loss.
-    fn kept_of_file(&self, lane: GrantId, run: u64) -> Option<(u32, usize)> {
+    /// With how many pieces are stored before the file's first hole. `None` if a hole would show no loss.
+    fn kept_of_file(&self, lane: GrantId, run: u64) -> Option<(pb::KeptFile, usize)> {
         let (edge, gate) = (self.custody.directory().edge(lane)?, self.view.gate);
         gate.open(self.view.now).ok().and(gate.admit(&edge.terms).ok())?;
-        let is_freed = self.custody.notes().is_file_cancelled(edge.terms.recipient, lane, run);
-        self.replicas.get(edge.partition).filter(|it| it.is_whole() && !is_freed)?;
-        let Some(queue) = &edge.queue else { return Some((0, 0)) };
+        let fence = self.custody.notes().file_fence(edge.terms.recipient, lane, run);
+        let kept = |through| pb::KeptFile { lane: lane.to_bytes(), run, through, fence };
+        if fence.is_some() {
+            return Some((kept(u32::MAX), 0));
+        }
+        self.replicas.get(edge.partition).filter(|it| it.is_whole())?;
+        let Some(queue) = &edge.queue else { return Some((kept(0), 0)) };
         let signed = queue.receipts.get((1, run)).map_or(0, |it| it.seq);
         let first = Place::of_piece(Default::default(), 1);
         let is_stored = |seq: &u64| queue.get(&Place { run, seq: *seq, ..first }).is_some();
         let stored = counted((signed + 1..).take(CHECKED_PIECES_MAX)).take_while(is_stored).count();
-        Some((u32::try_from(signed + stored as u64).ok()?, stored))
+        Some((kept(u32::try_from(signed + stored as u64).ok()?), stored))
     }
 
     /// For a survey that is cut short. Anything may have changed beyond its end, so it must agree with no other.

@@ -214,10 +214,11 @@ impl Notes {
     }
 
     /// A file's id starts with its run.
-    pub(crate) fn is_file_cancelled(&self, device: DeviceId, lane: GrantId, run: u64) -> bool {
+    pub(crate) fn file_fence(&self, device: DeviceId, lane: GrantId, run: u64) -> Option<pb::FileFence> {
         let id = |rest: u64| BundleId((u128::from(run) << 64 | u128::from(rest)).to_be_bytes());
         let [first, last] = [0, u64::MAX].map(|rest| Subject::Cancelled(lane, id(rest)));
-        self.mailboxes.get(&device).is_some_and(|mailbox| mailbox.notes.range(first..=last).next().is_some())
+        let (_, note) = self.mailboxes.get(&device)?.notes.range(first..=last).next()?;
+        Some(pb::FileFence { is_cancellation: note.is_cancellation, fault: note.file_fault })
     }
 
     /// Whether its fence is at the wish of the sender's application.

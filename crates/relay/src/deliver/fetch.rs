@@ -53,6 +53,8 @@ struct Want {
     pieces: u64,
     mission: Option<MissionTag>,
     is_held: bool,
+    /// When that piece arrived, while the gate holds it back. The lane's other files go on meanwhile.
+    held_piece: Option<Time>,
 }
 
 impl WantedFiles {
@@ -62,17 +64,18 @@ impl WantedFiles {
 
     fn on(&self, lane: GrantId, from: Time) -> impl Iterator<Item = Rank> {
         let wants = counted(self.all.range((lane, from)..=(lane, Time(u64::MAX))));
-        wants.map(|((_, time), want)| Rank { time: *time, place: want.next })
+        let free = wants.filter(|(_, want)| want.held_piece.is_none());
+        free.map(|((_, time), want)| Rank { time: *time, place: want.next })
     }
 
-    /// Of the file's first piece that is not written.
+    /// Of the file's first piece that is not written, unless that is held.
     pub(super) fn rank(&self, lane: GrantId, run: u64) -> Option<Rank> {
         self.on(lane, Time(0)).find(|rank| rank.place.run == run)
     }
 
-    fn behind_receipt(&self, news: &pb::FileNews) -> Option<(GrantId, Rank)> {
-        let lane = GrantId::parse(&news.lane).ok().filter(|_| news.signed_through > 0)?;
-        Some((lane, self.rank(lane, Place::of_piece(BundleId::parse(&news.file).ok()?, 1).run)?))
+    pub(super) fn hold(&mut self, lane: GrantId, rank: Rank, received_at: Time) {
+        self.all.entry((lane, rank.time)).and_modify(|want| want.held_piece = Some(received_at));
+        self.review_at = BootTime::default();
     }
 
     /// A file stops at a piece that is not here, and the next file goes on meanwhile.
@@ -130,21 +133,27 @@ impl WantedFiles {
         !self.is_idle() && self.review_at <= now || self.unsynced.is_some()
     }
 
-    /// Returns what has changed, and forgets the files that have ended.
-    fn review(&mut self, view: View, custody: &Custody) -> Vec<pb::FileNews> {
+    /// Forgets the files that have ended. Returns what has changed, and where the stream has to look again.
+    fn review(&mut self, view: View, custody: &Custody) -> (Vec<pb::FileNews>, Vec<(GrantId, Rank)>) {
         self.review_at = view.now + REVIEW_INTERVAL;
-        let mut changes = Vec::new();
-        self.all.retain(|(lane, _), want| {
-            let Some(edge) = custody.directory().edge(*lane) else { return false };
+        let (mut changes, mut passed_by) = (Vec::new(), Vec::new());
+        self.all.retain(|&(lane, time), want| {
+            let Some(edge) = custody.directory().edge(lane) else { return false };
             let news = want.news(view, custody, edge);
             want.next.seq = want.next.seq.max(news.signed_through + 1);
-            let has_ended = news.cancelled || news.not_member || want.next.seq > want.pieces;
+            let has_ended =
+                news.cancelled || news.not_member || news.is_withheld || want.next.seq > want.pieces;
             let has_changed = std::mem::replace(&mut want.is_held, news.is_held) != news.is_held;
+            // A receipt may have freed the piece at which the stream was.
+            let has_moved = news.signed_through > 0;
+            if want.held_piece.take_if(|_| has_moved || !news.is_held).is_some() || has_moved {
+                passed_by.extend((!has_ended).then_some((lane, Rank { time, place: want.next })));
+            }
             changes.extend((has_ended || has_changed || news.signed_through > 0).then_some(news));
             !has_ended
         });
         crate::work::count(self.all.len());
-        changes
+        (changes, passed_by)
     }
 }
 
@@ -152,13 +161,24 @@ impl Want {
     /// It needs no piece, since the sender may have stopped before the next.
     fn news(&self, view: View, custody: &Custody, edge: &Edge) -> pb::FileNews {
         let (notes, recipient, lane) = (custody.notes(), edge.terms.recipient, edge.id());
-        let stamp = Stamp {
-            expires_at: Time(u64::MAX),
-            received_at: Time(0),
-            mission: self.mission,
-            untagged_at: None,
+        let check = |received_at| {
+            let stamp =
+                Stamp { expires_at: Time(u64::MAX), received_at, mission: self.mission, untagged_at: None };
+            view.gate.check(view.now, &edge.terms, stamp)
         };
-        let verdict = view.gate.check(view.now, &edge.terms, stamp);
+        // A release frees only what had arrived by then. Of a piece that is here, the stream will tell when that was.
+        let is_here = edge.queue.as_ref().is_some_and(|queue| queue.get(&self.next).is_some());
+        let (mut is_held, mut has_left, mut is_withheld) = (false, false, false);
+        match check(self.held_piece.unwrap_or(Time(u64::MAX))) {
+            Verdict::Release(_) => {}
+            Verdict::Notice(_) => has_left = true,
+            Verdict::Refuse(_) => (is_held, is_withheld) = (true, true),
+            Verdict::Wait(reason) if reason.concerns_relay() => {}
+            Verdict::Wait(_) if is_here && self.held_piece.is_none() => {
+                is_held = matches!(check(Time(0)), Verdict::Wait(_))
+            }
+            Verdict::Wait(_) => is_held = true,
+        }
         let receipt = edge.queue.as_ref().and_then(|queue| queue.receipts.get(run_key(&self.next)));
         let cancelled = notes.is_cancellation(recipient, lane, self.file);
         pb::FileNews {
@@ -166,9 +186,9 @@ impl Want {
             file: self.file.to_bytes(),
             cancelled,
             fault: notes.file_fault(recipient, lane, self.file),
-            not_member: matches!(verdict, Verdict::Notice(_))
-                || !cancelled && notes.is_cancelled(recipient, lane, self.file),
-            is_held: matches!(verdict, Verdict::Wait(reason) if !reason.concerns_relay()),
+            not_member: has_left || !cancelled && notes.is_cancelled(recipient, lane, self.file),
+            is_held,
+            is_withheld,
             signed_through: receipt.map(|it| it.seq).filter(|seq| *seq >= self.next.seq).unwrap_or(0),
         }
     }
@@ -208,7 +228,8 @@ impl Delivering<'_> {
             }
             let (next, mission) = (Place::of_piece(file, asked.from), MissionTag::parse(&asked.mission).ok());
             stream.files.count += 1;
-            let want = Want { file, next, pieces: asked.pieces.into(), mission, is_held: false };
+            let want =
+                Want { file, next, pieces: asked.pieces.into(), mission, is_held: false, held_piece: None };
             stream.files.all.insert((lane, Time(stream.files.count)), want);
             stream.include_file(lane, Rank { time: Time(stream.files.count), place: next });
         }
@@ -222,9 +243,9 @@ impl Delivering<'_> {
         };
         let is_due = stream.files.is_review_due(self.view.now);
         (is_due || stream.files.unanswered.is_some()).then(|| self.view.gate.open(self.view.now).ok())??;
-        let news = if is_due { stream.files.review(self.view, self.custody) } else { Vec::new() };
-        // A receipt may have freed the piece at which the stream was, and the stream has then passed the file by.
-        for (lane, rank) in Vec::from_iter(news.iter().filter_map(|it| stream.files.behind_receipt(it))) {
+        let (news, passed_by) =
+            if is_due { stream.files.review(self.view, self.custody) } else { Default::default() };
+        for (lane, rank) in passed_by {
             stream.include_file(lane, rank);
             stream.is_cut_short = true;
         }

@@ -721,6 +721,10 @@ impl Stream {
             (verdict, ..) => {
                 flow.rewind(piece.rank);
                 return match verdict {
+                    Verdict::Wait(reason) if edge.lane == Lane::Files && !reason.concerns_relay() => {
+                        self.files.hold(piece.grant, piece.rank, stamp.received_at);
+                        self.include(piece.grant, piece.rank)
+                    }
                     Verdict::Wait(reason) => self.block(piece.grant, reason),
                     _ => self.include(piece.grant, piece.rank),
                 };

@@ -242,7 +242,7 @@ fn a_relay_that_is_alone_lets_no_receipt_be_forgotten() {
 }
 
 #[test]
-fn a_sender_that_has_forgotten_its_cancellation_is_shown_no_loss() {
+fn a_sender_that_has_forgotten_its_cancellation_is_shown_that_and_no_loss() {
     let (rig, piece) = (&mut with_map(), sole_piece(MAP));
     let kept = |rig: &mut Rig| {
         let (sender, grants, after) =
@@ -253,9 +253,68 @@ fn a_sender_that_has_forgotten_its_cancellation_is_shown_no_loss() {
             .told(sender)
             .into_iter()
             .find_map(|it| if let ToDevice::Watched(it) = it { Some(it) } else { None });
-        answer.unwrap().files.first().map(|file| file.through)
+        answer.unwrap().files.first().map(|file| (file.through, file.fence.is_some()))
     };
-    assert_eq!(kept(rig), Some(1));
+    assert_eq!(kept(rig), Some((1, false)));
     assert_eq!(take_back(rig, piece), Some(true));
-    assert_eq!(kept(rig), None);
+    assert_eq!(kept(rig), Some((u32::MAX, true)));
+}
+
+/// A phone that has asked for the files with these sole pieces, in this order.
+fn fetching(rig: &mut Rig, bodies: &[&[u8]]) -> Device {
+    let want = |piece: Header| pb::WantedFile {
+        lane: piece.grant.to_bytes(),
+        file: piece.bundle().to_bytes(),
+        from: 1,
+        pieces: 1,
+        ..Default::default()
+    };
+    let (phone, files) = (rig.connect(0, EDGE), bodies.iter().map(|body| want(sole_piece(body))).collect());
+    rig.send(phone, collect(1));
+    rig.send(phone, FromDevice::Fetch(pb::Fetch { request: 1, files, afresh: false }));
+    phone
+}
+
+/// The pieces that have come, and the news.
+fn fetched(rig: &mut Rig, phone: Device) -> (Vec<Vec<u8>>, Vec<pb::FileNews>) {
+    let (mut bodies, mut news) = (Vec::new(), Vec::new());
+    rig.run(100);
+    for frame in rig.told(phone) {
+        match frame {
+            ToDevice::Parcel(parcel) => bodies.push(parcel.body.to_vec()),
+            ToDevice::Fetched(answer) => news.extend(answer.news),
+            _ => {}
+        }
+    }
+    (bodies, news)
+}
+
+#[test]
+fn a_file_that_a_release_does_not_free_is_called_held_and_holds_up_no_other() {
+    let (rig, late, unsent) = (&mut with_map(), &b"late"[..], &b"unsent"[..]);
+    rig.run(500);
+    let theft = rig.start + rig.now().0;
+    submit(rig, sole_piece(late), late);
+    rig.run(50);
+    rig.authority.order(pb::MeasureKind::RevokeDevice, SENDER);
+    rig.authority.order_before(pb::MeasureKind::ReleaseQuarantine, EDGE, theft.0);
+    rig.run(50);
+    let phone = fetching(rig, &[late, unsent, MAP]);
+    let (bodies, news) = fetched(rig, phone);
+    assert_eq!(bodies, [MAP]);
+    let is_held = |body| news.iter().any(|it| it.is_held && it.file == sole_piece(body).bundle().0[..]);
+    assert_eq!([late, unsent, MAP].map(is_held), [true, true, false]);
+
+    rig.authority.order_before(pb::MeasureKind::ReleaseQuarantine, EDGE, u64::MAX);
+    assert_eq!(fetched(rig, phone).0, [late]);
+}
+
+#[test]
+fn a_discarded_file_is_called_withheld() {
+    let rig = &mut with_map();
+    rig.authority.order(pb::MeasureKind::RevokeDevice, SENDER);
+    rig.authority.order(pb::MeasureKind::DiscardQuarantine, EDGE);
+    rig.run(50);
+    let phone = fetching(rig, &[MAP]);
+    assert!(matches!(fetched(rig, phone).1[..], [pb::FileNews { is_withheld: true, is_held: true, .. }]));
 }

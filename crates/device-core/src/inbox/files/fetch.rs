@@ -7,6 +7,7 @@ use postern_wire::limits::{CHUNK_PLAIN_BYTES, FETCHED_FILES_MAX, FILES_MAX, PIEC
 use postern_wire::pb::from_device::Kind;
 use postern_wire::{BootTime, BundleId, GrantId, Header, chunk_count, pb};
 
+use super::ReceivedFiles;
 use crate::directory::Directory;
 use crate::inbox::download::Progress;
 use crate::inbox::open::Opened;
@@ -43,6 +44,11 @@ pub(crate) struct Fetcher {
     wishes: u64,
     /// The numbers of the files that the relay has been asked for, by lane and id.
     asked: BTreeMap<(GrantId, BundleId), u64>,
+    /// Those of them that the relay may be about to send, and that have room set aside. Once it has sent what it has,
+    /// a file may stand still for days, so each further piece has to find room by itself.
+    reserved: BTreeSet<u64>,
+    /// The first file that waits for that room.
+    first_deferred: Option<u64>,
     /// Of the last file that has been looked at, and when to look at those that had to wait.
     looked_through: u64,
     look_at: Option<BootTime>,
@@ -146,6 +152,7 @@ impl Fetcher {
             || self.ask_afresh_at.take_if(|at| *at <= now).is_some();
         if afresh {
             self.asked.clear();
+            self.reserved.clear();
         }
         if afresh
             || has_new_wishes
@@ -215,7 +222,6 @@ impl Fetcher {
             self.looked_through = self.looked_through.max(tx.counters.files_asked_through);
             self.look_at = Some(tx.now + ROUND_TIME_MAX);
         }
-        let rest = |file: &ReceivedFile| file.shown.info.bytes - file.shown.received_bytes;
         let (mut promised, mut wanted) = (None, Vec::new());
         while wanted.len() < count_max {
             let Some(number) = files.wanted_after(self.looked_through).next() else { break };
@@ -226,12 +232,13 @@ impl Fetcher {
             else {
                 continue;
             };
-            let promised: &mut u64 = promised
-                .get_or_insert_with(|| self.asked.values().map(|it| rest(&files.stored.coming[it])).sum());
-            let fits = tx.records.0.has_room_for(*promised + rest(file) + SPARE_BYTES)?;
+            let (promised, rest) = (promised.get_or_insert_with(|| self.promised(files)), files.rest(number));
+            let fits = tx.records.0.has_room_for(*promised + rest + SPARE_BYTES)?;
+            let is_deferred = !fits && *promised > 0 && tx.records.0.has_room_for(rest + SPARE_BYTES)?;
             let on_lane = self.asked.range((lane, BundleId([0; _]))..=(lane, BundleId([u8::MAX; _])));
             if fits && self.asked.len() < FETCHED_FILES_MAX && on_lane.count() < FILES_MAX {
-                *promised += rest(file);
+                *promised += rest;
+                self.reserved.insert(number);
                 self.asked.insert((lane, id), number);
                 let (pieces, mission) =
                     (file.shown.info.pieces(), mission.map(|it| it.to_bytes()).unwrap_or_default());
@@ -245,9 +252,26 @@ impl Fetcher {
             } else {
                 self.look_at = Some(tx.now + LOOK_AGAIN);
             }
-            files.restate(tx, number, if fits { FileState::Coming } else { FileState::NoRoom })?;
+            if is_deferred {
+                self.first_deferred = Some(self.first_deferred.map_or(number, |first| first.min(number)));
+            }
+            files.restate(
+                tx,
+                number,
+                if fits || is_deferred { FileState::Coming } else { FileState::NoRoom },
+            )?;
         }
         Ok(wanted)
+    }
+
+    fn promised(&self, files: &ReceivedFiles) -> u64 {
+        self.reserved.iter().map(|number| files.rest(*number)).sum()
+    }
+
+    fn look_at_deferred(&mut self) {
+        if let Some(first) = self.first_deferred.take() {
+            self.looked_through = self.looked_through.min(first - 1);
+        }
     }
 
     /// Whether the relay may have pieces that have yet to come.
@@ -279,6 +303,17 @@ impl Fetcher {
         self.downloading.remove(&header.grant);
         let Some(number) = self.awaited(inbox, &header) else { return Ok(true) };
         let Some(sender) = directory.sender_key(header.grant.other_lane()) else { return Ok(false) };
+        if parcel.envelope.wrapped_key().is_some()
+            && !self.reserved.contains(&number)
+            && !tx
+                .records
+                .0
+                .has_room_for(self.promised(&inbox.files) + inbox.files.rest(number) + SPARE_BYTES)?
+        {
+            self.asked.retain(|_, it| *it != number);
+            self.ask_afresh_at = Some(tx.now);
+            return Ok(true);
+        }
         let (info, seq) = (&inbox.files.stored.coming[&number].shown.info, header.place.seq as u32);
         let length = info.bytes_in(seq) - info.bytes_in(seq - 1);
         let end = match parcel.open(&mut tx.me, &sender) {
@@ -361,24 +396,24 @@ impl Fetcher {
             let Some(&number) = name.and_then(|name| self.asked.get(&name)) else { continue };
             let Some(next) = inbox.files.next_piece(number) else { continue };
             if news.cancelled {
-                let end = match news.fault() {
-                    pb::FileFault::None => FileState::Cancelled,
-                    pb::FileFault::Damaged => FileState::Damaged,
-                    pb::FileFault::Unsupported => FileState::Unsupported,
-                };
-                inbox.end_file(tx, number, end)?;
+                inbox.end_file(tx, number, news.fault().into())?;
+            } else if news.is_withheld {
+                inbox.end_file(tx, number, FileState::Withheld)?;
             } else if news.not_member {
                 inbox.end_file(tx, number, FileState::NotMember)?;
             } else if news.signed_through >= next.into() {
                 inbox.end_file(tx, number, FileState::Restored)?;
+            } else if news.is_held {
+                self.reserved.remove(&number);
+                inbox.files.restate(tx, number, FileState::Held)?;
             } else {
-                inbox.files.restate(
-                    tx,
-                    number,
-                    if news.is_held { FileState::Held } else { FileState::Coming },
-                )?;
+                inbox.files.restate(tx, number, FileState::Coming)?;
             }
         }
+        if answer.request == self.request {
+            self.reserved.clear();
+        }
+        self.look_at_deferred();
         if answer.sign_again {
             let pause = backoff(&mut tx.entropy, LOOK_AGAIN, SIGN_AGAIN_MAX, self.refusals);
             self.sign_again_at.get_or_insert(tx.now + pause);

@@ -49,6 +49,14 @@ impl ReceivedFiles {
         self.next_piece(number).is_some()
     }
 
+    /// The bytes that have yet to come.
+    pub(super) fn rest(&self, number: u64) -> u64 {
+        self.next_piece(number).map_or(0, |next| {
+            let info = &self.stored.coming[&number].shown.info;
+            info.bytes - info.bytes_in(next - 1)
+        })
+    }
+
     /// Whether pieces wait to be stored, or a file to be checked.
     pub(crate) fn is_busy(&self) -> bool {
         self.arriving.values().any(|it| it.save_at.is_some())

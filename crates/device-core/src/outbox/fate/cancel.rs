@@ -48,10 +48,10 @@ fn may_come(s: &Sender, sent: &SentBundle, copy: &SentCopy) -> bool {
 pub(crate) fn cancel(s: &mut Sender, bundle: BundleId, to: &[String]) -> Result<()> {
     let (copies, sent) = chosen(s, bundle, to)?;
     for (id, copy) in copies {
-        files::cancel(s, &sent, id)?;
         if !s.directory.is_revoked() && !copy.take_back.is_pending() && may_come(s, &sent, &copy) {
             change(s, id, |it| it.take_back = TakeBack::Asked)?;
         }
+        files::follow_request(s, &sent, id)?;
     }
     if to.is_empty() && sent.joiners == Joiners::Welcome {
         let needs_mark = !s.directory.is_revoked() && sent.dates.latest_expiry() > s.passed();

@@ -3,11 +3,42 @@
 use postern_wire::{FILES_VERSION, GrantId};
 
 use super::{add, change, end};
-use crate::outbox::Sender;
 use crate::outbox::edges::entry_key;
-use crate::outbox::placing::has_left;
-use crate::records::{CopyId, Course, FileCopy, FileCopyId, Passage, SentBundle, SentCopy, Stage};
+use crate::outbox::{Sender, copies};
+use crate::records::{CopyId, Course, FileCopyId, Passage, SentBundle, SentCopy, Stage, TakeBack};
 use crate::{FileState, Result, State};
+
+/// What the state of a bundle's copy means for its files.
+enum Cue {
+    /// That includes a bundle that is held, or whose recipient has left its mission: the gate may yet let it pass.
+    Go,
+    /// A fence is for good, so none is asked for while the bundle's own cancellation can still be refused.
+    Pause,
+    Stop(FileState),
+    End(FileState),
+}
+
+impl Cue {
+    /// `is_asked` if the application wants the copy taken back, and has not had its answer.
+    fn of(copy: &SentCopy, is_asked: bool) -> Self {
+        let claimed = if let Stage::Claimed { word, .. } = copy.stage { word_for_missed(word) } else { None };
+        match (word_for_missed(copy.state), copy.take_back) {
+            (Some(FileState::Cancelled), _) => Self::Stop(FileState::Cancelled),
+            (Some(word), _) => Self::End(word),
+            (None, request) if request.is_pending() => Self::Pause,
+            (None, request) if request.may_have_blocked() => Self::Stop(FileState::Cancelled),
+            // It is too late for the bundle, and the request passes to its files.
+            (None, request) if is_asked && (request == TakeBack::No || !copy.is_open()) => {
+                Self::Stop(FileState::Cancelled)
+            }
+            (None, _) => claimed.map_or(Self::Go, Self::Stop),
+        }
+    }
+}
+
+fn files_of(sent: &SentBundle, copy: CopyId) -> impl Iterator<Item = FileCopyId> {
+    (0..sent.files).map(move |file| FileCopyId { number: sent.number, file, copy })
+}
 
 /// For each change of a bundle's copy, from its first record on.
 pub(in crate::outbox) fn follow_bundle(
@@ -16,31 +47,46 @@ pub(in crate::outbox) fn follow_bundle(
     copy_id: CopyId,
     [before, copy]: [&SentCopy; 2],
 ) -> Result<()> {
-    for id in (0..sent.files).map(|file| FileCopyId { number: sent.number, file, copy: copy_id }) {
+    let position = [before, copy].into_iter().find_map(|it| match it.stage {
+        Stage::Placed { grant, seq, .. } => Some((grant, seq)),
+        _ => None,
+    });
+    for id in files_of(sent, copy_id) {
         if !s.files.open.contains_key(&id) && s.tx.records.find(&id.key())?.is_none() {
-            let (listed, name) = (s.tx.records.get(&id.file_key())?.listed, copy.name.clone());
-            let (file, pieces, course) = (listed.id, listed.info.pieces(), Course::Going);
-            add(s, FileCopy { id, name, file, pieces, passage: None, accepted: 0, received: 0, course })?;
+            add(s, id, &copy.name)?;
         }
-        let Some(&FileCopy { passage, course, .. }) = s.files.open.get(&id) else { continue };
-        let position = [before, copy].into_iter().find_map(|it| match it.stage {
-            Stage::Placed { grant, seq, .. } => Some((grant, seq)),
-            _ => None,
-        });
-        match (word_for_missed(copy.state), passage, position) {
-            // The request goes on, since its fence frees the pieces.
-            (Some(_), Some(_), _) if course == Course::Stopping(FileState::Cancelled) => {}
-            (Some(word), ..) => end(s, id, word)?,
-            (None, None, _) if copy.state == State::Queued => {}
-            (None, None, Some(position)) => start(s, sent, id, position)?,
-            (None, None, None) => end(s, id, FileState::Unknown)?,
-            (None, Some(_), _) => {}
+        if copy.state != State::Queued && s.files.open.get(&id).is_some_and(|it| it.passage.is_none()) {
+            match (word_for_missed(copy.state), position) {
+                (None, Some(position)) => start(s, sent, id, position)?,
+                (word, _) => end(s, id, word.unwrap_or(FileState::Unknown))?,
+            }
         }
-        if let Stage::Claimed { word, .. } = copy.stage {
-            word_for_missed(word).map_or(Ok(()), |word| stop(s, id, word))?;
-        }
+        steer(s, id, Cue::of(copy, before.take_back.is_pending() && copy.take_back == TakeBack::No))?;
     }
     Ok(())
+}
+
+/// For a request to cancel, once the bundle's copy has taken it up or left it.
+pub(in crate::outbox) fn follow_request(s: &mut Sender, sent: &SentBundle, copy_id: CopyId) -> Result<()> {
+    files_of(sent, copy_id).try_for_each(|id| {
+        let copy = copies::get(s, copy_id)?;
+        steer(s, id, Cue::of(&copy, true))
+    })
+}
+
+fn steer(s: &mut Sender, id: FileCopyId, cue: Cue) -> Result<()> {
+    let Some(file) = s.files.open.get_mut(&id) else { return Ok(()) };
+    file.is_paused = matches!(cue, Cue::Pause);
+    let has_started = file.passage.is_some();
+    match cue {
+        // The request goes on, since its fence frees the pieces.
+        Cue::End(_) if has_started && file.course == Course::Stopping(FileState::Cancelled) => Ok(()),
+        Cue::End(word) => end(s, id, word),
+        Cue::Stop(word) => stop(s, id, word),
+        // One that is stopping may be fenced already.
+        Cue::Go | Cue::Pause if has_started => Ok(()),
+        Cue::Go | Cue::Pause => change(s, id, |it| it.course = Course::Going),
+    }
 }
 
 /// A recipient that never reads the bundle never asks for its files.
@@ -73,11 +119,6 @@ fn start(s: &mut Sender, sent: &SentBundle, id: FileCopyId, (grant, seq): (Grant
     follow_edge(s, id, passage)
 }
 
-pub(in crate::outbox) fn cancel(s: &mut Sender, sent: &SentBundle, copy: CopyId) -> Result<()> {
-    let mut ids = (0..sent.files).map(|file| FileCopyId { number: sent.number, file, copy });
-    ids.try_for_each(|id| stop(s, id, FileState::Cancelled))
-}
-
 /// The first reason to stop is the one that counts.
 pub(super) fn stop(s: &mut Sender, id: FileCopyId, word: FileState) -> Result<()> {
     change(s, id, |it| {
@@ -91,14 +132,12 @@ pub(in crate::outbox) fn follow_edges(s: &mut Sender) -> Result<()> {
     copies.into_iter().try_for_each(|(id, passage)| follow_edge(s, id, passage))
 }
 
-fn follow_edge(s: &mut Sender, id: FileCopyId, Passage { grant, mission, .. }: Passage) -> Result<()> {
+fn follow_edge(s: &mut Sender, id: FileCopyId, Passage { grant, .. }: Passage) -> Result<()> {
     if s.directory.is_revoked() {
         // No relay tells a revoked device anything more.
         end(s, id, FileState::Unknown)
     } else if s.directory.has_ended(grant) {
         stop(s, id, FileState::Withheld)
-    } else if !s.directory.lags() && has_left(s.tx, grant, mission)? {
-        stop(s, id, FileState::NotMember)
     } else {
         Ok(())
     }

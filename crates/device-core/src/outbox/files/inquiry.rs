@@ -55,16 +55,17 @@ struct Tries {
     next_at: BootTime,
 }
 
-/// The answer to a piece brings the receipt of a copy that is still uploading.
-fn awaits_receipt(copy: &FileCopy) -> bool {
-    !copy.is_uploading() && !matches!(copy.course, Course::Stopping(_))
-}
-
 fn run_of(copy: &FileCopy) -> u64 {
     Place::of_piece(copy.file, 1).run
 }
 
 impl SentFiles {
+    /// The answer to a piece brings the receipt of a copy that is still uploading.
+    fn awaits_receipt(&self, copy: &FileCopy) -> bool {
+        (!copy.is_uploading() || self.left_behind.contains(&copy.id))
+            && !matches!(copy.course, Course::Stopping(_))
+    }
+
     fn find(&self, lane: GrantId, run: u64) -> Option<(FileCopy, Passage)> {
         let found = self.under_way().find(|(copy, it)| it.grant == lane.other_lane() && run_of(copy) == run);
         found.map(|(copy, passage)| (copy.clone(), passage))
@@ -192,9 +193,9 @@ impl Inquirer {
     }
 
     fn unwatched<'a>(&self, files: &'a SentFiles) -> impl Iterator<Item = (&'a FileCopy, Passage)> {
-        files
-            .under_way()
-            .filter(|(copy, _)| !self.has_sampled && awaits_receipt(copy) && !self.watched.contains(&copy.id))
+        files.under_way().filter(|(copy, _)| {
+            !self.has_sampled && files.awaits_receipt(copy) && !self.watched.contains(&copy.id)
+        })
     }
 
     /// Any two whole custodians have each accepted piece between them, or its receipt. So one that both lack is lost.
@@ -204,6 +205,14 @@ impl Inquirer {
         }
         self.unanswered.iter_mut().for_each(|(count, _)| *count += 1);
         self.unanswered.take_if(|(count, _)| *count >= answer.answers);
+        // Another copy of this device has stopped these, and no recipient need ever sign for them.
+        for (kept, fence) in answer.files.iter().filter_map(|kept| Some((kept, kept.fence?))) {
+            if let Some((copy, _)) = GrantId::parse(&kept.lane).ok().and_then(|it| s.files.find(it, kept.run))
+            {
+                let word = if fence.is_cancellation { fence.fault().into() } else { FileState::NotMember };
+                stop(s, copy.id, word)?;
+            }
+        }
         for hole @ (id, _) in BTreeSet::from_iter(answer.files.iter().filter_map(|kept| hole_in(s, kept))) {
             if !self.holes.insert(hole) {
                 stop(s, id, FileState::Damaged)?;
@@ -284,20 +293,20 @@ impl Inquirer {
     }
 }
 
-/// The accepted piece that the custodian lacks, unless it may have dropped that rightly.
+/// The accepted piece that the custodian lacks, unless it may have dropped that rightly, or the recipient has it.
 fn hole_in(s: &Sender, kept: &pb::KeptFile) -> Option<(FileCopyId, u32)> {
     let (copy, passage) = s.files.find(GrantId::parse(&kept.lane).ok()?, kept.run)?;
     let lasts =
         s.passed() + EXPIRY_MARGIN + (passage.queued_after - passage.earliest_signed) < passage.expires_at;
     let is_due = copy.course == Course::Going && lasts && !s.directory.lags();
-    (is_due && kept.through < copy.accepted).then(|| (copy.id, kept.through + 1))
+    (is_due && (copy.received..copy.accepted).contains(&kept.through)).then(|| (copy.id, kept.through + 1))
 }
 
 fn judge(s: &mut Sender, &FileCopy { id, pieces, course, .. }: &FileCopy, receipt: &Receipt) -> Result<()> {
     let seq = receipt.place.seq.min(pieces.into()) as u32;
     match receipt.skips.first().map(|skip| skip.reason) {
         None if seq == pieces => end(s, id, FileState::Delivered),
-        None => change(s, id, |it| (it.accepted, it.received) = (it.accepted.max(seq), it.received.max(seq))),
+        None => change(s, id, |it| it.received = it.received.max(seq)),
         Some(SkipReason::Declined) => end(s, id, FileState::Declined),
         Some(SkipReason::Unopenable) => end(s, id, FileState::Damaged),
         // Its signer may have had the file and forgotten, so only the custodians can say that it did not.

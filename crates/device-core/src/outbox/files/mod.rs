@@ -12,7 +12,7 @@ mod upload;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-pub(super) use course::{cancel, follow_bundle, follow_edges};
+pub(super) use course::{follow_bundle, follow_edges, follow_request};
 pub(crate) use course::{follow_cards, follow_time};
 pub(crate) use inquiry::Inquirer;
 use postern_wire::{BundleId, Time};
@@ -36,13 +36,20 @@ pub(crate) struct SentFiles {
     outcomes: Ends,
     /// Those whose cancellation a custodian has refused, and that stay stopped with their bundles.
     refused: BTreeSet<FileCopyId>,
+    /// Those whose pieces are refused since one end has left the mission. No answer to a piece brings their receipts.
+    left_behind: BTreeSet<FileCopyId>,
     /// A link keeps the directory current, while a bundle is being queued.
     pub has_current_cards: bool,
 }
 
 impl SentFiles {
     pub(super) fn read(store: &mut Records) -> Result<Vec<FileCopy>> {
-        store.all(&records::open_file_copies())?.into_iter().map(|id| store.get(&id.key())).collect()
+        let ids = store.all(&records::open_file_copies())?;
+        let read = |id: FileCopyId| {
+            let is_paused = store.find(&id.copy.key())?.is_some_and(|it| it.take_back.is_pending());
+            Ok(FileCopy { is_paused, ..store.get(&id.key())? })
+        };
+        ids.into_iter().map(read).collect()
     }
 
     pub(super) fn reload(&mut self, open: Vec<FileCopy>) {
@@ -92,7 +99,10 @@ impl SentFiles {
 
 impl FileCopy {
     fn is_uploading(&self) -> bool {
-        self.passage.is_some() && self.course == Course::Going && self.accepted < self.pieces
+        self.passage.is_some()
+            && self.course == Course::Going
+            && !self.is_paused
+            && self.accepted < self.pieces
     }
 
     fn delivery(&self, SentFile { bundle, index, listed, .. }: &SentFile) -> FileDelivery {
@@ -164,7 +174,19 @@ fn open_key(id: FileCopyId) -> records::Key<FileCopyId> {
     records::open_file_copies().number(id.number).number(id.file).number(id.copy.index)
 }
 
-fn add(s: &mut Sender, copy: FileCopy) -> Result<()> {
+fn add(s: &mut Sender, id: FileCopyId, name: &str) -> Result<()> {
+    let listed = s.tx.records.get(&id.file_key())?.listed;
+    let copy = FileCopy {
+        id,
+        name: name.to_owned(),
+        file: listed.id,
+        pieces: listed.info.pieces(),
+        passage: None,
+        accepted: 0,
+        received: 0,
+        course: Course::Going,
+        is_paused: false,
+    };
     s.tx.records.put(&copy.id.key(), &copy)?;
     s.tx.records.put(&open_key(copy.id), &copy.id)?;
     s.files.open.insert(copy.id, copy);
@@ -182,6 +204,7 @@ fn change(s: &mut Sender, id: FileCopyId, edit: impl FnOnce(&mut FileCopy)) -> R
     if copy.course != before.course {
         s.files.refused.remove(&id);
     }
+    s.files.left_behind.remove(&id);
     s.tx.records.put(&id.key(), copy)?;
     let mut file = s.tx.records.get(&id.file_key())?;
     if matches!(copy.course, Course::Ended(..)) {

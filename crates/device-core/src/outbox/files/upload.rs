@@ -134,7 +134,7 @@ impl Uploader {
         self.cursors.retain(|id, _| s.files.open.get(id).is_some_and(FileCopy::is_uploading));
         for copy in s.files.open.values().filter(|it| it.is_uploading()) {
             match self.cursors.get_mut(&copy.id) {
-                // A receipt, or another process, is ahead.
+                // Another process is ahead.
                 Some(cursor) if cursor.next <= copy.accepted => {
                     (cursor.next, cursor.chunk) = (copy.accepted + 1, None)
                 }
@@ -273,6 +273,7 @@ impl Uploader {
                 Some(it) => {
                     (cursor.next, cursor.is_refused_everywhere) = (seq, it.is_everywhere);
                     cursor.pause(s, it.reason());
+                    s.files.left_behind.extend((it.reason() == Reason::NotMember).then_some(copy));
                 }
             }
         }
