@@ -28,16 +28,25 @@ def came_by(handed: Event) -> int:
 
 def custody(history: History) -> Findings:
     end, outages = end_of(history), Outages(history)
+    ends_of_files: dict[tuple[str, str], list[Event]] = {}
+    for notice in history.events["skipped"]:
+        if notice.get("lane") == "bulk":
+            ends_of_files.setdefault((notice["ids"][0], notice["device"]), []).append(notice)
     for copy in history.copies.values():
         if copy.accepted == NEVER:
             continue
         if any(start < copy.sent["at"] and copy.accepted < stop for start, stop in outages.without_two_zones):
             yield f"{copy} was accepted while two zones were out"
-        # Relays no longer have the pieces, or the list, that a restored recipient once signed for.
-        may_lack_part = copy.sent.get("lane") == "bulk" and any(
-            copy.sent["at"] < at for at in history.rollbacks[copy.to]
+        ends = ends_of_files.get((copy.sent["id"], copy.to), [])
+        # Relays no longer have the pieces that a restored recipient once signed for, and it is told so.
+        lacks_part = any(
+            each["reason"] == "restored" and history.life(copy.to, copy.sent["at"]) < history.life(copy.to, each["at"])
+            for each in ends
         )
-        is_due = history.is_releasable(copy, end, end) and not may_lack_part
+        for each in ends:
+            if each["reason"] not in ("restored", "cancelled", "not_member") and copy.accepted < each["at"]:
+                yield unless(not history.is_releasable(copy, each["at"], each["at"]), "ended with no cause:", each)
+        is_due = history.is_releasable(copy, end, end) and not lacks_part
         yield unless(copy.deliveries or not is_due, copy, "was accepted, and never came")
     # A history need not say what its recipients were shown.
     shows_urgency = any("urgent" in event for event in history.events["delivered"])
@@ -226,6 +235,17 @@ def senders_told(history: History) -> Findings:
         yield from senders_left_waiting(history)
 
 
+def senders_told_of_files(history: History) -> Findings:
+    """A part of a file may have left when it is stopped."""
+    for copy, told in history.words():
+        if copy.sent.get("lane") != "bulk":
+            continue
+        if told["state"] == "delivered":
+            yield unless(copy.deliveries, copy, "never came, but its sender was told:", told)
+        elif told["state"] in ("expired", "cancelled", "withheld", "not_member"):
+            yield unless(not copy.deliveries, copy, "came, but its sender was told:", told)
+
+
 def told_of_a_revocation(history: History, copy: Copy, told: Event) -> Findings:
     at = told["at"]
     is_revoked = any(each.asked <= at for subject in (*copy.edge, copy.edge) for each in history.revocations[subject])
@@ -366,8 +386,9 @@ CHECKS: dict[str, Callable[[History], Findings]] = {
     "P7": caught_up,
     "missions": missions,
     "told": senders_told,
+    "told of files": senders_told_of_files,
     "report": reports,
     "progress": progress,
 }
-# A file has no place in an order, a verdict or a report, and a part of one may have left when it is stopped.
+# A file has no place in an order or a verdict, and a report counts it as its bundle.
 NOT_OF_FILES = ("P5", "P7", "told", "report")

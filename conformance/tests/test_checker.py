@@ -135,6 +135,12 @@ def test_a_file_is_owed_and_gated_but_has_no_place_in_an_order_or_a_verdict():
     assert not broken(more=file + rest)
     assert broken(more=file) == {"P1"}
     assert broken(more=file + EDGE_REVOKED + rest) == {"P2"}
+    assert broken(more=[*file, *rest, event("told", 61, id=queued["id"], to="b", state="expired")]) == {"told of files"}
+    restore = fault(55, "rollback", "device:b")
+    ended = event("skipped", 56, device="b", count=1, ids=[queued["id"]], reason="restored", lane="bulk")
+    assert not broken(more=[*file, restore, ended])
+    for more in ([restore], [ended], [restore, ended | {"reason": "damaged"}, *rest]):
+        assert broken(more=file + more) == {"P1"}
 
 
 def test_a_bundle_is_shown_as_urgent_only_if_it_was_sent_so():

@@ -173,6 +173,15 @@ def files_come(facts: Facts) -> Cases:
     return facts.all_come(lambda sent, _: is_file(sent))
 
 
+def files_end_for_a_cause(facts: Facts) -> Cases:
+    """Also those that have expired since. A standby may hear that its primary has collected one."""
+    for line in filter(is_file, facts.of["delivered"] + facts.of["skipped"]):
+        file, to = line["id"] if "id" in line else line["ids"][0], line["device"]
+        if sent := facts.sent.get(file):
+            has_come = (file, to) in facts.got and line.get("reason") in (None, "restored")
+            yield has_come or not facts.is_owed(sent, to, line["at"]), line
+
+
 def orders_reach_all(facts: Facts) -> Cases:
     return facts.all_come(lambda sent, _: sent.get("mission") or sent.get("audience"))
 
@@ -220,7 +229,9 @@ def revoked_is_true(facts: Facts) -> Cases:
 def reports_are_true(facts: Facts) -> Cases:
     for report in facts.of["report"]:
         if report["vouched"]:
-            read = {it["id"] for it in facts.by_device["delivered", report["name"]] if not is_file(it)}
+            # A file counts as its bundle, which the fleet's lines do not name.
+            lines = facts.by_device["delivered", report["name"]]
+            read = {it["id"].removesuffix("/file") for it in lines if not is_file(it) or it["id"].endswith("/file")}
             # Where evidence is gone, only a bundle that was never accepted may be missing.
             read = {it for it in read if not report.get("at_least") or (it, report["name"]) in facts.accepted}
             counted = sum(report["total"][fate] for fate in ("acknowledged", "maybe_handed", "unknown"))

@@ -104,6 +104,7 @@ PLANTS: dict[Check, list[Plant]] = {
     checks.content: [alter("delivered", is_file, digest="0"), alter("delivered", device="a stranger")],
     checks.urgent_marks: [alter("delivered", lambda line: line.get("urgent"), urgent=False)],
     checks.files_come: [lose(is_file)],
+    checks.files_end_for_a_cause: [add(lambda facts: lasting(facts, is_file) | {"ev": "skipped", "reason": "damaged"})],
     checks.orders_reach_all: [lose(lambda line: line.get("mission")), lose(lambda line: line.get("audience"))],
     checks.queued_mail_goes: [lose(lambda line: not line["accepted"] and not is_file(line))],
     checks.standby_loses_nothing: [lose(lambda line: line["device"] == "desk")],

@@ -59,6 +59,8 @@ class User:
                 note("delivered", ends | marks, digest=digest(base64.b64decode(event["payload_base64"])))
             case "file":
                 note("delivered", ends, id=f"{event['id']}/file", digest=digest(file), lane="bulk")
+            case "file_skipped":
+                note("skipped", ends, ids=[f"{event['id']}/file"], reason=event["state"], lane="bulk")
             case "skipped":
                 note("skipped", ends | event)
             case "outcome":

@@ -47,6 +47,11 @@ impl Me {
         Hash::of(&[b"postern/1/store-key\0", &self.signing_seed, text.as_bytes()])
     }
 
+    /// Every copy of this device has it.
+    pub(crate) fn slips_key(&self) -> NamesKey {
+        NamesKey::from_bytes(Hash::of(&[b"postern/1/slips\0", &self.signing_seed]).0)
+    }
+
     /// What every copy of this device seals an order with these terms under. Nothing in the store stands for it.
     pub(crate) fn order_secret(&self, terms: &[u8]) -> Hash {
         Hash::of(&[b"postern/1/ticket-secret\0", &self.signing_seed, terms])

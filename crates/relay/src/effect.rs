@@ -79,7 +79,9 @@ pub(crate) enum Effect {
     /// An edge's sender takes a bundle back.
     CancelAsked(Route, Box<pb::Cancel>),
     CancelAnswered(Route, Box<pb::CancelAnswer>),
-    GiveUpsAnswered(LinkId, Vec<pb::GiveUp>),
+    GiveUpsAnswered(LinkId, Box<pb::GiveUps>),
+    /// The device has just left these.
+    FilesAwaited(DeviceId, Vec<pb::Slip>),
 
     /// A device has brought news of retired keys, and its greeting waits for that.
     RetirementTold {

@@ -18,10 +18,11 @@ struct Labels {
 const NAME: Labels = Labels { key: b"postern/1/name-key", nonce: b"postern/1/name-nonce" };
 const DOSSIER: Labels = Labels { key: b"postern/1/dossier-key", nonce: b"postern/1/dossier-nonce" };
 const MISSIONS: Labels = Labels { key: b"postern/1/missions-key", nonce: b"postern/1/missions-nonce" };
+const SLIP: Labels = Labels { key: b"postern/1/slip-key", nonce: b"postern/1/slip-nonce" };
 const MISSION_TAG_LABEL: &[u8] = b"postern/1/mission-tag";
 
 /// Hides names from relays. The authority and every device of a network share one. The authority has
-/// another for dossiers, which devices must not read either.
+/// another for dossiers, which devices must not read either, and each device one for the slips of its files.
 #[derive(Clone)]
 pub struct NamesKey(Zeroizing<[u8; 32]>);
 
@@ -72,6 +73,14 @@ impl NamesKey {
 
     pub fn open_dossier(&self, subject: DeviceId, sealed: &[u8]) -> Result<pb::Dossier, SealError> {
         pb::Dossier::decode(&self.open_as(&DOSSIER, subject, sealed)?[..]).map_err(|_| SealError::Unopenable)
+    }
+
+    pub fn seal_slip(&self, device: DeviceId, slip: &[u8]) -> Bytes {
+        self.seal_as(&SLIP, device, slip)
+    }
+
+    pub fn open_slip(&self, device: DeviceId, sealed: &[u8]) -> Result<Vec<u8>, SealError> {
+        self.open_as(&SLIP, device, sealed)
     }
 
     fn seal_as(&self, labels: &Labels, device: DeviceId, plain: &[u8]) -> Bytes {

@@ -130,6 +130,12 @@ pub const EDGE_CANCELLED_MAX: u64 = 1_000;
 /// How many bundles that a device has given up its custodians remember.
 pub const GIVE_UPS_MAX: usize = 4_000;
 pub const GIVE_UPS_A_FRAME_MAX: usize = 64;
+/// For one device. It offers any others again, as files end.
+pub const SLIPS_MAX: usize = 16_384;
+pub const SLIPS_A_FRAME_MAX: usize = 256;
+pub const SLIP_BYTES_MAX: usize = 1_024;
+/// A slip outlasts its file by this, so that a copy of the device which comes late still hears of the expiry.
+pub const SLIP_AFTERLIFE: Duration = Duration::from_secs(24 * 3600);
 /// Room for a push subscription whose endpoint has the 1,000 bytes that UnifiedPush allows.
 pub const WAKE_TOKEN_BYTES_MAX: usize = 1_536;
 

@@ -18,8 +18,8 @@ from harness.command import need, wait_for
 from harness.files import file_states, make_file, recv_files
 
 
-@pytest.mark.open_bug("file-12")
-def test_a_file_outlasts_its_recipients_restore_or_its_sender_is_told(net, control):
+@pytest.mark.bug("file-12")
+def test_a_file_outlasts_its_recipients_restore(net, control):
     net.team("hq", "ana")
     net.copy("ana", "backup")
     net.send("hq", "ana", "The map is attached", "--attach", make_file(net))
@@ -27,5 +27,5 @@ def test_a_file_outlasts_its_recipients_restore_or_its_sender_is_told(net, contr
     if not control:
         net.copy("backup", "ana")
 
-    has_ended = wait_for(lambda: file_states(recv_files(net, "ana")) or file_states(net.recv("hq")), 40, 2)
-    assert has_ended, f"the file does not come, and its sender still sees {net.dev('hq', 'files')}"
+    has_come = wait_for(lambda: file_states(recv_files(net, "ana")) == ["delivered"], 40, 2)
+    assert has_come, f"the file does not come, and its sender still sees {net.dev('hq', 'files')}"

@@ -17,8 +17,11 @@ from harness.files import make_file, send_text_but_not_file
 from harness.library import HOUR, load
 
 
-@pytest.mark.open_bug("file-5")
-def test_a_file_that_nobody_has_ends(net, control):
+@pytest.mark.parametrize(
+    "writes_again",
+    [pytest.param(True, marks=pytest.mark.bug("file-5")), pytest.param(False, marks=pytest.mark.open_bug("file-22"))],
+)
+def test_a_file_that_nobody_has_ends(net, control, writes_again):
     net.team("ana", "hq")
     net.copy("ana", "backup")
     ana = load(net, "ana")
@@ -26,9 +29,10 @@ def test_a_file_that_nobody_has_ends(net, control):
     ana.close()
     if not control:
         net.copy("backup", "ana")
-    net.send("ana", "hq", "I am back")
+    if writes_again:
+        net.send("ana", "hq", "I am back")
     net.recv("ana")
-    need(len(net.recv("hq").bundles) == 2, "the texts did not come")
+    need(len(net.recv("hq").bundles) == 1 + writes_again, "the texts did not come")
     for _ in range(2):
         got = net.dev("hq", "recv", "--save", net.root / "in", "--timeout", "12s", must=False)
         net.recv("ana")

@@ -21,7 +21,7 @@ from harness.library import HOUR, load, seconds
 from harness.servers import desk_with_standby
 
 
-@pytest.mark.open_bug("file-12")
+@pytest.mark.bug("file-12")
 def test_an_accepted_file_reaches_the_primary_or_its_standby(net, control):
     desk_with_standby(net, "ana")
     saved, log = net.root / "saved", net.root / "reports"

@@ -19,7 +19,7 @@ from harness.library import HOUR, load
 from harness.servers import Gateway, desk_with_standby
 
 
-@pytest.mark.open_bug("file-13")
+@pytest.mark.bug("file-13")
 def test_a_confirmed_report_is_called_delivered(net, control):
     desk_with_standby(net, "ana")
     net.copy("ana", "backup")

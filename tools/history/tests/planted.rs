@@ -971,6 +971,19 @@ fn a_file_is_owed_and_gated_but_has_no_place_in_an_order_or_a_verdict() {
     begun().got(40.0, "map").passes();
     begun().breaks(&["P1"]);
     begun().revoke(30.0, json!({"devices": ["b"]})).handed(40.0, "map").breaks(&["P2"]);
+
+    begun().got(40.0, "map").told(41.0, "map", "delivered").passes();
+    begun().got(40.0, "map").told(41.0, "map", "expired").breaks(&["senders"]);
+    let restored = || begun().fault(2.5, "snapshot", "device:b").fault(25.0, "rollback", "device:b");
+    let ended = |story: Story, reason| {
+        let notice =
+            json!({"device": "b", "from": "a", "count": 1, "ids": ["map"], "reason": reason, "lane": "bulk"});
+        story.line("skipped", 30.0, notice)
+    };
+    ended(restored(), "restored").passes();
+    for story in [restored(), ended(begun(), "restored"), ended(restored(), "damaged").got(40.0, "map")] {
+        story.breaks(&["P1"]);
+    }
 }
 
 #[test]

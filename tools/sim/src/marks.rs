@@ -69,6 +69,8 @@ const QUICK: &[&str] = &[
     "store: the disk is full",
 ];
 const LONG: &[&str] = &[
+    "device_core: a file that another copy of this device has begun cannot be finished",
+    "device_core: a slip tells of a file that another copy of this device has read of",
     "relay: a peer's placement cannot be verified yet",
     "relay: a survivor answers alone",
     "sim: authority restored while an invite was open",

@@ -73,7 +73,6 @@ impl Device {
     }
 
     /// Has this process sign only for what is confirmed or removed, as with [failover](crate::Settings::failover).
-    /// If that is on too, a bundle and those behind it are not signed for until its files are removed.
     pub fn sign_once_confirmed(&mut self) {
         self.parts.tx.signs_once_confirmed = true;
     }

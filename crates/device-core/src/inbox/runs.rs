@@ -25,6 +25,21 @@ impl Inbox {
         }
     }
 
+    /// Whether the position is behind the device, and some copy of it may have had the bundle there.
+    pub(super) fn may_have_had(
+        &self,
+        tx: &mut Transaction,
+        grant: GrantId,
+        run: u64,
+        seq: u64,
+    ) -> Result<bool> {
+        let is_missed =
+            |SkipRange(it): &SkipRange| (it.from..=it.to).contains(&seq) && it.reason != SkipReason::Unknown;
+        Ok(self
+            .run(tx, grant, run)?
+            .is_some_and(|run| seq <= run.tip.seq && !run.skips.iter().any(is_missed)))
+    }
+
     /// Takes a position whose predecessor is on record.
     pub(super) fn move_to(
         &mut self,
@@ -95,6 +110,7 @@ impl Inbox {
     pub(super) fn move_to_receipt(&mut self, tx: &mut Transaction, receipt: &Receipt) -> Result<Count> {
         let Receipt { grant, place, .. } = *receipt;
         self.note_forgetting(tx, grant);
+        self.files.begin_search(tx)?;
         let known = self.ancestry(tx, grant, place)?.tip.seq;
         let count = self.count_reminded(tx, grant, known, place.seq);
         let run = Run { tip: place, skips: receipt.skips.iter().copied().map(SkipRange).collect() };

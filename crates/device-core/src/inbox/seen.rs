@@ -1,7 +1,7 @@
 //! Remembers what became of bundles, as a sender that was restored can put one bundle on two branches.
 
-use postern_wire::limits::VALIDITY_MAX;
-use postern_wire::{DeviceId, Header, Time};
+use postern_wire::limits::{SLIP_AFTERLIFE, VALIDITY_MAX};
+use postern_wire::{BundleId, DeviceId, GrantId, Header, Time};
 
 use crate::Result;
 use crate::records::{self, Key};
@@ -43,6 +43,14 @@ pub(super) fn has_seen(
         }
     }
     Ok(false)
+}
+
+/// A file is remembered for as long as its slip can last.
+pub(super) fn file_key(grant: GrantId, file: BundleId, expires_at: Time) -> Key<()> {
+    records::seen()
+        .number(day_after(expires_at + SLIP_AFTERLIFE).saturating_mul(DAY_MS))
+        .id(&grant.0)
+        .id(&file.0)
 }
 
 fn day_after(time: Time) -> u64 {

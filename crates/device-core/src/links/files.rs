@@ -4,9 +4,9 @@ use postern_wire::BootTime;
 use postern_wire::pb::to_device::Kind as Frame;
 
 use crate::Result;
-use crate::inbox::Fetcher;
+use crate::inbox::{Fetcher, Inbox};
 use crate::outbox::Outbox;
-use crate::outbox::files::{Inquirer, Uploader, follow_cards};
+use crate::outbox::files::{Inquirer, Orphans, Uploader, follow_cards};
 use crate::parts::Parts;
 use crate::scheduler::{Demand, Source};
 use crate::timing::earliest;
@@ -16,6 +16,7 @@ use crate::uplink::Uplink;
 pub(super) struct FileTraffic {
     pub uploader: Uploader,
     inquirer: Inquirer,
+    orphans: Orphans,
     pub fetcher: Fetcher,
 }
 
@@ -27,20 +28,32 @@ impl FileTraffic {
         // A piece needs a question first, so requests for receipts would take each of its turns.
         let has_lead = uplink.scheduler.leads(Source::Files)
             && self.uploader.demand(parts.tx.now, &parts.outbox.files).has_work;
+        let retry_at = earliest(retry_at, self.orphans.pump(&mut parts.sender(), uplink));
         Ok(earliest(retry_at, self.inquirer.pump(&mut parts.sender(), uplink, !has_lead)))
     }
 
-    pub(super) fn demand(&self, now: BootTime, Outbox { files, .. }: &Outbox) -> Demand {
-        let (pieces, questions) = (self.uploader.demand(now, files), self.inquirer.demand(now, files));
+    /// With the inbox, if the link collects.
+    pub(super) fn demand(
+        &self,
+        now: BootTime,
+        Outbox { files, .. }: &Outbox,
+        inbox: Option<&Inbox>,
+    ) -> Demand {
+        let all = [
+            self.uploader.demand(now, files),
+            self.inquirer.demand(now, files),
+            self.orphans.demand(files),
+            inbox.map(|it| self.fetcher.slips.demand(it)).unwrap_or_default(),
+        ];
         Demand {
-            has_work: pieces.has_work || questions.has_work,
-            awaited_bytes: pieces.awaited_bytes + questions.awaited_bytes,
+            has_work: all.iter().any(|it| it.has_work),
+            awaited_bytes: all.iter().map(|it| it.awaited_bytes).sum(),
         }
     }
 
     /// Whether a short connection has nothing more to send or to ask.
     pub(super) fn has_sent(&self, Outbox { files, .. }: &Outbox) -> bool {
-        self.uploader.is_done(files) && self.inquirer.is_done(files)
+        self.uploader.is_done(files) && self.inquirer.is_done(files) && self.orphans.is_done(files)
     }
 
     /// Takes what concerns files from a frame, which may concern bundles too. Returns false if the link is of no use.
@@ -52,11 +65,21 @@ impl FileTraffic {
     ) -> Result<bool> {
         match frame {
             Frame::Answers(answers) => {
+                Orphans::take_awaited(&mut parts.sender(), &answers.awaited);
                 self.uploader.take_answers(&mut parts.sender(), &mut uplink.scheduler, answers)
             }
             Frame::Receipts(receipts) => Inquirer::take_receipts(&mut parts.sender(), &receipts.receipts)?,
-            Frame::CancelAnswer(answer) => Inquirer::take_fate(&mut parts.sender(), answer)?,
-            Frame::Watched(answer) => self.inquirer.take_watched(&mut parts.sender(), answer)?,
+            Frame::CancelAnswer(answer) => {
+                Orphans::take_fate(&mut parts.sender(), answer);
+                Inquirer::take_fate(&mut parts.sender(), answer)?
+            }
+            Frame::Watched(answer) => {
+                self.orphans.take_watched(&mut parts.sender(), answer);
+                self.inquirer.take_watched(&mut parts.sender(), answer)?
+            }
+            Frame::GiveUps(answer) => {
+                self.fetcher.slips.take_answer(&mut parts.tx, &parts.directory, &mut parts.inbox, answer)?
+            }
             Frame::Resubmit(_) => {
                 self.uploader.start_over();
                 self.inquirer.start_over();

@@ -184,6 +184,10 @@ tables! {
     file_receipts = b"/a": FileReceipt;
     file_turns = b"/w": Turns<FileCopyId>;
     fetch_round = b"/k": FetchRound;
+    /// The files whose slips two zones are not known to have: by number, with their bundles' runs and positions.
+    unkept_slips = b"/L": (u64, (u64, u64));
+    /// While this copy of the device has not read all slips: the lane and the file of the last.
+    slip_search = b"/F": Bytes;
     /// Those that are signed for only once they are removed: by number, with their bundles' edges and positions.
     unsigned_files = b"/u": (u64, (GrantId, u64));
 }

@@ -17,6 +17,7 @@ mod doubts;
 mod failover;
 mod file_budgets;
 mod file_ends;
+mod file_slips;
 mod formats;
 mod gap_budgets;
 mod held_receipts;

@@ -271,7 +271,9 @@ fn a_standby_gets_the_file_of_a_report_that_was_confirmed_without_it() {
     desk.write("photo.jpg", "pixels");
     desk.json("--home ana send --to hq --attach photo.jpg -- report");
     let primary = Gateway::start(&desk, "hq");
-    primary.confirm(&primary.events(2)[0]);
+    let report = primary.events(2).remove(0);
+    primary.confirm(&report);
+    eventually("the report is signed for", || unsigned(&desk, "ana") == 0);
     let keyed = primary.ask("POST /v1/bundles", ("idempotency-key", "a"), order("ana", "hold").to_string());
     assert_eq!(keyed.1["code"], "needs_ticket");
     let ticket = primary.post("/v1/tickets", order("ana", "hold"));
@@ -281,13 +283,18 @@ fn a_standby_gets_the_file_of_a_report_that_was_confirmed_without_it() {
 
     let standby = Gateway::start(&desk, "standby");
     let events = standby.events(2);
-    assert_eq!(column(&events, "event"), ["bundle", "file"]);
+    assert_eq!(column(&events, "event"), ["skipped", "file"]);
+    assert_eq!((&events[1]["id"], text(&events[1]["name"])), (&report["id"], "photo.jpg"));
     let download = format!("GET {}", text(&events[1]["path"]));
     assert_eq!(standby.raw(&download, ANY, ()).body_mut().read_to_string().unwrap(), "pixels");
     assert_eq!(standby.post("/v1/bundles?wait=30", prepared)["id"], ticket["id"]);
     assert_eq!(desk.collect("ana"), ["hold"]);
     standby.confirm(&events[1]);
-    eventually("the report is signed for", || unsigned(&desk, "ana") == 0);
+    eventually("the file is signed for", || {
+        desk.list("--home ana recv")
+            .iter()
+            .any(|it| it["event"] == "file_outcome" && it["state"] == "delivered")
+    });
 }
 
 #[test]

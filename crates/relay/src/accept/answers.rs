@@ -82,6 +82,14 @@ impl Senders {
         self.answers.entry(route).or_default().refused.push(refusal);
     }
 
+    /// Unless the next answer names `count_max` awaited files already.
+    pub(super) fn mention(&mut self, route: Route, slip: &pb::Slip, count_max: usize) {
+        let awaited = &mut self.answers.entry(route).or_default().awaited;
+        if awaited.len() < count_max {
+            awaited.push(pb::Slip { sealed: Bytes::new(), ..slip.clone() });
+        }
+    }
+
     pub(super) fn invite_retry(&mut self, route: Route) {
         self.answers.entry(route).or_default().retry_now = true;
     }

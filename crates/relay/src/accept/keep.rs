@@ -95,6 +95,9 @@ impl Accepting<'_> {
                     self.await_copies((route, *ticket), partition, envelope, &arrival, &mut batches);
                     let place = envelope.header().place;
                     let later = Later::at(place.run, place.seq, submit.is_budgeted);
+                    if place.seq == place.first && envelope.header().file.is_none() {
+                        self.tell_of_awaited_files(route, envelope.header().grant, later);
+                    }
                     if kept == Kept::Known {
                         self.watch_repeat(route, envelope.header(), later);
                     } else {

@@ -10,6 +10,7 @@
 
 mod admit;
 mod answers;
+mod awaited;
 mod copies;
 mod forward;
 mod gaps;

@@ -61,6 +61,7 @@ impl Accepting<'_> {
                 }
                 None => {
                     self.ask_about_gap(net, route, grant);
+                    self.tell_of_awaited_files(route, grant, later);
                     let queue = self.custody.directory().queue(grant).filter(|_| receipts_max > 0);
                     let cut = queue.and_then(|queue| queue.receipts.cut_after(after, count));
                     cuts.extend(cut.map(|after| pb::Cut { grant: bytes.clone(), after }));

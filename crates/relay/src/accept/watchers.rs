@@ -38,6 +38,10 @@ pub(super) struct Watcher {
 }
 
 impl Watcher {
+    pub(super) fn route_without_budget(&self) -> Option<Route> {
+        self.positions.is_none().then_some(self.route)
+    }
+
     pub(super) fn offer(&mut self, senders: &mut Senders, grant: GrantId, place: Place, wanted: Wanted) {
         let Some(positions) = &mut self.positions else {
             return senders.owe_receipt(self.route, grant, wanted);

@@ -1,8 +1,11 @@
 //! What a mailbox's custodians are told about it: which bundles are cancelled, which its device has given up, which were accepted,
-//! and how and when its device is woken.
+//! which files it waits for, and how and when its device is woken.
 //! Of two notes on one subject, the one that lasts longer wins.
 
+mod slips;
+
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeBounds;
 use std::time::Duration;
 
 use postern_store::{Location, Room, Store};
@@ -30,11 +33,25 @@ enum Subject {
     Cancelled(GrantId, BundleId),
     Acceptance(GrantId),
     FalseReceipt(GrantId),
+    /// By lane and file.
+    Slip(GrantId, BundleId),
 }
 
 impl Subject {
+    /// Its device's key opens a slip, so that is erased with the rest of an edge that ends.
+    fn free(self, store: &mut Store, at: Location) {
+        match self {
+            Self::Slip(lane, _) => store.free_secret(at, super::mail::subject(lane)),
+            _ => store.free(at),
+        }
+    }
+
     fn is_give_up(self) -> bool {
         matches!(self, Self::Cancelled(NO_GRANT, _))
+    }
+
+    fn is_slip(self) -> bool {
+        matches!(self, Self::Slip(..))
     }
 
     fn is_attempt(self) -> bool {
@@ -54,6 +71,7 @@ struct Note {
     is_cancellation: bool,
     file_fault: i32,
     acceptance: Box<[u8]>,
+    slip: Option<Box<pb::Slip>>,
     /// `None` if the disk had no room.
     at: Option<Location>,
 }
@@ -63,6 +81,7 @@ struct Mailbox {
     notes: BTreeMap<Subject, Note>,
     /// How many of them are on [`NO_GRANT`].
     give_ups: usize,
+    slips: usize,
 }
 
 #[derive(Default)]
@@ -71,6 +90,7 @@ pub(crate) struct Notes {
     /// The mailboxes with cancellations that their devices' sockets have yet to be checked for.
     newly_fenced: BTreeSet<DeviceId>,
     prune_at: BootTime,
+    slip_review: slips::Review,
 }
 
 fn parse(note: &pb::Note) -> Result<(DeviceId, Subject), WireError> {
@@ -78,6 +98,7 @@ fn parse(note: &pb::Note) -> Result<(DeviceId, Subject), WireError> {
         true if note.told_of != 0 => Subject::WakeCall,
         true if note.is_pause => Subject::WakePause,
         true => Subject::WakeToken,
+        false if !note.slip.is_empty() => slips::subject(&pb::Slip::decode(note.slip.clone())?)?,
         false if note.is_false_receipt => Subject::FalseReceipt(GrantId::parse(&note.grant)?),
         false if !note.acceptance.is_empty() => Subject::Acceptance(GrantId::parse(&note.grant)?),
         false => Subject::Cancelled(GrantId::parse(&note.grant)?, BundleId::parse(&note.bundle)?),
@@ -104,6 +125,7 @@ impl Note {
         let (grant, bundle) = match subject {
             Subject::WakeToken | Subject::WakeCall | Subject::WakePause => Default::default(),
             Subject::Cancelled(grant, bundle) => (grant.to_bytes(), bundle.to_bytes()),
+            Subject::Slip(..) => (NO_GRANT.to_bytes(), NO_BUNDLE.to_bytes()),
             Subject::Acceptance(grant) | Subject::FalseReceipt(grant) => {
                 (grant.to_bytes(), NO_BUNDLE.to_bytes())
             }
@@ -123,11 +145,12 @@ impl Note {
             is_pause: subject == Subject::WakePause,
             is_false_receipt: matches!(subject, Subject::FalseReceipt(_)),
             acceptance: self.acceptance.to_vec().into(),
+            slip: self.slip.as_ref().map(|it| it.encode_to_vec().into()).unwrap_or_default(),
         }
     }
 
-    fn free(&self, store: &mut Store) {
-        self.at.into_iter().for_each(|at| store.free(at));
+    fn free(&self, store: &mut Store, subject: Subject) {
+        self.at.into_iter().for_each(|at| subject.free(store, at));
     }
 }
 
@@ -146,7 +169,9 @@ impl Notes {
         // Nobody waits for a note on waking. If the disk is behind, a later merge has it written.
         let has_room = match store.room() {
             Room::Plenty => true,
-            Room::Busy => matches!(subject, Subject::Cancelled(..) | Subject::FalseReceipt(_)),
+            Room::Busy => {
+                matches!(subject, Subject::Cancelled(..) | Subject::FalseReceipt(_) | Subject::Slip(..))
+            }
             Room::Full => false,
         };
         if known < Some((new.until, has_room, new.is_cancellation)) {
@@ -170,7 +195,7 @@ impl Notes {
         let is_outdone =
             |known: &Note| (known.until.0, known.is_cancellation) >= (found.until, found.is_cancellation);
         if subject.is_attempt() || self.get(device, subject).is_some_and(is_outdone) {
-            store.free(at);
+            subject.free(store, at);
             return Ok(());
         }
         self.insert(store, found, Some(at))
@@ -178,7 +203,7 @@ impl Notes {
 
     fn insert(&mut self, store: &mut Store, new: &pb::Note, at: Option<Location>) -> Result<(), WireError> {
         let (device, subject) = parse(new)?;
-        let blank = || Mailbox { partition: new.partition, notes: BTreeMap::new(), give_ups: 0 };
+        let blank = || Mailbox { partition: new.partition, notes: BTreeMap::new(), give_ups: 0, slips: 0 };
         let note = Note {
             until: Time(new.until),
             wake_token: new.wake_token[..].into(),
@@ -187,12 +212,14 @@ impl Notes {
             is_cancellation: new.is_cancellation,
             file_fault: new.file_fault,
             acceptance: new.acceptance[..].into(),
+            slip: subject.is_slip().then(|| pb::Slip::decode(&new.slip[..]).map(Box::new)).transpose()?,
             at,
         };
         let mailbox = self.mailboxes.entry(device).or_insert_with(blank);
         let old = mailbox.notes.insert(subject, note);
         mailbox.give_ups += usize::from(old.is_none() && subject.is_give_up());
-        old.iter().for_each(|old| old.free(store));
+        mailbox.slips += usize::from(old.is_none() && subject.is_slip());
+        old.iter().for_each(|old| old.free(store, subject));
         Ok(())
     }
 
@@ -238,8 +265,9 @@ impl Notes {
         self.get(device, Subject::FalseReceipt(grant)).is_some()
     }
 
+    /// Without the slips, which come and go all the time.
     pub(crate) fn count(&self, device: DeviceId) -> usize {
-        self.mailboxes.get(&device).map_or(0, |mailbox| mailbox.notes.len())
+        self.mailboxes.get(&device).map_or(0, |mailbox| mailbox.notes.len() - mailbox.slips)
     }
 
     pub(crate) fn count_cancelled(&self, device: DeviceId, grant: GrantId) -> usize {
@@ -292,7 +320,7 @@ impl Notes {
         let (device, subject) = parse(&pb::Note::decode(record).ok()?).ok()?;
         let note = self.mailboxes.get_mut(&device)?.notes.get_mut(&subject).filter(|it| it.at == Some(at))?;
         note.at = Some(record::append_note(store, record));
-        store.free(at);
+        subject.free(store, at);
         Some(())
     }
 
@@ -310,7 +338,7 @@ impl Notes {
         for (subject, note) in some.filter(|(_, note)| note.at.is_some_and(picked)) {
             let moved =
                 record::append_note(store, &note.to_wire(device, *partition, *subject).encode_to_vec());
-            note.free(store);
+            note.free(store, *subject);
             note.at = Some(moved);
         }
         notes.next().map(|(subject, _)| NextNote(*subject))
@@ -329,17 +357,28 @@ impl Notes {
     }
 
     fn drop_if(&mut self, store: &mut Store, doomed: impl Fn(Partition, &Note) -> bool) {
-        self.mailboxes.retain(|_, Mailbox { partition, notes, give_ups }| {
-            for (subject, note) in notes.extract_if(.., |_, note| doomed(*partition, note)) {
-                *give_ups -= usize::from(subject.is_give_up());
-                note.free(store);
-            }
-            !notes.is_empty()
+        self.mailboxes.retain(|_, mailbox| {
+            let partition = mailbox.partition;
+            mailbox.drop_if(store, .., |note| doomed(partition, note));
+            !mailbox.notes.is_empty()
         });
     }
 }
 
 impl Mailbox {
+    fn drop_if(
+        &mut self,
+        store: &mut Store,
+        among: impl RangeBounds<Subject>,
+        mut doomed: impl FnMut(&Note) -> bool,
+    ) {
+        for (subject, note) in self.notes.extract_if(among, |_, note| doomed(note)) {
+            self.give_ups -= usize::from(subject.is_give_up());
+            self.slips -= usize::from(subject.is_slip());
+            note.free(store, subject);
+        }
+    }
+
     fn to_wire(&self, device: DeviceId) -> impl Iterator<Item = pb::Note> {
         counted(self.notes.iter()).map(move |(subject, note)| note.to_wire(device, self.partition, *subject))
     }

@@ -1,4 +1,5 @@
-//! Keeps the marks of what a device has given up, and tells a backup of it whether one is kept.
+//! Keeps the marks of what a device has given up, and tells a backup of it whether one is kept. The slips of its files are
+//! kept and found in the same way.
 //!
 //! The custodian that is asked polls the others, and answers once two have spoken. So a mark that was kept is on two
 //! zones' disks, and whoever seeks it hears one of those, which must be whole. While the third custodian is away
@@ -8,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use postern_wire::limits::{GIVE_UPS_A_FRAME_MAX, GIVE_UPS_MAX, VALIDITY_MAX};
+use postern_wire::limits::{GIVE_UPS_A_FRAME_MAX, GIVE_UPS_MAX, SLIPS_A_FRAME_MAX, VALIDITY_MAX};
 use postern_wire::pb::peer_request::Kind as ToPeer;
 use postern_wire::{BootTime, BundleId, DeviceId, LinkId, Pace, Partition, RelayId, Time, pb};
 
@@ -21,6 +22,7 @@ use crate::links::{Caller, reply};
 use crate::pacing::{Paces, Ration};
 use crate::route::ServerLink;
 use crate::unsynced::Unsynced;
+use crate::work::counted;
 
 const POLLS_MAX: usize = 4_096;
 const POLLS: Paces = Paces {
@@ -37,8 +39,8 @@ struct Poll {
     partition: Partition,
     epoch: u64,
     began: BootTime,
-    asked: Vec<pb::GiveUp>,
-    votes: BTreeMap<RelayId, Vec<pb::GiveUp>>,
+    asked: pb::GiveUps,
+    votes: BTreeMap<RelayId, pb::PeerGiveUps>,
 }
 
 #[derive(Default)]
@@ -56,12 +58,13 @@ impl Recording<'_> {
         net: &mut Sockets,
         session: LinkId,
         device: DeviceId,
-        give_ups: Vec<pb::GiveUp>,
+        pb::GiveUps { give_ups, slips }: pb::GiveUps,
     ) -> Option<()> {
         let partition = self.custody.directory().card(device)?.partition;
         let (view, polls) = (self.view, &mut self.evidence.polls);
         if give_ups.len() > GIVE_UPS_A_FRAME_MAX
             || give_ups.iter().any(|it| BundleId::parse(&it.mark).is_err())
+            || slips.as_ref().is_some_and(|it| it.slips.len().max(it.wanted as usize) > SLIPS_A_FRAME_MAX)
             || view.gate.revocations.is_device_revoked(device)
             || polls.open.len() >= POLLS_MAX
             || !polls.ration.spend(device, POLLS, view.now)
@@ -70,11 +73,14 @@ impl Recording<'_> {
         }
         let (epoch, votes) = (view.layout.version(partition), BTreeMap::new());
         polls.count += 1;
-        polls.open.insert(
-            polls.count,
-            Poll { session, device, partition, epoch, began: view.now, asked: give_ups.clone(), votes },
-        );
-        let asked = pb::PeerGiveUps { request: polls.count, device: device.to_bytes(), epoch, give_ups };
+        let question =
+            slips.as_ref().map(|it| pb::Slips { slips: Vec::new(), after: it.after.clone(), ..*it });
+        let asked = pb::GiveUps { give_ups: give_ups.clone(), slips: question };
+        polls
+            .open
+            .insert(polls.count, Poll { session, device, partition, epoch, began: view.now, asked, votes });
+        let asked =
+            pb::PeerGiveUps { request: polls.count, device: device.to_bytes(), epoch, give_ups, slips };
         // Its own first: a peer that answers and then loses its disk gets the marks back from here.
         self.take_give_ups(None, asked.clone())?;
         for co_custodian in view.co_custodians(partition) {
@@ -93,7 +99,8 @@ impl Recording<'_> {
         if asked.give_ups.iter().any(|it| it.attempted_after > 0) {
             return None;
         }
-        let only_keeps = asked.give_ups.iter().all(|it| it.until > 0);
+        let only_keeps =
+            asked.give_ups.iter().all(|it| it.until > 0) && asked.slips.iter().all(|it| it.wanted == 0);
         let (coverage, _) = self.replicas.get(partition).and(self.replicas.coverage(view, partition))?;
         let is_third_away = view.co_custodians(partition).any(|it| self.peers.is_given_up(view, it));
         let mut can_vote = (coverage.whole || only_keeps || coverage.seems_intact() && is_third_away)
@@ -119,6 +126,13 @@ impl Recording<'_> {
                 can_vote &= self.custody.keep_note(&note).ok()?;
             }
         }
+        if let Some(slips) = &mut asked.slips {
+            let left = std::mem::take(&mut slips.slips);
+            let kept = left.iter().filter(|it| self.custody.keep_slip(device, partition, it, latest));
+            slips.are_kept = counted(kept).count() == left.len();
+            slips.slips = self.custody.find_slips(view.gate, device, slips);
+            self.effects.extend((!left.is_empty()).then_some(Effect::FilesAwaited(device, left)));
+        }
         if can_vote {
             self.evidence.polls.unsynced.push(self.custody.sync_point(), (asker.map(|it| it.link), asked));
         }
@@ -127,20 +141,46 @@ impl Recording<'_> {
 
     pub(crate) fn take_vote(&mut self, custodian: RelayId, vote: pb::PeerGiveUps) -> Option<()> {
         let open = &mut self.evidence.polls.open;
-        let poll = open.get_mut(&vote.request)?;
-        poll.votes.insert(custodian, vote.give_ups);
+        let (request, poll) = (vote.request, open.get_mut(&vote.request)?);
+        poll.votes.insert(custodian, vote);
         if poll.votes.len() < ZONES_NEEDED || poll.epoch != self.view.layout.version(poll.partition) {
             return None;
         }
-        let Poll { session, device, asked, votes, .. } = open.remove(&vote.request)?;
+        let Poll { session, device, asked, votes, .. } = open.remove(&request)?;
         self.evidence.polls.ration.refund(device, REFUND);
         let mut answer = asked;
-        for (index, give_up) in answer.iter_mut().enumerate() {
-            let keepers = votes.values().filter(|vote| vote.get(index).is_some_and(|it| it.is_kept)).count();
+        for (index, give_up) in answer.give_ups.iter_mut().enumerate() {
+            let keepers =
+                votes.values().filter(|vote| vote.give_ups.get(index).is_some_and(|it| it.is_kept)).count();
             give_up.is_kept = if give_up.until > 0 { keepers == votes.len() } else { keepers > 0 };
         }
-        self.effects.push_back(Effect::GiveUpsAnswered(session, answer));
+        if let Some(slips) = &mut answer.slips {
+            // A custodian of an earlier release has none.
+            self.unite_slips(device, slips, votes.into_values().map(|it| it.slips.unwrap_or_default()))?;
+        }
+        self.effects.push_back(Effect::GiveUpsAnswered(session, Box::new(answer)));
         Some(())
+    }
+
+    /// `None` if the device may not have them. They name files, so they go to no phone that mail would not go to.
+    fn unite_slips(
+        &self,
+        device: DeviceId,
+        answer: &mut pb::Slips,
+        votes: impl Iterator<Item = pb::Slips>,
+    ) -> Option<()> {
+        let gate = self.view.gate;
+        (answer.slips, answer.are_kept) = (self.custody.find_slips(gate, device, answer), true);
+        for vote in votes {
+            answer.are_kept &= vote.are_kept;
+            answer.slips.extend(vote.slips);
+        }
+        answer.slips.sort_by(|a, b| (&a.lane, &a.file).cmp(&(&b.lane, &b.file)));
+        answer.slips.dedup_by(|a, b| (&a.lane, &a.file) == (&b.lane, &b.file));
+        answer.slips.truncate(answer.wanted as usize);
+        let is_stopped =
+            gate.revocations.is_device_revoked(device) || gate.revocations.is_device_suspended(device);
+        (answer.wanted == 0 || gate.open(self.view.now).is_ok() && !is_stopped).then_some(())
     }
 
     pub(super) fn tick_polls(&mut self, net: &mut Sockets) {

@@ -131,6 +131,7 @@ impl Recording<'_> {
         self.testify();
         self.tick_inquiries(net);
         self.tick_polls(net);
+        self.custody.review_slips(self.view.now, self.view.gate);
     }
 
     /// Nobody waits for pages. A merge brings those that a peer has missed.

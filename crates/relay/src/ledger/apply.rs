@@ -346,7 +346,7 @@ impl Applying<'_> {
         while !slice.is_over()
             && let Some(purge) = self.ledger.purges.front_mut().filter(|it| it.revocation < held_from)
         {
-            purge.edges.pop_if(|grant| self.custody.mail_mut().purge_some(*grant));
+            purge.edges.pop_if(|grant| self.custody.purge_some(*grant));
             // A relay that hears of a revocation late has that much less time.
             if let Some(Purge { since, .. }) = self.ledger.purges.pop_front_if(|it| it.edges.is_empty()) {
                 let ago = self.ledger.gate.time(self.now).map_or(Duration::MAX, |time| time.early - since);

@@ -65,9 +65,8 @@ impl Relay {
             Effect::CancelAnswered(route, answer) => {
                 self.accept().send_to_sender(net, route, ToDevice::CancelAnswer(*answer))
             }
-            Effect::GiveUpsAnswered(link, give_ups) => {
-                self.fence.tell(net, link, ToDevice::GiveUps(postern_wire::pb::GiveUps { give_ups }))
-            }
+            Effect::GiveUpsAnswered(link, answer) => self.fence.tell(net, link, ToDevice::GiveUps(*answer)),
+            Effect::FilesAwaited(device, slips) => self.accept().tell_watchers_of_files(device, &slips),
 
             Effect::Challenged(link, challenge) => self.uplink.challenges.add(link, challenge),
             Effect::RetirementTold { link, mut hello } => {

@@ -86,7 +86,7 @@ impl Relay {
                 self.wake().take_token(net, device, token)
             }
             Some((device, pb::from_device::Kind::GiveUps(asked))) => {
-                self.record().poll_custodians(net, link, device, asked.give_ups);
+                self.record().poll_custodians(net, link, device, asked);
                 Ok(())
             }
             Some((sender, frame)) => self.accept().take_from_device(net, link, sender, frame),

@@ -414,7 +414,10 @@ fn give_up(rig: &mut Rig, relay: usize, marks: std::ops::Range<u128>, until: u64
     let sender = rig.connect(relay, SENDER);
     let give_up =
         |mark: u128| pb::GiveUp { mark: mark.to_be_bytes().to_vec().into(), until, ..Default::default() };
-    rig.send(sender, FromDevice::GiveUps(pb::GiveUps { give_ups: marks.map(give_up).collect() }));
+    rig.send(
+        sender,
+        FromDevice::GiveUps(pb::GiveUps { give_ups: marks.map(give_up).collect(), slips: None }),
+    );
     rig.run(600);
     rig.told(sender).iter().find_map(|frame| match frame {
         ToDevice::GiveUps(answer) => Some(answer.give_ups.iter().map(|it| it.is_kept).collect()),
@@ -499,7 +502,7 @@ fn a_question_about_a_first_attempt_is_refused() {
     let mut rig = Rig::new();
     let (sender, until) = (rig.connect(0, SENDER), rig.start.0 + 3_600_000);
     let give_ups = vec![pb::GiveUp { mark: vec![1; 16].into(), until, attempted_after: 500, is_kept: false }];
-    rig.send(sender, FromDevice::GiveUps(pb::GiveUps { give_ups }));
+    rig.send(sender, FromDevice::GiveUps(pb::GiveUps { give_ups, slips: None }));
     rig.run(600);
     let told = rig.told(sender);
     assert!(!told.iter().any(|frame| matches!(frame, ToDevice::GiveUps(_))));

@@ -152,7 +152,7 @@ fn hostile(kind: &FromDevice, device: u8, count: u64, entropy: &mut Entropy) -> 
         FromDevice::GiveUps(_) => {
             let mark = |index: u64| u128::from(64 * count + index).to_be_bytes().to_vec().into();
             let give_up = |index| pb::GiveUp { mark: mark(index), until: NEXT_DAY.0, ..Default::default() };
-            FromDevice::GiveUps(pb::GiveUps { give_ups: (0..64).map(give_up).collect() })
+            FromDevice::GiveUps(pb::GiveUps { give_ups: (0..64).map(give_up).collect(), slips: None })
         }
         FromDevice::WakeToken(_) => FromDevice::WakeToken(
             ["a", "b"][count as usize % 2].repeat(postern_wire::limits::WAKE_TOKEN_BYTES_MAX),

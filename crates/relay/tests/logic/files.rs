@@ -318,3 +318,87 @@ fn a_discarded_file_is_called_withheld() {
     let phone = fetching(rig, &[MAP]);
     assert!(matches!(fetched(rig, phone).1[..], [pb::FileNews { is_withheld: true, is_held: true, .. }]));
 }
+
+const SEALED: &[u8] = b"the name of the map";
+
+fn slip() -> pb::Slip {
+    let (lane, file) = (sole_piece(MAP).grant.to_bytes(), sole_piece(MAP).bundle().to_bytes());
+    pb::Slip { lane, file, pieces: 1, expires_at: NEXT_DAY.0, sealed: SEALED.into() }
+}
+
+fn ask_about_slips(rig: &mut Rig, relay: usize, slips: pb::Slips) -> Option<pb::Slips> {
+    let phone = rig.connect(relay, EDGE);
+    rig.send(phone, FromDevice::GiveUps(pb::GiveUps { slips: Some(slips), ..Default::default() }));
+    rig.run(50);
+    rig.told(phone).into_iter().find_map(|it| if let ToDevice::GiveUps(it) = it { it.slips } else { None })
+}
+
+fn leave_slip(rig: &mut Rig) {
+    assert!(
+        ask_about_slips(rig, 0, pb::Slips { slips: vec![slip()], ..Default::default() }).unwrap().are_kept
+    );
+}
+
+fn slips_at(rig: &mut Rig, relay: usize) -> Option<Vec<pb::Slip>> {
+    ask_about_slips(rig, relay, pb::Slips { wanted: 9, ..Default::default() }).map(|it| it.slips)
+}
+
+#[test]
+fn a_slip_outlasts_each_disk_in_turn_until_its_file_is_signed_for() {
+    let rig = &mut with_map();
+    leave_slip(rig);
+    for relay in 0..3 {
+        rig.wipe(relay);
+        rig.run(500);
+        assert_eq!(slips_at(rig, relay), Some(vec![slip()]));
+    }
+    assert!(sign_for_map(rig));
+    assert_eq!(slips_at(rig, 1), Some(Vec::new()));
+}
+
+#[test]
+fn a_suspended_phone_gets_no_slips() {
+    let rig = &mut with_map();
+    leave_slip(rig);
+    rig.authority.order(pb::MeasureKind::SuspendDevice, EDGE);
+    rig.run(50);
+    assert_eq!(slips_at(rig, 0), None);
+}
+
+#[test]
+fn a_revoked_phones_slips_are_erased_needed_or_not() {
+    for is_signed_for in [false, true] {
+        let rig = &mut with_map();
+        let is_legible = |rig: &Rig| {
+            let shows = |data: &mut Vec<u8>| data.windows(SEALED.len()).any(|it| it == SEALED);
+            let disks = [0, 1, 2].map(|relay| rig.disk(relay));
+            disks.map(|disk| disk.files().iter().any(|(name, _)| disk.edit(name, shows) == Some(true)))
+        };
+        leave_slip(rig);
+        assert_eq!(is_legible(rig), [true; 3]);
+        assert!(!is_signed_for || sign_for_map(rig));
+        rig.run(1_100);
+        rig.authority.order(pb::MeasureKind::RevokeDevice, EDGE);
+        rig.run(3_500);
+        assert_eq!(is_legible(rig), [false; 3]);
+    }
+}
+
+#[test]
+fn a_sender_hears_of_an_awaited_file_unless_its_last_piece_is_there() {
+    for (mut rig, count) in [(rig_with(Config::default()), 1), (with_map(), 0)] {
+        let awaited = |rig: &mut Rig, sender| -> usize {
+            rig.run(50);
+            rig.told(sender)
+                .iter()
+                .map(|it| if let ToDevice::Answers(it) = it { it.awaited.len() } else { 0 })
+                .sum()
+        };
+        let early = submit(&mut rig, order(), b"orders");
+        rig.run(50);
+        leave_slip(&mut rig);
+        assert_eq!(awaited(&mut rig, early), count);
+        let late = submit(&mut rig, order(), b"orders");
+        assert_eq!(awaited(&mut rig, late), count);
+    }
+}

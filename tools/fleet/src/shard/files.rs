@@ -26,33 +26,43 @@ pub(super) fn make_up(device: &mut Device, bytes: u32, due: Micros) -> Result<(A
     Ok((sealer.finish(), Hash::of(&pieces).first_half()))
 }
 
-/// The ids of the files that are neither accepted nor given up, by bundle and recipient.
+/// Their ids, by bundle and recipient.
 #[derive(Clone, Default)]
-pub(super) struct UnansweredFiles(IdMap<(BundleId, String), BundleId>);
+pub(super) struct SentFiles {
+    /// Those that are neither accepted nor given up.
+    unanswered: IdMap<(BundleId, String), BundleId>,
+    unended: IdMap<(BundleId, String), BundleId>,
+}
 
-impl UnansweredFiles {
-    pub(super) fn count(&self) -> usize {
-        self.0.len()
+impl SentFiles {
+    pub(super) fn count_unanswered(&self) -> usize {
+        self.unanswered.len()
     }
 
     pub(super) fn add(&mut self, bundle: BundleId, to: &[String], file: BundleId) {
-        self.0.extend(to.iter().map(|name| ((bundle, name.clone()), file)));
+        for files in [&mut self.unanswered, &mut self.unended] {
+            files.extend(to.iter().map(|name| ((bundle, name.clone()), file)));
+        }
     }
 
     pub(super) fn missing_from(&self, backup: &Self) -> impl Iterator<Item = Orphan> {
-        let missing = self.0.iter().filter(|(key, _)| !backup.0.contains_key(*key));
+        let missing = self.unanswered.iter().filter(|(key, _)| !backup.unanswered.contains_key(*key));
         missing.map(|((_, to), file)| (file.0, to.clone()))
     }
 
     pub(super) fn hear(&mut self, told: &FileDelivery, observer: &mut Observer) {
         if told.state != FileState::Queued
-            && let Some(file) = self.0.remove(&(told.bundle, told.to.clone()))
+            && let Some(file) = self.unanswered.remove(&(told.bundle, told.to.clone()))
         {
             let (at, id, to) = (clock::now(), Hex::of(file.0), vec![told.to.as_str()]);
             observer.record(match told.state {
                 FileState::Accepted | FileState::Delivered => Event::Accepted { at, id: id.as_str(), to },
                 state => Event::Refused { at, id: id.as_str(), to, reason: state.code() },
             });
+        }
+        if let Some(file) = told.outcome.and_then(|_| self.unended.remove(&(told.bundle, told.to.clone()))) {
+            let (at, id) = (clock::now(), Hex::of(file.0));
+            observer.record(Event::Told { at, id: id.as_str(), to: &told.to, state: told.state.code() });
         }
     }
 }

@@ -10,7 +10,7 @@ use postern_wire::{BootTime, BundleId, IdMap};
 use postern_workload::Lane;
 
 use super::World;
-use super::files::{self, UnansweredFiles};
+use super::files::{self, SentFiles};
 use super::observer::Observer;
 use super::undated::Undated;
 use crate::clock::{self, Micros};
@@ -39,7 +39,7 @@ pub(super) struct Outbox {
     waiting: IdMap<BundleId, Waiting>,
     unanswered: usize,
     bytes: u64,
-    pub files: UnansweredFiles,
+    pub files: SentFiles,
     pub undated: Undated,
 }
 
@@ -68,7 +68,7 @@ pub(super) struct Author<'a> {
 impl Outbox {
     /// Counted by recipient.
     pub(super) fn unanswered(&self) -> usize {
-        self.unanswered + self.files.count()
+        self.unanswered + self.files.count_unanswered()
     }
 
     pub(super) fn bytes(&self) -> u64 {

@@ -14,11 +14,22 @@ fn each_edge(edge: &Edge, finding: &mut Finding) {
     let last_asked = edge.recipient.caught_up.last().map_or(end, |caught_up| caught_up.asked_at.min(end));
     for parcel in edge.parcels.iter().filter(|parcel| parcel.is_accepted()) {
         finding.examined += 1;
-        // Relays no longer have the pieces, or the list, that a restored recipient once signed for.
-        let may_lack_part =
-            edge.is_of_files && edge.recipient.restores.iter().any(|it| parcel.sent.at < it.at);
-        let due = parcel.accepted_at + edge.context.clock_error < end && !may_lack_part;
-        if due && !parcel.is_delivered() && edge.is_releasable(parcel, last_asked, end) {
+        let ends = || {
+            edge.notices.iter().take_while(|_| edge.is_of_files).filter(|it| it.ids.contains(&parcel.sent.id))
+        };
+        // Relays no longer have the pieces that a restored recipient once signed for, and it is told so.
+        let lacks_part = ends().any(|told| {
+            let mut restores = edge.recipient.restores.iter();
+            told.kind == NoticeKind::Remark && restores.any(|it| (parcel.sent.at..=told.at).contains(&it.at))
+        });
+        let due = parcel.accepted_at + edge.context.clock_error < end && !lacks_part;
+        if ends().any(|it| {
+            it.kind == NoticeKind::Other
+                && parcel.accepted_at < it.at
+                && edge.is_releasable(parcel, it.at, it.at)
+        }) {
+            finding.violation(|| format!("{} was ended with no cause", edge.describe(parcel)));
+        } else if due && !parcel.is_delivered() && edge.is_releasable(parcel, last_asked, end) {
             finding.violation(|| format!("{} was never delivered", edge.describe(parcel)));
         }
     }

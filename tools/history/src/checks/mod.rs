@@ -49,9 +49,16 @@ const CHECKS: [Check; 13] = [
     progress::CHECK,
 ];
 
-/// A file has no place in an order, a verdict or a report, and a part of one may have left when it is stopped.
-const OF_FILES: [Check; 6] =
-    [custody::CHECK, revocation::CHECK, expiry::CHECK, freshness::CHECK, origin::CHECK, progress::CHECK];
+/// A file has no place in an order or a verdict, and a report counts it as its bundle.
+const OF_FILES: [Check; 7] = [
+    custody::CHECK,
+    revocation::CHECK,
+    expiry::CHECK,
+    freshness::CHECK,
+    origin::CHECK,
+    senders::CHECK,
+    progress::CHECK,
+];
 
 pub(crate) fn run(parts: Vec<Records>, names: Names, options: &Options) -> Report {
     let context = Context::new(Records::join(parts), names, options);

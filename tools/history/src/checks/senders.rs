@@ -11,7 +11,9 @@ pub(super) const CHECK: Check =
 
 fn each_edge(edge: &Edge, finding: &mut Finding) {
     let end = edge.context.settled_at();
-    let follows_receipts = edge.context.has_outcomes && edge.context.timeline.follows_receipts != Some(false);
+    let follows_receipts = !edge.is_of_files
+        && edge.context.has_outcomes
+        && edge.context.timeline.follows_receipts != Some(false);
     // The word travels in the recipient's receipt, which needs time to arrive.
     let receipts_due = edge.recipient.caught_up.iter().rev().find(|verdict| {
         verdict.at + LEASE < end && edge.is_open(verdict.asked_at, end) && edge.sender.is_served(end)
@@ -52,7 +54,8 @@ fn falsehood(edge: &Edge, parcel: &Parcel, answer: &Answer) -> Option<&'static s
     let by = answer.at + edge.context.clock_error;
     // *In doubt* is about when the bundle was queued, which a backup's original may have known better.
     let was_in_backup = edge.was_brought_back(parcel, by);
-    let has_come = parcel.delivered_at.min(parcel.handed_at) != NEVER;
+    // A part of a file may have left when it is stopped.
+    let has_come = parcel.is_delivered() || !edge.is_of_files && parcel.handed_at != NEVER;
     let orders = [&edge.sender.orders, &edge.recipient.orders, &edge.permission.orders];
     let is_revoked = || orders.iter().flat_map(|orders| &orders.revocations).any(|it| it.asked <= by);
     match answer.word {

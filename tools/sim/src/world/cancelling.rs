@@ -14,6 +14,8 @@ pub(crate) struct Cancellations {
     open: Vec<Request>,
     /// With the recipient: what its sender has heard that relays hand over no more.
     blocked: IdSet<(BundleId, String)>,
+    /// Each request of which its sender has heard that nothing is blocked.
+    refused: Vec<(HostId, BundleId, String)>,
 }
 
 struct Request {
@@ -28,6 +30,10 @@ impl Cancellations {
         self.blocked.contains(&(id, recipient.into()))
     }
 
+    pub(super) fn refusals(&self, id: BundleId, recipient: &str) -> usize {
+        self.refused.iter().filter(|(_, bundle, to)| *bundle == id && to == recipient).count()
+    }
+
     pub(crate) fn pending(&self, sender: HostId) -> Option<BundleId> {
         self.open.iter().find(|it| it.sender == sender).map(|it| it.id)
     }
@@ -35,6 +41,7 @@ impl Cancellations {
     /// The sender has been restored, and may know nothing of them.
     pub(crate) fn forget(&mut self, sender: HostId) {
         self.open.retain(|it| it.sender != sender);
+        self.refused.retain(|(host, ..)| *host != sender);
     }
 }
 
@@ -71,9 +78,11 @@ impl World {
         let Some(Ok(answers)) = self.act(*sender, |device| device.cancellations(*id, to)) else {
             return true;
         };
-        let mut is_pending = false;
+        let is_pending = answers.iter().any(|it| it.answer == Cancelled::Pending);
         for Cancellation { to, answer } in answers {
-            is_pending |= answer == Cancelled::Pending;
+            if !is_pending && matches!(answer, Cancelled::Barred | Cancelled::OverLimit) {
+                self.cancellations.refused.push((*sender, *id, to.clone()));
+            }
             if matches!(answer, Cancelled::Yes | Cancelled::Maybe)
                 && self.cancellations.blocked.insert((*id, to.clone()))
             {

@@ -9,6 +9,7 @@ use postern_wire::{BundleId, Hash, Header, IdMap, IdSet, pb};
 
 use super::hosts::{HostId, Role};
 use super::observer::MARKER;
+use super::orders::LONG;
 use crate::clock::{MS, SECOND, true_time};
 use crate::dice::Dice;
 use crate::trace;
@@ -16,6 +17,14 @@ use crate::world::World;
 
 /// Pieces of a megabyte are slow to simulate.
 const LARGE_FILES_MAX: u32 = 2;
+/// The faults that part a file from its bundle.
+const PARTING_FAULTS: [&str; 5] = [
+    "orders while members move",
+    "leaving with bytes queued",
+    "phone left off the roster",
+    "revocation",
+    "standby takes over",
+];
 
 pub(crate) struct Files {
     /// Of its own, so that a seed without files has the course that it would have if there were no such thing.
@@ -31,6 +40,11 @@ pub(crate) struct Files {
     declined: IdSet<(BundleId, String)>,
     missed: IdSet<(BundleId, String)>,
     last_handed: IdSet<(BundleId, String)>,
+    accepted: IdSet<(BundleId, String)>,
+    /// Some copy of the recipient has been told of their ends.
+    ended: IdSet<(BundleId, String)>,
+    /// The edges on which a restored sender has written again, so as to hear of the files that it has forgotten.
+    revisited: IdSet<(HostId, HostId)>,
 }
 
 impl Files {
@@ -38,8 +52,27 @@ impl Files {
         let mut dice = Dice::new(seed.rotate_left(32) ^ 0xf11e);
         let share = if may_have_any { dice.one_of([0, 0, 10, 50]) } else { 0 };
         let large_left = if share > 0 && dice.percent(15) { LARGE_FILES_MAX } else { 0 };
-        let (sent, pieces, declined, missed, last_handed) = Default::default();
-        Self { dice, share, large_left, sent, pieces, declined, missed, last_handed }
+        let (sent, pieces, declined, missed, last_handed, accepted, ended, revisited) = Default::default();
+        Self {
+            dice,
+            share,
+            large_left,
+            sent,
+            pieces,
+            declined,
+            missed,
+            last_handed,
+            accepted,
+            ended,
+            revisited,
+        }
+    }
+
+    /// A seed with such a fault gets a second chance of having files.
+    pub(crate) fn draw_beside<'a>(&mut self, mut faults: impl Iterator<Item = &'a str>) {
+        if self.share == 0 && faults.any(|it| PARTING_FAULTS.contains(&it)) {
+            self.share = self.dice.one_of([0, 50]);
+        }
     }
 
     pub(crate) fn may_be_large(&self) -> bool {
@@ -153,8 +186,8 @@ impl World {
             return Ok(());
         }
         tracing::trace!("{file:?}");
-        let (hash, name) = (self.files.listed(file.bundle, file.index).1, self.name(host));
-        let sender = self.observer.senders[&file.bundle];
+        let ((id, hash), name) = (self.files.listed(file.bundle, file.index), self.name(host));
+        let (sender, copy) = (self.observer.senders[&file.bundle], (id, name.clone()));
         let is_true = match file.state {
             FileState::Delivered => {
                 trace::count(if file.info.pieces() > 1 {
@@ -167,29 +200,32 @@ impl World {
                 Hash::of(&[&pieces.collect::<Result<Vec<_>, _>>()?.concat()]) == hash
                     && file.info.sha256 == hash
             }
-            FileState::Cancelled => self.was_asked_to_cancel(file.bundle, &name),
+            FileState::Cancelled => self.may_be_cancelled(file.bundle, &name),
             FileState::Expired => self.may_have_expired(file.bundle),
             FileState::Withheld => self.was_ever_revoked(sender, host),
             FileState::NotMember => self.is_order(file.bundle),
-            FileState::Restored => self.phone(host).is_some_and(|phone| phone.restores > 0),
+            FileState::Restored => self.was_restored(host),
+            FileState::Damaged => self.may_be_orphan(sender, &copy),
             _ => false,
         };
         if !is_true {
             self.fail("files", format!("{name} was wrongly told {file:?}"));
         }
+        self.files.ended.insert(copy);
         self.act(host, |device| device.remove_file(file.number)).transpose()?;
         self.wake(host);
         Ok(())
     }
 
     pub(super) fn take_file_delivery(&mut self, host: HostId, told: &FileDelivery) -> Result<(), Error> {
+        let copy = (self.files.listed(told.bundle, told.index).0, told.to.clone());
+        self.files.accepted.extend((told.state == FileState::Accepted).then(|| copy.clone()));
         let Some(outcome) = told.outcome else { return Ok(()) };
         tracing::trace!("{told:?}");
-        let copy = (self.files.listed(told.bundle, told.index).0, told.to.clone());
         // One that was queued undated can be dated and expire in one turn.
         self.review_dates(host);
         let has_cause = match told.state {
-            FileState::Cancelled => Some(self.was_asked_to_cancel(told.bundle, &told.to)),
+            FileState::Cancelled => Some(self.may_be_cancelled(told.bundle, &told.to)),
             FileState::Expired => Some(self.may_have_expired(told.bundle)),
             FileState::NotMember => Some(self.is_order(told.bundle)),
             FileState::Withheld => {
@@ -202,6 +238,7 @@ impl World {
             FileState::Delivered => self.files.last_handed.contains(&copy),
             FileState::Declined => self.files.declined.contains(&copy),
             FileState::Unknown | FileState::Unsent => true,
+            FileState::Damaged => self.restores(host) > 1,
             _ => has_cause == Some(true) && !self.files.last_handed.contains(&copy),
         };
         if !is_true {
@@ -211,6 +248,29 @@ impl World {
             self.files.missed.insert(copy);
         }
         self.act(host, |device| device.confirm_file_outcomes(&[outcome])).transpose().map(drop)
+    }
+
+    /// By the history, since the phone may have been stolen since.
+    fn restores(&self, host: HostId) -> usize {
+        let (device, history) = (format!("device:{}", self.name(host)), self.observer.history.iter());
+        history.filter(|it| matches!(it, Event::Fault { action, target, .. } if action == "rollback" && *target == device)).count()
+    }
+
+    fn was_restored(&self, host: HostId) -> bool {
+        self.restores(host) > 0
+    }
+
+    /// Whether a restore may have taken the file from its sender before it was accepted. A second can bring it back.
+    fn may_be_orphan(&self, sender: HostId, copy: &(BundleId, String)) -> bool {
+        self.restores(sender) > usize::from(self.files.accepted.contains(copy))
+    }
+
+    /// Unless each request was refused.
+    fn may_be_cancelled(&self, bundle: BundleId, name: &str) -> bool {
+        let (text, history) = (bundle.to_string(), self.observer.history.iter());
+        let asked =
+            history.filter(|it| matches!(it, Event::CancelAsked { id, to, .. } if *id == text && to == name));
+        asked.count() > self.cancellations.refusals(bundle, name)
     }
 
     pub(super) fn was_asked_to_cancel(&self, bundle: BundleId, name: &str) -> bool {
@@ -234,34 +294,61 @@ impl World {
         history.any(|it| matches!(it, Event::Sent { id, expires_at, .. } if *id == text && *expires_at <= by))
     }
 
-    /// A file on an open edge that its sender has under way, and whose recipient has read of it.
+    /// A file on an open edge that either end still has under way, or whose recipient has read of it and of no end.
     pub(crate) fn unsettled_file(&mut self) -> Option<String> {
         for edge in self.roster.edges.clone() {
             if edge.until < self.now() + 3 * SECOND || !self.roster.is_open(edge.from, edge.to) {
                 continue;
             }
-            let (name, Some(recipient)) = (self.name(edge.to), self.phone(edge.to)) else { continue };
-            let may_have_forgotten = recipient.restores > 0;
-            let coming = recipient.logic.as_mut()?.files().expect("memory can be read");
-            let is_sender_restored = self.phone(edge.from).is_some_and(|it| it.restores > 0);
+            let (sender, name, is_sender_restored) =
+                (self.name(edge.from), self.name(edge.to), self.was_restored(edge.from));
+            let may_have_forgotten = is_sender_restored || self.was_restored(edge.to);
+            let Some(recipient) = self.phone(edge.to) else { continue };
+            let mut coming = recipient.logic.as_mut()?.files().expect("memory can be read");
+            coming.retain(|file| file.from == sender);
             let sent = self.act(edge.from, |device| device.sent_files().expect("memory can be read"));
-            let is_coming = |it: &FileDelivery| {
-                coming.iter().any(|file| (file.bundle, file.index) == (it.bundle, it.index))
-            };
+            let is_sender_stolen = matches!(self.hosts[edge.from].role, Role::Thief(_));
             // A sender that cannot learn whether the bundle came has to offer its files until they expire.
-            let was_read = |it: &FileDelivery| {
-                let (text, mut history) = (it.bundle.to_string(), self.observer.history.iter());
-                history.any(|line| matches!(line, Event::Delivered { id, device, .. } if *id == text && *device == name))
-            };
-            let is_owed = |it: &FileDelivery| !may_have_forgotten && (!is_sender_restored || was_read(it));
-            let is_due = |it: &FileDelivery| it.to == name && (is_coming(it) || is_owed(it));
-            if let Some(file) = sent.into_iter().flatten().find(is_due) {
-                return Some(format!(
-                    "{} still has {file:?}, and {name} has {coming:?}",
-                    self.name(edge.from)
-                ));
+            let is_due =
+                |it: &FileDelivery| it.to == name && (!may_have_forgotten || self.was_read(it.bundle, &name));
+            if let Some(file) = sent.iter().flatten().find(|it| is_due(it)) {
+                return Some(format!("{sender} still has {file:?}, and {name} has {coming:?}"));
+            } else if !coming.is_empty() && !is_sender_stolen {
+                if is_sender_restored && self.files.revisited.insert((edge.from, edge.to)) {
+                    self.send(edge.from, &[edge.to], LONG);
+                }
+                return Some(format!("{name} waits for {coming:?}, which nobody is sending"));
+            } else if let Some(file) = self.file_without_end(edge.from, &name)
+                && !self.was_ever_revoked(edge.from, edge.to)
+            {
+                return Some(format!("{name} has read of the file {file}, and heard no more"));
             }
         }
         None
+    }
+
+    fn was_read(&self, bundle: BundleId, name: &str) -> bool {
+        let (text, mut history) = (bundle.to_string(), self.observer.history.iter());
+        history
+            .any(|line| matches!(line, Event::Delivered { id, device, .. } if *id == text && device == name))
+    }
+
+    /// An accepted one that is still valid, and that its sender has not stopped.
+    fn file_without_end(&self, sender: HostId, name: &str) -> Option<BundleId> {
+        let Files { sent, accepted, ended, declined, missed, last_handed, .. } = &self.files;
+        let is_owed = |bundle: BundleId| {
+            self.observer.senders[&bundle] == sender
+                && self.was_read(bundle, name)
+                && !self.may_have_expired(bundle)
+                && !self.was_asked_to_cancel(bundle, name)
+        };
+        let files = sent.iter().flat_map(|(bundle, files)| files.iter().map(|(file, _)| (*bundle, *file)));
+        let open = files.filter(|&(bundle, file)| {
+            let copy = (file, name.to_owned());
+            accepted.contains(&copy)
+                && ![ended, declined, missed, last_handed].iter().any(|it| it.contains(&copy))
+                && is_owed(bundle)
+        });
+        open.map(|(_, file)| file).min()
     }
 }

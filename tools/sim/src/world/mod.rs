@@ -72,9 +72,13 @@ pub(crate) struct World {
 impl World {
     pub(crate) fn new(seed: u64, faults: &[Fault], may_have_files: bool) -> Self {
         let mut dice = Dice::new(seed);
-        let files = Files::draw(seed, may_have_files);
+        let mut files = Files::draw(seed, may_have_files);
+        let mix = Mix { has_tiny_stores: !files.may_be_large(), ..Mix::draw(&mut dice, faults) };
+        if may_have_files {
+            files.draw_beside(mix.faults.iter().map(|(Fault(name, _), _)| *name));
+        }
         Self {
-            mix: Mix { has_tiny_stores: !files.may_be_large(), ..Mix::draw(&mut dice, faults) },
+            mix,
             files,
             urgent_share: if may_have_files { [0, 16, 64, 128, 256][(seed % 5) as usize] } else { 0 },
             net: Internet::new(Paths::new(&mut dice), frame_budget(seed), Dice::new(!seed)),

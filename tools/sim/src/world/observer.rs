@@ -68,6 +68,8 @@ pub(crate) struct Observer {
     acknowledged: IdMap<GrantId, u64>,
     /// By lane and run: the files that a sender has taken back, or a recipient has signed off unread.
     ended_files: IdSet<(GrantId, u64)>,
+    /// The lanes, of either kind, on which a recipient has signed for the gate's notice of a leaving.
+    stopped_by_leaving: IdSet<GrantId>,
     /// The same for each run, if a thief has signed. He may pass a gap, and so throw away mail that is yet to come.
     acknowledged_by_thief: BTreeMap<(GrantId, u64), u64>,
     /// The sender and the recipient of each grant that a device has read.
@@ -196,6 +198,11 @@ impl World {
                         for receipt in list.receipts.iter().filter_map(|bytes| Receipt::parse(bytes).ok()) {
                             let highest = observer.acknowledged.entry(receipt.grant).or_default();
                             *highest = receipt.place.seq.max(*highest);
+                            let has_left = receipt
+                                .skips
+                                .iter()
+                                .any(|it| it.reason == postern_wire::SkipReason::NotMember);
+                            observer.stopped_by_leaving.extend(has_left.then_some(receipt.grant));
                             let ends_file = receipt.lane == Lane::Files && !receipt.skips.is_empty();
                             observer
                                 .ended_files
@@ -213,6 +220,15 @@ impl World {
                         let lane = GrantId::parse(&cancel.grant)
                             .ok()
                             .filter(|it| observer.ends.contains_key(&it.other_lane()));
+                        if let Some(lane) = lane.filter(|_| !cancel.is_cancellation)
+                            && ![lane, lane.other_lane()]
+                                .iter()
+                                .any(|it| observer.stopped_by_leaving.contains(it))
+                        {
+                            observer.failures.push(format!(
+                                "files: one on {lane} is fenced for a leaving that has stopped nothing"
+                            ));
+                        }
                         observer.ended_files.extend(lane.map(|lane| (lane, cancel.run)));
                     }
                     Some(from_device::Kind::Collect(collect)) => {

@@ -8,6 +8,7 @@ use postern_wire::pb::from_device::Kind;
 use postern_wire::{BootTime, BundleId, GrantId, Header, chunk_count, pb};
 
 use super::ReceivedFiles;
+use super::slips::SlipClerk;
 use crate::directory::Directory;
 use crate::inbox::download::Progress;
 use crate::inbox::open::Opened;
@@ -66,6 +67,7 @@ pub(crate) struct Fetcher {
     refusals: u32,
     pub sign_again_at: Option<BootTime>,
     round: Round,
+    pub slips: SlipClerk,
 }
 
 /// Whether this link has a part in a stored [`FetchRound`].
@@ -141,8 +143,9 @@ impl Fetcher {
         credit: Option<u64>,
     ) -> Result<Option<BootTime>> {
         let count_max = count_for(uplink, credit);
+        let search_at = self.slips.search(tx, &inbox.files, uplink, count_max);
         if count_max == 0 {
-            return Ok(None);
+            return Ok(search_at);
         }
         let (files, now, before) = (&inbox.files, tx.now, self.asked.len());
         self.asked.retain(|_, number| files.lacks_pieces(*number));
@@ -173,7 +176,7 @@ impl Fetcher {
         if !self.is_expecting && inbox.files.wanted_after(self.looked_through).next().is_none() {
             tx.counters.files_asked_through = 0;
         }
-        Ok(earliest(self.look_at, self.ask_afresh_at))
+        Ok(earliest(search_at, earliest(self.look_at, self.ask_afresh_at)))
     }
 
     fn resume_round(&mut self, tx: &mut Transaction, Inbox { files, .. }: &Inbox, credit: u64) -> Result<()> {
@@ -282,7 +285,9 @@ impl Fetcher {
     /// The same, or it has yet to be asked.
     pub(crate) fn wants_pieces(&self, Inbox { files, .. }: &Inbox) -> bool {
         let looked_through = if self.wishes == files.wishes.edition { self.looked_through } else { 0 };
-        self.is_expecting || files.wanted_after(looked_through).next().is_some()
+        self.is_expecting
+            || files.wanted_after(looked_through).next().is_some()
+            || self.slips.wants_slips(files)
     }
 
     /// The number of the file whose next piece this is.

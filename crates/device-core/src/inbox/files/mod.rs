@@ -1,7 +1,9 @@
 //! The files that received bundles list. A [`Fetcher`] asks for their pieces, and [`pieces`] stores and checks them.
+//! Other copies of the device learn of them by their [`slips`].
 
 mod fetch;
 mod pieces;
+mod slips;
 mod wishes;
 
 use std::collections::BTreeMap;
@@ -11,6 +13,7 @@ pub(crate) use fetch::Fetcher;
 use pieces::Arriving;
 use postern_wire::limits::VALIDITY_MAX;
 use postern_wire::{BundleId, GrantId, Header, Lane, Lineage, Place, Receipt, Skip, SkipReason, Time};
+use slips::Slip;
 
 use super::Inbox;
 use crate::directory::Directory;
@@ -21,6 +24,8 @@ use crate::transaction::Transaction;
 use crate::{Error, Event, FileState, IncomingFile, Result};
 
 const NO_SUCH_FILE: Error = Error::BadInput("this device has no whole file with that number");
+/// In place of the position of an unsigned file's bundle.
+const HAS_SLIP: u64 = 0;
 
 #[derive(Default)]
 pub(crate) struct ReceivedFiles {
@@ -37,6 +42,8 @@ pub(crate) struct StoredFiles {
     coming: BTreeMap<u64, ReceivedFile>,
     receipts: BTreeMap<u64, FileReceipt>,
     unsigned: BTreeMap<u64, (GrantId, u64)>,
+    unkept_slips: BTreeMap<u64, (u64, u64)>,
+    slip_search: Option<Bytes>,
 }
 
 impl StoredFiles {
@@ -46,7 +53,13 @@ impl StoredFiles {
         let numbers = store.all(&records::coming_files())?.into_iter();
         let coming =
             numbers.map(|number| Ok((number, store.get(&records::received_files().number(number))?)));
-        Ok(Self { coming: coming.collect::<Result<_>>()?, receipts, unsigned })
+        Ok(Self {
+            coming: coming.collect::<Result<_>>()?,
+            receipts,
+            unsigned,
+            unkept_slips: store.all(&records::unkept_slips())?.into_iter().collect(),
+            slip_search: store.find(&records::slip_search())?,
+        })
     }
 }
 
@@ -86,43 +99,54 @@ impl ReceivedFiles {
         header: &Header,
         files: Vec<Listed>,
     ) -> Result<Vec<IncomingFile>> {
-        let Header { grant, mission, expires_at, .. } = *header;
-        let expect = |(index, Listed { id, info })| {
-            tx.counters.files += 1;
-            let (number, bundle) = (tx.counters.files, header.bundle());
-            let (from, state) =
-                (directory.sender_of(grant).unwrap_or_default().to_owned(), FileState::Coming);
-            let shown = IncomingFile { number, id, bundle, index, from, info, received_bytes: 0, state };
-            let (lane, last_piece) = (grant.other_lane(), BundleId::default());
-            let file = ReceivedFile {
-                shown,
-                lane,
-                mission,
-                expires_at,
-                pieces: 0,
-                last_piece,
-                was_spoiled: false,
-                was_lost: false,
-                end: 0,
-                item: 0,
-            };
-            if tx.signs_late() {
-                tx.records
-                    .put(&records::unsigned_files().number(number), &(number, (grant, header.place.seq)))?;
-                self.stored.unsigned.insert(number, (grant, header.place.seq));
-            }
-            file.save(tx)?;
-            tx.records.put(&records::coming_files().number(number), &number)?;
-            Ok(self.stored.coming.entry(number).or_insert(file).shown.clone())
+        let Header { grant, mission, expires_at, place: Place { run, seq, .. }, .. } = *header;
+        let slip = |(index, listed)| Slip {
+            grant,
+            run,
+            seq,
+            bundle: header.bundle(),
+            mission,
+            expires_at,
+            index,
+            listed,
         };
-        (0..).zip(files).map(expect).collect()
+        (0..).zip(files).map(|file| self.add(tx, directory, slip(file))).collect()
     }
 
-    /// The edges and positions of bundles that must not be signed for yet, since only they tell a standby of their files.
-    /// A file that never comes then keeps back its edge's later receipts, so an application has to ask for this.
+    fn add(&mut self, tx: &mut Transaction, directory: &Directory, slip: Slip) -> Result<IncomingFile> {
+        tx.records.put(&slip.seen_key(), &())?;
+        let Slip { grant, run, seq, bundle, mission, expires_at, index, listed: Listed { id, info } } = slip;
+        tx.counters.files += 1;
+        let (number, state) = (tx.counters.files, FileState::Coming);
+        let from = directory.sender_of(grant).unwrap_or_default().to_owned();
+        let file = ReceivedFile {
+            shown: IncomingFile { number, id, bundle, index, from, info, received_bytes: 0, state },
+            lane: grant.other_lane(),
+            mission,
+            expires_at,
+            pieces: 0,
+            last_piece: BundleId::default(),
+            was_spoiled: false,
+            was_lost: false,
+            end: 0,
+            item: 0,
+        };
+        if tx.signs_late() {
+            tx.records.put(&records::unsigned_files().number(number), &(number, (grant, HAS_SLIP)))?;
+            self.stored.unsigned.insert(number, (grant, HAS_SLIP));
+        }
+        tx.records.put(&records::unkept_slips().number(number), &(number, (run, seq)))?;
+        self.stored.unkept_slips.insert(number, (run, seq));
+        file.save(tx)?;
+        tx.records.put(&records::coming_files().number(number), &number)?;
+        Ok(self.stored.coming.entry(number).or_insert(file).shown.clone())
+    }
+
+    /// The edges and positions of bundles that release 0.5.0 has received, and that must not be signed for yet. Their
+    /// files have no slips, so only they tell a standby of those.
     pub(super) fn kept_for_standby(&self, tx: &Transaction) -> impl Iterator<Item = (GrantId, u64)> {
         let are_wanted = tx.settings.failover && tx.signs_once_confirmed;
-        self.stored.unsigned.values().copied().take_while(move |_| are_wanted)
+        self.stored.unsigned.values().copied().take_while(move |(_, seq)| are_wanted && *seq != HAS_SLIP)
     }
 
     /// The numbers of those that are coming, and not put off.
@@ -162,6 +186,7 @@ impl ReceivedFiles {
         let receipt = FileReceipt { number, signed, until: file.expires_at + VALIDITY_MAX, was_sent: false };
         tx.records.put(&records::file_receipts().number(number), &receipt)?;
         self.stored.receipts.insert(number, receipt);
+        self.forget_slip(tx, number)?;
         let was_unsigned = self.stored.unsigned.remove(&number);
         was_unsigned.map_or(Ok(()), |_| tx.records.delete(&records::unsigned_files().number(number)))
     }

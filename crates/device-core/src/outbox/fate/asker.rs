@@ -181,7 +181,7 @@ impl Asker {
             }
         }
         for give_ups in marks.chunks(GIVE_UPS_A_FRAME_MAX) {
-            uplink.send(Kind::GiveUps(pb::GiveUps { give_ups: give_ups.into() }));
+            uplink.send(Kind::GiveUps(pb::GiveUps { give_ups: give_ups.into(), slips: None }));
         }
         if !asked.is_empty() {
             let (sent_at, through) = (s.tx.now, uplink.sent_bytes());

@@ -19,7 +19,7 @@ use crate::{FileState, Result, State};
 
 const WATCHED_AT_ONCE: u64 = 1_024;
 const ASKED_AT_ONCE: usize = 256;
-const QUESTION_BYTES: u64 = 200 + RECEIPT_BYTES;
+pub(super) const QUESTION_BYTES: u64 = 200 + RECEIPT_BYTES;
 /// Sets these apart from the requests for the receipts of bundles.
 const FILE_REQUEST: u32 = 1 << 31;
 /// A question can be lost between relays, and one that cannot be decided yet has no answer.
@@ -30,7 +30,7 @@ const WATCH_AGAIN_MAX: Duration = Duration::from_secs(300);
 /// A short connection stays for so many tries of a question.
 const TRIES_AWAITED: u32 = 4;
 /// Relays drop the pieces of a file that has expired, and their clocks may be ahead of this one.
-const EXPIRY_MARGIN: Duration = Duration::from_secs(60);
+pub(super) const EXPIRY_MARGIN: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(crate) struct Inquirer {

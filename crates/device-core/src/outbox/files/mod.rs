@@ -4,9 +4,12 @@
 //! 2. [`course`] starts a copy once its bundle is accepted, and stops it with its bundle, its edge or its time.
 //! 3. [`upload`] submits the pieces.
 //! 4. [`inquiry`] learns what became of it, from a receipt or from the custodians.
+//!
+//! [`orphans`] ends those that only another copy of this device had.
 
 mod course;
 mod inquiry;
+mod orphans;
 pub(crate) mod staging;
 mod upload;
 
@@ -15,7 +18,8 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(super) use course::{follow_bundle, follow_edges, follow_request};
 pub(crate) use course::{follow_cards, follow_time};
 pub(crate) use inquiry::Inquirer;
-use postern_wire::{BundleId, Time};
+pub(crate) use orphans::Orphans;
+use postern_wire::{BundleId, GrantId, Time};
 pub(crate) use upload::Uploader;
 
 use super::Sender;
@@ -34,6 +38,8 @@ pub(crate) struct SentFiles {
     /// The copies that have not ended.
     open: BTreeMap<FileCopyId, FileCopy>,
     outcomes: Ends,
+    /// By lane and run.
+    orphans: BTreeMap<(GrantId, u64), orphans::Orphan>,
     /// Those whose cancellation a custodian has refused, and that stay stopped with their bundles.
     refused: BTreeSet<FileCopyId>,
     /// Those whose pieces are refused since one end has left the mission. No answer to a piece brings their receipts.

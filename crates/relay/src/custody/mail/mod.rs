@@ -85,7 +85,7 @@ const PURGE_STEPS: usize = 3;
 type Free = fn(&mut Store, Location);
 
 /// An envelope may open its whole run, so an edge's records are erased together when it ends.
-fn subject(GrantId([a, b, c, d, ..]): GrantId) -> Subject {
+pub(super) fn subject(GrantId([a, b, c, d, ..]): GrantId) -> Subject {
     Subject(u32::from_le_bytes([a, b, c, d]))
 }
 

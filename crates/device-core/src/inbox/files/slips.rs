@@ -1,0 +1,272 @@
+//! Only its bundle names a file, and a receipt frees that long before the file need have come. So ahead of the receipt
+//! the device leaves a *slip* for each file with its custodians, sealed to itself. A standby or a restored phone reads
+//! them once it is reminded of a receipt, and fetches the files that it would have missed.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use postern_wire::limits::SLIPS_A_FRAME_MAX;
+use postern_wire::pb::from_device::Kind;
+use postern_wire::{BootTime, BundleId, GrantId, Message, MissionTag, Time, pb};
+use serde::{Deserialize, Serialize};
+
+use super::ReceivedFiles;
+use crate::directory::Directory;
+use crate::files::listing::Listed;
+use crate::identity::Me;
+use crate::inbox::{Inbox, seen};
+use crate::records::{self, Key, ReceivedFile};
+use crate::scheduler::{Demand, Source};
+use crate::timing::backoff;
+use crate::transaction::Transaction;
+use crate::uplink::Uplink;
+use crate::{Event, IncomingFile, Result};
+
+/// An answer takes two zones. Mail does not, so nothing waits for one for longer.
+const PATIENCE: Duration = Duration::from_secs(1);
+const ASK_AGAIN_MIN: Duration = Duration::from_secs(2);
+const ASK_AGAIN_MAX: Duration = Duration::from_secs(30);
+/// A request without its slips, and the answer.
+const REQUEST_BYTES: u64 = 80;
+
+/// All that a bundle says of one of its files.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Slip {
+    pub grant: GrantId,
+    pub run: u64,
+    pub seq: u64,
+    pub bundle: BundleId,
+    pub mission: Option<MissionTag>,
+    pub expires_at: Time,
+    pub index: u16,
+    pub listed: Listed,
+}
+
+impl Slip {
+    fn of(
+        ReceivedFile { shown, lane, mission, expires_at, .. }: ReceivedFile,
+        (run, seq): (u64, u64),
+    ) -> Self {
+        let IncomingFile { id, bundle, index, info, .. } = shown;
+        Self {
+            grant: lane.other_lane(),
+            run,
+            seq,
+            bundle,
+            mission,
+            expires_at,
+            index,
+            listed: Listed { id, info },
+        }
+    }
+
+    fn seal(&self, me: &Me) -> pb::Slip {
+        pb::Slip {
+            lane: self.grant.other_lane().to_bytes(),
+            file: self.listed.id.to_bytes(),
+            pieces: self.listed.info.pieces(),
+            expires_at: self.expires_at.0,
+            sealed: me.slips_key().seal_slip(me.id, &records::encode(self)),
+        }
+    }
+
+    fn open(me: &Me, slip: &pb::Slip) -> Option<Self> {
+        postcard::from_bytes(&me.slips_key().open_slip(me.id, &slip.sealed).ok()?).ok()
+    }
+
+    /// It is there if this store has ever listed the file.
+    pub(super) fn seen_key(&self) -> Key<()> {
+        seen::file_key(self.grant, self.listed.id, self.expires_at)
+    }
+}
+
+impl ReceivedFiles {
+    /// Another copy of the device has signed for bundles.
+    pub(in crate::inbox) fn begin_search(&mut self, tx: &mut Transaction) -> Result<()> {
+        self.move_search(tx, Some(Bytes::new()))
+    }
+
+    fn move_search(&mut self, tx: &mut Transaction, after: Option<Bytes>) -> Result<()> {
+        self.stored.slip_search = after;
+        match &self.stored.slip_search {
+            Some(after) => tx.records.put(&records::slip_search(), after),
+            None => tx.records.delete(&records::slip_search()),
+        }
+    }
+
+    /// Two zones have it, or nobody needs it.
+    pub(super) fn forget_slip(&mut self, tx: &mut Transaction, number: u64) -> Result<()> {
+        let unkept = self.stored.unkept_slips.remove(&number);
+        unkept.map_or(Ok(()), |_| tx.records.delete(&records::unkept_slips().number(number)))
+    }
+}
+
+/// Leaves and reads slips on one link.
+#[derive(Default)]
+pub(crate) struct SlipClerk {
+    requests: u32,
+    /// By the file's number: the request that has its slip, until that is kept.
+    left: BTreeMap<u64, u32>,
+    leave_again: Retry,
+    /// A call on a budget stays for its first answer, or the next would leave the same slips.
+    has_answer: bool,
+    /// The request for slips that has no answer yet.
+    search: Option<u32>,
+    search_again: Retry,
+    /// The relay knows of no slips.
+    is_in_vain: bool,
+}
+
+#[derive(Default)]
+struct Retry {
+    at: Option<BootTime>,
+    count: u32,
+}
+
+impl Retry {
+    fn is_due(&mut self, now: BootTime) -> bool {
+        self.at.take_if(|at| *at <= now).inspect(|_| self.count += 1).is_some()
+    }
+
+    fn pause(&self, tx: &mut Transaction) -> Duration {
+        backoff(&mut tx.entropy, ASK_AGAIN_MIN, ASK_AGAIN_MAX, self.count)
+    }
+}
+
+impl SlipClerk {
+    /// For before any receipts are sent. Returns when to be called again.
+    pub(crate) fn leave(
+        &mut self,
+        tx: &mut Transaction,
+        inbox: &Inbox,
+        uplink: &mut Uplink,
+    ) -> Result<Option<BootTime>> {
+        let unkept = &inbox.files.stored.unkept_slips;
+        if unkept.is_empty() || self.is_in_vain {
+            (self.left, self.leave_again) = Default::default();
+            return Ok(None);
+        } else if self.leave_again.is_due(tx.now) {
+            self.left.clear();
+        }
+        let mut due = Vec::new();
+        for (number, position) in unkept.iter().filter(|(number, _)| !self.left.contains_key(number)) {
+            let slip =
+                Slip::of(tx.records.get(&records::received_files().number(*number))?, *position).seal(&tx.me);
+            let (scheduler, bytes) = (&mut uplink.scheduler, slip.encoded_len() as u64 + REQUEST_BYTES);
+            // One that the mail's share does not pay for has to follow the receipt.
+            if bytes > scheduler.share(Source::Mail) || !scheduler.admits(Source::Mail, bytes) {
+                if !(due.is_empty() && scheduler.admits(Source::Files, bytes)) {
+                    break;
+                }
+                scheduler.note_turn(Source::Files);
+            }
+            scheduler.expect(bytes);
+            due.push((*number, slip));
+        }
+        for part in due.chunks(SLIPS_A_FRAME_MAX) {
+            let slips = part.iter().map(|(_, slip)| slip.clone()).collect();
+            let request = self.send(uplink, pb::Slips { slips, ..Default::default() });
+            self.left.extend(part.iter().map(|(number, _)| (*number, request)));
+            let again_at = tx.now + self.leave_again.pause(tx) + uplink.link_handshake();
+            self.leave_again.at.get_or_insert(again_at);
+        }
+        Ok(self.leave_again.at)
+    }
+
+    pub(crate) fn demand(&self, Inbox { files, .. }: &Inbox) -> Demand {
+        let is_awaited = !self.has_answer && self.leave_again.at.is_some() && self.leave_again.count == 0;
+        Demand {
+            has_work: !self.is_in_vain
+                && files.stored.unkept_slips.keys().any(|it| !self.left.contains_key(it)),
+            awaited_bytes: if is_awaited { REQUEST_BYTES } else { 0 },
+        }
+    }
+
+    /// Asks for up to `count` slips, if any are to be read. Returns when to be called again.
+    pub(super) fn search(
+        &mut self,
+        tx: &mut Transaction,
+        files: &ReceivedFiles,
+        uplink: &mut Uplink,
+        count: usize,
+    ) -> Option<BootTime> {
+        if self.search_again.is_due(tx.now) {
+            self.search = None;
+        }
+        if let Some(after) = files.stored.slip_search.clone()
+            && self.search.is_none()
+            && !self.is_in_vain
+            && count > 0
+        {
+            let wanted = count.min(SLIPS_A_FRAME_MAX) as u32;
+            self.search = Some(self.send(uplink, pb::Slips { wanted, after, ..Default::default() }));
+            let pause = if self.search_again.count == 0 { PATIENCE } else { self.search_again.pause(tx) };
+            self.search_again.at = Some(tx.now + pause + uplink.link_handshake());
+        }
+        self.search_again.at
+    }
+
+    fn send(&mut self, uplink: &mut Uplink, slips: pb::Slips) -> u32 {
+        self.requests += 1;
+        let slips = Some(pb::Slips { request: self.requests, ..slips });
+        uplink.send(Kind::GiveUps(pb::GiveUps { slips, ..Default::default() }));
+        self.requests
+    }
+
+    /// Whether files may be about to turn up.
+    pub(crate) fn awaits_slips(&self) -> bool {
+        self.search.is_some() && self.search_again.count == 0
+    }
+
+    /// The same, or the relay has yet to be asked.
+    pub(super) fn wants_slips(&self, files: &ReceivedFiles) -> bool {
+        files.stored.slip_search.is_some() && self.search_again.count == 0 && !self.is_in_vain
+    }
+
+    pub(crate) fn take_answer(
+        &mut self,
+        tx: &mut Transaction,
+        directory: &Directory,
+        inbox: &mut Inbox,
+        pb::GiveUps { give_ups, slips }: &pb::GiveUps,
+    ) -> Result<()> {
+        match slips {
+            None if give_ups.is_empty() => (self.is_in_vain, self.search) = (true, None),
+            // On a slow link, the answer to an earlier request for the same ones comes first.
+            Some(answer) if answer.wanted > 0 && self.search.is_some() => {
+                (self.search, self.search_again) = Default::default();
+                if inbox.files.stored.slip_search.as_ref() == Some(&answer.after) {
+                    inbox.read_slips(tx, directory, answer)?;
+                }
+            }
+            Some(answer) if answer.wanted == 0 => {
+                self.has_answer = true;
+                let mut kept =
+                    self.left.extract_if(.., |_, request| answer.are_kept && *request == answer.request);
+                kept.try_for_each(|(number, _)| inbox.files.forget_slip(tx, number))?;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+impl Inbox {
+    /// A bundle that is still to come lists its files itself.
+    fn read_slips(&mut self, tx: &mut Transaction, directory: &Directory, answer: &pb::Slips) -> Result<()> {
+        for sealed in &answer.slips {
+            if let Some(slip) = Slip::open(&tx.me, sealed)
+                && directory.sender_key(slip.grant).is_some()
+                && self.may_have_had(tx, slip.grant, slip.run, slip.seq)?
+                && tx.records.find(&slip.seen_key())?.is_none()
+            {
+                tracing::debug!("a slip tells of a file that another copy of this device has read of");
+                let file = self.files.add(tx, directory, slip)?;
+                tx.emit(Event::File(file));
+            }
+        }
+        let last = answer.slips.last().filter(|_| answer.slips.len() >= answer.wanted as usize);
+        self.files.move_search(tx, last.map(|it| [&it.lane[..], &it.file].concat().into()))
+    }
+}

@@ -1,0 +1,162 @@
+//! A sender that is restored between a bundle and its files has lost their pieces, and knows nothing of them. A relay
+//! names such an *orphan*, since its recipient waits for it. It is fenced as damaged, which tells the recipient, once
+//! two whole custodians lack the same piece. One that they have between them was accepted, and is left alone.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use postern_wire::pb::from_device::Kind;
+use postern_wire::{BootTime, BundleId, GrantId, Place, Time, pb};
+
+use super::SentFiles;
+use super::inquiry::{EXPIRY_MARGIN, QUESTION_BYTES};
+use crate::outbox::Sender;
+use crate::scheduler::{Demand, Source};
+use crate::timing::backoff;
+use crate::uplink::Uplink;
+
+const ORPHANS_MAX: usize = 256;
+/// Sets these apart from all other requests for receipts.
+const ORPHAN_REQUEST: u32 = 3 << 30;
+const ASK_AGAIN_MIN: Duration = Duration::from_secs(2);
+const ASK_AGAIN_MAX: Duration = Duration::from_secs(60);
+
+pub(super) struct Orphan {
+    slip: pb::Slip,
+    is_proven: bool,
+}
+
+/// One link's questions about them.
+#[derive(Default)]
+pub(crate) struct Orphans {
+    asked: BTreeMap<(GrantId, u64), Question>,
+    requests: u32,
+}
+
+#[derive(Default)]
+struct Question {
+    request: u32,
+    answers: u32,
+    /// The pieces before the holes that those have shown.
+    holes: BTreeSet<u32>,
+    tries: u32,
+    next_at: BootTime,
+    /// A short connection stays for it.
+    is_awaited: bool,
+}
+
+impl Orphans {
+    pub(crate) fn take_awaited(s: &mut Sender, slips: &[pb::Slip]) {
+        for slip in slips {
+            if let (Ok(lane), Ok(file)) = (GrantId::parse(&slip.lane), BundleId::parse(&slip.file))
+                && s.files.orphans.len() < ORPHANS_MAX
+                && s.files.open.values().all(|copy| copy.file != file)
+            {
+                let orphan = Orphan { slip: slip.clone(), is_proven: false };
+                s.files.orphans.entry((lane, Place::of_piece(file, 1).run)).or_insert(orphan);
+            }
+        }
+    }
+
+    /// Returns when to be called again.
+    pub(crate) fn pump(&mut self, s: &mut Sender, uplink: &mut Uplink) -> Option<BootTime> {
+        let (now, soon, directory) = (s.tx.now, s.passed() + EXPIRY_MARGIN, s.directory);
+        s.files.orphans.retain(|(lane, _), it| {
+            let grant = lane.other_lane();
+            soon < Time(it.slip.expires_at)
+                && directory.find_edge(grant).is_some()
+                && !directory.has_ended(grant)
+        });
+        self.asked.retain(|name, _| s.files.orphans.contains_key(name));
+        for (name @ &(_, run), orphan) in &s.files.orphans {
+            if let Some(question) = self.asked.get_mut(name) {
+                question.is_awaited &= question.next_at > now;
+                if question.next_at > now {
+                    continue;
+                }
+            }
+            if uplink.scheduler.admits(Source::Files, QUESTION_BYTES) {
+                self.requests += 1;
+                let (request, tries) =
+                    (ORPHAN_REQUEST | self.requests, self.asked.get(name).map_or(0, |it| it.tries));
+                let pause = backoff(&mut s.tx.entropy, ASK_AGAIN_MIN, ASK_AGAIN_MAX, tries);
+                let (next_at, is_awaited) = (now + pause + uplink.link_handshake(), tries == 0);
+                self.asked.insert(
+                    *name,
+                    Question { request, tries: tries + 1, next_at, is_awaited, ..Default::default() },
+                );
+                uplink.send(orphan.question(run, request, uplink.has_budget()));
+                uplink.scheduler.expect(QUESTION_BYTES);
+                uplink.scheduler.note_turn(Source::Files);
+            }
+        }
+        self.asked.values().map(|it| it.next_at).filter(|at| *at > now).min()
+    }
+
+    pub(crate) fn take_watched(&mut self, s: &mut Sender, answer: &pb::Watched) -> Option<()> {
+        let (&name, question) = self.asked.iter_mut().find(|(_, it)| it.request == answer.request)?;
+        question.answers += 1;
+        question.is_awaited &= question.answers < answer.answers;
+        let kept = answer.files.iter().find(|it| it.lane == name.0.0[..] && it.run == name.1)?;
+        let orphan = s.files.orphans.get_mut(&name)?;
+        if kept.through >= orphan.slip.pieces {
+            s.files.orphans.remove(&name);
+        } else if !question.holes.insert(kept.through) {
+            tracing::debug!("a file that another copy of this device has begun cannot be finished");
+            orphan.is_proven = true;
+            self.asked.remove(&name);
+        }
+        Some(())
+    }
+
+    pub(crate) fn take_fate(s: &mut Sender, answer: &pb::CancelAnswer) {
+        if let Some(asked) = answer.cancel.as_ref().filter(|_| answer.refusal == 0)
+            && let Ok(lane) = GrantId::parse(&asked.grant)
+        {
+            s.files.orphans.remove(&(lane, asked.run));
+        }
+    }
+
+    pub(crate) fn demand(&self, files: &SentFiles) -> Demand {
+        let questions = || files.orphans.keys().map(|name| self.asked.get(name));
+        Demand {
+            has_work: questions().any(|it| it.is_none()),
+            awaited_bytes: questions().flatten().filter(|it| it.is_awaited).count() as u64 * QUESTION_BYTES,
+        }
+    }
+
+    /// Whether a short connection has nothing more to wait for.
+    pub(crate) fn is_done(&self, files: &SentFiles) -> bool {
+        matches!(self.demand(files), Demand { has_work: false, awaited_bytes: 0 })
+    }
+}
+
+impl Orphan {
+    fn question(&self, run: u64, request: u32, is_budgeted: bool) -> Kind {
+        let pb::Slip { lane, file, pieces, expires_at, .. } = self.slip.clone();
+        if !self.is_proven {
+            let (grants, after, receipts_max) = (vec![lane], vec![run], is_budgeted.into());
+            return Kind::Watch(pb::Watch {
+                grants,
+                after,
+                request,
+                everywhere: true,
+                receipts_max,
+                ..Default::default()
+            });
+        }
+        Kind::Cancel(pb::Cancel {
+            grant: lane,
+            run,
+            seq: pieces.into(),
+            bundle: file,
+            expires_at,
+            expired_and_queued_after: Some(0),
+            take_back: true,
+            is_cancellation: true,
+            is_budgeted,
+            file_fault: pb::FileFault::Damaged.into(),
+            ..Default::default()
+        })
+    }
+}

@@ -1,0 +1,38 @@
+//! Tells a sender of the unfinished files that a recipient waits for. One that was restored may have forgotten them,
+//! and only it can know that they will never be finished.
+
+use postern_wire::{DeviceId, GrantId, pb};
+
+use super::Accepting;
+use super::watchers::Later;
+use crate::route::Route;
+use crate::work::counted;
+
+/// In one turn. Those that the sender finishes or takes back make way for the others.
+const TOLD_AT_ONCE: usize = 128;
+const LOOKED_AT_MAX: usize = 1_024;
+
+impl Accepting<'_> {
+    /// For a sender that turns to the edge.
+    pub(super) fn tell_of_awaited_files(&mut self, route: Route, grant: GrantId, later: Later) {
+        let Some(edge) = self.custody.directory().edge(grant) else { return };
+        let count = if matches!(later, Later::All) { TOLD_AT_ONCE } else { 1 };
+        let slips = self.custody.slips_on(edge).take(LOOKED_AT_MAX);
+        for slip in slips.filter(|it| self.custody.lacks_last_piece(it)).take(count) {
+            self.accepts.senders.mention(route, slip, count);
+        }
+    }
+
+    /// For the senders that turned to their edges before the recipient read of these files.
+    pub(crate) fn tell_watchers_of_files(&mut self, recipient: DeviceId, slips: &[pb::Slip]) {
+        for slip in counted(slips.iter()).filter(|it| self.custody.lacks_last_piece(it)) {
+            if let Ok(grant) = GrantId::parse(&slip.lane).map(GrantId::other_lane)
+                && self.custody.directory().edge(grant).is_some_and(|it| it.terms.recipient == recipient)
+                && let Some(watcher) = self.accepts.ends.get(&grant).and_then(|it| it.watcher.as_ref())
+                && let Some(route) = watcher.route_without_budget()
+            {
+                self.accepts.senders.mention(route, slip, TOLD_AT_ONCE);
+            }
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! The notes that a device leaves for its other copies, each of a file that it has not signed for. See [`pb::Slip`].
+
+use std::ops::{Bound, RangeBounds, RangeInclusive};
+use std::time::Duration;
+
+use postern_gate::Gate;
+use postern_wire::limits::{SLIP_AFTERLIFE, SLIP_BYTES_MAX, SLIPS_MAX};
+use postern_wire::{BootTime, BundleId, DeviceId, GrantId, Message, Partition, Place, Time, WireError, pb};
+
+use super::{NO_BUNDLE, NO_GRANT, Subject};
+use crate::custody::{Custody, Directory, Edge, mail};
+use crate::work::{self, Slice, counted};
+
+const REVIEW_INTERVAL: Duration = Duration::from_secs(10);
+const FIRST: Subject = Subject::Slip(NO_GRANT, NO_BUNDLE);
+
+/// The search for slips that are no longer needed.
+#[derive(Default)]
+pub(super) struct Review {
+    unreviewed: Vec<DeviceId>,
+    next_at: BootTime,
+}
+
+pub(super) fn subject(slip: &pb::Slip) -> Result<Subject, WireError> {
+    Ok(Subject::Slip(GrantId::parse(&slip.lane)?, BundleId::parse(&slip.file)?))
+}
+
+fn all_on(lane: GrantId) -> RangeInclusive<Subject> {
+    Subject::Slip(lane, NO_BUNDLE)..=Subject::Slip(lane, BundleId([u8::MAX; _]))
+}
+
+fn last_piece(slip: &pb::Slip) -> Option<(GrantId, Place)> {
+    Some((GrantId::parse(&slip.lane).ok()?, Place::of_piece(BundleId::parse(&slip.file).ok()?, slip.pieces)))
+}
+
+fn is_signed_for(directory: &Directory, slip: &pb::Slip) -> bool {
+    last_piece(slip)
+        .is_some_and(|(lane, last)| directory.queue(lane).is_some_and(|it| it.is_acknowledged(&last)))
+}
+
+fn ended_edge(directory: &Directory, gate: &Gate, slip: &pb::Slip) -> Option<GrantId> {
+    let terms = directory.edge(GrantId::parse(&slip.lane).ok()?.other_lane())?.terms;
+    gate.ended(&terms).map(|_| terms.grant)
+}
+
+impl Custody {
+    /// It lasts until `latest` at most. Returns whether it is durable at the present sync point.
+    pub(crate) fn keep_slip(
+        &mut self,
+        device: DeviceId,
+        partition: Partition,
+        slip: &pb::Slip,
+        latest: Time,
+    ) -> bool {
+        let has_room = self.notes.mailboxes.get(&device).is_none_or(|mailbox| {
+            mailbox.slips < SLIPS_MAX || subject(slip).is_ok_and(|it| mailbox.notes.contains_key(&it))
+        });
+        let note = pb::Note {
+            device: device.to_bytes(),
+            partition,
+            until: (Time(slip.expires_at).min(latest) + SLIP_AFTERLIFE).0,
+            grant: NO_GRANT.to_bytes(),
+            bundle: NO_BUNDLE.to_bytes(),
+            slip: slip.encode_to_vec().into(),
+            ..Default::default()
+        };
+        has_room && slip.sealed.len() <= SLIP_BYTES_MAX && self.keep_note(&note).unwrap_or(false)
+    }
+
+    fn slips(&self, device: DeviceId, among: impl RangeBounds<Subject>) -> impl Iterator<Item = &pb::Slip> {
+        let notes = self.notes.mailboxes.get(&device).map(|mailbox| mailbox.notes.range(among));
+        counted(notes.into_iter().flatten()).filter_map(|(_, note)| note.slip.as_deref())
+    }
+
+    /// The first that are still needed, as [`pb::Slips`] asks for them.
+    pub(crate) fn find_slips(&self, gate: &Gate, device: DeviceId, asked: &pb::Slips) -> Vec<pb::Slip> {
+        let last = asked
+            .after
+            .split_first_chunk()
+            .and_then(|(lane, file)| Some(Subject::Slip(GrantId(*lane), BundleId::parse(file).ok()?)));
+        let later = self.slips(device, (Bound::Excluded(last.unwrap_or(FIRST)), Bound::Unbounded));
+        let directory = self.directory();
+        let needed =
+            later.filter(|it| !is_signed_for(directory, it) && ended_edge(directory, gate, it).is_none());
+        needed.take(asked.wanted as usize).cloned().collect()
+    }
+
+    /// Those of the edge's files that its recipient waits for.
+    pub(crate) fn slips_on(&self, edge: &Edge) -> impl Iterator<Item = &pb::Slip> {
+        self.slips(edge.terms.recipient, all_on(edge.terms.grant.other_lane()))
+    }
+
+    pub(crate) fn lacks_last_piece(&self, slip: &pb::Slip) -> bool {
+        last_piece(slip).is_some_and(|(lane, last)| {
+            self.directory()
+                .queue(lane)
+                .is_none_or(|it| it.get(&last).is_none() && !it.is_acknowledged(&last))
+        })
+    }
+
+    /// As [`MailWriter::purge_some`](mail::MailWriter::purge_some), with the edge's slips.
+    pub(crate) fn purge_some(&mut self, grant: GrantId) -> bool {
+        let recipient = self.directory().edge(grant).map(|edge| edge.terms.recipient);
+        if let Some(mailbox) = recipient.and_then(|it| self.notes.mailboxes.get_mut(&it)) {
+            mailbox.drop_if(&mut self.store, all_on(grant.other_lane()), |_| true);
+        }
+        self.mail_mut().purge_some(grant)
+    }
+
+    /// A restart or a merge can bring any slip back, so all are looked at again and again.
+    pub(crate) fn review_slips(&mut self, now: BootTime, gate: &Gate) {
+        let (Review { unreviewed, next_at }, mailboxes) =
+            (&mut self.notes.slip_review, &mut self.notes.mailboxes);
+        if unreviewed.is_empty() && *next_at <= now {
+            unreviewed.extend(mailboxes.iter().filter(|(_, it)| it.slips > 0).map(|(device, _)| *device));
+            unreviewed.sort_unstable();
+            *next_at = now + REVIEW_INTERVAL;
+        }
+        let (slice, directory, mut ended) = (Slice::begin(), self.mail.directory(), Vec::new());
+        while !slice.is_over()
+            && let Some(mailbox) = unreviewed.pop().and_then(|device| mailboxes.get_mut(&device))
+        {
+            work::count(mailbox.slips);
+            mailbox.drop_if(&mut self.store, FIRST.., |note| {
+                note.slip.as_ref().is_some_and(|slip| {
+                    ended_edge(directory, gate, slip).inspect(|grant| ended.push(*grant)).is_some()
+                        || is_signed_for(directory, slip)
+                })
+            });
+        }
+        ended.into_iter().for_each(|grant| self.store.erase(mail::subject(grant)));
+    }
+}

@@ -1,0 +1,15 @@
+# file-12: a takeover or a restore lost an uncollected file
+
+**Found by** the gateway's author, who protected only the gateway, and again by independent testers of standbys and of clients' records.
+
+**How it showed.** A server confirms a report and dies before the photo has come. Its standby never hears of the photo, and the sender sees *accepted* until it expires. A phone's restore does the same.
+
+**Cause.** Only the bundle names its files, and the bundle's receipt frees it.
+
+**Fix.** The recipient leaves a [slip](../files-follow-their-bundle.md#a-recipient-that-has-forgotten) for each file with its custodians. The gateway then need not keep receipts back, which ends that half of file-13.
+
+**Cost.** About 250 bytes up and a note at three relays for each received file. After a restore, *caught up* waits for the slips, for a second at most if they do not come.
+
+**Left.** [file-23](file-23-budget-ends-before-the-slips.md).
+
+**Tests.** `test_an_accepted_file_reaches_the_primary_or_its_standby`, `test_a_file_outlasts_its_recipients_restore`, `rules/file_slips.rs`, and the relay's `files.rs`.
