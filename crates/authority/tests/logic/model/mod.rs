@@ -4,6 +4,7 @@
 //! `POSTERN_MODEL_SEEDS=FROM..TO` sets the seeds.
 
 mod command;
+mod filled;
 mod gates;
 mod memory;
 mod missions;
@@ -162,12 +163,12 @@ fn seeds() -> Range<u64> {
 
 #[test]
 fn random_commands_let_phones_collect_only_what_the_model_does() {
-    play_seeds(Dice::new);
+    play_seeds(|seed, story| play(Dice::new(seed), seed, story));
 }
 
 #[test]
 fn random_commands_agree_with_the_model_through_overlaps_repeats_and_outages() {
-    play_seeds(Dice::eventful);
+    play_seeds(|seed, story| play(Dice::eventful(seed), seed, story));
 }
 
 #[test]
@@ -228,10 +229,10 @@ fn the_models_checks_hold_for_a_term_that_is_extended_again_and_again() {
     }
 }
 
-fn play_seeds(dice: fn(u64) -> Dice) {
+fn play_seeds(play: fn(u64, &mut String)) {
     let failure = |seed| {
         let mut story = String::new();
-        let panic = catch_unwind(AssertUnwindSafe(|| play(dice(seed), seed, &mut story))).err()?;
+        let panic = catch_unwind(AssertUnwindSafe(|| play(seed, &mut story))).err()?;
         let message = panic.downcast_ref::<String>().map_or("see above", String::as_str);
         Some((story.lines().count(), format!("seed {seed}:{story}\n{message}")))
     };

@@ -310,12 +310,7 @@ impl Network {
             Request::SyncRoster(it) => Request::SyncRoster(SyncRoster { dry_run: true, ..it }),
             _ => return None,
         };
-        match self.rig.ask_as(key, request).ok()? {
-            Response::MissionsSet(it) => Some(it.edges),
-            Response::MembersChanged(it) => Some(it.edges),
-            Response::DevicesAdded(it) => Some(it.members.edges),
-            other => panic!("unexpected answer {other:?}"),
-        }
+        self.rig.ask_as(key, request).ok().map(edges_in)
     }
 
     fn selection(&self, selectors: &[Selector]) -> Selection {
@@ -423,21 +418,35 @@ impl Network {
     }
 
     fn settle(&mut self) {
-        let (began, deadline) = (self.rig.now, self.rig.now + seconds(30));
-        loop {
-            self.rig.run(Duration::from_millis(20));
-            let status = self.rig.status();
-            let is_current = |relay: &Relay| {
-                relay.leased_at > Some(began)
-                    && relay.checkpoint().revocation == status.revocation
-                    && relay.is_fed()
-            };
-            if self.rig.relays.iter().all(is_current) {
-                return self.moments.push(status.time.late);
-            }
-            assert!(self.rig.now < deadline, "the relays never caught up: {:?}", status.problems);
-            self.rig.run(Duration::from_millis(100));
+        self.moments.push(await_relays(&mut self.rig));
+    }
+}
+
+/// Returns the authority's time once every relay has all that there is.
+pub(super) fn await_relays(rig: &mut Rig) -> Time {
+    let (began, deadline) = (rig.now, rig.now + seconds(30));
+    loop {
+        rig.run(Duration::from_millis(20));
+        let status = rig.status();
+        let is_current = |relay: &Relay| {
+            relay.leased_at > Some(began)
+                && relay.checkpoint().revocation == status.revocation
+                && relay.is_fed()
+        };
+        if rig.relays.iter().all(is_current) {
+            return status.time.late;
         }
+        assert!(rig.now < deadline, "the relays never caught up: {:?}", status.problems);
+        rig.run(Duration::from_millis(100));
+    }
+}
+
+pub(super) fn edges_in(response: Response) -> EdgesChanged {
+    match response {
+        Response::MissionsSet(it) => it.edges,
+        Response::MembersChanged(it) => it.edges,
+        Response::DevicesAdded(it) => it.members.edges,
+        other => panic!("unexpected answer {other:?}"),
     }
 }
 
