@@ -33,9 +33,11 @@ pub struct Terms {
 /// What a grant says of orders.
 #[derive(Debug, Clone)]
 pub struct Missions {
-    /// Those that the edge takes orders for. The sender is in the first `joined`, and writes to the rest from outside.
+    /// The edge takes orders for the first `listed`. The sender is in the first `joined` of those, and writes to the
+    /// others from outside. The rest are the grant's `not_led`.
     tags: Box<[MissionTag]>,
-    joined: u32,
+    joined: u16,
+    listed: u16,
     listing: pb::Listing,
     restored_at: Time,
 }
@@ -44,12 +46,14 @@ impl Missions {
     pub fn of(grant: &pb::Grant) -> Self {
         let is_joined = |tag: &MissionTag| MissionTag::list(&grant.outside_of).all(|other| other != *tag);
         let (own, others): (Vec<_>, Vec<_>) = MissionTag::list(grant.missions()).partition(is_joined);
-        let (joined, tags) = (own.len() as u32, [own, others].concat().into());
-        Self { tags, joined, listing: grant.listing(), restored_at: Time(grant.restored_at) }
+        let [joined, listed] =
+            [own.len(), own.len() + others.len()].map(|it| it.try_into().unwrap_or(u16::MAX));
+        let tags = own.into_iter().chain(others).chain(MissionTag::list(&grant.not_led)).collect();
+        Self { tags, joined, listed, listing: grant.listing(), restored_at: Time(grant.restored_at) }
     }
 
     pub fn listed(&self) -> impl Iterator<Item = MissionTag> {
-        self.tags.iter().copied()
+        self.tags[..self.listed as usize].iter().copied()
     }
 
     /// Whether it shows both ends as members. An edition of release 0.3.0 does not tell members from outsiders.
@@ -59,6 +63,11 @@ impl Missions {
 
     fn joined(&self) -> impl Iterator<Item = MissionTag> {
         self.listed().take(self.joined as usize)
+    }
+
+    /// Those that both ends are in, whether or not the edge takes new orders for them.
+    fn shared(&self) -> impl Iterator<Item = MissionTag> {
+        self.joined().chain(self.tags[self.listed as usize..].iter().copied())
     }
 }
 
@@ -320,8 +329,9 @@ impl Gate {
     /// grant of a sender that is gone lists nothing. It too waits for the latest grant, by which its recipient tells
     /// whether it is a member's order.
     ///
-    /// `is_from_member` is what [`Missions::shows_members`] said when the order was admitted. Every later edition says
-    /// so too, however short, until one end leaves. One that does not has lost the joining of either end.
+    /// `is_from_member` is what [`Missions::shows_members`] said when the order was admitted. Every later edition has
+    /// both ends in the mission too, however short it is and whoever leads, until one end leaves. One that does not has
+    /// lost the joining of either end.
     pub fn check_order(
         &self,
         now: BootTime,
@@ -339,7 +349,7 @@ impl Gate {
             self.lease().is_some_and(|it| it.checkpoint().revocation == self.revocations.number());
         let is_its_mission = |tag| Some(tag) == stamp.mission;
         let (is_listed, listing) = match is_from_member {
-            true => (missions.joined().any(is_its_mission), pb::Listing::All),
+            true => (missions.shared().any(is_its_mission), pb::Listing::All),
             false => (missions.listed().any(is_its_mission), missions.listing),
         };
         if is_listed {

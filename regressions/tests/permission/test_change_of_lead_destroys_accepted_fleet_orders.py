@@ -18,7 +18,7 @@ from harness.command import need
 from harness.missions import filled, members
 
 
-@pytest.mark.open_bug("permit-207")
+@pytest.mark.bug("permit-207")
 def test_a_former_leads_accepted_order_is_not_destroyed(net, control):
     net.team("hq", "night-desk", "ana")
     if control:

@@ -23,7 +23,7 @@ from harness.missions import order_gets_to
 HEAD, NAMES = "device,mission,zone", [f"phone-{n}" for n in range(60)]
 
 
-@pytest.mark.open_bug("permit-201")
+@pytest.mark.bug("permit-201")
 @pytest.mark.parametrize("way", ["preview", "guard", "issuer"])
 def test_edges_that_a_new_zone_ends_are_counted(net, control, way):
     own = "alerts" if control else "ridge"

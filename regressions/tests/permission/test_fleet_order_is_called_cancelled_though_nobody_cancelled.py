@@ -16,7 +16,7 @@ from harness.library import HOUR, load, seconds
 from harness.missions import fleet
 
 
-@pytest.mark.open_bug("permit-206")
+@pytest.mark.bug("permit-206")
 def test_a_leavers_notice_of_a_fleet_order_does_not_say_cancelled(net, control):
     net.team("hq", "ana", "ben")
     fleet(net, "hq")

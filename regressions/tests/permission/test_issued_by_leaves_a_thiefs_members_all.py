@@ -21,7 +21,7 @@ from harness.missions import order_gets_to, time_of_loss, undo_key
 ROSTER = ("device,mission,lead", "hq,command; ridge,yes", "chief,command,", "eve,ridge,", "zed,harbour,")
 
 
-@pytest.mark.open_bug("permit-204")
+@pytest.mark.bug("permit-204")
 @pytest.mark.parametrize("when", ["at once", "after the way back"])
 def test_issued_by_takes_back_a_fill(net, control, when):
     net.enrol(*ROSTER)

@@ -19,7 +19,7 @@ from harness.command import need
 from harness.missions import time_of_loss, undo_key
 
 
-@pytest.mark.open_bug("permit-208")
+@pytest.mark.bug("permit-208")
 def test_issued_by_closes_a_regranted_edge(net, control):
     net.pair("hq", "eve") if control else net.team("hq", "eve")
     kim = net.add_operator("kim", "admin")

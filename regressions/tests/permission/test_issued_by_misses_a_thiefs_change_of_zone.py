@@ -19,7 +19,7 @@ from harness.command import need
 from harness.missions import filled, order_gets_to, time_of_loss, undo_key
 
 
-@pytest.mark.open_bug("permit-204")
+@pytest.mark.bug("permit-204")
 def test_issued_by_takes_back_a_membership_by_zone(net, control):
     net.add("hq", "ben", zone="north")
     net.add("eve", mission="harbour", zone="south")

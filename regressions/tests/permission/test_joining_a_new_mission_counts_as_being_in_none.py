@@ -21,7 +21,7 @@ from harness.command import need
 from harness.missions import filled, members, order_gets_to
 
 
-@pytest.mark.open_bug("permit-205")
+@pytest.mark.bug("permit-205")
 @pytest.mark.parametrize("way", ["preview", "restore"])
 def test_a_new_missions_first_member_is_in_the_fleet(net, control, way):
     net.add("hq", "ana")

@@ -24,7 +24,7 @@ from harness.links import route_to_authority
 HEAD, ANY_NUMBER = "device,mission,zone", ("--max-leavers", "9", "--max-ended", "99")
 
 
-@pytest.mark.open_bug("permit-200")
+@pytest.mark.bug("permit-200")
 @pytest.mark.parametrize("members", ["all", "zone:north"])
 def test_no_relay_hands_a_filled_missions_order_to_its_leaver(net, control, members):
     net.team("hq", "ana", "ben", zone="north")

@@ -17,7 +17,7 @@ from harness.command import need
 from harness.missions import fleet
 
 
-@pytest.mark.open_bug("permit-200")
+@pytest.mark.bug("permit-200")
 def test_a_replaced_leads_fleet_order_does_not_reach_a_leaver(net, control):
     net.team("hq", "ana", "ben")
     net.grant("hq", "ana")

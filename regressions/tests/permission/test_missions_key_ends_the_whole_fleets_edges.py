@@ -21,7 +21,7 @@ from harness.missions import filled, order_gets_to
 HEAD = "device,mission,employee id"
 
 
-@pytest.mark.open_bug("permit-203")
+@pytest.mark.bug("permit-203")
 def test_a_missions_key_leaves_the_fleets_lead_in_place(net, control):
     net.enrol(HEAD, "hq,ridge,E100", "ana,ridge,E217", "zed,harbour,E342")
     if control:

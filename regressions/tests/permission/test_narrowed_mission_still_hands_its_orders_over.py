@@ -26,7 +26,7 @@ from harness.links import Paths, route_to_authority
 from harness.missions import filled, members
 
 
-@pytest.mark.open_bug("permit-200")
+@pytest.mark.bug("permit-200")
 @pytest.mark.parametrize("way", ["cut relay", "download"])
 def test_narrowing_commits_like_a_leaving(net, control, way):
     net.team("hq", "ben", zone="south")

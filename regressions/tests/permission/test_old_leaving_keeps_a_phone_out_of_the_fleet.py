@@ -22,7 +22,7 @@ from harness.missions import filled, order_gets_to, time_of_loss, undo_key
 ROSTER = ("device,mission", "hq,ridge", "ben,ridge", "ana,ridge")
 
 
-@pytest.mark.open_bug("permit-205")
+@pytest.mark.bug("permit-205")
 @pytest.mark.parametrize("way", ["an old roster", "issued-by"])
 def test_a_filled_mission_takes_in_every_device(net, control, way):
     net.enrol(*ROSTER)

@@ -21,7 +21,7 @@ from harness.command import need
 from harness.missions import ANY_NUMBER, filled, members, order_gets_to
 
 
-@pytest.mark.open_bug("permit-205")
+@pytest.mark.bug("permit-205")
 def test_a_new_zone_reopens_a_restored_hold(net, control):
     north = "ridge; north-alerts" if control else "ridge"
     others = ("device,mission,zone", f"hq,{north},north", f"ben,{north},north")

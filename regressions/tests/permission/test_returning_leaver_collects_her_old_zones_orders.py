@@ -22,7 +22,7 @@ from harness.missions import ANY_NUMBER, filled, members
 HEAD, ROUNDS, JOINERS = "device,mission,zone,employee id", 4, 300
 
 
-@pytest.mark.open_bug("permit-201")
+@pytest.mark.bug("permit-201")
 def test_a_return_to_another_zone_opens_nothing_of_the_old(net, control):
     north = "ridge; north-alerts" if control else "ridge"
     others, in_north = [f"hq,{north},north,E100", f"ben,{north},north,E217"], f"ana,{north},north,E342"

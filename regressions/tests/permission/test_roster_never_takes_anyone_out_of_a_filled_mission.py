@@ -17,7 +17,7 @@ from harness.missions import ANY_NUMBER, order_gets_to
 HEAD, HQ, BEN = "device,mission,zone,lead", "hq,base; alerts,north,yes", "ben,ridge; alerts,north,"
 
 
-@pytest.mark.open_bug("permit-202")
+@pytest.mark.bug("permit-202")
 @pytest.mark.parametrize("part", ["member", "lead"])
 def test_a_roster_takes_back_what_a_roster_gave(net, control, part):
     others = (HQ, BEN) if control else (HQ.replace("; alerts", ""), BEN.replace("; alerts", ""))

@@ -20,7 +20,7 @@ from harness.missions import filled, order_gets_to
 HEAD, NAMES = "device,mission", [f"phone-{n}" for n in range(200)]
 
 
-@pytest.mark.open_bug("permit-203")
+@pytest.mark.bug("permit-203")
 @pytest.mark.parametrize("way", ["preview", "guard"])
 def test_a_leads_edges_are_counted(net, control, way):
     own = "everyone" if control else "ridge"

@@ -20,7 +20,7 @@ from harness.missions import ANY_NUMBER, filled, order_gets_to, time_of_loss, un
 ROSTER = ("device,mission,employee id", "hq,base,E100", "ben,ridge,E217", "eve,ridge,E342")
 
 
-@pytest.mark.open_bug("permit-204")
+@pytest.mark.bug("permit-204")
 def test_a_suspended_return_gets_no_fleet_order(net, control):
     net.enrol(*ROSTER)
     filled(net, "everyone", "all")

@@ -212,7 +212,9 @@ fn grant(state: &State, index: GrantIndex) -> pb::Grant {
         recipient: devices[it.recipient].id.to_bytes(),
         not_before: it.not_before.0,
     });
+    let not_led = leavings.shared_but_not_led(grant).filter(|_| is_live);
     pb::Grant {
+        not_led: not_led.flat_map(|it| missions.tag(it).0).collect(),
         explicit_until: state
             .directory
             .grants()

@@ -50,12 +50,11 @@ pub(super) struct Tending {
     /// The devices and grants before these have been looked at, or are in `unseen`.
     next_device: DeviceIndex,
     next_grant: GrantIndex,
-    next_rezoned: usize,
     sweep: Sweep,
     renewing: BTreeSet<DeviceIndex>,
     schedule: BTreeSet<(Time, DeviceIndex)>,
     scheduled: BTreeMap<DeviceIndex, Time>,
-    /// Whether all that the list of revocations says about leavings is true of the missions too.
+    /// Whether the list of revocations and the missions agree on who has left.
     has_checked_leavings: bool,
     proposal: Ticket,
     /// The lines of the names that requests are changing in several entries, and the devices passed over for that.
@@ -71,6 +70,13 @@ struct Work {
     lack_dormant_grants: Vec<GrantIndex>,
     grants: usize,
     cost: usize,
+}
+
+impl Work {
+    fn rearranges(&self) -> bool {
+        let Rearrangement { reviewed, moves, filling, .. } = &self.rearrangement;
+        !(reviewed.is_empty() && moves.is_empty() && filling.inherited.is_empty())
+    }
 }
 
 impl Tending {
@@ -109,8 +115,8 @@ impl Tending {
             Change::Rearrange { change, .. } | Change::Relist { change, .. } => {
                 self.unseen.extend(change.devices(directory))
             }
-            Change::RearrangeInPart { part, .. } => {
-                self.unseen.extend(part.rearrangement().devices(directory))
+            Change::RearrangeAndFill { part, filling, .. } => {
+                self.unseen.extend(part.with(filling).devices(directory))
             }
             Change::SyncGrants { cuts, .. } => {
                 self.unseen.extend(cuts.iter().map(|cut| directory.grants()[cut.grant].sender))
@@ -141,7 +147,10 @@ impl Tending {
         // First of all, or a rule would reopen the edges of a name that has left.
         if !std::mem::replace(&mut self.has_checked_leavings, true) {
             work.rearrangement.moves = state.directory.leavings().unfinished();
-            if !work.rearrangement.moves.is_empty() {
+            let filled = state.directory.missions().filled();
+            work.rearrangement.filling.inherited =
+                filled.filter(|it| state.author_of_fill(*it).is_none()).collect();
+            if work.rearranges() {
                 return self.propose(turn, log, time, work);
             }
         }
@@ -149,8 +158,6 @@ impl Tending {
             self.unseen.append(&mut self.passed_over);
         }
         self.note_new_grants(state, &mut work);
-        let rezoned = state.directory.rezoned();
-        self.unseen.extend(rezoned.iter().skip(std::mem::replace(&mut self.next_rezoned, rezoned.len())));
         while let Some((_, device)) = self.schedule.first().copied().filter(|(due, _)| *due <= now) {
             self.reschedule(device, None);
             self.unseen.insert(device);
@@ -260,14 +267,13 @@ impl Tending {
             }
         }
         let (mut changes, now) = (Vec::new(), time.early);
-        let change = work.rearrangement;
-        if !change.reviewed.is_empty() || !change.moves.is_empty() {
+        if work.rearranges() {
             let (request, issue) =
                 (RequestId(turn.entropy.bytes()), Issue { by: UNKNOWN_OPERATOR, at: time.late });
             let reason = REVIEW_REASON.to_owned();
             let audit = audit(turn, REVIEWER, "review edges", reason.clone(), Some(request));
             let order = Order { request, issue, reason, measures: Vec::new() };
-            changes.extend([Change::Rearrange { change, order, now }, audit]);
+            changes.extend([Change::rearrange(work.rearrangement, order, now), audit]);
         }
         if !work.lack_dormant_grants.is_empty() {
             changes.push(Change::AddDormantGrants { holding: work.lack_dormant_grants, now });

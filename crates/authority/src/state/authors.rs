@@ -1,22 +1,59 @@
-//! Who last changed a mission's end or a device's id, which their own records do not say.
+//! Who last changed a mission's end or fill, or a device's id or zone, which their own records do not say.
 //!
 //! It is stored only on keyless cards, so it outlasts a restore.
+
+use std::sync::Arc;
 
 use postern_wire::pb::author_dossier::Of;
 use postern_wire::pb::dossier::Kind;
 use postern_wire::{Time, pb};
 
 use super::State;
+use super::directory::{DeviceIndex, MissionIndex};
 use super::operators::Issue;
 
 impl State {
     pub(crate) fn authors(&self) -> impl Iterator<Item = (&Of, Issue)> {
-        self.directory.keyless_dossiers().filter_map(|dossier| match &dossier.kind {
-            Some(Kind::Author(pb::AuthorDossier { of: Some(of), issue: Some(it) })) => {
-                Some((of, Issue { by: self.operators.by_id(&it.issuer), at: Time(it.at) }))
-            }
-            _ => None,
-        })
+        self.directory.keyless_dossiers().filter_map(|dossier| self.author_in(dossier))
+    }
+
+    pub(crate) fn author_of_fill(&self, mission: MissionIndex) -> Option<Issue> {
+        self.author(&Of::Fill(self.directory.missions()[mission].name.to_string()))
+    }
+
+    /// Absent while the name has the zone that it was added with.
+    pub(crate) fn author_of_zone(&self, device: DeviceIndex) -> Option<Issue> {
+        self.author(&Of::Zone(self.directory.devices()[device].name.to_string()))
+    }
+
+    fn author(&self, of: &Of) -> Option<Issue> {
+        Some(self.author_in(&self.directory.keyless_card(self.author_card_id(of))?.dossier.0)?.1)
+    }
+
+    fn author_in<'a>(&self, dossier: &'a pb::Dossier) -> Option<(&'a Of, Issue)> {
+        let Some(Kind::Author(pb::AuthorDossier { of: Some(of), issue: Some(it) })) = &dossier.kind else {
+            return None;
+        };
+        Some((of, Issue { by: self.operators.by_id(&it.issuer), at: Time(it.at) }))
+    }
+
+    pub(super) fn note_fill(&mut self, mission: &str, issue: Issue) {
+        self.note_author(Of::Fill(mission.to_owned()), issue);
+    }
+
+    /// `--members` needs `--talk`. So if no later operator has said who may talk, this is the one.
+    pub(super) fn note_inherited_fill(&mut self, mission: MissionIndex) {
+        let mission = self.directory.missions()[mission].clone();
+        if let Some(issue) = self.talk_issue(&mission.name).or(mission.rule.map(|it| it.issue)) {
+            self.note_fill(&mission.name, issue);
+        }
+    }
+
+    pub(super) fn move_to_zone(&mut self, device: DeviceIndex, zone: &Arc<str>, issue: Issue) {
+        let device = self.directory.devices().holder(device);
+        if self.directory.move_to_zone(device, zone) {
+            self.note_author(Of::Zone(self.directory.devices()[device].name.to_string()), issue);
+        }
     }
 
     /// Call it before the rule is set.
@@ -47,11 +84,17 @@ impl State {
 
     /// The card gets a number even if it says the same, as it did when it listed every change.
     pub(super) fn set_author(&mut self, dossier: pb::AuthorDossier) {
-        let id = match &dossier.of {
-            Some(Of::Mission(name)) => self.card_id(b"postern/1/earlier-ends-id", name),
-            Some(Of::Device(name)) => self.card_id(b"postern/1/earlier-ids-id", name),
-            None => return,
-        };
-        self.directory.set_keyless_card(id, pb::Dossier { kind: Some(Kind::Author(dossier)) }, None);
+        if let Some(id) = dossier.of.as_ref().map(|of| self.author_card_id(of)) {
+            self.directory.set_keyless_card(id, pb::Dossier { kind: Some(Kind::Author(dossier)) }, None);
+        }
+    }
+
+    fn author_card_id(&self, of: &Of) -> [u8; 16] {
+        match of {
+            Of::Mission(name) => self.card_id(b"postern/1/earlier-ends-id", name),
+            Of::Device(name) => self.card_id(b"postern/1/earlier-ids-id", name),
+            Of::Fill(mission) => self.card_id(b"postern/1/fill-author-id", mission),
+            Of::Zone(device) => self.card_id(b"postern/1/zone-author-id", device),
+        }
     }
 }

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use super::brake::Mark;
 use super::clearances::Clearance;
 use super::directory::{
-    Batch, Cut, DeviceIndex, DeviceKeys, GrantIndex, Item, Move, Rearrangement, RearrangementPart, Rule,
-    RulePart, Setback,
+    Batch, Cut, DeviceIndex, DeviceKeys, Filling, GrantIndex, Item, Move, Rearrangement, RearrangementPart,
+    Rule, RulePart, Setback,
 };
 use super::keys::NextKey;
 use super::operators::{Issue, Operator};
@@ -159,7 +159,7 @@ pub(crate) enum Change {
     /// As [`Change::SetOperator`], with the missions that the key is limited to.
     SetLimitedOperator(Operator, Vec<String>),
 
-    /// Changes missions, in one revocation with the order's own measures and all that the change closes or reopens.
+    /// As [`Change::RearrangeAndFill`], but blind to who drops out of a filled mission. Only released logs change members by it.
     Rearrange {
         change: Rearrangement,
         order: Order,
@@ -267,7 +267,7 @@ pub(crate) enum Change {
         offset: std::time::Duration,
         founded_at: Time,
     },
-    /// As [`Change::Rearrange`], for the edges of some members.
+    /// Only in released logs. As [`Change::Rearrange`], for the edges of some members.
     RearrangeInPart {
         part: RearrangementPart,
         order: Order,
@@ -287,4 +287,18 @@ pub(crate) enum Change {
     BoundBlindDates {
         by: Time,
     },
+    /// Changes missions and zones, in one revocation with the order's own measures and all that the change closes or reopens.
+    RearrangeAndFill {
+        part: RearrangementPart,
+        filling: Box<Filling>,
+        order: Order,
+        now: Time,
+    },
+}
+
+impl Change {
+    pub(crate) fn rearrange(mut change: Rearrangement, order: Order, now: Time) -> Self {
+        let filling = Box::new(std::mem::take(&mut change.filling));
+        Self::RearrangeAndFill { part: change.into(), filling, order, now }
+    }
 }

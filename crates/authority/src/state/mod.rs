@@ -442,13 +442,20 @@ impl State {
                 devices.iter().for_each(|device| directory.follow_rules(*device, *now))
             }
             Change::EndEdges(ending) => self.end_edges(ending),
-            Change::Rearrange { change, order, now } => self.rearrange(change, order, *now),
-            Change::Retime { rules, order, now } => {
-                self.rearrange(&Rearrangement::retiming(rules), order, *now)
+            Change::Rearrange { change, order, now } => {
+                self.rearrange(&change.clone().ignoring_fills(), order, *now)
             }
-            Change::SetRuleInPart { part, order, now } => self.rearrange(&part.rearrangement(), order, *now),
+            Change::Retime { rules, order, now } => {
+                self.rearrange(&Rearrangement::retiming(rules).ignoring_fills(), order, *now)
+            }
+            Change::SetRuleInPart { part, order, now } => {
+                self.rearrange(&part.rearrangement().ignoring_fills(), order, *now)
+            }
             Change::RearrangeInPart { part, order, now } => {
-                self.rearrange_in_part(&part.rearrangement(), order, *now)
+                self.rearrange_in_part(&part.rearrangement().ignoring_fills(), order, *now)
+            }
+            Change::RearrangeAndFill { part, filling, order, now } => {
+                self.rearrange_in_part(&part.with(filling), order, *now)
             }
             Change::SyncGrants { cuts, order, now } => self.sync_grants(cuts, order, *now),
             Change::Relist { change, order, now } => self.relist(change, order, *now),

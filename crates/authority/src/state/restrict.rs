@@ -93,12 +93,18 @@ impl State {
             return;
         }
         let mut order = order.clone();
-        let measures = Difference::of(&self.directory, change, now).measures(&self.directory);
-        order.measures.extend(measures.into_iter().map(Proto));
+        let difference = Difference::of(&self.directory, change, now);
+        order.measures.extend(difference.measures(&self.directory).into_iter().map(Proto));
         for (mission, rule) in &change.rules {
             self.note_new_end(mission, rule.until, order.issue);
-            self.set_rule(mission, *rule, change.fill.clone(), change.keeps_talk_issue);
+            self.set_rule(mission, *rule, change.fill_of(mission), change.keeps_talk_issue);
+            if change.fill_of(mission).is_some() && !change.ignores_fills {
+                self.note_fill(mission, order.issue);
+            }
         }
+        change.filling.inherited.iter().for_each(|mission| self.note_inherited_fill(*mission));
+        change.filling.zones.iter().for_each(|(device, zone)| self.move_to_zone(*device, zone, order.issue));
+        difference.relabelled().for_each(|device| self.directory.publish_announcements_to(device));
         let kept_out = self.directory.kept_out(&change.moves);
         self.directory.note_joinings(&change.moves, now);
         let outdated = self.directory.count_outdated();
@@ -115,7 +121,7 @@ impl State {
     }
 
     pub(super) fn relist(&mut self, change: &Rearrangement, order: &Order, now: Time) {
-        let (directory, mut change) = (&self.directory, change.clone());
+        let (directory, mut change) = (&self.directory, change.clone().ignoring_fills());
         let ends =
             |grant: GrantIndex| (directory.grants()[grant].sender, directory.grants()[grant].recipient);
         change.relisted.retain(|grant| directory.departed_end(ends(*grant).0, ends(*grant).1).is_none());

@@ -147,7 +147,8 @@ fn a_roster_entry_is_found_by_each_person_that_it_is_about_and_by_no_other() {
         let entries = found(&mut rig, name).into_iter().rev();
         Vec::from_iter(entries.map(|entry| entry.subject.split(':').next().unwrap().to_owned()))
     };
-    assert_eq!(counts("unit 9"), ["20 devices", "20 ids", "10 new zones"]);
+    let zones = Vec::from_iter(names[..10].iter().map(|name| format!("{name} is in zone west"))).join(", ");
+    assert_eq!(counts("unit 9"), ["20 devices", &zones, "20 ids"]);
     assert_eq!(counts("unit 19"), ["20 devices", "20 ids"]);
     assert_eq!(counts("unit 39"), ["20 joiners"]);
 }

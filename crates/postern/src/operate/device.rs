@@ -141,6 +141,9 @@ fn import(Import { roster, dry_run }: Import, context: &Context) -> Result<()> {
     };
     let mut text =
         format!("{verb} {}; {mended}{} unchanged.", count(added, "device"), human::number(unchanged as u64));
+    if answer.members.edges.ended > 0 {
+        text += &format!(" The new zones end {}.", count(answer.members.edges.ended, "edge"));
+    }
     text += &describe_people(&answer);
     let saved = if dry_run { None } else { invites_file.save(&answer.invites, &mut text)? };
     for Appointed { mission, names, has_known } in leads.appoint(&mut context.admin()?, &answer, dry_run)? {

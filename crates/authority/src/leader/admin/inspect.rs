@@ -20,7 +20,7 @@ use super::session::custodians::{
 use super::session::pages;
 use crate::leader::diagnosis::survey::survey;
 use crate::leader::wording::{argument, problem};
-use crate::state::{Device, Footing, Grant, GrantIndex, MissionIndex, State, relay_id};
+use crate::state::{Device, Footing, Grant, GrantIndex, MissionIndex, Outlook, State, relay_id};
 
 /// A few milliseconds.
 const EDGES_A_STEP: usize = 5_000;
@@ -159,7 +159,7 @@ pub(super) fn why(call: &mut Call, from: &str, to: &str) -> Outcome {
     let is_suspended = |mission: &MissionIndex| {
         [sender, recipient]
             .iter()
-            .any(|end| state.directory.leavings().is_suspended(Footing::Membership(*end, *mission)))
+            .any(|end| Outlook::PRESENT.is_in_doubt(&state.directory, Footing::Membership(*end, *mission)))
     };
     if let Some(mission) = missions.filter(|_| !state.directory.edges().is_held(grant)).find(is_suspended) {
         let message = format!(

@@ -8,10 +8,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use postern_admin::Fill;
-use postern_wire::pb::MeasureKind;
+use postern_wire::pb::{LeavingKind, MeasureKind};
 use postern_wire::{DeviceId, Hash, MissionTag, Time, pb};
 use serde::{Deserialize, Serialize};
 
+use super::dropouts::Dropouts;
 use super::last_reports::LastReports;
 use super::rules::{NEVER, Shift};
 use super::*;
@@ -52,9 +53,14 @@ pub(crate) struct Rearrangement {
     /// With `only`: whom the rules' missions are to take in by themselves.
     #[serde(skip)]
     pub fill: Option<Fill>,
+    #[serde(skip)]
+    pub filling: Filling,
+    /// Nobody is named for dropping out of a filled mission, as up to release 0.5.0. Their logs must replay as they did.
+    #[serde(skip)]
+    pub ignores_fills: bool,
 }
 
-/// A [`Rearrangement`], with the fields that it does not store itself.
+/// A [`Rearrangement`], with the fields that it does not store itself, but for its [`Filling`].
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RearrangementPart {
     change: Rearrangement,
@@ -88,6 +94,10 @@ impl RearrangementPart {
             ..self.change.clone()
         }
     }
+
+    pub(crate) fn with(&self, filling: &Filling) -> Rearrangement {
+        Rearrangement { filling: filling.clone(), ..self.rearrangement() }
+    }
 }
 
 /// Only in logs of release 0.4.0, where each part set the whole rule.
@@ -112,6 +122,15 @@ impl Rearrangement {
         Self { rules: rules.to_vec(), keeps_talk: true, ..Self::default() }
     }
 
+    pub(crate) fn ignoring_fills(self) -> Self {
+        Self { ignores_fills: true, ..self }
+    }
+
+    /// What it says of one of its rules' missions.
+    pub(crate) fn fill_of(&self, mission: &Arc<str>) -> Option<Fill> {
+        if self.filling.unfilled.contains(mission) { Some(Fill::Named) } else { self.fill.clone() }
+    }
+
     /// For a part of a change of rules.
     pub(crate) fn is_empty(&self) -> bool {
         self.rules.is_empty() && self.suspensions.is_empty() && self.only.as_ref().is_some_and(Vec::is_empty)
@@ -123,22 +142,32 @@ impl Rearrangement {
             && self.moves.is_empty()
             && self.leavers.is_empty()
             && self.suspensions.is_empty()
+            && self.filling.zones.is_empty()
+            && self.filling.inherited.is_empty()
+    }
+
+    /// Those whose own memberships or zones it names.
+    pub(super) fn regrouped(&self) -> impl Iterator<Item = DeviceIndex> {
+        let suspended = self.suspensions.iter().filter_map(|(footing, _)| match footing {
+            Footing::Membership(device, _) => Some(device),
+            Footing::Rule(_) => None,
+        });
+        let (moved, zoned) =
+            (self.moves.iter().map(|it| &it.device), self.filling.zones.iter().map(|it| &it.0));
+        moved.chain(zoned).chain(suspended).chain(&self.leavers).copied()
     }
 
     /// An end of every edge that it can change.
     pub(crate) fn devices(&self, directory: &Directory) -> BTreeSet<DeviceIndex> {
         let ruled = self.rules.iter().filter_map(|(name, _)| directory.missions().by_name(name));
-        let (mut missions, mut named) = (Vec::from_iter(ruled), [&self.leavers[..], &self.reviewed].concat());
-        for (footing, _) in &self.suspensions {
-            match *footing {
-                Footing::Rule(mission) => missions.push(mission),
-                Footing::Membership(device, _) => named.push(device),
-            }
-        }
-        named.extend(self.moves.iter().map(|it| it.device));
-        named.extend(self.relisted.iter().map(|grant| directory.grants()[*grant].sender));
-        let all =
-            missions.into_iter().flat_map(|it| &directory.missions().members(it).all).copied().chain(named);
+        let suspended = self.suspensions.iter().filter_map(|(footing, _)| match *footing {
+            Footing::Rule(mission) => Some(mission),
+            Footing::Membership(..) => None,
+        });
+        let missions = ruled.chain(suspended).chain(self.filling.inherited.iter().copied());
+        let relisted = self.relisted.iter().map(|grant| directory.grants()[*grant].sender);
+        let named = self.regrouped().chain(self.reviewed.iter().copied()).chain(relisted);
+        let all = missions.flat_map(|it| &directory.missions().members(it).all).copied().chain(named);
         all.map(|device| directory.devices().holder(device)).collect()
     }
 }
@@ -150,6 +179,7 @@ struct Departure {
     is_suspension: bool,
     were_leads: bool,
     is_half_of_move: bool,
+    kind: LeavingKind,
 }
 
 /// Each edge is here by its latest grant.
@@ -169,6 +199,10 @@ pub(crate) struct Difference {
     left: BTreeMap<Departure, BTreeSet<DeviceId>>,
     /// By the mission, and by whether it is about a suspension.
     returned: BTreeMap<(MissionTag, bool), BTreeSet<DeviceId>>,
+    dropouts: Dropouts,
+    /// Those of [`Filling::by_name`] that no move has had yet.
+    by_name: BTreeSet<(DeviceIndex, MissionTag)>,
+    ignores_fills: bool,
     outlook: Outlook,
     /// How many of the moves the outlook has, until it has all.
     moves_seen: Option<usize>,
@@ -177,7 +211,6 @@ pub(crate) struct Difference {
     unseen_grants: VecDeque<GrantIndex>,
     /// Leavings whose releases are yet to be looked for.
     leaving: Vec<(DeviceIndex, MissionTag)>,
-    undecided: BTreeSet<DeviceIndex>,
     is_only_review: bool,
     now: Time,
 }
@@ -197,6 +230,10 @@ impl Difference {
         let closing = BTreeSet::from_iter(change.closing.iter().map(latest));
         let only =
             change.only.as_ref().map(|it| it.iter().map(|it| directory.devices().holder(*it)).collect());
+        let outlook = Outlook::after(directory, change);
+        let by_name = change.filling.by_name.iter().map(|(device, mission)| {
+            (directory.devices().holder(*device), directory.missions().tag_of_name(mission))
+        });
         Self {
             held: closing.iter().copied().filter(|it| directory.edges().is_open(*it)).collect(),
             closing,
@@ -207,12 +244,14 @@ impl Difference {
             unreleased: BTreeSet::new(),
             left: BTreeMap::new(),
             returned: BTreeMap::new(),
-            outlook: Outlook::after(directory, change),
+            dropouts: Dropouts::begin(directory, change, &outlook),
+            by_name: by_name.collect(),
+            ignores_fills: change.ignores_fills,
+            outlook,
             unseen: only.unwrap_or_else(|| change.devices(directory)),
             unseen_grants: VecDeque::new(),
             leaving: Vec::new(),
             moves_seen: Some(0),
-            undecided: change.undecided.clone(),
             is_only_review: change.is_only_review() && !directory.is_replaying_release,
             now,
         }
@@ -222,7 +261,10 @@ impl Difference {
         self.outlook.enter(directory, moves);
         for Move { device, mission, part } in moves {
             let tag = directory.missions().tag_of_name(mission);
+            let holder = directory.devices().holder(*device);
+            let stays = |it| !self.outlook.leavings.contains(&(holder, it));
             match part {
+                Part::Outsider if directory.missions().by_name(mission).is_some_and(stays) => {}
                 Part::Outsider => self.leave(directory, *device, (tag, false)),
                 _ => [tag, ROSTER].into_iter().for_each(|tag| self.come_back(directory, *device, tag)),
             }
@@ -231,6 +273,10 @@ impl Difference {
 
     fn take_leavers_and_suspensions(&mut self, directory: &Directory, change: &Rearrangement) {
         change.leavers.iter().for_each(|leaver| self.leave(directory, *leaver, (ROSTER, false)));
+        for (device, mission) in std::mem::take(&mut self.by_name) {
+            let departure = Departure { mission, kind: LeavingKind::Confirmation, ..Default::default() };
+            self.left.entry(departure).or_default().extend(directory.leavings().phones(device));
+        }
         let tag = |mission| directory.missions().tag(mission);
         for (footing, is_suspended) in self.outlook.suspensions(directory).collect::<Vec<_>>() {
             match (footing, is_suspended) {
@@ -296,9 +342,33 @@ impl Difference {
             cost += 1 + self.take_back_releases(directory, device, mission);
         }
         self.moves_seen.is_none()
+            && self.dropouts.advance(directory, &self.outlook, edges_max.saturating_sub(cost))
             && self.unseen.is_empty()
             && self.unseen_grants.is_empty()
             && self.leaving.is_empty()
+    }
+
+    /// Once for each filled mission that no longer takes it in.
+    pub(crate) fn dropped(&self) -> impl Iterator<Item = DeviceIndex> {
+        self.dropouts.dropped()
+    }
+
+    /// The devices whose grants from leads must come to name other filled missions.
+    pub(crate) fn relabelled(&self) -> impl Iterator<Item = DeviceIndex> {
+        self.dropouts.relabelled.iter().copied()
+    }
+
+    /// About how many its revocation names, beside those that are moved.
+    pub(crate) fn count_subjects(&self) -> usize {
+        self.held.len() + self.reopened.len() + self.ending_later.len() + self.dropouts.len()
+    }
+
+    /// Whether the edge's recipient is left in no mission, and its sender goes on leading a filled one.
+    pub(crate) fn ends_with_recipient(&self, directory: &Directory, edge: GrantIndex) -> bool {
+        let Grant { sender, recipient, .. } = directory.grants()[edge];
+        let [sender, recipient] = [sender, recipient].map(|end| directory.devices().holder(end));
+        let leads = |mission| self.outlook.record(directory, sender, mission).is_some_and(|it| it.leads);
+        !self.outlook.is_in_any_mission(directory, recipient) && directory.missions().filled().any(leads)
     }
 
     /// Stands for all the edges that close.
@@ -337,6 +407,7 @@ impl Difference {
                 false => pb::Measure {
                     were_leads: Some(it.were_leads),
                     is_half_of_move: it.is_half_of_move,
+                    leaving: it.kind.into(),
                     holds_untagged: true,
                     before: self.now.0,
                     ..released
@@ -345,7 +416,12 @@ impl Difference {
         });
         let returned = self.returned.iter().map(|it| of_phones(MeasureKind::ReturnToMission, it));
         let limits = directory.limit_measures(self.limited.clone());
-        let all = edges.into_iter().chain(limits).chain(left).chain(returned);
+        let all = edges
+            .into_iter()
+            .chain(limits)
+            .chain(left)
+            .chain(returned)
+            .chain(self.dropouts.measures(directory));
         all.filter(|it| !it.subjects.is_empty()).collect()
     }
 
@@ -365,7 +441,7 @@ impl Difference {
             self.review_release(directory, index);
         }
         let (from, to) = directory.edges().edge_key(grant.sender, grant.recipient);
-        if self.undecided.contains(&from) || self.undecided.contains(&to) {
+        if self.outlook.undecided.contains(&from) || self.outlook.undecided.contains(&to) {
             return;
         }
         match self.outlook.shift(directory, index, self.now) {
@@ -420,11 +496,35 @@ impl Difference {
     ) {
         let leads =
             directory.missions().by_tag(mission).is_some_and(|it| directory.part(device, it) == Part::Lead);
-        let moves_on = self.undecided.contains(&directory.devices()[device].line);
+        let moves_on = self.outlook.undecided.contains(&directory.devices()[device].line);
         let [were_leads, is_half_of_move] = [leads, moves_on].map(|it| it && !directory.is_replaying_release);
-        let departure = Departure { mission, is_suspension, were_leads, is_half_of_move };
+        let kind = self.kind_of_leaving(directory, device, mission);
+        let departure = Departure { mission, is_suspension, were_leads, is_half_of_move, kind };
         self.left.entry(departure).or_default().extend(directory.leavings().phones(device));
         self.leaving.push((device, mission));
+    }
+
+    fn kind_of_leaving(
+        &mut self,
+        directory: &Directory,
+        device: DeviceIndex,
+        mission: MissionTag,
+    ) -> LeavingKind {
+        let (leavings, is_by_name) =
+            (directory.leavings(), self.by_name.remove(&(directory.devices().holder(device), mission)));
+        // Tending repeats a leaving whose card a restore has lost.
+        let is_suspended = || directory.holds().is_suspended(leavings.phones(device), mission);
+        match leavings.standing(device, mission).filter(|_| !is_suspended()) {
+            _ if is_by_name
+                && self.outlook.leavers.get(&directory.devices().holder(device)) == Some(&true) =>
+            {
+                LeavingKind::Reservation
+            }
+            _ if is_by_name || self.ignores_fills => LeavingKind::Exception,
+            Some(standing) if standing.is_reservation => LeavingKind::Reservation,
+            Some(standing) if standing.is_exception => LeavingKind::Exception,
+            _ => LeavingKind::Plain,
+        }
     }
 
     /// For the releases that [`Self::review_release`] cannot judge, as when their sender has come back in another part.
@@ -449,7 +549,9 @@ impl Difference {
     }
 
     fn come_back(&mut self, directory: &Directory, device: DeviceIndex, mission: MissionTag) {
-        if directory.leavings().has_left(device, mission) {
+        if directory.leavings().has_left(device, mission)
+            || directory.leavings().dropout(device, mission).is_some()
+        {
             let phones = || directory.leavings().phones(device);
             self.returned
                 .entry((mission, directory.holds().is_suspended(phones(), mission)))

@@ -1,42 +1,86 @@
 //! Missions that keep themselves filled.
 //!
 //! Only their leads, and others whom an operator has named, have a membership on record. The rest follow from the
-//! roster, so nothing is logged as they come and go, and whatever goes by a device's own missions does not see them.
+//! roster, so whatever goes by a device's own missions does not see them. [`Outlook`] says who they are, and
+//! `dropouts` tells relays as they go and come back.
 
 use postern_admin::Fill;
-use postern_wire::Time;
+use postern_wire::{MissionTag, Time};
 
+use super::holds::Dropout;
 use super::*;
 
+/// Relays stop a mission's orders for as long as a leaving stands. So any leaving keeps a name out of a filled mission.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Bar {
+    UntilNamed,
+    /// By a change that states its zone or the mission's fill, or gives it its first mission. It is not enough that the
+    /// log's state would take it in: a restore can bring a leaving back and lose the new zone that was its cause.
+    UntilReadmitted,
+}
+
 impl Leavings<'_> {
-    /// Whether a mission that is filled in this way takes in the phone, which holds its name.
-    pub(super) fn is_taken_in(self, device: DeviceIndex, mission: MissionIndex, fill: &Fill) -> bool {
-        self.is_eligible(device, mission, fill) && !self.is_in_no_mission(device)
+    pub(super) fn bar(self, device: DeviceIndex, mission: MissionTag) -> Option<Bar> {
+        match self.standing(device, mission) {
+            Some(leaving) if leaving.is_exception => Some(Bar::UntilNamed),
+            Some(_) if self.holds.is_suspended(self.phones(device), mission) => None,
+            Some(_) => Some(Bar::UntilReadmitted),
+            None => (self.dropout(device, mission) == Some(Dropout::Out)).then_some(Bar::UntilReadmitted),
+        }
     }
 
-    /// The same, if the device is in any mission.
-    pub(super) fn is_eligible(self, device: DeviceIndex, mission: MissionIndex, fill: &Fill) -> bool {
-        fill.covers(&self.devices[device].zone) && !self.has_left(device, self.missions.tag(mission))
+    pub(super) fn dropout(self, device: DeviceIndex, mission: MissionTag) -> Option<Dropout> {
+        self.phones(device).find_map(|phone| self.holds.dropouts.get(&(phone, mission))).copied()
+    }
+
+    /// Whether the name has left the mission or dropped out of it, and no operator has made that an exception.
+    pub(crate) fn may_be_readmitted(self, device: DeviceIndex, mission: MissionTag) -> bool {
+        self.bar(device, mission) == Some(Bar::UntilReadmitted)
+    }
+
+    /// Whether it is a leaver, and had been named for the mission.
+    pub(crate) fn has_reservation(self, device: DeviceIndex, mission: MissionTag) -> bool {
+        self.is_leaver(device) && self.standing(device, mission).is_some_and(|it| it.is_reservation)
+    }
+
+    /// Whether the membership dates from a return with such a reservation.
+    pub(crate) fn is_reinstated(self, device: DeviceIndex, membership: &Membership) -> bool {
+        let mission = self.missions.tag(membership.mission);
+        self.phones(device)
+            .any(|phone| self.holds.reinstated.get(&(phone, mission)) == Some(&membership.issue.at))
     }
 
     /// Of the phone's name, whether or not a membership is on record.
     pub(super) fn part(self, device: DeviceIndex, mission: MissionIndex) -> Part {
-        let device = self.devices.holder(device);
-        match self.missions.part(device, mission) {
-            Part::Outsider if self.is_taken_in(device, mission, self.missions.fill(mission)) => Part::Member,
-            part => part,
-        }
+        let membership = Outlook::PRESENT.membership(self.directory, self.devices.holder(device), mission);
+        membership.as_ref().map_or(Part::Outsider, Membership::part)
     }
 
     /// The filled missions that a grant names. Only a lead's do, or any member could give its neighbours their orders.
     pub(super) fn announced_missions(self, grant: &Grant) -> impl Iterator<Item = MissionIndex> {
         let &Grant { sender, recipient, .. } = grant;
-        let has_led = move |tag| {
-            self.has_left(sender, tag) && self.of(sender).get(&tag).is_some_and(|it| it.has_led == Some(true))
-        };
+        let has_led = move |tag| self.standing(sender, tag).is_some_and(|it| it.has_led == Some(true));
         self.missions.filled().filter(move |it| {
             (self.missions.part(sender, *it) == Part::Lead || has_led(self.missions.tag(*it)))
                 && self.part(recipient, *it) != Part::Outsider
+                && !self.has_missed_suspension(recipient, *it)
+        })
+    }
+
+    /// Whether the phone is newer than the suspension that its membership rests on, so that relays would not hold its orders.
+    fn has_missed_suspension(self, phone: DeviceIndex, mission: MissionIndex) -> bool {
+        let (tag, id) = (self.missions.tag(mission), self.devices[phone].id);
+        (self.is_suspended(Footing::Rule(mission)) || self.dropout(phone, tag).is_some())
+            && self.missions.membership(phone, mission).is_none()
+            && !self.holds.dropouts.contains_key(&(id, tag))
+            && !self.holds.is_suspended([id].into_iter(), tag)
+    }
+
+    /// See [`postern_wire::pb::Grant::not_led`].
+    pub(crate) fn shared_but_not_led(self, grant: &Grant) -> impl Iterator<Item = MissionIndex> {
+        let &Grant { sender, recipient, .. } = grant;
+        self.missions.filled().filter(move |it| {
+            self.part(sender, *it) == Part::Member && self.part(recipient, *it) != Part::Outsider
         })
     }
 }
@@ -44,21 +88,25 @@ impl Leavings<'_> {
 impl Directory {
     /// Those on record, and those that the mission takes in by itself.
     pub(crate) fn members(&self, mission: MissionIndex) -> impl Iterator<Item = DeviceIndex> {
-        self.members_if(Some(mission), self.missions.fill(mission))
+        self.members_if(Some(mission), None)
     }
 
-    /// If it were filled in that way. `None` is a mission that is yet to be made.
+    /// If it were given that fill. A `mission` of `None` is yet to be made.
     pub(crate) fn members_if(
         &self,
         mission: Option<MissionIndex>,
-        fill: &Fill,
+        fill: Option<&Fill>,
     ) -> impl Iterator<Item = DeviceIndex> {
-        let (named, leavings) = (mission.map(|it| &self.missions.members(it).all), self.leavings());
-        let end = if *fill == Fill::Named { 0 } else { self.devices.len() as DeviceIndex };
+        let (named, after) = (
+            mission.map(|it| &self.missions.members(it).all),
+            Outlook::with_fill(mission.zip(fill.cloned())),
+        );
+        let fill = fill.or(mission.map(|it| self.missions.fill(it))).cloned().unwrap_or_default();
+        let end = if fill == Fill::Named { 0 } else { self.devices.len() as DeviceIndex };
         let is_taken_in = move |it: &DeviceIndex| match mission.zip(named) {
             _ if !self.devices[*it].holds_name => false,
-            Some((mission, named)) => !named.contains(it) && leavings.is_taken_in(*it, mission, fill),
-            None => fill.covers(&self.devices[*it].zone) && !leavings.is_in_no_mission(*it),
+            Some((mission, named)) => !named.contains(it) && after.membership(self, *it, mission).is_some(),
+            None => fill.covers(&self.devices[*it].zone) && after.is_in_any_mission(self, *it),
         };
         named.into_iter().flatten().copied().chain((0..end).filter(is_taken_in))
     }
@@ -109,21 +157,35 @@ impl Directory {
         }
     }
 
+    /// The grants to the phone that may name a filled mission, or have done so.
+    pub(crate) fn announcements_to(&self, device: DeviceIndex) -> impl Iterator<Item = GrantIndex> {
+        self.grants.to(device).filter(|it| self.may_have_announced(self.grants[*it].sender))
+    }
+
+    pub(in crate::state) fn publish_announcements_to(&mut self, device: DeviceIndex) {
+        let live = self.announcements_to(device).filter(|it| !self.edges().is_dead(&self.grants[*it]));
+        Vec::from_iter(live).into_iter().for_each(|grant| self.publish_grant(grant));
+    }
+
+    /// Returns whether that is another zone.
+    pub(in crate::state) fn move_to_zone(&mut self, device: DeviceIndex, zone: &Arc<str>) -> bool {
+        let is_other = self.devices[device].zone != *zone;
+        if is_other {
+            self.set_zone(device, zone.clone());
+            self.revise_card(device);
+        }
+        is_other
+    }
+
     /// The caller publishes the card.
     pub(super) fn set_zone(&mut self, device: DeviceIndex, zone: Arc<str>) {
         let old = std::mem::replace(&mut self.devices.edit(device).zone, zone.clone());
         let differs = |it| self.missions.fill(it).covers(&old) != self.missions.fill(it).covers(&zone);
         if self.missions.filled().any(differs) {
-            self.rezoned.push(device);
             let is_live = |it: &GrantIndex| !self.edges().is_dead(&self.grants[*it]);
             for grant in Vec::from_iter(self.grants.to(device).filter(is_live)) {
                 self.publish_grant(grant);
             }
         }
-    }
-
-    /// The devices whose missions a new zone has changed since the state was opened.
-    pub(crate) fn rezoned(&self) -> &[DeviceIndex] {
-        &self.rezoned
     }
 }

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use postern_wire::pb::MeasureKind;
+use postern_wire::pb::{LeavingKind, MeasureKind};
 use postern_wire::{DeviceId, GrantId, IdMap, MissionTag, Time, pb};
 
 use super::limits::{Limit, Limits};
@@ -40,6 +40,16 @@ pub(crate) struct Leaving {
     pub since: Time,
     pub has_led: Option<bool>,
     pub is_half_of_move: bool,
+    /// This and the next are as in [`LeavingKind`].
+    pub is_exception: bool,
+    pub is_reservation: bool,
+}
+
+/// What relays were last told of a phone that a filled mission had taken in.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Dropout {
+    Out,
+    Suspended,
 }
 
 #[derive(Default)]
@@ -55,6 +65,10 @@ pub(crate) struct Holds {
     pub(super) last_moves: BTreeMap<DeviceId, Time>,
     /// Those of the leavings that only suspend a membership or a rule, which a key in doubt has made.
     suspensions: BTreeSet<(DeviceId, MissionTag)>,
+    /// Kept apart from the leavings, since they say nothing of a device's own missions or its explicit grants.
+    pub(super) dropouts: BTreeMap<(DeviceId, MissionTag), Dropout>,
+    /// When each last came back to the roster with a reservation.
+    pub(super) reinstated: BTreeMap<(DeviceId, MissionTag), Time>,
 }
 
 impl Holds {
@@ -80,9 +94,9 @@ impl Holds {
         self.left_to_rules.get(&grant).copied().unwrap_or(0)
     }
 
-    /// The revocation by which the phone has left the mission, unless it has returned.
-    pub(super) fn leaving(&self, phone: DeviceId, mission: MissionTag) -> Option<u64> {
-        self.leavings.get(&(phone, mission)).map(|it| it.number)
+    /// Unless the phone has returned.
+    pub(super) fn leaving(&self, phone: DeviceId, mission: MissionTag) -> Option<Leaving> {
+        self.leavings.get(&(phone, mission)).copied()
     }
 
     pub(crate) fn leavings_of(&self, phone: DeviceId) -> impl Iterator<Item = (MissionTag, Leaving)> {
@@ -145,25 +159,14 @@ impl Holds {
             }
             // The name's leaving keeps its number and its time.
             MeasureKind::LeaveMission if measure.is_inherited => self.suspensions.extend(memberships),
-            kind @ (MeasureKind::LeaveMission | MeasureKind::ReturnToMission) => {
-                if kind == MeasureKind::ReturnToMission && measure.is_suspension {
+            MeasureKind::LeaveMission => {
+                memberships.for_each(|it| self.take_leaving(it, measure, number, at))
+            }
+            MeasureKind::ReturnToMission => {
+                if measure.is_suspension {
                     self.last_resumption = number;
                 }
-                let leaving = Leaving {
-                    number,
-                    since: at,
-                    has_led: measure.were_leads,
-                    is_half_of_move: measure.is_half_of_move,
-                };
-                for membership in memberships {
-                    self.last_moves.insert(membership.0, at);
-                    self.leavings.remove(&membership);
-                    self.suspensions.remove(&membership);
-                    if kind == MeasureKind::LeaveMission {
-                        self.leavings.insert(membership, leaving);
-                        self.suspensions.extend(measure.is_suspension.then_some(membership));
-                    }
-                }
+                memberships.for_each(|it| self.take_return(it, measure, at))
             }
             MeasureKind::LimitGrant => {
                 let limit = Limit { end: Time(measure.before), number, since: at, is_recovered };
@@ -176,6 +179,66 @@ impl Holds {
             | MeasureKind::ResumeDevice
             | MeasureKind::ResumeGrant => self.causes.take(measure, number),
             _ => {}
+        }
+    }
+
+    fn take_leaving(
+        &mut self,
+        membership: (DeviceId, MissionTag),
+        measure: &pb::Measure,
+        number: u64,
+        at: Time,
+    ) {
+        match measure.leaving() {
+            LeavingKind::Confirmation => {
+                self.leavings
+                    .entry(membership)
+                    .and_modify(|it| (it.is_exception, it.is_reservation) = (true, false));
+            }
+            LeavingKind::ByFill => {
+                if self.suspensions.remove(&membership) {
+                    self.leavings.remove(&membership);
+                }
+                self.dropouts.insert(
+                    membership,
+                    if measure.is_suspension { Dropout::Suspended } else { Dropout::Out },
+                );
+            }
+            kind => {
+                let is_exception = kind == LeavingKind::Exception;
+                // Earlier releases said it only by leaving the roster in the same revocation.
+                let is_with_roster = self.leaving(membership.0, ROSTER).is_some_and(|it| it.number == number);
+                let leaving = Leaving {
+                    number,
+                    since: at,
+                    has_led: measure.were_leads,
+                    is_half_of_move: measure.is_half_of_move,
+                    is_exception,
+                    is_reservation: kind == LeavingKind::Reservation || (is_exception && is_with_roster),
+                };
+                self.last_moves.insert(membership.0, at);
+                self.leavings.insert(membership, leaving);
+                self.dropouts.remove(&membership);
+                self.suspensions.remove(&membership);
+                self.suspensions.extend(measure.is_suspension.then_some(membership));
+            }
+        }
+    }
+
+    fn take_return(
+        &mut self,
+        membership @ (phone, mission): (DeviceId, MissionTag),
+        measure: &pb::Measure,
+        at: Time,
+    ) {
+        if self.leavings.remove(&membership).is_some() || measure.leaving() != LeavingKind::ByFill {
+            self.last_moves.insert(phone, at);
+        }
+        self.suspensions.remove(&membership);
+        self.dropouts.remove(&membership);
+        if mission == ROSTER {
+            let reserved = self.leavings_of(phone).filter(|(_, it)| it.is_reservation);
+            self.reinstated.extend(Vec::from_iter(reserved.map(|(mission, _)| ((phone, mission), at))));
         }
     }
 }

@@ -142,9 +142,9 @@ impl Directory {
 
     fn invite(&mut self, id: DeviceId, new: &NewDevice, issue: Issue, invite_expiry: Time) {
         if let Some(known) = self.devices.by_name(&new.name) {
-            if !new.zone.is_empty() && new.zone != self.devices()[known].zone {
-                self.set_zone(known, new.zone.clone());
-                self.revise_card(known);
+            // Only in released logs: a leader now gives a known device's row no zone.
+            if !new.zone.is_empty() {
+                self.move_to_zone(known, &new.zone);
             }
             return;
         }

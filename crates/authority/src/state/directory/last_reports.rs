@@ -90,7 +90,7 @@ impl Outlook {
             };
             let is_suspended = [Footing::Rule(mission), Footing::Membership(recipient, mission)]
                 .into_iter()
-                .any(|footing| self.is_suspended(directory, footing));
+                .any(|footing| self.is_in_doubt(directory, footing));
             // Where nothing says whether she led, the edge shows it: it was open until she left, and all else is the same.
             let has_led = |rule: &Rule| {
                 let is_older = |date| directory.dates.moment(date) < directory.dates.moment(hold.since);

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use postern_wire::{DeviceId, MissionTag, Time};
 use serde::{Deserialize, Serialize};
 
+use super::Directory;
 use super::dates::{Dates, Moment};
 use super::devices::Devices;
 use super::holds::{Holds, Leaving, ROSTER, RULE};
@@ -22,6 +23,7 @@ pub(crate) enum Footing {
 
 #[derive(Clone, Copy)]
 pub(crate) struct Leavings<'a> {
+    pub(super) directory: &'a Directory,
     pub(super) devices: &'a Devices,
     pub(super) missions: &'a Missions,
     pub(super) holds: &'a Holds,
@@ -40,7 +42,7 @@ impl Leavings<'_> {
     }
 
     /// The part on record that a leaver had until the roster left it out.
-    pub(crate) fn part_until_unlisted(self, device: DeviceIndex, mission: MissionTag) -> Part {
+    fn part_until_unlisted(self, device: DeviceIndex, mission: MissionTag) -> Part {
         let leavings = if self.is_leaver(device) { self.of(device) } else { BTreeMap::new() };
         match leavings
             .get(&mission)
@@ -74,7 +76,11 @@ impl Leavings<'_> {
 
     /// The revocation by which the name has left the mission, unless it has returned.
     pub(crate) fn number_of(self, device: DeviceIndex, mission: MissionTag) -> Option<u64> {
-        self.phones(device).filter_map(|phone| self.holds.leaving(phone, mission)).max()
+        self.standing(device, mission).map(|it| it.number)
+    }
+
+    pub(super) fn standing(self, device: DeviceIndex, mission: MissionTag) -> Option<Leaving> {
+        self.phones(device).filter_map(|phone| self.holds.leaving(phone, mission)).max_by_key(|it| it.number)
     }
 
     /// A suspended membership or rule permits nothing, but stays on record. So a roster can still end or change it,
@@ -198,6 +204,7 @@ impl Leavings<'_> {
         !self.share_mission(grant.sender, recipient)
             && !self.former_missions(grant.sender).any(is_recipients)
             && self.announced_missions(grant).next().is_none()
+            && self.shared_but_not_led(grant).all(|it| self.missions.membership(grant.sender, it).is_none())
     }
 
     /// The missions that a grant names: its recipient's, or if those are very many, the ones that its sender shares.

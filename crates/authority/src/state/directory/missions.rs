@@ -36,7 +36,7 @@ pub(crate) struct Move {
 }
 
 impl Membership {
-    fn part(&self) -> Part {
+    pub(super) fn part(&self) -> Part {
         if self.leads { Part::Lead } else { Part::Member }
     }
 }

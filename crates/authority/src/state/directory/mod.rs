@@ -1,7 +1,8 @@
 //! Devices, grants and missions.
 //!
 //! `devices`, `grants`, `missions`, `holds`, `dates`, `imports`, `numbers` and `history` each keep their own state. `edges`,
-//! `leavings`, `rules`, `last_reports`, `cuts` and `difference` only read. What changes several parts at once is a method of [`Directory`]:
+//! `leavings`, `outlook`, `rules`, `last_reports`, `cuts`, `dropouts` and `difference` only read.
+//! What changes several parts at once is a method of [`Directory`]:
 //! here, or in `issue`, `restrict`, `dossier`, `fills`, `long_lists` and `adopt`.
 
 mod adopt;
@@ -10,6 +11,7 @@ mod dates;
 mod devices;
 mod difference;
 mod dossier;
+mod dropouts;
 mod edges;
 mod extensions;
 mod fills;
@@ -29,6 +31,7 @@ mod limits;
 mod long_lists;
 mod missions;
 mod numbers;
+mod outlook;
 mod records;
 mod restrict;
 mod rules;
@@ -45,6 +48,7 @@ pub(crate) use dates::{Dates, Setback};
 use devices::Devices;
 pub(crate) use difference::{Difference, Rearrangement, RearrangementPart, RulePart};
 pub(crate) use dossier::LOST_MISSION;
+pub(crate) use dropouts::Filling;
 pub(crate) use edges::{Edge, Edges};
 pub(super) use first_release::FirstRelease;
 pub(super) use formats::VersionsRead;
@@ -60,8 +64,8 @@ use leavings::Leavings;
 use missions::Missions;
 pub(crate) use missions::{LONG_LIST, Move, Part};
 use numbers::Numbers;
+pub(crate) use outlook::Outlook;
 pub(crate) use records::*;
-pub(crate) use rules::Outlook;
 pub(crate) use suspensions::Suspensions;
 
 use crate::helpers::Helpers;
@@ -81,7 +85,6 @@ pub(crate) struct Directory {
     numbers: Numbers,
     history: History,
     unwritten_lists: BTreeSet<DeviceIndex>,
-    rezoned: Vec<DeviceIndex>,
     /// While an entry of release 0.3.0 or before is applied, which must do just what it did then.
     pub(super) is_replaying_release: bool,
     /// The rest is as in [`DirectoryRecords`] and [`DirectoryAdditions`].
@@ -120,7 +123,6 @@ impl Directory {
             earlier_issues: EarlierIssues::default(),
             ruled_anew: BTreeSet::new(),
             unwritten_lists: BTreeSet::new(),
-            rezoned: Vec::new(),
             is_replaying_release: false,
             imports: records.imports,
             numbers: records.numbers,
@@ -175,7 +177,13 @@ impl Directory {
     }
 
     pub(crate) fn leavings(&self) -> Leavings<'_> {
-        Leavings { devices: &self.devices, missions: &self.missions, holds: &self.holds, dates: &self.dates }
+        Leavings {
+            directory: self,
+            devices: &self.devices,
+            missions: &self.missions,
+            holds: &self.holds,
+            dates: &self.dates,
+        }
     }
 
     pub(crate) fn numbers(&self) -> &Numbers {

@@ -272,7 +272,10 @@ impl KeylessCard {
             Some(pb::dossier::Kind::Audit(entry)) if !entry.by_operator => own,
             Some(pb::dossier::Kind::Person(_)) => own,
             Some(pb::dossier::Kind::Author(it))
-                if matches!(it.of, Some(pb::author_dossier::Of::Device(_))) =>
+                if matches!(
+                    it.of,
+                    Some(pb::author_dossier::Of::Device(_) | pb::author_dossier::Of::Zone(_))
+                ) =>
             {
                 own
             }

@@ -1,15 +1,15 @@
 //! What missions' rules permit, and the grants that follow from that.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use postern_admin::{Fill, Talk};
+use postern_admin::Talk;
 use postern_wire::Time;
 
 use super::limits::Limit;
 use super::missions::LONG_LIST;
 use super::*;
-use crate::state::operators::{Issue, UNKNOWN_OPERATOR};
+use crate::state::operators::Issue;
 
 pub(super) const NEVER: Time = Time(u64::MAX);
 
@@ -53,95 +53,7 @@ pub(super) enum Shift {
     Reopen,
 }
 
-/// The rules and memberships as they are, or as a request would leave them.
-pub(crate) struct Outlook {
-    /// Each list is sorted by mission.
-    memberships: BTreeMap<DeviceIndex, Vec<Membership>>,
-    /// Also the leavings of those who were no members.
-    pub(super) leavings: BTreeSet<(DeviceIndex, MissionIndex)>,
-    rules: BTreeMap<MissionIndex, Rule>,
-    /// Of those missions.
-    fill: Option<Fill>,
-    /// Whether the rules say anew who may talk, and do not only change their ends or terms.
-    sets_talk: bool,
-    /// See [`Rearrangement::anew`].
-    anew: BTreeSet<MissionIndex>,
-    /// Whether each is a leaver.
-    leavers: BTreeMap<DeviceIndex, bool>,
-    relisted: BTreeSet<GrantIndex>,
-    /// Whether each is suspended.
-    suspensions: BTreeMap<Footing, bool>,
-}
-
 impl Outlook {
-    pub(crate) const PRESENT: &Self = &Self {
-        memberships: BTreeMap::new(),
-        leavings: BTreeSet::new(),
-        rules: BTreeMap::new(),
-        fill: None,
-        sets_talk: false,
-        anew: BTreeSet::new(),
-        leavers: BTreeMap::new(),
-        relisted: BTreeSet::new(),
-        suspensions: BTreeMap::new(),
-    };
-
-    /// After all of the change but its moves, which are for [`Self::enter`].
-    ///
-    /// A mission that is yet to be made has either no rule or no member, so it is left out. So is who makes the change.
-    pub(crate) fn after(directory: &Directory, change: &Rearrangement) -> Self {
-        let (missions, devices) = (directory.missions(), directory.devices());
-        let leavers = change.leavers.iter().map(|leaver| (devices.holder(*leaver), true)).collect();
-        let rules = change.rules.iter().filter_map(|(name, rule)| Some((missions.by_name(name)?, *rule)));
-        let rules: BTreeMap<_, _> = rules.collect();
-        let mut suspensions = BTreeMap::from_iter(change.suspensions.iter().copied());
-        // What an operator sets anew no longer rests on the key that is in doubt.
-        let sets_talk = !change.keeps_talk;
-        suspensions
-            .extend(rules.keys().filter(|_| sets_talk).map(|mission| (Footing::Rule(*mission), false)));
-        let relisted = change.relisted.iter().copied().collect();
-        Self {
-            memberships: BTreeMap::new(),
-            leavings: BTreeSet::new(),
-            rules,
-            fill: change.fill.clone(),
-            sets_talk,
-            anew: change.anew.iter().filter_map(|name| missions.by_name(name)).collect(),
-            leavers,
-            relisted,
-            suspensions,
-        }
-    }
-
-    /// Takes the moves of one device.
-    pub(crate) fn enter(&mut self, directory: &Directory, moves: &[Move]) {
-        let Some(device) = moves.first().map(|it| directory.devices().holder(it.device)) else { return };
-        let missions = directory.missions();
-        let own = self.memberships.entry(device).or_insert_with(|| missions.memberships(device).to_vec());
-        for Move { mission, part, .. } in moves {
-            if let Some(mission) = missions.by_name(mission) {
-                part.enter(own, mission, Issue { by: UNKNOWN_OPERATOR, at: Time(0) });
-                self.leavings.extend((*part == Part::Outsider).then_some((device, mission)));
-                let footing = Footing::Membership(device, mission);
-                let is_in_doubt =
-                    || self.suspensions.contains_key(&footing) || directory.leavings().is_suspended(footing);
-                if *part != Part::Outsider && is_in_doubt() {
-                    self.suspensions.insert(footing, false);
-                }
-            }
-            if *part != Part::Outsider {
-                self.leavers.entry(device).or_insert(false);
-            }
-        }
-        own.sort_unstable_by_key(|it| it.mission);
-    }
-
-    /// Those that begin or end.
-    pub(super) fn suspensions(&self, directory: &Directory) -> impl Iterator<Item = (Footing, bool)> {
-        let all = self.suspensions.iter().map(|(footing, is_suspended)| (*footing, *is_suspended));
-        all.filter(|(footing, is_suspended)| directory.leavings().is_suspended(*footing) != *is_suspended)
-    }
-
     /// Whether any rule speaks for the grant's edge, though its mission may be over.
     pub(crate) fn permits(&self, directory: &Directory, grant: &Grant) -> bool {
         self.permitting(directory, grant).next().is_some()
@@ -159,48 +71,6 @@ impl Outlook {
     /// The latest end of the rules that speak for the grant's edge.
     pub(crate) fn ruled_until(&self, directory: &Directory, grant: &Grant) -> Option<Time> {
         self.permits_between(directory, grant.sender, grant.recipient).map(|permit| permit.until).max()
-    }
-
-    pub(super) fn is_leaver(&self, directory: &Directory, device: DeviceIndex) -> bool {
-        let changed = self.leavers.get(&directory.devices().holder(device)).copied();
-        changed.unwrap_or_else(|| directory.leavings().is_leaver(device))
-    }
-
-    pub(super) fn is_suspended(&self, directory: &Directory, footing: Footing) -> bool {
-        self.suspensions.get(&footing).copied().unwrap_or_else(|| directory.leavings().is_suspended(footing))
-    }
-
-    pub(super) fn rule<'a>(&'a self, directory: &'a Directory, mission: MissionIndex) -> Option<&'a Rule> {
-        self.rules.get(&mission).or(directory.missions()[mission].rule.as_ref())
-    }
-
-    /// Of a phone that holds its name.
-    pub(super) fn membership(
-        &self,
-        directory: &Directory,
-        device: DeviceIndex,
-        mission: MissionIndex,
-    ) -> Option<Membership> {
-        let changed = self.memberships.get(&device);
-        let named = match changed {
-            Some(own) => own.binary_search_by_key(&mission, |it| it.mission).ok().map(|at| own[at]),
-            None => directory.missions().membership(device, mission).copied(),
-        };
-        named.or_else(|| {
-            let (leavings, fill) = (directory.leavings(), self.fill(directory, mission));
-            let is_taken_in = match changed {
-                Some(own) if own.is_empty() || self.leavings.contains(&(device, mission)) => false,
-                Some(_) => leavings.is_eligible(device, mission, fill),
-                None => leavings.is_taken_in(device, mission, fill),
-            };
-            let rule = self.rule(directory, mission).filter(|_| is_taken_in)?;
-            Some(Membership { mission, leads: false, issue: rule.issue })
-        })
-    }
-
-    fn fill<'a>(&'a self, directory: &'a Directory, mission: MissionIndex) -> &'a Fill {
-        let new = self.fill.as_ref().filter(|_| self.rules.contains_key(&mission));
-        new.unwrap_or_else(|| directory.missions().fill(mission))
     }
 
     /// An edge is held exactly while its grant outlasts all that permits it: the rules, and explicit grants unless one
@@ -344,12 +214,11 @@ impl Outlook {
         recipient: DeviceIndex,
     ) -> impl Iterator<Item = Permit> {
         let ends = [sender, recipient].map(|end| directory.devices().holder(end));
-        let list =
-            |end| self.memberships.get(&end).map_or(directory.missions().memberships(end), Vec::as_slice);
+        let list = |end| self.records(directory, end);
         // The recipient's list may lack the missions that are filled, or are about to be.
         let is_long = list(ends[0]).len() > LONG_LIST;
         let (listed, missions) = (list(ends[usize::from(is_long)]), directory.missions());
-        let to_be_filled = self.fill.iter().flat_map(|_| self.rules.keys().copied());
+        let to_be_filled = self.fills.keys().copied();
         let filled = missions.filled().chain(to_be_filled.filter(|it| !missions.is_filled(*it)));
         let unlisted = filled.filter(move |it| is_long && listed.iter().all(|own| own.mission != *it));
         listed.iter().map(|it| it.mission).chain(unlisted).filter_map(move |mission| {
@@ -360,7 +229,7 @@ impl Outlook {
             let issue = [rule.issue, from.issue, to.issue]
                 .into_iter()
                 .max_by_key(|issue| directory.dates.moment(issue.at))?;
-            let is_suspended = |footing| self.is_suspended(directory, footing);
+            let is_suspended = |footing| self.is_in_doubt(directory, footing);
             let mut footings = ends
                 .into_iter()
                 .map(|end| Footing::Membership(end, from.mission))

@@ -803,6 +803,10 @@ impl Model {
                 }
                 None => Edge::new(until_day, until_day, issue),
             };
+            if known.is_some_and(|edge| edge.status.is_revoked()) {
+                let (of, action) = (Party::Edge(ends), Action::Resume);
+                self.restrictions.push(Restriction { of, action, causes: BY_NAME, lifted: BY_NAME, issue });
+            }
             let explicit_day = if edge.is_withdrawn { until_day } else { edge.explicit_day };
             self.edges.insert(ends, Edge { is_withdrawn: false, explicit_day, ..edge });
         }

@@ -79,8 +79,8 @@ fn describe(state: &State, finder: &Finder, index: u32) -> AuditLine {
 
 fn measures(state: &State, entry: &AuditEntry) -> Vec<pb::Measure> {
     // These name their devices themselves, in several entries that share one revocation.
-    let is_regrouping =
-        ["mission join", "mission leave", "mission move", "device sync"].contains(&&*entry.action);
+    let is_regrouping = ["mission join", "mission leave", "mission move", "device sync", "device import"]
+        .contains(&&*entry.action);
     let revocation =
         entry.revocation.filter(|_| !is_regrouping).and_then(|number| state.revocations.get(number));
     revocation.map_or_else(Vec::new, |it| it.measures())

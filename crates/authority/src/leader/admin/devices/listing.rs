@@ -13,7 +13,9 @@ use crate::leader::admin::audit::search::Search;
 use crate::leader::admin::session::call::{Call, Outcome, done};
 use crate::leader::admin::session::check;
 use crate::leader::admin::session::pages;
-use crate::state::{Device, DeviceIndex, Footing, Grant, GrantIndex, Part, Restriction, State, relay_id};
+use crate::state::{
+    Device, DeviceIndex, Footing, Grant, GrantIndex, Outlook, Part, Restriction, State, relay_id,
+};
 
 pub(crate) fn device_state(device: &Device, now: Time) -> DeviceState {
     match device.keys {
@@ -30,7 +32,7 @@ fn device_info(state: &State, index: DeviceIndex, now: Time) -> DeviceInfo {
     let missions = directory.memberships(index).map(|membership| MembershipInfo {
         mission: directory.missions()[membership.mission].name.to_string(),
         leads: membership.leads,
-        suspended: directory.leavings().is_suspended(Footing::Membership(index, membership.mission)),
+        suspended: Outlook::PRESENT.is_in_doubt(directory, Footing::Membership(index, membership.mission)),
         issued_by: state.operators.name(membership.issue.by).to_owned(),
         issued_at: membership.issue.at,
     });

@@ -4,6 +4,7 @@ pub(super) mod listing;
 pub(super) mod lookup;
 pub(super) mod lost;
 pub(super) mod replace;
+mod rezoning;
 pub(super) mod spelling;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,6 +16,7 @@ use postern_admin::{AddDevices, DeviceInvite, DeviceRow, DevicesAdded, Error, Re
 use postern_names::{is_same_name, name_key};
 use postern_wire::{Time, pb};
 
+use super::missions::members::Regrouping;
 use super::missions::rules;
 use super::restrict::names;
 use super::roster::listed::ListedPeople;
@@ -38,7 +40,12 @@ pub(super) struct DeviceRows {
     newcomers: Newcomers,
     people: ListedPeople,
     missions: NewMissions,
-    corrections: Vec<NewDevice>,
+    /// Known devices whose missions a restore has lost, and those in new zones.
+    repairs: Vec<NewDevice>,
+    moved: Vec<Regrouping>,
+    /// Each device of those once.
+    corrected: Vec<Arc<str>>,
+    states_known_zones: bool,
     faults: Faults,
 }
 
@@ -110,7 +117,10 @@ impl DeviceRows {
             ));
         }
         let is_moved = !zone.is_empty() && *directory.devices()[known].zone != *zone;
-        self.corrections.extend((is_moved || !is_member).then_some(new));
+        self.states_known_zones |= !zone.is_empty();
+        self.corrected.extend((is_moved || !is_member).then(|| new.name.clone()));
+        self.moved.extend(is_moved.then(|| Regrouping::to_zone(known, zone)));
+        self.repairs.extend((!is_member).then_some(new));
         Ok(())
     }
 }
@@ -175,27 +185,36 @@ pub(super) fn invite(call: &Call, device: &Device) -> Option<DeviceInvite> {
 
 pub(super) fn add(call: &mut Call, mut rows: DeviceRows, add: AddDevices) -> Outcome {
     rows.extend(call, add.rows);
-    let DeviceRows { count, names, newcomers, mut people, corrections, faults, .. } = rows;
+    let DeviceRows {
+        count,
+        names,
+        newcomers,
+        mut people,
+        repairs,
+        moved,
+        corrected,
+        states_known_zones,
+        faults,
+        ..
+    } = rows;
     check::row_count(count)?;
     faults.into_result()?;
-    if let Some(known) = corrections.first().filter(|_| add.corrects_nothing) {
+    if let Some(known) = corrected.first().filter(|_| add.corrects_nothing) {
         return Err(check::refused(format!(
-            "device {:?} exists with another zone or mission; `postern device import` corrects it",
-            known.name
+            "device {known:?} exists with another zone or mission; `postern device import` corrects it"
         )));
     }
     if add.corrects_nothing {
         people.invites = Default::default();
     }
     let invite_expiry = invite_expiry(call, add.invite_valid_ms)?;
-    let (new, corrected) = (&newcomers.devices, corrections.len());
+    let (new, corrected) = (&newcomers.devices, corrected.len());
     rules::check_sizes(call.state(), new.iter().map(|it| (&it.mission, Part::Outsider, Part::Member)))?;
     let summary = people.summary();
     let unchanged = count - new.len() - corrected - summary.people.said_to_have_left;
     let mut added = DevicesAdded { added: new.len(), corrected, unchanged, ..summary };
     new.iter().for_each(|device| check::push_listed(&mut added.names, || device.name.to_string()));
-    let audit = match &[&new[..], &corrections].concat()[..] {
-        _ if add.dry_run => return done(Response::DevicesAdded(added)),
+    let audit = match &[&new[..], &repairs].concat()[..] {
         [] => Vec::new(),
         [only] if corrected == 0 => vec![call.audit("device add", only.name.to_string())],
         all => vec![call.audit(
@@ -203,9 +222,23 @@ pub(super) fn add(call: &mut Call, mut rows: DeviceRows, add: AddDevices) -> Out
             format!("{}: {}", check::count(all.len(), "device"), names::of_import(all)),
         )],
     };
-    call.tell_plan(|| Response::DevicesAdded(added.clone()));
-    people.log(call, ("device import", invite_expiry), move |_| {
-        newcomers.issue(corrections, invite_expiry, audit, |call| hand_out_invites(call, names, added))
+    rezoning::plan(call, moved, add.dry_run, move |call, moved, members| {
+        let (added, devices) =
+            (DevicesAdded { members, ..added }, Vec::from_iter(moved.iter().map(|it| it.device)));
+        if add.dry_run {
+            return done(Response::DevicesAdded(added));
+        }
+        call.tell_plan(|| Response::DevicesAdded(added.clone()));
+        let finish = move |call: &mut Call| {
+            rezoning::await_effect(call, devices, states_known_zones, |call| {
+                hand_out_invites(call, names, added)
+            })
+        };
+        rezoning::log(call, moved, move |call| {
+            people.log(call, ("device import", invite_expiry), move |_| {
+                newcomers.issue(repairs, invite_expiry, audit, finish)
+            })
+        })
     })
 }
 

@@ -388,8 +388,15 @@ impl Plan {
                 ..Default::default()
             };
             let population = call.state().directory.devices().unrevoked();
-            let effects =
-                Effects { slip: None, population, leavers: 0, returning: 0, regroupings: &[], edges };
+            let effects = Effects {
+                slip: None,
+                population,
+                leavers: 0,
+                returning: 0,
+                regroupings: &[],
+                edges,
+                ended_announcements: Default::default(),
+            };
             self.added.objection =
                 unusual::objection(call, &effects, Allowance { leavers: None, ended: self.ended_max });
             match self.added.objection.as_ref().filter(|_| !self.dry_run) {

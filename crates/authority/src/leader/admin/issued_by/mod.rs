@@ -2,6 +2,7 @@
 //! before, and the operator's roster, rules and grants can.
 
 pub(super) mod edges;
+mod fills;
 mod releases;
 mod resumptions;
 mod undo;

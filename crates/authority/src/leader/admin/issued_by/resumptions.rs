@@ -1,6 +1,9 @@
 //! The resumptions that `--issued-by` takes back. Left as they are, they would let a suspended phone collect.
 //!
 //! Each suspension returns under its own cause, so that `resume --issued-by` leaves it in place.
+//!
+//! To grant a revoked edge again counts as resuming it by name. To withdraw that grant is not enough, since a rule may
+//! permit the edge, now or later. To revoke it again would destroy its mail, though the regrant may have been a good one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,7 +13,7 @@ use postern_wire::pb::MeasureKind::{ResumeDevice, ResumeGrant, RevokeGrant, Susp
 use postern_wire::{DeviceId, GrantId, pb};
 
 use crate::leader::admin::restrict::selection::{Subject, earliest_date, was_issued, was_issued_in_doubt};
-use crate::state::{DeviceIndex, State, Suspensions, measure, subjects};
+use crate::state::{DeviceIndex, Issue, State, Suspensions, measure, subjects};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Resumed {
@@ -27,6 +30,14 @@ impl Resumed {
             let (from, to) = directory.edges().edge_key(grant.sender, grant.recipient);
             Some(Self::Edge(from, to))
         })
+    }
+
+    /// Of an edge that was revoked: who has opened it again, if anyone has.
+    fn regrant(self, state: &State) -> Option<Issue> {
+        let (directory, Self::Edge(from, to)) = (&state.directory, self) else { return None };
+        let latest =
+            directory.edges().latest_grant(from, to).filter(|it| directory.edges().is_standing(*it))?;
+        directory.issues(latest).min_by_key(|it| directory.dates().moment(it.at))
     }
 
     /// What a suspension of it would name now. Nothing, if it is revoked.
@@ -87,6 +98,9 @@ impl Resumptions {
                     // A regrant starts afresh.
                     RevokeGrant if !measure.is_without_cause => {
                         this.forget(state, &measure, None);
+                        let revoked = subjects(&measure).filter_map(|id| Resumed::by_id(state, id));
+                        let regranted = revoked.filter(|it| it.regrant(state).is_some_and(|it| is_hit(&it)));
+                        this.0.extend(regranted.map(|it| (it, [Bytes::new()].into())));
                         continue;
                     }
                     _ => continue,
@@ -128,7 +142,7 @@ impl Resumptions {
         let name = |device| &state.directory.devices()[device].name;
         self.0.keys().map(move |resumed| match *resumed {
             Resumed::Phone(device) => format!("the resumption of {}", name(device)),
-            Resumed::Edge(from, to) => format!("the resumption of {}:{}", name(from), name(to)),
+            Resumed::Edge(from, to) => format!("the resumption or regrant of {}:{}", name(from), name(to)),
         })
     }
 

@@ -16,7 +16,10 @@ const EDGES_A_QUESTION: usize = 16_384;
 #[derive(Default)]
 pub(crate) struct Carriers {
     pub edges: BTreeSet<GrantIndex>,
+    /// The same, to those who drop out of a filled mission.
+    pub to_dropouts: BTreeSet<GrantIndex>,
     moves_seen: usize,
+    dropouts_seen: usize,
 }
 
 impl Carriers {
@@ -56,7 +59,17 @@ impl Carriers {
             let grants = directory.edges().grants_of(device).take_while(|_| !former.is_empty());
             self.edges.extend(grants.inspect(|_| cost += 1).filter(may_carry));
         }
-        self.moves_seen == moves.len()
+        let mut dropped = difference.dropped().skip(self.dropouts_seen);
+        while cost < edges_max
+            && let Some(device) = dropped.next()
+        {
+            (self.dropouts_seen, cost) =
+                (self.dropouts_seen + 1, cost + 1 + directory.grants().to(device).count());
+            let stays_open =
+                |it: &GrantIndex| directory.edges().is_open(*it) && !difference.held.contains(it);
+            self.to_dropouts.extend(directory.announcements_to(device).filter(stays_open));
+        }
+        self.moves_seen == moves.len() && dropped.next().is_none()
     }
 }
 

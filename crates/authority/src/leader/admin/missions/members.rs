@@ -9,7 +9,6 @@ use postern_admin::{
 };
 use postern_wire::Hash;
 
-use super::at_stake::Count;
 use super::parts::Parts;
 use super::rearrange::{self, Counting, Forecast};
 use super::rules;
@@ -20,12 +19,13 @@ use crate::leader::admin::session::check::{self, Faults};
 use crate::leader::admin::session::scope::Scope;
 use crate::leader::lanes::Lane;
 use crate::leader::reign::Reign;
-use crate::state::{DeviceIndex, GrantIndex, Move, Part, Rearrangement, State};
+use crate::state::{DeviceIndex, Filling, GrantIndex, Move, Part, Rearrangement, State};
 
 /// A few milliseconds of work.
 pub(crate) const REGROUPINGS_A_STEP: usize = 2_048;
 
 /// What a request does to one name.
+#[derive(Default)]
 pub(crate) struct Regrouping {
     pub device: DeviceIndex,
     /// Each mission in which its part changes, with the part before and after.
@@ -37,6 +37,10 @@ pub(crate) struct Regrouping {
     /// A mission that it is to leave, though the log knows neither that it is in, nor that it has left. A restore may
     /// have lost its joining, and only a leaving stops the orders that relays took meanwhile.
     kept_out_of: Option<Arc<str>>,
+    /// This and the next two are as in [`Filling`].
+    pub zone: Option<Arc<str>>,
+    pub by_name: Vec<Arc<str>>,
+    pub is_from_roster: bool,
 }
 
 impl Regrouping {
@@ -48,11 +52,11 @@ impl Regrouping {
     ) -> Result<Self, Error> {
         let (directory, missions, mut wanted) =
             (&state.directory, state.directory.missions(), Vec::from_iter(wanted));
-        // No roster lists a filled mission, so one that a leaver has left with the roster comes back with any other.
+        // A roster need not list a filled mission, so one that a leaver was named for comes back with any other.
         let joins = wanted.iter().any(|(_, it)| *it != Wanted::Out);
         for mission in missions.filled().filter(|_| joins) {
             let name = &missions[mission].name;
-            if directory.leavings().part_until_unlisted(device, missions.tag(mission)) != Part::Outsider
+            if directory.leavings().has_reservation(device, missions.tag(mission))
                 && wanted.iter().all(|(other, _)| other != name)
             {
                 wanted.push((name.clone(), Wanted::In(None)));
@@ -69,9 +73,7 @@ impl Regrouping {
         let this = Self {
             device,
             parts: parts.filter(|(_, before, after)| before != after).collect(),
-            is_leaver: false,
-            ended_grants: Vec::new(),
-            kept_out_of: None,
+            ..Self::default()
         };
         let missions = directory.missions().memberships(device).len() + this.count(MemberChangeKind::Joins)
             - this.count(MemberChangeKind::Leaves);
@@ -79,18 +81,20 @@ impl Regrouping {
         Ok(this)
     }
 
+    pub(crate) fn to_zone(device: DeviceIndex, zone: &str) -> Self {
+        Self { device, zone: Some(zone.into()), ..Self::default() }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        !self.is_leaver && self.zone.is_none() && self.by_name.is_empty() && self.moves().next().is_none()
+    }
+
     /// Keeps what the name loses, and returns what it gains.
     pub(crate) fn split_off_gains(&mut self) -> Option<Self> {
         let gains =
             self.parts.extract_if(.., |(_, before, after)| *before == Part::Outsider || *after == Part::Lead);
         let (device, parts) = (self.device, Vec::from_iter(gains));
-        (!parts.is_empty()).then(|| Self {
-            device,
-            parts,
-            is_leaver: false,
-            ended_grants: Vec::new(),
-            kept_out_of: None,
-        })
+        (!parts.is_empty()).then(|| Self { device, parts, ..Self::default() })
     }
 
     fn changes(&self) -> impl Iterator<Item = (&Arc<str>, MemberChangeKind)> {
@@ -120,7 +124,13 @@ impl Regrouping {
             _ => format!("joins {mission}"),
         };
         let deeds = self.parts.iter().map(deed).chain(self.is_leaver.then(|| "is off the roster".into()));
-        let deeds = deeds.chain(self.kept_out_of.iter().map(|mission| format!("stays out of {mission}")));
+        let kept_out_of =
+            self.kept_out_of.as_ref().or(self.by_name.first().filter(|_| self.parts.is_empty()));
+        let zone = self.zone.as_deref().map(|zone| match zone {
+            "" => "is listed".to_owned(),
+            zone => format!("is in zone {zone}"),
+        });
+        let deeds = deeds.chain(kept_out_of.map(|mission| format!("stays out of {mission}"))).chain(zone);
         format!("{} {}", state.directory.devices()[self.device].name, deeds.collect::<Vec<_>>().join(" and "))
     }
 }
@@ -205,7 +215,19 @@ fn change_members(call: &mut Call, change: ChangeMembers) -> Outcome {
             {
                 regrouping.kept_out_of = Some(mission.clone());
             }
-            if !devices.insert(device) || regrouping.moves().next().is_none() {
+            if let (mission, Wanted::Out) = &wanted[0] {
+                let missions = state.directory.missions();
+                let is_filled = missions.by_name(mission).is_some_and(|it| missions.is_filled(it));
+                let leaves = regrouping.moves().any(|it| it.part == Part::Outsider);
+                let may_return =
+                    state.directory.leavings().may_be_readmitted(device, missions.tag_of_name(mission));
+                let is_exception = match is_leaving {
+                    true => leaves || (may_return && scope.shares(device)),
+                    false => leaves && is_filled,
+                };
+                regrouping.by_name.extend(is_exception.then(|| mission.clone()));
+            }
+            if !devices.insert(device) || regrouping.is_empty() {
                 return Ok(());
             }
             // The device would stay where it really is, and the operator would think it moved.
@@ -226,7 +248,7 @@ fn change_members(call: &mut Call, change: ChangeMembers) -> Outcome {
         call,
         regroupings,
         Counting::of_request(dry_run),
-        move |call, regroupings, mut summary, count| {
+        move |call, regroupings, mut summary, Forecast { count, .. }| {
             if dry_run {
                 return done(Response::MembersChanged(summary));
             }
@@ -275,7 +297,7 @@ pub(crate) fn summarize(
     call: &mut Call,
     regroupings: Vec<Regrouping>,
     counting: Counting,
-    then: impl FnOnce(&mut Call, Vec<Regrouping>, MembersChanged, Option<Count>) -> Outcome + Send + 'static,
+    then: impl FnOnce(&mut Call, Vec<Regrouping>, MembersChanged, Forecast) -> Outcome + Send + 'static,
 ) -> Outcome {
     in_steps(
         call,
@@ -293,9 +315,13 @@ pub(crate) fn summarize(
             summary.new_missions =
                 new_missions.iter().take(LISTED_MAX).map(|name| name.to_string()).collect();
             rearrange::forecast(call, change, counting, move |call, forecast| {
-                let Forecast { edges, count, fingerprint, .. } = forecast;
-                let fingerprint = Hash::of(&[&summary.fingerprint.0, &fingerprint.0]);
-                then(call, regroupings, MembersChanged { edges, fingerprint, ..summary }, count)
+                let fingerprint = Hash::of(&[&summary.fingerprint.0, &forecast.fingerprint.0]);
+                then(
+                    call,
+                    regroupings,
+                    MembersChanged { edges: forecast.edges.clone(), fingerprint, ..summary },
+                    forecast,
+                )
             })
         },
     )
@@ -332,10 +358,13 @@ impl Sums {
                 }
             }
         }
-        let Rearrangement { moves, leavers, closing, .. } = rearrangement(regroupings);
+        let Rearrangement { moves, leavers, closing, filling, .. } = rearrangement(regroupings);
         change.moves.extend(moves);
         change.leavers.extend(leavers);
         change.closing.extend(closing);
+        change.filling.zones.extend(filling.zones);
+        change.filling.by_name.extend(filling.by_name);
+        change.filling.is_roster |= filling.is_roster;
     }
 }
 
@@ -352,6 +381,20 @@ pub(crate) fn log(
 pub(crate) fn rearrangement(regroupings: &[Regrouping]) -> Rearrangement {
     Rearrangement {
         moves: regroupings.iter().flat_map(Regrouping::moves).collect(),
+        ..without_moves(regroupings)
+    }
+}
+
+pub(crate) fn without_moves(regroupings: &[Regrouping]) -> Rearrangement {
+    let by_name =
+        regroupings.iter().flat_map(|it| it.by_name.iter().map(|mission| (it.device, mission.clone())));
+    Rearrangement {
+        filling: Filling {
+            zones: regroupings.iter().filter_map(|it| Some((it.device, it.zone.clone()?))).collect(),
+            by_name: by_name.collect(),
+            is_roster: regroupings.iter().any(|it| it.is_from_roster),
+            ..Default::default()
+        },
         leavers: regroupings.iter().filter(|it| it.is_leaver).map(|it| it.device).collect(),
         closing: regroupings.iter().flat_map(|it| it.ended_grants.iter().copied()).collect(),
         ..Default::default()

@@ -51,9 +51,8 @@ pub(super) fn show(call: &Call, name: &str) -> Outcome {
 fn describe(call: &Call, name: &str, rule: Option<Rule>, fill: Option<&Fill>) -> MissionInfo {
     let (directory, now) = (&call.state().directory, call.time().late);
     let known = directory.missions().by_name(name);
-    let fill = fill.or(known.map(|it| directory.missions().fill(it))).unwrap_or(&Fill::Named);
     let mut mission = MissionInfo {
-        members: fill.clone(),
+        members: fill.or(known.map(|it| directory.missions().fill(it))).cloned().unwrap_or_default(),
         name: name.to_owned(),
         talk: rule.map(|rule| rule.talk).unwrap_or_default(),
         until: rule.and_then(|rule| rule.until),
@@ -140,11 +139,17 @@ fn plan(call: &Call, set: &SetMissions) -> Result<(Rearrangement, Vec<MissionInf
             term: term.or(old.map(|old| old.term)).unwrap_or(RULE_TERM_DEFAULT),
             issue: call.issue(),
         };
-        let is_suspended = talk.is_none()
-            && directory
-                .missions()
-                .by_name(&name)
-                .is_some_and(|it| directory.leavings().is_suspended(Footing::Rule(it)));
+        let in_doubt = directory
+            .missions()
+            .by_name(&name)
+            .filter(|it| directory.leavings().is_suspended(Footing::Rule(*it)));
+        // `--talk` ends the suspension, and the key in doubt may have said whom the mission takes in.
+        if talk.is_some() && fill.is_none() && in_doubt.is_some_and(|it| directory.missions().is_filled(it)) {
+            return Err(check::refused(format!(
+                "the rule of mission {name:?} is suspended with the key that made it, so give --members too"
+            )));
+        }
+        let is_suspended = talk.is_none() && in_doubt.is_some();
         // Whoever gives no more than the rule did must not hide who made it.
         if let Some(old) = old.filter(|old| is_suspended || (talk.is_none() && !outlasts(&rule, old))) {
             rule.issue = old.issue;

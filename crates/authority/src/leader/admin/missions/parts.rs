@@ -7,13 +7,14 @@
 //!
 //! So a roster logs all that it takes away before anything that it gives. Otherwise half of it could have `ana` in her new
 //! mission and `ben` still in his old one, and if those are the same, they would get an edge that neither roster permits.
+//! A new zone goes with what is taken away, so that nobody comes back under her old one.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use postern_admin::Error;
 
-use super::members::{REGROUPINGS_A_STEP, Regrouping, rearrangement, sizes};
+use super::members::{REGROUPINGS_A_STEP, Regrouping, rearrangement, sizes, without_moves};
 use super::{rearrange, rules};
 use crate::leader::admin::roster::newcomers::claim_missions;
 use crate::leader::admin::session::call::{Call, Outcome, in_steps};
@@ -73,15 +74,14 @@ impl Parts {
         }
         call.give_way();
         let all = Vec::from(std::mem::take(&mut self.left));
-        let leavers = all.iter().filter(|it| it.is_leaver).map(|it| it.device).collect();
-        let after = Outlook::after(&call.state().directory, &Rearrangement { leavers, ..Default::default() });
+        let after = Outlook::after(&call.state().directory, &without_moves(&all));
         let enter = |state: &State, after: &mut Outlook, some: &[Regrouping]| {
             some.iter().for_each(|it| after.enter(&state.directory, &Vec::from_iter(it.moves())))
         };
         in_steps(call, (all, REGROUPINGS_A_STEP), after, enter, move |call, mut all, after| {
             if self.takes_away_first {
                 let gains = Vec::from_iter(all.iter_mut().filter_map(Regrouping::split_off_gains));
-                all.retain(|it| it.is_leaver || !it.parts.is_empty());
+                all.retain(|it| !it.is_empty());
                 all.extend(gains);
             }
             let whole = Some(Whole::begin(call, &all, after));

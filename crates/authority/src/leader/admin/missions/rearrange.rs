@@ -7,7 +7,7 @@ use super::at_stake::{Carriers, Count};
 use crate::leader::admin::restrict::selection::check_subject_count;
 use crate::leader::admin::session::call::{Call, Outcome, Step, repeat};
 use crate::leader::admin::session::scope::Scope;
-use crate::state::{Change, DeviceIndex, Difference, Rearrangement};
+use crate::state::{Change, DeviceIndex, Difference, GrantIndex, Rearrangement};
 
 /// A few milliseconds of look-ups.
 const EDGES_A_STEP: usize = 8_192;
@@ -20,6 +20,18 @@ pub(crate) struct Forecast {
     pub count: Option<Count>,
     /// Stands for the edges that close.
     pub fingerprint: Hash,
+    /// How many memberships of filled missions end with no move of their own.
+    pub dropped: usize,
+    /// Only for a roster.
+    pub ended_announcements: Announcements,
+}
+
+/// Edges that only filled missions' rules had permitted.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Announcements {
+    /// These say nothing of whether a roster is damaged that the number of its leavers does not.
+    pub to_leavers: usize,
+    pub others: usize,
 }
 
 /// Counting bundles takes a question to custodians, which a leaving that nobody previews should not wait for.
@@ -27,7 +39,7 @@ pub(crate) struct Forecast {
 pub(crate) enum Counting {
     Meanwhile,
     First,
-    /// First, and without the edges of filled missions, which say nothing of whether a roster is damaged.
+    /// First, and with the edges of filled missions told apart.
     ForRoster,
 }
 
@@ -54,7 +66,7 @@ pub(crate) fn forecast(
             difference.advance(directory, change, EDGES_A_STEP)
                 && carriers.advance(call.state(), &change.moves, difference, EDGES_A_STEP)
         };
-        let Some((mut difference, mut carriers, change, then)) = work.take_if(is_known) else {
+        let Some((difference, mut carriers, change, then)) = work.take_if(is_known) else {
             // Rules are worked out again afterwards, so nothing need wait for them.
             if has_rules {
                 call.leave_lane()
@@ -63,30 +75,42 @@ pub(crate) fn forecast(
             }
             return Ok(Step::Wait);
         };
-        let Difference { held, reopened, ending_later, .. } = &difference;
-        check_subject_count(held.len() + reopened.len() + ending_later.len() + change.moves.len())?;
+        check_subject_count(difference.count_subjects() + change.moves.len())?;
         Scope::of(call).check_overruled(&difference.overruled(directory))?;
         let fingerprint = difference.fingerprint(directory);
+        let mut ended_announcements = Announcements::default();
         if counting == Counting::ForRoster {
-            for edges in [&mut difference.held, &mut carriers.edges] {
-                edges.retain(|it| !directory.is_open_for_announcements(*it, call.time().early));
+            let announces = |it: &GrantIndex| directory.is_open_for_announcements(*it, call.time().early);
+            for edge in difference.held.iter().copied().filter(announces) {
+                match difference.ends_with_recipient(directory, edge) {
+                    true => ended_announcements.to_leavers += 1,
+                    false => ended_announcements.others += 1,
+                }
             }
+            carriers.edges.retain(|it| !announces(it));
         }
+        let (holds_untagged, dropped) = (!carriers.edges.is_empty(), difference.dropped().count());
+        carriers.edges.append(&mut carriers.to_dropouts);
         let edges = EdgesChanged {
             ended: difference.held.len(),
             ending_later: difference.ending_later.len(),
             reopened: difference.count_reopened(directory),
             kept: difference.kept.len(),
             left_open: carriers.edges.len(),
-            holds_untagged: !carriers.edges.is_empty(),
+            holds_untagged,
             ..Default::default()
         };
         let count =
             Count::begin(call, edges.clone(), counts_bundles.then_some(difference.held), carriers.edges);
         if !counts_bundles {
-            return then(call, Forecast { edges, count: Some(count), fingerprint });
+            return then(
+                call,
+                Forecast { edges, count: Some(count), fingerprint, dropped, ended_announcements },
+            );
         }
-        count.finish(call, move |call, edges| then(call, Forecast { edges, count: None, fingerprint }))
+        count.finish(call, move |call, edges| {
+            then(call, Forecast { edges, count: None, fingerprint, dropped, ended_announcements })
+        })
     })
 }
 
@@ -138,9 +162,5 @@ pub(crate) fn with_order(
     measures: Vec<pb::Measure>,
     reason: &str,
 ) -> Change {
-    let (order, now) = (call.bare_order(request, measures, reason), call.time().early);
-    match change.only {
-        Some(_) => Change::RearrangeInPart { part: change.into(), order, now },
-        None => Change::Rearrange { change, order, now },
-    }
+    Change::rearrange(change, call.bare_order(request, measures, reason), call.time().early)
 }

@@ -16,7 +16,7 @@ use crate::leader::admin::session::call::Call;
 use crate::leader::admin::session::check;
 use crate::leader::admin::session::job::Job;
 use crate::leader::lanes::Lane;
-use crate::state::{Change, DeviceIndex, Footing, Part, Rearrangement, Rule, State};
+use crate::state::{Change, DeviceIndex, Filling, Footing, Part, Rearrangement, Rule, State};
 
 pub(crate) struct RuleParts {
     /// What no part has had yet. Its moves must only take away.
@@ -81,6 +81,12 @@ impl RuleParts {
             moves: rest.moves.extract_if(.., |it| is_due(&it.device)).collect(),
             rules: std::mem::take(&mut rest.rules),
             fill: rest.fill.take(),
+            filling: Filling {
+                zones: rest.filling.zones.extract_if(.., |it| is_due(&it.0)).collect(),
+                by_name: rest.filling.by_name.extract_if(.., |it| is_due(&it.0)).collect(),
+                unfilled: std::mem::take(&mut rest.filling.unfilled),
+                ..Default::default()
+            },
             keeps_talk: rest.keeps_talk,
             anew: if self.lines.is_some() { rest.anew.clone() } else { Vec::new() },
             only: Some(only),

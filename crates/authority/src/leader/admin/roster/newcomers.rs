@@ -101,7 +101,7 @@ impl Newcomers {
         Ok(())
     }
 
-    /// Adds them and corrects known devices, with `audit`. Goes on with `then` once rules have granted their edges.
+    /// Adds them and gives known devices their lost missions, with `audit`. Goes on with `then` once rules have granted their edges.
     pub(crate) fn issue(
         self,
         corrections: Vec<NewDevice>,
@@ -126,6 +126,11 @@ impl Newcomers {
                         .map_or(Ok(()), |own| check::new_name("device's name", own, Some(other)))?;
                 }
             }
+            // Only a rearrangement changes a zone, and another request may have added a name meanwhile.
+            devices
+                .iter_mut()
+                .filter(|it| known.by_name(&it.name).is_some())
+                .for_each(|it| it.zone = "".into());
             let claim = claim_missions(call, devices.iter().map(|it| &it.mission))?;
             import(
                 call,

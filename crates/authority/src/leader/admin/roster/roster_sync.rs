@@ -10,6 +10,7 @@ use postern_wire::Hash;
 
 use super::listed::ListedPeople;
 use super::newcomers::{NewMissions, Newcomers};
+use super::origins::Origins;
 use super::people;
 use super::slips::Slips;
 use super::unusual::{self, Allowance, Effects};
@@ -156,7 +157,8 @@ struct Comparison {
     /// The devices that the key could have changed.
     population: usize,
     regroupings: Vec<Regrouping>,
-    corrections: Vec<NewDevice>,
+    new_zones: usize,
+    origins: Origins,
 }
 
 impl Comparison {
@@ -169,7 +171,10 @@ impl Comparison {
         }
         let wanted = listed.map_or(&[][..], |listed| &listed.missions);
         let missions = directory.missions();
-        let own = missions.ordinary(index).filter(|it| scope.has(*it)).map(|it| &missions[it].name);
+        let is_from_roster = |mission| self.origins.is_from_roster(state, index, mission);
+        let lent = missions.filled().filter(|it| listed.is_some() && is_from_roster(*it));
+        let own =
+            missions.ordinary(index).chain(lent).filter(|it| scope.has(*it)).map(|it| &missions[it].name);
         let dropped = own.filter(|name| wanted.iter().all(|(other, _)| other != *name));
         let dropped = dropped.map(|name| (name.clone(), Wanted::Out));
         // A file that says nothing of leads gives a leaver back the part that a file took from her.
@@ -188,6 +193,7 @@ impl Comparison {
         let is_led_again = |it: &MissionIndex| {
             listed.is_some_and(|listed| listed.missions.iter().all(|(name, _)| *name != missions[*it].name))
                 && scope.has(*it)
+                && directory.leavings().has_reservation(index, missions.tag(*it))
                 && directory.leavings().led_until_unlisted(index, missions.tag(*it))
         };
         let led = missions
@@ -206,24 +212,29 @@ impl Comparison {
         {
             (regrouping.is_leaver, regrouping.ended_grants) = (false, own);
         }
-        // A filled mission keeps its leads for as long as they are on the roster.
+        // A filled mission keeps those who were named for it for as long as they are on the roster.
         if regrouping.is_leaver {
-            let parts = missions
-                .filled()
-                .map(|it| (missions[it].name.clone(), missions.part(index, it), Part::Outsider));
-            regrouping.parts.extend(parts.filter(|(_, before, after)| before != after));
+            for mission in missions.filled().filter(|it| missions.membership(index, *it).is_some()) {
+                let name = &missions[mission].name;
+                regrouping.parts.push((name.clone(), missions.part(index, mission), Part::Outsider));
+                regrouping.by_name.extend((!is_from_roster(mission)).then(|| name.clone()));
+            }
         }
         self.population += usize::from(listed.is_some() || !regrouping.parts.is_empty());
-        if let Some(Listed { zone, missions, .. }) =
-            listed.filter(|it| !it.zone.is_empty() && it.zone != device.zone)
-        {
-            self.corrections.push(NewDevice {
-                name: device.name.clone(),
-                mission: missions[0].0.clone(),
-                zone: zone.clone(),
-            });
+        if let Some(Listed { zone, .. }) = listed {
+            let is_new = !zone.is_empty() && *zone != device.zone;
+            // As after `revoke --issued-by`, or a restore that has lost why it dropped out.
+            let is_kept_out = |it: MissionIndex| {
+                scope.has(it)
+                    && missions.fill(it).covers(zone)
+                    && directory.leavings().may_be_readmitted(index, missions.tag(it))
+            };
+            let stated = if zone.is_empty() { &device.zone } else { zone };
+            regrouping.zone = (is_new || missions.filled().any(is_kept_out)).then(|| stated.clone());
+            self.new_zones += usize::from(is_new);
         }
-        self.regroupings.extend((regrouping.is_leaver || !regrouping.parts.is_empty()).then_some(regrouping));
+        regrouping.is_from_roster = true;
+        self.regroupings.extend((!regrouping.is_empty()).then_some(regrouping));
         Ok(())
     }
 }
@@ -238,7 +249,7 @@ pub(crate) fn sync(call: &mut Call, mut rows: RosterRows, mut sync: SyncRoster) 
     } else if sync.ends_abruptly {
         rows.check_last_cell(call.state())?;
     }
-    let mut comparison = Comparison { rows, ..Default::default() };
+    let mut comparison = Comparison { rows, origins: Origins::of(call.state()), ..Default::default() };
     repeat(move |call| {
         let (state, scope) = (call.state(), Scope::of(call));
         let end = (state.directory.devices().len() as DeviceIndex).min(comparison.next + DEVICES_A_STEP);
@@ -257,46 +268,50 @@ fn review(call: &mut Call, mut comparison: Comparison, sync: SyncRoster) -> Outc
     let joining = comparison.rows.joiners.values().flat_map(|joiner| &joiner.missions);
     let joining = joining.map(|(mission, wanted)| (mission, Part::Outsider, wanted.part(Part::Outsider)));
     rules::check_sizes(call.state(), members::sizes(&regroupings).chain(joining))?;
-    members::summarize(call, regroupings, Counting::ForRoster, move |call, regroupings, mut summary, _| {
-        let Comparison { rows, population, corrections, .. } = &comparison;
-        let effects = Effects {
-            population: *population,
-            leavers: summary.leavers,
-            regroupings: &regroupings,
-            edges: &summary.edges,
-            returning: rows.returning.len(),
-            slip: rows.slips.objection(),
-        };
-        let allowance = Allowance { leavers: sync.leavers_max, ended: sync.ended_max };
-        summary.objection = unusual::objection(call, &effects, allowance);
-        if let Some(objection) = summary.objection.as_ref().filter(|_| !sync.dry_run) {
-            return Err(unusual::refusal(objection));
-        }
-        let joiners: Vec<_> = rows.joiners.keys().map(String::as_str).collect();
-        summary.fingerprint = Hash::of(&[&summary.fingerprint.0, joiners.join("\n").as_bytes()]);
-        let changed = regroupings.iter().map(|it| &*call.state().directory.devices()[it.device].name);
-        let changed: BTreeSet<_> = changed.chain(corrections.iter().map(|it| &*it.name)).collect();
-        let unlisted = regroupings
-            .iter()
-            .filter(|it| !rows.known.contains_key(&call.state().directory.devices()[it.device].line));
-        let mut added = DevicesAdded {
-            added: joiners.len(),
-            corrected: corrections.len(),
-            unchanged: rows.known.len() + unlisted.count() - changed.len(),
-            members: summary,
-            ..rows.people.summary()
-        };
-        rows.newcomers
-            .devices
-            .iter()
-            .for_each(|new| check::push_listed(&mut added.names, || new.name.to_string()));
-        if sync.dry_run {
-            return done(Response::DevicesAdded(added));
-        }
-        check_as_shown(sync.shown, added.members.fingerprint)?;
-        call.tell_plan(|| Response::DevicesAdded(added.clone()));
-        carry_out(call, comparison, regroupings, sync, added)
-    })
+    members::summarize(
+        call,
+        regroupings,
+        Counting::ForRoster,
+        move |call, regroupings, mut summary, forecast| {
+            let Comparison { rows, population, new_zones, .. } = &comparison;
+            let effects = Effects {
+                population: *population,
+                leavers: summary.leavers,
+                regroupings: &regroupings,
+                edges: &summary.edges,
+                ended_announcements: forecast.ended_announcements,
+                returning: rows.returning.len(),
+                slip: rows.slips.objection(),
+            };
+            let allowance = Allowance { leavers: sync.leavers_max, ended: sync.ended_max };
+            summary.objection = unusual::objection(call, &effects, allowance);
+            if let Some(objection) = summary.objection.as_ref().filter(|_| !sync.dry_run) {
+                return Err(unusual::refusal(objection));
+            }
+            let joiners: Vec<_> = rows.joiners.keys().map(String::as_str).collect();
+            summary.fingerprint = Hash::of(&[&summary.fingerprint.0, joiners.join("\n").as_bytes()]);
+            let unlisted = regroupings
+                .iter()
+                .filter(|it| !rows.known.contains_key(&call.state().directory.devices()[it.device].line));
+            let mut added = DevicesAdded {
+                added: joiners.len(),
+                corrected: *new_zones,
+                unchanged: rows.known.len() + unlisted.count() - regroupings.len(),
+                members: summary,
+                ..rows.people.summary()
+            };
+            rows.newcomers
+                .devices
+                .iter()
+                .for_each(|new| check::push_listed(&mut added.names, || new.name.to_string()));
+            if sync.dry_run {
+                return done(Response::DevicesAdded(added));
+            }
+            check_as_shown(sync.shown, added.members.fingerprint)?;
+            call.tell_plan(|| Response::DevicesAdded(added.clone()));
+            carry_out(call, comparison, regroupings, sync, added)
+        },
+    )
 }
 
 /// Leavers and movers go first, so that no joiner gets an edge to one who is about to leave.
@@ -307,19 +322,16 @@ fn carry_out(
     sync: SyncRoster,
     mut added: DevicesAdded,
 ) -> Outcome {
-    let Comparison { rows: RosterRows { known, joiners, newcomers, people, .. }, corrections, .. } =
-        comparison;
+    let Comparison { rows: RosterRows { known, joiners, newcomers, people, .. }, .. } = comparison;
     let invite_expiry = invite_expiry(call, sync.invite_valid_ms)?;
     let only_roster = call.so_far.lane.as_mut().and_then(Place::take_roster);
     let (mut changed, deed): (Vec<_>, _) =
         (regroupings.iter().map(|it| it.device).collect(), ("device sync", sync.reason));
     Parts::of_roster(regroupings, deed.0, &deed.1).log(call, move |call, revocation| {
-        let imports = [("joiner", &newcomers.devices), ("new zone", &corrections)].into_iter();
-        let audit = imports.filter(|(_, rows)| !rows.is_empty()).map(|(noun, rows)| {
-            let subject = format!("{}: {}", check::count(rows.len(), noun), names::of_import(rows));
+        let audit = Vec::from_iter(Some(&newcomers.devices).filter(|it| !it.is_empty()).map(|rows| {
+            let subject = format!("{}: {}", check::count(rows.len(), "joiner"), names::of_import(rows));
             call.audit_with_reason(deed.0, subject, &deed.1)
-        });
-        let audit = audit.collect();
+        }));
         let finish = move |call: &mut Call| {
             // A new device starts as a plain member of its first mission.
             let (state, mut rest) = (call.state(), Vec::new());
@@ -349,7 +361,7 @@ fn carry_out(
             })
         };
         people.log(call, ("device sync", invite_expiry), move |_| {
-            newcomers.issue(corrections, invite_expiry, audit, |_| Call::enter_lane(Lane::Missions, finish))
+            newcomers.issue(Vec::new(), invite_expiry, audit, |_| Call::enter_lane(Lane::Missions, finish))
         })
     })
 }

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use postern_admin::{EdgesChanged, Error};
 
 use crate::leader::admin::missions::members::Regrouping;
+use crate::leader::admin::missions::rearrange::Announcements;
 use crate::leader::admin::session::call::Call;
 use crate::leader::admin::session::check;
 use crate::leader::admin::session::scope::Scope;
@@ -46,6 +47,7 @@ pub(crate) struct Effects<'a> {
     pub returning: usize,
     pub regroupings: &'a [Regrouping],
     pub edges: &'a EdgesChanged,
+    pub ended_announcements: Announcements,
     /// What the order of its rows gives away.
     pub slip: Option<String>,
 }
@@ -70,12 +72,14 @@ pub(crate) fn objection(call: &Call, effects: &Effects, allowance: Allowance) ->
         options.push(format!("--max-leavers {leavers}"));
     }
     let losses = match allowance.ended {
-        Some(most) if edges.ended <= most => None,
+        Some(most) if edges.ended - effects.ended_announcements.to_leavers <= most => None,
         Some(most) => {
             Some(format!("{} would end, and --max-ended allows {most}", check::count(edges.ended, "edge")))
         }
         None => renamed_mission(call, effects.regroupings)
-            .or_else(|| many_edges(call, effects, allowance.leavers))
+            .or_else(|| {
+                [false, true].into_iter().find_map(|it| many_edges(call, effects, allowance.leavers, it))
+            })
             .or_else(|| many_movers(call, effects))
             .or_else(|| effects.slip.clone())
             .or_else(|| many_bundles(call, effects)),
@@ -108,8 +112,20 @@ fn renamed_mission(call: &Call, regroupings: &[Regrouping]) -> Option<String> {
     })
 }
 
-fn many_edges(call: &Call, effects: &Effects, leavers_allowed: Option<usize>) -> Option<String> {
-    let (directory, scope, ended) = (&call.state().directory, Scope::of(call), effects.edges.ended);
+/// The edges of announcements are judged apart, or their number would hide damage to the others.
+fn many_edges(
+    call: &Call,
+    effects: &Effects,
+    leavers_allowed: Option<usize>,
+    announce: bool,
+) -> Option<String> {
+    let (directory, scope) = (&call.state().directory, Scope::of(call));
+    let Announcements { to_leavers, others } = effects.ended_announcements;
+    // Those to leavers are not counted, so leavers excuse none.
+    let (ended, leavers_allowed, whose) = match announce {
+        true => (others, None, " of filled missions"),
+        false => (effects.edges.ended - to_leavers - others, leavers_allowed, ""),
+    };
     if ended <= EDGES_ALWAYS_ALLOWED {
         return None;
     }
@@ -117,7 +133,7 @@ fn many_edges(call: &Call, effects: &Effects, leavers_allowed: Option<usize>) ->
         directory.edges().is_open(*index)
             && scope.shares(grant.sender)
             && scope.shares(grant.recipient)
-            && !directory.is_open_for_announcements(*index, call.time().early)
+            && directory.is_open_for_announcements(*index, call.time().early) == announce
     });
     // It stops counting once the sync is sure to be ordinary.
     let open = open.take(ended * CLOSED_ONE_IN).count();
@@ -126,7 +142,7 @@ fn many_edges(call: &Call, effects: &Effects, leavers_allowed: Option<usize>) ->
         .max(edges_of(DEVICES_WORTH_ALLOWED).min(open - open.div_ceil(CLOSED_ONE_IN)))
         .max(edges_of(leavers_allowed.unwrap_or(0).min(effects.leavers)));
     (ended > allowed).then(|| {
-        format!("{ended} of the {open} open edges would end, and more than {allowed} suggests a damaged file")
+        format!("{ended} of the {open} open edges{whose} would end, and more than {allowed} suggests a damaged file")
     })
 }
 

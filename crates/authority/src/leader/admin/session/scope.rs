@@ -12,6 +12,7 @@
 //!
 //! A mission that keeps itself filled is no key's, and neither it nor its edges make a device any less a key's own.
 //! But a key can only stop the phone of such a mission's lead, since that phone's invite reaches the whole fleet.
+//! Nor can it take that lead off the roster, or move a device into or out of such a mission by its zone.
 
 use std::collections::BTreeSet;
 
@@ -20,6 +21,7 @@ use postern_names::is_same_name;
 
 use super::call::Call;
 use super::check::{self, Faults};
+use crate::leader::admin::devices::Zones;
 use crate::leader::admin::roster::people::{self, Meaning};
 use crate::state::{DeviceIndex, GrantIndex, MissionIndex, State};
 
@@ -160,14 +162,14 @@ impl<'a> Scope<'a> {
             .try_for_each(|it| self.check_edge(it.sender, it.recipient))
     }
 
-    /// The key takes no device off the roster that has an explicit edge to the outside, since that would end too. For
-    /// such a device this gives the explicit edges that the key does decide about.
+    /// The key takes no device off the roster that has an explicit edge to the outside or leads a filled mission, since that
+    /// would end too. For such a device this gives the explicit edges that the key does decide about.
     pub(crate) fn own_edges_if_others_remain(&self, device: DeviceIndex) -> Option<Vec<GrantIndex>> {
         let grants = self.state.directory.grants();
         let is_own = |it: &GrantIndex| self.check_edge(grants[*it].sender, grants[*it].recipient).is_ok();
         let (own, others): (Vec<_>, Vec<_>) =
             self.is_limited().then(|| self.explicit_edges(device).partition(is_own))?;
-        (!others.is_empty()).then_some(own)
+        (!others.is_empty() || self.state.directory.announces_to(device).is_some()).then_some(own)
     }
 
     fn explicit_edges(&self, device: DeviceIndex) -> impl Iterator<Item = GrantIndex> {
@@ -249,6 +251,16 @@ impl<'a> Scope<'a> {
             };
             let zone = &self.state.directory.devices()[known].zone;
             let is_corrected = !row.zone.is_empty() && !is_same_name(&row.zone, zone);
+            let missions = self.state.directory.missions();
+            let new_zone = || Zones::of(self.state).spell(&row.zone).map(str::to_owned);
+            if is_corrected && let Ok(new) = new_zone() {
+                let differs =
+                    |it: &MissionIndex| missions.fill(*it).covers(zone) != missions.fill(*it).covers(&new);
+                missions
+                    .filled()
+                    .filter(differs)
+                    .try_for_each(|it| self.check_mission(&missions[it].name))?;
+            }
             match is_corrected || is_news {
                 true => self.check_own(known),
                 false if row.has_left => Ok(()),

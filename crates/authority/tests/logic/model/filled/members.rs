@@ -166,8 +166,9 @@ impl Members {
         let rezoned = Vec::from_iter(NAMES.into_iter().filter(|it| self.zones[it].1 == THIEF));
         let mut seats = Vec::from_iter(self.records.iter().filter(|it| it.1.by == THIEF).map(|it| *it.0));
         if action == Action::Revoke {
-            let is_vouched_for = |seat| self.records.get(seat).is_some_and(|it: &Record| it.by != THIEF);
-            let lifted = self.lifted_by_thief.iter().filter(|it| !is_vouched_for(*it));
+            let is_in_effect =
+                |seat: &&Seat| self.records.get(*seat).map_or(self.is_filled(seat.1), |it| it.by == THIEF);
+            let lifted = self.lifted_by_thief.iter().filter(is_in_effect);
             for seat in Vec::from_iter(lifted.copied()) {
                 self.obey(FIRST, &Command::Leave(seat));
             }

@@ -76,7 +76,10 @@ impl Network {
         let relay = &self.rig.relays[0];
         let is_tended = (listed..relay.revocations.len())
             .any(|it| relay.revocation(it + 1).issuer.iter().all(|byte| *byte == 0));
-        agree(is_tended, false, || "tending has had to finish the command".into())?;
+        // A new phone inherits its name's suspensions by a revocation of the authority's own.
+        agree(is_tended && !matches!(command, Command::ReplaceBroken(_)), false, || {
+            "tending has had to finish the command".into()
+        })?;
         // The model knows neither which missions exist, nor any edges.
         let may_be_refused = match command {
             Command::Sync(_) | Command::Join(..) | Command::ReplaceBroken(_) => false,

@@ -76,7 +76,8 @@ impl Orders {
         Ok(())
     }
 
-    /// Returns the senders, recipients and missions of those that are released at once.
+    /// Returns the senders, recipients and missions of those that are released at once, or whose explicit grant
+    /// `--issued-by` has suspended. The model's other part checks when it should.
     fn send(
         &mut self,
         network: &Network,
@@ -88,7 +89,12 @@ impl Orders {
             let (terms, listed) = (terms(id, edition), Missions::of(edition));
             let ends @ (from, to) = (network.names[&terms.sender], network.names[&terms.recipient]);
             for (mission, tag) in FILLABLE.map(|it| (it, network.tags[it])) {
-                if gate.admit(&terms).and(gate.admit_order(&terms, tag, listed.listed())).is_err() {
+                if gate.admit(&terms) == Err(pb::Reason::Suspended) && !gate.revocations.is_grant_held(id)
+                    || edition.dormant_until.is_some()
+                {
+                    flowing.insert((from, to, mission));
+                    continue;
+                } else if gate.admit(&terms).and(gate.admit_order(&terms, tag, listed.listed())).is_err() {
                     continue;
                 }
                 agree(members.is_filled(mission) && !members.leads((from, mission)), false, || {
