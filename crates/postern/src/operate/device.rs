@@ -154,7 +154,10 @@ fn import(Import { roster, dry_run }: Import, context: &Context) -> Result<()> {
             text += &format!("\n  Leading {mission}: {}", human::some_of(&names, names.len()));
         }
     }
-    context.out.result(&summary(&answer, saved, json!({"dry_run": dry_run})), text)
+    context.out.result(
+        &summary(&answer, saved, json!({"dry_run": dry_run, "ended": answer.members.edges.ended})),
+        text,
+    )
 }
 
 const DEVICE_HEADINGS: [&str; 6] = ["device", "mission", "zone", "state", "issued by", "issued"];

@@ -4,6 +4,7 @@
 //! that brings the list back brings this back too.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use postern_wire::pb::{LeavingKind, MeasureKind};
 use postern_wire::{DeviceId, GrantId, IdMap, MissionTag, Time, pb};
@@ -100,7 +101,7 @@ impl Holds {
     }
 
     pub(crate) fn leavings_of(&self, phone: DeviceId) -> impl Iterator<Item = (MissionTag, Leaving)> {
-        let own = self.leavings.range((phone, ROSTER)..=(phone, MissionTag([u8::MAX; 8])));
+        let own = self.leavings.range(all_of(phone));
         own.map(|((_, mission), leaving)| (*mission, *leaving))
     }
 
@@ -237,8 +238,14 @@ impl Holds {
         self.suspensions.remove(&membership);
         self.dropouts.remove(&membership);
         if mission == ROSTER {
-            let reserved = self.leavings_of(phone).filter(|(_, it)| it.is_reservation);
-            self.reinstated.extend(Vec::from_iter(reserved.map(|(mission, _)| ((phone, mission), at))));
+            for (membership, leaving) in self.leavings.range_mut(all_of(phone)) {
+                self.reinstated
+                    .extend(std::mem::take(&mut leaving.is_reservation).then_some((*membership, at)));
+            }
         }
     }
+}
+
+fn all_of(phone: DeviceId) -> RangeInclusive<(DeviceId, MissionTag)> {
+    (phone, ROSTER)..=(phone, MissionTag([u8::MAX; 8]))
 }

@@ -21,6 +21,12 @@ fn fleet() -> Rig {
     rig
 }
 
+fn to_zone(name: &str, zone: &str) -> Request {
+    let mut add = device_rows("ridge", &[name]);
+    add.rows[0].zone = zone.into();
+    Request::AddDevices(add)
+}
+
 impl Rig {
     fn has_grant(&mut self, from: &str, to: &str) -> bool {
         self.explain(from, to).grant.is_some()
@@ -33,9 +39,7 @@ impl Rig {
     }
 
     fn move_to_zone(&mut self, name: &str, zone: &str) {
-        let mut add = device_rows("ridge", &[name]);
-        add.rows[0].zone = zone.into();
-        self.obey(Request::AddDevices(add));
+        self.obey(to_zone(name, zone));
     }
 
     fn key_of(&mut self, mission: &str) -> PublicKey {
@@ -243,4 +247,68 @@ fn a_leaving_that_loses_its_leader_is_still_counted_whole() {
     rig.elect();
     let Response::MembersChanged(whole) = plan.complete(rig.ask(leaving).unwrap()) else { panic!() };
     assert_eq!((whole.left, whole.edges.ended), (1, 3));
+}
+
+#[test]
+fn only_a_key_that_may_take_a_device_out_of_a_zones_mission_moves_it_out_of_the_zone() {
+    let mut rig = fleet();
+    rig.set(fill("zone:north"));
+    let (name, key, missions) = ("ivy".into(), rig.new_key(), Vec::new());
+    rig.obey(Request::AddOperator(AddOperator { name, key, role: Role::Issuer, valid_ms: DAY_MS, missions }));
+    for key in [key, rig.key_of("ridge")] {
+        assert_eq!(rig.ask_as(key, to_zone("ana", "south")).unwrap_err().kind, ErrorKind::Forbidden);
+        rig.move_to_zone("ben", "south");
+        rig.ask_as(key, to_zone("ben", "west")).unwrap();
+    }
+    assert!(rig.is_open("desk", "ana"));
+}
+
+#[test]
+fn an_import_of_a_new_zone_waits_out_a_silent_relay_and_so_does_its_repeat() {
+    let mut rig = fleet();
+    rig.set(fill("zone:north"));
+    rig.grant(&[("desk", "ana")]);
+    rig.relays[0].silent = true;
+    rig.send(rig.operator, to_zone("ana", "south"));
+    rig.run(seconds(1));
+    rig.ask(to_zone("ana", "south")).unwrap();
+    assert_eq!(rig.status().revocation_committed, 1);
+}
+
+#[test]
+fn a_roster_in_parts_stops_the_orders_of_those_who_change_zones_and_no_others() {
+    let mut rig = fleet();
+    rig.set(fill("zone:north"));
+    let names = Vec::from_iter((0..150).map(|it| format!("unit {it}")));
+    rig.add_devices("dam", &names);
+    rig.set(rule("dam", Talk::All));
+    rig.grant(&[("desk", "unit 1"), ("desk", "unit 149")]);
+    let orders = [0, 1, 148, 149].map(|it| rig.admitted_order("desk", &names[it], "everyone"));
+    let rows = Vec::from_iter(names.iter().map(|it| (&**it, "harbour", false)).chain(ROSTER));
+    let Request::SyncRoster(mut sync) = roster(&rows) else { panic!() };
+    sync.rows[..150].iter_mut().skip(1).step_by(2).for_each(|it| it.device.zone = "south".into());
+    rig.obey(Request::SyncRoster(sync));
+    assert_eq!(orders.map(|it| rig.hands_over(it)), [true, false, true, false]);
+
+    let (relay, tag) = (&rig.relays[0], orders[0].mission.unwrap());
+    let measures = (1..=relay.revocations.len()).flat_map(|it| relay.revocation(it).measures);
+    let named: usize = measures.filter(|it| it.mission == tag.0[..]).map(|it| it.subjects.len() / 16).sum();
+    assert!(relay.revocations.len() > 2 && named == 75, "{named}");
+}
+
+#[test]
+fn a_dropout_stays_out_after_a_restore_that_has_lost_her_zone_until_a_roster_states_it() {
+    let mut rig = fleet();
+    rig.set(fill("zone:north"));
+    rig.grant(&[("desk", "ana")]);
+    let (order, backup) = (rig.admitted_order("desk", "ana", "everyone"), rig.backup());
+    let cards = Vec::from_iter(rig.relays.iter().map(|it| it.cards.clone()));
+    rig.move_to_zone("ana", "south");
+    rig.relays.iter_mut().zip(cards).for_each(|(relay, cards)| relay.cards = cards);
+    rig.take_over(Some(&backup));
+    rig.await_ready();
+    rig.obey(regroup("ana", None, Some(("harbour", false))));
+    assert!(rig.show("ana").device.zone == "north" && !rig.hands_over(order));
+    rig.obey(roster(&ROSTER));
+    assert!(rig.hands_over(order));
 }

@@ -13,10 +13,12 @@ mod overtaken;
 mod repeats;
 mod resumptions;
 mod steps_in_time;
+mod widenings;
 
 use postern_admin::*;
 use postern_gate::{Stamp, Verdict};
-use postern_wire::{GrantId, MissionTag, RequestId, Time};
+use postern_seal::NamesKey;
+use postern_wire::{GrantId, MissionTag, RequestId, Time, pb};
 
 use crate::model::terms;
 use crate::requests::{DAY_MS, ask, device_rows, grant_rows};
@@ -123,6 +125,22 @@ impl Rig {
         let mail = Mail { grant, received_at: self.true_time(), mission: None, untagged_at: None };
         self.run(seconds(1));
         mail
+    }
+
+    /// An order that the edge's present grant admits.
+    #[track_caller]
+    fn admitted_order(&mut self, from: &str, to: &str, mission: &str) -> Mail {
+        let (mail, tag) = (self.mail(from, to), self.tag_of(mission));
+        assert!(MissionTag::list(self.relays[0].grants[&mail.grant].1.missions()).any(|it| it == tag));
+        Mail { mission: Some(tag), ..mail }
+    }
+
+    /// Some device of `ridge` must have an open invite.
+    pub(crate) fn tag_of(&mut self, mission: &str) -> MissionTag {
+        let invites = ask!(self, Request::ListInvites { mission: "ridge".into() } => DevicesAdded).invites;
+        NamesKey::parse(&pb::Invite::from_text(&invites[0].invite).unwrap().names_key)
+            .unwrap()
+            .mission_tag(mission)
     }
 
     fn verdicts<T>(&self, mail: Mail, read: impl Fn(Verdict) -> T) -> Vec<T> {

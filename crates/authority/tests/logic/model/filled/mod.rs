@@ -161,3 +161,8 @@ fn play(seed: u64, story: &mut String) {
 fn no_command_leaves_a_filled_missions_orders_to_a_former_member() {
     play_seeds(play);
 }
+
+#[test]
+fn a_reservation_counts_for_one_return_to_the_roster() {
+    play(12_402, &mut String::new());
+}
