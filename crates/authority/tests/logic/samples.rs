@@ -50,6 +50,10 @@ fn a_version_1_log_replays() {
 /// Returns the state that both give.
 fn replay(rig: &mut Rig, log: &str, snapshot: &[u8]) -> Vec<u8> {
     rig.use_earlier_genesis();
+    replay_on_genesis(rig, log, snapshot)
+}
+
+fn replay_on_genesis(rig: &mut Rig, log: &str, snapshot: &[u8]) -> Vec<u8> {
     rig.authority = rig.blank_node();
     for line in log.lines() {
         rig.authority.apply(rig.now, &Command(hex::decode(line).unwrap().into())).unwrap();
@@ -124,6 +128,31 @@ fn a_version_4_log_replays_and_still_tells_what_a_key_has_touched() {
     restrict.selection.issued_by = Some("lee".into());
     let hit = ask!(rig, Request::Restrict(restrict) => Restricted);
     assert_eq!(hit.undone_names, ["dam: talk none, and it ends now", "ben has no id"]);
+}
+
+/// Release 0.5.0 wrote both, and named nobody for dropping out of `everyone`, which `kim` had given the north. `ana` went
+/// south, `ben` left his only mission and `hq` moved to a new one. `eve` is back by a key that is suspended.
+#[test]
+fn a_version_5_log_replays_and_relays_then_hear_who_had_dropped_out() {
+    let mut rig = Rig::without_relays(4);
+    rig.add_relays(1);
+    rig.await_ready();
+    let (log, snapshot) =
+        (include_str!("../samples/log-v5-filled"), include_bytes!("../samples/snapshot-v5-filled"));
+    let replayed = replay_on_genesis(&mut rig, log, snapshot);
+    rig.now = rig.now + seconds(20);
+    rig.take_over(Some(&replayed));
+    rig.await_ready();
+    rig.run(seconds(2));
+    let (gate, tag) = (rig.relays[0].gate(), rig.tag_of("everyone"));
+    let has_left = ["ana", "ben", "hq"].map(|it| gate.revocations.has_left(rig.show(it).device.id, tag));
+    assert_eq!(has_left, [true, true, false]);
+    assert_eq!(Vec::from_iter(rig.show("eve").device.missions.iter().map(|it| it.suspended)), [true; 2]);
+
+    let mut restrict = Restrict { preview: true, ..rig.restriction(Action::Revoke, Vec::new()) };
+    restrict.selection.issued_by = Some("kim".into());
+    let hit = ask!(rig, Request::Restrict(restrict) => Restricted);
+    assert_eq!(hit.undone_names, ["everyone: members named, talk none"]);
 }
 
 #[test]
