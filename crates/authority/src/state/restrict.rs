@@ -116,6 +116,9 @@ impl State {
             // A send that follows the answer needs the grants to say what has reopened.
             kept_out.into_iter().for_each(|device| self.directory.outdate_grants_of(device));
             self.restrict(&order);
+        }
+        // Only its grants stop a former lead of a filled mission from giving orders.
+        if !order.measures.is_empty() || !change.ignores_fills {
             self.directory.reissue_since(outdated);
         }
     }

@@ -128,12 +128,14 @@ impl Directory {
         self.missions.filled().find(|it| self.missions.part(self.devices.holder(device), *it) == Part::Lead)
     }
 
+    pub(crate) fn is_named_for_filled(&self, device: DeviceIndex) -> bool {
+        self.missions.filled().any(|it| self.missions.membership(self.devices.holder(device), it).is_some())
+    }
+
     /// Whether the name is or was on record in a filled mission.
     pub(crate) fn may_have_announced(&self, device: DeviceIndex) -> bool {
-        self.missions.filled().any(|it| {
-            self.missions.part(self.devices.holder(device), it) != Part::Outsider
-                || self.leavings().has_left(device, self.missions.tag(it))
-        })
+        self.is_named_for_filled(device)
+            || self.missions.filled().any(|it| self.leavings().has_left(device, self.missions.tag(it)))
     }
 
     /// Whether a rule has made the grant, and nothing but a filled mission's permits it, if anything does.

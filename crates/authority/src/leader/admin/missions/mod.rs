@@ -93,7 +93,8 @@ fn set_rules(call: &mut Call, set: SetMissions, lane: Lane) -> Outcome {
         // A long forecast has left the lane, and others may have changed the rules since.
         Call::enter_lane(lane, move |call| {
             let (change, missions) = plan(call, &set)?;
-            let grants = change.rules.iter().any(|(_, rule)| rule.talk != Talk::None);
+            let grants =
+                change.fill.is_some() || change.rules.iter().any(|(_, rule)| rule.talk != Talk::None);
             let devices =
                 if grants { Vec::from_iter(change.devices(&call.state().directory)) } else { Vec::new() };
             let foreseen = || MissionsSet { missions: Vec::new(), edges: edges.clone(), revocation: None };

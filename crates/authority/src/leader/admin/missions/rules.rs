@@ -77,19 +77,19 @@ pub(crate) fn await_grants(
     let (first_number, progress) =
         (call.state().directory.number(), Progress::new("granting by rules", devices.len()));
     let (mut left, mut report_at) = (devices.clone(), call.turn.now + PROGRESS_INTERVAL);
-    // Those of a lead's grants that were there before must come to name its mission.
-    let has_lead = devices.iter().any(|it| call.state().directory.announces_to(*it).is_some());
+    // Those of a lead's grants that were there before must come to name its filled mission, and others must stop.
+    let relabels = devices.iter().any(|it| call.state().directory.is_named_for_filled(*it));
     let is_done = move |call: &mut Call| {
         while left.pop_if(|device| !call.reign.tending.is_awaited(*device)).is_some() {}
         if call.has_reached(report_at) {
             progress.report(call, left.len());
             report_at = call.turn.now + PROGRESS_INTERVAL;
         }
-        left.is_empty() && !(has_lead && call.state().directory.count_outdated() > 0)
+        left.is_empty() && !(relabels && call.state().directory.count_outdated() > 0)
     };
     when(is_done, move |call| {
         let directory = &call.state().directory;
-        let partitions: Vec<_> = if devices.len() > DEVICES_TRACED_MAX || has_lead {
+        let partitions: Vec<_> = if devices.len() > DEVICES_TRACED_MAX || relabels {
             (0..directory.partitions()).collect()
         } else {
             let grants = devices.iter().flat_map(|device| directory.edges().grants_of(*device));

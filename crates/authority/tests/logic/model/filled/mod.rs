@@ -166,3 +166,10 @@ fn no_command_leaves_a_filled_missions_orders_to_a_former_member() {
 fn a_reservation_counts_for_one_return_to_the_roster() {
     play(12_402, &mut String::new());
 }
+
+#[test]
+fn only_leads_give_orders_once_the_command_that_fills_a_mission_is_answered() {
+    for seed in [16_281, 27_645, 31_901] {
+        play(seed, &mut String::new());
+    }
+}
