@@ -26,6 +26,6 @@
 | The scene of costs played only crowded relays | Quiet ones too, with their old limits | It passes |
 | A restored job's test lost the grants too, and looked at one edge | Both set-ups, and every edge | It passes |
 
-Three needed nothing. phone-181 has its test. A trickled mailbox is held to 9 reads again, and the pace of sorting has a test, since a later commit than the one that the review read. And the planner's model already demands that a slow relay which leaves stays a former custodian until the partition is whole.
+Four needed nothing. phone-181 has its test. A trickled mailbox is held to 9 reads again, and the pace of sorting has a test, since a later commit than the one that the review read. The bound on the app's log rose by just what its reserve adds: 256 KiB in each of two files, which may grow to twice their rows. And the planner's model already demands that a slow relay which leaves stays a former custodian until the partition is whole.
 
 **Not put back.** Sorting a store that was never sorted may look at a record 9 times, where gathering's bound was 6. The two tests have other workloads, 9 sorts of 4 batches against 45 sorts, and the bound is on work and on no promise.
