@@ -14,7 +14,7 @@ from harness.command import need
 from harness.library import bundles, load, seconds
 
 
-@pytest.mark.open_bug("phone-203")
+@pytest.mark.bug("phone-203")
 def test_the_smallest_budget_brings_mail_after_many_key_rotations(net, control):
     net.pair("hq", "ana")
     for _ in range(0 if control else 16):
