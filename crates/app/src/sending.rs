@@ -120,7 +120,17 @@ pub(crate) fn note_recipients(device: &mut Device, history: &mut History, id: Bu
 
 /// The entries for which a message or an acknowledgement has not left, since it may be too old.
 pub(crate) fn set_aside_places(device: &mut Device, history: &mut History) -> Result<BTreeSet<Place>> {
-    device.set_aside()?.into_iter().filter_map(|id| history.place_of(id).transpose()).collect()
+    let mut places = BTreeSet::new();
+    for id in device.set_aside()? {
+        // She could do nothing about an acknowledgement for someone whom she no longer reaches.
+        if let Some(sender) = history.entry_of(id)?.and_then(|entry| entry.from)
+            && !device.contacts()?.iter().any(|contact| contact.name == sender)
+        {
+            continue;
+        }
+        places.extend(history.place_of(id)?);
+    }
+    Ok(places)
 }
 
 /// Returns whether it was set aside.
