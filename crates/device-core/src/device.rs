@@ -280,8 +280,25 @@ impl Device {
         self.send(now, Draft { idempotency_key, ..order })
     }
 
+    /// If so, a send with it is a repeat or is refused, and its files need only be [described](crate::Attachment::described).
+    pub fn knows_key(&mut self, idempotency_key: &str) -> Result<bool> {
+        let key = records::idempotency().id(&self.parts.tx.me.blind(idempotency_key).0);
+        self.change(|parts| Ok(parts.tx.records.find(&key)?.is_some()))
+    }
+
+    /// Has a relay tell who is in the missions, unless one has since then. A relay that cannot is not asked again.
+    pub fn ask_for_members(&mut self, since: BootTime) {
+        self.links.ask_for_directory(since);
+    }
+
+    /// Whether a relay with a fresh lease has sent all that it had at some moment after this one.
+    pub fn knows_members(&self, since: BootTime) -> bool {
+        self.has_current_cards() && self.links.has_fresh_lease(since)
+    }
+
     /// Fixes a bundle's id, time and recipients, and queues nothing. It needs [failover](Settings::failover) on, and
-    /// [the time](Self::knows_time). A mission's members are those of the last connection.
+    /// [the time](Self::knows_time). A mission's members are those on record, so first wait until it
+    /// [knows them](Self::knows_members).
     pub fn prepare(
         &mut self,
         now: BootTime,

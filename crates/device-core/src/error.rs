@@ -29,6 +29,8 @@ pub enum Error {
     Closed,
     #[error("no relay has told this device the time since it booted, so nothing is queued")]
     TimeUnknown,
+    #[error("no relay has told in time who is in the mission now, so no ticket is made")]
+    MembersUnknown,
     #[error("the device was opened before this process was forked; open it again here")]
     Forked,
     /// Nothing was changed.
@@ -57,6 +59,7 @@ impl Error {
          send from that",
     );
     pub const PAST_DEADLINE: Self = Self::BadInput("its deadline has passed, so nothing is queued");
+    pub const NOT_ATTACHED: Self = Self::BadInput("this is no repeat, so its files have to be attached");
     pub const NO_SUCH_BUNDLE: Self =
         Self::BadInput("this device has sent no such bundle, or has forgotten it");
     pub const NOT_SHOWN: Self =
@@ -83,6 +86,7 @@ impl Error {
             self,
             Self::AlreadyCollecting
                 | Self::TimeUnknown
+                | Self::MembersUnknown
                 | Self::TimedOut(_)
                 | Self::Unreachable(_)
                 | Self::DiskFull
@@ -105,6 +109,7 @@ impl Error {
             Self::AlreadyCollecting => "already_collecting",
             Self::Closed | Self::Forked => "closed",
             Self::TimeUnknown => "time_unknown",
+            Self::MembersUnknown => "members_unknown",
             Self::TimedOut(_) | Self::Unreachable(_) => "timed_out",
             Self::DiskFull => "disk_full",
             Self::Busy | Self::Io(_) => "io",

@@ -113,7 +113,8 @@ impl Device {
             .into())
     }
 
-    /// The same for an order to those who were in the mission at the last connection.
+    /// The same for an order. It first asks a relay who is in the mission, and fails with `members_unknown` if none
+    /// has told within 10 s.
     #[uniffi::method(default(urgent = false))]
     pub fn prepare_for_mission(
         &self,
@@ -130,7 +131,8 @@ impl Device {
     }
 
     /// Queues the bundle of a ticket's text, unless this store has. It reaches each recipient once, whichever copies of the
-    /// device send it. Another payload is refused, and so is a bundle that has expired.
+    /// device send it. Another payload is refused. Past its deadline it is not sent, and is `unknown`, since another copy
+    /// may have.
     pub fn send_prepared(&self, ticket: String, payload: Vec<u8>) -> Result<Sent> {
         Ok(self.call(|client| client.send_prepared(&ticket.parse()?, &payload))?.into())
     }
@@ -147,16 +149,11 @@ impl Device {
 
     /// All or none, with one write to the disk.
     pub fn send_all(&self, bundles: Vec<Outgoing>) -> Result<Vec<Sent>> {
-        let paths = Vec::from_iter(bundles.iter().flat_map(|it| &it.attach));
-        let send = |client: &device::Client, mut files: &[device::Attachment]| {
-            let mut drafts = Vec::new();
-            for bundle in &bundles {
-                let files = files.split_off(..bundle.attach.len()).expect("each path has given one");
-                drafts.push(device::Draft { files, ..bundle.draft()? });
-            }
-            client.send_all(&drafts)
+        let send = |client: &device::Client| {
+            let drafts = bundles.iter().map(|bundle| Ok((bundle.draft()?, &bundle.attach[..])));
+            client.send_all_with_files(&drafts.collect::<device::Result<Vec<_>>>()?)
         };
-        Ok(list(self.call(|client| client.with_files(&paths, |files| send(client, files)))?))
+        Ok(list(self.call(send)?))
     }
 
     /// Connects if need be, and waits until the bundle is queued for no recipient, or the time is over.

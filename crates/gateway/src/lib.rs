@@ -22,13 +22,14 @@ use crate::problems::problem;
 use crate::routes::{Counters, Uploads};
 
 /// Each takes a thread while it waits, and must leave others for the rest.
-const CANCELLATIONS_AT_ONCE: usize = 64;
+const WAITS_AT_ONCE: usize = 64;
 
 struct Gateway {
     device: Arc<Client>,
     dispatcher: Dispatcher,
     uploads: Uploads,
     cancellations: Arc<Semaphore>,
+    member_waits: Arc<Semaphore>,
     counters: Counters,
     wait_max: Duration,
 }
@@ -45,7 +46,8 @@ pub fn serve(
         dispatcher: Dispatcher::start(device.clone(), tell_end)?,
         device,
         uploads: Uploads::default(),
-        cancellations: Semaphore::new(CANCELLATIONS_AT_ONCE).into(),
+        cancellations: Semaphore::new(WAITS_AT_ONCE).into(),
+        member_waits: Semaphore::new(WAITS_AT_ONCE).into(),
         counters: Counters::default(),
         wait_max,
     };

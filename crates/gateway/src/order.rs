@@ -85,6 +85,12 @@ pub(crate) struct Order {
     pub terms: Terms,
 }
 
+impl Order {
+    pub(crate) fn is_for_mission(&self) -> bool {
+        matches!(self.terms, Terms::Given(Given { mission: Some(_), .. }))
+    }
+}
+
 pub(crate) enum Terms {
     Given(Given),
     Ticket(Ticket),

@@ -8,11 +8,17 @@ pub(crate) fn refusal(code: &'static str, why: impl ToString) -> Problem {
     Problem::new(StatusCode::CONFLICT, code, why)
 }
 
+pub(crate) fn unknown_upload() -> Problem {
+    let why = "an upload lasts for ten minutes, or until the gateway stops; upload the file again";
+    refusal("unknown_upload", why)
+}
+
 pub(crate) fn problem(error: Error) -> Problem {
     let status = match &error {
         it if *it == Error::NO_SUCH_BUNDLE => return Problem::not_found(error),
         it if *it == Error::KEY_TAKEN => return refusal("key_taken", error),
         it if *it == Error::PAST_DEADLINE => return refusal("expired", error),
+        it if *it == Error::NOT_ATTACHED => return unknown_upload(),
         it if *it == Error::NOT_SHOWN => return refusal("not_shown", error),
         it if *it == Error::NEEDS_TICKET => {
             let why = "with failover on, a standby could not know an idempotency key: use `POST /v1/tickets`";
@@ -35,7 +41,7 @@ pub(crate) enum DeviceFailure {
     /// `damaged`: the device's store is. `not_joined`: it has been wiped.
     #[response(status = 500)]
     Lasting,
-    /// `disk_full`, `io`, `time_unknown` or `closed`. The same request can succeed later.
+    /// `disk_full`, `io`, `time_unknown`, `members_unknown` or `closed`. The same request can succeed later.
     #[response(status = 503)]
     Passing,
 }

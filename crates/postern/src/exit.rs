@@ -75,7 +75,7 @@ fn code_of(error: &anyhow::Error) -> u8 {
     }
     match error.downcast_ref() {
         Some(Device::Limit(_) | Device::BadInput(_) | Device::NotJoined) => BAD_INPUT,
-        Some(Device::TimedOut(_) | Device::Unreachable(_)) => UNFINISHED,
+        Some(Device::TimedOut(_) | Device::Unreachable(_) | Device::MembersUnknown) => UNFINISHED,
         _ => FAILED,
     }
 }

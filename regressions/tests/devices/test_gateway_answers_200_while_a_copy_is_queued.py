@@ -13,7 +13,7 @@ from harness.command import need
 from harness.servers import Gateway
 
 
-@pytest.mark.open_bug("truth-201")
+@pytest.mark.bug("truth-201")
 def test_200_means_that_no_copy_is_queued(net, control):
     net.team("desk", "ana", "ben")
     if not control:

@@ -16,7 +16,7 @@ from harness.command import need
 from harness.servers import Gateway, desk_with_standby
 
 
-@pytest.mark.open_bug("truth-200")
+@pytest.mark.bug("truth-200")
 def test_a_read_order_is_not_called_expired(net, control):
     desk_with_standby(net, "ana")
     primary = Gateway(net, "desk")

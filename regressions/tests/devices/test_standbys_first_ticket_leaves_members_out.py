@@ -101,7 +101,7 @@ def http_proxy(routes):
     return f"http://127.0.0.1:{listener.getsockname()[1]}"
 
 
-@pytest.mark.open_bug("truth-208")
+@pytest.mark.bug("truth-208")
 @pytest.mark.parametrize("give_order", [by_python, by_gateway])
 def test_a_ticket_reaches_who_joined_before_it(net, control, give_order):
     desk_with_standby(net, "ana")

@@ -14,7 +14,7 @@ from harness.files import saved_files
 from harness.servers import Server
 
 
-@pytest.mark.open_bug("file-11")
+@pytest.mark.bug("file-11")
 def test_a_repeat_after_a_restart_tells_of_the_first_bundle(net, control):
     net.pair("desk", "ana")
     gateway = Server(net, "desk")

@@ -16,7 +16,7 @@ from harness.command import MIB, need
 from harness.files import make_file
 
 
-@pytest.mark.open_bug("file-11")
+@pytest.mark.bug("file-11")
 def test_a_repeat_gives_the_first_bundle(net, control):
     net.mount(net.home("ana"), 200 if control else 70)
     net.team("ana", "hq")

@@ -70,6 +70,19 @@ pub struct Attachment {
 }
 
 impl Attachment {
+    /// Stands for a file in a repeat under an idempotency key, and takes no room. A new bundle is refused with it.
+    pub fn described(info: FileInfo) -> Self {
+        Self { staging: Staging(0), listed: Listed { id: BundleId::default(), info } }
+    }
+
+    pub(crate) fn is_only_described(&self) -> bool {
+        self.staging.0 == 0 && self.listed.id == BundleId::default()
+    }
+
+    pub fn info(&self) -> &FileInfo {
+        &self.listed.info
+    }
+
     /// By which relays know the file.
     pub fn id(&self) -> BundleId {
         self.listed.id

@@ -68,6 +68,8 @@ pub(crate) struct Links {
     silences: u32,
     /// Since when another custodian is wanted, and the budget pays for none.
     stuck_since: Option<BootTime>,
+    /// A caller waits for a directory from after this moment.
+    directory_wanted: Option<BootTime>,
     pub invite_refused: bool,
     /// Addresses that have shown a lease for which this device's authority does not vouch.
     pub foreign: BTreeSet<String>,
@@ -329,7 +331,10 @@ impl Links {
         self.take_pieces(parts, net);
         let mut due =
             self.has_backlog().then(|| parts.tx.now + BACKLOG_PAUSE).or(self.backlog.gathers_until());
+        let wants_welcome = self.is_synced()
+            && self.directory_wanted.take().is_some_and(|since| !self.has_fresh_lease(since));
         if let Some(link) = &mut self.serving {
+            link.wants_welcome |= wants_welcome;
             due = earliest(due, self.homing.pump(parts, link));
             due = earliest(due, link.pump(parts, collect, budget)?);
         }
@@ -505,6 +510,16 @@ impl Links {
 
     pub(crate) fn is_synced(&self) -> bool {
         self.serving.as_ref().is_some_and(|link| link.synced) && self.backlog.is_empty()
+    }
+
+    pub(crate) fn ask_for_directory(&mut self, since: BootTime) {
+        self.directory_wanted = self.directory_wanted.max(Some(since));
+    }
+
+    /// Whether the serving relay has shown one in answer to a greeting from this moment on.
+    pub(crate) fn has_fresh_lease(&self, since: BootTime) -> bool {
+        let lease = self.serving.as_ref().and_then(|link| link.lease);
+        lease.is_some_and(|lease| lease.is_fresh() && lease.asked_at >= since)
     }
 
     /// What the serving link has cost, once it has greeted.

@@ -19,6 +19,36 @@ pub struct Progress {
     pub files: Vec<Vec<(FileState, u64)>>,
 }
 
+impl Progress {
+    /// Whether a copy is only on this device. Once relays have had an order, it waits for no member who has not joined.
+    pub fn is_queued(&self) -> bool {
+        let has = |test: fn(State) -> bool| self.states.iter().any(|(state, _)| test(*state));
+        let has_left = has(|state| state.is_in_custody() || state == State::Delivered);
+        has(|state| state == State::Queued) && !(self.is_decided && has_left)
+    }
+
+    pub fn state(&self) -> State {
+        let states = self.states.iter().map(|(state, _)| *state);
+        State::of_bundle(states.filter(|state| *state != State::Queued || self.is_queued()))
+    }
+}
+
+impl State {
+    /// One word for all of a bundle's copies: a failure if there is any, and otherwise the state that is furthest behind.
+    pub fn of_bundle(copies: impl IntoIterator<Item = Self>) -> Self {
+        let rank = |state: &Self| match state {
+            // It comes before the words on which a caller would send again.
+            Self::Unknown => 0,
+            Self::Queued => 2,
+            Self::Held => 3,
+            Self::Accepted => 4,
+            Self::Delivered => 5,
+            _ => 1,
+        };
+        copies.into_iter().min_by_key(rank).unwrap_or(Self::Unknown)
+    }
+}
+
 pub(crate) fn progress(tx: &mut Transaction, acceptance: &mut Awaiting) -> Result<Progress> {
     let (id, is_decided) = (acceptance.bundle(), acceptance.is_over(tx)?);
     let sent = find(tx, id)?;

@@ -18,8 +18,45 @@ use crate::{
 impl Client {
     /// As [`send`](Self::send), with the files at these paths. They are copied into the store, and may change afterwards.
     pub fn send_with_files(&self, draft: Draft, paths: &[impl AsRef<Path>]) -> Result<Sent> {
-        Attachment::check_count(draft.files.len() + paths.len())?;
-        self.with_files(paths, |files| self.send(Draft { files: &[draft.files, files].concat(), ..draft }))
+        Ok(self.send_all_with_files(&[(draft, paths)])?[0])
+    }
+
+    /// The same for [`send_all`](Self::send_all). A repeat's files are only read, since the disk may have no room for a
+    /// second copy.
+    pub fn send_all_with_files<P: AsRef<Path>>(&self, bundles: &[(Draft, &[P])]) -> Result<Vec<Sent>> {
+        let (mut described, mut to_copy) = (Vec::new(), Vec::new());
+        for (draft, paths) in bundles {
+            Attachment::check_count(draft.files.len() + paths.len())?;
+            let key = draft.idempotency_key.filter(|_| !paths.is_empty());
+            if key.map_or(Ok(false), |key| self.write(|device| device.knows_key(key)))? {
+                let files: Result<Vec<_>> = paths.iter().map(|path| self.describe(path.as_ref())).collect();
+                described.push(Some(files?));
+            } else {
+                described.push(None);
+                to_copy.extend(*paths);
+            }
+        }
+        self.with_files(&to_copy, |mut copied| {
+            let files = Vec::from_iter(bundles.iter().zip(&described).map(|((draft, paths), described)| {
+                let own = described.as_deref().or_else(|| copied.split_off(..paths.len()));
+                [draft.files, own.expect("each path has given one")].concat()
+            }));
+            let drafts = bundles.iter().zip(&files).map(|((draft, _), files)| Draft { files, ..*draft });
+            self.send_all(&Vec::from_iter(drafts))
+        })
+    }
+
+    fn describe(&self, path: &Path) -> Result<Attachment> {
+        let (file, name) = open(path)?;
+        let mut sealer = self.lock()?.device.begin_file(name, &media_type_of(name))?;
+        let mut piece = Vec::with_capacity(PIECE_BYTES);
+        loop {
+            piece.clear();
+            (&file).take(PIECE_BYTES as u64).read_to_end(&mut piece)?;
+            if sealer.seal(&piece)?.is_none() {
+                return Ok(Attachment::described(sealer.finish().info().clone()));
+            }
+        }
     }
 
     /// Connects, stays so, and waits until the device [knows who takes files](Device::has_current_contacts).
@@ -39,8 +76,7 @@ impl Client {
         let mut files = Vec::new();
         let attached = paths.iter().try_for_each(|path| {
             let (file, name) = open(path.as_ref())?;
-            let media_type = mime_guess::from_path(name).first_or_octet_stream();
-            self.attach(file, name, media_type.essence_str()).map(|it| files.push(it))
+            self.attach(file, name, &media_type_of(name)).map(|it| files.push(it))
         });
         attached.and_then(|()| send(&files)).inspect_err(|_| files.iter().for_each(|it| self.discard(it)))
     }
@@ -180,6 +216,10 @@ fn open(path: &Path) -> Result<(File, &str)> {
     let name = name.ok_or(Error::BadInput("only a plain file whose name is UTF-8 can be attached"))?;
     FileInfo::check_size(metadata.len())?;
     Ok((File::open(path).map_err(|error| io_error(path, error))?, name))
+}
+
+fn media_type_of(name: &str) -> String {
+    mime_guess::from_path(name).first_or_octet_stream().essence_str().into()
 }
 
 fn io_error(path: &Path, error: std::io::Error) -> Error {

@@ -4,6 +4,7 @@ mod dials;
 mod files;
 mod serving;
 mod syncs;
+mod tickets;
 mod worker;
 
 use std::collections::BTreeMap;
@@ -21,7 +22,7 @@ use postern_wire::{BootId, BootTime, BundleId, DeviceId, Entropy, Hash, Time, pb
 use crate::store::BUSY_TIME_MAX;
 use crate::{
     Awaiting, Cancellation, Cancelled, Clocks, Config, Contact, Delay, Delivery, Device, Draft, Error, Event,
-    Mode, Pending, Recipients, Result, Sent, Settings, SqliteStore, Status, Store, Ticket, ToMission,
+    Mode, Pending, Result, Sent, Settings, SqliteStore, Status, Store, ToMission,
 };
 use dials::Dials;
 use worker::{Session, Shared};
@@ -212,19 +213,6 @@ impl Client {
         self.write(|device| {
             device.send_to_mission_until(BootTime::now(), mission, payload, deadline, idempotency_key)
         })
-    }
-
-    /// Fixes a bundle's id, time and recipients, and queues nothing. Record the ticket and the payload where a standby can
-    /// read them, and then call [`send_prepared`](Self::send_prepared). It needs failover on, and [the time](Self::time).
-    /// A mission's members are those of the last connection.
-    pub fn prepare(&self, to: Recipients, payload: &[u8], deadline: Time) -> Result<Ticket> {
-        self.write(|device| device.prepare(BootTime::now(), to, payload, deadline))
-    }
-
-    /// Queues the ticket's bundle, unless this store has. It reaches each recipient once, whichever copies of the device
-    /// send it. Another payload is refused, and so is a bundle that has expired.
-    pub fn send_prepared(&self, ticket: &Ticket, payload: &[u8]) -> Result<Sent> {
-        self.write(|device| device.send_prepared(BootTime::now(), ticket, payload))
     }
 
     /// Whom this device may reach and their missions, as of its last connection.

@@ -31,9 +31,18 @@ impl Syncs {
     pub(super) fn begin(&mut self, device: &mut Device, limits: SyncLimits) -> u64 {
         let mode = if limits.collect { Mode::Collect } else { Mode::SendOnly };
         let limit = limits.bytes.map(|bytes| device.spent_bytes().saturating_add(bytes));
+        device.fetch_outcomes();
+        self.add(device, mode, limit)
+    }
+
+    /// Keeps a link up until the call's [end](Self::end).
+    pub(super) fn hold_link(&mut self, device: &mut Device) -> u64 {
+        self.add(device, Mode::SendOnly, None)
+    }
+
+    fn add(&mut self, device: &mut Device, mode: Mode, limit: Option<u64>) -> u64 {
         self.last_id += 1;
         self.calls.insert(self.last_id, Call { mode, limit, delay: Delay::Unreachable, answer: None });
-        device.fetch_outcomes();
         self.steer(device, mode);
         self.last_id
     }

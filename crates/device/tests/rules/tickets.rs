@@ -59,7 +59,7 @@ fn an_order_comes_once_whichever_copies_send_it_and_asks_relays_for_no_note() {
 }
 
 #[test]
-fn a_ticket_is_good_for_one_payload_one_device_and_its_time() {
+fn a_ticket_is_good_for_one_payload_and_one_device_that_knows_the_time() {
     let (_, mut alice, mut bob, _) = dispatch();
     let ticket = prepare(&mut alice, Recipients::Names(&["bob".into()]), b"go");
     let refusal = |phone: &mut Phone, ticket: &Ticket, payload: &[u8]| {
@@ -82,12 +82,61 @@ fn a_ticket_is_good_for_one_payload_one_device_and_its_time() {
             assert!(changed == ticket || alice.device.send_prepared(alice.now, &changed, b"go").is_err());
         }
     }
-    alice.wait(HOUR);
-    assert!(refusal(&mut alice, &ticket, b"go").contains("has passed"));
     alice
         .restart_on(alice.store.clone(), postern_device::Clocks { boot: None, ..clocks(Default::default()) });
     assert!(refusal(&mut alice, &ticket, b"go").contains("told this device the time"));
     assert!(alice.device.outbox().unwrap().is_empty());
+}
+
+#[test]
+fn a_ticket_past_its_deadline_is_not_sent_and_is_unknown() {
+    let (authority, mut alice, _, _) = dispatch();
+    let standby = alice.store.snapshot();
+    let ticket = prepare(&mut alice, Recipients::Mission("ridge"), b"go");
+    alice.wait(HOUR);
+    alice.restore(standby);
+    for _ in 0..2 {
+        send(&mut alice, &ticket, b"go");
+        assert_eq!(states(&mut alice, &ticket), [("bob".into(), State::Unknown)]);
+        assert_eq!((alice.device.outcomes().unwrap().len(), alice.device.has_queued()), (1, false));
+        assert_eq!(alice.post(&authority), []);
+        assert!(alice.device.outbox().unwrap().is_empty());
+    }
+    alice.send("next");
+    assert_eq!(alice.post(&authority).len(), 1);
+}
+
+#[test]
+fn a_repeat_finds_its_bundle_without_the_time_and_without_failover() {
+    let (_, mut alice, _, _) = dispatch();
+    let (to, deadline) = (["bob".to_owned()], EPOCH + HOUR);
+    let ticket = prepare(&mut alice, Recipients::Names(&to), b"go");
+    send(&mut alice, &ticket, b"go");
+    alice.device.set_failover(false).unwrap();
+    let first = alice.device.send_until(alice.now, &to, b"stay", deadline, Some("16")).unwrap();
+    crate::bad_days::power_on(&mut alice, MINUTE, EPOCH + MINUTE, 2);
+    assert!(!alice.device.knows_time());
+    assert_eq!(alice.device.send_until(alice.now, &to, b"stay", deadline, Some("16")), Ok(first));
+    send(&mut alice, &ticket, b"go");
+}
+
+#[test]
+fn members_are_known_only_from_a_whole_answer_to_a_later_greeting() {
+    for is_fresh in [true, false] {
+        let (authority, mut alice, _, _) = dispatch();
+        alice.connect(&authority, Mode::SendOnly);
+        alice.drain();
+        alice.wait(millis(100));
+        let since = alice.now;
+        alice.device.ask_for_members(since);
+        alice.poll();
+        assert!(!alice.device.knows_members(since));
+        assert!(alice.drain().iter().any(|it| matches!(it, Up::Hello(_))));
+        let signed_at = alice.time().before(if is_fresh { Duration::ZERO } else { MINUTE });
+        alice.hear(Down::Welcome(authority.stale_welcome("north", signed_at, alice.time())));
+        alice.hear_directory(&authority);
+        assert_eq!(alice.device.knows_members(since), is_fresh);
+    }
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Sending, following and cancelling bundles.
 
 use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
 use axum::http::{HeaderMap, StatusCode};
 use postern_device::{Cancelled, Progress, State as CopyState};
@@ -14,6 +15,7 @@ use crate::order::{Id, Name, NewBundle};
 use crate::problems::{DeviceFailure, problem};
 
 const KEY_BYTES_MAX: usize = 255;
+const MEMBERS_WAIT: Duration = Duration::from_secs(10);
 const RECIPIENTS_A_PAGE: usize = 10_000;
 
 type Counts = BTreeMap<&'static str, u64>;
@@ -37,14 +39,8 @@ pub(super) struct Bundle {
 }
 
 impl From<Progress> for Bundle {
-    fn from(Progress { sent, is_decided, states, files }: Progress) -> Self {
-        let is_well = |state| matches!(state, CopyState::Queued | CopyState::Accepted | CopyState::Delivered);
-        let troubles = states.iter().map(|(state, _)| *state).filter(|state| !is_well(*state));
-        let state = troubles.min_by_key(|state| *state == CopyState::Held).unwrap_or(match states[..] {
-            [(only, _)] => only,
-            _ if is_decided => CopyState::Accepted,
-            _ => CopyState::Queued,
-        });
+    fn from(progress: Progress) -> Self {
+        let (state, Progress { sent, states, files, .. }) = (progress.state(), progress);
         Self {
             id: sent.id,
             state: state.code(),
@@ -67,11 +63,12 @@ impl From<Progress> for Bundle {
     params(Patience, ("Idempotency-Key" = Option<String>, Header, nullable = false, pattern = "^[!-~]([ -~]{0,253}[!-~])?$",
         description = "A repeat queues nothing, and gives the first bundle. With a ticket it is not needed.")),
     responses(
-        (status = 200, description = "It is no longer queued. See `state`.", body = Bundle),
-        (status = 202, description = "It is on the gateway's disk, and still `queued`.", body = Bundle),
+        (status = 200, description = "No copy is queued, but for a mission's members who have not joined. See `state`.", body = Bundle),
+        (status = 202, description = "A copy is still `queued`, and only on the gateway's disk. Others may have failed.", body = Bundle),
         (status = 403, description = "`revoked`: this device is."),
         (status = 409, description = "Nothing is queued. `key_taken`: the key belongs to another bundle. \
-            `needs_ticket`: failover is on. `expired`. `unknown_upload`: upload the file again. \
+            `needs_ticket`: failover is on. `expired`, but never for a ticket or a repeat. \
+            `unknown_upload`: upload the file again. \
             `too_many_recipients`. `validity_too_long`. `refused`: the message says why."),
         DeviceFailure,
     ))]
@@ -82,10 +79,9 @@ pub(super) async fn send(
     Json(new): Json<NewBundle>,
 ) -> Result<(StatusCode, Json<Bundle>), Problem> {
     let (wait, order) = (gateway.wait(wait)?, new.check(idempotency_key(&headers)?, &gateway.uploads)?);
-    let bundle = Bundle::from(gateway.dispatcher.send(order, wait).await.map_err(problem)?);
+    let progress = gateway.dispatcher.send(order, wait).await.map_err(problem)?;
     gateway.counters.sends.add(1);
-    let is_queued = bundle.state == CopyState::Queued.code();
-    Ok((if is_queued { StatusCode::ACCEPTED } else { StatusCode::OK }, Json(bundle)))
+    Ok((if progress.is_queued() { StatusCode::ACCEPTED } else { StatusCode::OK }, Json(progress.into())))
 }
 
 fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Problem> {
@@ -112,6 +108,7 @@ pub(super) struct Ticket {
 ///
 /// It fixes a bundle's id, time and recipients, and queues nothing. Record it with the content, and only then send.
 /// However often the gateway and its standby send from it, it is one bundle.
+/// For a mission it first asks a relay who the members are.
 #[utoipa::path(post, path = "/v1/tickets", request_body = NewBundle,
     responses(
         (status = 200, description = "The ticket.", body = Ticket),
@@ -121,7 +118,11 @@ pub(super) struct Ticket {
         DeviceFailure,
     ))]
 pub(super) async fn prepare(gateway: State, Json(new): Json<NewBundle>) -> Result<Json<Ticket>, Problem> {
-    let ticket = gateway.dispatcher.prepare(new.check(None, &gateway.uploads)?).await.map_err(problem)?;
+    let order = new.check(None, &gateway.uploads)?;
+    if order.is_for_mission() {
+        learn_members(&gateway).await?;
+    }
+    let ticket = gateway.dispatcher.prepare(order).await.map_err(problem)?;
     let recipients = ticket.recipients().map(str::to_owned).collect();
     Ok(Json(Ticket {
         ticket: ticket.to_string(),
@@ -129,6 +130,17 @@ pub(super) async fn prepare(gateway: State, Json(new): Json<NewBundle>) -> Resul
         expires_at: ticket.expires_at().0,
         recipients,
     }))
+}
+
+/// It waits here, since the dispatcher would hold up every other caller.
+async fn learn_members(gateway: &State) -> Result<(), Problem> {
+    let deadline = Instant::now() + MEMBERS_WAIT;
+    let turn = gateway.member_waits.clone().acquire_owned().await;
+    let learn = move |device: &postern_device::Client| {
+        let (_turn, left) = (turn, deadline.saturating_duration_since(Instant::now()));
+        if device.settings().failover { device.learn_members(left) } else { Ok(()) }
+    };
+    gateway.call(learn).await
 }
 
 /// Count a sent bundle's states

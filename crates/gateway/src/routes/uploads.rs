@@ -6,7 +6,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use axum::body::{Body, Bytes};
-use postern_device::Attachment;
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use postern_device::{Attachment, FileInfo};
 use postern_rest::{Chunks, Json, Problem, Query};
 use postern_wire::limits::FILE_BYTES_MAX;
 use serde::{Deserialize, Serialize};
@@ -15,7 +16,7 @@ use tokio::sync::Semaphore;
 use utoipa::{IntoParams, ToSchema};
 
 use super::State;
-use crate::problems::{DeviceFailure, problem, refusal};
+use crate::problems::{DeviceFailure, problem, unknown_upload};
 
 /// Each takes two threads and up to 8 MiB.
 const AT_ONCE: usize = 32;
@@ -23,7 +24,6 @@ const AT_ONCE: usize = 32;
 const KEPT_FOR: Duration = Duration::from_secs(600);
 const KEPT_MAX: usize = 100_000;
 
-/// One that has been sent stays listed, so that its request can be repeated.
 pub(crate) struct Uploads {
     turns: Arc<Semaphore>,
     finished: Mutex<HashMap<String, (Attachment, Instant)>>,
@@ -36,10 +36,10 @@ impl Default for Uploads {
 }
 
 impl Uploads {
+    /// One that has lapsed still serves for a repeat.
     pub(crate) fn find(&self, upload: &str) -> Result<Attachment, Problem> {
         let found = self.finished().get(upload).filter(|(_, at)| at.elapsed() < KEPT_FOR).cloned();
-        let why = "an upload lasts for ten minutes, or until the gateway stops; upload the file again";
-        found.map(|(file, _)| file).ok_or_else(|| refusal("unknown_upload", why))
+        found.map(|(file, _)| file).or_else(|| described_by(upload)).ok_or_else(unknown_upload)
     }
 
     fn make_room(&self) -> Result<(), Problem> {
@@ -58,6 +58,19 @@ impl Uploads {
     }
 }
 
+/// It describes the file, so that a gateway that has forgotten the upload can still tell a repeat from other content.
+fn name_of(file: &Attachment) -> String {
+    let FileInfo { name, media_type, bytes, sha256 } = file.info();
+    let description = serde_json::json!([name, media_type, bytes, sha256]).to_string();
+    format!("{}.{}", file.id(), BASE64_URL_SAFE_NO_PAD.encode(description))
+}
+
+fn described_by(upload: &str) -> Option<Attachment> {
+    let description = BASE64_URL_SAFE_NO_PAD.decode(upload.split_once('.')?.1).ok()?;
+    let (name, media_type, bytes, sha256) = serde_json::from_slice(&description).ok()?;
+    Some(Attachment::described(FileInfo { name, media_type, bytes, sha256 }))
+}
+
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
@@ -72,7 +85,7 @@ pub(super) struct Label {
 
 #[derive(Serialize, ToSchema)]
 pub(super) struct Upload {
-    /// For one bundle's `files`. It lasts for ten minutes, or until the gateway stops.
+    /// For one bundle's `files`. It lasts for ten minutes, or until the gateway stops. A repeat can name it later too.
     upload: String,
 }
 
@@ -101,7 +114,7 @@ pub(super) async fn upload(
         Ok(attached.map_err(|error| content.failure.unwrap_or_else(|| problem(error))))
     });
     let file = attached.await??;
-    let upload = file.id().to_string();
+    let upload = name_of(&file);
     gateway.uploads.finished().insert(upload.clone(), (file, Instant::now()));
     Ok(Json(Upload { upload }))
 }

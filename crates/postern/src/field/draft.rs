@@ -12,7 +12,6 @@ use postern_operator::{authority_time, normal_name, parse_duration, parse_lone_d
 use postern_wire::BundleId;
 use postern_wire::limits::PAYLOAD_BYTES_MAX;
 
-use super::contacts;
 use super::words::{Text, Words};
 use crate::context::Context;
 use crate::exit::bad_input;
@@ -80,14 +79,11 @@ pub(super) struct Ready {
     pub(super) valid_for: Duration,
     pub(super) deadline: Option<Time>,
     pub(super) urgent: bool,
-    /// What is left of it.
-    pub(super) timeout: Duration,
     /// Whether the outbox had anything queued.
     pub(super) has_earlier: bool,
 }
 
 impl Draft {
-    /// For an order, it also asks who is in the mission now.
     pub(super) fn open(self, context: &Context) -> Result<Ready> {
         let Self { mut words, mission, valid_for, valid_until, file, urgent, marks } = self;
         let paths = words.take_paths(file.is_some())?;
@@ -110,15 +106,9 @@ impl Draft {
             )));
         }
         let has_earlier = device.status().queued;
-        // Not by a sync, which would first fetch the last order's receipt from every member.
-        let timeout = if mission.is_some() {
-            contacts::refresh_by(&device, context, |it| device.wait_for_contacts(it))?
-        } else {
-            context.timeout()
-        };
         let deadline = valid_until.map(authority_time);
         deadline.map(|_| learn_time(&device, context.timeout())).transpose()?;
-        Ok(Ready { device, to, mission, payload, paths, valid_for, deadline, urgent, timeout, has_earlier })
+        Ok(Ready { device, to, mission, payload, paths, valid_for, deadline, urgent, has_earlier })
     }
 }
 

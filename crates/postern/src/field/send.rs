@@ -6,7 +6,7 @@ use postern_wire::limits::PAYLOAD_BYTES_MAX;
 use serde_json::json;
 
 use super::draft::{Draft, Ready, learn_time, refusal};
-use super::{failure, sent_files};
+use super::{contacts, failure, sent_files};
 use crate::context::Context;
 use crate::exit::unfinished;
 use crate::files::read_some;
@@ -43,8 +43,14 @@ fn read_ticket(text: String) -> Result<Ticket> {
 
 pub(crate) fn run(Options { draft, idempotency_key, ticket }: Options, context: &Context) -> Result<()> {
     let ticket = ticket.map(read_ticket).transpose()?;
-    let Ready { device, to, mission, payload, paths, valid_for, deadline, urgent, timeout, has_earlier } =
+    let Ready { device, to, mission, payload, paths, valid_for, deadline, urgent, has_earlier } =
         draft.open(context)?;
+    // Not by a sync, which would first fetch the last order's receipt from every member.
+    let timeout = if mission.is_some() {
+        contacts::refresh_by(&device, context, |it| device.wait_for_contacts(it))?
+    } else {
+        context.timeout()
+    };
     let (payload, idempotency_key) = (&payload[..], idempotency_key.as_deref());
     let sent = if let Some(ticket) = &ticket {
         learn_time(&device, timeout)?;
@@ -72,7 +78,11 @@ pub(crate) fn run(Options { draft, idempotency_key, ticket }: Options, context: 
     let waiting =
         [State::Queued, State::Held].map(|state| deliveries.iter().find(|each| each.state == state));
     let waiting = waiting[0].or(waiting[1]);
-    let state = failed.first().or(waiting).map_or(State::Accepted, |delivery| delivery.state).code();
+    // This command waits for no receipt, so its word does not depend on whether one has come.
+    let state = match State::of_bundle(deliveries.iter().map(|each| each.state)) {
+        State::Delivered => State::Accepted.code(),
+        state => state.code(),
+    };
     let recipients: Vec<_> =
         deliveries.iter().map(|each| json!({"to": each.to, "state": each.state.code()})).collect();
     let mut outcome =

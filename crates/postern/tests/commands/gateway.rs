@@ -133,6 +133,24 @@ fn a_key_sends_once_across_a_kill_and_a_refusal_stops_no_other_order() {
     eventually("it hears of its revocation", || gateway.get("/v1/events")["delayed"] == "revoked");
     assert_eq!(gateway.get("/readyz")["code"], "not_ready");
     assert_eq!(keyed(gateway, "last", "go").0, 403);
+    assert_eq!(keyed(gateway, "first", "hold").1["id"], first.1["id"]);
+}
+
+#[test]
+fn an_upload_that_has_lapsed_serves_only_for_a_repeat() {
+    let desk = Desk::with_devices(&["hq", "ana"]);
+    let gateway = Gateway::start(&desk, "hq");
+    let [map, other] = ["map", "other"].map(|it| gateway.ask("POST /v1/uploads?name=map", ANY, it).1);
+    let send = |gateway: &Gateway, key, upload: &Value| {
+        let order = json!({"to": ["ana"], "message": {}, "files": [upload["upload"]]});
+        gateway.ask("POST /v1/bundles", ("idempotency-key", key), order.to_string()).1
+    };
+    let first = send(&gateway, "a", &map);
+    drop(gateway);
+    let gateway = Gateway::start(&desk, "hq");
+    assert_eq!(send(&gateway, "a", &map)["id"], text(&first["id"]));
+    assert_eq!(send(&gateway, "a", &other)["code"], "key_taken");
+    assert_eq!(send(&gateway, "b", &other)["code"], "unknown_upload");
 }
 
 #[test]

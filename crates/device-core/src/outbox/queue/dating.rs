@@ -27,7 +27,7 @@ pub(crate) fn time_left(tx: &Transaction, deadline: Time) -> Result<Duration> {
     }
 }
 
-pub(super) fn from_utc(tx: &Transaction, deadline: Time) -> Result<Time> {
+fn from_utc(tx: &Transaction, deadline: Time) -> Result<Time> {
     if tx.clock.can_date() { Ok(deadline + tx.clock.utc_offset()) } else { Err(Error::TimeUnknown) }
 }
 

@@ -42,28 +42,26 @@ pub(crate) fn queue(
     let (valid_for, ends_at, basis) = match expiry {
         Expiry::After(valid_for) => (valid_for, None, Basis::Validity),
         Expiry::At(deadline) => {
-            let ends_at = dating::from_utc(s.tx, deadline)?;
+            let ends_at = deadline + s.tx.clock.utc_offset();
             (ends_at - s.tx.clock.counted(s.tx.now), Some(ends_at), Basis::Deadline)
         }
     };
-    // A repeat is still told of the first, which may have been delivered.
-    let is_late = ends_at.is_some() && valid_for.is_zero();
-    if !is_late {
-        check(s, to, payload, valid_for)?;
-    }
-    Attachment::check_count(files.len())?;
+    // A refusal says that nothing is queued, so no check may come before the look for a first bundle.
     let (keys, intent) = key.map(|key| keys::describe(s.tx, key, to, (payload, files), valid_for)).unzip();
-    if let Some((keys, intent)) = keys.as_ref().zip(intent.as_ref()) {
-        match keys::find_first(s.tx, keys, (intent, ends_at), to, payload, urgent)? {
-            Some(first) => {
-                return files.iter().try_for_each(|it| staging::discard(s.tx, it.staging)).map(|()| first);
-            }
-            None if s.tx.settings.failover => return Err(Error::NEEDS_TICKET),
-            None => {}
-        }
+    if let Some((keys, intent)) = keys.as_ref().zip(intent.as_ref())
+        && let Some(first) = keys::find_first(s.tx, keys, (intent, ends_at), to, payload, urgent)?
+    {
+        return files.iter().try_for_each(|it| staging::discard(s.tx, it.staging)).map(|()| first);
     }
-    if is_late {
-        return Err(Error::PAST_DEADLINE);
+    if let Expiry::At(deadline) = expiry {
+        time_left(s.tx, deadline)?;
+    }
+    check(s, to, payload, valid_for)?;
+    Attachment::check_count(files.len())?;
+    if key.is_some() && s.tx.settings.failover {
+        return Err(Error::NEEDS_TICKET);
+    } else if files.iter().any(Attachment::is_only_described) {
+        return Err(Error::NOT_ATTACHED);
     }
     let (mission, names) = recipients(s, to)?;
     if !files.is_empty() && names.len() > FILE_RECIPIENTS_MAX {

@@ -19,11 +19,12 @@ use serde::{Deserialize, Serialize};
 use super::{check, dating, recipients, store, time_left};
 use crate::outbox::placing::await_step;
 use crate::outbox::{Sender, copies, place_waiting, sent};
-use crate::records::{self, Basis, CopyId, Dates, Era, SentCopy, Stage, Waiting};
+use crate::records::{self, Basis, CopyId, Dates, Era, SentBundle, SentCopy, Stage, Waiting};
 use crate::transaction::Transaction;
 use crate::{Error, Reason, Recipients, Result, Sent, State};
 
 const PREFIX: &str = "ticket1";
+const NEEDS_FAILOVER: Error = Error::BadInput("tickets are for a device that has failover on");
 
 /// All that makes a bundle the one it is, but for its payload. Its text is what the application records.
 ///
@@ -97,9 +98,7 @@ impl FromStr for Ticket {
 impl Terms {
     /// The repeat id tells a recipient that the bundle may come out of its turn.
     fn seal(&self, tx: &Transaction, payload: &[u8]) -> Result<(BundleId, PayloadKey, Bytes)> {
-        if !tx.settings.failover {
-            return Err(Error::BadInput("tickets are for a device that has failover on"));
-        } else if payload.len() + size_of::<RepeatId>() > PAYLOAD_BYTES_MAX {
+        if payload.len() + size_of::<RepeatId>() > PAYLOAD_BYTES_MAX {
             return Err(Error::Limit(Reason::PayloadTooLarge));
         }
         let secret = tx.me.order_secret(&records::encode(self));
@@ -110,6 +109,9 @@ impl Terms {
 }
 
 pub(crate) fn prepare(s: &mut Sender, to: Recipients, payload: &[u8], deadline: Time) -> Result<Ticket> {
+    if !s.tx.settings.failover {
+        return Err(NEEDS_FAILOVER);
+    }
     let valid_for = time_left(s.tx, deadline)?;
     check(s, to, payload, valid_for)?;
     let (mission, names) = recipients(s, to)?;
@@ -141,15 +143,20 @@ pub(crate) fn queue_prepared(
     payload: &[u8],
 ) -> Result<Sent> {
     let (sealed_as, key, body) = terms.seal(s.tx, payload)?;
-    if sealed_as != *id {
+    if let Some(earlier) = sent(s.tx, *id)?.filter(|_| sealed_as == *id) {
+        return Ok(earlier);
+    } else if !s.tx.settings.failover {
+        return Err(NEEDS_FAILOVER);
+    } else if sealed_as != *id {
         return Err(Error::BadInput("the ticket was made for another payload, or by another device"));
     } else if s.directory.is_revoked() {
         return Err(Error::Revoked);
-    } else if let Some(earlier) = sent(s.tx, *id)? {
-        return Ok(earlier);
     }
     let Terms { queued_after, queued_by, era, signed_at, ends_at: expires_at, mission, .. } = *terms;
-    time_left(s.tx, expires_at.before(s.tx.clock.utc_offset()))?;
+    let has_expired = match time_left(s.tx, expires_at.before(s.tx.clock.utc_offset())) {
+        Err(error) if error != Error::PAST_DEADLINE => return Err(error),
+        left => left.is_err(),
+    };
     let is_repeat = s.tx.records.find(&records::last_prepared())? < Some(signed_at);
     if s.tx.records.find(&records::last_signed_time())? < Some(signed_at) {
         s.tx.records.put(&records::last_signed_time(), &signed_at)?;
@@ -165,6 +172,9 @@ pub(crate) fn queue_prepared(
         is_repeat,
     };
     let sent = store(s, (&key, &body), dates, (mission, terms.copies.len()), None, *is_urgent)?;
+    if has_expired {
+        return end_unsent(s, &sent, &terms.copies).map(|()| sent.summary());
+    }
     // This directory may be older than the ticket's, and take a member for one who has left.
     let is_known = |grant: &GrantId| s.directory.find_edge(*grant).is_some();
     if mission.is_some() || !terms.copies.iter().flat_map(|it| &it.meant_for).all(is_known) {
@@ -183,4 +193,15 @@ pub(crate) fn queue_prepared(
         }
     }
     place_waiting(s).map(|()| sent.summary())
+}
+
+/// For a ticket that comes after its deadline. Another copy of the device may have delivered it, so it is *unknown*.
+/// Not even its header goes, which could bring a recipient who has read it a notice that it has expired.
+fn end_unsent(s: &mut Sender, sent: &SentBundle, addresses: &[Address]) -> Result<()> {
+    for (index, Address { name, .. }) in (0..).zip(addresses) {
+        let id = CopyId { bundle: sent.id(), index };
+        copies::add(s, sent, id, &SentCopy::new(name, State::Queued, Stage::GivingUp(State::Unknown)))?;
+        copies::settle(s, id, |_| State::Unknown)?;
+    }
+    Ok(())
 }
