@@ -2,7 +2,7 @@
 
 use postern_device::{Cancelled, Draft, Expiry, FileState, Mode, Reason, Recipients, Sent};
 use postern_wire::limits::PIECE_BYTES;
-use postern_wire::{Lane, Receipt, pb};
+use postern_wire::{GrantId, Lane, Receipt, pb};
 
 use crate::custodians_word::{answer, answer_of, cancel, questions, vouched};
 use crate::file_budgets::{attach, file_states, post_without_files, send_files};
@@ -149,15 +149,33 @@ fn no_piece_leaves_while_a_cancellation_is_pending_and_one_that_comes_too_late_p
     assert_eq!(file_states(&mut alice, sent, "bob"), [FileState::Cancelled]);
 }
 
+fn order_with_a_file() -> (Authority, Phone, GrantId, Sent) {
+    let (mut authority, mut alice, _, grant) = pair();
+    authority.name_missions(grant, &["ridge"]);
+    alice.post(&authority);
+    let files = &[attach(&mut alice, 10)];
+    let draft = Draft { files, ..Draft::new(Recipients::Mission("ridge"), b"see", Expiry::After(HOUR)) };
+    let sent = alice.device.send(alice.now, draft).unwrap();
+    (authority, alice, grant, sent)
+}
+
+#[test]
+fn an_order_that_is_given_up_for_a_leaving_takes_its_file_along() {
+    let (mut authority, mut alice, grant, sent) = order_with_a_file();
+    alice.connect(&authority, Mode::SendOnly);
+    let submit = alice.submits().remove(0);
+    alice.refuse(&submit, Reason::NotMember, 0);
+    authority.name_missions(grant, &[]);
+    alice.hear_directory(&authority);
+    alice.restart();
+    alice.post(&authority);
+    assert_eq!(file_states(&mut alice, sent, "bob"), [FileState::Unknown]);
+}
+
 #[test]
 fn a_leaving_has_no_accepted_orders_file_fenced() {
     for is_held in [false, true] {
-        let (mut authority, mut alice, _, grant) = pair();
-        authority.name_missions(grant, &["ridge"]);
-        alice.post(&authority);
-        let files = &[attach(&mut alice, 10)];
-        let draft = Draft { files, ..Draft::new(Recipients::Mission("ridge"), b"see", Expiry::After(HOUR)) };
-        let sent = alice.device.send(alice.now, draft).unwrap();
+        let (mut authority, mut alice, grant, sent) = order_with_a_file();
         alice.post(&authority);
         authority.name_missions(grant, &[]);
         authority.hold(grant, is_held);

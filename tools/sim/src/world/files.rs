@@ -41,6 +41,8 @@ pub(crate) struct Files {
     missed: IdSet<(BundleId, String)>,
     last_handed: IdSet<(BundleId, String)>,
     accepted: IdSet<(BundleId, String)>,
+    /// Their senders have ended them as unknown before they were accepted.
+    given_up: IdSet<(BundleId, String)>,
     /// Some copy of the recipient has been told of their ends.
     ended: IdSet<(BundleId, String)>,
     /// The edges on which a restored sender has written again, so as to hear of the files that it has forgotten.
@@ -52,7 +54,8 @@ impl Files {
         let mut dice = Dice::new(seed.rotate_left(32) ^ 0xf11e);
         let share = if may_have_any { dice.one_of([0, 0, 10, 50]) } else { 0 };
         let large_left = if share > 0 && dice.percent(15) { LARGE_FILES_MAX } else { 0 };
-        let (sent, pieces, declined, missed, last_handed, accepted, ended, revisited) = Default::default();
+        let (sent, pieces, declined, missed, last_handed, accepted, given_up, ended, revisited) =
+            Default::default();
         Self {
             dice,
             share,
@@ -63,6 +66,7 @@ impl Files {
             missed,
             last_handed,
             accepted,
+            given_up,
             ended,
             revisited,
         }
@@ -222,6 +226,9 @@ impl World {
         self.files.accepted.extend((told.state == FileState::Accepted).then(|| copy.clone()));
         let Some(outcome) = told.outcome else { return Ok(()) };
         tracing::trace!("{told:?}");
+        if told.state == FileState::Unknown && !self.files.accepted.contains(&copy) {
+            self.files.given_up.insert(copy.clone());
+        }
         // One that was queued undated can be dated and expire in one turn.
         self.review_dates(host);
         let has_cause = match told.state {
@@ -260,9 +267,10 @@ impl World {
         self.restores(host) > 0
     }
 
-    /// Whether a restore may have taken the file from its sender before it was accepted. A second can bring it back.
+    /// Whether its sender may have lost the file before it was accepted. A second restore can bring it back.
     fn may_be_orphan(&self, sender: HostId, copy: &(BundleId, String)) -> bool {
         self.restores(sender) > usize::from(self.files.accepted.contains(copy))
+            || self.files.given_up.contains(copy)
     }
 
     /// Unless each request was refused.

@@ -4,6 +4,7 @@ use postern_wire::{FILES_VERSION, GrantId};
 
 use super::{add, change, end};
 use crate::outbox::edges::entry_key;
+use crate::outbox::placing::has_left;
 use crate::outbox::{Sender, copies};
 use crate::records::{CopyId, Course, FileCopyId, Passage, SentBundle, SentCopy, Stage, TakeBack};
 use crate::{FileState, Result, State};
@@ -57,6 +58,14 @@ pub(in crate::outbox) fn follow_bundle(
         }
         if copy.state != State::Queued && s.files.open.get(&id).is_some_and(|it| it.passage.is_none()) {
             match (word_for_missed(copy.state), position) {
+                // The order was given up before it was accepted. Another copy of this device may have sent it all.
+                (None, Some((grant, _)))
+                    if copy.state == State::Unknown
+                        && !s.directory.lags()
+                        && has_left(s.tx, grant, sent.mission)? =>
+                {
+                    end(s, id, FileState::Unknown)?
+                }
                 (None, Some(position)) => start(s, sent, id, position)?,
                 (word, _) => end(s, id, word.unwrap_or(FileState::Unknown))?,
             }
