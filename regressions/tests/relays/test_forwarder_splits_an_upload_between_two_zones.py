@@ -25,7 +25,7 @@ from harness.zones import links_between_zones, mib_by_relay, phones_next_door, t
 SIZE = 15 * MIB
 
 
-@pytest.mark.open_bug("custody-212")
+@pytest.mark.bug("custody-212")
 def test_one_upload_gets_through_while_one_relay_is_down(deploy, control):
     """Control: the west is three times as far from the north as the south is."""
     net = deploy(partitions=4, start=False)

@@ -205,6 +205,7 @@ impl Accepting<'_> {
     /// What was forwarded to the peer may be lost.
     pub(crate) fn ask_to_resubmit(&mut self, net: &mut Sockets, peer: RelayId) {
         for session in self.accepts.forwarded.remove(&peer).unwrap_or_default() {
+            self.accepts.uploads.leave(session, peer);
             self.send_to_sender(net, Route::direct(session), ToDevice::Resubmit(pb::Resubmit {}));
         }
     }

@@ -1,15 +1,17 @@
-//! Takes what a sender submits to the custodians of each recipient. The forwarder keeps nothing: if the
+//! Takes what a sender submits to the custodians of each recipient. The forwarder keeps no bundle: if the
 //! way breaks, the sender submits again.
 
 use std::time::Duration;
 
 use postern_wire::limits::ENVELOPES_A_FRAME_MAX;
 use postern_wire::pb::from_device::Kind as FromDevice;
+use postern_wire::pb::to_device::Kind as ToDevice;
 use postern_wire::pb::{self, Reason};
-use postern_wire::{DeviceId, Envelope, GrantId, LinkId, RelayId, WireError};
+use postern_wire::{BundleId, DeviceId, Envelope, GrantId, LinkId, RelayId, WireError, chunk_count};
 use smallvec::SmallVec;
 
 use super::Accepting;
+use super::uploads::Ways;
 use super::watchers::Later;
 use crate::custody::Wanted;
 use crate::effect::Effect;
@@ -53,10 +55,11 @@ impl Accepting<'_> {
         sender: DeviceId,
         frame: FromDevice,
     ) -> Result<(), WireError> {
-        if let FromDevice::Submit(submit) = &frame
-            && !self.accepts.senders.has_room_for(session, submit)
-        {
-            return Ok(());
+        if let FromDevice::Submit(submit) = &frame {
+            self.accepts.uploads.note_submission(session);
+            if !self.accepts.senders.has_room_for(session, submit) {
+                return Ok(());
+            }
         }
         self.take(net, Route::direct(session), sender, frame)
     }
@@ -110,6 +113,18 @@ impl Accepting<'_> {
         sender: DeviceId,
         grant: GrantId,
     ) -> Result<Option<RelayId>, Reason> {
+        self.way_among(net, route, sender, grant, &mut Ways::default())
+    }
+
+    /// It keeps to the `ways` that a body has taken so far, however the custodians' lags change.
+    fn way_among(
+        &mut self,
+        net: &mut Sockets,
+        route: Route,
+        sender: DeviceId,
+        grant: GrantId,
+        ways: &mut Ways,
+    ) -> Result<Option<RelayId>, Reason> {
         self.custody.mail_mut().open_lane(grant);
         let edge = self.custody.directory().edge(grant).ok_or(Reason::DirectoryBehind)?;
         let partition = edge.partition;
@@ -132,7 +147,10 @@ impl Accepting<'_> {
             lag if zone_of(*relay) == zone_of(self.view.own) => lag.unwrap_or_default(),
             lag => lag.unwrap_or(LAG_ABROAD) + ZONE_BIAS,
         };
-        let relay = candidates().min_by_key(lag).ok_or(Reason::NoSecondZone)?;
+        let is_custodian = |relay| self.view.layout.custodian(partition, relay).is_some();
+        let taken = ways.pick(is_custodian, |relay| candidates().any(|it| it == relay));
+        let relay = taken.or_else(|| candidates().min_by_key(lag)).ok_or(Reason::NoSecondZone)?;
+        ways.note(relay);
         if let Some(slow) = candidates().find(|it| *it != relay && zone_of(*it) == zone_of(self.view.own))
             && lag(&slow) >= SLOW_FROM + 2 * net.delay(self.view.now)
             && self.view.now >= self.accepts.may_recall_at
@@ -172,6 +190,23 @@ impl Accepting<'_> {
         self.peers.end_idle(net, self.view.now, |relay| self.accepts.forwarded.contains_key(relay));
     }
 
+    fn way_for(
+        &mut self,
+        net: &mut Sockets,
+        route: Route,
+        sender: DeviceId,
+        envelope: &Envelope,
+    ) -> Result<Option<RelayId>, Reason> {
+        let header = envelope.header();
+        if chunk_count(header.body_bytes) == 1 {
+            return self.way_to(net, route, sender, header.grant);
+        }
+        let mut ways = self.accepts.uploads.take(route, header.bundle());
+        let way = self.way_among(net, route, sender, header.grant, &mut ways);
+        self.accepts.uploads.put_back(route.session, header.bundle(), ways);
+        way
+    }
+
     fn submit(&mut self, net: &mut Sockets, route: Route, sender: DeviceId, mut submit: pb::Submit) {
         let mut split = Split::new();
         let is_too_wide = submit.envelopes.len() > ENVELOPES_A_FRAME_MAX;
@@ -181,9 +216,7 @@ impl Accepting<'_> {
             } else {
                 Envelope::parse(envelope).map_err(|_| Reason::Malformed)
             };
-            match parsed.and_then(|envelope| {
-                Ok((self.way_to(net, route, sender, envelope.header().grant)?, envelope))
-            }) {
+            match parsed.and_then(|envelope| Ok((self.way_for(net, route, sender, &envelope)?, envelope))) {
                 Ok((to, envelope)) => split.add(to, (ticket, envelope)),
                 Err(reason) => self.accepts.senders.refuse(route, ticket, reason, 0),
             }
@@ -214,12 +247,19 @@ impl Accepting<'_> {
         mut upload: pb::Upload,
     ) -> Result<(), WireError> {
         let mut split = Split::new();
+        let body = BundleId::parse(&upload.bundle)?;
+        let (mut ways, mut is_dropped) = (self.accepts.uploads.take(route, body), false);
         for bytes in std::mem::take(&mut upload.grants).into_iter().take(ENVELOPES_A_FRAME_MAX) {
             let grant = GrantId::parse(&bytes)?;
-            if let Ok(to) = self.way_to(net, route, sender, grant) {
-                split.add(to, grant);
+            match self.way_among(net, route, sender, grant, &mut ways) {
+                Ok(to) => split.add(to, grant),
+                Err(reason) => is_dropped |= reason == Reason::Busy,
             }
         }
+        if ways.has_lost_one() || is_dropped {
+            self.interrupt_uploads(net, route.session);
+        }
+        self.accepts.uploads.put_back(route.session, body, ways);
         for (to, grants) in split.0 {
             match to {
                 None => self.accept_chunk(net, route, sender, &upload, &grants)?,
@@ -236,6 +276,13 @@ impl Accepting<'_> {
             }
         }
         Ok(())
+    }
+
+    /// The sender then asks how much of each body has arrived, and goes on from there.
+    pub(super) fn interrupt_uploads(&mut self, net: &mut Sockets, session: LinkId) {
+        if self.accepts.uploads.start_over(session) {
+            self.send_to_sender(net, Route::direct(session), ToDevice::Resubmit(pb::Resubmit {}));
+        }
     }
 
     fn watch_cancelled(&mut self, route: Route, grant: GrantId, cancel: &pb::Cancel) {

@@ -1,6 +1,6 @@
 //! A bundle's way in, from its sender's frame to the answer:
 //!
-//! 1. `forward` takes it to a custodian of the recipient.
+//! 1. `forward` takes it to a custodian of the recipient, and `uploads` keeps a long body to one.
 //! 2. `admit` says whether it may go to the disk, and `outages` calls back those who found no second zone.
 //! 3. `keep` stores it there, and copies it to the co-custodians, unless `third_copy` holds one back. `transit` paces long bodies.
 //! 4. `copies` is their side: they store it, and signal when it is fsynced. `vouch` rides along.
@@ -20,6 +20,7 @@ mod pace;
 mod quorum;
 mod third_copy;
 mod transit;
+mod uploads;
 mod vouch;
 mod watch;
 mod watchers;
@@ -31,6 +32,7 @@ use self::copies::Signals;
 use self::outages::Outages;
 use self::quorum::Quorum;
 use self::third_copy::ThirdCopies;
+use self::uploads::Uploads;
 use self::watchers::Watcher;
 use crate::custody::{Custody, Directory, Edge, Wanted};
 use crate::effect::Effects;
@@ -45,6 +47,7 @@ use crate::view::View;
 pub(crate) struct Accepts {
     /// For each peer, the sessions whose frames its link has carried.
     forwarded: IdMap<RelayId, IdSet<LinkId>>,
+    uploads: Uploads,
     may_recall_at: BootTime,
     review_links_at: BootTime,
     is_crowded: bool,
@@ -112,6 +115,7 @@ impl Accepts {
 
     pub(crate) fn session_ended(&mut self, session: LinkId) {
         self.senders.forget(session);
+        self.uploads.forget(session);
     }
 
     pub(crate) fn caller_left(&mut self, link: ServerLink) {

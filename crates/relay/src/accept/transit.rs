@@ -151,10 +151,10 @@ impl Accepting<'_> {
                 other => matches!(other, FromDevice::Upload(_)),
             };
         if waits && link.bulk.is_full() {
-            if let FromDevice::Submit(submit) = &kind {
-                self.accepts.senders.refuse_as_busy(route, submit);
-            }
-            return;
+            return match &kind {
+                FromDevice::Submit(submit) => self.accepts.senders.refuse_as_busy(route, submit),
+                _ => self.interrupt_uploads(net, route.session),
+            };
         }
         let frame = Some(pb::FromDevice { kind: Some(kind) });
         let request =
