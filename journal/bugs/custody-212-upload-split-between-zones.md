@@ -13,7 +13,7 @@ no room for a chunk, the sender is asked once to resubmit, which phones on 0.5.0
 
 **Tests.** `an_upload_stays_with_its_custodian…` in the relay, in which 51 of 60 chunks went astray before, and `test_forwarder_splits_an_upload_between_two_zones.py`.
 
-**What it does not end.** We hoped that telling the sender would also end custody-213. Within a zone, five phones now upload at most 21 MiB for 15. Across thin links they still upload up to 43: the question
+**What it does not end.** We hoped that telling the sender would also end custody-213. Within a zone, five phones now upload up to 23 MiB for 15 in five runs. Across thin links they still upload up to 43: the question
 that follows is refused as *busy*, and the phone begins again at another relay while its chunks wait at the first. The forwarder has to slow the phone down instead.
 
 **Cost.** Up to 4,096 small entries for each session that uploads through a forwarder.

@@ -60,6 +60,13 @@ pub(crate) fn snapshot(
         .gauge("bundle_bytes", "Size of the bundles in custody", report.bundle_bytes as f64)
         .gauge("disk_bytes", "Disk space in use", report.disk_bytes as f64)
         .gauge("disk_full", "Whether new bundles are refused for lack of space", report.disk_full.into())
+        .gauge("disk_unreadable", "Whether some file cannot be read", report.read_fault.is_some().into())
+        .gauge(
+            "erasure_late",
+            "Whether an erasure is late or has failed",
+            report.erasure_fault.is_some().into(),
+        )
+        .gauge("merges_stuck", "Peers whose merges keep bringing nothing", report.stuck_merges.len() as f64)
         .gauge("devices_connected", "Devices that are connected", report.devices_connected as f64)
         .gauge(
             "overload_seconds",

@@ -9,6 +9,7 @@ use postern_wire::{
 
 use crate::coverage::Coverage;
 use crate::custody::{BodyKey, Wanted};
+use crate::lacks::Lacks;
 use crate::layout::Layout;
 use crate::route::{Route, ServerLink};
 
@@ -54,11 +55,11 @@ pub(crate) enum Effect {
         partition: Partition,
         asker: MailboxCheck,
     },
-    /// `coverage` is `None` unless the peer answered in full.
+    /// `answer` is `None` unless the peer answered in full.
     MailboxCompared {
         peer: RelayId,
         asker: MailboxCheck,
-        coverage: Option<Coverage>,
+        answer: Option<Box<(Coverage, Lacks)>>,
     },
     /// A comparison has shown that this relay holds all that was accepted for the device before it `began`.
     MailboxComplete {

@@ -34,6 +34,7 @@ mod effect;
 mod evidence;
 mod fence;
 mod identity;
+mod lacks;
 mod layout;
 mod ledger;
 mod links;

@@ -11,8 +11,8 @@ use crate::format::record;
 use crate::log::{Event, Job, Log, RETRY_PAUSE};
 use crate::read::Reads;
 use crate::segment::{Phase, Segment};
-use crate::space::{Room, Space};
-use crate::{Location, SegmentId};
+use crate::space::{Reserve, Room, Space};
+use crate::{Location, SegmentId, unreadable};
 
 const BATCH_BYTES: usize = 128 << 10;
 /// Bounds what one turn of the owner's loop spends on a pass.
@@ -23,8 +23,10 @@ const ROUND_SECONDS: u64 = 120;
 const PACE_BYTES_MIN: u64 = 4 << 20;
 /// A segment is worth a patient sweep once one byte in this many is dead. More will die by themselves.
 const DEAD_ONE_IN: u64 = 4;
-/// On a full disk, it is swept at once from here.
-const FULL_DEAD_ONE_IN: u64 = 20;
+/// On a full disk, it is swept at once if one byte in this many is wasted.
+const FULL_WASTED_ONE_IN: u64 = 20;
+/// Or in this many, while the reserve is not whole. What has drawn on it may have freed a little in every segment.
+const SHORT_WASTED_ONE_IN: u64 = 1_024;
 /// With so little live, a segment is cheap to sweep, and is not kept for what sorting may yet take out.
 const LEFTOVER_THOUSANDTHS: u64 = 125;
 /// A small store need not take its time.
@@ -63,6 +65,15 @@ fn is_worth_patience(segment: &Segment) -> bool {
 
 fn live_thousandths(segment: &Segment) -> u64 {
     segment.live_bytes * 1000 / segment.file_bytes.max(1)
+}
+
+/// The longest between two sweeps with which every condemned segment is in time.
+fn pause_that_meets_deadlines(log: &Log) -> Duration {
+    let condemned = log.segments.values().filter(|segment| segment.is_condemned && segment.live_bytes > 0);
+    let mut deadlines = Vec::from_iter(condemned.filter_map(|segment| segment.erase_by));
+    deadlines.sort_unstable();
+    let pauses = deadlines.into_iter().zip(1..).map(|(by, sweeps)| (by.max(log.now) - log.now) / sweeps);
+    pauses.min().unwrap_or(Duration::MAX)
 }
 
 impl Cleaner {
@@ -105,7 +116,6 @@ impl Cleaner {
 
     fn choose_sweep(&mut self, log: &mut Log, space: &Space, reads: &Reads) -> Option<SegmentId> {
         let (now, full) = (log.now, space.room(log) == Room::Full);
-        let (has_spare, active_free) = (space.ready_segments(log) > 0, log.active().free_bytes());
         for segment in log.segments.values_mut().filter(|segment| is_worth_patience(segment)) {
             segment.worthwhile_since.get_or_insert(now);
         }
@@ -119,7 +129,9 @@ impl Cleaner {
                 && (each.is_being_sorted || live_thousandths(each) > LEFTOVER_THOUSANDTHS)
                 && !(full || each.damaged || each.is_condemned)
         };
-        let makes_room = |segment: &Segment| segment.dead_bytes * FULL_DEAD_ONE_IN >= segment.file_bytes;
+        let is_short = space.reserve_after(log, 0) < Reserve::Whole;
+        let one_in = if is_short { SHORT_WASTED_ONE_IN } else { FULL_WASTED_ONE_IN };
+        let makes_room = |segment: &Segment| segment.wasted_bytes() * one_in >= segment.file_bytes;
         let candidates = log.segments.values().filter(|segment| {
             segment.phase == Phase::Sealed
                 && segment.live_bytes > 0
@@ -127,7 +139,8 @@ impl Cleaner {
                 && (now >= segment.young_until || full && makes_room(segment))
                 && !(is_giving_way && can_wait(segment))
                 && !is_left_to_sorting(segment)
-                && (has_spare || segment.live_bytes <= active_free)
+                && segment.unreadable.is_none()
+                && space.can_afford_sweep(log, segment)
         });
         let urgent = candidates
             .clone()
@@ -135,16 +148,18 @@ impl Cleaner {
             .min_by_key(|segment| (!segment.damaged, live_thousandths(segment)));
         let patience = log.config.clean_patience;
         let is_overdue = |each: &Segment| each.worthwhile_since.is_some_and(|since| now - since >= patience);
-        // An erasure has a deadline, so on a disk with room it does not give way to urgent sweeps.
+        // An erasure gives way to urgent sweeps only on a full disk, and only until its deadline.
+        let goes_first = |each: &Segment| each.is_condemned && (!full || each.erase_by <= Some(now));
         let patient = candidates
             .filter(|each| now >= self.next_patient_sweep && (each.is_condemned || is_overdue(each)))
-            .min_by_key(|each| (!each.is_condemned, live_thousandths(each)))
-            .filter(|each| urgent.is_none() || (each.is_condemned && !full));
+            .min_by_key(|each| (!each.is_condemned, each.erase_by, live_thousandths(each)))
+            .filter(|each| urgent.is_none() || goes_first(each));
         let Some(id) = patient.map(|segment| segment.stem.id) else {
             return urgent.map(|segment| segment.stem.id);
         };
         // At this pace, even a store with dead records everywhere is done in twice the patience.
-        self.next_patient_sweep = now + patience / SWEEPS_A_PATIENCE_MIN.max(log.segments.len() as u32 / 2);
+        let pause = patience / SWEEPS_A_PATIENCE_MIN.max(log.segments.len() as u32 / 2);
+        self.next_patient_sweep = now + pause.min(pause_that_meets_deadlines(log));
         Some(id)
     }
 
@@ -168,25 +183,21 @@ impl Cleaner {
     }
 
     pub(crate) fn loaded(&mut self, log: &mut Log, id: SegmentId, outcome: Outcome) {
-        let now = log.now;
         log.segment(id).pins -= 1;
-        let data = match outcome {
-            Ok(data) => data,
-            Err(error) if error.is_missing() => Bytes::new(),
-            // Such as a lack of descriptors, which says nothing about the records.
-            Err(error) => {
-                tracing::error!(%error);
-                log.segment(id).rests_until = now + 10 * RETRY_PAUSE;
-                return self.pass = None;
-            }
-        };
+        let whole = 0..log.segment(id).end;
+        let Some(data) = unreadable::judge(log, id, whole, outcome) else { return self.pass = None };
         self.pass.as_mut().expect("a pass outlasts its load").data = Some(data);
     }
 
     pub(crate) fn index_checked(&mut self, log: &mut Log, id: SegmentId, outcome: Outcome) {
         let segment = log.segment(id);
         segment.pins -= 1;
-        if !outcome.is_ok_and(|data| Index::read(&data, segment.stem).is_some()) {
+        // A wrong suspicion costs only a sweep, which goes by the segment itself.
+        let is_suspect = match outcome {
+            Ok(data) => Index::read(&data, segment.stem).is_none(),
+            Err(error) => unreadable::may_be_damage(&error),
+        };
+        if is_suspect {
             log.note_damage(id);
         }
     }

@@ -52,8 +52,14 @@ pub(crate) struct Writer {
 }
 
 impl Writer {
-    pub(crate) fn after(mark: Option<Mark>) -> Self {
-        Self { mark, ..Self::default() }
+    /// The open segment has records already if the opening has found no other file.
+    pub(crate) fn after(mark: Option<Mark>, open: &mut Segment) -> Self {
+        let mut index = index::Builder::default();
+        if let Some(whole) = open.unwritten_index.take() {
+            let records = index::Index::read(&whole.data, open.stem).expect("it has never left memory");
+            records.for_each(|(at, label)| index.push(at, label.len(), &[label]));
+        }
+        Self { mark, index, ..Self::default() }
     }
 
     pub(crate) fn mark(&self) -> Option<Mark> {
@@ -74,6 +80,7 @@ impl Writer {
         );
         let active = log.active();
         if active.end > 0 && active.free_bytes() < (HEADER_BYTES + bytes) as u64 {
+            active.is_filled = true;
             self.roll(log, space);
         }
         let active = log.segments.get_mut(&log.tail.segment()).expect("the tail has a segment");
@@ -87,6 +94,7 @@ impl Writer {
         active.add(at);
         // Room for a stamp must remain.
         if active.free_bytes() < HEADER_BYTES as u64 {
+            active.is_filled = true;
             self.roll(log, space);
         }
         at
@@ -209,10 +217,10 @@ impl Writer {
 
     pub(crate) fn tend(&mut self, log: &mut Log, space: &mut Space) {
         let now = log.now;
-        let idle = log.tail.unsynced_bytes() == 0;
+        let (idle, may_roll) = (log.tail.unsynced_bytes() == 0, space.can_afford_roll(log));
         let active = log.active();
         let salt = active.stem.salt;
-        if active.records > 0 && (active.damaged || now - active.first_append > OPEN_TIME_MAX) {
+        if may_roll && active.records > 0 && (active.damaged || now - active.first_append > OPEN_TIME_MAX) {
             self.roll(log, space);
         } else if idle && self.stamp_at.take_if(|at| now >= *at).is_some() {
             log.active().end = log.tail.push(salt, STAMP, 0, &[]).end();

@@ -20,6 +20,8 @@ use crate::space::Space;
 /// Segments are ended early, and their ends wiped, at most this many times in one patience.
 const ROLLS_A_PATIENCE: u32 = 36;
 const ENDS_A_PATIENCE: u32 = 9_000;
+/// From when a segment becomes dangerous to its deadline. It is late one patience after that.
+const PATIENCES_TO_ERASE: u32 = 2;
 
 #[derive(Default)]
 pub(crate) struct Eraser {
@@ -49,9 +51,19 @@ impl Eraser {
         if self.starts_at.take_if(|at| log.now >= *at).is_some() {
             self.condemn(log, space);
         }
+        let deadline = log.now + PATIENCES_TO_ERASE * log.config.clean_patience;
+        for segment in log.segments.values_mut() {
+            segment.erase_by = segment.is_dangerous().then(|| segment.erase_by.unwrap_or(deadline));
+        }
         self.end_dangerous_segment(log, space, writer);
         space.wipe_spare(log, reads.is_giving_way(log));
         self.wipe_end(log);
+    }
+
+    /// How many segments are well past their deadlines. With no erasure asked for, a start's presumptions do not count.
+    pub(crate) fn count_late(log: &Log) -> usize {
+        let deadlines = log.segments.values().filter_map(|segment| segment.erase_by);
+        deadlines.filter(|by| log.erasures > 0 && log.now >= *by + log.config.clean_patience).count()
     }
 
     fn condemn(&mut self, log: &mut Log, space: &mut Space) {
@@ -70,7 +82,7 @@ impl Eraser {
         let mut unsealed = log.segments.range(log.tail.segment()..SegmentId::FIRST_OF_RUNS);
         if log.now >= self.next_roll
             && unsealed.any(|(_, segment)| segment.is_dangerous())
-            && space.ready_segments(log) > 0
+            && space.can_afford_roll(log)
             && log.active().phase == Phase::Open
         {
             self.next_roll = log.now + log.config.clean_patience / ROLLS_A_PATIENCE;

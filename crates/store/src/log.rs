@@ -9,10 +9,10 @@ use postern_wire::BootTime;
 use crate::disk::{Completion, Disk, JobError, Lane, Op, Outcome, Volume};
 use crate::format::index::Abridge;
 use crate::rush::Rush;
-use crate::segment::{Segment, Spare};
+use crate::segment::{Phase, Segment, Spare};
 use crate::tail::Tail;
 use crate::witness::Line;
-use crate::{Config, Copied, Location, Mark, SegmentId};
+use crate::{Config, Copied, FileName, Location, Mark, SegmentId};
 
 /// How often the store looks for background work, when no completed job prompts it.
 const CHORE_INTERVAL: Duration = Duration::from_millis(40);
@@ -23,8 +23,11 @@ const MOVED_AHEAD_BYTES_MAX: usize = 512 << 10;
 
 #[derive(Debug)]
 pub enum Event {
-    /// `record` is `None` if it is damaged or unreadable.
+    /// `record` is `None` if it is damaged.
     Read { token: u64, record: Option<Bytes> },
+    /// The reads with these tokens keep failing, though their records may be sound. Each is still answered once that is
+    /// known, unless it is [cancelled](crate::Store::cancel_reads).
+    Unreadable(Vec<u64>),
     /// Intact records that are being cleaned, and may be live. Append what is still needed, in
     /// this order, and free its old location. The records may share one large buffer: copy what you keep.
     Sweep(Vec<(Location, Bytes)>),
@@ -47,6 +50,11 @@ pub(crate) enum Job {
         queue: usize,
         number: u64,
     },
+    ReadAgain {
+        segment: SegmentId,
+        /// Its error has lasted long enough to count as damage.
+        is_final: bool,
+    },
     Sort,
     AbridgeIndex(SegmentId),
     WriteIndex {
@@ -58,8 +66,7 @@ pub(crate) enum Job {
         segment: SegmentId,
         spare: Option<u64>,
     },
-    /// Of a segment whose files could not be renamed.
-    Shred(SegmentId),
+    Shred(Vec<FileName>),
     WipeSpare(Spare),
     WipeEnd(SegmentId),
     Discard,
@@ -100,14 +107,17 @@ impl Log {
         line: Option<Line>,
         abridge: Abridge,
     ) -> Self {
-        // An old segment never takes another record: what a crash tore off its end must stay dead.
-        let first = segments.keys().rfind(|id| !id.is_of_run()).map_or(SegmentId(0), |last| last.next());
+        let tail = match segments.values().rfind(|segment| !segment.stem.id.is_of_run()) {
+            Some(last) if last.phase == Phase::Open => Tail::new(last.stem.id, last.end as u32),
+            // What a crash tore off a sealed segment's end must stay dead.
+            last => Tail::new(last.map_or(SegmentId(0), |last| last.stem.id.next()), 0),
+        };
         Self {
             config,
             line,
             abridge,
             segments,
-            tail: Tail::new(first),
+            tail,
             now: BootTime::default(),
             round_trip: Duration::ZERO,
             sorting_time: Duration::ZERO,

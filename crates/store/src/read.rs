@@ -15,10 +15,10 @@ use self::fetched::{Content, Fetched};
 pub use self::prefetch::Prefetch;
 use self::queue::{Oldest, Queue};
 use self::span::{Wanted, join_neighbours};
-use crate::Location;
 use crate::disk::{Lane, Outcome};
 use crate::format::record;
 use crate::log::{Event, Job, Log};
+use crate::{Location, SegmentId, unreadable};
 
 /// Background work waits until no drain has read for this long, but for half the cleaner's patience at most.
 const LULL: Duration = Duration::from_secs(2);
@@ -59,6 +59,8 @@ pub(crate) struct Reads {
     wanted: [Vec<Wanted>; URGENCIES.len()],
     queues: [Queue; URGENCIES.len()],
     fetched: Fetched,
+    /// Those that have failed, each with its queue. They wait until their segments can be read.
+    failed: Vec<(usize, Wanted)>,
     cancelled: u64,
     /// When drains began to read with no lull, and when they last did.
     draining: Option<(BootTime, BootTime)>,
@@ -67,8 +69,16 @@ pub(crate) struct Reads {
 
 impl Default for Reads {
     fn default() -> Self {
-        let (wanted, fetched, cancelled, draining, oldest) = Default::default();
-        Self { wanted, queues: WINDOW_READS_MIN.map(Queue::new), fetched, cancelled, draining, oldest }
+        let (wanted, fetched, failed, cancelled, draining, oldest) = Default::default();
+        Self {
+            wanted,
+            queues: WINDOW_READS_MIN.map(Queue::new),
+            fetched,
+            failed,
+            cancelled,
+            draining,
+            oldest,
+        }
     }
 }
 
@@ -130,6 +140,8 @@ impl Reads {
         };
         self.wanted.iter_mut().for_each(|wanted| _ = sift(wanted));
         self.queues.iter_mut().for_each(|queue| queue.retain(|span| sift(&mut span.0)));
+        let failed = self.failed.extract_if(.., |(_, wanted)| wanted.token.is_some_and(&is_cancelled));
+        cancelled.extend(failed.map(|(_, wanted)| wanted));
         self.cancelled += cancelled.len() as u64;
         cancelled.into_iter().for_each(|wanted| log.segment(wanted.at.segment).pins -= 1);
     }
@@ -191,9 +203,22 @@ impl Reads {
         }
     }
 
+    /// Call it when an unreadable segment has been tried again.
+    pub(crate) fn follow_retry(&mut self, log: &mut Log, id: SegmentId) {
+        if log.segment(id).unreadable.is_some() {
+            let own = self.failed.iter().filter(|(_, wanted)| wanted.at.segment == id);
+            return log.emit(Event::Unreadable(own.filter_map(|(_, wanted)| wanted.token).collect()));
+        }
+        for (queue, wanted) in self.failed.extract_if(.., |(_, wanted)| wanted.at.segment == id) {
+            self.wanted[queue].push(wanted);
+        }
+    }
+
     pub(crate) fn answer(&mut self, log: &mut Log, queue: usize, number: u64, outcome: Outcome) {
         let span = self.queues[queue].finish(number);
-        let data = outcome.inspect_err(|error| tracing::error!(%error)).unwrap_or_default();
+        let (id, start) = (span.first().segment, u64::from(span.first().offset));
+        let data = unreadable::judge(log, id, start..start + span.bytes(), outcome);
+        let (has_failed, data) = (data.is_none(), data.unwrap_or_default());
         let from = |at: Location| data.get((at.offset - span.first().offset) as usize..).unwrap_or_default();
         let mut waiting = Vec::new();
         for &Wanted { at, token } in &span.0 {
@@ -204,8 +229,16 @@ impl Reads {
                 waiting.extend(self.fetched.arrive(log.now, at, extent));
             }
         }
-        let segment = log.segment(span.first().segment);
+        let segment = log.segment(id);
         segment.pins -= span.0.len() as u32;
+        if has_failed {
+            segment.pins += waiting.len() as u32;
+            if segment.unreadable.as_ref().is_some_and(|fault| fault.has_lasted) {
+                log.emit(Event::Unreadable(waiting.iter().map(|(_, token)| *token).collect()));
+            }
+            let failed = waiting.into_iter().map(|(at, token)| (queue, Wanted { at, token: Some(token) }));
+            return self.failed.extend(failed);
+        }
         let salt = segment.stem.salt;
         for (at, token) in waiting {
             // A record that is kept for long must not hold on to its neighbours' bytes.

@@ -1,6 +1,7 @@
 //! Opening a folder in whatever state it was left.
 
 mod inspection;
+mod last_resort;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc;
@@ -105,6 +106,8 @@ impl Listing {
 pub(crate) struct Found {
     pub segments: BTreeMap<SegmentId, Segment>,
     pub spares: BTreeSet<u64>,
+    /// What was incomplete or on its way out.
+    pub litter: Vec<Name>,
     pub recovery: Recovery,
     /// Of the last record.
     pub mark: Option<Mark>,
@@ -150,12 +153,14 @@ pub(crate) fn recover<D: Digest>(disk: &mut dyn Disk, config: &Config) -> Result
         end: last.end,
         records: last.records,
     });
-    Ok((Found { segments, spares: listing.spares, recovery, mark, line }, digests))
+    let mut found = Found { segments, spares: listing.spares, litter: listing.litter, recovery, mark, line };
+    last_resort::reopen_last_segment(disk, config, &mut found, &mut digests)?;
+    Ok((found, digests))
 }
 
 fn tidy(disk: &mut dyn Disk, listing: &Listing) -> Result<Recovery, JobError> {
     let mut recovery = Recovery::default();
-    let mut ops: Vec<_> = listing.litter.iter().map(|name| Op::Shred { file: name.file() }).collect();
+    let mut ops = Vec::new();
     for &stem in listing.indexes.keys().filter(|stem| !listing.logs.contains_key(stem)) {
         recovery.report_gap(stem, SEGMENT_END, "it is missing");
         ops.push(Op::Shred { file: Name::Index(stem).file() });

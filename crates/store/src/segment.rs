@@ -1,10 +1,12 @@
+use std::ops::Range;
+
 use bytes::Bytes;
 use postern_wire::BootTime;
 
-use crate::disk::Op;
+use crate::disk::{JobError, Op};
 use crate::format::name::{FileName, Name, Stem};
 use crate::format::record::HEADER_BYTES;
-use crate::{Location, SyncPoint};
+use crate::{Config, Location, SyncPoint};
 
 /// Names the records that are erased together. Two that share one by chance are only erased sooner.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -63,6 +65,18 @@ impl UnwrittenIndex {
     }
 }
 
+/// A read that has failed, and has yet to succeed or to prove damage.
+pub(crate) struct Unreadable {
+    pub range: Range<u64>,
+    pub error: JobError,
+    /// `None` while it is being tried.
+    pub retry_at: Option<BootTime>,
+    /// Since when it has failed as damage would make it.
+    pub suspect_since: Option<BootTime>,
+    /// A second try has failed too.
+    pub has_lasted: bool,
+}
+
 pub(crate) struct Segment {
     pub stem: Stem,
     pub file: FileName,
@@ -87,9 +101,16 @@ pub(crate) struct Segment {
     /// It is to be swept and wiped.
     pub is_condemned: bool,
     pub residue: Residue,
+    /// While it is dangerous: when it must have ceased to be.
+    pub erase_by: Option<BootTime>,
     /// Jobs under way that need its files.
     pub pins: u32,
     pub damaged: bool,
+    pub unreadable: Option<Unreadable>,
+    /// Some of its blocks, or its file, have proved to be gone for good.
+    pub has_lost_blocks: bool,
+    /// It is known to have ended because the next record did not fit.
+    pub is_filled: bool,
     pub was_thin: bool,
     pub first_append: BootTime,
     /// When the cleaner first found it worth a patient sweep.
@@ -124,8 +145,12 @@ impl Segment {
             superseded_at: SyncPoint::default(),
             is_condemned: false,
             residue: Residue::None,
+            erase_by: None,
             pins: 0,
             damaged: false,
+            unreadable: None,
+            has_lost_blocks: false,
+            is_filled: false,
             was_thin: false,
             first_append: BootTime::default(),
             worthwhile_since: None,
@@ -157,12 +182,29 @@ impl Segment {
         u64::from(self.stem.capacity).saturating_sub(self.end)
     }
 
+    /// Whether its file can become a spare. Any other is removed, and on a full disk others take its space.
+    pub(crate) fn is_reusable(&self, config: &Config) -> bool {
+        !self.damaged && self.unreadable.is_none() && self.file_bytes == u64::from(config.segment_bytes)
+    }
+
+    /// What a sweep would gain. An end that the next record did not fit would only come about again.
+    pub(crate) fn wasted_bytes(&self) -> u64 {
+        self.dead_bytes + if self.is_filled { 0 } else { self.free_bytes() }
+    }
+
     pub(crate) fn index_file(&self) -> FileName {
         Name::Index(self.stem).file()
     }
 
     pub(crate) fn read(&self, offset: u64, bytes: u64) -> Op {
+        if self.has_lost_blocks {
+            return self.salvage(offset, bytes);
+        }
         Op::Read { file: self.file.clone(), offset, bytes }
+    }
+
+    pub(crate) fn salvage(&self, offset: u64, bytes: u64) -> Op {
+        Op::Salvage { file: self.file.clone(), offset, bytes }
     }
 
     pub(crate) fn read_index(&self) -> Op {

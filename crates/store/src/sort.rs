@@ -21,9 +21,10 @@ use crate::format::name::{FileName, Name};
 use crate::log::{Event, Job, Log};
 use crate::read::Reads;
 use crate::segment::{Phase, Segment, UnwrittenIndex};
+use crate::shred::shred;
 use crate::space::{Room, Space};
 use crate::witness::Line;
-use crate::{Location, Mark, SegmentId};
+use crate::{Location, Mark, SegmentId, unreadable};
 
 /// A commit waits behind no more of a run than this.
 const STEP_BYTES: usize = 1 << 20;
@@ -287,15 +288,19 @@ impl Sorter {
         match (std::mem::replace(&mut pass.stage, Stage::LayingOut), outcome) {
             (Stage::Writing { run, draft, .. }, Err(error)) if error.lacks_space() => {
                 log.segments.remove(&run.stem.id);
-                log.submit(Lane::Bulk, Job::Discard, vec![Op::Shred { file: draft }]);
+                shred(log, vec![draft]);
                 self.end(log, false);
             }
             (Stage::Writing { .. }, Err(error)) => {
                 log.fail(&error);
                 self.end(log, false);
             }
-            (Stage::Reading(Some((id, _))), Err(error)) if error.is_missing() => log.note_damage(id),
-            // Such as a lack of descriptors, which says nothing about the records.
+            (Stage::Reading(Some((id, _))), Err(error)) => {
+                let whole = 0..log.segment(id).end;
+                if unreadable::judge(log, id, whole, Err(error)).is_none() {
+                    self.end(log, false);
+                }
+            }
             (_, Err(error)) => {
                 tracing::error!(%error);
                 self.end(log, false);

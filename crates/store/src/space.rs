@@ -10,6 +10,7 @@ use crate::disk::{JobError, Lane, Op, Outcome, Work};
 use crate::format::name::{FileName, Name, Stem};
 use crate::log::{Job, Log, RETRY_PAUSE};
 use crate::segment::{Phase, Residue, Segment, Spare, UnwrittenIndex};
+use crate::shred::shred;
 use crate::{SegmentId, SyncPoint};
 
 /// A segment that fills faster than this shows a load at which bandwidth counts, not the time of one sync.
@@ -36,6 +37,20 @@ pub enum Room {
     Full,
 }
 
+/// How much can still be appended if the disk gives no further space.
+///
+/// A store becomes full with its open segment and the reserve. A sweep borrows up to a segment of that, and a start needs
+/// one of its own, also in the midst of a sweep.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Reserve {
+    /// Append only what releasing and revoking need.
+    Low,
+    /// Or what frees many times as much.
+    Touched,
+    /// There is room for what could also wait.
+    Whole,
+}
+
 /// What the other parts are doing, as far as that decides when a segment may go.
 #[derive(Clone, Copy)]
 pub(crate) struct Activity {
@@ -60,10 +75,14 @@ pub(crate) struct Space {
     recycling: i64,
     /// The last attempt to make a spare found no space.
     disk_full: bool,
+    /// An emptied segment is on its way to being a spare.
+    is_file_coming: bool,
     /// One more segment would exceed the budget.
     at_budget: bool,
     retry_at: BootTime,
     index_retry_at: BootTime,
+    /// Why the last spare could not be wiped, and when the next is tried.
+    unwiped: Option<(JobError, BootTime)>,
     hurried_until: BootTime,
     hoarding_until: BootTime,
     /// Further files that are kept for runs, since a pass empties as many as it has filled, but only at its end.
@@ -113,10 +132,34 @@ impl Space {
         }
     }
 
-    pub(crate) fn is_reserve_whole(&self, log: &Log) -> bool {
-        self.ready_segments(log) >= i64::from(log.config.reserve_segments)
-            && !self.is_starved
-            && !log.is_behind()
+    /// What would be left if so many more bytes were appended.
+    pub(crate) fn reserve_after(&self, log: &Log, bytes: u64) -> Reserve {
+        let segment = i64::from(log.config.segment_bytes);
+        let further = self.ready_segments(log) - i64::from(log.config.reserve_segments);
+        let beyond = further * segment + log.segments[&log.tail.segment()].free_bytes() as i64 - bytes as i64;
+        if self.is_starved || beyond < -segment / 2 {
+            Reserve::Low
+        } else if beyond < segment / 4 {
+            Reserve::Touched
+        } else {
+            Reserve::Whole
+        }
+    }
+
+    /// Whether there is room to move what lives in the segment.
+    pub(crate) fn can_afford_sweep(&self, log: &Log, segment: &Segment) -> bool {
+        if self.disk_full && !segment.is_reusable(&log.config) {
+            return self.reserve_after(log, segment.live_bytes) == Reserve::Whole;
+        }
+        // A start needs the last file. That is lent only if no other is about to come back.
+        let kept = i64::from(self.disk_full && self.is_file_coming);
+        self.ready_segments(log) > kept
+            || segment.live_bytes <= log.segments[&log.tail.segment()].free_bytes()
+    }
+
+    /// Whether the open segment may be ended before it is full.
+    pub(crate) fn can_afford_roll(&self, log: &Log) -> bool {
+        self.ready_segments(log) > i64::from(self.disk_full)
     }
 
     pub(crate) fn disk_bytes(&self, log: &Log) -> u64 {
@@ -208,16 +251,19 @@ impl Space {
         let (now, may_index) = (log.now, log.now >= self.index_retry_at);
         let is_out_of_files = self.is_starved || self.disk_full && self.ready_segments(log) < 0;
         let (mut dead, mut unindexed, mut leaving) = (Vec::new(), Vec::new(), 0);
+        self.is_file_coming = false;
         for (&id, segment) in &mut log.segments {
             if segment.phase == Phase::Sealed && segment.live_bytes == 0 {
                 segment.phase = Phase::Dead(appended);
             }
+            self.is_file_coming |=
+                matches!(segment.phase, Phase::Dead(_) | Phase::Leaving) && segment.is_reusable(&log.config);
             match segment.phase {
                 _ if segment.pins > 0 => {}
                 Phase::Dead(since)
                     if since <= durable || is_out_of_files && segment.superseded_at <= durable =>
                 {
-                    dead.push((id, segment.is_dangerous()))
+                    dead.push((id, segment.erase_by))
                 }
                 Phase::Leaving => leaving += 1,
                 // Under live traffic most records die at once, and their segment is soon swept.
@@ -231,9 +277,10 @@ impl Space {
         }
         // A file that is not recycled is wiped, which takes the disk from others. Meanwhile it may yet be needed.
         let waits = self.room(log) != Room::Full && (is_disk_needed || now < self.next_return);
-        for (id, is_dangerous) in dead {
+        dead.sort_by_key(|(_, erase_by)| (erase_by.is_none(), *erase_by));
+        for (id, erase_by) in dead {
             let is_wanted = self.surplus(log) < self.surplus_max(log);
-            if is_wanted || leaving == 0 && (is_dangerous || !waits) {
+            if is_wanted || leaving == 0 && (erase_by.is_some() || !waits) {
                 self.retire(log, id);
                 leaving += 1;
             }
@@ -337,16 +384,16 @@ impl Space {
         self.take_spare().map(|spare| self.discard_spare(log, spare)).is_some()
     }
 
-    /// Blocks that the file system has taken back are out of any erasure's reach, so they are wiped first.
     fn discard_spare(&mut self, log: &mut Log, spare: Spare) {
         let file = Name::Spare(spare.number).file();
-        let discard = if spare.residue == Residue::None { Op::Remove { file } } else { Op::Shred { file } };
-        log.submit(Lane::Bulk, Job::Discard, vec![discard]);
+        match spare.residue {
+            Residue::None => log.submit(Lane::Bulk, Job::Discard, vec![Op::Remove { file }]),
+            Residue::Harmless | Residue::Dangerous => shred(log, vec![file]),
+        }
     }
 
     fn retire(&mut self, log: &mut Log, id: SegmentId) {
-        let segment = &log.segments[&id];
-        let reusable = !segment.damaged && segment.file_bytes == u64::from(log.config.segment_bytes);
+        let reusable = log.segments[&id].is_reusable(&log.config);
         let spare = (reusable && self.surplus(log) < self.surplus_max(log)).then(|| log.random());
         if spare.is_none() {
             let pause = log.config.clean_patience / RETURNED_STORES_A_PATIENCE / log.segments.len() as u32;
@@ -354,17 +401,14 @@ impl Space {
         }
         let segment = log.segment(id);
         segment.phase = Phase::Leaving;
-        // A file that a crash leaves half wiped must not pass for a damaged one, so it becomes a draft.
-        let (draft, index) = (Name::Draft(segment.stem.salt).file(), Name::Draft(!segment.stem.salt).file());
+        let [index, draft] = drafts_of(segment);
         let mut ops = Vec::new();
         // An index without its segment means loss, so the index goes first.
         if segment.index_bytes > 0 {
-            let rename = Op::Rename { file: segment.index_file(), to: index.clone() };
-            ops.extend([rename, Op::SyncFolder, Op::Shred { file: index }]);
+            ops.extend([Op::Rename { file: segment.index_file(), to: index }, Op::SyncFolder]);
         }
-        let to = spare.map_or(draft.clone(), |spare| Name::Spare(spare).file());
+        let to = spare.map_or(draft, |spare| Name::Spare(spare).file());
         ops.extend([Op::Rename { file: segment.file.clone(), to }, Op::SyncFolder]);
-        ops.extend(spare.is_none().then_some(Op::Shred { file: draft }));
         self.recycling += i64::from(spare.is_some());
         log.submit(Lane::Bulk, Job::Retire { segment: id, spare }, ops);
     }
@@ -372,26 +416,28 @@ impl Space {
     pub(crate) fn retired(&mut self, log: &mut Log, id: SegmentId, spare: Option<u64>, outcome: Outcome) {
         self.recycling -= i64::from(spare.is_some());
         let segment = &log.segments[&id];
-        match outcome {
-            Ok(_) => {
+        let [index, draft] = drafts_of(segment);
+        let mut litter = Vec::from_iter((segment.index_bytes > 0).then_some(index));
+        match (outcome, spare) {
+            (Ok(_), Some(number)) => {
                 let residue = if segment.is_dangerous() { Residue::Dangerous } else { Residue::Harmless };
-                self.spares.extend(spare.map(|number| Spare { number, residue }));
+                self.spares.push(Spare { number, residue });
                 log.segments.remove(&id);
             }
-            Err(error) if error.lacks_space() || error.is_missing() => {
-                let files = [segment.index_file(), segment.file.clone()];
-                let ops = files.into_iter().flat_map(|file| [Op::Shred { file }, Op::SyncFolder]);
-                log.submit(Lane::Bulk, Job::Shred(id), ops.collect());
+            (Ok(_), None) => litter.push(draft),
+            (Err(error), _) if error.lacks_space() || error.is_missing() => {
+                litter.extend([segment.index_file(), segment.file.clone(), draft])
             }
-            Err(error) => log.fail(&error),
+            (Err(error), _) => return log.fail(&error),
+        }
+        if !litter.is_empty() {
+            shred(log, litter);
         }
     }
 
-    pub(crate) fn shredded(&mut self, log: &mut Log, id: SegmentId, outcome: Outcome) {
-        match outcome {
-            Ok(_) => _ = log.segments.remove(&id),
-            Err(error) => log.fail(&error),
-        }
+    /// A segment counts as leaving until its file has been tried, which keeps wipes to one at a time.
+    pub(crate) fn shredded(&mut self, log: &mut Log, files: &[FileName]) {
+        log.segments.retain(|_, it| it.phase != Phase::Leaving || files.last() != drafts_of(it).last());
     }
 
     /// Has a disk thread abridge it first.
@@ -432,7 +478,7 @@ impl Space {
             Err(error) => {
                 tracing::warn!(%error, "an index stays unwritten for now");
                 self.index_retry_at = log.now + 10 * RETRY_PAUSE;
-                log.submit(Lane::Bulk, Job::Discard, vec![Op::Shred { file: Name::Draft(draft).file() }]);
+                shred(log, vec![Name::Draft(draft).file()]);
             }
         }
     }
@@ -465,7 +511,9 @@ impl Space {
             return;
         }
         let dangerous = self.spares.iter().position(|spare| spare.residue == Residue::Dangerous);
-        if let Some(index) = dangerous.filter(|_| !self.is_wiping) {
+        self.unwiped.take_if(|_| dangerous.is_none() && !self.is_wiping);
+        let may_try = self.unwiped.as_ref().is_none_or(|(_, at)| log.now >= *at);
+        if let Some(index) = dangerous.filter(|_| !self.is_wiping && may_try) {
             let spare = self.spares.remove(index);
             self.is_wiping = true;
             let wipe = Op::Wipe { file: Name::Spare(spare.number).file(), from: 0 };
@@ -475,9 +523,26 @@ impl Space {
 
     pub(crate) fn spare_wiped(&mut self, log: &mut Log, spare: Spare, outcome: Outcome) {
         self.is_wiping = false;
+        self.unwiped = None;
         match outcome.inspect_err(|error| tracing::error!(%error)) {
             Ok(_) => self.spares.push(Spare { residue: Residue::None, ..spare }),
+            // No other file would take its place.
+            Err(error)
+                if self.disk_full && !(error.is_missing() || error.is_of_medium() || error.lacks_space()) =>
+            {
+                self.spares.push(spare);
+                self.unwiped = Some((error, log.now + 10 * RETRY_PAUSE));
+            }
             Err(_) => self.discard_spare(log, spare),
         }
     }
+
+    pub(crate) fn wipe_error(&self) -> Option<&JobError> {
+        self.unwiped.as_ref().map(|(error, _)| error)
+    }
+}
+
+/// The names of its index and its file on their way out. One that a crash leaves half wiped must not pass for damaged.
+fn drafts_of(segment: &Segment) -> [FileName; 2] {
+    [!segment.stem.salt, segment.stem.salt].map(|number| Name::Draft(number).file())
 }

@@ -18,10 +18,11 @@ use crate::log::{Event, Job, Log};
 use crate::read::{Prefetch, ReadLoad, Reads, Urgency};
 use crate::recover::{Digest, Found, Recovery, recover};
 use crate::segment::Subject;
+use crate::shred::{Unshredded, shred};
 use crate::sort::{Contents, Sorter};
-use crate::space::{Activity, Room, Space};
+use crate::space::{Activity, Reserve, Room, Space};
 use crate::witness::Marking;
-use crate::{Config, Location, Mark, SegmentId, SyncPoint, thin};
+use crate::{Config, Location, Mark, SegmentId, SyncPoint, thin, unreadable};
 
 pub struct Store {
     log: Log,
@@ -29,6 +30,7 @@ pub struct Store {
     reads: Reads,
     writer: Writer,
     eraser: Eraser,
+    unshredded: Unshredded,
     cleaner: Cleaner,
     sorter: Sorter,
     marking: Marking,
@@ -55,19 +57,23 @@ impl Store {
         mut disk: Box<dyn Disk>,
         config: Config,
     ) -> Result<(Self, Recovery, Vec<D>), OpenError> {
-        let (Found { segments, spares, recovery, mark, line }, digests) = recover(&mut *disk, &config)?;
+        let (Found { segments, spares, litter, recovery, mark, line }, digests) =
+            recover(&mut *disk, &config)?;
         let (mut log, mut space) =
             (Log::new(disk, config, segments, line, index::abridge::<D::Abridger>), Space::new(spares));
         let first = log.tail.segment();
-        space.add_segment(&mut log, first);
+        if !log.segments.contains_key(&first) {
+            space.add_segment(&mut log, first);
+        }
         let ((reads, eraser, cleaner), sorter) = (Default::default(), Sorter::new(&log));
-        let (writer, marking) = (Writer::after(mark), Marking::new(recovery.is_old));
+        let (writer, marking) = (Writer::after(mark, log.active()), Marking::new(recovery.is_old));
         let mut store = Self {
             log,
             space,
             reads,
             writer,
             eraser,
+            unshredded: Unshredded::default(),
             cleaner,
             sorter,
             marking,
@@ -78,6 +84,11 @@ impl Store {
             store.start_marking()
         } else {
             store.stop_marking()
+        }
+        // Its space may be needed for the first segment.
+        litter.into_iter().for_each(|name| shred(&mut store.log, vec![name.file()]));
+        while let Some((job, outcome)) = store.log.await_job() {
+            store.complete(job, outcome);
         }
         loop {
             store.tend_files();
@@ -105,6 +116,8 @@ impl Store {
                 self.writer.tend(&mut self.log, &mut self.space);
                 self.eraser.tend(&mut self.log, &mut self.space, &mut self.writer, &self.reads);
                 self.tend_files();
+                self.unshredded.retry(&mut self.log);
+                unreadable::retry(&mut self.log);
                 self.cleaner.choose_pass(&mut self.log, &self.space, &self.reads);
             } else if self.log.has_failed() || !self.cleaner.advance_pass(&mut self.log, &self.space) {
                 self.log.review_rush();
@@ -258,9 +271,29 @@ impl Store {
         self.space.room(&self.log)
     }
 
-    /// Whether there is room for what can wait in memory. It may finish the open segment of a full disk, but no more.
+    /// Whether there is room for what can wait in memory.
     pub fn is_reserve_whole(&self) -> bool {
-        self.space.is_reserve_whole(&self.log)
+        self.reserve() == Reserve::Whole && !self.is_behind()
+    }
+
+    pub fn reserve(&self) -> Reserve {
+        self.space.reserve_after(&self.log, 0)
+    }
+
+    /// Why some records cannot be read for now.
+    pub fn read_fault(&self) -> Option<String> {
+        unreadable::lasting_error(&self.log).map(ToString::to_string)
+    }
+
+    /// Why something is not overwritten that should be.
+    pub fn erasure_fault(&self) -> Option<String> {
+        if let Some(error) = self.unshredded.error().or(self.space.wipe_error()) {
+            return Some(error.to_string());
+        }
+        let late = Some(Eraser::count_late(&self.log)).filter(|late| *late > 0)?;
+        let state = if self.room() == Room::Full { "full" } else { "slow" };
+        let cause = self.read_fault().unwrap_or_else(|| format!("the disk is too {state}"));
+        Some(format!("late in {late} of its files: {cause}"))
     }
 
     /// Whether more waits for the disk than it should hold in memory.
@@ -330,13 +363,20 @@ impl Store {
                 self.follow_with_mark();
             }
             Job::Read { queue, number } => reads.answer(log, queue, number, outcome),
+            Job::ReadAgain { segment, is_final } => {
+                unreadable::retried(log, segment, is_final, outcome);
+                reads.follow_retry(log, segment);
+            }
             Job::Sort => sorter.job_done(log, space, outcome),
             Job::Bind { segment, spare } => space.bound(log, segment, spare, outcome),
             Job::AbridgeIndex(segment) => space.index_abridged(log, segment, outcome),
             Job::WriteIndex { segment, draft } => space.index_written(log, segment, draft, outcome),
             Job::MakeSpare(spare) => space.spare_made(log, spare, outcome),
             Job::Retire { segment, spare } => space.retired(log, segment, spare, outcome),
-            Job::Shred(segment) => space.shredded(log, segment, outcome),
+            Job::Shred(files) => {
+                space.shredded(log, &files);
+                self.unshredded.note(log, files, outcome);
+            }
             Job::WipeSpare(spare) => space.spare_wiped(log, spare, outcome),
             Job::WipeEnd(segment) => eraser.end_wiped(log, segment, outcome),
             Job::Discard => outcome.map_or_else(|error| log.fail(&error), drop),

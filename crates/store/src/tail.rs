@@ -34,9 +34,9 @@ pub(crate) struct Tail {
 }
 
 impl Tail {
-    pub(crate) fn new(segment: SegmentId) -> Self {
+    pub(crate) fn new(segment: SegmentId, offset: u32) -> Self {
         let (batches, open) = Default::default();
-        Self { batches, durable: 0, durable_bytes: 0, waiting_bytes: 0, open, segment, offset: 0 }
+        Self { batches, durable: 0, durable_bytes: 0, waiting_bytes: 0, open, segment, offset }
     }
 
     /// The segment that takes the next record.

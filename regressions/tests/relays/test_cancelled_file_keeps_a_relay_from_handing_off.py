@@ -28,7 +28,7 @@ def loopback_bytes():
     return int(next(line for line in Path("/proc/net/dev").read_text().splitlines() if "lo:" in line).split()[1])
 
 
-@pytest.mark.open_bug("custody-203")
+@pytest.mark.bug("custody-203")
 @pytest.mark.parametrize("cancelled", ["before it stops", "while it is down"])
 def test_the_relay_is_drained(deploy, control, cancelled):
     net = deploy(partitions=4)

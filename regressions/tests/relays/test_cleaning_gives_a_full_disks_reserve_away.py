@@ -25,7 +25,7 @@ from harness.library import send_all, sender_and_phones
 from harness.segments import runs
 
 
-@pytest.mark.open_bug("custody-201")
+@pytest.mark.bug("custody-201")
 @pytest.mark.heavy
 def test_revocations_and_deliveries_go_on(deploy, control):
     net = deploy_on_ext4(deploy, 512, partitions=8)

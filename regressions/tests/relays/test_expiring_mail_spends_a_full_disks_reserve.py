@@ -25,7 +25,7 @@ from harness.library import HOUR, seconds, send_all, sender_and_phones
 PHONES = [f"p{n}" for n in range(100)]
 
 
-@pytest.mark.open_bug("custody-201")
+@pytest.mark.bug("custody-201")
 @pytest.mark.heavy
 def test_revocations_and_deliveries_go_on(deploy, control):
     net = deploy_on_ext4(deploy, 4096, partitions=8)

@@ -24,7 +24,7 @@ from harness.disks import deploy_on_ext4, fill
 from harness.library import HOUR, bundles, load, seconds
 
 
-@pytest.mark.open_bug("custody-202")
+@pytest.mark.bug("custody-202")
 def test_the_accepted_reports_are_delivered(deploy, control):
     net = deploy_on_ext4(deploy, 1024, partitions=4)
     net.add("hq")
@@ -33,10 +33,15 @@ def test_the_accepted_reports_are_delivered(deploy, control):
         net.grant(f"in-{zone}", "hq")
     hq, phones = load(net, "hq"), [load(net, f"in-{zone}") for zone in ZONES]
     sent = []
+
+    def queue(count):
+        for phone in phones:
+            reports = [postern.Outgoing(to=["hq"], payload=os.urandom(12_000), valid_for=HOUR) for _ in range(count)]
+            sent.extend((phone, it.id) for it in phone.send_all(reports))
+
     for phone in phones:
         phone.sync(seconds(10))
-        reports = [postern.Outgoing(to=["hq"], payload=os.urandom(12_000), valid_for=HOUR) for _ in range(6_000)]
-        sent += [(phone, it.id) for it in phone.send_all(reports)]
+    queue(6_000)
     for phone in phones:
         phone.follow()
 
@@ -44,16 +49,23 @@ def test_the_accepted_reports_are_delivered(deploy, control):
         return len(list(net.nodes[RELAYS[0]].data.glob("*.log")))
 
     def fill_disks():
-        """Returns whether mail was still on its way when the relays ran out of files."""
+        """Returns whether all three relays have run out of files."""
         for relay in RELAYS:
             (net.nodes[relay].data / "other-file").unlink(missing_ok=True)
         before = segments()
         need(wait_for(lambda: segments() > before + 2, 30, 0.01), "no mail flows")
         for relay in RELAYS:
             fill(net, relay)
+        need(wait_for(lambda: net.problems().count("disk_full") >= 2, 60), "the relays are not full")
         return wait_for(lambda: net.problems().count("disk_full") == 3, 5)
 
-    need(any(fill_disks() for _ in range(4)), "the relays are not full")
+    # Once two are full nothing more is accepted, so the third may keep some room.
+    for _ in range(3):
+        if fill_disks():
+            break
+        queue(4_000)
+    else:
+        fill_disks()
     time.sleep(5)
     accepted = sum(phone.deliveries(bundle)[0].state.name == "ACCEPTED" for phone, bundle in sent)
     for phone in phones:

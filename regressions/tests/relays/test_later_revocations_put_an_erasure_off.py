@@ -26,7 +26,7 @@ from harness.segments import ENVELOPE, files_with, records, runs
 OTHERS = [f"p{n}" for n in range(15)]
 
 
-@pytest.mark.open_bug("custody-204")
+@pytest.mark.bug("custody-204")
 @pytest.mark.heavy
 def test_a_revoked_phones_mail_is_erased_within_15_minutes(deploy, control):
     net = deploy(partitions=8)

@@ -22,7 +22,7 @@ from harness.machines import Machines
 BLOCK = 4096
 
 
-@pytest.mark.open_bug("custody-205")
+@pytest.mark.bug("custody-205")
 def test_the_sound_blocks_are_overwritten(deploy, control):
     net = deploy(start=False)
     disk = Machines(net, "north-0")

@@ -25,7 +25,7 @@ from harness.segments import runs
 COUNT = 100
 
 
-@pytest.mark.open_bug("custody-200")
+@pytest.mark.bug("custody-200")
 def test_all_mail_comes_once_the_files_open_again(deploy, control):
     net = deploy(partitions=8)
     # Like any user but root, the relays heed the modes of files.

@@ -24,7 +24,7 @@ def bytes_served(net, relay):
     return sum(map(int, re.findall(r"bytes_acked:(\d+)", sockets)))
 
 
-@pytest.mark.open_bug("custody-203")
+@pytest.mark.bug("custody-203")
 @pytest.mark.parametrize("cancelled", ["before", "meanwhile"])
 def test_a_replaced_relay_that_returns_with_a_cancelled_file_comes_to_rest(deploy, control, cancelled):
     net = deploy(partitions=4)

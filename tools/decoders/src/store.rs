@@ -123,6 +123,7 @@ fn shown_after(sound: &MemoryDisk, data: &[u8]) -> Vec<(Location, u8)> {
             }
             Event::Sweep(swept) => assert!(swept.iter().all(|(_, swept)| *swept == record(swept[0]))),
             Event::Damaged(_) | Event::Copied(_) => {}
+            Event::Unreadable(_) => {}
             Event::Failed(error) => panic!("{error}"),
         }
     }

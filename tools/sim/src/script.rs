@@ -19,6 +19,8 @@ use crate::world::orders::{Edge, LONG, Subject};
 const PATIENCE: Micros = 150 * SECOND;
 /// Longer than the checker gives a receipt to reach its sender.
 const RECEIPT_TIME: Micros = 11 * SECOND;
+/// Longer than any pause of a fruitless merge that is not yet reported as stuck.
+const REST: Micros = 7 * SECOND;
 
 /// A little more than the longest that a device waits before it asks for its receipts again.
 const WATCH_INTERVAL_MAX: Micros = 70 * SECOND;
@@ -47,6 +49,17 @@ pub(crate) fn endure(world: &mut World) -> Option<()> {
     world.search_disks();
     world.observer.record(Event::Settled { at: unix(world.now()), timed_out: false });
     crate::reports::check(world)
+}
+
+/// Until no merge has brought a bundle or a chunk for a while, and none is stuck.
+fn await_rest_of_repair(world: &mut World) -> Option<()> {
+    let (relays, mut seen) = (world.relays(), None);
+    wait(world, "repair, which sends data at rest", REST, |world| {
+        let is_stuck = |relay| world.relay_report(relay).is_some_and(|it| !it.stuck_merges.is_empty());
+        let is_stuck = relays.iter().copied().any(is_stuck);
+        let merged = world.observer.merged_records;
+        (seen.replace(merged) != Some(merged) || is_stuck).then(|| format!("{merged} records so far"))
+    })
 }
 
 pub(crate) fn begin(world: &mut World) -> Option<()> {
@@ -135,7 +148,7 @@ fn enrol_phones(world: &mut World) -> Option<()> {
     wait(world, "first bundle", 100 * MS, |world| world.observer.accepted.is_empty().then(String::new))
 }
 
-fn settle(world: &mut World) -> Option<()> {
+pub(crate) fn settle(world: &mut World) -> Option<()> {
     world.phones().into_iter().for_each(|host| world.set_mode(host, Mode::Collect));
     wait(world, "orders", 250 * MS, open_order)?;
     let renews = world.dice.percent(70);
@@ -174,6 +187,7 @@ fn settle(world: &mut World) -> Option<()> {
         let is_waiting = world.now() < deadline && phones.iter().any(|&host| awaits_notice(world, host));
         is_waiting.then(String::new)
     })?;
+    await_rest_of_repair(world)?;
     // An application may have sent something in the last moment.
     wait(world, "phones", 250 * MS, unsettled_phone)
 }

@@ -148,6 +148,16 @@ fn deliveries_go_on_through_an_election_beside_slow_disks() {
 }
 
 #[test]
+fn relays_release_and_revoke_while_all_their_disks_stay_full() {
+    assert_eq!(play_twelve(Scene::FullDisks), [""; 0]);
+}
+
+#[test]
+fn reads_that_fail_at_every_relay_cost_only_time() {
+    assert_eq!(play_twelve(Scene::ReadErrors), [""; 0]);
+}
+
+#[test]
 fn a_batch_owes_every_fault_and_a_longer_one_owes_more() {
     let owed = |seeds| unreached(&Counters::new(), seeds);
     assert!(owed(1).is_empty());

@@ -235,3 +235,27 @@ fn all_is_not_well_while_a_drain_waits_for_room() {
     live_on(&mut rig, 120);
     assert_eq!(advice(&mut rig), "");
 }
+
+#[test]
+fn what_a_relay_tries_in_vain_is_named() {
+    let mut rig = Rig::new(1);
+    let stuck_merges = vec![rig.relays[1].id.to_bytes()];
+    let relay = &mut rig.relays[0];
+    relay.withholds_reports = true;
+    let report = pb::RelayReport {
+        boot: relay.boot.to_bytes(),
+        version: relay.version.into(),
+        read_fault: Some("cannot read 1.log".into()),
+        erasure_fault: Some("cannot wipe 2.draft".into()),
+        stuck_merges,
+        ..Default::default()
+    };
+    relay.ask_feed(pb::feed_request::Kind::Report(report));
+    rig.run(seconds(1));
+    let problems = rig.status().problems;
+    for (code, detail) in
+        [("disk_unreadable", "1.log"), ("erasure_late", "2.draft"), ("merge_stuck", "merges from")]
+    {
+        assert!(problems.iter().any(|it| it.code == code && it.message.contains(detail)), "{problems:?}");
+    }
+}

@@ -26,6 +26,7 @@ use crate::custody::{Edge, ValidCount};
 use crate::effect::Effect;
 use crate::effect::MailboxCheck;
 use crate::fence::Sockets;
+use crate::lacks::Lacks;
 use crate::work::{self, Slice};
 
 const RETRY_DELAY_MIN: Duration = Duration::from_millis(50);
@@ -198,25 +199,24 @@ impl Delivering<'_> {
             .filter(|(_, session)| session.served().is_some_and(|(_, own)| own == partition));
         for (link, session) in sessions {
             self.sessions.reviews.hasten(*link);
-            session
-                .stream
-                .iter_mut()
-                .for_each(|stream| (stream.is_paused, stream.complete_before) = (true, None));
+            session.stream.iter_mut().for_each(|stream| {
+                (stream.is_paused, stream.complete_before, stream.shortfall) = (true, None, None)
+            });
             session.request.iter_mut().for_each(|request| request.restart(self.view.now));
         }
     }
 
-    /// `coverage` is the peer's, if it answered in full.
+    /// There is no `answer` unless the peer has answered in full.
     pub(crate) fn mailbox_compared(
         &mut self,
         asker: MailboxCheck,
         peer: RelayId,
-        coverage: Option<Coverage>,
+        answer: Option<(Coverage, Lacks)>,
     ) {
         let request = self.sessions.all.get_mut(&asker.session).and_then(|session| session.request.as_mut());
         if request
             .and_then(|it| it.round.as_mut())
-            .is_some_and(|it| it.take_answer(asker.round, peer, coverage))
+            .is_some_and(|it| it.take_answer(asker.round, peer, answer))
         {
             self.sessions.wake(asker.session);
         }
@@ -314,7 +314,7 @@ impl Delivering<'_> {
                 request.round_began_at = self.view.now;
                 request.round = Some(self.begin_round(link, mailbox));
             }
-            let Some(round) = &request.round else { return request.progress.is_compared() };
+            let Some(round) = &mut request.round else { return request.progress.is_compared() };
             match self.follow_round(link, mailbox, round, stream) {
                 Finding::Awaited => return Ok(false),
                 Finding::Outdated => request.restart(self.view.now),

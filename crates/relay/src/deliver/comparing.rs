@@ -6,10 +6,12 @@ use postern_wire::pb::Reason;
 use postern_wire::{BootTime, DeviceId, GrantId, LinkId, Partition, RelayId, Time};
 
 use super::Delivering;
+use super::shortfall::Shortfall;
 use super::stream::Stream;
 use crate::coverage::{Coverage, Heard};
 use crate::custody::Queue;
 use crate::effect::{Effect, MailboxCheck};
+use crate::lacks::Lacks;
 
 /// How long a lone survivor waits for its next lease before it tells the device of a delay.
 const LEASE_PATIENCE: Duration = Duration::from_millis(1_500);
@@ -25,6 +27,11 @@ pub(super) struct Round {
     began_after: Time,
     awaited: Vec<RelayId>,
     answers: Vec<(RelayId, Coverage)>,
+    /// The answers that have left out what there is no room for, and all of that.
+    short_answers: Vec<(RelayId, Coverage)>,
+    lacks: Lacks,
+    /// How many of both kinds the last [`Shortfall`] rests on.
+    answers_acted_on: usize,
     /// The round began before the request, and so proves nothing. The next round waits for this one, so that a
     /// flood of requests does not become a flood of summaries.
     is_outdated: bool,
@@ -53,10 +60,19 @@ impl Round {
     }
 
     /// Returns whether the answer is to this round.
-    pub(super) fn take_answer(&mut self, number: u64, peer: RelayId, coverage: Option<Coverage>) -> bool {
+    pub(super) fn take_answer(
+        &mut self,
+        number: u64,
+        peer: RelayId,
+        answer: Option<(Coverage, Lacks)>,
+    ) -> bool {
         if number == self.number {
             self.awaited.retain(|other| *other != peer);
-            self.answers.extend(coverage.map(|coverage| (peer, coverage)));
+            if let Some((coverage, lacks)) = answer {
+                if lacks.is_empty() { &mut self.answers } else { &mut self.short_answers }
+                    .push((peer, coverage));
+                self.lacks.add(lacks);
+            }
         }
         number == self.number
     }
@@ -76,7 +92,19 @@ impl Delivering<'_> {
         self.effects.extend(awaited.iter().map(|&peer| Effect::CompareMailbox { peer, partition, asker }));
         let (version, began) = (self.view.layout.version(partition), self.view.now);
         let began_after = self.view.gate.time(began).unwrap_or_default().early;
-        Round { number, version, began, began_after, awaited, answers: Vec::new(), is_outdated: false }
+        let (answers, short_answers, lacks) = Default::default();
+        Round {
+            number,
+            version,
+            began,
+            began_after,
+            awaited,
+            answers,
+            short_answers,
+            lacks,
+            answers_acted_on: 0,
+            is_outdated: false,
+        }
     }
 
     /// A conclusive round lets the stream go on, even if the round is too old for the verdict.
@@ -84,7 +112,7 @@ impl Delivering<'_> {
         &mut self,
         link: LinkId,
         (device, partition): (DeviceId, Partition),
-        round: &Round,
+        round: &mut Round,
         stream: &mut Stream,
     ) -> Finding {
         let heard = self.replicas.get(partition).map(|it| it.hearing(self.view, partition, &round.answers));
@@ -111,6 +139,17 @@ impl Delivering<'_> {
             stream.unblock();
             self.sessions.wake(link);
         }
+        if !(is_conclusive || has_hope || round.short_answers.is_empty()) {
+            self.release_despite_lacks(link, partition, round, stream);
+            // Word of a delay would send the device away in the midst of its mail, to a custodian that can do no better.
+            let is_no_better = |peer| self.peers.is_full(peer) || !self.peers.is_healthy(peer, self.view.now);
+            if stream.shortfall.is_some()
+                && stream.is_sending()
+                && self.view.co_custodians(partition).all(is_no_better)
+            {
+                return Finding::Awaited;
+            }
+        }
         if round.is_outdated {
             if has_hope && round.answers.is_empty() { Finding::Awaited } else { Finding::Outdated }
         } else if is_conclusive {
@@ -121,6 +160,30 @@ impl Delivering<'_> {
             Finding::Failed(self.why_inconclusive(round))
         } else {
             Finding::Stalled(self.why_inconclusive(round))
+        }
+    }
+
+    fn release_despite_lacks(
+        &mut self,
+        link: LinkId,
+        partition: Partition,
+        round: &mut Round,
+        stream: &mut Stream,
+    ) {
+        let answers = [&round.answers[..], &round.short_answers].concat();
+        if std::mem::replace(&mut round.answers_acted_on, answers.len()) == answers.len() {
+            return;
+        }
+        let Some(heard) = self.replicas.get(partition).map(|it| it.hearing(self.view, partition, &answers))
+        else {
+            return;
+        };
+        let partly = || self.releasable_before(&heard).map(|time| time.min(round.began_after));
+        if let Some(complete_before) = heard.is_conclusive().then_some(Time(u64::MAX)).or_else(partly) {
+            let (lacks, compared_at) = (round.lacks.clone(), round.began);
+            stream.shortfall = Some(Box::new(Shortfall { lacks, compared_at, complete_before }));
+            stream.unblock();
+            self.sessions.wake(link);
         }
     }
 

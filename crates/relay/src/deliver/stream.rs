@@ -23,6 +23,7 @@ use super::leads::Leads;
 use super::order::{Order, Rank};
 use super::rewind::Unwanted;
 use super::rotation::Rotation;
+use super::shortfall::Shortfall;
 use crate::custody::run_key;
 use crate::custody::{Custody, Edge, Entry, Queue, ReadAhead, Reader, StoredBundle, chunk_data};
 use crate::effect::Effect;
@@ -126,6 +127,7 @@ pub(super) struct Stream {
     /// Set by a comparison that fell short of that: this relay takes itself to have all that was accepted before
     /// this time.
     pub(super) complete_before: Option<Time>,
+    pub(super) shortfall: Option<Box<Shortfall>>,
     /// A new run waits, and no peer has vouched for it.
     pub(super) wants_comparison: bool,
     /// The newest that the device can read.
@@ -274,6 +276,7 @@ impl Stream {
             partials: BTreeMap::new(),
             is_paused: true,
             complete_before: None,
+            shortfall: None,
             wants_comparison: false,
             envelope_version: 1,
             care,
@@ -285,6 +288,10 @@ impl Stream {
 
     pub(super) fn has_more(&self) -> bool {
         !(self.rotation.is_empty() && self.unopened.is_empty())
+    }
+
+    pub(super) fn is_sending(&self) -> bool {
+        self.has_more() || !(self.unblocking.is_empty() && self.reading.is_empty())
     }
 
     pub(super) fn is_idle(&self) -> bool {
@@ -511,7 +518,11 @@ impl Stream {
         }
         // What is missing may be a restored sender's earlier branch. That cannot be due before a bundle from when
         // nothing was missing, nor before a run that the recipient has begun.
-        if self.complete_before.is_none_or(|time| time <= entry.sent_at() + CHECKPOINT_WIDTH_MAX) {
+        let lets_go =
+            |it: &Shortfall| it.lets_go(context.custody.directory(), context.openings, edge, rank.place);
+        if self.complete_before.is_none_or(|time| time <= entry.sent_at() + CHECKPOINT_WIDTH_MAX)
+            && !self.shortfall.as_deref().is_some_and(lets_go)
+        {
             if let Some(at) = context.openings.compare_at(grant, rank.place.run) {
                 self.wants_comparison |= at <= context.view.now;
                 return self.block(grant, Reason::NotWhole);
@@ -921,7 +932,7 @@ impl Delivering<'_> {
         stream.go_on_looking(self.custody, &self.sessions.leads, self.view);
         // A closed gate would only block each edge in turn. The request is then unmet, so every tick comes back here.
         let is_open = self.view.gate.open(self.view.now).is_ok();
-        if is_open && (!stream.is_paused || stream.complete_before.is_some()) {
+        if is_open && (!stream.is_paused || stream.complete_before.is_some() || stream.shortfall.is_some()) {
             let (line, before) = (&mut self.sessions.line, stream.ahead_bytes(net, link));
             let may_drain = is_called
                 || (stream.rotation.has_backlog()

@@ -48,8 +48,8 @@ impl Relay {
             Effect::CompareMailbox { peer, partition, asker } => {
                 self.repair().compare_mailbox(net, peer, partition, asker)
             }
-            Effect::MailboxCompared { peer, asker, coverage } => {
-                self.deliver().mailbox_compared(asker, peer, coverage)
+            Effect::MailboxCompared { peer, asker, answer } => {
+                self.deliver().mailbox_compared(asker, peer, answer.map(|it| *it))
             }
             Effect::MailboxComplete { device, partition, began } => {
                 if let Some(openings) = self.replicas.openings_mut(partition) {

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use postern_store::{Config, Disk, Event, OpenError, SyncPoint};
 use postern_wire::pb::Reason;
 use postern_wire::{
-    Admission, BootId, BootTime, Call, DeviceId, Entropy, Knock, KnownNodes, LinkId, Network, Node,
+    Admission, BootId, BootTime, Call, DeviceId, Entropy, IdSet, Knock, KnownNodes, LinkId, Network, Node,
     Precedence, PublicKey, Service, Time,
 };
 
@@ -31,7 +31,7 @@ use crate::links::{Peers, Uplink};
 use crate::proofs::{Checker, Origin, Proofs};
 use crate::repair::Merges;
 use crate::replicas::Replicas;
-use crate::route::ServerLink;
+use crate::route::{Route, ServerLink};
 use crate::wake::{WakeCall, WakeFailure, Wakes};
 use crate::work::{Slice, steps_taken};
 
@@ -213,12 +213,35 @@ impl Relay {
                     Some((reader, _)) => self.record_arrived(net, reader, token, &record),
                     None => {}
                 },
+                Event::Unreadable(tokens) => self.give_up_reads(net, &tokens),
                 Event::Copied(copies) => self.custody.mail_mut().take_copies(&copies),
                 Event::Sweep(records) => self.custody.sweep(&records),
                 Event::Damaged(segment) => self.damage.note_segment(segment),
                 Event::Failed(why) => self.failure = Some(why),
             }
         }
+    }
+
+    /// The records may be sound, so nothing is written off, and no device may go past them. A device is sent on to another
+    /// custodian. The other readers wait, ask again later, or say that their answer is incomplete.
+    fn give_up_reads(&mut self, net: &mut Sockets, tokens: &[u64]) {
+        let mut given_up = IdSet::default();
+        for &token in tokens {
+            match self.custody.mail().reader_of(token) {
+                Some(
+                    Reader::Session(session)
+                    | Reader::Drain(session)
+                    | Reader::Sender(Route { via: None, session }),
+                ) if self.fence.is_open(session) => self.drop_link(net, session),
+                Some(Reader::Session(_) | Reader::Drain(_) | Reader::Sender(_) | Reader::Redating) | None => {
+                }
+                Some(reader) => {
+                    given_up.insert(token);
+                    self.record_arrived(net, reader, token, &None);
+                }
+            }
+        }
+        self.custody.mail_mut().cancel_reads(&given_up);
     }
 
     fn record_arrived(&mut self, net: &mut Sockets, reader: Reader, token: u64, record: &Option<Bytes>) {

@@ -100,10 +100,11 @@ impl Repairing<'_> {
     }
 
     pub(crate) fn take_offer(&mut self, peer: RelayId, partition: Partition) {
+        let pause = self.merges.unfinished.get(&(peer, partition)).map_or(Duration::ZERO, |it| it.pause());
         if let Some(replica) = self.replicas.get_mut(partition) {
             replica.schedule(Due {
                 peer,
-                at: self.view.now,
+                at: self.view.now + pause,
                 is_needed: false,
                 is_offered: true,
                 missed_since: None,

@@ -15,6 +15,7 @@ use postern_wire::{
 
 use super::Repairing;
 use super::bodies::{Bodiless, name_of};
+use super::futility::{Futility, Gist};
 use super::schedule::FULL_DISK_RETRY_DELAY;
 use super::schedule::RETRY_DELAY;
 use crate::coverage::Coverage;
@@ -24,6 +25,7 @@ use crate::custody::{
 };
 use crate::effect::{Effect, MailboxCheck};
 use crate::fence::Sockets;
+use crate::lacks::Lacks;
 use crate::proofs::{Checked, Origin};
 use crate::work::{self, Slice};
 
@@ -55,6 +57,11 @@ pub(super) struct Merge {
     pub(super) effective_epoch: u64,
     /// Something that the peer sent could not be kept.
     is_spoiled: bool,
+    /// Of the present answer, which leaves them out of a mailbox if the disk is full.
+    lacks: Lacks,
+    /// `None` once the peer has been asked to cut the answer short.
+    gist: Option<Gist>,
+    futility: Futility,
     /// An envelope came without a body that had been sent before, and has been freed since.
     lacks_body: bool,
     bodiless: Bodiless,
@@ -107,7 +114,7 @@ impl Repairing<'_> {
         } else if self.ask_to_merge(net, peer, partition, Purpose::Mailbox(asker)) {
             self.merges.comparing.insert((peer, asker.device), None);
         } else {
-            self.effects.push_back(Effect::MailboxCompared { peer, asker, coverage: None });
+            self.effects.push_back(Effect::MailboxCompared { peer, asker, answer: None });
         }
     }
 
@@ -119,6 +126,8 @@ impl Repairing<'_> {
         partition: Partition,
         purpose: Purpose,
     ) -> bool {
+        let is_for_partition = matches!(purpose, Purpose::Partition { .. });
+        let futility = self.merges.unfinished.get(&(peer, partition)).filter(|_| is_for_partition);
         self.send_summary(
             net,
             Merge {
@@ -129,6 +138,9 @@ impl Repairing<'_> {
                 stirred_at: self.view.now,
                 effective_epoch: self.view.effective_epoch(),
                 is_spoiled: false,
+                lacks: Lacks::default(),
+                gist: Some(Gist::default()),
+                futility: futility.copied().unwrap_or_default(),
                 lacks_body: false,
                 bodiless: Bodiless::default(),
                 is_patient: matches!(purpose, Purpose::Mailbox(_)),
@@ -246,6 +258,7 @@ impl Repairing<'_> {
             logbooks,
             held_bodies,
             answers_marks: true,
+            has_no_room: self.custody.store().room() == Room::Full,
             keeps_bodies: is_filling && !self.merges.lacking_bodies.remove(&partition),
         };
         link.ask(net, Request::Summary(summary));
@@ -259,9 +272,15 @@ impl Repairing<'_> {
         peer: RelayId,
         merged: pb::Merged,
     ) -> Result<(), WireError> {
-        let Some(merge) = self.merges.asked.get(&merged.merge).filter(|merge| merge.peer == peer) else {
+        let Some(merge) = self.merges.asked.get_mut(&merged.merge).filter(|merge| merge.peer == peer) else {
             return Ok(());
         };
+        match (&merged.kind, &mut merge.gist) {
+            (Some(Part::Copy(copy)), Some(gist)) => gist.add(&copy.envelopes),
+            (Some(Part::Receipts(copies)), Some(gist)) => gist.add(&copies.receipts),
+            _ => {}
+        }
+        let merge = &self.merges.asked[&merged.merge];
         if matches!(merged.kind, Some(Part::Copy(_) | Part::Chunk(_) | Part::Receipts(_))) {
             self.merges.moved_at.insert(merge.line(), self.view.now);
         }
@@ -300,6 +319,7 @@ impl Repairing<'_> {
                 // The log is written in order, so every accept would wait behind all that merges bring.
                 if self.custody.store().is_backed_up() {
                     self.peers.tell(net, peer, Request::Enough(pb::Resubmit {}));
+                    self.merges.asked.values_mut().filter(|it| it.peer == peer).for_each(|it| it.gist = None);
                 }
                 is_kept
             }
@@ -320,6 +340,10 @@ impl Repairing<'_> {
                 }
                 true
             }
+            Some(Part::Lacks(told)) => match self.merges.asked.get_mut(&merged.merge) {
+                Some(Merge { purpose: Purpose::Mailbox(_), lacks, .. }) => lacks.read(told).map(|()| true)?,
+                _ => false,
+            },
             None => false,
         };
         if let Some(bytes) = bulk_bytes {
@@ -495,23 +519,35 @@ impl Repairing<'_> {
             let listed = merge.listed.entry(grant).or_insert(RECENT_RUNS);
             *listed = listed.saturating_mul(LISTING_GROWTH);
         }
+        if let Some(gist) = merge.gist.replace(Gist::default()).filter(|_| end.unsure.is_empty()) {
+            merge.futility.note(gist);
+        }
         match merge.purpose {
             Purpose::Partition { .. } if has_more && end.unsure.is_empty() => {
-                self.retry_merge(&merge, Duration::ZERO)
+                self.merges.unfinished.insert((merge.peer, merge.partition), merge.futility);
+                self.retry_merge(&merge, merge.futility.pause())
             }
             _ if has_more
+                && !(merge.futility.is_evident() && end.unsure.is_empty())
                 && !self.custody.store().is_backed_up()
-                && self.send_summary(net, merge.clone()) => {}
+                && self.send_summary(net, Merge { lacks: Lacks::default(), ..merge.clone() }) => {}
             _ => self.conclude_merge(merge, outcome),
         }
     }
 
     /// `outcome` is the peer's coverage, if it answered in full.
     fn conclude_merge(&mut self, merge: Merge, outcome: Option<Coverage>) {
+        if let Purpose::Partition { .. } = merge.purpose {
+            self.merges.unfinished.remove(&(merge.peer, merge.partition));
+        }
         match (merge.purpose, outcome) {
             (Purpose::Mailbox(asker), coverage) => {
-                let Merge { peer, partition, .. } = merge;
-                self.effects.push_back(Effect::MailboxCompared { peer, asker, coverage });
+                let Merge { peer, partition, lacks, .. } = merge;
+                self.effects.push_back(Effect::MailboxCompared {
+                    peer,
+                    asker,
+                    answer: coverage.map(|it| Box::new((it, lacks))),
+                });
                 let next = self.merges.comparing.remove(&(peer, asker.device)).flatten();
                 self.effects.extend(next.map(|asker| Effect::CompareMailbox { peer, partition, asker }));
             }

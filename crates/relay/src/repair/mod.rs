@@ -2,6 +2,7 @@
 //! when to ask, by what the replicas may lack, and `hand_off` lets go of a partition that has moved.
 
 mod bodies;
+mod futility;
 mod hand_off;
 mod merge;
 mod milestones;
@@ -14,6 +15,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use postern_wire::GrantId;
 use postern_wire::{BootTime, DeviceId, Entropy, IdMap, Partition, RelayId, pb};
 
+use self::futility::Futility;
 use self::hand_off::HandOff;
 use self::merge::{Line, Merge, Unsent};
 use self::schedule::Schedule;
@@ -44,6 +46,8 @@ pub(crate) struct Merges {
     /// Who has receipts of each device whose key is not known here. To ask again is of no use until its card comes.
     unverified: IdMap<DeviceId, BTreeSet<(RelayId, Partition)>>,
     schedule: Schedule,
+    /// Of the partitions' merges whose last answers said that there is more.
+    unfinished: BTreeMap<(RelayId, Partition), Futility>,
     serving: IdMap<ServerLink, Serving>,
     /// Summaries whose answers take more than a slice to plan.
     questions: VecDeque<Question>,
@@ -76,6 +80,12 @@ impl Merges {
 
     pub(crate) fn expect_body(&mut self, key: BodyKey, now: BootTime) {
         self.arriving.expect(key, now);
+    }
+
+    /// The peers whose answers keep bringing nothing.
+    pub(crate) fn stuck_with(&self) -> impl Iterator<Item = RelayId> {
+        let stuck = self.unfinished.iter().filter(|(_, futility)| futility.is_stuck());
+        BTreeSet::from_iter(stuck.map(|((peer, _), _)| *peer)).into_iter()
     }
 
     pub(crate) fn repaired(&self) -> u64 {
@@ -113,6 +123,10 @@ impl Repairing<'_> {
         if self.replicas.take_up(self.view) {
             self.merges.wake();
         }
+        self.merges.unfinished.retain(|(peer, partition), _| {
+            let replica = self.replicas.get(*partition);
+            replica.is_some_and(|it| it.due.iter().chain(&it.running).any(|due| due.peer == *peer))
+        });
         self.note_partitions_left();
         let sources = self.replicas.iter().flat_map(|(partition, _)| self.view.sources(partition));
         self.peers.set_co_custodians(&sources.collect());

@@ -19,6 +19,7 @@ use crate::custody::{
     StoredBundle, TIMES_A_FRAME, TheirEdge, chunk_data, receipt_data, run_key,
 };
 use crate::fence::Sockets;
+use crate::lacks::lack;
 use crate::links::{Bulk, Caller, Window, reply};
 use crate::route::ServerLink;
 use crate::work::{self, Slice};
@@ -198,6 +199,7 @@ impl Repairing<'_> {
             room,
             their_bodies: summary.held_bodies.drain(..).collect(),
             sent_bodies,
+            lacks: summary.has_no_room.then(Vec::new),
             ..Plan::default()
         };
         let question = Question {
@@ -289,6 +291,9 @@ impl Repairing<'_> {
         };
         for part in notes.chunks(NOTES_A_FRAME) {
             send_part(net, link, summary.merge, Part::Notes(pb::Notes { notes: part.to_vec() }));
+        }
+        for runs in FrameBudget::split(budget, plan.lacks.unwrap_or_default()) {
+            send_part(net, link, summary.merge, Part::Lacks(pb::Lacks { runs }));
         }
         // Only the last answer counts, and so it has the clearances as they are now.
         if summary.mailbox.is_empty() && !plan.more && plan.unsure.is_empty() {
@@ -524,6 +529,8 @@ struct Plan {
     sent_bodies: Option<BTreeSet<BodyKey>>,
     /// Those that its envelopes name.
     short_bodies: IdSet<usize>,
+    /// In place of the bundles, for an asker that has no room.
+    lacks: Option<Vec<pb::Lack>>,
 }
 
 impl Plan {
@@ -577,6 +584,10 @@ impl Plan {
         summary: &pb::EdgeSummary,
         mut copies: Option<&mut Bulk>,
     ) {
+        if let Some(lacks) = &mut self.lacks {
+            let stretches = queue.stretches_missing_from(summary);
+            return lacks.extend(stretches.map(|(sent_at, place)| lack(grant, sent_at, place)));
+        }
         for (place, entry) in queue.missing_from(summary) {
             let long_body = entry.body().filter(|body| {
                 let key = custody.mail().bodies().get(*body).key;

@@ -32,6 +32,10 @@ impl Openings {
         self.0.get(&(grant, run)).map(|doubt| doubt.compare_at)
     }
 
+    pub(crate) fn doubted_since(&self, grant: GrantId, run: u64) -> Option<BootTime> {
+        self.0.get(&(grant, run)).map(|doubt| doubt.since)
+    }
+
     /// Returns whether it was in doubt.
     pub(crate) fn vouch(&mut self, grant: GrantId, run: u64) -> bool {
         self.0.remove(&(grant, run)).is_some()

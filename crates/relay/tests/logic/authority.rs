@@ -103,6 +103,8 @@ pub(crate) struct Authority {
     pub further_partitions: usize,
     /// The first relay alone keeps the first partition, and the other two keep a second.
     pub is_split: bool,
+    /// In a further epoch, the first relay keeps nothing.
+    pub has_dropped_first: bool,
     /// How many of the three nodes do not sign for it.
     pub missing_nodes: usize,
     /// Its placement is the true one, which they have all signed.
@@ -203,6 +205,7 @@ impl Authority {
         let epoch =
             self.vacancy.map_or(1, |vacancy| vacancy.until.unwrap_or(vacancy.from.max(vacancy.paired)));
         let epoch = epoch + self.elsewhere.unwrap_or(0) + self.written_off.len() as u64;
+        let epoch = epoch + u64::from(self.has_dropped_first);
         let nodes = self.own_nodes.unwrap_or(NODES);
         let contact = |node| pb::Contact { key: key(node).public().to_bytes(), ..Default::default() };
         let authorities = Vec::from(nodes.map(contact));
@@ -244,6 +247,10 @@ impl Authority {
             ..Default::default()
         };
         placement.partitions.resize(1 + self.further_partitions, placement.partitions[0].clone());
+        if self.has_dropped_first {
+            placement.partitions[0] =
+                pb::Custody { custodians: vec![1, 2], since: vec![1; 2], ..Default::default() };
+        }
         if self.is_split {
             let kept_by = |custodians: Vec<u32>| pb::Custody {
                 since: vec![1; custodians.len()],

@@ -211,6 +211,58 @@ fn a_relay_that_missed_the_cancellation_frees_the_file_and_brings_it_to_no_other
 }
 
 #[test]
+fn a_start_brings_no_cancelled_piece_back() {
+    let rig = &mut with_map();
+    take_back(rig, sole_piece(MAP));
+    rig.restart(0);
+    assert_eq!(held(rig), [0; 3]);
+}
+
+/// Relay 0 has missed the cancellation of a file that takes several answers, and does not get to ask.
+fn with_missed_cancellation() -> Rig {
+    let (mut rig, film) = (rig_with(Config::default()), vec![1; 600 << 10]);
+    let piece = sole_piece(&film);
+    for number in 1..=3 {
+        let body = vec![number as u8; film.len()];
+        let place = Place::of_piece(piece.bundle(), number);
+        submit(&mut rig, Header { place, file: piece.file, ..sole_piece(&body) }, &body);
+        rig.run(100);
+    }
+    let before = rig.disk(0).snapshot();
+    take_back(&mut rig, piece);
+    (rig.members[0].disk, rig.unanswered) = (before, Some(0));
+    rig
+}
+
+#[test]
+fn a_relay_that_returns_with_a_cancelled_file_to_no_partition_lets_it_go() {
+    let rig = &mut with_missed_cancellation();
+    rig.authority.has_dropped_first = true;
+    rig.run(100);
+    rig.restart(0);
+    assert_eq!(held(rig), [3, 0, 0]);
+    rig.run(500);
+    let before = rig.merge_bytes;
+    rig.run(300);
+    assert!(held(rig) == [0; 3] && rig.merge_bytes - before < CHUNK_BYTES);
+}
+
+#[test]
+fn a_merge_that_keeps_bringing_nothing_slows_down_and_is_reported() {
+    let rig = &mut with_missed_cancellation();
+    rig.loses_notes = true;
+    [0, 1].into_iter().for_each(|relay| rig.restart(relay));
+    rig.run(3_000);
+    let before = rig.merge_bytes;
+    rig.run(1_000);
+    assert!(rig.merge_bytes - before < 3 << 20);
+    assert_eq!(rig.report(1).stuck_merges.len(), 1);
+    rig.loses_notes = false;
+    rig.run(7_000);
+    assert!(held(rig) == [0; 3] && rig.report(1).stuck_merges.is_empty());
+}
+
+#[test]
 fn nothing_is_kept_on_a_lane_whose_recipient_is_not_known_to_take_files() {
     let rig = &mut Rig::new();
     submit(rig, sole_piece(MAP), MAP);

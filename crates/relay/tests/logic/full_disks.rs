@@ -1,10 +1,12 @@
 //! A full disk is an ordinary fault.
 
+use std::time::Duration;
+
 use postern_wire::pb::to_device::Kind as ToDevice;
-use postern_wire::{GrantId, Signable, pb};
+use postern_wire::{GrantId, Header, Place, Signable, pb};
 
 use crate::authority::{RECIPIENTS, SENDER, grant, sign};
-use crate::rig::{NEXT_DAY, Rig, acknowledge, collect, envelope, is_caught_up, place};
+use crate::rig::{NEXT_DAY, Rig, START, acknowledge, collect, envelope, is_caught_up, place};
 
 const EDGE: u8 = RECIPIENTS[0];
 const NEW_EDGES: u64 = 3_000;
@@ -107,4 +109,102 @@ fn a_partition_counts_a_body_once_for_all_its_recipients() {
     }
     rig.run(100);
     assert_eq!(rig.report(0).bundle_bytes, 0);
+}
+
+fn send(rig: &mut Rig, relay: usize, place: Place) {
+    let sender = rig.connect(relay, SENDER);
+    rig.submit(sender, &[envelope(EDGE, place, b"order", NEXT_DAY)], b"order");
+    rig.run(20);
+    rig.hang_up(sender);
+}
+
+/// The others' disks go back to before its copies.
+fn send_to_only(rig: &mut Rig, holders: &[usize], place: Place) {
+    let others = (0..3).filter(|relay| !holders.contains(relay));
+    let before = Vec::from_iter(others.map(|relay| (relay, rig.disk(relay).snapshot())));
+    send(rig, holders[0], place);
+    for (relay, disk) in before {
+        rig.members[relay].disk = disk;
+        rig.fill_disk_and_restart(relay);
+    }
+    holders.iter().for_each(|relay| rig.fill_disk_and_restart(*relay));
+}
+
+/// What comes before the relay sends the phone on, and whether it is caught up instead.
+fn handed(rig: &mut Rig, relay: usize) -> (Vec<Place>, bool) {
+    let phone = rig.connect(relay, EDGE);
+    rig.send(phone, collect(1));
+    rig.run(200);
+    rig.hang_up(phone);
+    let told = rig.told(phone);
+    let places = told.iter().take_while(|it| !matches!(it, ToDevice::Verdict(_))).filter_map(|it| match it {
+        ToDevice::Parcel(parcel) => Some(Header::parse(&parcel.envelope).unwrap().place),
+        _ => None,
+    });
+    (places.collect(), is_caught_up(&told, 1))
+}
+
+#[test]
+fn relays_that_restart_full_hand_over_what_they_have_but_call_nobody_caught_up_who_lacks_more() {
+    for last in [place(3), Place { first: 3, run: 8, seq: 3, parent: place(1).run }] {
+        let rig = &mut Rig::new();
+        (1..=2).for_each(|seq| send(rig, 0, place(seq)));
+        send_to_only(rig, &[0], last);
+        assert_eq!(handed(rig, 1), (vec![place(1), place(2)], false));
+        assert_eq!(handed(rig, 0), (vec![place(1), place(2), last], true));
+    }
+}
+
+#[test]
+fn a_full_relay_hands_over_no_branch_ahead_of_an_earlier_one_that_it_lacks() {
+    let (rig, branch) = (&mut Rig::new(), Place { first: 2, run: 3, seq: 2, parent: place(1).run });
+    send(rig, 0, place(1));
+    rig.unanswered = Some(2);
+    let before = rig.disk(2).snapshot();
+    send(rig, 0, place(2));
+    rig.members[2].disk = before;
+    rig.restart(2);
+    rig.run(500);
+    send(rig, 0, branch);
+    rig.run(100);
+    (0..3).for_each(|relay| rig.fill_disk_and_restart(relay));
+    rig.unanswered = None;
+    assert_eq!([0, 1, 2].map(|relay| rig.report(relay).bundles), [3, 3, 2]);
+    assert_eq!(handed(rig, 2), (vec![place(1)], false));
+    assert_eq!(rig.report(2).handed, 1);
+}
+
+#[test]
+fn mail_that_expires_behind_lasting_mail_leaves_the_reserve_to_deliveries() {
+    let (rig, mut seqs) = (&mut Rig::new(), 1..);
+    let (sender, expiry) = (rig.connect(0, SENDER), START + Duration::from_secs(120));
+    for _ in 0..700 {
+        for (body, until) in [(&[1; 10_000][..], NEXT_DAY), (b"order", expiry)] {
+            rig.submit(sender, &[envelope(RECIPIENTS[1], place(seqs.next().unwrap()), body, until)], body);
+            rig.run(3);
+        }
+    }
+    store(rig, EDGE);
+    rig.run(6_000);
+    assert_eq!(rig.report(0).bundles, 1_401);
+    (0..3).for_each(|relay| rig.disk(relay).set_capacity(Some(0)));
+    rig.run(3_000);
+    (0..3).for_each(|relay| rig.restart_process(relay));
+    rig.run(300);
+    assert_eq!(handed(rig, 0), (vec![place(1)], true));
+}
+
+#[test]
+fn a_disk_that_is_full_of_large_bundles_has_room_once_they_expire() {
+    let rig = &mut Rig::new();
+    store(rig, EDGE);
+    let (sender, body, expiry) = (rig.connect(0, SENDER), [1; 6_000], START + Duration::from_secs(30));
+    for seq in 2..200 {
+        (0..3).filter(|_| seq == 100).for_each(|relay| rig.disk(relay).set_capacity(Some(0)));
+        rig.submit(sender, &[envelope(EDGE, place(seq), &body, expiry)], &body);
+        rig.run(5);
+    }
+    assert!(rig.report(0).disk_full);
+    rig.run(3_000);
+    assert!((0..3).all(|relay| !rig.report(relay).disk_full));
 }

@@ -28,6 +28,7 @@ mod merges;
 mod missions;
 mod overload;
 mod packing;
+mod read_errors;
 mod receipts;
 mod replaced;
 mod restores;

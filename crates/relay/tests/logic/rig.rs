@@ -245,6 +245,10 @@ pub(crate) struct Rig {
     pub unanswered: Option<usize>,
     /// So does what each of these pairs send each other.
     pub apart: Vec<(u8, u8)>,
+    /// The devices' frames that each relay has been forwarded.
+    pub forwarded: [usize; RELAYS as usize],
+    /// No relay gets the notes that a peer sends it unasked.
+    pub loses_notes: bool,
     /// The most work that one relay has done for one frame of a device or a peer, or in one turn.
     pub steps_at_once: u64,
     on_the_way: Vec<(usize, LinkId, Bytes)>,
@@ -284,6 +288,8 @@ impl Rig {
             leaseless: Vec::new(),
             unanswered: None,
             apart: Vec::new(),
+            forwarded: [0; _],
+            loses_notes: false,
             steps_at_once: 0,
             on_the_way: Vec::new(),
             store,
@@ -607,9 +613,12 @@ impl Rig {
                 let request = pb::PeerRequest::decode(frame.clone()).ok().and_then(|request| request.kind);
                 let reply = pb::PeerReply::decode(frame.clone()).ok().and_then(|reply| reply.kind);
                 let is_summary = matches!(request, Some(pb::peer_request::Kind::Summary(_)));
-                if is_summary && self.unanswered == Some(from) {
+                let is_lost = self.loses_notes && matches!(request, Some(pb::peer_request::Kind::Notes(_)));
+                if is_lost || is_summary && self.unanswered == Some(from) {
                     return;
                 }
+                self.forwarded[usize::from(to)] +=
+                    usize::from(matches!(request, Some(pb::peer_request::Kind::Forward(_))));
                 self.summaries += usize::from(is_summary);
                 if is_summary || matches!(reply, Some(pb::peer_reply::Kind::Merged(_))) {
                     self.merge_bytes += frame.len();

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use rustix::io::ReadWriteFlags;
 
-use super::file::open_to_read;
+use super::medium::open_to_read;
 use super::{FileName, Op};
 
 const OPEN_FILES_MAX: usize = 512;

@@ -17,7 +17,8 @@ use rustix::io::Errno;
 use super::cached_reads::CachedReads;
 use super::gauge::Gauge;
 use super::lanes::{JobQueue, Next};
-use super::{Completion, Disk, FileName, JobError, Lane, Op, Outcome, Volume, WitnessFile};
+use super::medium::{open_to_read, read, salvage, wipe, write_zeros};
+use super::{Completion, Disk, FileName, JobError, Lane, Op, Outcome, Volume, WitnessFile, lacks_space};
 use crate::{Mark, OpenError};
 
 const THREADS: [(Lane, &str, usize); 6] = [
@@ -28,9 +29,6 @@ const THREADS: [(Lane, &str, usize); 6] = [
     (Lane::Bulk, "store-bulk", 2),
     (Lane::Sort, "store-sort", 1),
 ];
-const BLOCK_BYTES: usize = 4096;
-/// A commit waits behind no more of a wipe than this.
-const WIPE_STEP_BYTES: u64 = 1 << 20;
 const QUICK_READS_MAX: usize = 128;
 const TIDY_DELAY: Duration = Duration::from_millis(500);
 
@@ -267,8 +265,16 @@ struct Runner<'a> {
 impl Runner<'_> {
     fn run(mut self, ops: Vec<Op>) -> Outcome {
         ops.iter().try_fold(Bytes::new(), |last, op| {
-            self.apply(op, &last).map_err(|error| JobError::new(op, error))
+            self.apply(op, &last).map_err(|error| JobError::new(op, self.explain(error)))
         })
+    }
+
+    /// A file is missing only if its folder is there.
+    fn explain(&self, error: io::Error) -> io::Error {
+        match error.kind() {
+            io::ErrorKind::NotFound => self.check_folder().map_or_else(io::Error::other, |()| error),
+            _ => error,
+        }
     }
 
     fn path(&self, file: &str) -> PathBuf {
@@ -307,6 +313,9 @@ impl Runner<'_> {
             Op::Read { file, offset, bytes } => {
                 return read(&open_to_read(&self.path(file))?, *offset, *bytes);
             }
+            Op::Salvage { file, offset, bytes } => {
+                return salvage(self.folder, &open_to_read(&self.path(file))?, *offset, *bytes);
+            }
             Op::Rename { file, to } => fs::rename(self.path(file), self.path(to))?,
             Op::Remove { file } => match fs::remove_file(self.path(file)) {
                 Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
@@ -314,10 +323,12 @@ impl Runner<'_> {
             },
             Op::Wipe { file, from } => wipe(self.writable(file)?, *from)?,
             Op::Shred { file } => {
-                match self.writable(file).and_then(|handle| wipe(handle, 0)) {
-                    Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                match self.writable(file).and_then(|handle| wipe(handle, 0)).map_err(|it| self.explain(it)) {
+                    // A file system that needs room for that overwrites nothing in place anyway.
+                    Err(error) if lacks_space(&error) => {
                         tracing::error!(%error, file = &**file, "a file is removed without being wiped")
                     }
+                    Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
                     _ => {}
                 }
                 self.open = None;
@@ -337,49 +348,5 @@ fn allocate(file: &File, bytes: u64, prewrite: bool) -> io::Result<()> {
             result => return Ok(result?),
         }
     }
-    write_zeros(file, 0, bytes)
-}
-
-fn write_zeros(file: &File, from: u64, to: u64) -> io::Result<()> {
-    let zeros = vec![0; 64 << 10];
-    for offset in (from..to).step_by(zeros.len()) {
-        file.write_all_at(&zeros[..(to - offset).min(zeros.len() as u64) as usize], offset)?;
-    }
-    Ok(())
-}
-
-/// Zeroing a range or punching a hole would only unlink the blocks.
-fn wipe(file: &File, from: u64) -> io::Result<()> {
-    let length = file.metadata()?.len();
-    for start in (from..length).step_by(WIPE_STEP_BYTES as usize) {
-        write_zeros(file, start, length.min(start + WIPE_STEP_BYTES))?;
-        file.sync_data()?;
-    }
-    Ok(())
-}
-
-/// The store reads just what it needs. Whatever the kernel read ahead would be another mailbox's.
-pub(super) fn open_to_read(path: &Path) -> io::Result<File> {
-    let file = File::open(path)?;
-    rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
-    Ok(file)
-}
-
-fn read(file: &File, offset: u64, bytes: u64) -> io::Result<Bytes> {
-    let (mut data, mut filled) = (vec![0; bytes as usize], 0);
-    while filled < data.len() {
-        let position = offset + filled as u64;
-        filled += match file.read_at(&mut data[filled..], position) {
-            Ok(0) => break,
-            Ok(count) => count,
-            Err(error) if error.kind() == io::ErrorKind::Interrupted => 0,
-            // A bad block costs only the records in it.
-            Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {
-                BLOCK_BYTES - position as usize % BLOCK_BYTES
-            }
-            Err(error) => return Err(error),
-        };
-    }
-    data.truncate(filled);
-    Ok(data.into())
+    write_zeros(file, 0..bytes)
 }

@@ -32,6 +32,8 @@ struct State {
     completions: VecDeque<Completion>,
     stalled: bool,
     syncs_fail: bool,
+    read_error: Option<i32>,
+    wipe_error: Option<i32>,
     capacity: u64,
     volume: Volume,
     /// These two are no part of the files.
@@ -49,6 +51,8 @@ impl MemoryDisk {
             written: Written::default(),
             stalled: false,
             syncs_fail: false,
+            read_error: None,
+            wipe_error: None,
             capacity: u64::MAX,
             volume: Volume { bytes: u64::MAX, free_bytes: u64::MAX },
             mark: None,
@@ -144,6 +148,16 @@ impl MemoryDisk {
         self.state().syncs_fail = failing;
     }
 
+    /// Every read fails with this `errno`.
+    pub fn fail_reads(&self, error: Option<i32>) {
+        self.state().read_error = error;
+    }
+
+    /// Likewise, for overwriting a file.
+    pub fn fail_wipes(&self, error: Option<i32>) {
+        self.state().wipe_error = error;
+    }
+
     pub fn written(&self) -> Written {
         self.state().written
     }
@@ -192,10 +206,13 @@ impl State {
         let drawn = self.entropy.below(self.jobs.len() as u64) as usize;
         let (job, ops, last_read) = &mut self.jobs[drawn];
         let outcome = ops.pop_front().map_or(Ok(Default::default()), |op| {
-            let result = match op {
-                Op::Sync { .. } if self.syncs_fail => Err(io::Error::other("the medium failed")),
-                _ => self.folder.apply(&op, last_read, self.capacity),
+            let fault = match op {
+                Op::Sync { .. } if self.syncs_fail => Some(io::Error::other("the medium failed")),
+                Op::Read { .. } | Op::Salvage { .. } => self.read_error.map(io::Error::from_raw_os_error),
+                Op::Wipe { .. } | Op::Shred { .. } => self.wipe_error.map(io::Error::from_raw_os_error),
+                _ => None,
             };
+            let result = fault.map_or_else(|| self.folder.apply(&op, last_read, self.capacity), Err);
             result.map_err(|error| JobError::new(&op, error))
         });
         match outcome {

@@ -9,6 +9,8 @@ mod file;
 mod gauge;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "not logic")]
 mod lanes;
+#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "not logic")]
+mod medium;
 mod memory;
 mod volatile;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "not logic")]
@@ -47,8 +49,14 @@ pub enum Op {
     Uncache {
         file: FileName,
     },
-    /// Short at the end of the file. Blocks that the medium cannot read come back as zeros.
+    /// Short at the end of the file.
     Read {
+        file: FileName,
+        offset: u64,
+        bytes: u64,
+    },
+    /// Like [`Self::Read`], but blocks that the medium keeps refusing, while it reads others, come back as zeros.
+    Salvage {
         file: FileName,
         offset: u64,
         bytes: u64,
@@ -66,7 +74,7 @@ pub enum Op {
         file: FileName,
         from: u64,
     },
-    /// Wipes the whole file as far as the medium lets it, and removes it. Succeeds if it is missing.
+    /// Wipes the whole file as far as the medium lets it, and removes it if that was all. Succeeds if it is missing.
     Shred {
         file: FileName,
     },
@@ -125,10 +133,10 @@ impl JobError {
             Op::Create { file, .. } => format!("create {file}"),
             Op::Write { file, .. } => format!("write {file}"),
             Op::Sync { file } => format!("sync {file}"),
-            Op::Uncache { file } | Op::Read { file, .. } => format!("read {file}"),
+            Op::Uncache { file } | Op::Read { file, .. } | Op::Salvage { file, .. } => format!("read {file}"),
             Op::Rename { file, .. } => format!("rename {file}"),
-            Op::Wipe { file, .. } => format!("wipe {file}"),
-            Op::Remove { file } | Op::Shred { file } => format!("remove {file}"),
+            Op::Wipe { file, .. } | Op::Shred { file } => format!("wipe {file}"),
+            Op::Remove { file } => format!("remove {file}"),
             Op::SyncFolder => "sync the folder".into(),
             Op::Work(_) => "compute".into(),
         };
@@ -137,13 +145,20 @@ impl JobError {
 
     /// Whether trying again can help. It cannot after a failed sync, which may have dropped the data.
     pub(crate) fn lacks_space(&self) -> bool {
-        !self.syncing
-            && matches!(self.source.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+        !self.syncing && lacks_space(&self.source)
+    }
+
+    pub(crate) fn is_of_medium(&self) -> bool {
+        medium::is_its_error(&self.source)
     }
 
     pub(crate) fn is_missing(&self) -> bool {
         self.source.kind() == io::ErrorKind::NotFound
     }
+}
+
+fn lacks_space(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 /// What the job's last operation read, if anything.

@@ -72,7 +72,7 @@ impl Folder {
             }
             Op::Sync { file } => self.file(file)?.sync(),
             Op::Uncache { .. } => {}
-            Op::Read { file, offset, bytes } => {
+            Op::Read { file, offset, bytes } | Op::Salvage { file, offset, bytes } => {
                 let data = self.file(file)?.data.get(*offset as usize..).unwrap_or_default();
                 return Ok(Bytes::copy_from_slice(&data[..data.len().min(*bytes as usize)]));
             }

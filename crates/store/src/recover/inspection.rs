@@ -44,9 +44,13 @@ impl<D: Digest> Inspection<D> {
 
     /// What [`Self::take`] is to be given.
     pub(super) fn next_read(&self) -> Vec<Op> {
-        let (file, whole) = (self.segment.file.clone(), self.segment.read(0, self.segment.file_bytes));
+        let (file, whole) = (self.segment.file.clone(), self.segment.salvage(0, self.segment.file_bytes));
         match self.step {
-            Step::Index => vec![self.segment.read_index()],
+            Step::Index => vec![Op::Salvage {
+                file: self.segment.index_file(),
+                offset: 0,
+                bytes: self.segment.index_bytes,
+            }],
             // After a failed sync the cache can hold what the medium does not, so only the medium is believed.
             Step::Scan => vec![Op::Sync { file: file.clone() }, Op::Uncache { file }, whole],
             Step::Done => Vec::new(),

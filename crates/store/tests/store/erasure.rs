@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use postern_store::{Config, FileDisk, ThreadHooks};
+use postern_store::{Config, FileDisk, MemoryDisk, ThreadHooks};
 use tempfile::TempDir;
 
 use crate::owner::{LABEL_BYTES, Owner, STOLEN, contents, subject};
@@ -131,4 +131,59 @@ fn an_erasure_moves_only_the_segments_that_hold_its_subject() {
     site.pass(Duration::from_secs(40));
     assert!((1..=Config::tiny().segment_bytes.into()).contains(&site.owner().moved_bytes));
     assert!(!site.legible().contains(&7));
+}
+
+fn shows(disk: &MemoryDisk, key: u64) -> bool {
+    let start = contents(key, 32);
+    let has = |data: &mut Vec<u8>| data.windows(start.len()).any(|it| it == start);
+    disk.files().iter().any(|(file, _)| disk.edit(file, has) == Some(true))
+}
+
+fn in_memory(records: u64) -> (MemoryDisk, Owner) {
+    let disk = MemoryDisk::new(1);
+    let mut owner = Owner::on(&disk);
+    owner.fill(0..records, RECORD_BYTES);
+    (disk, owner)
+}
+
+#[test]
+fn later_erasures_put_no_earlier_one_off() {
+    let (disk, mut owner) = in_memory(6_000);
+    owner.purge_where(|key| key == 7);
+    for round in 0..8 {
+        owner.purge_where(|key| key > 100 && key % 30 == round);
+        owner.pass(Config::tiny().clean_patience / 2);
+    }
+    assert!(!shows(&disk, 7));
+}
+
+#[test]
+fn a_file_that_cannot_be_overwritten_is_kept_until_it_can() {
+    for restarts in [false, true] {
+        let (disk, mut owner) = in_memory(600);
+        disk.fail_wipes(Some(rustix::io::Errno::ACCESS.raw_os_error()));
+        owner.purge_where(|key| key < 500);
+        owner.pass(5 * Config::tiny().clean_patience);
+        assert!(owner.failure.is_none() && shows(&disk, 300));
+        if restarts {
+            owner = Owner::on(&disk);
+            owner.pass(Duration::from_secs(1));
+        }
+        assert!(owner.store.erasure_fault().is_some_and(|why| why.contains("Permission denied")));
+        disk.fail_wipes(None);
+        owner.pass(3 * Config::tiny().clean_patience);
+        assert!(!(0..500).step_by(20).any(|key| shows(&disk, key)));
+        assert_eq!(owner.store.erasure_fault(), None);
+    }
+}
+
+#[test]
+fn an_erasure_that_is_late_says_so() {
+    let (disk, mut owner) = in_memory(600);
+    owner.purge_where(|key| key == 7);
+    for is_stalled in [true, false] {
+        disk.stall(is_stalled);
+        owner.pass(5 * Config::tiny().clean_patience);
+        assert_eq!((owner.store.erasure_fault().is_some(), shows(&disk, 7)), (is_stalled, is_stalled));
+    }
 }

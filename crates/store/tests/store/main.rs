@@ -6,6 +6,8 @@ mod erasure;
 mod extents;
 mod files;
 mod owner;
+mod read_errors;
+mod reserve;
 mod rush;
 mod sorting;
 mod space;

@@ -169,6 +169,7 @@ impl Owner {
                         None => _ = self.lost.insert(token),
                     }
                 }
+                Event::Unreadable(tokens) => assert!(tokens.iter().all(|it| self.reads.contains_key(it))),
                 Event::Sweep(records) => records.iter().for_each(|(at, record)| self.keep(*at, record)),
                 Event::Copied(copies) => copies.iter().for_each(|copy| self.take_copy(copy)),
                 Event::Damaged(segment) => {

@@ -37,6 +37,17 @@ pub(super) fn fail_syncs(world: &mut World) -> bool {
     hamper(world, "FAILING", |world, relay, failing| world.relay(relay).disk.fail_syncs(failing))
 }
 
+pub(super) fn fail_reads(world: &mut World) -> bool {
+    // EIO, ENOMEM, EACCES and EMFILE.
+    let error = world.dice.one_of([5, 12, 13, 24]);
+    for relay in if world.dice.percent(50) { world.relays() } else { vec![any_relay(world)] } {
+        tracing::info!("UNREADABLE disk at {}", world.name(relay));
+        world.relay(relay).disk.fail_reads(Some(error));
+        undo_later(world, move |world| world.relay(relay).disk.fail_reads(None));
+    }
+    true
+}
+
 fn hamper(world: &mut World, how: &'static str, set: fn(&mut World, HostId, bool)) -> bool {
     let relays: Vec<_> = any_nodes(world).into_iter().filter(|host| !AUTHORITIES.contains(host)).collect();
     for &relay in &relays {

@@ -94,6 +94,12 @@ pub(crate) const ALL: &[Fault] = &[
     Fault("relay away for over a minute", placement::long_outage),
 ];
 
+pub(crate) const AROUND_READS: [Fault; 3] = [
+    Fault("failing reads", disks::fail_reads),
+    Fault("kill", processes::kill),
+    Fault("revocation", permissions::revoke),
+];
+
 pub(crate) fn keep_striking(world: &mut World) {
     if world.trouble.over {
         return;

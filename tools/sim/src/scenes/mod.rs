@@ -2,6 +2,7 @@
 
 mod costs;
 mod failover;
+mod full_disks;
 mod incident;
 mod storm;
 mod whole_fleet;
@@ -30,6 +31,10 @@ pub enum Scene {
     Trickle,
     /// The drill in which survivors restart, with the slowest disks and the most long bodies that seeds draw
     SlowDisks,
+    /// Every relay's disk fills, and stays full while mail expires and the relays restart
+    FullDisks,
+    /// Reads fail at one relay or at all, amid restarts and revocations
+    ReadErrors,
     /// Phones reconnect while their own zone's relay is silent
     SilentHome,
     /// Idle phones begin to send after their zone has died in silence
@@ -85,6 +90,8 @@ impl Scene {
             Self::CrowdedCosts => costs::play(world, failover::Load::Busy),
             Self::Trickle => trickle(world),
             Self::SlowDisks => slow_disks(world),
+            Self::FullDisks => full_disks::play(world),
+            Self::ReadErrors => return read_errors(world),
             Self::SilentHome => failover::silent_home(world),
             Self::SilentAndStale => failover::silent_and_stale(world),
             Self::SilentAndMoved => failover::silent_and_moved(world),
@@ -124,6 +131,15 @@ fn slow_disks(world: &mut World) -> Option<()> {
     world.record_trouble("heal");
     world.phones().into_iter().for_each(|host| world.set_mode(host, postern_device::Mode::Collect));
     world.run_for(15 * SECOND).then_some(())
+}
+
+fn read_errors(world: &mut World) -> Option<()> {
+    world.mix = Mix {
+        faults: faults::AROUND_READS.map(|fault| (fault, 1)).into(),
+        ..Mix::draw(&mut world.dice, faults::ALL)
+    };
+    script::begin(world)?;
+    script::endure(world)
 }
 
 fn trickle(world: &mut World) -> Option<()> {

@@ -55,6 +55,8 @@ pub(crate) struct Observer {
     lineages: BTreeMap<(GrantId, u64, u64), Option<Lineage>>,
     /// Each file that has been submitted, as a thief would ask for it.
     pub(crate) files: Vec<pb::WantedFile>,
+    /// The envelopes and chunks that merges have brought.
+    pub(crate) merged_records: u64,
     /// Those that any boot of any relay has admitted.
     calls: IdSet<DialNonce>,
     nonces: IdMap<Bytes, Micros>,
@@ -123,6 +125,13 @@ impl Observer {
     ) {
         if !dialled {
             return;
+        }
+        if service == Service::Peer
+            && let Ok(pb::PeerReply { kind: Some(pb::peer_reply::Kind::Merged(merged)) }) =
+                postern_wire::Message::decode(frame.clone())
+            && matches!(merged.kind, Some(pb::merged::Kind::Copy(_) | pb::merged::Kind::Chunk(_)))
+        {
+            self.merged_records += 1;
         }
         if service == Service::Lease
             && let Some(lease_reply::Kind::Lease(lease)) = decode::<pb::LeaseReply>(frame).kind

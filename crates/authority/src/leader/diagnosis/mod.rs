@@ -14,6 +14,7 @@ mod relays;
 pub(super) mod restoring;
 mod second_failure;
 mod silence;
+mod stuck_work;
 pub(super) mod survey;
 mod verdict;
 

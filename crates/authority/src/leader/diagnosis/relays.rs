@@ -9,7 +9,7 @@ use super::conditions::Conditions;
 use super::disks;
 use super::naming::{names, some, subject};
 use super::survey::Survey;
-use super::{View, links, silence};
+use super::{View, links, silence, stuck_work};
 use crate::leader::wording::{argument, count, problem};
 use crate::state::Relay;
 
@@ -62,6 +62,7 @@ pub(super) fn problems(view: View, survey: &Survey, conditions: &Conditions) -> 
             Condition::Unheard | Condition::OutOfService => {}
         }
     }
+    problems.extend(relays.keys().flat_map(|id| stuck_work::problems(view, *id)));
     problems.extend(overloaded(view));
     problems.extend(unplaced(view));
     problems.extend(saturated(view));

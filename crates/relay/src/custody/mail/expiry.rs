@@ -4,14 +4,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use postern_store::Room;
+use postern_store::{Reserve, Room};
 use postern_wire::{BootTime, GrantId, Partition, Place, Time, TimeBounds};
 
 use super::queue::{Entry, Queue, after};
 use super::receipts::BRANCHED_KEPT_MAX;
 use super::receipts::drop_period;
 use super::record::{self, Form, StoredBundle};
-use super::{MailWriter, ReadAhead, Reader};
+use super::{MailWriter, ReadAhead, Reader, weight};
 use crate::work::Slice;
 
 const PASS_INTERVAL: Duration = Duration::from_secs(2);
@@ -19,6 +19,8 @@ const EDGES_PER_STEP: usize = 256;
 const ENTRIES_AT_ONCE: usize = 8_192;
 const ANCESTORS_AT_ONCE: u64 = 16_384;
 const READ_BYTES_MAX: usize = 256 << 10;
+/// To shrink a bundle of this size frees many times what its header takes.
+const LARGE_BYTES: u64 = 2 << 10;
 
 #[derive(Default)]
 pub(crate) struct Expiry {
@@ -128,7 +130,7 @@ impl Expiry {
             if !is_expired(entry) || !entry.is_shrunk() {
                 queue.next_expiry_due = queue.next_expiry_due.min(entry.expires_by());
             }
-            if is_expired(entry) && !entry.is_shrunk() {
+            if is_expired(entry) && writer.may_shrink(entry) {
                 self.shrinking.push(writer, Reader::Expiry, (grant, *place), entry.at, None);
             }
         }
@@ -163,8 +165,14 @@ impl MailWriter<'_> {
         Some(())
     }
 
+    /// The header is written anew, and the space comes back only with a sweep. Meanwhile the gate keeps the body in.
+    fn may_shrink(&self, entry: &Entry) -> bool {
+        let is_large = weight(&self.mail.bodies, entry) >= LARGE_BYTES;
+        !entry.is_shrunk() && self.store.reserve() >= if is_large { Reserve::Touched } else { Reserve::Whole }
+    }
+
     fn shrink(&mut self, grant: GrantId, place: Place, bundle: &StoredBundle) -> Option<()> {
-        self.mail.directory.queue(grant)?.get(&place).filter(|entry| !entry.is_shrunk())?;
+        self.mail.directory.queue(grant)?.get(&place).filter(|entry| self.may_shrink(entry))?;
         let envelope = bundle.envelope.shrunk();
         let arrival = TimeBounds { early: bundle.received_after, late: bundle.received_at };
         let at =

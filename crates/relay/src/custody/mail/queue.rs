@@ -688,6 +688,20 @@ impl Queue {
 
     /// The entries that the owner of `theirs` neither holds nor has a receipt for.
     pub(crate) fn missing_from(&self, theirs: &pb::EdgeSummary) -> impl Iterator<Item = (Place, Entry)> {
+        self.gaps_in(theirs)
+            .flat_map(|(span, gap)| counted(gap).map(|index| (span.place(index), span.entries[index])))
+    }
+
+    /// The first of each stretch of those, with the time by which it was sent.
+    pub(crate) fn stretches_missing_from(
+        &self,
+        theirs: &pb::EdgeSummary,
+    ) -> impl Iterator<Item = (Time, Place)> {
+        self.gaps_in(theirs).map(|(span, gap)| (span.earliest_from(gap.start), span.place(gap.start)))
+    }
+
+    /// As indexes into their spans. None is empty.
+    fn gaps_in(&self, theirs: &pb::EdgeSummary) -> impl Iterator<Item = (&Span, std::ops::Range<usize>)> {
         let acknowledged = theirs.acknowledged.as_chunks().0.iter().map(|&[run, seq]| [run, 0, seq]);
         let had = disjoint(theirs.held.as_chunks().0.iter().copied().chain(acknowledged));
         counted(self.spans.iter()).take_while(|_| !theirs.ended).flat_map(move |span| {
@@ -697,10 +711,10 @@ impl Queue {
                 next = highest.saturating_add(1);
             }
             gaps.push(next..span.last().seq + 1);
-            counted(gaps.into_iter().flatten()).map(move |seq| {
-                let index = (seq - span.start.seq) as usize;
-                (span.place(index), span.entries[index])
-            })
+            let index = |seq: u64| (seq - span.start.seq) as usize;
+            gaps.into_iter()
+                .filter(|gap| !gap.is_empty())
+                .map(move |gap| (span, index(gap.start)..index(gap.end)))
         })
     }
 }

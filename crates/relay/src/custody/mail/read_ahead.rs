@@ -5,9 +5,9 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use postern_store::{Location, Urgency};
-use postern_wire::{IdMap, LinkId, RelayId};
+use postern_wire::{IdMap, IdSet, LinkId, RelayId};
 
-use super::MailWriter;
+use super::{Mail, MailWriter};
 use crate::route::{Route, ServerLink};
 
 /// Who waits for a read.
@@ -43,10 +43,21 @@ pub(super) struct Reads {
     waiting: IdMap<u64, (Reader, Location, Weak<()>)>,
 }
 
+impl Mail {
+    pub(crate) fn reader_of(&self, token: u64) -> Option<Reader> {
+        self.reads.waiting.get(&token).map(|(reader, ..)| *reader)
+    }
+}
+
 impl MailWriter<'_> {
     /// Who waits for the read with this token, and what was read.
     pub(crate) fn finish_read(&mut self, token: u64) -> Option<(Reader, Location)> {
         self.mail.reads.waiting.remove(&token).map(|(reader, at, _)| (reader, at))
+    }
+
+    pub(crate) fn cancel_reads(&mut self, tokens: &IdSet<u64>) {
+        self.mail.reads.waiting.retain(|token, _| !tokens.contains(token));
+        self.store.cancel_reads(|token| tokens.contains(&token));
     }
 
     pub(crate) fn cancel_abandoned_reads(&mut self) {

@@ -1,0 +1,45 @@
+//! A relay that cannot read keeps its mail, says so, and sends phones elsewhere.
+
+use postern_wire::pb::to_device::Kind as ToDevice;
+
+use crate::authority::{RECIPIENTS, SENDER};
+use crate::rig::{NEXT_DAY, Rig, collect, envelope, is_caught_up, place};
+
+const EDGE: u8 = RECIPIENTS[0];
+const BUNDLES: u64 = 20;
+const EIO: i32 = 5;
+const EACCES: i32 = 13;
+const EMFILE: i32 = 24;
+
+/// `None` if the phone is sent away.
+fn collected(rig: &mut Rig, relay: usize) -> Option<u64> {
+    let phone = rig.connect(relay, EDGE);
+    rig.send(phone, collect(1));
+    rig.run(150);
+    let told = rig.told(phone);
+    assert_eq!(rig.is_connected(phone), is_caught_up(&told, 1));
+    is_caught_up(&told, 1).then(|| told.iter().filter(|it| matches!(it, ToDevice::Parcel(_))).count() as u64)
+}
+
+#[test]
+fn errors_on_one_relay_or_on_all_cost_only_time() {
+    for (error, failing, steps) in [(EACCES, 3, 0), (EMFILE, 3, 3_000), (EIO, 3, 3_000), (EACCES, 1, 3_000)] {
+        let (rig, body) = (&mut Rig::new(), [1; 2_000]);
+        let sender = rig.connect(0, SENDER);
+        for seq in 1..=BUNDLES {
+            rig.submit(sender, &[envelope(EDGE, place(seq), &body, NEXT_DAY)], &body);
+            rig.run(5);
+        }
+        rig.run(100);
+        (0..failing).for_each(|relay| rig.disk(relay).fail_reads(Some(error)));
+        for relay in 0..3 {
+            assert_eq!(collected(rig, relay), (relay >= failing).then_some(BUNDLES));
+            assert_eq!(rig.report(relay).read_fault.is_some(), relay < failing);
+        }
+        rig.run(steps);
+        (0..failing).for_each(|relay| rig.disk(relay).fail_reads(None));
+        for relay in 0..3 {
+            assert_eq!((collected(rig, relay), rig.report(relay).read_fault), (Some(BUNDLES), None));
+        }
+    }
+}
