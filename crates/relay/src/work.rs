@@ -36,8 +36,8 @@ pub fn steps_taken() -> u64 {
     STEPS.get()
 }
 
-/// One part's share of a turn.
-#[derive(Clone, Copy)]
+/// One part's share of a turn. The default is over already.
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Slice {
     ends_at: u64,
 }
@@ -45,6 +45,11 @@ pub(crate) struct Slice {
 impl Slice {
     pub(crate) fn begin() -> Self {
         Self { ends_at: steps_taken() + SLICE_STEPS }
+    }
+
+    /// Ends the items with the slice. Whether that left any out, [`Self::is_over`] tells afterwards.
+    pub(crate) fn bound<T>(self, items: impl Iterator<Item = T>) -> impl Iterator<Item = T> {
+        items.take_while(move |_| !self.is_over())
     }
 
     pub(crate) fn is_over(self) -> bool {

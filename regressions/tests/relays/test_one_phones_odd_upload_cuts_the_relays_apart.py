@@ -45,7 +45,7 @@ def upload_until(over, me, address, bundle):
             link.receive(0)
 
 
-@pytest.mark.open_bug("custody-222")
+@pytest.mark.bug("custody-222")
 def test_one_phones_odd_upload_cuts_the_relays_apart(deploy, control):
     net = deploy(per_zone=2)
     for relay in net.nodes.relays:

@@ -27,7 +27,7 @@ from harness.library import bundles, faulty_phone, load, seconds
 RUNS = 5000
 
 
-@pytest.mark.open_bug("custody-220")
+@pytest.mark.bug("custody-220")
 def test_one_watch_frame_kills_a_relay(net, control):
     net.pair("hq", "ana")
     invite = net.invite("odd")

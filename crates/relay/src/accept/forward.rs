@@ -17,6 +17,7 @@ use crate::custody::Wanted;
 use crate::effect::Effect;
 use crate::fence::Sockets;
 use crate::route::{Route, ServerLink};
+use crate::work::Slice;
 
 /// A custodian in another zone must answer this much sooner than the one in this zone, to be used in its place.
 const ZONE_BIAS: Duration = Duration::from_millis(50);
@@ -61,6 +62,7 @@ impl Accepting<'_> {
                 return Ok(());
             }
         }
+        self.accepts.choosing = Slice::begin();
         self.take(net, Route::direct(session), sender, frame)
     }
 
@@ -80,7 +82,11 @@ impl Accepting<'_> {
                 self.accepts.senders.refuse_as_busy(route, &submit)
             }
             Some(frame) if !is_resting || matches!(frame, FromDevice::Watch(_)) => {
-                self.take(net, route, sender, frame)?
+                self.accepts.choosing = if is_resting { Slice::default() } else { Slice::begin() };
+                // The fault is the sender's, and must not end a link that others depend on.
+                if let Err(error) = self.take(net, route, sender, frame) {
+                    tracing::debug!(%error, %sender, "a forwarded frame is malformed");
+                }
             }
             _ => {}
         }
@@ -292,7 +298,7 @@ impl Accepting<'_> {
         }
         let is_cut = cancel.has_one_number || cancel.needs_no_later_receipts || cancel.is_budgeted;
         let queue = self.custody.directory().queue(grant).filter(|_| is_cut);
-        let cut = queue.and_then(|queue| queue.receipts.cut_behind(cancel.seq));
+        let cut = queue.and_then(|queue| queue.receipts.cut_behind(cancel.seq, self.accepts.choosing));
         let stored = cancel.seq.checked_sub(1).map(|after| Wanted::between(after, cut));
         self.watch_for(route, grant, stored, later);
     }

@@ -131,8 +131,11 @@ impl Accepting<'_> {
         if file.is_some() {
             return self.watch_file(route, grant, place.run, later);
         }
-        let cut =
-            self.custody.directory().queue(grant).and_then(|queue| queue.receipts.cut_behind(place.seq));
+        let cut = self
+            .custody
+            .directory()
+            .queue(grant)
+            .and_then(|queue| queue.receipts.cut_behind(place.seq, self.accepts.choosing));
         self.watch_for(route, grant, Some(Wanted::between(place.seq - 1, cut)), later);
     }
 

@@ -42,6 +42,7 @@ use crate::pacing::Ration;
 use crate::replicas::Replicas;
 use crate::route::ServerLink;
 use crate::view::View;
+use crate::work::Slice;
 
 #[derive(Default)]
 pub(crate) struct Accepts {
@@ -58,6 +59,8 @@ pub(crate) struct Accepts {
     quorum: Quorum,
     senders: Senders,
     ends: IdMap<GrantId, Ends>,
+    /// What the present frame may spend on choosing receipts for a byte budget. Past that, its sender gets them all.
+    choosing: Slice,
     words: Ration,
     outages: Outages,
 }

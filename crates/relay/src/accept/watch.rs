@@ -63,7 +63,8 @@ impl Accepting<'_> {
                     self.ask_about_gap(net, route, grant);
                     self.tell_of_awaited_files(route, grant, later);
                     let queue = self.custody.directory().queue(grant).filter(|_| receipts_max > 0);
-                    let cut = queue.and_then(|queue| queue.receipts.cut_after(after, count));
+                    let cut =
+                        queue.and_then(|queue| queue.receipts.cut_after(after, count, self.accepts.choosing));
                     cuts.extend(cut.map(|after| pb::Cut { grant: bytes.clone(), after }));
                     self.watch_for(route, grant, Some(Wanted::between(after, cut)), later);
                 }

@@ -72,8 +72,11 @@ impl Accepting<'_> {
         *watcher = Some(Watcher { route, positions: Some(positions) });
         // They are picked now, since more may come within the same bounds before they are sent.
         if let Some((wanted, queue)) = stored.zip(self.custody.directory().queue(grant)) {
-            for run in wanted.runs_in(&queue.receipts) {
-                senders.owe_receipt(route, grant, Wanted::of_run(run));
+            match wanted.pick(&queue.receipts, self.accepts.choosing) {
+                Some(runs) => {
+                    runs.into_iter().for_each(|run| senders.owe_receipt(route, grant, Wanted::of_run(run)))
+                }
+                None => senders.owe_receipt(route, grant, wanted),
             }
         }
     }

@@ -21,18 +21,18 @@ const HUB_EDGES: u64 = 40_000;
 /// One look at each is more than a step may take.
 const MANY_EDGES: u64 = 110_000;
 /// Three slices. Each job here takes more than that in all.
-const STEPS_AT_ONCE_MAX: u64 = 100_000;
+pub(crate) const STEPS_AT_ONCE_MAX: u64 = 100_000;
 
 /// Sorting has a bound of its own, and would blur the counts.
-fn without_sorting() -> Rig {
+pub(crate) fn without_sorting() -> Rig {
     Rig::cold(MemoryDisk::new(0), Config { youth: Duration::from_secs(3_600), ..Config::default() })
 }
 
-fn order(edge: u8, place: Place) -> Envelope {
+pub(crate) fn order(edge: u8, place: Place) -> Envelope {
     envelope(edge, place, b"order", NEXT_DAY)
 }
 
-fn fill(mut rig: Rig, envelopes: impl Iterator<Item = Envelope>) -> Rig {
+pub(crate) fn fill(mut rig: Rig, envelopes: impl Iterator<Item = Envelope>) -> Rig {
     rig.run(200);
     let (sender, envelopes) = (rig.connect(0, SENDER), Vec::from_iter(envelopes));
     for part in envelopes.chunks(1_000) {

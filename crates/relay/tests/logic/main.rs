@@ -26,6 +26,7 @@ mod long_bodies;
 mod mangled;
 mod merges;
 mod missions;
+mod odd_senders;
 mod overload;
 mod packing;
 mod read_errors;

@@ -7,6 +7,7 @@ use postern_wire::{GrantId, Lane, Receipt};
 
 use super::receipts::{Receipts, RunKey, run_key};
 use super::{MailWriter, ReadAhead, Reader, record};
+use crate::work::Slice;
 
 /// With the most skips, this many still fit one frame.
 const BATCH_MAX: u64 = 256;
@@ -58,10 +59,17 @@ impl Wanted {
         Self { from: run, through: run, is_single: true, ..Self::default() }
     }
 
-    pub(crate) fn runs_in(self, receipts: &Receipts) -> impl Iterator<Item = RunKey> {
+    /// `None` if finding them takes more than the slice.
+    pub(crate) fn pick(self, receipts: &Receipts, slice: Slice) -> Option<Vec<RunKey>> {
+        let runs = self.runs_in(receipts, Some(slice)).collect();
+        (!slice.is_over()).then_some(runs)
+    }
+
+    fn runs_in(self, receipts: &Receipts, slice: Option<Slice>) -> impl Iterator<Item = RunKey> {
         receipts
             .iter_from(self.from.max(receipts.first_run_above(self.above_seq)))
-            .take_while(move |(run, _)| *run <= self.through)
+            .take_while(move |(run, _)| *run <= self.through && run.0 <= self.through_seq)
+            .take_while(move |_| !slice.is_some_and(Slice::is_over))
             .filter(move |(_, held)| held.seq > self.above_seq && Some(held.serial) > self.above_serial)
             .filter(move |(_, held)| held.seq <= self.through_seq)
             .map(|(run, _)| run)
@@ -131,7 +139,7 @@ impl ReceiptFeed {
             && let Some((key @ (grant, ..), wanted)) = self.edges.pop_first()
         {
             let Some(queue) = writer.mail.directory.queue(grant) else { continue };
-            let mut runs = wanted.runs_in(&queue.receipts).map(|run| (grant, run));
+            let mut runs = wanted.runs_in(&queue.receipts, None).map(|run| (grant, run));
             picked.extend(runs.by_ref().take(count_max - picked.len()));
             self.edges.extend(runs.next().map(|(_, from)| (key, Wanted { from, ..wanted })));
         }

@@ -11,7 +11,7 @@ use postern_wire::{Hash, Place, Receipt, Skip, SkipReason, Time, pb};
 use smallvec::SmallVec;
 
 use super::rivals::Fingerprint;
-use crate::work::counted;
+use crate::work::{Slice, counted};
 
 /// So many of the last runs keep their receipts for good, for a sender that comes late to read them.
 /// A summary lists as many at first.
@@ -157,9 +157,10 @@ impl Receipts {
     /// The `seq` of the last of the `count` lowest receipts above `after`, unless none is higher.
     ///
     /// A list is cut by `seq`, since a receipt that settles a position makes its sender blind to a rival's for it.
-    pub(crate) fn cut_after(&self, after: u64, count: usize) -> Option<u64> {
+    pub(crate) fn cut_after(&self, after: u64, count: usize, slice: Slice) -> Option<u64> {
         let (mut lowest, mut highest) = (BinaryHeap::new(), 0);
-        for ((first, _), held) in self.iter_from(self.first_run_above(after)).filter(|(_, it)| it.seq > after)
+        for ((first, _), held) in
+            slice.bound(self.iter_from(self.first_run_above(after))).filter(|(_, it)| it.seq > after)
         {
             highest = held.seq.max(highest);
             if lowest.len() == count && lowest.peek().is_some_and(|last| first > *last) {
@@ -170,14 +171,16 @@ impl Receipts {
                 lowest.pop();
             }
         }
-        lowest.pop().filter(|last| *last < highest)
+        lowest.pop().filter(|last| *last < highest && !slice.is_over())
     }
 
     /// The same for a list that has every receipt which can cover the position.
-    pub(crate) fn cut_behind(&self, seq: u64) -> Option<u64> {
+    pub(crate) fn cut_behind(&self, seq: u64, slice: Slice) -> Option<u64> {
         let after = seq.checked_sub(1)?;
         let begun = self.iter_from(self.first_run_above(after)).take_while(|((first, _), _)| *first <= seq);
-        Some(begun.map(|(_, held)| held.seq).fold(self.cut_after(after, 1)?, u64::max))
+        let cut =
+            slice.bound(begun).map(|(_, held)| held.seq).fold(self.cut_after(after, 1, slice)?, u64::max);
+        (!slice.is_over()).then_some(cut)
     }
 
     /// The run of a receipt that shows the position's predecessor to have been collected. A receipt names only its
