@@ -20,7 +20,7 @@ from harness.command import CURRENT, need, released, wait_for
 from harness.deployment import RELAYS
 
 
-@pytest.mark.open_bug("file-9")
+@pytest.mark.bug("file-9")
 def test_server_connected_through_the_upgrade_gets_no_files(deploy, control):
     """Control: the server restarts after step 5."""
     net = deploy(released("0.4.0"), partitions=8)

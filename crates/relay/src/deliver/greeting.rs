@@ -5,7 +5,9 @@ use std::time::Duration;
 use postern_wire::limits::{DEVICE_LINKS_MAX, ENROLMENT_BYTES_MAX, KNOCKS};
 use postern_wire::pb::to_device::Kind as ToDevice;
 use postern_wire::pb::{self, Reason};
-use postern_wire::{DeviceId, GrantId, LinkId, Nonce, Pace, Partition, PublicKey, Signable, WireError};
+use postern_wire::{
+    DEVICE_VERSION, DeviceId, GrantId, LinkId, Nonce, Pace, Partition, PublicKey, Signable, WireError,
+};
 
 use super::session::Stage;
 use super::{Delivering, Sessions};
@@ -78,6 +80,7 @@ impl Delivering<'_> {
         session.has_seen = (self.view.keys.needless_through(hello.signer), hello.bulletin);
         session.directory_through = hello.directory;
         session.has_custodians = hello.custodians;
+        session.unlisted_formats = hello.formats.as_ref().filter(is_short).cloned().map(Box::new);
         session.wants_ends = hello.wants_ends;
         session.reminders_from =
             (GrantId::parse(&hello.reminders_from).unwrap_or_default(), hello.reminders_from_seq);
@@ -115,7 +118,7 @@ impl Delivering<'_> {
             return self.dismiss_revoked(net, device);
         }
         net.trust(link);
-        self.pass_on_formats(device, hello);
+        self.pass_on_formats(link);
         self.effects.extend(Nonce::parse(&hello.challenge).ok().map(|nonce| Effect::Challenged(link, nonce)));
         let Some(session) = self.sessions.all.get_mut(&link) else { return };
         if self.sessions.debts.is_resting(device) {
@@ -129,11 +132,17 @@ impl Delivering<'_> {
         }
     }
 
-    /// The device says it in each Hello until its card does, so this may be lost or left out.
-    fn pass_on_formats(&mut self, device: DeviceId, hello: &pb::Hello) {
-        if let Some(formats) = hello.formats.as_ref().filter(is_short)
-            && self.sessions.raises.spend(device, RAISES, self.view.now)
-        {
+    /// The authority may be away, too old or deposed before it has logged this, and a server may not greet again for
+    /// months. So it is repeated until the card shows it.
+    pub(super) fn pass_on_formats(&mut self, link: LinkId) {
+        let Some(session) = self.sessions.all.get_mut(&link) else { return };
+        let Some(((device, _), formats)) = session.served().zip(session.unlisted_formats.as_deref()) else {
+            return;
+        };
+        let reads = pb::Formats::unverified(formats).map_or(0, |it| it.reads.min(DEVICE_VERSION));
+        if self.custody.directory().card(device).is_some_and(|card| card.reads >= reads) {
+            session.unlisted_formats = None;
+        } else if self.sessions.raises.spend(device, RAISES, self.view.now) {
             let raise = pb::Raise { device: device.to_bytes(), formats: Some(formats.clone()) };
             self.effects.push_back(Effect::tell_authority(pb::feed_request::Kind::Raise(raise)));
         }

@@ -81,6 +81,7 @@ impl Delivering<'_> {
                 self.tell_to_stay(net, link);
             }
             self.review_load(net, link);
+            self.pass_on_formats(link);
             self.review(net, link, is_closed);
         }
         if self.sessions.reviews.left.is_empty() {

@@ -46,6 +46,8 @@ pub(super) struct Session {
     pub(super) has_seen: (u32, u64),
     /// The digest of the custodians that it has, or 0.
     pub(super) has_custodians: u32,
+    /// Its own word on the formats that it reads, until its card says as much.
+    pub(super) unlisted_formats: Option<Box<pb::Signed>>,
     pub(super) directory_through: u64,
     pub(super) is_directory_due: bool,
     /// The edges with a new grant or card since the device was last told. `None` if any may have one.
@@ -95,6 +97,7 @@ impl Sessions {
             beats: Beats::default(),
             has_seen: (0, 0),
             has_custodians: 0,
+            unlisted_formats: None,
             directory_through: 0,
             is_directory_due: false,
             changed_edges: None,

@@ -76,3 +76,23 @@ fn a_phones_word_on_formats_goes_to_the_authority_under_its_own_id_and_seldom() 
     }
     assert_eq!(rig.members[0].raises, [pb::Raise { device: vec![PHONE; 16].into(), formats }]);
 }
+
+#[test]
+fn a_word_on_formats_is_repeated_until_the_card_shows_it() {
+    use postern_wire::Signable;
+    let (mut rig, formats) = (Rig::new(), Some(crate::authority::sign(pb::Formats { reads: 5 })));
+    let phone = rig.connect(0, PHONE);
+    rig.send(phone, pb::from_device::Kind::Hello(pb::Hello { formats, ..pb::Hello::new(None) }));
+    let raises_after_a_while = |rig: &mut Rig| {
+        for _ in 0..25 {
+            rig.send(phone, pb::from_device::Kind::Ping(Default::default()));
+            rig.run(100);
+        }
+        rig.members[0].raises.len()
+    };
+    assert_eq!(raises_after_a_while(&mut rig), 3);
+    let old = pb::DeviceCard::unverified(&crate::authority::card(PHONE)).unwrap();
+    rig.directory.cards.push(crate::authority::sign(pb::DeviceCard { reads: 5, number: 1_000, ..old }));
+    rig.feed(0);
+    assert_eq!(raises_after_a_while(&mut rig), 3);
+}

@@ -52,7 +52,8 @@ pub(crate) struct Card {
     /// `None` until the device has joined, and while the card is under a retired key.
     pub(crate) key: Option<PublicKey>,
     pub(crate) is_revoked: bool,
-    takes_files: bool,
+    /// The newest version of the formats that the device reads.
+    pub(crate) reads: u32,
     pub(crate) record: SignedRecord,
 }
 
@@ -290,7 +291,8 @@ impl Directory {
     /// Whether devices may write to it. A relay of release 0.4.0 could finish no merge that brings anything of a lane for
     /// files. No card allows those until the authority is upgraded, which is after all relays.
     pub(crate) fn is_in_service(&self, edge: &Edge) -> bool {
-        edge.lane == Lane::Main || self.card(edge.terms.recipient).is_some_and(|card| card.takes_files)
+        edge.lane == Lane::Main
+            || self.card(edge.terms.recipient).is_some_and(|card| card.reads >= postern_wire::FILES_VERSION)
     }
 
     pub(crate) fn is_for_files(&self, id: GrantId) -> bool {
@@ -321,7 +323,7 @@ impl Directory {
             partition: card.partition,
             key: PublicKey::parse(&card.signing_key).ok().filter(|_| signed.signer >= self.oldest_signer),
             is_revoked: card.standing() != pb::Standing::Good,
-            takes_files: card.reads >= postern_wire::FILES_VERSION,
+            reads: card.reads,
             record: record(store),
         };
         slot.take().into_iter().for_each(|old| card.record.succeed(store, old.record));
