@@ -1,6 +1,5 @@
 //! Reading the files that commands are given.
 
-use std::fs::File;
 use std::io::{self, Read};
 use std::path::Path;
 
@@ -20,7 +19,7 @@ const FILE_BYTES_MAX: usize = 1 << 30;
 pub(crate) fn read_some(path: &Path, bytes_max: usize) -> Result<Vec<u8>> {
     let read = || -> io::Result<_> {
         let source: Box<dyn Read> =
-            if path == "-" { Box::new(io::stdin()) } else { Box::new(File::open(path)?) };
+            if path == "-" { Box::new(io::stdin()) } else { Box::new(postern_net::SteadyFile::open(path)?) };
         let mut bytes = Vec::new();
         source.take(bytes_max as u64 + 1).read_to_end(&mut bytes)?;
         Ok(bytes)

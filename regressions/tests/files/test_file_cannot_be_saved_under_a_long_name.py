@@ -14,7 +14,7 @@ from harness.files import attach, make_file
 from harness.library import load, seconds
 
 
-@pytest.mark.open_bug("file-20")
+@pytest.mark.bug("file-20")
 def test_a_file_can_be_saved_under_any_name_that_the_disk_takes(net, control):
     net.pair("hq", "ana")
     report = make_file(net, "報" * (81 if control else 83) + ".pdf", 1_000)

@@ -21,7 +21,7 @@ WRAPPED = {
 }
 
 
-@pytest.mark.open_bug("file-10")
+@pytest.mark.bug("file-10")
 @pytest.mark.parametrize("wrapping", WRAPPED)
 def test_a_wrapped_upload_is_unwrapped_or_refused(net, control, wrapping):
     net.pair("desk", "ana")

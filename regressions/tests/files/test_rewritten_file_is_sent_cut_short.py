@@ -26,7 +26,7 @@ def position_in(process, file):
     return 0
 
 
-@pytest.mark.open_bug("file-10")
+@pytest.mark.bug("file-10")
 def test_a_file_arrives_in_one_of_its_versions_or_the_sender_is_told(net, control):
     net.pair("hq", "ana")
     export, newer = make_file(net, "export.db", 100 * MIB), b"the next export begins"

@@ -4,11 +4,11 @@ use bytes::Bytes;
 use postern_wire::{BundleId, FILES_VERSION};
 
 use super::Device;
-use crate::inbox::ReceivedFiles;
+use crate::inbox::{ReceivedFiles, add_file_outcome};
 use crate::outbox::files::{self, staging};
 use crate::parts::Parts;
 use crate::{
-    Error, Event, FileDelivery, FileSealer, IncomingFile, ParkedPieces, Result, SealedPiece, Staging,
+    Error, Event, FileDelivery, FileSealer, IncomingFile, ParkedPieces, Result, SealedPiece, Staging, records,
 };
 
 impl Device {
@@ -59,6 +59,20 @@ impl Device {
     pub fn confirm_file_outcomes(&mut self, numbers: &[u64]) -> Result<()> {
         self.change(|Parts { tx, .. }| {
             numbers.iter().try_for_each(|number| files::confirm_outcome(tx, *number))
+        })
+    }
+
+    /// As [`number_outcomes`](Self::number_outcomes), for the end of a file. It removes a received one, so save that first.
+    pub fn number_end_of_file(&mut self, seen: &Event) -> Result<()> {
+        self.change(|Parts { tx, inbox, .. }| match seen {
+            Event::File(end) => inbox.replace_file_by_item(tx, end),
+            Event::FileDelivery(end @ FileDelivery { outcome: Some(number), .. })
+                if tx.records.find(&records::file_outcomes().number(*number))?.is_some() =>
+            {
+                files::confirm_outcome(tx, *number)?;
+                add_file_outcome(tx, end.clone())
+            }
+            _ => Ok(()),
         })
     }
 

@@ -7,7 +7,7 @@ use super::items::{self, Read, add_to_inbox};
 use super::{Inbox, READ_AHEAD_BYTES};
 use crate::records::{self, InboxItem};
 use crate::transaction::Transaction;
-use crate::{Error, Event, FileDelivery, Result};
+use crate::{Error, Event, FileDelivery, IncomingFile, Result};
 
 const PAGE_BYTES: usize = 4 << 20;
 
@@ -55,6 +55,16 @@ impl Inbox {
             }
         }
         Ok(())
+    }
+
+    /// Removes a file that has ended, and leaves `end` as an item, unless it has an unconfirmed one.
+    pub(crate) fn replace_file_by_item(&mut self, tx: &mut Transaction, end: &IncomingFile) -> Result<()> {
+        let file = tx.records.find(&records::received_files().number(end.number))?;
+        let Some(file) = file.filter(|it| it.shown.state.is_end()) else { return Ok(()) };
+        if file.item <= self.confirmed(tx)? {
+            add_to_inbox(tx, |number| InboxItem::FileEnd(number, end.clone()))?;
+        }
+        self.remove_file(tx, end.number)
     }
 
     /// The files whose ends are unconfirmed items up to this one. A reader may have had only a notice in the place of

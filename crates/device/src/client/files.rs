@@ -1,22 +1,28 @@
 //! Streams files between the disk and the device's store.
 
 use std::fs::File;
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::path::Path;
 use std::sync::mpsc::{Receiver, sync_channel};
 use std::time::Duration;
 
 use bytes::Bytes;
+use postern_net::SteadyFile;
+use postern_wire::Hash;
 use postern_wire::limits::PIECE_BYTES;
 
 use super::Client;
 use crate::{
-    Attachment, Awaiting, BundleId, Device, Draft, Error, FileDelivery, FileInfo, IncomingFile, Mode,
+    Attachment, Awaiting, BundleId, Device, Draft, Error, Event, FileDelivery, FileInfo, IncomingFile, Mode,
     ParkedPieces, Result, SealedPiece, Sent,
 };
 
+/// Every file system takes a name that is a little longer.
+const PART_STEM_BYTES_MAX: usize = 128;
+
 impl Client {
     /// As [`send`](Self::send), with the files at these paths. They are copied into the store, and may change afterwards.
+    /// If one changes meanwhile, nothing is sent.
     pub fn send_with_files(&self, draft: Draft, paths: &[impl AsRef<Path>]) -> Result<Sent> {
         Ok(self.send_all_with_files(&[(draft, paths)])?[0])
     }
@@ -47,12 +53,12 @@ impl Client {
     }
 
     fn describe(&self, path: &Path) -> Result<Attachment> {
-        let (file, name) = open(path)?;
+        let (mut file, name) = open(path)?;
         let mut sealer = self.lock()?.device.begin_file(name, &media_type_of(name))?;
         let mut piece = Vec::with_capacity(PIECE_BYTES);
         loop {
             piece.clear();
-            (&file).take(PIECE_BYTES as u64).read_to_end(&mut piece)?;
+            file.by_ref().take(PIECE_BYTES as u64).read_to_end(&mut piece)?;
             if sealer.seal(&piece)?.is_none() {
                 return Ok(Attachment::described(sealer.finish().info().clone()));
             }
@@ -76,7 +82,10 @@ impl Client {
         let mut files = Vec::new();
         let attached = paths.iter().try_for_each(|path| {
             let (file, name) = open(path.as_ref())?;
-            self.attach(file, name, &media_type_of(name)).map(|it| files.push(it))
+            match self.attach(file, name, &media_type_of(name)) {
+                Err(Error::Io(error)) => Err(io_error(path.as_ref(), error)),
+                attached => attached.map(|it| files.push(it)),
+            }
         });
         attached.and_then(|()| send(&files)).inspect_err(|_| files.iter().for_each(|it| self.discard(it)))
     }
@@ -145,6 +154,11 @@ impl Client {
         self.write(|device| device.confirm_file_outcomes(numbers))
     }
 
+    /// As [`number_outcomes`](Self::number_outcomes), for the end of a file. It removes a received one, so save that first.
+    pub fn number_end_of_file(&self, seen: &Event) -> Result<()> {
+        self.write(|device| device.number_end_of_file(seen))
+    }
+
     /// All that received bundles have listed and that are not removed, oldest first.
     pub fn files(&self) -> Result<Vec<IncomingFile>> {
         self.check_open()?;
@@ -177,9 +191,11 @@ impl Client {
     /// The same, to a file that only its owner can read. That appears whole or not at all, and replaces what is there.
     pub fn save_file(&self, number: u64, path: &Path) -> Result<()> {
         let path = std::path::absolute(path)?;
-        let (folder, naming) = (path.parent().unwrap_or(&path), |error| io_error(&path, error));
-        // Always the same name, so that the next try clears away what a killed one has left.
-        let part = format!(".{}.part", path.file_name().unwrap_or_default().display());
+        let (folder, part) = (path.parent().unwrap_or(&path), name_of_part(&path));
+        let naming = |error: std::io::Error| match error.kind() {
+            ErrorKind::InvalidFilename => Error::BadInput("the path is too long for its disk"),
+            _ => io_error(&path, error),
+        };
         std::fs::remove_file(folder.join(&part)).ok();
         let file =
             tempfile::Builder::new().prefix(&part).rand_bytes(0).tempfile_in(folder).map_err(naming)?;
@@ -208,20 +224,29 @@ impl Write for WrittenBack<'_> {
     }
 }
 
+/// Always the same for one path, so that the next try clears away what a killed one has left.
+fn name_of_part(path: &Path) -> String {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    match name.len() {
+        ..=PART_STEM_BYTES_MAX => format!(".{name}.part"),
+        _ => format!(".{}.part", Hash::of(&[name.as_bytes()])),
+    }
+}
+
 /// With its name.
-fn open(path: &Path) -> Result<(File, &str)> {
+fn open(path: &Path) -> Result<(SteadyFile, &str)> {
     // Opening a pipe would wait for its writer.
     let metadata = path.metadata().map_err(|error| io_error(path, error))?;
     let name = path.file_name().and_then(|name| name.to_str()).filter(|_| metadata.is_file());
     let name = name.ok_or(Error::BadInput("only a plain file whose name is UTF-8 can be attached"))?;
     FileInfo::check_size(metadata.len())?;
-    Ok((File::open(path).map_err(|error| io_error(path, error))?, name))
+    Ok((SteadyFile::open(path).map_err(|error| io_error(path, error))?, name))
 }
 
 fn media_type_of(name: &str) -> String {
     mime_guess::from_path(name).first_or_octet_stream().essence_str().into()
 }
 
-fn io_error(path: &Path, error: std::io::Error) -> Error {
+fn io_error(path: &Path, error: impl std::fmt::Display) -> Error {
     Error::Io(format!("{}: {error}", path.display()))
 }

@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use axum::body::{Body, Bytes};
+use axum::http::{HeaderMap, StatusCode, header};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use postern_device::{Attachment, FileInfo};
 use postern_rest::{Chunks, Json, Problem, Query};
@@ -94,14 +95,17 @@ pub(super) struct Upload {
     responses(
         (status = 200, description = "It is sealed, and on the gateway's disk.", body = Upload),
         (status = 409, description = "`refused`: the name or the type will not do."),
+        (status = 415, description = "`wrapped`: the body is a form, a part of the file, or compressed."),
         (status = 429, description = "`busy` also means that 32 uploads are under way."),
         DeviceFailure,
     ))]
 pub(super) async fn upload(
     gateway: State,
     Query(Label { name, media_type }): Query<Label>,
+    headers: HeaderMap,
     body: Body,
 ) -> Result<Json<Upload>, Problem> {
+    check_bare(&headers)?;
     gateway.uploads.make_room()?;
     let turn = gateway.uploads.turns.clone().try_acquire_owned();
     let turn =
@@ -117,6 +121,25 @@ pub(super) async fn upload(
     let upload = name_of(&file);
     gateway.uploads.finished().insert(upload.clone(), (file, Instant::now()));
     Ok(Json(Upload { upload }))
+}
+
+/// The body becomes the file byte for byte, so its recipient would get any wrapping as the content.
+fn check_bare(headers: &HeaderMap) -> Result<(), Problem> {
+    let wrapping = headers.iter().find(|(name, value)| {
+        let value = String::from_utf8_lossy(value.as_bytes()).trim().to_ascii_lowercase();
+        match **name {
+            header::CONTENT_TYPE => value.starts_with("multipart/"),
+            header::CONTENT_ENCODING => !matches!(&*value, "" | "identity"),
+            header::TRANSFER_ENCODING => value != "chunked",
+            header::CONTENT_RANGE => true,
+            _ => *name == "content-transfer-encoding" && !matches!(&*value, "binary" | "8bit" | "7bit"),
+        }
+    });
+    let Some((name, _)) = wrapping else { return Ok(()) };
+    let why = format!(
+        "`{name}` says that the body is not just the file; send its bytes alone, as `curl --data-binary @FILE` does"
+    );
+    Err(Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "wrapped", why))
 }
 
 /// A request's body, for a thread that may block.
