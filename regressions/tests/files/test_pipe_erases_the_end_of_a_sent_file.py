@@ -15,7 +15,7 @@ from harness.command import need
 from harness.files import make_file
 
 
-@pytest.mark.open_bug("file-17")
+@pytest.mark.bug("file-17")
 def test_an_unconfirmed_file_outcome_comes_again(net, control):
     net.team("hq", "ana")
     net.send("hq", "ana", "The map is attached", "--attach", make_file(net))

@@ -12,7 +12,7 @@ import pytest
 from harness.command import MIB, need
 
 
-@pytest.mark.open_bug("file-17")
+@pytest.mark.bug("file-17")
 def test_caught_up_is_the_last_line(net, control):
     net.pair("ana", "desk")
     (net.root / "photo.bin").write_bytes(os.urandom(20 * MIB))

@@ -17,7 +17,7 @@ from harness.files import attach, make_file
 from harness.http_proxy import distant_proxy
 
 
-@pytest.mark.open_bug("file-8")
+@pytest.mark.bug("file-8")
 def test_an_urgent_order_comes_though_a_film_cannot_be_saved(net, control):
     card = net.root / "card"
     net.mount(card, 64 if control else 16)

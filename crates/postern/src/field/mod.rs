@@ -12,6 +12,7 @@ pub(crate) mod outbox;
 pub(crate) mod prepare;
 mod reader;
 pub(crate) mod recv;
+mod saver;
 pub(crate) mod send;
 mod sent_files;
 pub(crate) mod settings;

@@ -14,6 +14,7 @@ use postern_wire::BundleId;
 
 use super::files::{FLOWING_BYTES, Transfer, path_in};
 use super::reader::Reader;
+use super::saver::Saver;
 use crate::context::Context;
 use crate::exit::unfinished;
 use crate::human::{self, count};
@@ -28,6 +29,8 @@ const NOT_CONFIRMED: &str = "What goes into a pipe comes again until you run `po
     number of the last line that you have stored. Set POSTERN_CONFIRM=printed to erase each line as it is read.";
 const FILES_TO_COME: &str =
     "some files have not come whole; `postern files` lists them, and the next recv --save goes on";
+const FILES_UNSAVED: &str =
+    "some files could not be saved; `postern files` lists them, and the next recv --save tries again";
 
 #[derive(clap::Args)]
 pub(crate) struct Options {
@@ -65,19 +68,26 @@ pub(crate) fn run(options: Options, context: &Context) -> Result<()> {
 
 fn collect(options: &Options, context: &Context) -> Result<()> {
     let (device, out) = (super::open(context)?, context.out);
-    options.save.iter().try_for_each(|dir| postern_net::create_folder(dir))?;
+    let saver = options.save.as_ref().map(|folder| Saver::new(&device, folder, out)).transpose()?;
     device.put_files_off(options.save.is_none())?;
     device.follow()?;
     let endless = options.follow && context.chosen_timeout.is_none();
     let reader = Reader::of_stdout((!endless).then(|| context.timeout().max(READER_TIME_MIN)))?;
     let reader_confirms = reader.is_pipe() && options.confirm == Confirmation::Reader;
-    let teller =
-        Teller { device: &device, reader, reader_confirms, has_warned: Cell::new(false), options, out };
+    let teller = Teller {
+        device: &device,
+        saver,
+        reader,
+        reader_confirms,
+        has_warned: Cell::new(false),
+        options,
+        out,
+    };
     let mut deadline = Instant::now() + context.timeout();
     let (mut traffic, mut caught_up, mut has_told) = (0, false, false);
     loop {
         let wait = if endless { FOLLOW_WAIT } else { deadline.saturating_duration_since(Instant::now()) };
-        let items = device.next_numbered_events(BATCH, wait)?;
+        let items = teller.next_items(wait)?;
         teller.tell_news(&items)?;
         has_told |= items.iter().any(|(number, _)| number.is_some());
         let events = Vec::from_iter(items.into_iter().map(|(_, event)| event));
@@ -86,8 +96,8 @@ fn collect(options: &Options, context: &Context) -> Result<()> {
             finish_sending(&device, deadline, out)?;
             teller.tell_late_mail()?;
             teller.tell_outcomes()?;
-            out.result(&Line::CaughtUp, "Caught up.")?;
-            return if has_files { Ok(()) } else { Err(unfinished(FILES_TO_COME)) };
+            teller.check_files(has_files)?;
+            return out.result(&Line::CaughtUp, "Caught up.");
         }
         caught_up = events.iter().fold(caught_up, |caught_up, event| match event {
             Event::CaughtUp => true,
@@ -106,7 +116,8 @@ fn collect(options: &Options, context: &Context) -> Result<()> {
         if (is_coming || is_being_read) && !caught_up && context.chosen_timeout.is_none() {
             (deadline, traffic) = (Instant::now() + context.timeout(), status.traffic_bytes);
         } else if caught_up {
-            return teller.tell_late_mail();
+            teller.tell_late_mail()?;
+            return teller.check_files(true);
         } else {
             let delay = status.delay.unwrap_or(Delay::Collecting);
             let why = device.with_link_failure("not caught up: there may be more");
@@ -134,6 +145,7 @@ fn finish_sending(device: &Client, deadline: Instant, out: Output) -> Result<()>
 /// Prints events, and confirms those that are safe with the reader. So a kill repeats some, and loses none.
 struct Teller<'a> {
     device: &'a Client,
+    saver: Option<Saver<'a>>,
     reader: Reader,
     /// Nothing tells what a pipe's reader has stored, and what is only in its buffer.
     reader_confirms: bool,
@@ -143,6 +155,28 @@ struct Teller<'a> {
 }
 
 impl Teller<'_> {
+    /// The device's events, and now and then the end of a file that could not be saved.
+    fn next_items(&self, wait: Duration) -> Result<Vec<Item>> {
+        let retry_in = self.saver.as_ref().and_then(Saver::time_to_retry);
+        let mut items = self.device.next_numbered_events(BATCH, wait.min(retry_in.unwrap_or(wait)))?;
+        if let Some(saver) = &self.saver {
+            items.extend(saver.next_to_retry()?.map(|file| (None, Event::File(file))));
+        }
+        Ok(items)
+    }
+
+    /// For the end of a run that has all bundles.
+    fn check_files(&self, have_all_come: bool) -> Result<()> {
+        let why = match &self.saver {
+            Some(saver) if !saver.has_saved_all()? => FILES_UNSAVED,
+            _ if !have_all_come => FILES_TO_COME,
+            _ => return Ok(()),
+        };
+        self.out
+            .result(&Line::Delayed { reason: "files".into() }, "All bundles have come, but not all files.")?;
+        Err(unfinished(why))
+    }
+
     /// For once the device is caught up. Returns whether all have come that relays do not hold.
     fn await_files(&self, deadline: Instant, context: &Context) -> Result<bool> {
         let mut transfer = None;
@@ -151,8 +185,6 @@ impl Teller<'_> {
             let coming = || files.iter().filter(|file| file.state == FileState::Coming);
             if coming().next().is_none() {
                 return Ok(files.iter().all(|file| file.state != FileState::NoRoom));
-            } else if transfer.is_none() {
-                self.print(None, &Event::CaughtUp)?;
             }
             let transfer = transfer.get_or_insert_with(|| Transfer::begin("Fetching", self.device, deadline));
             transfer.show(coming().map(|file| (file.received_bytes, file.info.bytes)));
@@ -244,47 +276,55 @@ impl Teller<'_> {
     }
 
     fn print(&self, number: Option<u64>, event: &Event) -> Result<()> {
-        if let (Event::Bundle(bundle), Some(dir)) = (event, &self.options.save) {
-            postern_net::write_secret(&dir.join(bundle.id.to_string()), &bundle.payload)?;
-        }
-        let Some((line, text)) = render(event, self.options, self.out) else { return Ok(()) };
-        if let (Event::File(file), Line::File { .. }, Some(dir)) = (event, &line, &self.options.save) {
-            match self.device.save_file(file.number, &path_in(dir, file)) {
-                // It has another end to come, or has had one.
-                Err(_) if self.device.file(file.number)?.is_none_or(|now| now.state != file.state) => {
+        match (event, &self.options.save) {
+            (Event::Bundle(bundle), Some(dir)) => {
+                postern_net::write_secret(&dir.join(bundle.id.to_string()), &bundle.payload)?;
+                self.print_line(number, event)
+            }
+            (Event::File(file), _) if number.is_none() && self.device.file(file.number)?.is_none() => Ok(()),
+            (Event::File(file), _) if file.state == FileState::Delivered => {
+                let Some(state) = self.saver.as_ref().map(|it| it.save(file)).transpose()?.flatten() else {
                     return Ok(());
-                }
-                Err(Error::Damaged(_)) => {
-                    return self.print(
-                        None,
-                        &Event::File(IncomingFile { state: FileState::Damaged, ..file.clone() }),
-                    );
-                }
-                saved => saved?,
+                };
+                self.tell_end_of_file(number, &Event::File(IncomingFile { state, ..file.clone() }))
+            }
+            (Event::File(file), _) if file.state.is_end() => self.tell_end_of_file(number, event),
+            (Event::FileDelivery(file), _) if file.outcome.is_some() => self.tell_end_of_file(number, event),
+            _ => self.print_line(number, event),
+        }
+    }
+
+    /// For a reader who confirms, it is printed once it has come round again, with a number.
+    fn tell_end_of_file(&self, number: Option<u64>, end: &Event) -> Result<()> {
+        if self.reader_confirms && number.is_none() {
+            match (self.device.number_end_of_file(end), end) {
+                // It is saved, and to remove it makes room.
+                (Err(Error::DiskFull), Event::File(file)) if file.state == FileState::Delivered => {}
+                (Err(Error::DiskFull), _) => return Ok(()),
+                (numbered, _) => return Ok(numbered?),
             }
         }
+        self.print_line(number, end)?;
+        if number.is_none() {
+            self.reader.await_taken()?;
+            self.reader.save()?;
+        }
+        match end {
+            Event::File(file) => self.device.remove_file(file.number)?,
+            Event::FileDelivery(file) => self.device.confirm_file_outcomes(file.outcome.as_slice())?,
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn print_line(&self, number: Option<u64>, event: &Event) -> Result<()> {
+        let Some((line, text)) = render(event, self.options, self.out) else { return Ok(()) };
         let label = number.map(|number| format!("[{number}] ")).unwrap_or_default();
         self.reader.print(self.out.line(&Numbered { line, number }, label + &text)?)?;
         if *event == Event::Delayed(Delay::Unreachable) {
             self.device.link_failure().into_iter().for_each(|failure| self.out.hint(format!("({failure})")));
         }
-        self.forget_if_ended_file(event)
-    }
-
-    /// A file's end has no number. A reader that loses the line still has the file, and its bundle's line names it.
-    fn forget_if_ended_file(&self, event: &Event) -> Result<()> {
-        let await_reader = || self.reader.await_taken().and_then(|()| self.reader.save());
-        match event {
-            Event::File(file) if file.state.is_end() => {
-                await_reader()?;
-                Ok(self.device.remove_file(file.number)?)
-            }
-            Event::FileDelivery(FileDelivery { outcome: Some(number), .. }) => {
-                await_reader()?;
-                Ok(self.device.confirm_file_outcomes(&[*number])?)
-            }
-            _ => Ok(()),
-        }
+        Ok(())
     }
 }
 

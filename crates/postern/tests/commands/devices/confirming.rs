@@ -6,7 +6,7 @@ use std::time::Duration;
 use postern_device::{Client, Event, Options};
 use serde_json::Value;
 
-use crate::support::{Desk, Running, eventually, payload};
+use crate::support::{Desk, Ran, Running, eventually, payload, text};
 
 fn recv(desk: &Desk, home: &str, options: &str) -> Command {
     let mut command = desk.command(format!("--json --home {home} recv {options}").trim_end());
@@ -92,4 +92,38 @@ fn with_failover_a_standby_gets_what_the_reader_has_not_confirmed() {
     read_all(&desk, "b");
     let reports = Vec::from_iter(read_all(&desk, "standby").0.iter().filter_map(payload));
     assert_eq!(reports.last().unwrap(), b"two");
+}
+
+#[test]
+fn the_ends_of_a_file_come_again_until_they_are_confirmed() {
+    let desk = Desk::with_devices(&["a", "b"]);
+    desk.write("map", "the map");
+    desk.run("--home a send --to b --attach map -- see").exits(0);
+    for (home, event) in [("b", "file"), ("a", "file_outcome")] {
+        let end = || {
+            let lines = Ran::of(&mut recv(&desk, home, "--save in")).exits(0).objects();
+            lines.into_iter().find(|line| line["event"] == event)
+        };
+        eventually("the end has come", || end().is_some());
+        confirm(&desk, home, &end().unwrap());
+        assert_eq!(end(), None);
+    }
+}
+
+#[test]
+fn a_file_that_cannot_be_saved_stops_no_mail_and_is_tried_again() {
+    let desk = Desk::with_devices(&["a", "b"]);
+    desk.write("map", "the map");
+    let sent = desk.json("--home a send --to b --attach map -- see");
+    let path = format!("in/{}-1", text(&sent["id"]));
+    std::fs::create_dir_all(desk.path(&path)).unwrap();
+    let lines = Ran::of(&mut recv(&desk, "b", "--save in")).exits(3).says("map, cannot be saved").objects();
+    assert_eq!(lines.last().unwrap()["reason"], "files");
+
+    let mut reader = Running::start(recv(&desk, "b", "--follow --save in"));
+    desk.send("a", "b", "order");
+    while reader.next_object()["seq"] != 2 {}
+    std::fs::remove_dir(desk.path(&path)).unwrap();
+    while reader.next_object()["event"] != "file" {}
+    assert_eq!(desk.read(&path), "the map");
 }
