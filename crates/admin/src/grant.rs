@@ -69,6 +69,9 @@ pub struct GrantsAdded {
     /// The bundles on the withdrawn edges, if the custodians have answered.
     #[serde(default)]
     pub waiting: Option<u64>,
+    /// The files there.
+    #[serde(default)]
+    pub waiting_files: Option<u64>,
     /// Why a sync that was only tried would be refused.
     #[serde(default)]
     pub objection: Option<String>,
@@ -193,6 +196,11 @@ pub struct CustodianView {
     /// Those that wait and have not expired.
     pub bundles: u64,
     pub bundle_bytes: u64,
+    /// Those of which any piece waits. Absent if the relay's release is too old to say.
+    #[serde(default)]
+    pub files: Option<u64>,
+    #[serde(default)]
+    pub file_bytes: u64,
     /// By the recipient's receipts.
     pub collected: u64,
     /// This and the next are the highest sequence numbers. They are positions, not counts.

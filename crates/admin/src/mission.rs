@@ -181,6 +181,10 @@ pub struct EdgesChanged {
     /// The bundles on the edges that stay open, of devices that leave a mission. Those that are orders for that
     /// mission become notices. Custodians cannot count them apart.
     pub waiting_on_open: Option<u64>,
+    /// As `waiting`, for files.
+    pub waiting_files: Option<u64>,
+    /// As `waiting_on_open`, for files.
+    pub waiting_files_on_open: Option<u64>,
     /// How many such edges there are. A phone on release 0.2.0 names no mission, so its orders there look like other mail.
     #[serde(default)]
     pub left_open: usize,

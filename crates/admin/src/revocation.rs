@@ -137,12 +137,24 @@ impl fmt::Display for OtherMission {
     }
 }
 
-/// The bundles that wait on some edges.
+/// The mail that waits on some edges.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Waiting {
     pub bundles: u64,
-    /// What waits on these is not known, and not in `bundles`.
+    /// A file can wait although its bundle is delivered.
+    #[serde(default)]
+    pub files: u64,
+    /// On these, more may wait than is counted.
     pub uncounted_edges: usize,
+}
+
+/// Such as "2 bundles and 1 file". `count` words one number with its noun.
+pub fn describe_mail(bundles: u64, files: u64, count: impl Fn(u64, &str) -> String) -> String {
+    match (bundles, files) {
+        (_, 0) => count(bundles, "bundle"),
+        (0, _) => count(files, "file"),
+        _ => format!("{} and {}", count(bundles, "bundle"), count(files, "file")),
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -218,7 +230,7 @@ pub struct Awaited {
     pub remaining_ms: u64,
 }
 
-/// An edge on which bundles of a revoked sender wait.
+/// An edge on which bundles or files of a revoked sender wait.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct QuarantinedEdge {
     pub from: String,
@@ -231,6 +243,9 @@ pub struct QuarantinedEdge {
     pub has_left: bool,
     /// The most that any custodian holds. Absent if too few answered.
     pub bundles: Option<u64>,
+    /// The same for files. Also absent if a relay's release is too old to say.
+    #[serde(default)]
+    pub files: Option<u64>,
     #[schema(value_type = Option<u64>)]
     pub released_before: Option<Time>,
 }

@@ -125,6 +125,8 @@ pub struct LargeQueue {
     pub grant: GrantId,
     pub quarantined: bool,
     pub bundles: u64,
+    #[serde(default)]
+    pub files: u64,
     pub bytes: u64,
 }
 

@@ -14,8 +14,10 @@ export const capital = (word) => word[0].toUpperCase() + word.slice(1);
 const faults = (rows) =>
   rows.slice(0, ROWS_SHOWN).map(({ line, message }) => el("p.error", line > 0 && `line ${line}: `, message));
 
-const waiting = ({ bundles, uncounted_edges }) =>
-  count(bundles, "bundle") + (uncounted_edges ? `, and an unknown number on ${count(uncounted_edges, "edge")}` : "");
+const waiting = ({ bundles, files, uncounted_edges }) =>
+  count(bundles, "bundle") +
+  (files ? ` and ${count(files, "file")}` : "") +
+  (uncounted_edges ? `, and an unknown number on ${count(uncounted_edges, "edge")}` : "");
 
 // The authority words these for the command line.
 const CAUSES = new Map([

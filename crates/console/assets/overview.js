@@ -162,10 +162,11 @@ function condition({ state, condition, silent_ms, checkpoint_age_ms }) {
 }
 
 function largest({ largest_queues: queues, largest_senders: senders }) {
-  const queue = ({ from, to, quarantined, bundles, bytes: size }) => [
+  const queue = ({ from, to, quarantined, bundles, files, bytes: size }) => [
     [link(quarantined ? "quarantine" : "devices", from), quarantined && " (quarantined)"],
     link("devices", to),
     number(bundles),
+    number(files),
     bytes(size),
   ];
   const sender = ({ name, revoked, relay, bytes: size }) => [
@@ -174,7 +175,7 @@ function largest({ largest_queues: queues, largest_senders: senders }) {
     bytes(size),
   ];
   return [
-    queues.length > 0 && card("Largest queues", table(["From", "To", "Bundles", "Size"], queues.map(queue))),
+    queues.length > 0 && card("Largest queues", table(["From", "To", "Bundles", "Files", "Size"], queues.map(queue))),
     senders.length > 0 && card("Largest senders", table(["Device", "Most at", "Size"], senders.map(sender))),
   ];
 }

@@ -19,11 +19,12 @@ export function quarantineList(page, of, after) {
     after,
     pause: 5000,
     load: (_, paging) => get("quarantine", { ...of, ...paging }),
-    headings: ["From", "To", "Bundles", "Revocation", "Released before", ""],
+    headings: ["From", "To", "Bundles", "Files", "Revocation", "Released before", ""],
     cells: (edge) => [
       [link("quarantine", edge.from), edge.has_left && " (has left)"],
       link("devices", edge.to),
       edge.bundles === null ? "unknown: too few relays answer" : number(edge.bundles),
+      edge.files === null ? "unknown" : number(edge.files),
       link("revocations", edge.revocation),
       time(edge.released_before),
       edge.bundles !== null && buttons(edge),

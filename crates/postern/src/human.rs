@@ -15,6 +15,10 @@ pub(crate) fn count(value: impl TryInto<u64>, noun: &str) -> String {
     format!("{} {noun}{}", number(value), if value == 1 { "" } else { "s" })
 }
 
+pub(crate) fn mail(bundles: u64, files: u64) -> String {
+    postern_admin::describe_mail(bundles, files, count)
+}
+
 pub(crate) fn bytes(value: u64) -> String {
     HumanBytes(value).to_string()
 }

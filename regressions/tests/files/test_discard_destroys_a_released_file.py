@@ -19,7 +19,7 @@ from harness.files import make_file, recv_files
 from harness.missions import time_of_loss
 
 
-@pytest.mark.open_bug("file-3")
+@pytest.mark.bug("file-3")
 def test_a_discard_spares_a_released_file(net, control):
     net.team("ana", "hq")
     net.send("ana", "hq", "The survey is attached", "--attach", make_file(net))

@@ -32,7 +32,7 @@ def counts(value):
     return value if isinstance(value, int) and value < 10**11 else None
 
 
-@pytest.mark.open_bug("file-4")
+@pytest.mark.bug("file-4")
 @pytest.mark.parametrize("command", COMMANDS)
 def test_a_preview_tells_a_waiting_file_from_nothing(net, control, command):
     net.team("ana", "ben", "hq")

@@ -18,7 +18,7 @@ from harness.command import need
 from harness.files import file_states, make_file, recv_files
 
 
-@pytest.mark.open_bug("file-4")
+@pytest.mark.bug("file-4")
 def test_the_operator_is_shown_a_quarantined_file(net, control):
     net.team("ana", "hq")
     net.send("ana", "hq", "The survey is attached", "--attach", make_file(net))

@@ -18,7 +18,7 @@ from harness.files import attach, make_file
 OFFLINE = ("cy", "di", "ed", "fay")
 
 
-@pytest.mark.open_bug("file-7")
+@pytest.mark.bug("file-7")
 def test_urgent_mail_passes_files_that_wait_for_others(deploy, control):
     net = small_relays(deploy)
     net.team("hq", "ana", *OFFLINE)

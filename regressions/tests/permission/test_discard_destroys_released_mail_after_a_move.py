@@ -17,7 +17,7 @@ import pytest
 from harness.missions import time_of_loss
 
 
-@pytest.mark.open_bug("permit-211")
+@pytest.mark.bug("permit-211")
 def test_a_discard_spares_released_mail_that_is_held(net, control):
     net.team("ana", "hq")
     net.send("ana", "hq", "the owner's report")

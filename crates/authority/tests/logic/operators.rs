@@ -154,6 +154,36 @@ fn a_discard_takes_a_revoker_outlives_a_restore_and_leaves_a_new_phone_its_edges
 }
 
 #[test]
+fn a_discard_counts_files_and_spares_those_that_may_be_released() {
+    let mut rig = network();
+    let (devices, before) = (vec!["b".to_owned()], rig.true_time());
+    rig.revoke(device("b"));
+    let release = postern_admin::ReleaseQuarantine {
+        request: RequestId([1; 16]),
+        devices: devices.clone(),
+        before,
+        ..Default::default()
+    };
+    ask!(rig, Request::ReleaseQuarantine(release) => Restricted);
+    let discard =
+        Request::DiscardQuarantine(DiscardQuarantine { devices, preview: true, ..Default::default() });
+    let list = Request::ListQuarantine { device: None, revocation: None, paging: Paging::default() };
+    let refusal = postern_admin::Cause::SomeAreReleased;
+    assert!(ask!(rig, list.clone() => Quarantine).items.is_empty());
+
+    rig.relays[1].counts_files = false;
+    assert_eq!(ask!(rig, list.clone() => Quarantine).items[0].files, None);
+    assert_eq!(rig.ask(discard.clone()).unwrap_err().cause, refusal);
+
+    (rig.relays[1].counts_files, rig.relays[1].edge.files) = (true, 2);
+    assert_eq!(ask!(rig, list => Quarantine).items[0].files, Some(2));
+    let preview = ask!(rig, discard.clone() => Restricted);
+    assert_eq!(preview.waiting.unwrap().files, 2 * preview.edges as u64);
+    rig.relays[1].edge.earlier_files = 1;
+    assert_eq!(rig.ask(discard).unwrap_err().cause, refusal);
+}
+
+#[test]
 fn why_names_what_holds_an_edge() {
     let mut rig = network();
     let suspend = rig.restriction(Action::Suspend, vec![edge("a", "b")]);

@@ -63,6 +63,7 @@ pub(crate) struct Relay {
     pub enrolled: Vec<pb::Enrolled>,
     /// What it says about any edge that it is asked about.
     pub edge: pb::EdgeReport,
+    pub counts_files: bool,
     pub cursors: BTreeMap<Partition, u64>,
     confirmed: Option<pb::Confirm>,
     report_at: BootTime,
@@ -126,6 +127,7 @@ impl Relay {
             grants: BTreeMap::new(),
             enrolled: Vec::new(),
             edge: Default::default(),
+            counts_files: true,
             cursors: BTreeMap::new(),
             confirmed: None,
             report_at: BootTime::default(),
@@ -453,8 +455,14 @@ impl Relay {
             feed_reply::Kind::Given(given) => self.given = given,
             feed_reply::Kind::Enrolled(enrolled) => self.enrolled.push(enrolled),
             feed_reply::Kind::Inspect(pb::Inspect { request, grants, .. }) => {
-                let edges =
-                    grants.into_iter().map(|grant| pb::EdgeReport { grant, ..self.edge.clone() }).collect();
+                let edges = grants
+                    .into_iter()
+                    .map(|grant| pb::EdgeReport {
+                        grant,
+                        counts_files: self.counts_files,
+                        ..self.edge.clone()
+                    })
+                    .collect();
                 self.ask_feed(feed_request::Kind::Inspection(pb::Inspection { request, edges }));
             }
             feed_reply::Kind::Elsewhere(_) => {}

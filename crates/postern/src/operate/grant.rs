@@ -280,7 +280,7 @@ fn describe(added: &GrantsAdded, dry_run: bool) -> String {
         format!("{summary}.")
     };
     if added.withdrawn > 0 {
-        summary += &format!(" {}", mission::held_mail(added.waiting));
+        summary += &format!(" {}", mission::held_mail(added.waiting, added.waiting_files));
     }
     summary.extend(
         added.objection.iter().map(|objection| format!(" This would be refused, since {objection}.")),

@@ -247,12 +247,15 @@ pub(super) fn describe(changed: &MembersChanged) -> String {
 fn endings(edges: &EdgesChanged) -> String {
     let mut text = String::new();
     if edges.ended > 0 {
-        text += &format!("\nThis ends {}. {}", count(edges.ended, "edge"), held_mail(edges.waiting));
-    }
-    if let Some(bundles) = edges.waiting_on_open.filter(|bundles| *bundles > 0) {
-        let bundles = count(bundles as usize, "bundle");
         text += &format!(
-            "\nOf what waits on edges that stay open ({bundles}), orders for a mission that is left are dropped."
+            "\nThis ends {}. {}",
+            count(edges.ended, "edge"),
+            held_mail(edges.waiting, edges.waiting_files)
+        );
+    }
+    if let Some(mail) = known_mail(edges.waiting_on_open, edges.waiting_files_on_open) {
+        text += &format!(
+            "\nOf what waits on edges that stay open ({mail}), orders for a mission that is left are dropped."
         );
     }
     text.extend((edges.left_open > 0).then(|| held_untagged(edges)));
@@ -284,14 +287,16 @@ fn held_untagged(EdgesChanged { untagged, untagged_edges, .. }: &EdgesChanged) -
     )
 }
 
-pub(super) fn held_mail(waiting: Option<u64>) -> String {
-    match waiting {
-        Some(0) => "Nothing waits there.".into(),
-        Some(bundles) => {
-            format!("What waits there ({}) is held until it expires.", count(bundles as usize, "bundle"))
-        }
+pub(super) fn held_mail(bundles: Option<u64>, files: Option<u64>) -> String {
+    match known_mail(bundles, files) {
+        Some(mail) => format!("What waits there ({mail}) is held until it expires."),
+        None if bundles.and(files).is_some() => "Nothing waits there.".into(),
         None => "What waits there is held until it expires.".into(),
     }
+}
+
+fn known_mail(bundles: Option<u64>, files: Option<u64>) -> Option<String> {
+    (bundles.max(files) > Some(0)).then(|| human::mail(bundles.unwrap_or(0), files.unwrap_or(0)))
 }
 
 const HEADINGS: [&str; 6] = ["mission", "talk", "until", "devices", "leads", "active"];

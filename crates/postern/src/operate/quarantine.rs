@@ -13,7 +13,7 @@ use crate::options::{self, Caution, Past, Vouching, past_moment};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
-    /// List the edges on which the bundles of revoked devices, and of those that have left, wait
+    /// List the edges on which the bundles and files of revoked devices, and of those that have left, wait
     List {
         /// Only this sender's
         #[arg(long, value_name = "NAME", value_parser = options::name)]
@@ -71,12 +71,13 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
         Command::List { device, revocation, limit } => {
             let request =
                 move |paging| Request::ListQuarantine { device: device.clone(), revocation, paging };
-            let headings = ["from", "to", "bundles", "revocation", "released before"];
+            let headings = ["from", "to", "bundles", "files", "revocation", "released before"];
             limit.print(context, request, headings, |edge: &QuarantinedEdge| {
-                let bundles = edge.bundles.map_or_else(|| "unknown".into(), human::number);
+                let [bundles, files] =
+                    [edge.bundles, edge.files].map(|it| it.map_or_else(|| "unknown".into(), human::number));
                 let released = human::or_dash(edge.released_before.map(human::time));
                 let from = format!("{}{}", edge.from, if edge.has_left { " (has left)" } else { "" });
-                [from, edge.to.clone(), bundles, edge.revocation.to_string(), released]
+                [from, edge.to.clone(), bundles, files, edge.revocation.to_string(), released]
             })
         }
         Command::Discard { mut devices, file, code_page, revocation, released_too, caution } => {

@@ -210,8 +210,8 @@ fn describe(hit: &Restricted) -> String {
     }
     let place = if hit.devices > 0 { "Waiting for them" } else { "Waiting on them" };
     for (label, counted) in [(place, hit.waiting), ("That time frees at most", hit.freed)] {
-        let Some(Waiting { bundles, uncounted_edges }) = counted else { continue };
-        text += &format!("\n{label}: {}", count(bundles, "bundle"));
+        let Some(Waiting { bundles, files, uncounted_edges }) = counted else { continue };
+        text += &format!("\n{label}: {}", human::mail(bundles, files));
         text += &match uncounted_edges {
             0 => ".".to_owned(),
             edges => format!(", and an unknown number on {}.", count(edges, "edge")),

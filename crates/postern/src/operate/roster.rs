@@ -58,6 +58,7 @@ pub(super) fn run(options: Options, context: &Context) -> Result<()> {
         "joined": members.joined, "left": members.left, "recast": members.recast, "leavers": members.leavers,
         "changes": members.changes, "new_missions": members.new_missions, "objection": members.objection,
         "ended": edges.ended, "waiting": edges.waiting, "waiting_on_open": edges.waiting_on_open,
+        "waiting_files": edges.waiting_files, "waiting_files_on_open": edges.waiting_files_on_open,
         "left_open": edges.left_open, "untagged": edges.untagged, "untagged_edges": edges.untagged_edges,
         "reopened": edges.reopened, "kept": edges.kept
     });

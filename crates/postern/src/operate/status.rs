@@ -52,7 +52,7 @@ fn describe(status: &Status) -> String {
     }
     if !status.largest_queues.is_empty() {
         parts.push(table(
-            ["largest queues", "bundles", "size"],
+            ["largest queues", "bundles", "files", "size"],
             status.largest_queues.iter().map(queue_cells),
         ));
     }
@@ -70,9 +70,14 @@ fn node_cells(node: &AuthorityNode) -> [String; 4] {
     [node.zone.clone(), node.address.clone(), human::word(&node.state), human::or_dash(node.version.clone())]
 }
 
-fn queue_cells(queue: &LargeQueue) -> [String; 3] {
+fn queue_cells(queue: &LargeQueue) -> [String; 4] {
     let note = if queue.quarantined { " (quarantined)" } else { "" };
-    [format!("{}:{}{note}", queue.from, queue.to), number(queue.bundles), human::bytes(queue.bytes)]
+    [
+        format!("{}:{}{note}", queue.from, queue.to),
+        number(queue.bundles),
+        number(queue.files),
+        human::bytes(queue.bytes),
+    ]
 }
 
 fn sender_cells(sender: &LargeSender) -> [String; 3] {

@@ -208,3 +208,17 @@ fn leaving_and_expiry_do_too() {
     assert_eq!(ends(&desk, "hq", 2), ["expired", "expired"]);
     await_empty_relays(&desk);
 }
+
+#[test]
+fn the_operator_sees_a_file_whose_bundle_is_delivered() {
+    let desk = Desk::with_devices(&["hq", "a"]);
+    desk.write("film", content(3 * MIB));
+    desk.run("--home hq send --to a --attach film -- see").exits(0);
+    desk.collect("a");
+    eventually("the queue is one file", || {
+        let queue = &desk.json("status")["largest_queues"][0];
+        queue["bundles"] == 0 && queue["files"] == 1
+    });
+    let why = desk.json("why hq a");
+    assert_eq!(why["obstacles"][0]["message"], "files wait for the recipient to connect");
+}

@@ -15,12 +15,12 @@ use postern_wire::limits::{
     VALIDITY_CLOCK_SLACK, VALIDITY_MAX,
 };
 use postern_wire::pb::{self, Reason};
-use postern_wire::{AttachedFile, DeviceId, Envelope, GrantId, Partition, Place, TimeBounds};
+use postern_wire::{AttachedFile, DeviceId, Envelope, GrantId, Header, Lane, Partition, Place, TimeBounds};
 
 use super::Accepting;
 use super::transit::is_bulk;
 use crate::custody::Objection;
-use crate::custody::{BodyKey, Budget, Claim, Edge, Queue, RECORD_OVERHEAD_BYTES};
+use crate::custody::{BodyKey, Budget, Claim, Edge, Held, Queue, RECORD_OVERHEAD_BYTES};
 use crate::fence::Sockets;
 
 /// A sender counts on from the last time that it was told, and its clock may run a little fast.
@@ -154,8 +154,10 @@ impl Accepting<'_> {
     }
 
     /// Whether an upload is beyond its sender's share on any edge. It then only holds up the others.
-    pub(super) fn is_hopeless(&self, key: BodyKey, body_bytes: u32) -> bool {
-        let claim = Claim { bytes: body_bytes.into(), is_small: false, edge_bytes: 0, fills_gap: true };
+    pub(super) fn is_hopeless(&self, key: BodyKey, header: &Header) -> bool {
+        let lane = if header.file.is_some() { Lane::Files } else { Lane::Main };
+        let claim =
+            Claim { lane, bytes: header.body_bytes.into(), is_small: false, edge_bytes: 0, fills_gap: true };
         self.check_own_share(None, key, claim).is_err()
     }
 
@@ -173,6 +175,7 @@ impl Accepting<'_> {
         }
         let body_bytes = envelope.wrapped_key().map_or(0, |_| u64::from(header.body_bytes));
         let claim = Claim {
+            lane: edge.lane,
             bytes: body_bytes + envelope.bytes().len() as u64 + RECORD_OVERHEAD_BYTES,
             is_small: body_bytes <= CHUNK_BYTES as u64,
             edge_bytes: queue.map_or(0, |queue| queue.bytes),
@@ -190,7 +193,8 @@ impl Accepting<'_> {
         }
         let bytes = self.uploaded(key) + CHUNK_BYTES as u64;
         let edge_bytes = queue.map_or(0, |queue| queue.bytes);
-        self.check_own_share(edge, key, Claim { bytes, is_small: false, edge_bytes, fills_gap })
+        let lane = edge.map_or(Lane::Main, |edge| edge.lane);
+        self.check_own_share(edge, key, Claim { lane, bytes, is_small: false, edge_bytes, fills_gap })
     }
 
     /// The claim is for a whole body, so what is here of it is left out. The answer is then the same
@@ -198,11 +202,11 @@ impl Accepting<'_> {
     fn check_own_share(&self, edge: Option<&Edge>, key: BodyKey, claim: Claim) -> Result<(), Reason> {
         let mail = self.custody.mail();
         let (budget, uploaded) = (mail.budget(), if claim.is_small { 0 } else { self.uploaded(key) });
-        let (budget, bytes) =
-            (Budget { held: budget.held - uploaded, ..budget }, mail.bytes_of(key.0) - uploaded);
-        budget.allow(bytes, claim).map_err(|reason| match edge {
+        let (budget, sender) =
+            (Budget { held: budget.held - uploaded, ..budget }, mail.held_by(key.0).without(uploaded));
+        budget.allow(sender, claim).map_err(|reason| match edge {
             // That sends the device on to them.
-            Some(edge) if budget.is_squeezed(bytes, claim) && self.have_others_more_room(edge, budget) => {
+            Some(edge) if budget.is_squeezed(sender, claim) && self.have_others_more_room(edge, budget) => {
                 Reason::DiskFull
             }
             _ => reason,
@@ -219,11 +223,11 @@ impl Accepting<'_> {
     /// Two zones are enough, so a disk that is short for everyone has a say only if no other can take the second copy.
     fn check_co_custodians_shares(&self, edge: &Edge, claim: Claim) -> Result<(), Reason> {
         let objection = |usage: &pb::Usage| {
-            let pb::Holding { bytes, loose_bytes, .. } =
+            let &pb::Holding { bytes, file_bytes, loose_bytes, .. } =
                 usage.senders.iter().find(|holding| holding.id == edge.terms.sender.0[..])?;
-            let held = usage.held_bytes.saturating_sub(*loose_bytes);
+            let held = usage.held_bytes.saturating_sub(loose_bytes);
             let budget = Budget { disk: usage.disk_bytes, room: usage.room_bytes, held };
-            budget.objection(bytes.saturating_sub(*loose_bytes), claim)
+            budget.objection(Held { bytes, file_bytes }.without(loose_bytes), claim)
         };
         let (mut is_crowding, mut has_second) = (false, false);
         for peer in self.view.co_custodians(edge.partition).filter(|peer| !self.peers.is_full(*peer)) {

@@ -76,7 +76,7 @@ impl Accepting<'_> {
                 Ok(partition) => partition,
                 Err(reason) => {
                     let key = (sender, envelope.header().bundle());
-                    if self.is_hopeless(key, envelope.header().body_bytes) {
+                    if self.is_hopeless(key, envelope.header()) {
                         self.custody.mail_mut().abandon_body(&key);
                     }
                     self.turn_away(route, *ticket, envelope.header().grant, reason);

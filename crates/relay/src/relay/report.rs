@@ -114,7 +114,9 @@ impl Relay {
     pub(super) fn edge_report(&self, grant: GrantId, question: &pb::Inspect) -> Option<pb::EdgeReport> {
         let view = self.view();
         let edge = self.custody.directory().edge(grant)?;
-        let queue = edge.queue.as_ref()?;
+        let lanes = [edge.queue.as_deref(), self.custody.directory().queue(grant.other_lane())];
+        let empty = lanes.iter().any(Option::is_some).then(Default::default)?;
+        let [queue, files] = lanes.map(|lane| lane.unwrap_or(&empty));
         let unexpired = Stamp {
             expires_at: Time(u64::MAX),
             received_at: Time(u64::MAX),
@@ -139,6 +141,10 @@ impl Relay {
             earlier: Some(earlier.count() as u64),
             grant: grant.to_bytes(),
             bundles: counts.waiting,
+            counts_files: true,
+            files: files.count_files(time, Time(u64::MAX)),
+            file_bytes: files.bytes,
+            earlier_files: if before == Time(0) { 0 } else { files.count_files(time, before) },
             untagged: untagged().count() as u64,
             untagged_queued_after: untagged().map(|entry| entry.queued_after().0).max().unwrap_or(0),
             collected: counts.collected,

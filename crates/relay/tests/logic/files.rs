@@ -454,3 +454,31 @@ fn a_sender_hears_of_an_awaited_file_unless_its_last_piece_is_there() {
         assert_eq!(awaited(&mut rig, late), count);
     }
 }
+
+#[test]
+fn reports_count_a_file_apart_from_bundles_even_on_an_edge_that_has_had_none() {
+    let mut rig = with_map();
+    for (received_before, earlier_files) in [(1, 0), (u64::MAX, 1)] {
+        let inspect =
+            pb::Inspect { grants: vec![order().grant.to_bytes()], received_before, ..Default::default() };
+        rig.tell_feed(1, pb::feed_reply::Kind::Inspect(inspect));
+        rig.run(5);
+        let edge = rig.members[1].inspection.take().unwrap().edges.remove(0);
+        assert_eq!((edge.bundles, edge.files, edge.earlier_files), (0, 1, earlier_files));
+    }
+    let queues = rig.report(1).usage.unwrap().queues;
+    assert_eq!(Vec::from_iter(queues.iter().map(|it| (it.bundles, it.files))), [(0, 1)]);
+}
+
+#[test]
+fn pieces_are_in_their_senders_account_for_files_until_they_go_and_across_a_restart() {
+    let (mut rig, film) = (with_map(), vec![7; 3 * CHUNK_BYTES]);
+    submit(&mut rig, sole_piece(&film), &film);
+    rig.run(100);
+    rig.restart(1);
+    rig.run(200);
+    let holdings = |rig: &Rig| [0, 1, 2].map(|relay| rig.report(relay).usage.unwrap().senders.remove(0));
+    assert!(holdings(&rig).iter().all(|it| it.file_bytes == it.bytes && it.bytes > film.len() as u64));
+    take_back(&mut rig, sole_piece(&film));
+    assert!(holdings(&rig).iter().all(|it| it.file_bytes == it.bytes && it.bytes < film.len() as u64));
+}

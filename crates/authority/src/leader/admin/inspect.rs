@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use postern_admin::{
     CustodianView, DeviceState, Explanation, GrantState, Paging, Problem, QuarantinedEdge, Response,
+    describe_mail,
 };
 use postern_wire::limits::VALIDITY_MAX;
 use postern_wire::pb::Reason;
@@ -15,7 +16,7 @@ use super::quarantine::{has_last_reports, is_quarantined, released_before, stopp
 use super::session::call::{Call, Outcome, Step, done, repeat};
 use super::session::check;
 use super::session::custodians::{
-    Answers, Question, ask_custodians, await_answers, most_on, partition_of, waiting_on,
+    Answers, Mail, Question, ask_custodians, await_answers, most_on, partition_of, waiting_on,
 };
 use super::session::pages;
 use crate::leader::diagnosis::survey::survey;
@@ -73,7 +74,7 @@ pub(super) fn quarantine(
 fn list_waiting(call: &mut Call, grants: Vec<GrantIndex>, paging: Paging) -> Outcome {
     ask_custodians(call, &grants.clone(), move |call, answers| {
         let counted = grants.iter().copied().zip(waiting_on(call.state(), &grants, answers));
-        let waiting = counted.filter(|(_, bundles)| *bundles != Some(0));
+        let waiting = counted.filter(|(_, mail)| *mail != Mail::NOTHING);
         pages::answer(call, paging, waiting, quarantined_edge, Response::Quarantine)
     })
 }
@@ -87,7 +88,7 @@ fn stopped_by(state: &State, grant: GrantIndex) -> u64 {
     }
 }
 
-fn quarantined_edge(call: &Call, (index, bundles): (GrantIndex, Option<u64>)) -> QuarantinedEdge {
+fn quarantined_edge(call: &Call, (index, Mail { bundles, files }): (GrantIndex, Mail)) -> QuarantinedEdge {
     let directory = &call.state().directory;
     let (devices, grant) = (directory.devices(), &directory.grants()[index]);
     QuarantinedEdge {
@@ -97,6 +98,7 @@ fn quarantined_edge(call: &Call, (index, bundles): (GrantIndex, Option<u64>)) ->
         revocation: stopped_by(call.state(), index),
         has_left: !devices[grant.sender].restriction.is_revoked(),
         bundles,
+        files,
         released_before: released_before(call.state(), index),
     }
 }
@@ -192,8 +194,8 @@ pub(super) fn why(call: &mut Call, from: &str, to: &str) -> Outcome {
         let custodians: Vec<_> =
             custodians.map(|relay| view(state, relay, (index, &grants), answers)).collect();
         let waiting = grants.iter().zip(waiting_on(state, &grants, answers));
-        for (&own, bundles) in
-            waiting.filter(|(it, bundles)| *bundles > Some(0) && is_quarantined(state, **it))
+        for (&own, mail) in
+            waiting.filter(|(it, mail)| mail.is_known_to_wait() && is_quarantined(state, **it))
         {
             let fate = match released_before(state, own) {
                 Some(before) => {
@@ -201,7 +203,9 @@ pub(super) fn why(call: &mut Call, from: &str, to: &str) -> Outcome {
                 }
                 None => "in quarantine".to_owned(),
             };
-            let count = check::count(bundles.unwrap_or(0) as usize, "bundle");
+            let count = describe_mail(mail.bundles.unwrap_or(0), mail.files.unwrap_or(0), |it, noun| {
+                check::count(it as usize, noun)
+            });
             let message = format!("what a revoked phone of the sender has sent ({count}) is {fate}");
             obstacles.push(problem("quarantined", message, release.clone()));
         }
@@ -210,15 +214,24 @@ pub(super) fn why(call: &mut Call, from: &str, to: &str) -> Outcome {
         } else if holders(&custodians).any(|view| view.blocked.is_none())
             && !custodians.iter().any(|view| view.recipient_connected)
         {
-            obstacles.push(problem("recipient_offline", "bundles wait for the recipient to connect", None));
+            let what = if holders_of_bundles(&custodians).next().is_some() { "bundles" } else { "files" };
+            obstacles.push(problem(
+                "recipient_offline",
+                format!("{what} wait for the recipient to connect"),
+                None,
+            ));
         }
         obstacles.extend(obstacle_at(&custodians, obstacles.is_empty()));
         done(Response::Explanation(Explanation { grant: Some(info.clone()), custodians, obstacles }))
     })
 }
 
-/// Leaves out a custodian that only lacks another's receipt for all that it holds.
 fn holders(custodians: &[CustodianView]) -> impl Iterator<Item = &CustodianView> {
+    holders_of_bundles(custodians).chain(custodians.iter().filter(|view| view.files > Some(0)))
+}
+
+/// Leaves out a custodian that only lacks another's receipt for all that it holds.
+fn holders_of_bundles(custodians: &[CustodianView]) -> impl Iterator<Item = &CustodianView> {
     let signed_for = custodians.iter().map(|view| view.acknowledged_through).max().unwrap_or(0);
     let lacks_receipt =
         move |view: &CustodianView| view.acknowledged_through < signed_for && view.held_through <= signed_for;
@@ -227,7 +240,7 @@ fn holders(custodians: &[CustodianView]) -> impl Iterator<Item = &CustodianView>
 
 /// Only the sender knows whether the missing bundle was ever accepted.
 fn gap_at(custodians: &[CustodianView]) -> Option<Problem> {
-    let gaps: Option<Vec<_>> = holders(custodians).map(|view| view.missing).collect();
+    let gaps: Option<Vec<_>> = holders_of_bundles(custodians).map(|view| view.missing).collect();
     let message = format!(
         "bundles wait behind number {}, which no custodian that answered has. If it is still in the sender's outbox, \
          they come after it. If it was accepted, it is lost, and they come with a notice at the recipient's next \
@@ -332,13 +345,17 @@ fn view(
     let report =
         |grant: &GrantIndex| answer?.iter().find(|it| it.grant == state.directory.grants()[*grant].id.0[..]);
     let (own, reports) = (report(&latest).cloned().unwrap_or_default(), || all.iter().filter_map(report));
-    let first_waiting = reports().find(|it| own.bundles == 0 && it.bundles > 0).unwrap_or(&own);
+    let first_with =
+        |count: fn(&pb::EdgeReport) -> u64| std::iter::once(&own).chain(reports()).find(|it| count(it) > 0);
+    let first_waiting = first_with(|it| it.bundles).or_else(|| first_with(|it| it.files)).unwrap_or(&own);
     CustodianView {
         relay: state.roster.name(relay_id(relay)),
         zone: relay.zone.clone(),
         answered: answer.is_some(),
         bundles: reports().map(|it| it.bundles).fold(0, u64::saturating_add),
         bundle_bytes: reports().map(|it| it.bundle_bytes).fold(0, u64::saturating_add),
+        files: reports().try_fold(0, |sum, it| it.counts_files.then(|| it.files.saturating_add(sum))),
+        file_bytes: reports().map(|it| it.file_bytes).fold(0, u64::saturating_add),
         collected: reports().map(|it| it.collected).fold(0, u64::saturating_add),
         held_through: own.held_through,
         acknowledged_through: own.acknowledged_through,

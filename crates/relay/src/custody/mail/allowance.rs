@@ -3,6 +3,7 @@
 //! A fixed share would be too small for a dispatch server and too large for a crowd of phones. This one
 //! shrinks as the disk fills, and any number of senders leave room for one more.
 
+use postern_wire::Lane;
 use postern_wire::limits::BODY_BYTES_MAX;
 use postern_wire::pb::Reason;
 
@@ -25,9 +26,32 @@ pub(crate) struct Budget {
     pub(crate) held: u64,
 }
 
+/// What one sender holds of it.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Held {
+    pub(crate) bytes: u64,
+    /// The part that is pieces of files.
+    pub(crate) file_bytes: u64,
+}
+
+impl Held {
+    /// Files grow until they fill their sender's share, so they would stop all its bundles if they counted against those.
+    fn against(self, lane: Lane) -> u64 {
+        match lane {
+            Lane::Main => self.bytes.saturating_sub(self.file_bytes),
+            Lane::Files => self.bytes,
+        }
+    }
+
+    pub(crate) fn without(self, bytes: u64) -> Self {
+        Self { bytes: self.bytes.saturating_sub(bytes), ..self }
+    }
+}
+
 /// A request for space.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Claim {
+    pub(crate) lane: Lane,
     pub(crate) bytes: u64,
     pub(crate) is_small: bool,
     /// What waits on its edge.
@@ -45,9 +69,14 @@ pub(crate) enum Objection {
 }
 
 impl Claim {
+    fn may_take_reserve(&self) -> bool {
+        self.is_small && self.lane == Lane::Main
+    }
+
     /// An edge's own bytes count a second time, so one edge stops at a third of the disk, and leaves its
     /// sender room for the others.
-    fn charge(&self, sender_bytes: u64) -> u64 {
+    fn charge(&self, sender: Held) -> u64 {
+        let sender_bytes = sender.against(self.lane);
         if self.is_small && self.edge_bytes < SHORT_QUEUE_BYTES {
             sender_bytes / SHORT_QUEUE_DISCOUNT
         } else if self.fills_gap {
@@ -59,11 +88,11 @@ impl Claim {
 }
 
 impl Budget {
-    /// Whether a sender that holds `sender_bytes` may have more.
-    pub(crate) fn allow(&self, sender_bytes: u64, claim: Claim) -> Result<(), Reason> {
-        if claim.charge(sender_bytes).saturating_add(claim.bytes) <= self.free(claim.is_small) {
+    /// Whether a sender that holds so much may have more.
+    pub(crate) fn allow(&self, sender: Held, claim: Claim) -> Result<(), Reason> {
+        if claim.charge(sender).saturating_add(claim.bytes) <= self.free(claim.may_take_reserve()) {
             Ok(())
-        } else if self.is_crowded(claim.is_small) {
+        } else if self.is_crowded(claim.may_take_reserve()) {
             Err(Reason::DiskFull)
         } else {
             Err(Reason::QuotaExceeded)
@@ -71,17 +100,17 @@ impl Budget {
     }
 
     /// What this disk's want of room means for a sender at another custodian.
-    pub(crate) fn objection(&self, sender_bytes: u64, claim: Claim) -> Option<Objection> {
-        match self.allow(sender_bytes, claim).err()? {
-            Reason::QuotaExceeded if self.is_squeezed(sender_bytes, claim) => Some(Objection::Crowding),
+    pub(crate) fn objection(&self, sender: Held, claim: Claim) -> Option<Objection> {
+        match self.allow(sender, claim).err()? {
+            Reason::QuotaExceeded if self.is_squeezed(sender, claim) => Some(Objection::Crowding),
             Reason::QuotaExceeded => Some(Objection::OverShare),
-            _ => (claim.charge(sender_bytes) > self.disk / CROWDED_PART).then_some(Objection::Crowding),
+            _ => (claim.charge(sender) > self.disk / CROWDED_PART).then_some(Objection::Crowding),
         }
     }
 
     /// For a claim that does not fit: whether it would, but for other files.
-    pub(crate) fn is_squeezed(&self, sender_bytes: u64, claim: Claim) -> bool {
-        Self { room: self.disk, ..*self }.allow(sender_bytes, claim).is_ok()
+    pub(crate) fn is_squeezed(&self, sender: Held, claim: Claim) -> bool {
+        Self { room: self.disk, ..*self }.allow(sender, claim).is_ok()
     }
 
     /// Whether an operator should hear of it. A sliver of a large disk can still be ample.

@@ -8,7 +8,7 @@ use postern_store::{Location, Store};
 use postern_wire::limits::{
     BODY_BYTES_MAX, CHUNK_BYTES, CHUNKS_MAX, LOOSE_UPLOAD_BYTES_MAX, LOOSE_UPLOAD_TIME_MAX,
 };
-use postern_wire::{BootTime, BundleId, DeviceId, IdMap, Partition};
+use postern_wire::{BootTime, BundleId, DeviceId, IdMap, Lane, Partition};
 use slab::Slab;
 use smallvec::SmallVec;
 
@@ -24,6 +24,8 @@ pub(crate) struct Body {
     pub(crate) key: BodyKey,
     pub(crate) chunks: SmallVec<[Location; 1]>,
     pub(crate) bytes: u32,
+    /// Whose account it is in: that of the first envelope that has named it, and until then the main one.
+    lane: Lane,
     /// How many envelopes of each partition name it, in the order of the partitions.
     claims: SmallVec<[(Partition, u32); 2]>,
 }
@@ -163,9 +165,10 @@ impl Bodies {
     }
 
     fn attach(&mut self, key: BodyKey, at: Location, wait: Wait) {
-        let empty = || Body { key, chunks: SmallVec::new(), bytes: 0, claims: SmallVec::new() };
+        let empty =
+            || Body { key, chunks: SmallVec::new(), bytes: 0, lane: Lane::Main, claims: SmallVec::new() };
         let index = *self.by_key.entry(key).or_insert_with(|| self.all.insert(empty().into()));
-        self.accounts.charge(key.0, at);
+        self.accounts.charge(key.0, Lane::Main, at);
         self.all[index].chunks.push(at);
         self.all[index].bytes += record::chunk_data_bytes(at);
         *self.loose_chunks.entry(key.0).or_default() += 1;
@@ -184,9 +187,10 @@ impl Bodies {
     }
 
     /// Counts one more envelope that names the body. Returns the bytes by which that makes the partition larger.
-    pub(super) fn claim(&mut self, index: usize, partition: Partition) -> u64 {
+    pub(super) fn claim(&mut self, index: usize, partition: Partition, lane: Lane) -> u64 {
         if !self.all[index].is_claimed() {
             self.unloose(index);
+            self.move_to_account(index, lane);
         }
         let body = &mut self.all[index];
         match body.claims.binary_search_by_key(&partition, |(partition, _)| *partition) {
@@ -244,6 +248,15 @@ impl Bodies {
         }
     }
 
+    fn move_to_account(&mut self, index: usize, lane: Lane) {
+        let body = &mut self.all[index];
+        let former = std::mem::replace(&mut body.lane, lane);
+        for &at in body.chunks.iter().take_while(|_| former != lane) {
+            self.accounts.refund(body.key.0, former, at);
+            self.accounts.charge(body.key.0, lane, at);
+        }
+    }
+
     fn unloose(&mut self, index: usize) {
         if self.loose.remove(&index).is_some() {
             let Body { key: (sender, _), ref chunks, .. } = *self.all[index];
@@ -258,7 +271,7 @@ impl Bodies {
         let body = self.all.remove(index);
         self.by_key.remove(&body.key);
         for at in body.chunks {
-            self.accounts.refund(body.key.0, at);
+            self.accounts.refund(body.key.0, body.lane, at);
             free(store, at);
         }
     }

@@ -31,7 +31,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use postern_store::{Location, Store, Subject};
 use postern_wire::{
-    BootTime, BundleId, DeviceId, Envelope, GrantId, Partition, Place, Time, TimeBounds, WireError,
+    BootTime, BundleId, DeviceId, Envelope, GrantId, Lane, Partition, Place, Time, TimeBounds, WireError,
     chunk_count, pb,
 };
 
@@ -39,7 +39,7 @@ use super::record::{self, BodyKey, Form};
 use crate::work;
 pub(super) use abridged::Abridging;
 pub(crate) use acknowledge::Unkept;
-pub(crate) use allowance::{Budget, Claim, Objection};
+pub(crate) use allowance::{Budget, Claim, Held, Objection};
 use bodies::Bodies;
 pub(crate) use dates::{Redating, TIMES_A_FRAME};
 pub(crate) use directory::{Directory, Edge, Paper};
@@ -302,7 +302,7 @@ impl MailWriter<'_> {
     fn index(&mut self, grant: GrantId, place: Place, entry: Entry, repeat: bool) {
         let edge = self.mail.directory.edges.get_mut(&grant).expect("the caller has looked the edge up");
         let queue = edge.queue.get_or_insert_default();
-        self.mail.usage.envelopes.charge(edge.terms.sender, entry.at);
+        self.mail.usage.envelopes.charge(edge.terms.sender, edge.lane, entry.at);
         queue.insert(place, entry);
         queue.bundles += 1;
         queue.shrunk += u64::from(entry.is_shrunk());
@@ -310,7 +310,7 @@ impl MailWriter<'_> {
         self.mail.usage.queue_grew(grant, queue.bytes);
         let shelf = self.mail.directory.shelves.entry(edge.partition).or_default();
         shelf.bundles += 1;
-        shelf.bytes += claim(&mut self.mail.bodies, &entry, edge.partition);
+        shelf.bytes += claim(&mut self.mail.bodies, &entry, edge.partition, edge.lane);
         shelf.taken += u64::from(!repeat);
     }
 
@@ -324,9 +324,9 @@ impl MailWriter<'_> {
         queue.shrunk = queue.shrunk + u64::from(entry.is_shrunk()) - u64::from(old.is_shrunk());
         let shelf = self.mail.directory.shelves.entry(edge.partition).or_default();
         queue.bytes = queue.bytes + weight(&self.mail.bodies, &entry) - weight(&self.mail.bodies, &old);
-        shelf.bytes += claim(&mut self.mail.bodies, &entry, edge.partition);
-        self.mail.usage.envelopes.charge(edge.terms.sender, entry.at);
-        self.mail.usage.envelopes.refund(edge.terms.sender, old.at);
+        shelf.bytes += claim(&mut self.mail.bodies, &entry, edge.partition, edge.lane);
+        self.mail.usage.envelopes.charge(edge.terms.sender, edge.lane, entry.at);
+        self.mail.usage.envelopes.refund(edge.terms.sender, edge.lane, old.at);
         self.store.free_secret(old.at, subject(grant));
         shelf.bytes -= release(&mut self.mail.bodies, self.store, Store::free, &old, edge.partition);
     }
@@ -362,8 +362,8 @@ fn weight(bodies: &Bodies, entry: &Entry) -> u64 {
 }
 
 /// Returns what the entry adds to its partition, which holds a body once however many envelopes name it.
-fn claim(bodies: &mut Bodies, entry: &Entry, partition: Partition) -> u64 {
-    u64::from(entry.at.bytes()) + entry.body().map_or(0, |body| bodies.claim(body, partition))
+fn claim(bodies: &mut Bodies, entry: &Entry, partition: Partition, lane: Lane) -> u64 {
+    u64::from(entry.at.bytes()) + entry.body().map_or(0, |body| bodies.claim(body, partition, lane))
 }
 
 /// Undoes [`claim`], and returns what the partition loses.

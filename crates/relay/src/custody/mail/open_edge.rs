@@ -51,13 +51,13 @@ impl OpenEdge<'_> {
         &mut self,
         change: impl FnOnce(&mut Receipts) -> I,
     ) -> usize {
-        let Edge { queue: Some(queue), terms, partition, .. } = self.edge else {
+        let Edge { queue: Some(queue), terms, partition, lane, .. } = self.edge else {
             return 0;
         };
         let before = queue.receipts.len();
         let freed = change(&mut queue.receipts).into_iter().map(|at| self.store.free(at)).count();
         if queue.receipts.len() != before {
-            self.usage.envelopes.count_receipts(terms.sender, before, queue.receipts.len());
+            self.usage.envelopes.count_receipts(terms.sender, *lane, before, queue.receipts.len());
             let recipient = self.devices.entry(terms.recipient).or_default();
             let shelf = self.shelves.entry(*partition).or_default();
             for count in [&mut recipient.receipts, &mut shelf.receipts] {
@@ -73,7 +73,7 @@ impl OpenEdge<'_> {
         free: Free,
         remove: impl FnOnce(&mut Queue, &mut dyn FnMut(Entry)),
     ) -> u64 {
-        let Edge { queue: Some(queue), partition, terms, .. } = self.edge else {
+        let Edge { queue: Some(queue), partition, terms, lane, .. } = self.edge else {
             return 0;
         };
         let (mut bundles, mut shrunk, mut bytes, mut shelf_bytes, mut own_bytes) = (0, 0, 0, 0, 0);
@@ -85,7 +85,7 @@ impl OpenEdge<'_> {
             self.store.give_up_secret(entry.at, subject(terms.grant));
             shelf_bytes += release(self.bodies, self.store, free, &entry, *partition);
         });
-        self.usage.envelopes.refund_all(terms.sender, bundles, own_bytes);
+        self.usage.envelopes.refund_all(terms.sender, *lane, bundles, own_bytes);
         queue.bundles -= bundles;
         queue.shrunk -= shrunk;
         queue.bytes -= bytes;

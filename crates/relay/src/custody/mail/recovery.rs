@@ -175,10 +175,11 @@ impl MailWriter<'_> {
             return None;
         }
         let shelf = directory.shelves.entry(edge.partition).or_default();
-        let claimed: u64 = built.bodies.into_iter().map(|body| bodies.claim(body, edge.partition)).sum();
+        let claimed: u64 =
+            built.bodies.into_iter().map(|body| bodies.claim(body, edge.partition, edge.lane)).sum();
         shelf.bytes += built.record_bytes + claimed;
         shelf.bundles += queue.bundles;
-        usage.envelopes.charge_all(edge.terms.sender, queue.bundles, built.record_bytes);
+        usage.envelopes.charge_all(edge.terms.sender, edge.lane, queue.bundles, built.record_bytes);
         usage.queue_grew(grant, queue.bytes);
         edge.queue = Some(queue);
         built.is_undated.then_some((edge.terms.recipient, edge.partition))

@@ -1,13 +1,14 @@
 //! Who holds how much of the disk. It follows the index, so recovery rebuilds it with that.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::collections::hash_map::Entry as Slot;
 
 use postern_store::{Location, Store};
 use postern_wire::limits::EDGE_RECEIPTS_ASSURED;
-use postern_wire::{DeviceId, GrantId, IdMap, Partition, Time, pb};
+use postern_wire::{DeviceId, GrantId, IdMap, Lane, Partition, Time, pb};
 
-use super::{Bodies, Budget, Directory, Mail};
+use super::{Bodies, Budget, Directory, Held, Mail};
 
 /// A record's frame, and its line in the segment's index.
 pub(crate) const RECORD_OVERHEAD_BYTES: u64 = 160;
@@ -17,6 +18,8 @@ const RECEIPT_BYTES: u64 = 128 + RECORD_OVERHEAD_BYTES;
 const LARGEST_MAX: usize = 8;
 /// What grows is ranked at once. The search only finds what has become one of the largest by the shrinking of others.
 const EDGES_PER_STEP: usize = 64;
+/// On each edge, so that a step stays short.
+const FILES_LOOKED_AT: usize = 16;
 
 /// The keys with the most bytes, among those that it has been told of.
 struct Largest<K>(Vec<(K, u64)>);
@@ -48,7 +51,7 @@ impl<K: Copy + Eq> Largest<K> {
 /// The cost of one kind of record, by sender.
 #[derive(Default)]
 pub(super) struct Accounts {
-    by_sender: IdMap<DeviceId, u64>,
+    by_sender: IdMap<DeviceId, Held>,
     total: u64,
     largest: Largest<DeviceId>,
 }
@@ -58,61 +61,63 @@ fn cost(at: Location) -> u64 {
 }
 
 impl Accounts {
-    pub(super) fn charge(&mut self, sender: DeviceId, at: Location) {
-        self.add(sender, cost(at));
+    pub(super) fn charge(&mut self, sender: DeviceId, lane: Lane, at: Location) {
+        self.add(sender, lane, cost(at));
     }
 
-    pub(super) fn charge_all(&mut self, sender: DeviceId, records: u64, bytes: u64) {
-        self.add(sender, bytes + records * RECORD_OVERHEAD_BYTES);
+    pub(super) fn charge_all(&mut self, sender: DeviceId, lane: Lane, records: u64, bytes: u64) {
+        self.add(sender, lane, bytes + records * RECORD_OVERHEAD_BYTES);
     }
 
-    pub(super) fn refund_all(&mut self, sender: DeviceId, records: u64, bytes: u64) {
+    pub(super) fn refund_all(&mut self, sender: DeviceId, lane: Lane, records: u64, bytes: u64) {
         if records > 0 {
-            self.subtract(sender, bytes + records * RECORD_OVERHEAD_BYTES);
+            self.subtract(sender, lane, bytes + records * RECORD_OVERHEAD_BYTES);
         }
     }
 
-    pub(super) fn refund(&mut self, sender: DeviceId, at: Location) {
-        self.subtract(sender, cost(at));
+    pub(super) fn refund(&mut self, sender: DeviceId, lane: Lane, at: Location) {
+        self.subtract(sender, lane, cost(at));
     }
 
     /// For a change in the number of one edge's receipts. It takes the sender's runs to go beyond those that
     /// are assured, and they stay for long after the bundles.
-    pub(super) fn count_receipts(&mut self, sender: DeviceId, before: usize, after: usize) {
+    pub(super) fn count_receipts(&mut self, sender: DeviceId, lane: Lane, before: usize, after: usize) {
         let cost = |count: usize| count.saturating_sub(EDGE_RECEIPTS_ASSURED) as u64 * RECEIPT_BYTES;
         if cost(after) > cost(before) {
-            self.add(sender, cost(after) - cost(before));
+            self.add(sender, lane, cost(after) - cost(before));
         } else if cost(after) < cost(before) {
-            self.subtract(sender, cost(before) - cost(after));
+            self.subtract(sender, lane, cost(before) - cost(after));
         }
     }
 
-    fn add(&mut self, sender: DeviceId, bytes: u64) {
+    fn add(&mut self, sender: DeviceId, lane: Lane, bytes: u64) {
         let held = self.by_sender.entry(sender).or_default();
-        *held += bytes;
+        held.bytes += bytes;
+        held.file_bytes += if lane == Lane::Files { bytes } else { 0 };
         self.total += bytes;
-        self.largest.note(sender, *held);
+        self.largest.note(sender, held.bytes);
     }
 
-    fn subtract(&mut self, sender: DeviceId, bytes: u64) {
+    fn subtract(&mut self, sender: DeviceId, lane: Lane, bytes: u64) {
         let Slot::Occupied(mut held) = self.by_sender.entry(sender) else {
             panic!("a refund follows a charge")
         };
-        *held.get_mut() -= bytes;
+        held.get_mut().bytes -= bytes;
+        held.get_mut().file_bytes -= if lane == Lane::Files { bytes } else { 0 };
         self.total -= bytes;
-        self.largest.note(sender, *held.get());
-        if *held.get() == 0 {
+        self.largest.note(sender, held.get().bytes);
+        if held.get().bytes == 0 {
             held.remove();
         }
     }
 
-    fn of(&self, sender: DeviceId) -> u64 {
-        self.by_sender.get(&sender).copied().unwrap_or(0)
+    fn of(&self, sender: DeviceId) -> Held {
+        self.by_sender.get(&sender).copied().unwrap_or_default()
     }
 
     /// A sender can become one of the largest by another's refund.
     fn rank(&mut self, sender: DeviceId) {
-        self.largest.note(sender, self.of(sender));
+        self.largest.note(sender, self.of(sender).bytes);
     }
 }
 
@@ -129,13 +134,17 @@ pub(super) struct Usage {
     seen: usize,
 }
 
-/// Higher the sooner the grant lapses. 0 if it has lapsed, or outlasts the last bundle that waits under it.
+/// Higher the sooner the grant lapses. 0 if it has lapsed, or outlasts the last bundle and the files that wait under it.
 fn urgency_of_renewal(directory: &Directory, grant: GrantId, now: Time) -> u64 {
-    let end = directory.edge(grant).and_then(|edge| {
-        let last = edge.queue.as_ref().and_then(|queue| queue.get(&queue.last()?))?;
-        Some(edge.terms.not_after).filter(|end| now < *end && last.is_valid_at(*end))
-    });
-    end.map_or(0, |end| u64::MAX - end.0)
+    let last_bundle = directory.queue(grant).and_then(|queue| queue.get(&queue.last()?));
+    let is_outlasted = |end: Time| {
+        last_bundle.is_some_and(|last| last.is_valid_at(end))
+            || directory.queue(grant.other_lane()).is_some_and(|lane| {
+                lane.stretches().take(FILES_LOOKED_AT).any(|(_, first)| first.is_valid_at(end))
+            })
+    };
+    let end = directory.edge(grant).map(|edge| edge.terms.not_after);
+    end.filter(|end| now < *end && is_outlasted(*end)).map_or(0, |end| u64::MAX - end.0)
 }
 
 impl Usage {
@@ -178,8 +187,9 @@ impl Mail {
         Budget { disk, room, held: self.usage.envelopes.total + self.bodies.accounts.total }
     }
 
-    pub(crate) fn bytes_of(&self, sender: DeviceId) -> u64 {
-        self.usage.envelopes.of(sender) + self.bodies.accounts.of(sender)
+    pub(crate) fn held_by(&self, sender: DeviceId) -> Held {
+        let (envelopes, bodies) = (self.usage.envelopes.of(sender), self.bodies.accounts.of(sender));
+        Held { bytes: envelopes.bytes + bodies.bytes, file_bytes: envelopes.file_bytes + bodies.file_bytes }
     }
 
     /// What peers are told.
@@ -190,9 +200,10 @@ impl Mail {
         senders.dedup();
         let holding = |sender: DeviceId| pb::Holding {
             id: sender.to_bytes(),
-            bytes: self.bytes_of(sender),
+            bytes: self.held_by(sender).bytes,
+            file_bytes: self.held_by(sender).file_bytes,
             loose_bytes: self.bodies.loose_bytes(sender),
-            bundles: 0,
+            ..Default::default()
         };
         let budget = self.budget();
         pb::Usage {
@@ -209,17 +220,20 @@ impl Mail {
     /// What the authority is told.
     pub(crate) fn usage_report(&self) -> pb::Usage {
         let holding = |grant: GrantId| {
-            let queue = self.directory.queue(grant)?;
-            Some(pb::Holding {
-                id: self.directory[grant].terms.grant.to_bytes(),
-                bytes: queue.bytes,
-                bundles: queue.bundles,
-                loose_bytes: 0,
-            })
+            let lanes @ [main, files] = [grant, grant.other_lane()].map(|lane| self.directory.queue(lane));
+            pb::Holding {
+                id: grant.to_bytes(),
+                bytes: lanes.iter().flatten().map(|queue| queue.bytes).sum(),
+                bundles: main.map_or(0, |queue| queue.bundles),
+                files: files.map_or(0, |queue| queue.count_files(Time(0), Time(u64::MAX))),
+                ..Default::default()
+            }
         };
+        let edges = self.usage.queues.keys().filter_map(|lane| self.directory.edge(lane));
+        let grants = BTreeSet::from_iter(edges.map(|edge| edge.terms.grant));
         let lapsing = self.usage.lapsing.0.iter().filter(|(_, urgency)| *urgency > 0);
         pb::Usage {
-            queues: ranked(self.usage.queues.keys().filter_map(holding)),
+            queues: ranked(grants.into_iter().map(holding)),
             lapsing: lapsing.map(|(grant, _)| grant.to_bytes()).collect(),
             ..self.usage_by_sender()
         }

@@ -22,7 +22,7 @@ use super::restrict::selection::{check_as_shown, check_subject_count};
 use super::roster::unusual::{self, Allowance, Effects};
 use super::session::call::{Call, Outcome, Step, done, in_steps, repeat, when};
 use super::session::check::{self, Faults};
-use super::session::custodians::{ask_custodians, waiting_on};
+use super::session::custodians::{Mail, ask_custodians, waiting_on};
 use super::session::import::{BATCH_ROWS, import};
 use crate::state::{Change, Cut, DeviceIndex, Edge, GrantIndex, Loss, NewGrant, Rows, State};
 use overtaken::Planned;
@@ -381,9 +381,11 @@ impl Plan {
         }
         let withdrawn = Vec::from_iter(self.withdrawn.iter().copied());
         ask_custodians(call, &withdrawn.clone(), move |call, answers| {
-            self.added.waiting = waiting_on(call.state(), &withdrawn, answers).into_iter().sum();
+            Mail { bundles: self.added.waiting, files: self.added.waiting_files } =
+                waiting_on(call.state(), &withdrawn, answers).into_iter().sum();
             let edges = &EdgesChanged {
                 ended: self.added.withdrawn,
+                waiting_files: self.added.waiting_files,
                 waiting: self.added.waiting,
                 ..Default::default()
             };

@@ -6,7 +6,7 @@ use postern_admin::limits::LISTED_MAX;
 use postern_admin::{EdgesChanged, Reply};
 
 use crate::leader::admin::session::call::{Call, Outcome, Step, repeat};
-use crate::leader::admin::session::custodians::{Question, most_on, waiting_on};
+use crate::leader::admin::session::custodians::{Mail, Question, most_on, waiting_on};
 use crate::state::{Difference, GrantIndex, Move, Part, State};
 
 /// Some milliseconds for the leader, and for a relay.
@@ -91,7 +91,14 @@ impl Count {
         carriers: BTreeSet<GrantIndex>,
     ) -> Self {
         let waiting = closing.is_some().then_some(0);
-        let edges = EdgesChanged { waiting, waiting_on_open: Some(0), untagged: Some(0), ..edges };
+        let edges = EdgesChanged {
+            waiting,
+            waiting_files: waiting,
+            waiting_on_open: Some(0),
+            waiting_files_on_open: Some(0),
+            untagged: Some(0),
+            ..edges
+        };
         let mut this = Self { closing: closing.unwrap_or_default(), carriers, asked: None, edges };
         this.ask(call);
         this
@@ -132,8 +139,12 @@ impl Count {
         let untagged = most_on(state, open, &question.answers, |edge| edge.untagged);
         let add =
             |sum: &mut Option<u64>, counts: &[Option<u64>]| *sum = counts.iter().copied().chain([*sum]).sum();
-        add(&mut sums.waiting, &waiting_on(state, closing, &question.answers));
-        add(&mut sums.waiting_on_open, &waiting_on(state, open, &question.answers));
+        let [on_closing, on_open]: [Mail; 2] =
+            [closing, open].map(|edges| waiting_on(state, edges, &question.answers).into_iter().sum());
+        add(&mut sums.waiting, &[on_closing.bundles]);
+        add(&mut sums.waiting_files, &[on_closing.files]);
+        add(&mut sums.waiting_on_open, &[on_open.bundles]);
+        add(&mut sums.waiting_files_on_open, &[on_open.files]);
         add(&mut sums.untagged, &untagged);
         let (devices, room) = (state.directory.devices(), LISTED_MAX - sums.untagged_edges.len());
         for (grant, _) in open.iter().zip(untagged).filter(|(_, count)| *count > Some(0)).take(room) {

@@ -7,7 +7,7 @@ use postern_wire::pb::MeasureKind;
 use postern_wire::{GrantId, Hash, RequestId};
 
 use crate::leader::admin::quarantine::{
-    Earlier, QuarantineOrder, is_quarantined, released_before, stopped_by_number,
+    Earlier, QuarantineOrder, is_quarantined, stopped_by_number, vouched_before,
 };
 use crate::leader::admin::restrict::answer;
 use crate::leader::admin::restrict::selection::{Selected, check_subject_count};
@@ -60,9 +60,9 @@ pub(crate) fn discard(call: &mut Call, discard: DiscardQuarantine) -> Outcome {
         preview,
         shown,
     };
-    let released =
-        grants.iter().filter_map(|grant| released_before(state, *grant)).max().filter(|_| !released_too);
-    order.count_and_log(call, grants, summary, released.map_or(Earlier::DoNotMatter, Earlier::AreReleased))
+    let released = grants.iter().filter_map(|grant| vouched_before(state, *grant)).max().unwrap_or_default();
+    let earlier = if released_too { Earlier::DoNotMatter } else { Earlier::AreReleased(released) };
+    order.count_and_log(call, grants, summary, earlier)
 }
 
 /// The request by which an earlier attempt has discarded mail of these devices, if that is not committed yet.

@@ -18,7 +18,9 @@ use super::restrict::selection::{Selected, check_as_shown, check_subject_count};
 use super::restrict::{answer, subject};
 use super::session::call::{Call, Outcome, done};
 use super::session::check::{self, Faults};
-use super::session::custodians::{Question, await_answers, most_on, partition_of, total, waiting_on};
+use super::session::custodians::{
+    Mail, Question, await_answers, earlier_on, partition_of, total, waiting_on,
+};
 use crate::state::{Change, DeviceIndex, GrantIndex, Outlook, State, measure, relay_id, subjects};
 
 /// A grant that lasts longer gets its renewal in good time.
@@ -82,10 +84,20 @@ fn obstacle(state: &State, index: GrantIndex, now: Time) -> Option<String> {
 
 /// What a release has freed on an edge, from its quarantine and from its hold alike.
 pub(super) fn released_before(state: &State, grant: GrantIndex) -> Option<Time> {
+    releases(state, grant).min().flatten()
+}
+
+/// What an operator has chosen to have delivered, even if something else has stopped it since.
+pub(super) fn vouched_before(state: &State, grant: GrantIndex) -> Option<Time> {
+    releases(state, grant).max().flatten()
+}
+
+/// From the edge's quarantine and from its hold, where it has them.
+fn releases(state: &State, grant: GrantIndex) -> impl Iterator<Item = Option<Time>> {
     let (directory, id) = (&state.directory, state.directory.grants()[grant].id);
     let from_quarantine = is_quarantined(state, grant).then(|| directory.grants().released_before(id));
     let from_hold = has_last_reports(state, grant).then(|| directory.holds().on(id)?.released_before);
-    from_quarantine.into_iter().chain(from_hold).min().flatten()
+    from_quarantine.into_iter().chain(from_hold)
 }
 
 /// The phones that this number revoked or took out of a mission. An earlier one may have done so first, as when a
@@ -196,7 +208,7 @@ impl QuarantineOrder {
             Question::put_for(call, &grants, &pb::Inspect { received_before, ..Default::default() });
         await_answers(question, move |call, answers| {
             let state = call.state();
-            let counts = most_on(state, &grants, answers, |edge| edge.earlier.unwrap_or(edge.bundles));
+            let counts = earlier_on(state, &grants, answers);
             // One of two may be refilling, and its 0 must not cost a released bundle.
             let have_all_answered = |grant: GrantIndex| {
                 state
@@ -204,11 +216,14 @@ impl QuarantineOrder {
                     .custodians(partition_of(state, grant))
                     .all(|relay| answers.contains_key(&relay_id(relay)))
             };
-            let may_be_uncollected = |(grant, count): (&GrantIndex, &Option<u64>)| {
-                (*count != Some(0) || !have_all_answered(*grant)) && released_before(state, *grant).is_some()
+            // A release may have come while the custodians counted.
+            let may_be_uncollected = |grant: GrantIndex, count: Mail, counted_before: Time| {
+                vouched_before(state, grant).is_some_and(|before| {
+                    count != Mail::NOTHING || !have_all_answered(grant) || before > counted_before
+                })
             };
-            if matches!(earlier, Earlier::AreReleased(_))
-                && grants.iter().zip(&counts).any(may_be_uncollected)
+            if let Earlier::AreReleased(before) = earlier
+                && grants.iter().zip(&counts).any(|(grant, count)| may_be_uncollected(*grant, *count, before))
             {
                 let why = "some of it is released, and may not be collected yet; --released-too discards that as well";
                 return Err(check::refused(why).because(Cause::SomeAreReleased));

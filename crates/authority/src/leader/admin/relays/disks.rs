@@ -56,6 +56,7 @@ pub(crate) fn largest_queues(call: &Call, relays: &[RelayInfo]) -> Vec<LargeQueu
             grant: grant.id,
             quarantined: from.restriction.is_revoked(),
             bundles: holding.bundles,
+            files: holding.files,
             bytes: holding.bytes,
         })
     };

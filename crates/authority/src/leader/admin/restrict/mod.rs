@@ -254,7 +254,7 @@ fn measures_for(kinds: [MeasureKind; 2], cause: Bytes, subjects: [&[Subject]; 2]
 fn with_count(call: &mut Call, dropped: Vec<GrantIndex>, summary: Restricted) -> Outcome {
     let respond = move |waiting| done(Response::Restricted(Restricted { waiting: Some(waiting), ..summary }));
     if dropped.len() > COUNTED_EDGES_MAX {
-        return respond(Waiting { bundles: 0, uncounted_edges: dropped.len() });
+        return respond(Waiting { uncounted_edges: dropped.len(), ..Default::default() });
     }
     count_waiting(call, dropped, |_, waiting| respond(waiting))
 }

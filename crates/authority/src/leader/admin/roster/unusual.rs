@@ -169,8 +169,9 @@ fn many_movers(call: &Call, Effects { population, leavers, regroupings, .. }: &E
 }
 
 fn many_bundles(call: &Call, effects: &Effects) -> Option<String> {
-    let held =
-        [effects.edges.waiting, effects.edges.waiting_on_open].into_iter().flatten().sum::<u64>() as usize;
+    let edges = effects.edges;
+    let counts = [edges.waiting, edges.waiting_files, edges.waiting_on_open, edges.waiting_files_on_open];
+    let held = counts.into_iter().flatten().sum::<u64>() as usize;
     if held <= BUNDLES_ALWAYS_ALLOWED.max(effects.population) {
         return None;
     }
@@ -178,6 +179,8 @@ fn many_bundles(call: &Call, effects: &Effects) -> Option<String> {
     let most = partitions.iter().filter_map(|copies| copies.iter().map(|(_, _, copy)| copy.bundles).max());
     let waiting = most.fold(0, u64::saturating_add) as usize;
     (held > waiting / CLOSED_ONE_IN).then(|| {
-        format!("{held} bundles might be held or dropped, which is more than a tenth of all that wait")
+        format!(
+            "{held} bundles and files might be held or dropped, which is more than a tenth of all that wait"
+        )
     })
 }

@@ -81,9 +81,53 @@ impl Question {
     }
 }
 
-/// For each grant: its bundles at the custodian that has most, unless too few have answered.
-pub(crate) fn waiting_on(state: &State, grants: &[GrantIndex], answers: &Answers) -> Vec<Option<u64>> {
-    most_on(state, grants, answers, |edge| edge.bundles)
+/// The mail on one edge, or on several. `None` is a number that the custodians' answers do not tell.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Mail {
+    pub bundles: Option<u64>,
+    pub files: Option<u64>,
+}
+
+impl Mail {
+    pub(crate) const NOTHING: Self = Self { bundles: Some(0), files: Some(0) };
+
+    pub(crate) fn is_known_to_wait(self) -> bool {
+        self.bundles.max(self.files) > Some(0)
+    }
+}
+
+impl std::iter::Sum for Mail {
+    fn sum<I: Iterator<Item = Self>>(edges: I) -> Self {
+        let add = |one: Option<u64>, other: Option<u64>| Some(one?.saturating_add(other?));
+        edges.fold(Self::NOTHING, |sum, edge| Self {
+            bundles: add(sum.bundles, edge.bundles),
+            files: add(sum.files, edge.files),
+        })
+    }
+}
+
+/// For each grant: what waits at the custodian that has most.
+pub(crate) fn waiting_on(state: &State, grants: &[GrantIndex], answers: &Answers) -> Vec<Mail> {
+    mail_on(state, grants, answers, |edge| edge.bundles, |edge| edge.files)
+}
+
+/// The same, of what is from before the question's time.
+pub(crate) fn earlier_on(state: &State, grants: &[GrantIndex], answers: &Answers) -> Vec<Mail> {
+    mail_on(state, grants, answers, |edge| edge.earlier.unwrap_or(edge.bundles), |edge| edge.earlier_files)
+}
+
+fn mail_on(
+    state: &State,
+    grants: &[GrantIndex],
+    answers: &Answers,
+    bundles: fn(&pb::EdgeReport) -> u64,
+    files: fn(&pb::EdgeReport) -> u64,
+) -> Vec<Mail> {
+    let [bundles, files, untold] = [bundles, files, |edge| u64::from(!edge.counts_files)]
+        .map(|count| most_on(state, grants, answers, count));
+    let files =
+        files.into_iter().zip(untold).map(|(files, untold)| files.filter(|it| *it > 0 || untold == Some(0)));
+    bundles.into_iter().zip(files).map(|(bundles, files)| Mail { bundles, files }).collect()
 }
 
 pub(crate) fn most_on(
@@ -119,7 +163,11 @@ pub(crate) fn count_waiting(
     })
 }
 
-pub(crate) fn total(counts: &[Option<u64>]) -> Waiting {
-    let bundles = counts.iter().flatten().copied().fold(0, u64::saturating_add);
-    Waiting { bundles, uncounted_edges: counts.iter().filter(|it| it.is_none()).count() }
+pub(crate) fn total(edges: &[Mail]) -> Waiting {
+    let sum = |count: fn(&Mail) -> Option<u64>| edges.iter().filter_map(count).fold(0, u64::saturating_add);
+    Waiting {
+        bundles: sum(|edge| edge.bundles),
+        files: sum(|edge| edge.files),
+        uncounted_edges: edges.iter().filter(|edge| edge.bundles.and(edge.files).is_none()).count(),
+    }
 }
