@@ -49,6 +49,8 @@ Two starts are still not compared, since a length moves with each repeat. `statu
 
 ## What it costs, and what is left
 
+Release 0.6.0 [gave marks owners](marks-with-owners.md), which ended the limits on a second restore, the first 3 s and a stolen key.
+
 - All deliveries wait for that repeat. The alert `PosternAuthorityWaits` pages after 15 s.
 - A wipe, or a second restore from an earlier backup, forgets the marks. The refusal says so, and has promised nothing. 0.4.0 carried requests over a second restore, which caused restore-142.
 - A request in the first 3 s of a hearing is parked and leaves no mark, or each ordinary election could stop deliveries. A command that ends within them says only that the leader is silent.

@@ -38,8 +38,8 @@ def begin_hearing(net, backup=None, relays_up=1):
 
 
 def is_whole(net):
-    """Whether the authority waits for no relay. It may still wait for a repeat."""
-    return net.is_well() or "repeat that now" in net.advice()
+    """Whether the authority waits for no relay. It may still wait for an operator."""
+    return net.is_well() or "resume-deliveries" in net.advice()
 
 
 def end_hearing(net, relays_up=1):

@@ -100,6 +100,7 @@ impl Caller {
             let (Links { profile, timeout, .. }, idle) = (&*operator.0, operator.idle().pop());
             let mut client = idle.unwrap_or_else(|| Client::new(profile.clone()));
             client.set_timeout(*timeout);
+            client.intend(None);
             let mut desk = Desk { client, patience: wait(patience.wait_ms).unwrap_or(*timeout), repeat };
             let outcome = work(&mut desk);
             operator.idle().push(desk.client);

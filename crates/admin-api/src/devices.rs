@@ -138,6 +138,7 @@ pub(crate) async fn replace_device(
 fn replace(desk: &mut Desk, name: String, new: NewPhone) -> Result<Done<Replaced>> {
     let NewPhone { broken: is_broken, again, phone, reason, app, qr } = new;
     let form = Form::new(app, qr)?;
+    desk.client.intend_replacement(name.clone(), is_broken);
     // The request itself checks `is_broken`, unless it is a repeat.
     let DeviceDetail { device, slow_replacement, .. } =
         desk.ask(Request::preview_replacement(name.clone(), false))?;

@@ -77,14 +77,7 @@ impl Restriction {
         let Self {
             issued_by, clocks_were_right, open_invites, skip_unknown, reason, dry_run: preview, ..
         } = self;
-        let Settled { mut targets, open_end, notes } = match &self.list {
-            Some(list) => desk.client.settle(read_list(list.as_bytes())?)??,
-            None => Settled::default(),
-        };
-        if self.list.is_some() && targets.is_empty() {
-            return Err(Failure::invalid("the list names no device or edge"));
-        }
-        targets.extend(self.edges.into_iter().map(|it| Target::Edge {
+        let mut targets = Vec::from_iter(self.edges.into_iter().map(|it| Target::Edge {
             line: 0,
             from: it.from.0,
             to: it.to.0,
@@ -92,13 +85,29 @@ impl Restriction {
         targets.extend(self.devices.into_iter().map(|Name(name)| Target::Device { line: 0, name }));
         targets.extend(self.missions.into_iter().map(|Name(name)| Target::Mission { line: 0, name }));
         let (since, shown) = (self.since.map(time), self.shown.map(|it| it.0));
-        let selection = Selection { targets, issued_by, since, clocks_were_right, open_invites, open_end };
-        let restrict =
+        let selection =
+            Selection { targets, issued_by, since, clocks_were_right, open_invites, open_end: None };
+        let mut restrict =
             Restrict { request: Default::default(), action, selection, reason, skip_unknown, preview, shown };
+        let notes = self.list.map(|list| add_list(&mut restrict, &list, desk)).transpose()?;
         let mut done = desk.restrict(Request::Restrict(restrict), preview)?;
-        done.notes = notes;
+        done.notes = notes.unwrap_or_default();
         Ok(Json(done))
     }
+}
+
+/// Returns what the reader has left out.
+fn add_list(restrict: &mut Restrict, list: &str, desk: &mut Desk) -> Result<Vec<String>> {
+    let (list, mut rough) = (read_list(list.as_bytes())?, restrict.clone());
+    rough.selection.targets.extend(list.plain_targets());
+    desk.client.intend(Some(&Request::Restrict(rough)));
+    let Settled { targets, open_end, notes } = desk.client.settle(list)??;
+    if targets.is_empty() {
+        return Err(Failure::invalid("the list names no device or edge"));
+    }
+    restrict.selection.targets.splice(..0, targets);
+    restrict.selection.open_end = open_end;
+    Ok(notes)
 }
 
 /// List or search revocations and suspensions, the newest first

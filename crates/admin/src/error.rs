@@ -36,6 +36,8 @@ pub enum ErrorKind {
 pub enum Cause {
     /// The leader's log does not accept the key, but relays that are yet to be heard may know better.
     KeyInDoubt,
+    /// The authority waits for relays. Deliveries stay closed until the request is logged, so repeat it.
+    HeldUp,
     /// A revocation or a leaving closed the row's edge while the request was under way.
     Overtaken,
     /// An end of the row's edge has left its mission, so only a grant that is typed opens it.

@@ -5,6 +5,7 @@
 //! again. Every request is safe to repeat after a broken link or a redirect.
 
 mod attested;
+mod cutoff;
 mod deed;
 mod device;
 mod error;
@@ -25,6 +26,7 @@ mod revocation;
 mod status;
 
 pub use attested::{Attestable, Attested, InviteKeys, NewSigner, SignerCard, SkippedSigner};
+pub use cutoff::{Concerns, Cutoff, NOTHING_IS_CLOSED, utc_date};
 pub use device::*;
 pub use error::{Cause, Error, ErrorKind, RowError};
 pub use exchange::{Exchange, Step};

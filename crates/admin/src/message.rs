@@ -172,6 +172,9 @@ pub enum Request {
         /// The earlier answer that the operator has agreed to. Without it, or if more is now at stake, nothing changes.
         agreed: Option<Resumption>,
     },
+    /// `Done`: the link's next request is a step of a command that cuts this off. If that step is not served, deliveries
+    /// stay closed as if it were the cut itself. While a request waits so, a [`Reply::Part`] with `HeldUp` says that.
+    Intend(Cutoff),
     /// `HeldUp`: the first of the restrictions for which deliveries are still closed.
     ResumeDeliveries {
         /// From an earlier answer: those that the operator gives up.
@@ -272,15 +275,6 @@ impl Request {
         Self::RotateSigner { signer, retire_older: false, invite_keys, skipped }
     }
 
-    /// Whether it revokes or suspends. A leader that must turn that away keeps deliveries closed until it is repeated.
-    pub fn cuts_off(&self) -> bool {
-        match self {
-            Self::Restrict(restrict) => !restrict.preview && restrict.action != Action::Resume,
-            Self::RevokeOperator { .. } => true,
-            _ => false,
-        }
-    }
-
     /// The id by which a repeat of it is known.
     pub fn id(&self) -> Option<RequestId> {
         if let with_id!(request) = self { Some(*request) } else { None }
@@ -308,6 +302,7 @@ impl Request {
         match self {
             Self::Status
             | Self::WhoAmI
+            | Self::Intend(_)
             | Self::ListDevices(_)
             | Self::ShowDevice { replacement: None, .. }
             | Self::FindNames { .. }

@@ -115,7 +115,9 @@ async fn settle_history(node: &Node, round: &Round) -> Result<bool, Error> {
                 positions().filter_map(|it| Some(it.vote?.leader_id)).chain(ids().map(|id| id.leader_id));
             let terms = leaders.map(|leader| leader.term).chain([Term(roster.since.0)]);
             let first = histories::first_id(node.key, terms, ids().map(|id| id.index).max().unwrap_or(0));
-            node.restart(Restart::Begin(first)).await
+            let legacies =
+                round.answers.iter().filter_map(|answer| answer.legacy.clone()).chain(node.legacy());
+            node.restart(Restart::Begin(first, storage::Legacy::gather(&Vec::from_iter(legacies)))).await
         }
     }
 }
@@ -222,9 +224,10 @@ impl Round {
 
 async fn ask_all(node: &Node) -> Result<Round, Error> {
     let (key, now, reading) = (node.key, BootTime::now(), Time::wall_clock());
-    let (uptime, sync_time) = (now - node.started, node.log.sync_time());
+    let (uptime, sync_time, last_bytes) = (now - node.started, node.log.sync_time(), node.last_bytes());
     node.host.run(move |host| {
         host.logic.hear_sync_time(key, sync_time);
+        host.logic.hear_disk(key, last_bytes);
         host.logic.wall_clock(key, reading, now, BootTime::now());
         host.logic.hear_uptime(key, uptime, now);
     });
@@ -276,6 +279,7 @@ async fn ask(node: &Node, peer: &Contact) -> Option<ProbeAnswer> {
     node.host.run(move |host| {
         host.logic.hear_uptime(key, uptime, now);
         host.logic.hear_sync_time(key, answer.sync_time);
+        host.logic.hear_disk(key, answer.last_bytes);
         host.logic.wall_clock(key, reading, asked, now);
         kept.into_iter().for_each(|kept| host.logic.keep_time(kept, asked, now));
     });

@@ -23,6 +23,7 @@ mod roster;
 mod rpc;
 mod run;
 mod setup;
+mod snapshots;
 mod stage;
 mod storage;
 mod timekeeping;

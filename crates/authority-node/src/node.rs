@@ -18,7 +18,7 @@ use crate::host::Handle;
 use crate::restart::Restart;
 use crate::roster::Roster;
 use crate::stage::Stage;
-use crate::storage::{BackupSummary, Damage, LogStore, Machine, SnapshotFile};
+use crate::storage::{BackupSummary, Damage, Legacy, LogStore, Machine, Room, SnapshotFile};
 use crate::types::Types;
 
 const UNPOISONED: &str = "nothing panics while it holds the roster";
@@ -51,9 +51,12 @@ pub(crate) struct Node {
     was_in_use: AtomicBool,
     pub dir: PathBuf,
     pub data: PathBuf,
+    pub room: Room,
+    legacy: Option<Legacy>,
     stage: watch::Sender<Stage>,
     roster: Mutex<Roster>,
-    roster_file: Mutex<()>,
+    /// Whether the file is older than `roster`, for lack of room.
+    roster_file: Mutex<bool>,
 }
 
 impl Node {
@@ -78,13 +81,15 @@ impl Node {
             reach: watch::Sender::new(reach),
             is_in_doubt: true.into(),
             data: folder.data(),
+            room: Room::new(folder.data()),
+            legacy: Legacy::read(&folder.data()),
             damage,
             started: BootTime::now(),
             probe_rounds: 0.into(),
             was_in_use: false.into(),
             dir: folder.dir.clone(),
             stage: watch::Sender::new(Stage::Asking { silent_zones: Vec::new() }),
-            roster_file: Mutex::new(()),
+            roster_file: Mutex::new(false),
             roster: Mutex::new(folder.roster.clone()),
         };
         node.announce(folder.roster.clone());
@@ -112,19 +117,31 @@ impl Node {
         if changed == *roster {
             return Ok(());
         }
-        let has_same_nodes = Roster { number: roster.number, ..changed.clone() } == *roster;
         *roster = changed.clone();
         self.announce(changed);
         drop(roster);
         // A slow disk must not hold up those who only read it.
+        self.save_roster(true)
+    }
+
+    pub(crate) fn save_roster_if_owed(&self) -> Result<(), Error> {
+        self.save_roster(false)
+    }
+
+    fn save_roster(&self, has_changed: bool) -> Result<(), Error> {
         block_in_place(|| {
-            let _writing = self.roster_file.lock().expect(UNPOISONED);
-            match write_roster(&self.dir, &self.roster()) {
-                // The number rises with each placement, and an older one is as true.
-                Err(error) if has_same_nodes && error.is_for_lack_of_room() => Ok(()),
-                written => written,
-            }
+            let mut is_owed = self.roster_file.lock().expect(UNPOISONED);
+            let written =
+                if has_changed || *is_owed { write_roster(&self.dir, &self.roster()) } else { Ok(()) };
+            // To exit would leave the file just as old, and stop deliveries too.
+            *is_owed = written.as_ref().is_err_and(Error::is_for_lack_of_room);
+            if *is_owed { Ok(()) } else { written }
         })
+    }
+
+    /// Only while it holds a backup.
+    pub(crate) fn legacy(&self) -> Option<Legacy> {
+        self.legacy.as_ref().filter(|_| self.backup.borrow().is_some()).cloned()
     }
 
     pub(crate) fn is_in_doubt(&self) -> bool {
@@ -186,7 +203,12 @@ impl Node {
 
     /// Until it has, it makes no snapshot, and its log lives on its reserve.
     pub(crate) fn has_room(&self) -> bool {
-        block_in_place(|| crate::storage::has_room(&self.data, self.snapshots.bytes()))
+        block_in_place(|| self.room.fits(self.snapshots.next_bytes()))
+    }
+
+    /// By how much its log can still grow, if it had no room at the last look.
+    pub(crate) fn last_bytes(&self) -> Option<u64> {
+        self.room.scarce_bytes().map(|free| free + self.log.spare_bytes())
     }
 
     /// Kept apart from the log, since it matters only once that is lost.

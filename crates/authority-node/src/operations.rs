@@ -17,6 +17,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::node::{Node, Raft, read_metrics};
 use crate::rpc::probe;
+use crate::snapshots;
+use crate::storage::Machine;
 use crate::types::{Peer, node_id};
 
 const CHUNK_BYTES: usize = 128 << 10;
@@ -28,6 +30,7 @@ const NEWCOMER_SILENCE_MAX: Duration = Duration::from_secs(5);
 pub(crate) async fn answer(
     node: Arc<Node>,
     raft: Raft,
+    machine: Machine,
     link: LinkId,
     request: NodeRequest,
     closed: oneshot::Receiver<()>,
@@ -39,7 +42,7 @@ pub(crate) async fn answer(
             replace(&node, &raft, Contact { zone, address, key }).await
         }
         NodeRequest::Backup => tokio::select! {
-            outcome = back_up(&node, &raft, link) => outcome.map(|()| Response::Done).map_err(unavailable),
+            outcome = back_up(&node, &raft, &machine, link) => outcome,
             _ = closed => return,
         },
     };
@@ -93,6 +96,7 @@ async fn replace(node: &Node, raft: &Raft, new: Contact) -> Result<Response, Err
     }
 
     if !present.voter_ids().any(|voter| present.get_node(&voter).is_some_and(|known| known.0 == new)) {
+        check_room(node, &new).await?;
         check_succession(node, &new).await?;
     }
 
@@ -117,6 +121,25 @@ async fn replace(node: &Node, raft: &Raft, new: Contact) -> Result<Response, Err
         |_| unavailable("the node is replaced, but that is pending until most relays have saved it");
     timeout(SAVE_TIME_MAX, await_relays(node, new)).await.map_err(pending)??;
     Ok(members(raft))
+}
+
+/// A node that cannot note the new list beside its log would believe the replaced node again after a restore.
+async fn check_room(node: &Node, new: &Contact) -> Result<(), Error> {
+    let is_full = async |peer: &Contact| {
+        if peer.key == node.key {
+            return !node.has_room();
+        }
+        matches!(timeout(NEWCOMER_SILENCE_MAX, probe(&node.host, peer)).await, Ok(Ok(answer)) if answer.last_bytes.is_some())
+    };
+    let voters = node.roster().voters;
+    let staying = Vec::from_iter(voters.iter().filter(|voter| voter.zone != new.zone).chain([new]));
+    let Some(full) = join_all(staying.iter().map(|peer| is_full(peer))).await.iter().position(|it| *it)
+    else {
+        return Ok(());
+    };
+    let message =
+        format!("the disk of the node in {:?} is full; free some room there first", staying[full].zone);
+    Err(Error::new(ErrorKind::Refused, message))
 }
 
 /// Relays take the new list only from most nodes of the one that they hold, and give no mail out meanwhile.
@@ -159,13 +182,15 @@ async fn await_relays(node: &Node, new: Contact) -> Result<(), Error> {
     }
 }
 
-async fn back_up(node: &Node, raft: &Raft, link: LinkId) -> io::Result<()> {
-    let wanted = read_metrics(raft, |metrics| metrics.last_applied);
-    // A snapshot that is already being built may be too old, and Raft ignores a request meanwhile.
-    while read_metrics(raft, |metrics| metrics.snapshot) < wanted {
-        raft.trigger().snapshot().await.map_err(io::Error::other)?;
-        sleep(RETRY_AFTER).await;
+async fn back_up(node: &Node, raft: &Raft, machine: &Machine, link: LinkId) -> Result<Response, Error> {
+    if !snapshots::make(node, raft, machine).await.map_err(unavailable)? {
+        let message = "the leader's disk has no room to make a backup; `postern status` names the node, so free some there";
+        return Err(Error::new(ErrorKind::Refused, message));
     }
+    send_snapshot(node, link).await.map(|()| Response::Done).map_err(unavailable)
+}
+
+async fn send_snapshot(node: &Node, link: LinkId) -> io::Result<()> {
     let backup = block_in_place(|| node.snapshots.as_backup())?;
     for chunk in backup.chunks(CHUNK_BYTES).map(Vec::from) {
         node.host.run(move |host| host.logic.answer_node(&mut host.reactor, link, &Reply::Chunk(chunk)));

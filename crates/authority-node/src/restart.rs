@@ -4,6 +4,7 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::{env, io, process};
 
+use postern_authority::Marks;
 use postern_wire::{BootTime, PublicKey};
 
 use crate::error::{Error, about};
@@ -12,7 +13,7 @@ use crate::roster::Roster;
 use crate::storage;
 use crate::types::{LogId, SnapshotMeta};
 
-#[derive(Debug, Clone)]
+#[derive(Clone)]
 pub(crate) enum Restart {
     AsItIs,
     /// With a roster that names other nodes.
@@ -22,7 +23,7 @@ pub(crate) enum Restart {
     /// As if restored, from all that its log has.
     FromOwnState,
     /// With its backup as a new history's first entry.
-    Begin(LogId),
+    Begin(LogId, Marks),
 }
 
 /// Runs the process's own command line anew, under the same process id. Returns only if that fails.
@@ -53,7 +54,7 @@ pub(crate) async fn carry_out(
             let meta = SnapshotMeta { last_log_id: node.log.position().last, ..Default::default() };
             storage::keep_as_backup(data, root, &meta, &state)?;
         }
-        Restart::Begin(first) => storage::begin_history(data, root, first, &node.roster())?,
+        Restart::Begin(first, marks) => storage::begin_history(data, root, first, &node.roster(), &marks)?,
     }
     let mut arguments = env::args_os();
     let name = arguments.next().unwrap_or_default();

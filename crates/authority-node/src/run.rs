@@ -21,19 +21,11 @@ use crate::leadership::{ELECTION_TIMEOUT_MAX, ELECTION_TIMEOUT_MIN};
 use crate::node::{Node, Raft, read_metrics};
 use crate::storage::{self, Machine};
 use crate::types::node_id;
-use crate::{admission, health, leadership, membership, notes, operations, restart, rpc, timekeeping};
+use crate::{
+    admission, health, leadership, membership, notes, operations, restart, rpc, snapshots, timekeeping,
+};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
-/// A snapshot is due when the log has grown by this much, and by half the last snapshot's size.
-const SNAPSHOT_AFTER_BYTES: u64 = 2 << 20;
-/// It is also due once a start would replay the log for this long, and the log has become calm.
-const SNAPSHOT_AFTER_REPLAY: Duration = Duration::from_secs(1);
-const BUSY_SNAPSHOT_AFTER_REPLAY: Duration = Duration::from_secs(10);
-/// What a calm log adds to that between two looks.
-const CALM_REPLAY: Duration = Duration::from_millis(100);
-/// The log is then written anew, which takes one more sync. On so slow a disk that could cost the relays their leases.
-const SLOW_SYNC: Duration = Duration::from_secs(1);
-const SLOW_SNAPSHOT_AFTER_BYTES: u64 = 64 << 20;
 const FILE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -126,7 +118,8 @@ async fn serve(node: Arc<Node>, outputs: Outputs, monitor: Option<Monitor>) -> R
     let raft = raft.await.map_err(Error::stopped)?;
     node.raft.get_or_init(|| raft.clone());
     tasks.spawn(leadership::follow_and_lead(node.clone(), raft.clone(), proposals));
-    tasks.spawn(keep_house(node.clone(), raft.clone(), machine));
+    tasks.spawn(keep_house(node.clone(), raft.clone()));
+    tasks.spawn(snapshots::make_when_due(node.clone(), raft.clone(), machine.clone()));
     tasks.spawn(membership::follow_log(node.clone(), raft.clone()));
     tasks.spawn(notes::keep_up(node.clone()));
     tasks.spawn(timekeeping::take_notes(node.clone()));
@@ -138,7 +131,7 @@ async fn serve(node: Arc<Node>, outputs: Outputs, monitor: Option<Monitor>) -> R
     loop {
         tokio::select! {
             Some((link, request, closed)) = requests.recv() => {
-                tokio::spawn(operations::answer(node.clone(), raft.clone(), link, request, closed));
+                tokio::spawn(operations::answer(node.clone(), raft.clone(), machine.clone(), link, request, closed));
             }
             Some(ended) = tasks.join_next() => return ended.map_err(Error::stopped)?,
         }
@@ -177,29 +170,19 @@ fn raft_config() -> Result<Arc<openraft::Config>, Error> {
     config.validate().map(Arc::new).map_err(Error::stopped)
 }
 
-/// Asks for snapshots, and ends the node if Raft has stopped.
-async fn keep_house(node: Arc<Node>, raft: Raft, machine: Machine) -> Result<(), Error> {
-    let mut replay = Duration::ZERO;
+/// Watches the room on the disk, and ends the node if Raft has stopped.
+async fn keep_house(node: Arc<Node>, raft: Raft) -> Result<(), Error> {
     for round in 0_u64.. {
         let metrics = read_metrics(&raft, Clone::clone);
         metrics.running_state.map_err(Error::stopped)?;
         if !node.was_in_use() && node.host.ask(|host| host.logic.has_witnesses()).await? {
             node.note_use();
         }
-        let mut is_due = || {
-            let is_slow = node.log.sync_time() >= SLOW_SYNC;
-            let bytes = if is_slow { SLOW_SNAPSHOT_AFTER_BYTES } else { SNAPSHOT_AFTER_BYTES };
-            let is_calm = std::mem::replace(&mut replay, machine.replay_time()) + CALM_REPLAY > replay;
-            let replay_max = if is_calm { SNAPSHOT_AFTER_REPLAY } else { BUSY_SNAPSHOT_AFTER_REPLAY };
-            node.log.bytes_after(metrics.snapshot) > bytes.max(node.snapshots.bytes() / 2)
-                || (replay > replay_max && !is_slow)
-        };
         // After a panic its metrics only stand still.
         raft.is_initialized().await.map_err(Error::stopped)?;
-        if round % 40 == 0 && metrics.last_applied > metrics.snapshot && is_due() && node.has_room() {
-            raft.trigger().snapshot().await.map_err(Error::stopped)?;
-        }
-        if round % 400 == 0 && !node.has_room() {
+        if round % 10 == 0 && node.has_room() {
+            node.save_roster_if_owed()?;
+        } else if round % 400 == 0 {
             tracing::error!("the disk is full; the node exits once its log's reserve is spent");
         }
         tokio::time::sleep(HOUSEKEEPING_INTERVAL).await;

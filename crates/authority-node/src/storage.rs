@@ -3,6 +3,7 @@
 mod backup;
 mod damage;
 mod files;
+mod legacy;
 mod log;
 mod log_file;
 mod log_writer;
@@ -27,14 +28,15 @@ pub(crate) use self::backup::{
     BackupSummary, begin_history, drop_backup, keep_as_backup, read_backup, restore,
 };
 pub(crate) use self::damage::Damage;
-use self::files::{BACKUP, DRAFT_PREFIX, LOG, SNAPSHOT, set_aside};
+use self::files::{BACKUP, DRAFT_PREFIX, LEGACY, LOG, SNAPSHOT, set_aside};
+pub(crate) use self::legacy::Legacy;
 pub(crate) use self::log::LogStore;
 pub(crate) use self::log_file::Position;
 use self::log_file::{Change, Log};
 use self::log_writer::LogWriter;
 pub(crate) use self::machine::Machine;
 pub(crate) use self::record::{read_record, write_record};
-pub(crate) use self::room::has_room;
+pub(crate) use self::room::Room;
 pub(crate) use self::snapshot_file::SnapshotFile;
 use crate::error::about;
 
@@ -121,5 +123,5 @@ pub(crate) fn open(data: &Path, mount: Mount, root: PublicKey) -> io::Result<Ope
 
 /// After this the node starts as if wiped.
 pub(crate) fn abandon(data: &Path) -> io::Result<()> {
-    set_aside(data, &[LOG, SNAPSHOT, BACKUP])
+    set_aside(data, &[LOG, SNAPSHOT, BACKUP, LEGACY])
 }

@@ -54,6 +54,12 @@ impl Snapshot {
         to.flush()
     }
 
+    /// How many bytes [`Self::write`] writes.
+    pub fn size(&self) -> io::Result<u64> {
+        let mut bytes = Vec::new();
+        self.write(&mut bytes).map(|()| bytes.len() as u64)
+    }
+
     pub fn read(mut from: impl Read) -> Result<Restored, FormatError> {
         let mut bytes = Vec::new();
         from.read_to_end(&mut bytes)?;

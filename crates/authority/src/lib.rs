@@ -19,6 +19,7 @@ mod genesis;
 mod guide;
 mod helpers;
 mod leader;
+mod marks;
 mod metrics;
 mod node_list;
 mod nodes;
@@ -44,6 +45,7 @@ use genesis::Past;
 pub use genesis::{Contact, Genesis, PARTITIONS_DEFAULT, PARTITIONS_MAX};
 pub use leader::Job;
 use leader::{Leader, Turn, View};
+pub use marks::Marks;
 pub use metrics::Metrics;
 pub use node_list::{ListNumber, NodeList};
 pub use nodes::NodeNews;
@@ -200,6 +202,11 @@ impl Authority {
     /// What a sync of a node's log takes. Give each node's, and this one's, with its wall clock.
     pub fn hear_sync_time(&mut self, node: PublicKey, time: Duration) {
         self.nodes.sync_times.insert(node, time);
+    }
+
+    /// By how much a node's log can still grow, if its disk is full. Give each node's, and this one's, with its wall clock.
+    pub fn hear_disk(&mut self, node: PublicKey, last_bytes: Option<u64>) {
+        self.nodes.hear_disk(node, last_bytes);
     }
 
     /// Authority time as this node knows it, for [`Self::keep_time`] on the others.

@@ -28,6 +28,7 @@ pub(crate) struct Nodes {
     /// For how long each node's process had been running, and when that was heard.
     uptimes: BTreeMap<PublicKey, (Duration, BootTime)>,
     pub sync_times: BTreeMap<PublicKey, Duration>,
+    last_bytes: BTreeMap<PublicKey, Option<u64>>,
 }
 
 struct Known {
@@ -102,6 +103,15 @@ impl Nodes {
 
     pub(crate) fn hear_uptime(&mut self, node: PublicKey, uptime: Duration, now: BootTime) {
         self.uptimes.insert(node, (uptime, now));
+    }
+
+    pub(crate) fn hear_disk(&mut self, node: PublicKey, last_bytes: Option<u64>) {
+        self.last_bytes.insert(node, last_bytes);
+    }
+
+    /// By how much its log can still grow, if it runs on a full disk.
+    pub(crate) fn last_bytes(&self, node: PublicKey) -> Option<u64> {
+        self.last_bytes.get(&node)?.filter(|_| self.describe(node).0 != NodeState::Silent)
     }
 
     /// How many nodes are known to have been running for that long.

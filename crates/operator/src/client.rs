@@ -10,6 +10,7 @@ use postern_admin::{
 };
 use postern_wire::{PublicKey, Release, Service, SigningKey};
 
+use crate::closure::{Closure, Intent};
 use crate::{Answer, Budget, Contact, Profile, release};
 
 const TIMEOUT_DEFAULT: Duration = Duration::from_secs(30);
@@ -41,6 +42,8 @@ pub struct Client {
     /// The latest that a leader was seen to run.
     release: Release,
     leader: Option<Link>,
+    /// See [`Self::intend`].
+    intent: Option<Intent>,
 }
 
 struct Link {
@@ -48,6 +51,14 @@ struct Link {
     socket: postern_net::Client,
     /// By most of the listed nodes.
     is_confirmed: bool,
+}
+
+impl Link {
+    /// Frames that the kernel does not take at once leave while we wait for the answer.
+    fn send(&mut self, frames: &[Vec<u8>]) -> io::Result<()> {
+        self.socket.set_timeout(Duration::ZERO);
+        frames.iter().try_for_each(|frame| unless_late(self.socket.send(frame)).map(drop))
+    }
 }
 
 #[allow(clippy::large_enum_variant)]
@@ -79,9 +90,9 @@ struct Call<'a> {
     doubt: Option<Error>,
     /// That leader, if it takes offers and the last search ended with most nodes confirming it.
     doubter: Option<Contact>,
-    /// The frames of a request that such a leader may keep deliveries closed for, and what it has said to that.
-    offer: Option<Vec<Vec<u8>>>,
+    /// What such a leader has said to the offer.
     answer_in_doubt: Option<Error>,
+    closure: &'a mut Closure,
     /// How far the present attempt has come.
     stage: Option<Stage>,
     /// The furthest that any has come which the leader then gave up. To come as far again is no progress.
@@ -116,6 +127,7 @@ impl Client {
             budget: None,
             release: Release::default(),
             leader: None,
+            intent: None,
         }
     }
 
@@ -152,6 +164,12 @@ impl Client {
         (self.timeout, self.budget) = (timeout.max(REQUEST_TIME_LEAST), Some(budget));
     }
 
+    /// Says that the next requests lead up to this one. If it cuts something off, deliveries stay closed when any of
+    /// them is held up. That lasts until the last step has been asked.
+    pub fn intend(&mut self, request: Option<&Request>) {
+        self.intent = request.and_then(Intent::of);
+    }
+
     /// `T` is what the request's [`Response`] holds, such as `Status` for [`Request::Status`].
     pub fn ask<T: Answer>(&mut self, request: Request) -> Result<T, Error> {
         self.ask_watching(request, |_, _| {})
@@ -186,20 +204,21 @@ impl Client {
         progress: &mut dyn FnMut(u64, u64),
         part: &mut dyn FnMut(Response),
     ) -> Result<(Response, Vec<u8>), Error> {
-        let offer = request.cuts_off().then(|| request.clone().into_frames());
+        let intent = if request.ends_intent() { self.intent.take() } else { self.intent.clone() };
+        let closure = &mut Closure::of(&request, intent);
         if let Some(needed) = release::needed_for(&request).filter(|needed| self.release < *needed) {
-            // A leader that doubts the key gives no status, but may keep deliveries closed for the request.
-            let (status, _) = self.send(Request::Status, offer.clone(), &mut |_, _| {}, &mut drop)?;
+            let (status, _) =
+                self.send(Request::Status, &mut closure.of_step_before(&request), &mut |_, _| {}, &mut drop)?;
             self.release = release::of_leader(&expected(status)?);
             release::check(self.release, needed)?;
         }
-        self.send(request, offer, progress, part)
+        self.send(request, closure, progress, part)
     }
 
     fn send(
         &mut self,
         mut request: Request,
-        offer: Option<Vec<Vec<u8>>>,
+        closure: &mut Closure,
         progress: &mut dyn FnMut(u64, u64),
         part: &mut dyn FnMut(Response),
     ) -> Result<(Response, Vec<u8>), Error> {
@@ -223,7 +242,7 @@ impl Client {
             takes_lone_word,
             doubt: None,
             doubter: None,
-            offer,
+            closure,
             answer_in_doubt: None,
             stage: None,
             given_up_at: None,
@@ -237,7 +256,7 @@ impl Client {
     }
 
     fn repeat(&mut self, call: &mut Call, goes_in_parts: bool) -> Result<Response, Error> {
-        let (mut has_reason, mut may_be_half_done) = (false, false);
+        let (mut reason, mut may_be_half_done) = (None, false);
         while Instant::now() < call.deadline {
             let Some(link) = self.leader.take().or_else(|| self.find_leader(None, call)) else {
                 if let Some(refusal) = call.refusal.take() {
@@ -250,7 +269,8 @@ impl Client {
             let is_too_late_to_tell = Instant::now() + SILENCE > call.deadline;
             match self.attempt(link, call) {
                 Ok(Err(error)) if error.kind == ErrorKind::Unavailable => {
-                    (call.trouble, has_reason) = (error.message, true);
+                    call.closure.hear(&error);
+                    (call.trouble, reason) = (error.message.clone(), Some(error.message));
                     call.given_up_at = call.given_up_at.max(call.stage);
                 }
                 // The refusal says that nothing was changed, which is true of the repeat alone.
@@ -266,7 +286,7 @@ impl Client {
                     return outcome;
                 }
                 // The leader's own reason says more than a repeat that the deadline cut short.
-                Err(_) if has_reason && is_too_late_to_tell => {}
+                Err(_) if reason.is_some() && is_too_late_to_tell => {}
                 Err(error) => call.trouble = error.to_string(),
             }
             may_be_half_done = goes_in_parts;
@@ -275,16 +295,25 @@ impl Client {
         if let Some(doubt) = call.answer_in_doubt.take().or(call.doubt.take()) {
             return Err(doubt);
         }
-        let message =
+        let mut message =
             format!("not finished within {:.1?}, and safe to ask again: {}", self.timeout, call.trouble);
-        Err(Error::new(ErrorKind::Unavailable, message))
+        // A leader's own reason says what has become of the request.
+        if reason.as_ref() != Some(&call.trouble) {
+            message.extend(call.closure.fate().map(|fate| format!("; {fate}")));
+        }
+        Err(Error::new(ErrorKind::Unavailable, message).because(call.closure.cause()))
     }
 
     /// Such a leader ends a link after one request, so this takes another. The request is repeated all the same.
     fn offer_to_doubter(&self, call: &mut Call) {
-        let Some((contact, frames)) = call.doubter.take().zip(call.offer.as_ref()) else { return };
+        let Some((contact, frames)) =
+            call.doubter.take().and_then(|it| Some((it, call.closure.offer(&call.frames)?)))
+        else {
+            return;
+        };
         let patience = call.deadline.saturating_duration_since(Instant::now()).max(REQUEST_TIME_LEAST);
-        if let Ok((_, Step::Finished(Err(error)))) = ask_once(&contact, &self.profile.key(), frames, patience)
+        if let Ok((_, Step::Finished(Err(error)))) =
+            ask_once(&contact, &self.profile.key(), &frames, patience)
             && error.kind == ErrorKind::Unavailable
         {
             call.answer_in_doubt = Some(error);
@@ -293,11 +322,8 @@ impl Client {
 
     /// Leaves in `self.leader` the link that is best for the next request, if any.
     fn attempt(&mut self, mut link: Link, call: &mut Call) -> io::Result<Result<Response, Error>> {
-        // Frames that the kernel does not take at once leave while we wait for the answer.
-        link.socket.set_timeout(Duration::ZERO);
-        for frame in &call.frames {
-            unless_late(link.socket.send(frame))?;
-        }
+        let mut herald = call.closure.herald();
+        link.send(herald.as_ref().unwrap_or(&call.frames))?;
         call.chunks.clear();
         call.stage = None;
         call.plan.iter_mut().zip(call.newest_plan.take()).for_each(|(plan, newest)| plan.hear(newest));
@@ -328,6 +354,19 @@ impl Client {
             let stage =
                 if let Step::Progress { done, .. } = step { Stage::Working(done) } else { Stage::Answering };
             match step {
+                Step::Finished(Ok(_)) if herald.is_some() => {
+                    (herald, exchange) = (None, Exchange::default());
+                    link.send(&call.frames)?;
+                    continue;
+                }
+                Step::Finished(Err(error)) if herald.is_some() && error.kind == ErrorKind::BadInput => {
+                    call.closure.go_without_intent();
+                    return Err(io::Error::other("the leader runs an earlier release"));
+                }
+                Step::Part(Response::HeldUp(_)) => {
+                    call.closure.note_mark();
+                    continue;
+                }
                 Step::Finished(outcome) => {
                     // The authority may close the link of a key that it refuses.
                     let refused = outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Forbidden);

@@ -51,6 +51,12 @@ impl Client {
         Ok(self.ask::<DevicesAdded>(Request::AddDevices(add))?.invites.pop())
     }
 
+    /// For one that is confirmed, and begins with a look at the device.
+    pub fn intend_replacement(&mut self, name: String, is_broken: bool) {
+        let (request, reason) = Default::default();
+        self.intend(Some(&Request::ReplaceDevice { request, name, reason, shown: None, is_broken }));
+    }
+
     /// The invite for what may be the repeat of a replacement that was left pending. `None` if the new phone has
     /// joined: it may be stolen in its turn, and then the repeat must not pass for done.
     pub fn finish_replacement(

@@ -2,6 +2,7 @@
 
 mod budget;
 mod client;
+mod closure;
 mod date;
 mod devices;
 mod duration;

@@ -19,7 +19,7 @@ from harness.disks import with_small_disks_at_the_nodes
 from harness.outages import ORDERS, exited
 
 
-@pytest.mark.open_bug("restore-208")
+@pytest.mark.bug("restore-208")
 def test_backup_on_full_disks_ends_the_authority(deploy, control):
     """Control: the disks are as full, and no backup is taken. The backup itself may fail."""
     net = with_small_disks_at_the_nodes(deploy)

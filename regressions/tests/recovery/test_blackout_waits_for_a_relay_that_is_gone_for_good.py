@@ -22,7 +22,7 @@ from harness.command import need, wait_for
 from harness.outages import ORDERS, ask, with_orders_for_ben
 
 
-@pytest.mark.open_bug("restore-207")
+@pytest.mark.bug("restore-207")
 @pytest.mark.parametrize("verb", ["write-off", "revoke"])
 def test_blackout_waits_for_a_relay_that_is_gone_for_good(deploy, control, verb):
     """Control: the zone has its new relay before the power cut."""

@@ -15,7 +15,7 @@ from harness.command import need
 from harness.outages import PENDING, ask, power_cut, relays_return, with_orders_for_ben
 
 
-@pytest.mark.open_bug("restore-202")
+@pytest.mark.bug("restore-202")
 def test_change_of_role_drops_a_held_up_revocation(deploy, control):
     """Control: the renewal keeps her role."""
     net = with_orders_for_ben(deploy)

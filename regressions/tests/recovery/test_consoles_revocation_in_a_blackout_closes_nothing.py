@@ -24,7 +24,7 @@ from harness.outages import ORDERS, power_cut, relays_return
 from harness.servers import Caller
 
 
-@pytest.mark.open_bug("restore-200")
+@pytest.mark.bug("restore-200")
 def test_a_revocation_from_the_console_keeps_the_phone_from_collecting(deploy, control):
     """Control: there is no blackout."""
     net = deploy(partitions=8)

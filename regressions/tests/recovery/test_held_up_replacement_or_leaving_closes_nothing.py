@@ -23,7 +23,7 @@ from harness.outages import ORDERS, PENDING, ask, power_cut, relays_return
 COMMANDS = {"replace": ("device", "replace", "ben"), "leave": ("mission", "leave", "ridge", "ben")}
 
 
-@pytest.mark.open_bug("restore-200")
+@pytest.mark.bug("restore-200")
 @pytest.mark.parametrize("command", COMMANDS)
 def test_held_up_replacement_or_leaving_closes_nothing(deploy, control, command):
     """Control: the operator types `revoke` instead."""

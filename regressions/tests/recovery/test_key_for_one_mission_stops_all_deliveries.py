@@ -14,7 +14,7 @@ from harness.command import need
 from harness.outages import ORDERS, ask, power_cut, relays_return, with_orders_for_ben
 
 
-@pytest.mark.open_bug("restore-205")
+@pytest.mark.bug("restore-205")
 def test_key_for_one_mission_stops_all_deliveries(deploy, control):
     """Control: she asks for nothing during the wait. It is enough if she can give her own request up."""
     net, words = with_orders_for_ben(deploy), ("revoke", "--device", "ana")

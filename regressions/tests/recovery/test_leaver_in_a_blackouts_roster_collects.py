@@ -19,7 +19,7 @@ from harness.command import need
 from harness.outages import ORDERS, PENDING, power_cut, relays_return
 
 
-@pytest.mark.open_bug("restore-200")
+@pytest.mark.bug("restore-200")
 def test_a_roster_that_is_held_up_keeps_its_leaver_from_collecting(deploy, control):
     """Control: there is no blackout. A warning passes too, if it names `revoke` or `suspend`."""
     net = deploy(partitions=8)

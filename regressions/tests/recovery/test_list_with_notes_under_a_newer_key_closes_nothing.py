@@ -15,7 +15,7 @@ from harness.command import need
 from harness.outages import PENDING, ask, power_cut, relays_return, with_orders_for_ben
 
 
-@pytest.mark.open_bug("restore-201")
+@pytest.mark.bug("restore-201")
 def test_list_with_notes_under_a_newer_key_closes_nothing(deploy, control):
     """Control: the backup has the key."""
     net = with_orders_for_ben(deploy)

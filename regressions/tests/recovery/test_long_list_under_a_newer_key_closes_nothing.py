@@ -15,7 +15,7 @@ from harness.command import need
 from harness.outages import PENDING, ask, power_cut, relays_return, with_orders_for_ben
 
 
-@pytest.mark.open_bug("restore-201")
+@pytest.mark.bug("restore-201")
 def test_long_list_under_a_newer_key_closes_nothing(deploy, control):
     """Control: the list has 100 phones."""
     net, names = with_orders_for_ben(deploy), [f"phone-{number}" for number in range(2_999)]

@@ -17,7 +17,7 @@ from harness.disks import with_small_disks_at_the_nodes
 from harness.outages import ORDERS, exited
 
 
-@pytest.mark.open_bug("restore-208")
+@pytest.mark.bug("restore-208")
 def test_replacement_ends_nodes_with_full_disks(deploy, control):
     """Control: the disks have room. The replacement itself may be refused."""
     net = with_small_disks_at_the_nodes(deploy)

@@ -16,7 +16,7 @@ from harness.command import need, wait_for
 from harness.outages import PENDING, ask, power_cut, relays_return, with_orders_for_ben
 
 
-@pytest.mark.open_bug("restore-204")
+@pytest.mark.bug("restore-204")
 def test_restore_revives_a_settled_held_up_revocation(deploy, control):
     """Control: the backup is from before the power cut."""
     net, words = with_orders_for_ben(deploy), ("revoke", "--device", "ben")
@@ -32,7 +32,9 @@ def test_restore_revives_a_settled_held_up_revocation(deploy, control):
     net.send("ana", "ben", "new orders")
 
     net.restore(before if control else amid)
-    need(wait_for(lambda: net.is_well() or "repeat that now" in net.advice(), 60, 1), "the restore goes on")
+    need(wait_for(lambda: net.is_well() or "resume-deliveries" in net.advice(), 60, 1), "the restore goes on")
     if "repeat that now" in (advice := net.advice()):
         ask(net, *words, timeout="60s")
+    elif "resume-deliveries" in advice:
+        ask(net, "authority", "resume-deliveries")
     assert net.recv("new-ben").texts == ["new orders"], advice

@@ -17,7 +17,7 @@ from harness.command import need, wait_for
 from harness.outages import PENDING, ask, relays_return, with_orders_for_ben
 
 
-@pytest.mark.open_bug("restore-201")
+@pytest.mark.bug("restore-201")
 def test_revocation_at_rebuilt_nodes_closes_nothing(deploy, control):
     """Control: the nodes lose only `data`, and keep the rest of their folders."""
     net = with_orders_for_ben(deploy)

@@ -14,7 +14,7 @@ from harness.deployment import RELAYS
 from harness.outages import PENDING, ask, relays_return, with_orders_for_ben
 
 
-@pytest.mark.open_bug("restore-201")
+@pytest.mark.bug("restore-201")
 def test_revocation_early_in_a_hearing_closes_nothing(deploy, control):
     """Control: the same command comes 6 s later."""
     net = with_orders_for_ben(deploy)

@@ -20,7 +20,7 @@ from harness.outages import ORDERS, ask
 LOST = ("cy", "dan", "eve")
 
 
-@pytest.mark.open_bug("restore-206")
+@pytest.mark.bug("restore-206")
 def test_revocation_in_a_slow_election_stops_all_deliveries(deploy, control):
     """Control: nobody revokes anything."""
     net = deploy(partitions=8, start=False)

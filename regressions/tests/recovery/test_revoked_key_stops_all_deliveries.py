@@ -17,7 +17,7 @@ from harness.command import need
 from harness.outages import ORDERS, ask, power_cut, relays_return, with_orders_for_ben
 
 
-@pytest.mark.open_bug("restore-205")
+@pytest.mark.bug("restore-205")
 @pytest.mark.parametrize("key", ["expired", "revoked"])
 def test_revoked_key_stops_all_deliveries(deploy, control, key):
     """Control: the key asks for nothing during the wait."""

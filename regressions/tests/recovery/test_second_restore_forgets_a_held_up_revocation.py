@@ -14,7 +14,7 @@ from harness.command import need
 from harness.outages import PENDING, ask, power_cut, relays_return, with_orders_for_ben
 
 
-@pytest.mark.open_bug("restore-203")
+@pytest.mark.bug("restore-203")
 def test_second_restore_forgets_a_held_up_revocation(deploy, control):
     """Control: the nodes only restart."""
     net = with_orders_for_ben(deploy)

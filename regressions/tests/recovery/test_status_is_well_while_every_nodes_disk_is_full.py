@@ -13,7 +13,7 @@ from harness.command import need, wait_for
 from harness.disks import with_small_disks_at_the_nodes
 
 
-@pytest.mark.open_bug("restore-208")
+@pytest.mark.bug("restore-208")
 def test_status_is_well_while_every_nodes_disk_is_full(deploy, control):
     """Control: the disks have room, and all is well."""
     net = with_small_disks_at_the_nodes(deploy)

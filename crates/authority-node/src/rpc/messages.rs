@@ -12,7 +12,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::histories::Holding;
 use crate::roster::Roster;
-use crate::storage::Position;
+use crate::storage::{Legacy, Position};
 use crate::types::{LogId, SnapshotMeta, Types, Vote};
 
 #[derive(Serialize, Deserialize)]
@@ -85,6 +85,12 @@ pub(crate) struct ProbeAnswer {
     /// What a sync of its log takes.
     #[serde(deserialize_with = "or_default")]
     pub sync_time: Duration,
+    /// By how much its log can still grow, if its disk is full. Release 0.5.0 ends its answer before this.
+    #[serde(deserialize_with = "or_default")]
+    pub last_bytes: Option<u64>,
+    /// Only while it holds a backup.
+    #[serde(deserialize_with = "or_default")]
+    pub legacy: Option<Legacy>,
 }
 
 fn or_default<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(from: D) -> Result<T, D::Error> {

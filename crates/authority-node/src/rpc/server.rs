@@ -89,6 +89,11 @@ impl Session<'_> {
                 self.check_history(vote, meta.last_log_id)?;
                 self.check_snapshot(vote, meta.last_log_id)?;
                 let snapshot = Snapshot { meta, snapshot: self.take_arriving(records)? };
+                // Raft stops for good if the copy fails. The leader only tries again.
+                let bytes = snapshot.snapshot.metadata()?.len();
+                if !block_in_place(|| self.node.room.fits(bytes)) {
+                    return Err(io::ErrorKind::StorageFull.into());
+                }
                 let installed = self.raft()?.install_full_snapshot(vote, snapshot).await;
                 Response::Installed(installed.map_err(io::Error::other)?.vote)
             }
@@ -120,6 +125,8 @@ impl Session<'_> {
             is_new,
             is_sure: self.node.stage() == Stage::Member && !self.node.is_in_doubt(),
             sync_time: log.sync_time(),
+            last_bytes: self.node.last_bytes(),
+            legacy: self.node.legacy(),
             misses: self.node.misses.borrow().clone(),
         })
     }

@@ -13,7 +13,7 @@ use tokio::sync::{oneshot, watch};
 
 use super::log_file::{Change, Log, Position};
 use super::log_writer::{Job, LogWriter, Saved};
-use crate::types::{Entry, LogId, Membership, Proposal, Types, Vote, entry_bytes};
+use crate::types::{Entry, LogId, Membership, Types, Vote, entry_bytes};
 
 /// One replication request carries this much, unless a single entry is larger.
 const REQUEST_BYTES_MAX: usize = 1 << 20;
@@ -53,6 +53,10 @@ impl LogStore {
         self.durable.borrow().times.into_iter().min().unwrap_or_default()
     }
 
+    pub(crate) fn spare_bytes(&self) -> u64 {
+        self.durable.borrow().spare_bytes
+    }
+
     pub(crate) fn id_at(&self, index: u64) -> Option<LogId> {
         self.lock().id_at(index)
     }
@@ -64,12 +68,7 @@ impl LogStore {
     }
 
     pub(crate) fn commands_after(&self, id: Option<LogId>) -> Vec<Command> {
-        let log = self.lock();
-        let command = |entry: &Entry| match &entry.payload {
-            EntryPayload::Normal(Proposal(command)) => Some(command.clone()),
-            _ => None,
-        };
-        log.entries.range(id.map_or(0, |id| log.offset(id.index + 1))..).filter_map(command).collect()
+        self.lock().commands_after(id)
     }
 
     pub(crate) fn last_membership(&self) -> Option<Membership> {

@@ -5,11 +5,13 @@ use std::fs::File;
 use std::io::{self, BufReader, BufWriter, ErrorKind, Seek, SeekFrom, Write};
 use std::path::Path;
 
+use openraft::EntryPayload;
+use postern_authority::Command;
 use serde::{Deserialize, Serialize};
 
 use super::files::{LOG, draft, publish};
 use super::record::{damaged, read_format, read_value, write_format, write_value};
-use crate::types::{Entry, LogId, Vote};
+use crate::types::{Entry, LogId, Proposal, Vote};
 
 const FORMAT: &str = "Postern authority log";
 const VERSION: u32 = 1;
@@ -84,6 +86,14 @@ impl Log {
     pub(super) fn id_at(&self, index: u64) -> Option<LogId> {
         let held = self.entries.get(self.offset(index)).map(|entry| entry.log_id);
         [held, self.purged].into_iter().flatten().find(|id| id.index == index)
+    }
+
+    pub(super) fn commands_after(&self, id: Option<LogId>) -> Vec<Command> {
+        let command = |entry: &Entry| match &entry.payload {
+            EntryPayload::Normal(Proposal(command)) => Some(command.clone()),
+            _ => None,
+        };
+        self.entries.range(id.map_or(0, |id| self.offset(id.index + 1))..).filter_map(command).collect()
     }
 
     pub(super) fn position(&self) -> Position {

@@ -38,6 +38,8 @@ pub(super) struct Saved {
     pub position: Position,
     /// What the last writes took.
     pub times: [Duration; 3],
+    /// What is left of the reserve.
+    pub spare_bytes: u64,
 }
 
 pub(super) struct LogWriter {
@@ -86,6 +88,8 @@ impl LogWriter {
             if failure.is_none() {
                 failure = self.save(&mut batch, jobs).map_err(about(self.data.join(LOG).display())).err();
             }
+            let spare_bytes = self.reserved.saturating_sub(self.file.stream_position().unwrap_or(0));
+            durable.send_modify(|saved| saved.spare_bytes = spare_bytes);
             if is_write {
                 durable.send_modify(|Saved { times, .. }| *times = [times[1], times[2], began.elapsed()]);
             }
@@ -121,9 +125,12 @@ impl LogWriter {
         let mut changes = Vec::new();
         for job in batch {
             changes.append(&mut job.changes);
-            if let Some(whole) = job.whole.take() {
-                self.replace(&whole)?;
-                changes.clear();
+            match job.whole.take().map(|whole| self.replace(&whole)) {
+                Some(Ok(())) => changes.clear(),
+                // The disk has filled since the snapshot. The old file has its reserve, and can note the purge.
+                Some(Err(error)) if error.kind() == io::ErrorKind::StorageFull && self.is_log_in_place() => {}
+                Some(Err(error)) => return Err(error),
+                None => {}
             }
         }
         if changes.is_empty() {

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -29,6 +29,8 @@ pub(crate) struct Machine {
     applied: Applied,
     /// What it has taken to apply the entries since the last snapshot, in microseconds.
     replay_us: Arc<AtomicU64>,
+    /// Whether a snapshot has been saved since Raft last asked for one.
+    has_fresh_snapshot: Arc<AtomicBool>,
 }
 
 /// How far the logic's state has come. It changes on the host thread, together with that state.
@@ -45,7 +47,7 @@ impl Machine {
     /// The host's logic has been restored from the current snapshot.
     pub(crate) fn new(host: Handle, snapshots: SnapshotFile) -> Self {
         let applied = Applied(Arc::new(Mutex::new(snapshots.meta().unwrap_or_default())));
-        Self { applied, host, snapshots, replay_us: Arc::default() }
+        Self { applied, host, snapshots, replay_us: Arc::default(), has_fresh_snapshot: Arc::default() }
     }
 
     /// What the log would add to a start. Its length says little of that, since a few bytes can issue thousands of grants.
@@ -55,15 +57,32 @@ impl Machine {
 
     /// Writes a snapshot whenever one is damaged. It does not go through Raft, which may be waiting for the
     /// log, and the log for this.
-    pub(crate) async fn mend_snapshots(mut self, damage: Damage) {
+    pub(crate) async fn mend_snapshots(self, damage: Damage) {
         loop {
             damage.until_snapshot_is_wanted().await;
-            if let Err(error) = self.get_snapshot_builder().await.build_snapshot().await {
+            if let Err(error) = self.save_snapshot().await {
                 tracing::error!(%error, "cannot write a new snapshot");
                 sleep(RETRY_AFTER).await;
                 damage.want_snapshot();
             }
         }
+    }
+
+    /// Makes all that is applied the current snapshot.
+    pub(crate) async fn save_snapshot(&self) -> io::Result<()> {
+        let (applied, snapshots) = (self.applied.clone(), self.snapshots.clone());
+        let (state, meta) =
+            self.host.ask(move |host| (host.logic.snapshot(), applied.lock().clone())).await?;
+        let replay_us = self.replay_us.swap(0, Ordering::Relaxed);
+        let save = move || {
+            let saved = snapshots.save(&meta, |to| state.write(to));
+            saved.inspect_err(|_| snapshots.note_unsaved(state.size().unwrap_or(0)))
+        };
+        spawn_blocking(save)
+            .await?
+            .inspect_err(|_| _ = self.replay_us.fetch_add(replay_us, Ordering::Relaxed))?;
+        self.has_fresh_snapshot.store(true, Ordering::Relaxed);
+        Ok(())
     }
 
     async fn apply_step(&mut self, step: Vec<EntryResponder<Types>>) -> io::Result<()> {
@@ -95,7 +114,7 @@ impl Machine {
 
 impl RaftStateMachine<Types> for Machine {
     type SnapshotData = File;
-    type SnapshotBuilder = Builder;
+    type SnapshotBuilder = Self;
 
     async fn applied_state(&mut self) -> io::Result<(Option<LogId>, Membership)> {
         let applied = self.applied.lock();
@@ -118,11 +137,8 @@ impl RaftStateMachine<Types> for Machine {
         self.apply_step(step).await
     }
 
-    async fn get_snapshot_builder(&mut self) -> Builder {
-        let applied = self.applied.clone();
-        let state = self.host.ask(move |host| (host.logic.snapshot(), applied.lock().clone())).await.ok();
-        self.replay_us.store(0, Ordering::Relaxed);
-        Builder { state, snapshots: self.snapshots.clone() }
+    async fn get_snapshot_builder(&mut self) -> Self {
+        self.clone()
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, file: File) -> io::Result<()> {
@@ -145,19 +161,18 @@ impl RaftStateMachine<Types> for Machine {
     }
 }
 
-pub(crate) struct Builder {
-    state: Option<(postern_authority::Snapshot, SnapshotMeta)>,
-    snapshots: SnapshotFile,
-}
-
-impl RaftSnapshotBuilder<Types> for Builder {
+impl RaftSnapshotBuilder<Types> for Machine {
     type SnapshotData = File;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let (state, meta) =
-            self.state.take().ok_or_else(|| io::Error::other("the logic gave no snapshot"))?;
-        let snapshots = self.snapshots.clone();
-        spawn_blocking(move || snapshots.save(&meta, |to| state.write(to))).await??;
+        if !self.has_fresh_snapshot.swap(false, Ordering::Relaxed) {
+            match self.save_snapshot().await {
+                // Raft stops for good at an error, and can do with the last one.
+                Err(error) if error.kind() == io::ErrorKind::StorageFull => {}
+                saved => saved?,
+            }
+            self.has_fresh_snapshot.store(false, Ordering::Relaxed);
+        }
         self.snapshots.open()?.ok_or_else(|| io::ErrorKind::NotFound.into())
     }
 }

@@ -2,9 +2,10 @@
 //! nothing else on the disk can take, and no snapshot is begun that may not fit.
 
 use std::fs::File;
-use std::path::Path;
+use std::path::PathBuf;
 
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
+use tokio::sync::watch;
 
 const RESERVE_BYTES: u64 = 8 << 20;
 const STEP_BYTES: u64 = 1 << 20;
@@ -23,9 +24,34 @@ pub(super) fn reserve(file: &File, until: u64) -> u64 {
     until
 }
 
-/// Whether a snapshot and then a new log fit beside the old ones. A disk that does not say is taken to have room.
-pub(crate) fn has_room(data: &Path, snapshot_bytes: u64) -> bool {
-    let log_bytes = data.join(super::LOG).metadata().map_or(0, |metadata| metadata.len());
-    let needed = snapshot_bytes + 2 * log_bytes + RESERVE_BYTES;
-    !statvfs(data).is_ok_and(|disk| disk.f_blocks > 0 && disk.f_bavail.saturating_mul(disk.f_frsize) < needed)
+/// What is known of the room in a node's `data`.
+pub(crate) struct Room {
+    data: PathBuf,
+    /// The free bytes at the last look, if they were too few.
+    scarce: watch::Sender<Option<u64>>,
+}
+
+impl Room {
+    pub(crate) fn new(data: PathBuf) -> Self {
+        Self { data, scarce: watch::Sender::default() }
+    }
+
+    fn free_bytes(&self) -> Option<u64> {
+        let disk = statvfs(&self.data).ok().filter(|disk| disk.f_blocks > 0)?;
+        Some(disk.f_bavail.saturating_mul(disk.f_frsize))
+    }
+
+    /// Whether a snapshot and then a new log fit beside the old ones. A disk that does not say is taken to have room.
+    pub(crate) fn fits(&self, snapshot_bytes: u64) -> bool {
+        let log_bytes = self.data.join(super::LOG).metadata().map_or(0, |metadata| metadata.len());
+        let needed = snapshot_bytes + 2 * log_bytes + RESERVE_BYTES;
+        let scarce = self.free_bytes().filter(|free| *free < needed);
+        self.scarce.send_replace(scarce);
+        scarce.is_none()
+    }
+
+    /// This does not wait for the disk.
+    pub(crate) fn scarce_bytes(&self) -> Option<u64> {
+        *self.scarce.borrow()
+    }
 }

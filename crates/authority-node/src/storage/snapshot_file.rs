@@ -32,11 +32,13 @@ struct Current {
     /// Of the file as this node wrote or found it.
     stamp: Option<Stamp>,
     saves: u64,
+    /// The size of a later state for which there was no room.
+    unsaved_bytes: u64,
 }
 
 impl SnapshotFile {
     pub(super) fn new(data: &Path, root: PublicKey, meta: Option<SnapshotMeta>) -> Self {
-        let current = Current { meta, stamp: Stamp::at(&data.join(SNAPSHOT)), saves: 0 };
+        let current = Current { meta, stamp: Stamp::at(&data.join(SNAPSHOT)), saves: 0, unsaved_bytes: 0 };
         Self { data: data.to_owned(), root, current: Arc::new(Mutex::new(current)) }
     }
 
@@ -73,6 +75,15 @@ impl SnapshotFile {
         self.data.join(SNAPSHOT).metadata().map_or(0, |metadata| metadata.len())
     }
 
+    /// What the next one is known to need. A short log can make it far larger than the last.
+    pub(crate) fn next_bytes(&self) -> u64 {
+        self.bytes().max(self.lock().unsaved_bytes)
+    }
+
+    pub(super) fn note_unsaved(&self, bytes: u64) {
+        self.lock().unsaved_bytes = bytes;
+    }
+
     /// A file with no name, for a snapshot that is arriving.
     pub(crate) fn scratch(&self) -> io::Result<File> {
         tempfile::tempfile_in(&self.data)
@@ -98,7 +109,8 @@ impl SnapshotFile {
         if current.meta.as_ref().is_none_or(|current| current.last_log_id <= meta.last_log_id) {
             let stamp = Some(Stamp::of(&draft.as_file().metadata()?));
             publish(draft, &self.data, SNAPSHOT)?;
-            *current = Current { meta: Some(meta.clone()), stamp, saves: current.saves + 1 };
+            *current =
+                Current { meta: Some(meta.clone()), stamp, saves: current.saves + 1, unsaved_bytes: 0 };
         }
         Ok(())
     }

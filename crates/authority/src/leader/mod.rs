@@ -1,9 +1,10 @@
 //! What only the leader does. None of it is replicated, and all of it ends with the reign.
 //!
 //! Each part imports only those before it: `turn`, `proposer` and `wording`; the dealings with relays, which `relays` gathers;
-//! `timekeeping`, `chores` and `tending`; `opening`; `reign`; `diagnosis`; `admin`.
+//! `timekeeping`, `braking`, `chores` and `tending`; `opening`; `reign`; `diagnosis`; `admin`.
 
 mod admin;
+mod braking;
 mod chores;
 mod clearances;
 mod countersignatures;

@@ -1,6 +1,7 @@
 //! Holds the leader's parts, and gives each its turn. Operators' requests may look at the parts, but change only the
 //! log, the tending of rules, and what has a method here.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
@@ -10,6 +11,7 @@ use postern_wire::{
     BootTime, Entropy, Floor, GrantId, LinkId, PublicKey, RelayId, Statement, Time, TimeBounds, pb,
 };
 
+use super::braking::Braking;
 use super::chores::Chores;
 use super::lanes::Lanes;
 use super::opening::{Admitting, Opening};
@@ -19,7 +21,7 @@ use super::tending::Tending;
 use super::timekeeping::Timekeeping;
 use super::turn::Turn;
 use crate::clock::Clock;
-use crate::state::{Change, Entry, Mark, State, backdating};
+use crate::state::{Brake, Change, Entry, Mark, State, backdating};
 
 pub(crate) struct Reign {
     term: u64,
@@ -38,8 +40,7 @@ pub(crate) struct Reign {
     /// The names of missions that are on their way through the log.
     pub(super) coming_missions: Vec<Weak<Looks>>,
     backdated_to: Option<Time>,
-    /// The last proposal that sets or lifts the brake.
-    braking: Ticket,
+    braking: Braking,
 }
 
 impl Reign {
@@ -58,7 +59,7 @@ impl Reign {
             naming: Weak::new(),
             coming_missions: Vec::new(),
             backdated_to: None,
-            braking: Ticket::default(),
+            braking: Braking::default(),
         }
     }
 
@@ -93,26 +94,34 @@ impl Reign {
         self.opening.is_informed() && !state.restore.is_closed && state.brake.is_on()
     }
 
-    pub(super) fn is_brake_settled(&self) -> bool {
-        self.log.is_applied(self.braking)
+    /// Whether the log has all that relays could give back.
+    pub(super) fn takes_changes(&self, turn: &Turn) -> bool {
+        (self.opening.is_informed() && !turn.state.restore.is_closed) || self.lacks_only_time(turn)
     }
 
-    /// Only before the first lease. Returns when the mark is in the log, if there is room for it.
-    pub(super) fn set_brake(&mut self, turn: &Turn, mark: Mark) -> Option<Ticket> {
-        if turn.state.brake.has(&mark) {
-            return Some(Ticket::default());
-        }
-        turn.state.brake.has_room_for(&mark).then(|| {
-            self.braking = self.log.propose(turn.now, vec![Change::Brake(mark)]);
-            self.braking
-        })
+    /// With the changes that are on their way through the log.
+    pub(super) fn brake<'a>(&self, state: &'a State) -> Cow<'a, Brake> {
+        self.braking.ahead(state, &self.log)
+    }
+
+    pub(super) fn is_brake_settled(&self) -> bool {
+        self.braking.is_settled(&self.log)
+    }
+
+    pub(super) fn set_brake(&mut self, turn: &Turn, mark: &Mark) -> Option<Ticket> {
+        self.braking.set(turn, &mut self.log, mark)
+    }
+
+    pub(super) fn set_brake_in_doubt(&mut self, turn: &Turn, mark: &Mark) -> Option<Ticket> {
+        self.braking.has_time_for(mark, &self.log).then(|| self.set_brake(turn, mark))?
     }
 
     pub(super) fn lift_brake(&mut self, turn: &Turn, is_meant: impl Fn(&Mark) -> bool) {
-        let marks = turn.state.brake.select(is_meant);
-        if !marks.is_empty() {
-            self.braking = self.log.propose(turn.now, vec![Change::LiftBrake(marks)]);
-        }
+        self.braking.lift(turn, &mut self.log, is_meant);
+    }
+
+    pub(super) fn judge_brake(&mut self, turn: &Turn, had_right: impl Fn(&Mark) -> bool) {
+        self.braking.judge(turn, &mut self.log, had_right);
     }
 
     /// Has the audit trail say, once for each date, that what follows is later than it is dated.
@@ -220,9 +229,6 @@ impl Reign {
             self.admitting().admit(turn);
             turn.wake_at(turn.now);
         } else if self.lacks_only_time(turn) || self.is_braked(turn.state) {
-            if self.is_brake_settled() {
-                self.lift_brake(turn, |mark| !mark.is_revokers(&turn.state.operators));
-            }
             self.chores.propose_bulk(turn, &mut self.log);
             self.tending.poll(turn, &mut self.log, self.timekeeping.time(turn));
         }

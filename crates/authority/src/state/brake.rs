@@ -1,4 +1,4 @@
-//! What keeps deliveries closed after the leader has had to turn a revocation or a suspension away.
+//! What keeps deliveries closed after the leader has had to turn away a request that cuts something off.
 //!
 //! An old log can tell neither whether the caller's key is valid nor whose the names are, and deliveries would start by
 //! themselves once it can. So the request leaves a mark, and no lease is given while there is one. Nothing is ever
@@ -7,78 +7,20 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use postern_admin::{Action, Request, Restrict, Role, Target};
-use postern_names::name_key;
-use postern_wire::{Hash, PublicKey, RequestId};
+use postern_admin::{Concerns, Cutoff, HeldUp, Request, Role};
+use postern_wire::{PublicKey, RequestId, Time};
 use serde::{Deserialize, Serialize};
 
-use super::operators::Operators;
-use super::utc_date;
+use super::operators::{Operators, UNKNOWN_OPERATOR};
 
 /// For each operator, so that a stolen key crowds nobody out. All strangers together get as many.
 const MARKS_MAX: usize = 1_024;
-const WORDS_CHARS_MAX: usize = 200;
+/// No request starts with it.
+const NOTES_FOLLOW: u8 = 0;
 
-/// The bits of how far a request goes. It is not a suspension; it allows for wrong clocks; it includes open invites.
-const FOR_GOOD: u8 = 1;
-const BY_ANY_CLOCK: u8 = 2;
-const OPEN_INVITES: u8 = 4;
+/// As [`super::Change::LiftBrake`] has it.
+pub(crate) type MarkName = (RequestId, PublicKey);
 
-/// What a request cuts off.
-#[derive(Clone)]
-pub(crate) struct Cutoff {
-    /// The same for a repeat, though that has another request id.
-    /// Its first byte says how far it goes, the next four from which second on, and the rest whom it names.
-    pub id: RequestId,
-    pub words: String,
-}
-
-impl Cutoff {
-    /// Its `--since` must be in UTC.
-    pub(crate) fn of(request: &Request) -> Option<Self> {
-        let (reach, subjects, since) = match request {
-            _ if !request.cuts_off() => return None,
-            Request::Restrict(Restrict { action, selection, .. }) => {
-                let targets = selection.targets.iter().map(|target| match target {
-                    Target::Device { name, .. } => format!("device {name}"),
-                    Target::Edge { from, to, .. } => format!("edge {from}:{to}"),
-                    Target::Mission { name, .. } => format!("mission {name}"),
-                });
-                let issued = selection.issued_by.iter().map(|name| format!("what {name} issued"));
-                let is_whole = selection.since.is_none();
-                let reach = FOR_GOOD * u8::from(*action == Action::Revoke)
-                    + BY_ANY_CLOCK * u8::from(is_whole || !selection.clocks_were_right)
-                    + OPEN_INVITES * u8::from(is_whole || selection.open_invites);
-                (reach, Vec::from_iter(issued.chain(targets)), selection.since)
-            }
-            Request::RevokeOperator { name, .. } => (FOR_GOOD, vec![format!("operator {name}")], None),
-            _ => return None,
-        };
-        let keys = BTreeSet::from_iter(subjects.iter().map(|it| Hash::of(&[name_key(it).as_bytes()]).0));
-        let mut id = RequestId(Hash::of(&[&Vec::from_iter(keys.into_iter().flatten())]).first_half());
-        let second = since.map_or(0, |since| u32::try_from(since.0 / 1_000).unwrap_or(u32::MAX));
-        id.0[0] = reach;
-        id.0[1..5].copy_from_slice(&second.to_be_bytes());
-        let verb = if reach & FOR_GOOD == 0 { "suspend" } else { "revoke" };
-        let mut words = format!("{verb} {}", subjects.join(", "));
-        if let Some((end, _)) = words.char_indices().nth(WORDS_CHARS_MAX) {
-            words.replace_range(end.., "…");
-        }
-        if let Some(since) = since {
-            let invites = if reach & OPEN_INVITES == 0 { "" } else { ", with open invites" };
-            words += &format!(" since {}{invites}", utc_date(since));
-        }
-        Some(Self { id, words })
-    }
-
-    /// Whether it names the same, and goes at least as far.
-    pub(crate) fn repeats(&self, earlier: &Self) -> bool {
-        let (own, earlier) = (self.id.0, earlier.id.0);
-        own[0] & earlier[0] == earlier[0] && own[1..5] <= earlier[1..5] && own[5..] == earlier[5..]
-    }
-}
-
-/// Release 0.4.0 stored whole requests in this layout, to carry them out later. Those count as marks.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Mark {
     /// The cutoff's, or that of a whole request.
@@ -87,23 +29,75 @@ pub(crate) struct Mark {
     /// The log did not know the key, though it may only have lost it.
     is_strangers: bool,
     words: Option<String>,
-    whole_request: Bytes,
+    /// Its [`Notes`]. Release 0.5.0 left this empty, and 0.4.0 stored the whole request here, to carry it out later.
+    rest: Bytes,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Notes {
+    asked_at: Option<Time>,
+    /// A whole log has found that the key had a right to ask. What becomes of the key later does not matter.
+    is_upheld: bool,
+    /// Devices and missions.
+    concerns: Option<(Vec<String>, Vec<String>)>,
 }
 
 impl Mark {
-    pub(crate) fn new(Cutoff { id, words }: Cutoff, key: PublicKey, operators: &Operators) -> Self {
-        let is_strangers = operators.by_key(key).is_none();
-        Self { id, key, is_strangers, words: Some(words), whole_request: Bytes::new() }
+    pub(crate) fn new(cutoff: Cutoff, key: PublicKey, asked_at: Time, operators: &Operators) -> Self {
+        let concerns = cutoff.concerns.clone().map(|it| (it.devices, it.missions));
+        let notes = Notes { asked_at: Some(asked_at), is_upheld: false, concerns };
+        Self::with_notes(cutoff, key, operators.by_key(key).is_none(), &notes)
+    }
+
+    fn with_notes(
+        Cutoff { id, words, .. }: Cutoff,
+        key: PublicKey,
+        is_strangers: bool,
+        notes: &Notes,
+    ) -> Self {
+        let rest = postcard::to_extend(notes, vec![NOTES_FOLLOW]).expect("notes have known lengths");
+        Self { id, key, is_strangers, words: Some(words), rest: rest.into() }
+    }
+
+    fn notes(&self) -> Notes {
+        let encoded = self.rest.strip_prefix(&[NOTES_FOLLOW]);
+        encoded.and_then(|it| postcard::from_bytes(it).ok()).unwrap_or_default()
+    }
+
+    pub(crate) fn name(&self) -> MarkName {
+        (self.id, self.key)
     }
 
     pub(crate) fn cutoff(&self) -> Cutoff {
-        let of_whole = Request::decode(&self.whole_request).ok().and_then(|request| Cutoff::of(&request));
-        of_whole.unwrap_or_else(|| Cutoff { id: self.id, words: self.words.clone().unwrap_or_default() })
+        Request::decode(&self.rest).ok().and_then(|whole| whole.cutoff()).unwrap_or_else(|| Cutoff {
+            id: self.id,
+            words: self.words.clone().unwrap_or_default(),
+            concerns: self.notes().concerns.map(|(devices, missions)| Concerns { devices, missions }),
+        })
     }
 
-    /// Only a whole log can tell. The key need not be valid any more: it may have been when it asked.
+    pub(crate) fn asked_at(&self) -> Option<Time> {
+        self.notes().asked_at
+    }
+
+    pub(crate) fn is_upheld(&self) -> bool {
+        self.notes().is_upheld
+    }
+
+    pub(crate) fn upheld(&self) -> Self {
+        let notes = Notes { is_upheld: true, concerns: None, ..self.notes() };
+        Self::with_notes(self.cutoff(), self.key, false, &notes)
+    }
+
+    /// As far as the log can tell.
     pub(crate) fn is_revokers(&self, operators: &Operators) -> bool {
-        operators.by_key(self.key).is_some_and(|it| operators.all[it].role.covers(Role::Revoker))
+        self.is_upheld()
+            || operators.by_key(self.key).is_some_and(|it| operators.all[it].role.covers(Role::Revoker))
+    }
+
+    pub(crate) fn describe(&self, operators: &Operators) -> HeldUp {
+        let operator = operators.name(operators.by_key(self.key).unwrap_or(UNKNOWN_OPERATOR)).to_owned();
+        HeldUp { id: self.id, operator, what: self.cutoff().words }
     }
 }
 
@@ -120,13 +114,8 @@ impl Brake {
         self.0.iter()
     }
 
-    /// As [`super::Change::LiftBrake`] names them.
-    pub(crate) fn select(&self, is_meant: impl Fn(&Mark) -> bool) -> Vec<(RequestId, PublicKey)> {
-        self.marks().filter(|mark| is_meant(mark)).map(|mark| (mark.id, mark.key)).collect()
-    }
-
-    pub(crate) fn has(&self, mark: &Mark) -> bool {
-        self.marks().any(|it| (it.id, it.key) == (mark.id, mark.key))
+    pub(crate) fn get(&self, name: MarkName) -> Option<&Mark> {
+        self.marks().find(|it| it.name() == name)
     }
 
     pub(crate) fn has_room_for(&self, new: &Mark) -> bool {
@@ -134,18 +123,35 @@ impl Brake {
             < MARKS_MAX
     }
 
-    pub(super) fn add(&mut self, new: &Mark) {
-        if !self.has(new) && self.has_room_for(new) {
+    /// What stands for both `new` and the mark of its name that is here: the later, and upheld if either is.
+    pub(crate) fn merged_with(&self, new: &Mark) -> Mark {
+        let Some(old) = self.get(new.name()) else { return new.clone() };
+        let later = if old.asked_at() > new.asked_at() { old } else { new };
+        let later = Mark { is_strangers: old.is_strangers && new.is_strangers, ..later.clone() };
+        if old.is_upheld() || new.is_upheld() { later.upheld() } else { later }
+    }
+
+    pub(crate) fn add(&mut self, new: &Mark) {
+        if self.get(new.name()).is_none() && self.has_room_for(new) {
             self.0.push(new.clone());
         }
     }
 
-    pub(super) fn lift(&mut self, marks: &[(RequestId, PublicKey)]) {
-        let marks = BTreeSet::from_iter(marks);
-        self.0.retain(|mark| !marks.contains(&(mark.id, mark.key)));
+    /// Takes another log's marks, whose callers have been answered already.
+    pub(crate) fn take_over(&mut self, other: &Self) {
+        for mark in other.marks() {
+            let merged = self.merged_with(mark);
+            self.lift(&[mark.name()]);
+            self.0.push(merged);
+        }
     }
 
-    pub(super) fn take_first(&mut self) -> Option<Mark> {
+    pub(crate) fn lift(&mut self, marks: &[MarkName]) {
+        let marks = BTreeSet::from_iter(marks);
+        self.0.retain(|mark| !marks.contains(&mark.name()));
+    }
+
+    pub(crate) fn take_first(&mut self) -> Option<Mark> {
         self.is_on().then(|| self.0.remove(0))
     }
 }

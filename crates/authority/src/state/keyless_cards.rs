@@ -148,13 +148,21 @@ impl State {
             .filter(|_| self.revocations.committed() < through)
         {
             let id = commit_card_id(next.request);
-            let at = match self.directory.keyless_card(id).and_then(|card| card.dossier.0.kind.as_ref()) {
-                Some(Kind::CommittedAt(first)) => Time(*first),
-                _ => now,
-            };
+            let at = self.first_commit(next.request).unwrap_or(now);
             self.witness(id, Kind::CommittedAt(at.0));
             self.revocations.commit_next(at);
         }
+    }
+
+    fn first_commit(&self, request: RequestId) -> Option<Time> {
+        let card = self.directory.keyless_card(commit_card_id(request))?;
+        if let Some(Kind::CommittedAt(at)) = card.dossier.0.kind { Some(Time(at)) } else { None }
+    }
+
+    /// The last revocation that this log or a lost one has committed, and when.
+    pub(crate) fn last_commit(&self) -> Option<(u64, Time)> {
+        let mut numbers = (1..=self.revocations.latest()).rev();
+        numbers.find_map(|number| Some((number, self.first_commit(self.revocations.get(number)?.request)?)))
     }
 
     /// The card means nothing any more. But it took a number in the directory, which a replay of the log must take too.

@@ -27,14 +27,13 @@ mod touched;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use postern_admin::{AuditEntry, HeldUp, Role};
+use postern_admin::{AuditEntry, Role};
 use postern_wire::{Floor, Hash, RelayId, Signable, Time, TimeBounds, pb};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use audit::backdating;
 use audit::{Audit, AuditOrder};
-use brake::Brake;
-pub(crate) use brake::{Cutoff, Mark};
+pub(crate) use brake::{Brake, Mark, MarkName};
 pub(crate) use change::{Change, Entry};
 pub(crate) use clearances::Clearance;
 use clearances::Clearances;
@@ -311,11 +310,8 @@ impl State {
     }
 
     /// What revokers have asked for, and has kept deliveries closed since.
-    pub(crate) fn held_up(&self) -> impl Iterator<Item = HeldUp> {
-        self.brake.marks().filter(|mark| mark.is_revokers(&self.operators)).filter_map(|mark| {
-            let operator = self.operators.name(self.operators.by_key(mark.key)?).to_owned();
-            Some(HeldUp { id: mark.id, operator, what: mark.cutoff().words })
-        })
+    pub(crate) fn held_up(&self) -> impl Iterator<Item = &Mark> {
+        self.brake.marks().filter(|mark| mark.is_revokers(&self.operators))
     }
 
     /// This state's floor, if it follows from `old`. The state may be a seized leader's snapshot, whose hashes prove
@@ -546,10 +542,4 @@ impl State {
             | Change::SetRecovering(_) => {}
         }
     }
-}
-
-pub(crate) fn utc_date(time: Time) -> String {
-    let timestamp =
-        i64::try_from(time.0).ok().and_then(|millis| jiff::Timestamp::from_millisecond(millis).ok());
-    format!("{:.0}", timestamp.unwrap_or(jiff::Timestamp::MAX))
 }

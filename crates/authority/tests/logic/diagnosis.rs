@@ -259,3 +259,20 @@ fn what_a_relay_tries_in_vain_is_named() {
         assert!(problems.iter().any(|it| it.code == code && it.message.contains(detail)), "{problems:?}");
     }
 }
+
+#[test]
+fn a_node_with_a_full_disk_is_a_problem_and_keeps_its_reserve_for_revocations() {
+    let mut rig = Rig::new(1);
+    rig.authority.hear_disk(rig.nodes[1].key, Some(4 << 20));
+    assert!(rig.has_problem("authority_disk_full"));
+    assert_eq!(rig.status().diagnosis.spare_failures, Some(0));
+    let names = Vec::from_iter((0..2_000).map(|number| format!("phone-{number}")));
+    let rows = crate::requests::device_rows("m", &Vec::from_iter(names.iter().map(String::as_str)));
+    assert!(rig.ask(Request::AddDevices(rows.clone())).unwrap_err().message.contains("too full"));
+    rig.add_devices("m", &["ana"]);
+    let number = rig.revoke(crate::requests::device("ana"));
+    rig.await_commit(number);
+    rig.authority.hear_disk(rig.nodes[1].key, None);
+    rig.ask(Request::AddDevices(rows)).unwrap();
+    assert!(!rig.has_problem("authority_disk_full"));
+}

@@ -1,6 +1,8 @@
 //! The authority's own failures: relays are the witnesses.
 
 mod brake;
+mod brake_model;
+mod brake_owners;
 mod closed;
 mod common;
 mod confirmed;

@@ -25,6 +25,13 @@ pub struct List {
     pub open_end: Option<OpenEnd>,
 }
 
+impl List {
+    /// What it most likely names, for as long as the authority cannot be asked.
+    pub fn plain_targets(&self) -> impl Iterator<Item = Target> {
+        self.rows.iter().filter_map(|readings| readings.last().cloned())
+    }
+}
+
 /// Words in a row that are not read, and would be lost if they were a name.
 #[derive(Debug, PartialEq)]
 pub struct PassedOver {

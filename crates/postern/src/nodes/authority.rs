@@ -97,7 +97,7 @@ pub(crate) enum Command {
         #[arg(long)]
         yes: bool,
     },
-    /// Give up the revocations and suspensions that were held up and not repeated, so that deliveries start without them
+    /// Give up the restrictions that were held up and not repeated, so that deliveries start without them. Only an admin gives up others'
     ResumeDeliveries {
         /// Act with the root.key that `postern init` made, in place of your own key
         #[arg(long, value_name = "FILE")]
@@ -217,7 +217,7 @@ fn resume_deliveries(root_key: Option<PathBuf>, yes: bool, context: &Context) ->
         given_up.append(&mut left);
         left = admin.ask(Request::ResumeDeliveries { agreed })?;
     }
-    out.result(&json!({"given_up": given_up}), "No revocation or suspension keeps deliveries closed.")
+    out.result(&json!({"given_up": given_up}), "No restriction keeps deliveries closed.")
 }
 
 fn resume(root_key: &RootKey, yes: bool, context: &Context) -> Result<()> {

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use postern_admin::Target;
-use postern_operator::{Settled, sheet};
+use postern_operator::{Client, Settled, sheet};
 
 use crate::context::Context;
 use crate::exit::bad_input;
@@ -12,7 +12,16 @@ use crate::files::{CodePage, bad_sheet};
 
 pub(super) fn read(file: &Path, code_page: &CodePage, context: &Context) -> Result<Settled> {
     let list = code_page.read_sheet(file, sheet::read_list)?;
-    let settled = context.admin()?.settle(list)?.map_err(|problems| bad_sheet(file, problems))?;
+    settle(&mut context.admin()?, file, list, context)
+}
+
+pub(super) fn settle(
+    admin: &mut Client,
+    file: &Path,
+    list: sheet::List,
+    context: &Context,
+) -> Result<Settled> {
+    let settled = admin.settle(list)?.map_err(|problems| bad_sheet(file, problems))?;
     settled.notes.iter().for_each(|note| context.out.note(note));
     Ok(settled)
 }

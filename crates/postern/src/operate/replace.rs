@@ -93,6 +93,9 @@ fn one(
     context: &Context,
 ) -> Result<()> {
     let (mut admin, out) = (context.admin()?, context.out);
+    if yes {
+        admin.intend_replacement(name.clone(), is_broken);
+    }
     let detail: DeviceDetail = admin.ask(Request::preview_replacement(name.clone(), is_broken))?;
     if let Some(earlier) = detail.slow_replacement.filter(|_| !again) {
         return finish(&mut admin, detail, earlier, display, context);

@@ -1,10 +1,11 @@
 //! `revoke`, `suspend` and `resume`.
 
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, ensure};
-use postern_admin::{Action, Cause, ErrorKind, Request, Restrict, Restricted, Selection, Target, Waiting};
-use postern_operator::{Client, NOTHING_TO_DO, millis, new_request_id, normal_name};
+use postern_admin::{Action, ErrorKind, Request, Restrict, Restricted, Selection, Target, Waiting};
+use postern_operator::{Client, NOTHING_TO_DO, authority_time, millis, new_request_id, normal_name, sheet};
 use postern_wire::{Hash, Time};
 use serde_json::json;
 
@@ -62,54 +63,50 @@ pub(crate) fn run(action: Action, options: Options, context: &Context) -> Result
     let mut targets = selectors.edges;
     targets.extend(selectors.devices.into_iter().map(|name| Target::Device { line: 0, name }));
     targets.extend(selectors.missions.into_iter().map(|name| Target::Mission { line: 0, name }));
-    let mut open_end = None;
-    if let Some(file) = selectors.file {
-        let listed = list_file::read(&file, &code_page, context)?;
-        ensure!(!listed.targets.is_empty(), bad_input(format!("{} names no device or edge", file.display())));
-        targets.extend(listed.targets);
-        open_end = listed.open_end;
-    }
-    let clocks_were_right = since.is_some_and(|since| vouching.covers(since));
-    let since = since.map(|since| start_of_selection(since, context)).transpose()?;
+    let (mut admin, began) = (context.admin()?, Instant::now());
+    let read = |file: PathBuf| anyhow::Ok((code_page.read_sheet(&file, sheet::read_list)?, file));
+    let list = selectors.file.map(read).transpose()?;
     let selection = Selection {
         targets,
         issued_by: selectors.issued_by,
-        since,
-        clocks_were_right,
+        since: since.map(|since| by_own_clock(since, context)).transpose()?,
+        clocks_were_right: since.is_some_and(|since| vouching.covers(since)),
         open_invites,
-        open_end,
+        open_end: None,
     };
     let reason = caution.consent.reason.clone();
-    let restrict =
+    let mut restrict =
         Restrict { request: new_request_id(), action, selection, reason, skip_unknown, ..Default::default() };
+    if list.is_some() || matches!(since, Some(Past::Ago(_))) {
+        let mut rough = Restrict { preview: caution.dry_run || !caution.consent.yes, ..restrict.clone() };
+        rough.selection.targets.extend(list.iter().flat_map(|(list, _)| list.plain_targets()));
+        admin.intend(Some(&Request::Restrict(rough)));
+    }
+    if let Some((list, file)) = list {
+        let listed = list_file::settle(&mut admin, &file, list, context)?;
+        ensure!(!listed.targets.is_empty(), bad_input(format!("{} names no device or edge", file.display())));
+        restrict.selection.targets.extend(listed.targets);
+        restrict.selection.open_end = listed.open_end;
+    }
+    // A start that is too early would revoke good phones for good, so this machine's clock is not enough.
+    if let Some(Past::Ago(length)) = since {
+        let now = admin.likely_now()?;
+        let waited = Duration::from_secs(began.elapsed().as_secs());
+        restrict.selection.since = Some(Time(now.0.saturating_sub(millis(length.saturating_add(waited)))));
+    }
     let verb = match action {
         Action::Revoke => "Revoke for good",
         Action::Suspend => "Suspend",
         Action::Resume => "Resume",
     };
-    carry_out(verb, &caution, context, |admin, preview, shown| {
-        let answer = admin.ask(Request::Restrict(Restrict { preview, shown, ..restrict.clone() }));
-        let is_unanswered = answer.as_ref().is_err_and(|error| error.kind == ErrorKind::Unavailable);
-        if is_unanswered && preview && !caution.dry_run && action != Action::Resume {
-            context
-                .out
-                .note("NOTHING is logged. With --yes, a leader that still waits for relays keeps deliveries closed for this.");
-        }
-        Ok(answer?)
+    carry_out_with(admin, verb, &caution, context, |admin, preview, shown| {
+        Ok(admin.ask(Request::Restrict(Restrict { preview, shown, ..restrict.clone() }))?)
     })
 }
 
-/// A start that is too early would revoke good phones for good.
-fn start_of_selection(since: Past, context: &Context) -> Result<Time> {
+fn by_own_clock(since: Past, context: &Context) -> Result<Time> {
     let Past::Ago(length) = since else { return since.time(context) };
-    let now = context.admin()?.likely_now().inspect_err(|error| {
-        if error.cause == Cause::KeyInDoubt {
-            context.out.note(
-                "The leader cannot tell this key the time yet. If --since is a date, it keeps deliveries closed for this.",
-            );
-        }
-    })?;
-    Ok(Time(now.0.saturating_sub(millis(length))))
+    Ok(Time(authority_time(jiff::Timestamp::now()).0.saturating_sub(millis(length))))
 }
 
 /// Previews, asks, logs, and waits for the commit. `request` is told whether it is the preview, and else
@@ -120,7 +117,17 @@ pub(super) fn carry_out(
     context: &Context,
     request: impl Fn(&mut Client, bool, Option<Hash>) -> Result<Restricted>,
 ) -> Result<()> {
-    let (mut admin, out) = (context.admin()?, context.out);
+    carry_out_with(context.admin()?, verb, caution, context, request)
+}
+
+fn carry_out_with(
+    mut admin: Client,
+    verb: &str,
+    caution: &Caution,
+    context: &Context,
+    request: impl Fn(&mut Client, bool, Option<Hash>) -> Result<Restricted>,
+) -> Result<()> {
+    let out = context.out;
     if caution.dry_run {
         let preview = request(&mut admin, true, None)?;
         return out.result(&preview, format!("{}\nNothing was changed.", describe(&preview)));

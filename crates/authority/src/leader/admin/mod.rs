@@ -3,6 +3,7 @@
 mod audit;
 mod devices;
 mod grants;
+mod held_up;
 mod inspect;
 mod issued_by;
 mod missions;
@@ -19,7 +20,7 @@ mod upkeep;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use postern_admin::{Error, ErrorKind, NodeRequest, Reply, Request, Response, Role};
+use postern_admin::{Cutoff, Error, ErrorKind, NodeRequest, Reply, Request, Response, Role};
 use postern_wire::{LinkId, PublicKey, Service};
 
 use super::lanes::{Lane, Place};
@@ -27,9 +28,9 @@ use super::proposer::Ticket;
 use super::reign::Reign;
 use super::turn::Turn;
 use crate::guide;
-use crate::state::{Change, Cutoff, OperatorIndex, State};
+use crate::state::{Change, OperatorIndex, State};
 use audit::refusals::{Refusal, Refusals};
-use session::brake;
+use session::brake::{self, Hold};
 pub(super) use session::call::REOPENING_GAP;
 use session::call::{BACKLOG_MAX, Call, Outcome, SoFar, Step, Task};
 use session::dispatch::{RowsAhead, dispatch};
@@ -53,8 +54,9 @@ struct Session {
     for_node: Option<NodeRequest>,
     /// An error if some were refused: the rest must not pass for the whole.
     rows: Result<RowsAhead, Error>,
-    /// What the request under way cuts off, while the brake may be set or lifted for it.
-    cutoff: Option<Cutoff>,
+    /// See [`Request::Intend`].
+    intent: Option<Cutoff>,
+    hold: Hold,
     /// The request under way in the audit trail's words, unless it only looks.
     deed: Option<String>,
     refusal: Option<Refusal>,
@@ -122,6 +124,7 @@ impl Sessions {
     }
 
     pub(super) fn poll(&mut self, turn: &mut Turn, reign: &mut Reign) {
+        held_up::judge(turn, reign);
         for import in self.abandoned.drain(..) {
             reign.log.propose(turn.now, vec![Change::Discard { import }]);
         }
@@ -162,7 +165,8 @@ impl Session {
             so_far: SoFar::nothing(Role::Admin),
             for_node: None,
             rows: Ok(RowsAhead::default()),
-            cutoff: None,
+            intent: None,
+            hold: Hold::default(),
             deed: None,
             refusal: None,
         }
@@ -206,11 +210,16 @@ impl Session {
             Phase::Idle if !self.can_start(turn, link) => return,
             Phase::Idle => {
                 let Some(frame) = self.frames.pop() else { return };
-                match Request::decode(&frame) {
+                let request = match Request::decode(&frame) {
                     Ok(request) => request,
                     // It may have held rows, so nothing that follows it can be trusted to be whole.
                     Err(error) => return fail(turn, link, error),
+                };
+                self.hold = Hold::of(reign, self.key, &request, self.intent.take());
+                if let Request::Intend(intent) = &request {
+                    self.intent = Some(intent.clone());
                 }
+                request
             }
             Phase::Parked(request) => request,
             Phase::Working(operator, mut task) => {
@@ -230,7 +239,7 @@ impl Session {
             }
         };
         if session::closed::must_wait(&request, turn, reign) {
-            return self.phase = match brake::hold_up(turn, reign, self.key, &request) {
+            return self.phase = match self.hold.wait(turn, reign, link) {
                 Some((ticket, error)) => {
                     turn.wake_at(turn.now);
                     Phase::Proving(ticket, Reply::Failed(error).encode())
@@ -255,12 +264,11 @@ impl Session {
         request: Request,
         lane: Option<Place>,
     ) {
-        self.cutoff = (!reign.opening().is_open()).then(|| Cutoff::of(&request)).flatten();
         self.deed = request.deed();
         let request = turn.state.steps.in_network_time(request);
         // A status says whose view it is, and must be there to look at while the log is stuck.
-        let is_proven =
-            !reign.opening().is_informed() || matches!(request, Request::Status | Request::ListRelays);
+        let is_proven = !reign.opening().is_informed()
+            || matches!(request, Request::Status | Request::ListRelays | Request::Intend(_));
         self.so_far = SoFar { is_proven, lane, ..SoFar::nothing(request.role()) };
         let operator = self.operator.ok_or_else(unknown_key);
         let allowed = operator
@@ -303,10 +311,9 @@ impl Session {
         outcome: Outcome,
     ) {
         let is_done = matches!(outcome, Ok(Step::Done(_)));
-        if let Some(cutoff) = self.cutoff.take_if(|_| is_done || self.so_far.has_logged_all) {
-            reign.lift_brake(turn, |mark| cutoff.repeats(&mark.cutoff()));
-            // Nobody repeats a request that is answered, so the answer waits for the log.
-            self.so_far.is_proven &= !is_done || reign.is_brake_settled();
+        // Nobody repeats a request that is answered, so the answer waits for the log.
+        if (is_done || self.so_far.has_logged_all) && std::mem::take(&mut self.hold).finish(turn, reign) {
+            self.so_far.is_proven &= !is_done;
         }
         match outcome {
             Ok(Step::Wait) => {}
@@ -338,11 +345,9 @@ impl Session {
         }
     }
 
-    fn turn_away(&mut self, turn: &mut Turn, reign: &mut Reign, link: LinkId, mut error: Error) {
-        if let Some(cutoff) = self.cutoff.take() {
-            error = brake::turn_away(turn, reign, self.key, cutoff, error);
-            self.so_far.is_proven = false;
-        }
+    fn turn_away(&mut self, turn: &mut Turn, reign: &mut Reign, link: LinkId, error: Error) {
+        let (error, awaits_log) = std::mem::take(&mut self.hold).fail(turn, reign, error);
+        self.so_far.is_proven &= !awaits_log;
         if let Some(deed) =
             self.deed.take_if(|_| matches!(error.kind, ErrorKind::Forbidden | ErrorKind::Refused))
         {

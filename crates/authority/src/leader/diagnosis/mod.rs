@@ -7,6 +7,7 @@ mod conditions;
 mod devices;
 pub(super) mod disks;
 mod ends;
+mod held_up;
 mod links;
 mod naming;
 mod network;
@@ -46,7 +47,13 @@ pub(crate) struct View<'a> {
     pub now: BootTime,
 }
 
-impl View<'_> {
+impl<'a> View<'a> {
+    /// Each with the bytes by which its log can still grow.
+    pub(super) fn full_nodes(self) -> impl Iterator<Item = (&'a Contact, u64)> {
+        let members = self.members.unwrap_or(&self.state.roster.authorities);
+        members.iter().filter_map(|node| Some((node, self.nodes.last_bytes(node.key)?)))
+    }
+
     /// Whether the root key has said that it is, and it has no placement yet.
     pub(super) fn is_new(self) -> bool {
         self.past == Past::New && self.state.roster.placed.is_none()
@@ -155,7 +162,15 @@ fn unseen_node_problems(view: View) -> Vec<Problem> {
         );
         problem("authority_nodes_apart", message, None)
     });
-    own.into_iter().chain(apart).collect()
+    let full = view.full_nodes().map(|(Contact { zone, address, .. }, _)| {
+        let message = format!(
+            "the disk of the authority node in {} ({address}) is full, so the node exits once its reserve is spent, \
+             within hours; free some room there",
+            argument(zone)
+        );
+        problem("authority_disk_full", message, None)
+    });
+    own.into_iter().chain(apart).chain(full).collect()
 }
 
 fn node_problem(AuthorityNode { zone, address, state, .. }: &AuthorityNode) -> Option<Problem> {

@@ -1,4 +1,4 @@
-//! What keeps the authority from giving leases, in words: a restore, a blackout, or the brake.
+//! What keeps the authority from giving leases, in words: a restore or a blackout.
 
 use postern_admin::Problem;
 use postern_wire::RelayId;
@@ -29,22 +29,6 @@ pub(super) fn blackout(view: View) -> Option<Problem> {
     );
     let names = Vec::from_iter(unheard.iter().map(|relay| view.state.roster.name(*relay)));
     Some(problem("blackout", message, write_off(&names)))
-}
-
-/// No command is offered, since only the operator knows whether what was held up is still meant.
-pub(super) fn held_up(view: View) -> Option<Problem> {
-    let all =
-        Vec::from_iter(view.state.held_up().map(|it| format!("{:?} by {}", it.what, argument(&it.operator))));
-    let when =
-        if view.reign.is_braked(view.state) { "now" } else { "once the authority has heard the relays" };
-    (!all.is_empty()).then(|| {
-        let message = format!(
-            "nothing is delivered, since the authority could not do what was asked while it waited for relays: {}; \
-             repeat that {when}, or give it up with `postern authority resume-deliveries`",
-            naming::some(all)
-        );
-        problem("restriction_held_up", message, None)
-    })
 }
 
 fn write_off(relays: &[String]) -> String {
@@ -83,6 +67,13 @@ pub(in crate::leader) fn explain(view: View) -> (String, Option<String>) {
         (format!("{heard}; answers are still coming in"), None)
     } else if may_go_on(view) || !wait.unvouched().is_empty() {
         (format!("{heard}; start {them}, or go on without {them}"), Some(resume))
+    } else if has_majority(view) && wait.needed().iter().all(|relay| state.roster.refusal(*relay).is_some()) {
+        let until = format!(
+            "the root key has given up {}: a revoked relay is not heard, and too few of the others have kept running \
+             to show that they have every revocation, device and grant",
+            listed(&needed)
+        );
+        (until, Some(write_off(&needed)))
     } else if has_majority(view) {
         let until = format!(
             "{heard}; start {}, and write off only what is lost for good: too few of the others have kept running to \

@@ -133,7 +133,9 @@ impl Hearing {
         if roster.short_of_hearing(&self.sure) == 0 {
             return Vec::new();
         }
-        roster.witnesses().into_iter().filter(|relay| !self.has_heard(*relay)).collect()
+        // One that the log turns away can never be heard, and has been given nothing that is later than the log.
+        let is_awaited = |relay: &RelayId| !self.has_heard(*relay) && roster.refusal(*relay).is_none();
+        roster.witnesses().into_iter().filter(is_awaited).collect()
     }
 
     pub(super) fn has_heard(&self, relay: RelayId) -> bool {

@@ -12,7 +12,7 @@ mod restore;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use postern_wire::{BootTime, LinkId, RelayId, TimeBounds, pb};
+use postern_wire::{BootTime, LinkId, RelayId, Time, TimeBounds, pb};
 
 use super::proposer::{Proposer, Ticket};
 use super::timekeeping::Timekeeping;
@@ -46,6 +46,8 @@ enum Phase {
 
 pub(super) struct Opening {
     began: BootTime,
+    /// Since when relays could be heard. Until then the leader has waited for its own log.
+    listens_since: Option<BootTime>,
     phase: Phase,
     /// Whether the log has skipped to numbers of its own while the time was unknown.
     has_stopgap_numbers: bool,
@@ -62,6 +64,7 @@ impl Opening {
     pub(super) fn new(now: BootTime) -> Self {
         Self {
             began: now,
+            listens_since: None,
             phase: Phase::Hearing,
             has_stopgap_numbers: false,
             applicants: BTreeMap::new(),
@@ -104,6 +107,28 @@ impl Opening {
         } else {
             self.hearing.stragglers(state)
         }
+    }
+
+    /// Whether the hearing is more than that of an election, which ends by itself: most nodes have restarted, or relays
+    /// that it needs have had their time.
+    pub(super) fn follows_outage(&self, turn: &Turn) -> bool {
+        let is_overdue = self.listens_since.is_some_and(|since| turn.now >= since + RELAYS_EXPECTED);
+        turn.clocks.kept().is_none_or(|clock| !have_run_through(turn, clock.at(turn.now)))
+            || (is_overdue && !self.hearing.has_heard_half(turn.state))
+    }
+
+    /// The last time at which the authority is known to have been open. Relays save only some checkpoints.
+    pub(super) fn last_open(&self, state: &State) -> Time {
+        let (_, committed_at) = state.last_commit().unwrap_or_default();
+        self.hearing.newest_believed(state).time().early.max(state.lead.time.early).max(committed_at)
+    }
+
+    /// The last of the log's revocations that relays are known to have been given.
+    pub(super) fn last_published(&self, state: &State) -> u64 {
+        let (newest, (committed, _)) =
+            (self.hearing.newest_believed(state), state.last_commit().unwrap_or_default());
+        let is_of_this_log = state.revocations.starts_with(newest.revocation, &newest.revocation_hash);
+        committed.max(if is_of_this_log { newest.revocation } else { 0 })
     }
 
     /// Whether the log has all that has been learnt of keys, placements and numbers.
@@ -158,6 +183,12 @@ impl Opening {
         may_open: bool,
     ) {
         let (state, is_closed, was_informed) = (turn.state, turn.state.restore.is_closed, self.is_informed());
+        if self.hearing.is_settled(log) {
+            let relays_due = *self.listens_since.get_or_insert(turn.now) + RELAYS_EXPECTED;
+            if turn.now < relays_due {
+                turn.wake_at(relays_due);
+            }
+        }
         if is_closed {
             self.restoring.poll(turn, log, &mut self.hearing, was_informed);
         }

@@ -437,10 +437,10 @@ impl Restoring {
         for partition in 0..state.directory.partitions() {
             let keepers = || roster.keepers(partition).map(relay_id);
             if keepers().filter(|relay| self.answered.get(relay) != Some(&true)).count() > 1 {
-                needed.extend(keepers().filter(|relay| !is_given_up(relay)));
+                needed.extend(keepers());
             }
         }
-        needed.retain(|relay| !self.answered.contains_key(relay));
+        needed.retain(|relay| !self.answered.contains_key(relay) && !is_given_up(relay));
         needed
     }
 

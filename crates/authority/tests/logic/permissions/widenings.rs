@@ -48,6 +48,7 @@ fn reach(request: &Request) -> Reach {
         | ResumeAuthority { .. } => Reach::Staff,
         Status
         | WhoAmI
+        | Intend(_)
         | ListDevices(_)
         | ShowDevice { .. }
         | FindNames { .. }

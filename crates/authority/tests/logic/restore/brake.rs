@@ -11,20 +11,20 @@ use crate::rig::{Rig, seconds};
 /// Too few for a hearing, and enough for one but not for a restore.
 const SILENT: [&[usize]; 2] = [&[1, 2], &[2]];
 
-fn network() -> Rig {
+pub(super) fn network() -> Rig {
     let mut rig = Rig::new(1);
     rig.add_devices("m", &["ana", "ben"]);
     rig
 }
 
 /// Gives a backup that relays prove old.
-fn old_backup(rig: &mut Rig) -> Vec<u8> {
+pub(super) fn old_backup(rig: &mut Rig) -> Vec<u8> {
     let backup = rig.backup();
     rig.add_devices("other", &["later"]);
     backup
 }
 
-fn restore(rig: &mut Rig, backup: &[u8], silent: &[usize]) {
+pub(super) fn restore(rig: &mut Rig, backup: &[u8], silent: &[usize]) {
     rig.run(seconds(1));
     rig.relays.iter_mut().for_each(|relay| relay.restart());
     silence(rig, silent);
@@ -32,7 +32,7 @@ fn restore(rig: &mut Rig, backup: &[u8], silent: &[usize]) {
     rig.run(seconds(5));
 }
 
-fn revocation(rig: &mut Rig, targets: &[Target]) -> Request {
+pub(super) fn revocation(rig: &mut Rig, targets: &[Target]) -> Request {
     Request::Restrict(rig.restriction(Action::Revoke, targets.into()))
 }
 
@@ -49,19 +49,19 @@ fn turn_away(rig: &mut Rig, key: PublicKey, request: Request) -> bool {
 }
 
 #[track_caller]
-fn hold_up(rig: &mut Rig, key: PublicKey, targets: &[Target]) {
+pub(super) fn hold_up(rig: &mut Rig, key: PublicKey, targets: &[Target]) {
     let request = revocation(rig, targets);
     assert!(turn_away(rig, key, request));
 }
 
 /// Another node leads, and every relay is back.
-fn end_wait(rig: &mut Rig) {
+pub(super) fn end_wait(rig: &mut Rig) {
     rig.elect();
     silence(rig, &[]);
 }
 
 #[track_caller]
-fn assert_closed(rig: &mut Rig) {
+pub(super) fn assert_closed(rig: &mut Rig) {
     rig.run(seconds(30));
     assert!(rig.relays.iter().all(|relay| relay.leased_at.is_none()));
     let Status { problems, diagnosis, .. } = rig.status();
@@ -73,7 +73,7 @@ fn assert_closed(rig: &mut Rig) {
 }
 
 #[track_caller]
-fn revocations_in_first_lease(rig: &mut Rig) -> u64 {
+pub(super) fn revocations_in_first_lease(rig: &mut Rig) -> u64 {
     let deadline = rig.now + seconds(30);
     while rig.relays[0].leased_at.is_none() {
         assert!(rig.now < deadline, "no lease came");
@@ -82,11 +82,11 @@ fn revocations_in_first_lease(rig: &mut Rig) -> u64 {
     rig.relays[0].checkpoint().revocation
 }
 
-fn revoke(rig: &mut Rig, targets: &[Target]) -> RevocationStatus {
+pub(super) fn revoke(rig: &mut Rig, targets: &[Target]) -> RevocationStatus {
     ask!(rig, revocation(rig, targets) => Restricted).revocation.unwrap()
 }
 
-fn resume_deliveries(rig: &mut Rig, agreed: &[HeldUp]) -> Vec<HeldUp> {
+pub(super) fn resume_deliveries(rig: &mut Rig, agreed: &[HeldUp]) -> Vec<HeldUp> {
     ask!(rig, Request::ResumeDeliveries { agreed: agreed.iter().map(|it| it.id).collect() } => HeldUp)
 }
 
@@ -430,6 +430,8 @@ fn a_mark_that_comes_back_with_an_old_log_harms_no_later_phone() {
 
     restore(&mut rig, &marked, &[]);
     assert_closed(&mut rig);
+    let advice = rig.status().problems.remove(0).message;
+    assert!(advice.contains("old data has brought back") && !advice.contains("repeat that"), "{advice}");
     let held_up = resume_deliveries(&mut rig, &[]);
     resume_deliveries(&mut rig, &held_up);
     rig.await_ready();

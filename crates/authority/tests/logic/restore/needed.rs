@@ -133,3 +133,29 @@ fn an_order_to_go_on_does_not_cover_a_relay_that_then_falls_silent() {
     hear_all(&mut rig);
     rig.show("late");
 }
+
+#[test]
+fn no_power_cut_waits_for_a_relay_that_was_given_up_before_it() {
+    for (is_revoked, is_restored) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut rig = network();
+        silence(&mut rig, &[2]);
+        rig.run(seconds(12));
+        rig.ask(match is_revoked {
+            true => Request::RevokeRelay { name: "r2".into(), reason: String::new() },
+            false => Request::WriteOff(WriteOff { relays: vec!["r2".into()], ..Default::default() }),
+        })
+        .unwrap();
+        rig.run(seconds(12));
+        let log = if is_restored { marked_backup(&mut rig) } else { rig.backup() };
+        rig.relays[..2].iter_mut().for_each(|relay| relay.restart());
+        rig.take_over(Some(&log));
+        rig.run(seconds(12));
+        if is_revoked && is_restored {
+            let advice = rig.status().problems.remove(0).message;
+            assert!(!advice.contains("start"), "{advice}");
+            rig.write_off_as_root("r2").unwrap();
+            rig.run(seconds(2));
+        }
+        assert!(rig.relays[0].leased_at.is_some(), "{is_revoked} {is_restored}: {:?}", rig.status().problems);
+    }
+}

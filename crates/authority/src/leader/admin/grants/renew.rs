@@ -10,6 +10,7 @@ use crate::leader::admin::quarantine::needs_renewals;
 use crate::leader::admin::session::call::{Call, Outcome, Step, done, repeat};
 use crate::leader::admin::session::check;
 use crate::leader::admin::session::job::Job;
+use crate::leader::admin::session::room::check_room;
 use crate::leader::admin::session::scope::Scope;
 use crate::leader::lanes::Lane;
 use crate::leader::proposer::Ticket;
@@ -73,6 +74,7 @@ pub(crate) fn renew(call: &mut Call, request: RenewGrants) -> Outcome {
         if chosen.is_empty() {
             return finish(call, answer);
         }
+        check_room(call, || chosen.len() * size_of::<GrantIndex>())?;
         let (left, last_sync) = (std::mem::take(&mut chosen), call.reign.lanes.last_sync());
         let audit = Some(call.audit("grant renew", subject));
         Renewal { left, issue: call.issue(), last_sync, audit, answer }

@@ -1,108 +1,159 @@
-//! Sets the brake for a revocation or a suspension that cannot be served yet, and lifts it at an operator's word.
+//! Sets the brake for a request that cuts something off and cannot be served yet, and lifts it once that is logged.
 
-use postern_admin::limits::LISTED_MAX;
-use postern_admin::{Error, ErrorKind, Request, Response};
-use postern_wire::{PublicKey, RequestId};
+use postern_admin::limits::DOUBTED_BYTES_MAX;
+use postern_admin::{Cause, Cutoff, Error, ErrorKind, NOTHING_IS_CLOSED, Reply, Request, Response};
+use postern_wire::{LinkId, PublicKey, RequestId};
 
-use super::call::{Call, Outcome, done};
-use super::{check, closed};
+use super::closed;
+use crate::leader::admin::held_up::may_give_up;
 use crate::leader::proposer::Ticket;
 use crate::leader::reign::Reign;
-use crate::leader::turn::Turn;
-use crate::state::{Change, Cutoff, Mark, State};
-
-/// Anyone can send a request under a key that is in doubt, and the leader must decode it.
-const DOUBTED_BYTES_MAX: usize = 64 << 10;
+use crate::leader::turn::{Turn, rough_time};
+use crate::state::{Mark, State};
 
 pub(crate) const SET: &str = "NOTHING of this is done, so repeat it until it is committed; deliveries stay closed \
-    until you do, unless the nodes are wiped or restored again";
+    until you do, unless the nodes are wiped or the key had ended already";
 pub(crate) const UNLESS_NO_REVOKER: &str = "or the relays do not know the key as a revoker's";
+const UNLESS_OUTSIDE: &str = "or all of this is outside its missions";
 const NOT_SET: &str =
     "NOTHING of this is done, and too many requests are held up for it to keep deliveries closed";
 const STILL_ON: &str = "deliveries stay closed for this request, so cut off what must not collect, and then run \
     `postern authority resume-deliveries`";
+const WAITS: &str = "the authority still waits for relays, which `postern status` names";
 
-/// For a request that must wait for relays. Returns the refusal, and when it may be sent.
-pub(crate) fn hold_up(
-    turn: &Turn,
-    reign: &mut Reign,
+/// What one request has to do with the brake. That is nothing once leases are given.
+#[derive(Default)]
+pub(crate) struct Hold {
     key: PublicKey,
-    request: &Request,
-) -> Option<(Ticket, Error)> {
-    let cutoff = held_up(turn, reign, request)?;
-    let reason = "the authority still waits for relays, which `postern status` names";
-    Some(set(turn, reign, key, cutoff, Error::new(ErrorKind::Unavailable, reason)))
+    own: Option<Cutoff>,
+    /// Of the command that it is a step of.
+    intent: Option<Cutoff>,
+    /// That command has nothing more to log after this step.
+    is_last_step: bool,
+    may_take_away: bool,
+    /// Of a request that is logged whole or not at all.
+    id: Option<RequestId>,
+    is_told: bool,
 }
 
-/// As [`hold_up`], for a key that the log does not accept, and that the relays may yet vouch for.
+impl Hold {
+    pub(crate) fn of(reign: &Reign, key: PublicKey, request: &Request, intent: Option<Cutoff>) -> Self {
+        if reign.opening().is_open() {
+            return Self::default();
+        }
+        Self {
+            key,
+            own: request.cutoff(),
+            intent: intent.map(Cutoff::within_limits),
+            is_last_step: request.ends_intent(),
+            may_take_away: request.may_take_away(),
+            id: request.id().filter(|_| !request.may_go_in_parts()),
+            is_told: false,
+        }
+    }
+
+    fn number(&self, state: &State) -> Option<u64> {
+        state.revocations.number_of(self.id?)
+    }
+
+    fn mark(&self, turn: &Turn, reign: &Reign) -> Option<Mark> {
+        let cutoff = self.own.as_ref().or(self.intent.as_ref())?;
+        (self.number(turn.state).is_none() && closed::is_recovering(turn, reign))
+            .then(|| new_mark(turn, cutoff.clone(), self.key))
+    }
+
+    /// For a request that must wait for relays. Returns the refusal and when it may be sent, if it is to wait no longer.
+    pub(crate) fn wait(
+        &mut self,
+        turn: &mut Turn,
+        reign: &mut Reign,
+        link: LinkId,
+    ) -> Option<(Ticket, Error)> {
+        let mark = self.mark(turn, reign)?;
+        let ticket = reign.set_brake(turn, &mark);
+        if closed::has_waited_in_vain(turn, reign) {
+            let error = Error::new(ErrorKind::Unavailable, WAITS);
+            return Some((ticket.unwrap_or_default(), with_fate(error, turn.state, &mark, ticket)));
+        }
+        // The caller may hang up before there is an answer.
+        if ticket.is_some_and(|it| reign.log.is_applied(it)) && !std::mem::replace(&mut self.is_told, true) {
+            let held_up = Response::HeldUp(vec![mark.describe(&turn.state.operators)]);
+            turn.net.send(link, &Reply::Part(held_up).encode());
+        }
+        None
+    }
+
+    /// For a request that was begun, and has failed. Also returns whether the answer must wait for the log.
+    pub(crate) fn fail(self, turn: &Turn, reign: &mut Reign, error: Error) -> (Error, bool) {
+        let is_put_off = error.kind == ErrorKind::Unavailable && closed::is_recovering(turn, reign);
+        let is_repeated =
+            |mark: &Mark| self.own.iter().chain(&self.intent).any(|it| it.repeats(&mark.cutoff()));
+        if let Some(mark) = self.mark(turn, reign).filter(|_| is_put_off) {
+            let ticket = reign.set_brake(turn, &mark);
+            (with_fate(error, turn.state, &mark, ticket), true)
+        } else if reign.brake(turn.state).marks().any(is_repeated) {
+            (adding(error, STILL_ON), true)
+        } else if is_put_off && self.may_take_away && self.number(turn.state).is_none() {
+            (adding(error, NOTHING_IS_CLOSED), false)
+        } else {
+            (error, false)
+        }
+    }
+
+    /// For a request that has nothing more to log. Returns whether its marks are yet to leave the log.
+    pub(crate) fn finish(self, turn: &Turn, reign: &mut Reign) -> bool {
+        let state = turn.state;
+        // Nothing commits under the brake. So that is a late repeat, and the marks are for the name's next phone.
+        if !self.is_last_step || self.number(state).is_some_and(|it| it <= state.revocations.committed()) {
+            return false;
+        }
+        let repeats =
+            |cutoff: &Option<Cutoff>, mark: &Mark| cutoff.iter().any(|it| it.repeats(&mark.cutoff()));
+        // Only the caller's word ties an intent to what was logged.
+        let is_believed = |mark: &Mark| {
+            mark.key == self.key
+                && state.operators.by_key(self.key).is_some_and(|it| may_give_up(state, it)(mark))
+        };
+        reign.lift_brake(turn, |mark| {
+            repeats(&self.own, mark) || repeats(&self.intent, mark) && is_believed(mark)
+        });
+        !reign.is_brake_settled()
+    }
+}
+
+/// For the one frame of a key that the log does not accept, and that the relays may yet vouch for.
 pub(crate) fn hold_up_in_doubt(
     turn: &Turn,
     reign: &mut Reign,
     key: PublicKey,
     frame: &[u8],
 ) -> Option<Ticket> {
-    let request = (frame.len() <= DOUBTED_BYTES_MAX).then(|| Request::decode(frame).ok())??;
-    let mark = Mark::new(held_up(turn, reign, &request)?, key, &turn.state.operators);
-    // One at a time, so that strangers can write no more to the log than it keeps.
-    (turn.state.brake.has(&mark) || reign.is_brake_settled()).then(|| reign.set_brake(turn, mark))?
+    (frame.len() <= DOUBTED_BYTES_MAX && closed::is_recovering(turn, reign)).then_some(())?;
+    let cutoff = match Request::decode(frame).ok()? {
+        Request::Intend(intent) => intent.within_limits(),
+        request => request.cutoff()?,
+    };
+    reign.set_brake_in_doubt(turn, &new_mark(turn, cutoff, key))
 }
 
-fn held_up(turn: &Turn, reign: &Reign, request: &Request) -> Option<Cutoff> {
-    let is_logged = request.id().is_some_and(|id| turn.state.revocations.number_of(id).is_some());
-    (closed::is_held_up(turn, reign) && !is_logged).then(|| Cutoff::of(request))?
+fn new_mark(turn: &Turn, cutoff: Cutoff, key: PublicKey) -> Mark {
+    Mark::new(cutoff, key, rough_time(turn), &turn.state.operators)
 }
 
-/// For a request that was begun, and has failed. The answer must wait for the log.
-pub(crate) fn turn_away(
-    turn: &Turn,
-    reign: &mut Reign,
-    key: PublicKey,
-    cutoff: Cutoff,
-    error: Error,
-) -> Error {
-    if error.kind == ErrorKind::Unavailable && turn.state.restore.is_closed && !reign.lacks_only_time(turn) {
-        set(turn, reign, key, cutoff, error).1
-    } else if turn.state.brake.marks().any(|mark| cutoff.repeats(&mark.cutoff())) {
-        adding(error, STILL_ON)
+fn with_fate(error: Error, state: &State, mark: &Mark, ticket: Option<Ticket>) -> Error {
+    let operators = &state.operators;
+    let fate = if ticket.is_none() {
+        return adding(error, NOT_SET);
+    } else if !mark.is_revokers(operators) {
+        format!("{SET}, {UNLESS_NO_REVOKER}")
+    } else if operators.by_key(mark.key).is_some_and(|it| !operators.missions(it).is_empty()) {
+        format!("{SET}, {UNLESS_OUTSIDE}")
     } else {
-        error
-    }
-}
-
-fn set(turn: &Turn, reign: &mut Reign, key: PublicKey, cutoff: Cutoff, error: Error) -> (Ticket, Error) {
-    let mark = Mark::new(cutoff, key, &turn.state.operators);
-    let is_revokers = mark.is_revokers(&turn.state.operators);
-    match reign.set_brake(turn, mark) {
-        Some(ticket) if is_revokers => (ticket, adding(error, SET)),
-        Some(ticket) => (ticket, adding(error, &format!("{SET}, {UNLESS_NO_REVOKER}"))),
-        None => (Ticket::default(), adding(error, NOT_SET)),
-    }
+        SET.into()
+    };
+    adding(error, &fate).because(Cause::HeldUp)
 }
 
 fn adding(error: Error, fate: &str) -> Error {
     Error { message: format!("{}; {fate}", error.message), ..error }
-}
-
-/// Gives up the agreed restrictions, and lists those that are left.
-pub(crate) fn resume_deliveries(call: &mut Call, agreed: &[RequestId]) -> Outcome {
-    if agreed.len() > LISTED_MAX {
-        return Err(check::bad_input(format!("that is over the limit of {LISTED_MAX} restrictions")));
-    }
-    let brake = &call.state().brake;
-    let audit =
-        |mark: &Mark| call.audit("authority resume-deliveries", format!("without: {}", mark.cutoff().words));
-    let mut changes = Vec::from_iter(brake.marks().filter(|mark| agreed.contains(&mark.id)).map(audit));
-    if changes.is_empty() {
-        return list(call.state());
-    }
-    changes.push(Change::LiftBrake(brake.select(|mark| agreed.contains(&mark.id))));
-    call.log(changes, |call| {
-        // No relay is fed the audit entries while any mark is left.
-        call.so_far.is_unconfirmed = false;
-        list(call.state())
-    })
-}
-
-fn list(state: &State) -> Outcome {
-    done(Response::HeldUp(state.held_up().take(LISTED_MAX).collect()))
 }

@@ -8,7 +8,7 @@ use postern_wire::{RequestId, Time};
 
 pub(crate) use crate::leader::admin::devices::lookup::device;
 pub(crate) use crate::leader::wording::count;
-use crate::state::{MissionIndex, OperatorIndex, State, UNKNOWN_OPERATOR, utc_date};
+use crate::state::{MissionIndex, OperatorIndex, State, UNKNOWN_OPERATOR};
 
 pub(crate) fn bad_input(message: impl Into<String>) -> Error {
     Error::new(ErrorKind::BadInput, message)
@@ -112,7 +112,7 @@ pub(crate) fn validity(millis: u64, max: Duration) -> Result<Duration, Error> {
 
 /// In UTC, for a text.
 pub(crate) fn date(state: &State, time: Time) -> String {
-    utc_date(state.steps.utc(time))
+    postern_admin::utc_date(state.steps.utc(time))
 }
 
 pub(crate) fn push_listed<T>(list: &mut Vec<T>, item: impl FnOnce() -> T) {

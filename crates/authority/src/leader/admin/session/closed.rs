@@ -38,9 +38,9 @@ pub(crate) fn must_wait(request: &Request, turn: &mut Turn, reign: &Reign) -> bo
         _ if needs_no_hearing(request) => false,
         // It is told why it cannot be served.
         _ if is_unfounded(turn) && turn.now >= expected_until => false,
-        // A list must be read before it can set the brake. An old log shows a key only what that could see at the time.
+        // A closed log may take a list once it is read. An old log shows a key only what that could see at the time.
         Request::FindNames { .. } | Request::ListDevices(DeviceQuery { may_be_old: true, .. })
-            if is_held_up(turn, reign) =>
+            if has_waited_in_vain(turn, reign) =>
         {
             false
         }
@@ -60,18 +60,30 @@ pub(crate) fn must_wait(request: &Request, turn: &mut Turn, reign: &Reign) -> bo
     }
 }
 
+/// Whether the authority waits for relays, for who knows how long. Deliveries then start with nobody watching.
+pub(crate) fn is_recovering(turn: &Turn, reign: &Reign) -> bool {
+    let State { restore, brake, .. } = turn.state;
+    !reign.opening().is_open()
+        && !reign.takes_changes(turn)
+        && (restore.is_closed
+            || brake.is_on()
+            || turn.has_lost_placement()
+            || reign.opening().follows_outage(turn))
+}
+
 /// Whether relays are still waited for, although every one in reach has had its time.
-pub(crate) fn is_held_up(turn: &Turn, reign: &Reign) -> bool {
-    let opening = reign.opening();
-    (!opening.is_informed() || (turn.state.restore.is_closed && !reign.lacks_only_time(turn)))
-        && !is_unfounded(turn)
-        && turn.now >= opening.wait(turn.state).expects_relays_until()
+pub(crate) fn has_waited_in_vain(turn: &Turn, reign: &Reign) -> bool {
+    is_recovering(turn, reign) && turn.now >= reign.opening().wait(turn.state).expects_relays_until()
 }
 
 fn needs_no_hearing(request: &Request) -> bool {
     matches!(
         request,
-        Request::Status | Request::ListRelays | Request::Node(NodeRequest::List) | Request::Found
+        Request::Status
+            | Request::Intend(_)
+            | Request::ListRelays
+            | Request::Node(NodeRequest::List)
+            | Request::Found
     )
 }
 

@@ -9,6 +9,7 @@ use crate::leader::admin::devices::listing;
 use crate::leader::admin::devices::replace;
 use crate::leader::admin::grants;
 use crate::leader::admin::grants::renew;
+use crate::leader::admin::held_up;
 use crate::leader::admin::inspect;
 use crate::leader::admin::missions;
 use crate::leader::admin::missions::members;
@@ -103,7 +104,8 @@ pub(crate) fn dispatch(call: &mut Call, mut request: Request, rows: &mut RowsAhe
         }
         Request::Found => super::closed::found(call),
         Request::ResumeAuthority { agreed } => super::closed::resume(call, agreed),
-        Request::ResumeDeliveries { agreed } => super::brake::resume_deliveries(call, &agreed),
+        Request::ResumeDeliveries { agreed } => held_up::resume_deliveries(agreed),
+        Request::Intend(_) => done(Response::Done),
         Request::ConfirmClocks { now } => upkeep::confirm_time(call, now),
         Request::Node(request) => audit::pass_to_node(call, request),
     }

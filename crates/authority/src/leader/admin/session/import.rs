@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use postern_admin::Error;
+use serde::Serialize;
 
 use super::call::{Call, Outcome, when};
 use super::job::{Job, Progress};
+use super::room::check_room;
 use crate::leader::proposer::BULK_IN_FLIGHT_MAX;
 use crate::state::{Batch, Change, Issue, Rows};
 
@@ -13,13 +15,14 @@ use crate::state::{Batch, Change, Issue, Rows};
 pub(crate) const BATCH_ROWS: usize = 4_096;
 
 /// Logs the rows together with `changes`, and goes on with `then` once they are issued.
-pub(crate) fn import<R: Send + 'static>(
+pub(crate) fn import<R: Serialize + Send + 'static>(
     call: &mut Call,
     rows: Vec<R>,
     wrap: impl Fn(Vec<R>) -> Rows + Send + 'static,
     mut changes: Vec<Change>,
     then: impl FnOnce(&mut Call) -> Outcome + Send + 'static,
 ) -> Outcome {
+    check_room(call, || postcard::to_stdvec(&rows).map_or(0, |bytes| bytes.len()))?;
     let issue = call.issue();
     // The audit trail finds an entry's rows by their time.
     for change in &mut changes {

@@ -10,4 +10,5 @@ pub(super) mod import;
 pub(super) mod job;
 pub(super) mod pages;
 pub(super) mod queue;
+pub(super) mod room;
 pub(super) mod scope;

@@ -16,14 +16,16 @@
 
 use std::collections::BTreeSet;
 
-use postern_admin::{Action, DeviceRow, Error, ErrorKind, GrantRow, Request, Restrict, Role, Target};
+use postern_admin::{
+    Action, Concerns, DeviceRow, Error, ErrorKind, GrantRow, Request, Restrict, Role, Target,
+};
 use postern_names::is_same_name;
 
 use super::call::Call;
 use super::check::{self, Faults};
 use crate::leader::admin::devices::Zones;
 use crate::leader::admin::roster::people::{self, Meaning};
-use crate::state::{DeviceIndex, GrantIndex, MissionIndex, State};
+use crate::state::{DeviceIndex, GrantIndex, MissionIndex, OperatorIndex, State};
 
 pub(crate) struct Scope<'a> {
     state: &'a State,
@@ -68,22 +70,34 @@ pub(crate) fn check_request(call: &Call, request: &Request) -> Result<(), Error>
         Request::ReplaceRevoked { names, .. } => names.iter().try_for_each(phone),
         Request::ReleaseQuarantine(release) => release.devices.iter().try_for_each(phone),
         Request::DiscardQuarantine(discard) => discard.devices.iter().try_for_each(phone),
+        // It gives up only the key's own.
+        Request::ResumeDeliveries { .. } => Ok(()),
         _ => Err(scope.refusal("this concerns the whole network")),
     }
 }
 
 impl<'a> Scope<'a> {
     pub(crate) fn of(call: &Call<'_, 'a>) -> Self {
-        let state = call.state();
-        let names = state.operators.missions(call.operator);
+        Self::of_operator(call.state(), call.operator)
+    }
+
+    pub(crate) fn of_operator(state: &'a State, operator: OperatorIndex) -> Self {
+        let names = state.operators.missions(operator);
         let all = state.directory.missions();
         let missions =
             names.iter().filter_map(|name| all.by_name(name)).filter(|it| !all.is_filled(*it)).collect();
-        Self { state, operator: state.operators.name(call.operator), names, missions }
+        Self { state, operator: state.operators.name(operator), names, missions }
     }
 
     pub(crate) fn has(&self, mission: MissionIndex) -> bool {
         !self.is_limited() || self.missions.contains(&mission)
+    }
+
+    /// Whether the key may have a say in any of that. An unknown device may be one of its own, misspelt.
+    pub(crate) fn has_any_of(&self, Concerns { devices, missions }: &Concerns) -> bool {
+        !self.is_limited()
+            || devices.iter().any(|name| self.find(name).is_none_or(|it| self.reaches(it)))
+            || missions.iter().any(|name| self.check_mission(name).is_ok())
     }
 
     pub(crate) fn shares(&self, device: DeviceIndex) -> bool {

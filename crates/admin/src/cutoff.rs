@@ -1,0 +1,190 @@
+//! What a request cuts off, in the short form for which a leader that must turn it away keeps deliveries closed.
+
+use std::collections::BTreeSet;
+
+use postern_names::name_key;
+use postern_wire::{Hash, RequestId, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::limits::NAME_BYTES_MAX;
+use crate::{Action, ChangeMembers, Request, Restrict, Target};
+
+/// For a request that [may take permission away](Request::may_take_away), was not served, and has no [`Cutoff`].
+pub const NOTHING_IS_CLOSED: &str = "NOTHING is closed for this, and deliveries start by themselves once the authority \
+    has heard the relays; they wait for `postern revoke --device NAME --yes` or `postern suspend --device NAME --yes`, so \
+    run that now for any phone that must not collect";
+
+const WORDS_CHARS_MAX: usize = 200;
+/// What follows those about `--since`.
+const SINCE_CHARS_MAX: usize = 64;
+const CONCERNS_MAX: usize = 64;
+
+/// The bits of how far a request goes. It is not a suspension; it allows for wrong clocks; it includes open invites.
+const FOR_GOOD: u8 = 1;
+const BY_ANY_CLOCK: u8 = 2;
+const OPEN_INVITES: u8 = 4;
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Cutoff {
+    /// The same for a repeat, though that has another request id.
+    /// Its first byte says how far it goes, the next four from which second on, and the rest whom it names.
+    pub id: RequestId,
+    pub words: String,
+    /// Absent if there are many.
+    pub concerns: Option<Concerns>,
+}
+
+/// The names in a request, by which it is later told whether a key for some missions had any say in it.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Concerns {
+    pub devices: Vec<String>,
+    pub missions: Vec<String>,
+}
+
+impl Request {
+    /// Whether it takes permission from what it names. A leader that must turn that away keeps deliveries closed until
+    /// it is repeated.
+    pub fn cuts_off(&self) -> bool {
+        match self {
+            Self::Restrict(restrict) => !restrict.preview && self.may_take_away(),
+            Self::ChangeMembers(change) => !change.dry_run && self.may_take_away(),
+            Self::ReplaceDevice { .. } | Self::RevokeOperator { .. } => true,
+            _ => false,
+        }
+    }
+
+    /// Whether it is the last step of a command that has [an intent](Self::Intend).
+    pub fn ends_intent(&self) -> bool {
+        // The repeat of a replacement may need nothing but the invite.
+        self.cuts_off() || matches!(self, Self::Reinvite { .. })
+    }
+
+    /// Whether it, or what it previews, may take any permission away.
+    pub fn may_take_away(&self) -> bool {
+        match self {
+            Self::Restrict(restrict) => restrict.action != Action::Resume,
+            Self::ChangeMembers(change) => change.leave.is_some() || change.leads == Some(false),
+            Self::AddGrants(add) => add.sync.is_some(),
+            // A device's new zone can put it out of a mission.
+            Self::AddDevices(add) => !add.corrects_nothing,
+            Self::ShowDevice { replacement, .. } => replacement.is_some(),
+            Self::ReplaceDevice { .. }
+            | Self::RevokeOperator { .. }
+            | Self::RevokeRelay { .. }
+            | Self::SyncRoster(_)
+            | Self::SetMissions(_)
+            | Self::DiscardQuarantine(_) => true,
+            _ => false,
+        }
+    }
+
+    /// Present if it [cuts off](Self::cuts_off). Its `--since` must be in UTC.
+    pub fn cutoff(&self) -> Option<Cutoff> {
+        Some(match self {
+            _ if !self.cuts_off() => return None,
+            Self::Restrict(restrict) => Cutoff::of_restriction(restrict),
+            Self::ChangeMembers(change) => Cutoff::of_leaving(change),
+            Self::ReplaceDevice { name, is_broken, .. } => {
+                // It stands for the phone's revocation, unless it keeps what the phone has sent out of quarantine.
+                let reach = if *is_broken { FOR_GOOD } else { FOR_GOOD | BY_ANY_CLOCK | OPEN_INVITES };
+                let concerns = Concerns::of([name], []);
+                Cutoff::new("replace", &[format!("device {name}")], reach, concerns)
+            }
+            Self::RevokeOperator { name, .. } => Cutoff::of_operator(name),
+            _ => return None,
+        })
+    }
+}
+
+impl Cutoff {
+    pub fn of_operator(name: &str) -> Self {
+        Self::new("revoke", &[format!("operator {name}")], FOR_GOOD, Some(Concerns::default()))
+    }
+
+    fn of_restriction(Restrict { action, selection, .. }: &Restrict) -> Self {
+        let targets = || selection.targets.iter();
+        let named = targets().map(|target| match target {
+            Target::Device { name, .. } => format!("device {name}"),
+            Target::Edge { from, to, .. } => format!("edge {from}:{to}"),
+            Target::Mission { name, .. } => format!("mission {name}"),
+        });
+        let issued = selection.issued_by.iter().map(|name| format!("what {name} issued"));
+        let devices = targets().flat_map(|target| match target {
+            Target::Device { name, .. } => vec![name],
+            Target::Edge { from, to, .. } => vec![from, to],
+            Target::Mission { .. } => Vec::new(),
+        });
+        let missions =
+            targets().filter_map(|it| if let Target::Mission { name, .. } = it { Some(name) } else { None });
+        let is_whole = selection.since.is_none();
+        let reach = FOR_GOOD * u8::from(*action == Action::Revoke)
+            + BY_ANY_CLOCK * u8::from(is_whole || !selection.clocks_were_right)
+            + OPEN_INVITES * u8::from(is_whole || selection.open_invites);
+        let verb = if *action == Action::Revoke { "revoke" } else { "suspend" };
+        let mut cutoff =
+            Self::new(verb, &Vec::from_iter(issued.chain(named)), reach, Concerns::of(devices, missions));
+        if let Some(since) = selection.since {
+            let second = u32::try_from(since.0 / 1_000).unwrap_or(u32::MAX);
+            cutoff.id.0[1..5].copy_from_slice(&second.to_be_bytes());
+            let invites = if selection.open_invites { ", with open invites" } else { "" };
+            cutoff.words += &format!(" since {}{invites}", utc_date(since));
+        }
+        cutoff
+    }
+
+    fn of_leaving(ChangeMembers { names, join, leave, .. }: &ChangeMembers) -> Self {
+        let what = match leave {
+            Some(mission) => format!("mission {mission}"),
+            None => format!("the leads of mission {}", join.as_deref().unwrap_or_default()),
+        };
+        let subjects = Vec::from_iter(names.iter().map(|name| format!("device {name} out of {what}")));
+        Self::new("take", &subjects, FOR_GOOD, Concerns::of([], leave.iter().chain(join)))
+    }
+
+    fn new(verb: &str, subjects: &[String], reach: u8, concerns: Option<Concerns>) -> Self {
+        let keys = BTreeSet::from_iter(subjects.iter().map(|it| Hash::of(&[name_key(it).as_bytes()]).0));
+        let mut id = RequestId(Hash::of(&[&Vec::from_iter(keys.into_iter().flatten())]).first_half());
+        id.0[..5].copy_from_slice(&[reach, 0, 0, 0, 0]);
+        Self { id, words: cut_short(format!("{verb} {}", subjects.join(", ")), WORDS_CHARS_MAX), concerns }
+    }
+
+    /// For one that a caller has made.
+    pub fn within_limits(self) -> Self {
+        let concerns = self.concerns.and_then(|it| Concerns::of(&it.devices, &it.missions));
+        Self { id: self.id, words: cut_short(self.words, WORDS_CHARS_MAX + SINCE_CHARS_MAX), concerns }
+    }
+
+    /// Whether it names the same, and goes at least as far.
+    pub fn repeats(&self, earlier: &Self) -> bool {
+        let (own, earlier) = (self.id.0, earlier.id.0);
+        own[0] & earlier[0] == earlier[0] && own[1..5] <= earlier[1..5] && own[5..] == earlier[5..]
+    }
+}
+
+impl Concerns {
+    fn of<'a>(
+        devices: impl IntoIterator<Item = &'a String>,
+        missions: impl IntoIterator<Item = &'a String>,
+    ) -> Option<Self> {
+        let few = |names: &mut dyn Iterator<Item = &String>| {
+            let fits = |(at, name): (usize, &String)| {
+                (at < CONCERNS_MAX && name.len() <= NAME_BYTES_MAX).then(|| name.clone())
+            };
+            names.enumerate().map(fits).collect::<Option<_>>()
+        };
+        Some(Self { devices: few(&mut devices.into_iter())?, missions: few(&mut missions.into_iter())? })
+    }
+}
+
+fn cut_short(mut words: String, chars_max: usize) -> String {
+    if let Some((end, _)) = words.char_indices().nth(chars_max) {
+        words.replace_range(end.., "…");
+    }
+    words
+}
+
+pub fn utc_date(time: Time) -> String {
+    let timestamp =
+        i64::try_from(time.0).ok().and_then(|millis| jiff::Timestamp::from_millisecond(millis).ok());
+    format!("{:.0}", timestamp.unwrap_or(jiff::Timestamp::MAX))
+}

@@ -1,0 +1,61 @@
+//! The restrictions for which deliveries are closed, in words.
+
+use postern_admin::{HeldUp, Problem, utc_date};
+
+use super::{View, naming};
+use crate::leader::wording::{argument, problem};
+use crate::state::{Mark, State};
+
+const NOT_DONE: &str = "the authority could not do what was asked while it waited for relays";
+const GIVE_UP: &str = "give it up with `postern authority resume-deliveries`";
+
+/// No command is offered, since only the operator knows whether what was held up is still meant.
+pub(super) fn as_problem(view: View) -> Option<Problem> {
+    let all = listed(view.state, view.state.held_up().collect())?;
+    let cause = if view.reign.is_braked(view.state) {
+        advice(view)
+    } else {
+        format!("{NOT_DONE}: {all}; look here again once that wait is over")
+    };
+    Some(problem("restriction_held_up", format!("nothing is delivered, since {cause}"), None))
+}
+
+/// Only a whole log can tell which marks are fresh.
+fn advice(view: View) -> String {
+    let (state, last_open) = (view.state, view.reign.opening().last_open(view.state));
+    let (undated, dated): (Vec<_>, Vec<_>) = state.held_up().partition(|mark| mark.asked_at().is_none());
+    // No checkpoint is signed under the brake. So such a mark was lifted or lost, and old data has brought it back.
+    let (revived, fresh) = dated.into_iter().partition(|mark| mark.asked_at() < Some(last_open));
+    let parts = [
+        listed(state, fresh).map(|all| format!("{NOT_DONE}: {all}; repeat that now, or {GIVE_UP}")),
+        listed(state, revived).map(|all| {
+            format!(
+                "old data has brought back what was asked before deliveries last ran: {all}; a repeat would hit whoever \
+                 has those names now, so see in `postern audit` that it was dealt with, and {GIVE_UP}"
+            )
+        }),
+        listed(state, undated).map(|all| {
+            format!(
+                "an earlier release has held up {all}; if `postern audit` shows that it was dealt with, {GIVE_UP}, and \
+                 only otherwise repeat that now"
+            )
+        }),
+    ];
+    Vec::from_iter(parts.into_iter().flatten()).join("; also, ")
+}
+
+fn listed(state: &State, marks: Vec<&Mark>) -> Option<String> {
+    let words = |mark: &Mark| {
+        let (HeldUp { operator, what, .. }, operators) = (mark.describe(&state.operators), &state.operators);
+        let mut words = format!("{what:?} by {}", argument(&operator));
+        words.extend(mark.asked_at().map(|at| format!(" at {}", utc_date(state.steps.utc(at)))));
+        let is_revoked = operators.by_key(mark.key).is_some_and(|it| operators.all[it].revoked.is_some());
+        words
+            + if is_revoked {
+                " (that key is revoked, so give this up if a thief may have asked)"
+            } else {
+                ""
+            }
+    };
+    (!marks.is_empty()).then(|| naming::some(marks.into_iter().map(words).collect()))
+}

@@ -1,0 +1,206 @@
+//! When a mark is set, whose mark lasts, and who may lift it.
+
+use std::time::Duration;
+
+use postern_admin::*;
+use postern_authority::{Marks, Snapshot};
+use postern_wire::{PublicKey, RequestId};
+
+use super::brake::*;
+use super::brake_model::{ask_briefly, restore_over_data};
+use super::confirmed::silence;
+use crate::operators::add_operator;
+use crate::requests::{DAY_MS, device};
+use crate::rig::{Rig, seconds};
+
+fn blackout(rig: &mut Rig) {
+    rig.run(seconds(1));
+    rig.relays.iter_mut().for_each(|relay| relay.restart());
+    silence(rig, &[2]);
+    rig.take_over(Some(&rig.backup()));
+    rig.run(seconds(5));
+}
+
+fn replacement() -> Request {
+    let (request, name, reason) = (RequestId([1; 16]), "ben".into(), String::new());
+    Request::ReplaceDevice { request, name, reason, shown: None, is_broken: false }
+}
+
+fn operator(name: &str, key: PublicKey, role: Role, missions: &[&str]) -> Request {
+    let (name, missions) = (name.into(), missions.iter().map(|it| (*it).into()).collect());
+    Request::AddOperator(AddOperator { name, key, role, valid_ms: DAY_MS, missions })
+}
+
+fn give_up_all(rig: &mut Rig, key: PublicKey) -> Result<Response, Error> {
+    let agreed = resume_deliveries(rig, &[]).iter().map(|it| it.id).collect();
+    rig.ask_as(key, Request::ResumeDeliveries { agreed })
+}
+
+#[test]
+fn an_election_leaves_a_mark_only_if_relays_stay_unheard() {
+    for is_log_slow in [true, false] {
+        let mut rig = network();
+        let (request, key) = (revocation(&mut rig, &[device("ben")]), rig.operator);
+        silence(&mut rig, if is_log_slow { &[] } else { &[1, 2] });
+        rig.elect();
+        rig.stuck = is_log_slow;
+        assert_eq!(ask_briefly(&mut rig, key, &[request], seconds(4)).stays_closed, !is_log_slow);
+        rig.stuck = false;
+        silence(&mut rig, &[]);
+        rig.run(seconds(5));
+        assert_eq!(rig.status().ready, is_log_slow);
+    }
+}
+
+#[test]
+fn a_step_before_the_cut_keeps_deliveries_closed_until_the_cut_is_logged() {
+    let mut rig = network();
+    let (intent, key) = (Request::Intend(replacement().cutoff().unwrap()), rig.operator);
+    let look = Request::preview_replacement("ben".into(), false);
+    blackout(&mut rig);
+    assert!(!ask_briefly(&mut rig, key, std::slice::from_ref(&look), seconds(1)).stays_closed);
+    assert!(!rig.has_problem("restriction_held_up"));
+    let steps = [intent, look];
+    assert!(ask_briefly(&mut rig, key, &steps, seconds(1)).stays_closed);
+    end_wait(&mut rig);
+    assert!(ask_briefly(&mut rig, key, &steps, seconds(10)).outcome.unwrap().is_ok());
+    assert_closed(&mut rig);
+    rig.send(key, replacement());
+    assert_eq!(revocations_in_first_lease(&mut rig), 1);
+}
+
+#[test]
+fn a_leaving_a_move_and_a_demotion_wait_for_their_repeats() {
+    for (leave, join, leads) in
+        [(Some("m"), None, None), (Some("m"), Some("n"), None), (None, Some("m"), Some(false))]
+    {
+        let mut rig = network();
+        let (names, leave, join) = (vec!["ben".into()], leave.map(String::from), join.map(String::from));
+        let request =
+            Request::ChangeMembers(ChangeMembers { names, leave, join, leads, ..Default::default() });
+        blackout(&mut rig);
+        assert_eq!(rig.ask(request.clone()).unwrap_err().cause, Cause::HeldUp);
+        end_wait(&mut rig);
+        assert_closed(&mut rig);
+        rig.ask(request).unwrap();
+        rig.await_ready();
+    }
+}
+
+#[test]
+fn a_made_up_intent_lifts_no_other_keys_mark() {
+    let mut rig = network();
+    let (kim, admin) = (add_operator(&mut rig, "kim", Role::Revoker, DAY_MS), rig.operator);
+    blackout(&mut rig);
+    hold_up(&mut rig, admin, &[device("ben")]);
+    end_wait(&mut rig);
+    assert_closed(&mut rig);
+    let steps = [Request::Intend(replacement().cutoff().unwrap()), revocation(&mut rig, &[device("ana")])];
+    assert!(ask_briefly(&mut rig, kim, &steps, seconds(5)).outcome.unwrap().is_ok());
+    assert_closed(&mut rig);
+}
+
+#[test]
+fn a_late_repeat_of_a_committed_revocation_lifts_no_mark_for_the_next_phone() {
+    let mut rig = network();
+    let (first, admin) = (revocation(&mut rig, &[device("ben")]), rig.operator);
+    rig.ask(first.clone()).unwrap();
+    rig.ask(replacement()).unwrap();
+    blackout(&mut rig);
+    hold_up(&mut rig, admin, &[device("ben")]);
+    end_wait(&mut rig);
+    rig.ask(first).unwrap();
+    assert_closed(&mut rig);
+}
+
+#[test]
+fn a_mark_outlasts_a_change_of_its_keys_role_or_missions() {
+    for (role, missions) in [(Role::Issuer, ["m"]), (Role::Revoker, ["other"])] {
+        let mut rig = network();
+        let kim = rig.new_key();
+        rig.ask(operator("kim", kim, Role::Revoker, &["m"])).unwrap();
+        blackout(&mut rig);
+        hold_up(&mut rig, kim, &[device("ben")]);
+        end_wait(&mut rig);
+        rig.send(rig.operator, operator("kim", kim, role, &missions));
+        assert_closed(&mut rig);
+        rig.elect();
+        assert_closed(&mut rig);
+    }
+}
+
+#[test]
+fn a_key_for_one_mission_keeps_deliveries_closed_only_if_it_names_something_of_its_own() {
+    for targets in [vec![device("ana")], vec![device("ana"), device("hal")]] {
+        let mut rig = network();
+        let rita = rig.new_key();
+        rig.add_devices("other", &["hal"]);
+        rig.ask(operator("rita", rita, Role::Revoker, &["other"])).unwrap();
+        blackout(&mut rig);
+        hold_up(&mut rig, rita, &targets);
+        end_wait(&mut rig);
+        if targets.len() == 2 {
+            assert_closed(&mut rig);
+            give_up_all(&mut rig, rita).unwrap();
+        }
+        assert_eq!(revocations_in_first_lease(&mut rig), 0);
+    }
+}
+
+#[test]
+fn an_admin_whose_revocation_is_held_up_opens_nothing_and_the_root_key_does() {
+    let mut rig = network();
+    let (thief, spare) = (add_operator(&mut rig, "kim", Role::Admin, DAY_MS), rig.new_key());
+    blackout(&mut rig);
+    for (key, name) in [(rig.operator, "Kim"), (thief, "first")] {
+        rig.ask_as(key, Request::RevokeOperator { name: name.into(), reason: String::new() }).unwrap_err();
+    }
+    end_wait(&mut rig);
+    assert_closed(&mut rig);
+    assert_eq!(give_up_all(&mut rig, thief).unwrap_err().kind, ErrorKind::Forbidden);
+    let helper = rig.ask_as(thief, operator("spare", spare, Role::Admin, &[]));
+    assert_eq!(helper.unwrap_err().kind, ErrorKind::Forbidden);
+    assert_closed(&mut rig);
+    let root = rig.root.public();
+    give_up_all(&mut rig, root).unwrap();
+    rig.await_ready();
+}
+
+#[test]
+fn a_revived_mark_that_is_asked_for_anew_is_to_be_repeated() {
+    let mut rig = network();
+    let admin = rig.operator;
+    blackout(&mut rig);
+    hold_up(&mut rig, admin, &[device("ben")]);
+    end_wait(&mut rig);
+    assert_closed(&mut rig);
+    let marked = rig.backup();
+    give_up_all(&mut rig, admin).unwrap();
+    rig.await_ready();
+    blackout(&mut rig);
+    hold_up(&mut rig, admin, &[device("ben")]);
+    restore_over_data(&mut rig, &marked);
+    rig.run(Duration::from_millis(100));
+    end_wait(&mut rig);
+    assert_closed(&mut rig);
+    assert!(rig.status().problems[0].message.contains("repeat that now"));
+}
+
+#[test]
+fn a_restore_keeps_a_lifted_mark_until_relays_can_have_had_the_repeat() {
+    for has_opened in [false, true] {
+        let mut rig = network();
+        let (backup, admin) = (old_backup(&mut rig), rig.operator);
+        restore(&mut rig, &backup, &[1, 2]);
+        hold_up(&mut rig, admin, &[device("ben")]);
+        silence(&mut rig, if has_opened { &[] } else { &[2] });
+        rig.run(seconds(5));
+        revoke(&mut rig, &[device("ben")]);
+        rig.run(seconds(15));
+        let (mut state, mut kept) = (Snapshot::read(&backup[..]).unwrap(), Vec::new());
+        state.keep(&Marks::of(None, &rig.applied));
+        state.into_backup().write(&mut kept).unwrap();
+        restore(&mut rig, &kept, &[]);
+        if has_opened { assert_eq!(revocations_in_first_lease(&mut rig), 1) } else { assert_closed(&mut rig) }
+    }
+}
