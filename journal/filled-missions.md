@@ -31,6 +31,7 @@ Independent testers showed seven bugs from that (permit-200 to -206). The operat
 - That the present outlook could work out by itself whose membership rests on a suspension. Old `FollowRules` entries would then replay differently, so it goes by the measures on record.
 - That a leaver's place in a filled mission is used up at her return. If the mission was not filled just then, a later return gave it to her (seed 12402).
 - That `mission set --members` waits until the old members' grants have stopped naming the mission. It did only if there was a lead who may talk (seed 31901).
+- That a roster may end a suspended membership by an ordinary resumption, where the fill keeps the device. `--issued-by` then suspended a good member, and its `resume` found nothing (seed 114487).
 
 ## Checks
 

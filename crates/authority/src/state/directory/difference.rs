@@ -291,6 +291,9 @@ impl Difference {
                 (Footing::Membership(device, mission), true) => {
                     self.leave(directory, device, (tag(mission), true))
                 }
+                // A roster has taken it off a filled mission's record. That is no resumption for `--issued-by` to take back.
+                (Footing::Membership(device, mission), false)
+                    if self.outlook.ends_record(directory, device, mission) => {}
                 (Footing::Membership(device, mission), false) => {
                     self.come_back(directory, device, tag(mission))
                 }
@@ -515,6 +518,8 @@ impl Difference {
         // Tending repeats a leaving whose card a restore has lost.
         let is_suspended = || directory.holds().is_suspended(leavings.phones(device), mission);
         match leavings.standing(device, mission).filter(|_| !is_suspended()) {
+            // Also one that has overtaken a roster.
+            Some(standing) if standing.is_exception && !standing.is_reservation => LeavingKind::Exception,
             _ if is_by_name
                 && self.outlook.leavers.get(&directory.devices().holder(device)) == Some(&true) =>
             {
@@ -522,7 +527,6 @@ impl Difference {
             }
             _ if is_by_name || self.ignores_fills => LeavingKind::Exception,
             Some(standing) if standing.is_reservation => LeavingKind::Reservation,
-            Some(standing) if standing.is_exception => LeavingKind::Exception,
             _ => LeavingKind::Plain,
         }
     }

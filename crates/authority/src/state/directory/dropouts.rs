@@ -94,6 +94,8 @@ impl Dropouts {
             (Footing::Membership(device, mission), leavings.bar(device, tag).is_some());
         let was_suspended = leavings.dropout(device, tag) == Some(Dropout::Suspended);
         let is_in_doubt = is_in && after.is_in_doubt(directory, footing);
+        let loses_suspended_record =
+            leavings.is_suspended(footing) && after.ends_record(directory, device, mission);
         let may_have_been_in = || {
             self.inherited.contains(&mission)
                 && !is_barred
@@ -101,7 +103,7 @@ impl Dropouts {
         };
         let turns = [
             (Turn::Returns, is_in && is_barred),
-            (Turn::IsResumed, is_in && was_suspended && !is_in_doubt),
+            (Turn::IsResumed, (is_in && was_suspended && !is_in_doubt) || loses_suspended_record),
             (Turn::IsSuspended, is_in_doubt && !was_suspended && !after.is_suspended(directory, footing)),
             (Turn::DropsOut, !is_in && (was_in || may_have_been_in())),
         ];

@@ -213,6 +213,18 @@ impl Outlook {
         }
     }
 
+    /// Whether the device goes from the mission's record, and stays by its fill.
+    pub(super) fn ends_record(
+        &self,
+        directory: &Directory,
+        device: DeviceIndex,
+        mission: MissionIndex,
+    ) -> bool {
+        directory.missions().membership(device, mission).is_some()
+            && self.record(directory, device, mission).is_none()
+            && !self.leavings.contains(&(device, mission))
+    }
+
     pub(super) fn records<'a>(&'a self, directory: &'a Directory, device: DeviceIndex) -> &'a [Membership] {
         self.memberships.get(&device).map_or(directory.missions().memberships(device), Vec::as_slice)
     }

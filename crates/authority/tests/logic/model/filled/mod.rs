@@ -173,3 +173,10 @@ fn only_leads_give_orders_once_the_command_that_fills_a_mission_is_answered() {
         play(seed, &mut String::new());
     }
 }
+
+#[test]
+fn a_roster_that_ends_a_suspended_membership_has_resumed_nothing() {
+    for seed in [102_318, 114_487, 118_075] {
+        play(seed, &mut String::new());
+    }
+}
