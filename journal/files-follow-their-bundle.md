@@ -20,7 +20,7 @@ The pause is not stored. A new stored state would have changed the format, and a
 | The list rides in a receipt for the file | Reminders would bring it for nothing. Relays of 0.5.0 drop a link over a receipt that they cannot parse, and receipts outlast erasure |
 | The recipient leaves a *slip*, sealed to itself | Chosen, and the only one built. It needs nothing of senders |
 
-A slip is a note, so merges and cleaning cover it. It is kept and sought by the poll that marks already had: two zones fsync it, and a search hears one of those. It goes ahead of the receipt on every link until then, so no receipt waits.
+A slip is a note, so merges and cleaning cover it. It is kept and sought by the poll that marks already had: two zones fsync it, and a search hears one of those. It goes ahead of the receipt on every link until then, so a receipt waits only for a byte budget to pay for it.
 
 - **A slip names its bundle's position.** An unconfirmed report comes to the standby again and lists its files itself. Taking its slip too would deliver the file before the report, and then call it `restored`.
 - **The store remembers each file that it has listed,** or a slow custodian's slip would bring a removed file back.

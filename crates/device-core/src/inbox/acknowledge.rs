@@ -124,6 +124,11 @@ impl Unacknowledged {
         other_custodians: impl Iterator<Item = PublicKey>,
     ) -> Result<()> {
         self.is_serving = is_serving;
+        // A limit may have come since these were made due.
+        let limits = inbox.receipt_limits(tx);
+        let limited =
+            self.due.extract_if(.., |(grant, _), (_, serial)| serial.is_none() && limits.contains_key(grant));
+        Vec::from_iter(limited).into_iter().try_for_each(|(_, (header, _))| self.note(tx, inbox, header))?;
         if self.holds_any() {
             self.take_confirmed(tx, inbox, uplink)?;
         }

@@ -126,6 +126,17 @@ pub(crate) struct FileReceipt {
     pub was_sent: bool,
 }
 
+/// For a file whose slip two zones are not known to have.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct UnkeptSlip {
+    /// The position of its bundle.
+    pub grant: GrantId,
+    pub run: u64,
+    pub seq: u64,
+    /// Relays have had no room for it, or know of no slips. No receipt waits for it any more.
+    pub was_refused: bool,
+}
+
 /// Relays have had nothing more of any wanted file, in a call that was not done for other reasons.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FetchRound {

@@ -14,7 +14,9 @@ use super::{
     Lap, Lapse, LastReceipts, Lost, Outcome, Outsider, Partial, Peer, Reach, Receiving, Reminding,
     Repeatable, Run, Sending, SentBundle, SentCopy, Subject, Turns, WaitingGap,
 };
-use super::{FetchRound, FileCopy, FileCopyId, FileReceipt, Piece, ReceivedFile, SentFile, Staged};
+use super::{
+    FetchRound, FileCopy, FileCopyId, FileReceipt, Piece, ReceivedFile, SentFile, Staged, UnkeptSlip,
+};
 use crate::store::{KeyBytes, Parked};
 use crate::{Error, Result, Settings, Store};
 
@@ -184,8 +186,8 @@ tables! {
     file_receipts = b"/a": FileReceipt;
     file_turns = b"/w": Turns<FileCopyId>;
     fetch_round = b"/k": FetchRound;
-    /// The files whose slips two zones are not known to have: by number, with their bundles' runs and positions.
-    unkept_slips = b"/L": (u64, (u64, u64));
+    /// By the file's number.
+    unkept_slips = b"/L": (u64, UnkeptSlip);
     /// While this copy of the device has not read all slips: the lane and the file of the last.
     slip_search = b"/F": Bytes;
     /// Those that are signed for only once they are removed: by number, with their bundles' edges and positions.

@@ -1,5 +1,7 @@
 //! A file outlasts a restore of its recipient, and ends if a restore has taken it from its sender.
 
+use std::collections::BTreeSet;
+
 use postern_device::{Delay, FileState, Mode, Reason};
 use postern_wire::pb;
 
@@ -96,15 +98,29 @@ fn only_a_forgotten_file_that_two_custodians_lack_is_fenced() {
 }
 
 #[test]
-#[should_panic(expected = "file-23")]
-fn a_small_budget_leaves_all_slips_ahead_of_the_receipt() {
-    let (authority, mut alice, mut bob, _) = pair();
-    send_files(&mut alice, &["bob"], 10, 10);
-    bob.leaves_marks_to_test = true;
-    bob.device.set_budget(Some(8_000));
-    bob.connect(&authority, Mode::Collect);
-    bob.hear(post_without_files(&authority, &mut alice));
-    let said = bob.drain();
-    let receipt = said.iter().position(|it| matches!(it, Up::Acknowledge(_))).unwrap();
-    assert_eq!(slips_in(&said[..receipt]).iter().flat_map(|it| &it.slips).count(), 10, "file-23");
+fn any_budget_leaves_all_slips_ahead_of_the_receipt_and_gets_to_that() {
+    for (budget, are_kept) in [(1, true), (1, false), (3_000, true), (8_000, true)] {
+        let (authority, mut alice, mut bob, _) = pair();
+        send_files(&mut alice, &["bob"], 10, 10);
+        let mut bundle = Some(post_without_files(&authority, &mut alice));
+        let mut left = BTreeSet::new();
+        let signs = (0..60).any(|_| {
+            bob.restart();
+            bob.leaves_marks_to_test = true;
+            bob.device.set_budget(Some(budget));
+            bob.device.put_files_off(true);
+            bob.connect(&authority, Mode::Collect);
+            bob.hear_all(bundle.take());
+            bob.events();
+            bob.device.confirm(1).unwrap();
+            let said = [bob.verdict(Reason::Unspecified), bob.drain()].concat();
+            let receipt = said.iter().position(|it| matches!(it, Up::Acknowledge(_)));
+            for request in slips_in(&said[..receipt.unwrap_or(said.len())]) {
+                left.extend(request.slips.iter().map(|it| it.file.to_vec()));
+                bob.hear(answer(pb::Slips { are_kept, slips: Vec::new(), ..request }));
+            }
+            receipt.is_some()
+        });
+        assert_eq!((signs, left.len()), (true, 10), "on {budget} bytes");
+    }
 }

@@ -19,7 +19,7 @@ use super::Inbox;
 use crate::directory::Directory;
 use crate::files::Ends;
 use crate::files::listing::Listed;
-use crate::records::{self, FileReceipt, ReceivedFile, Records};
+use crate::records::{self, FileReceipt, ReceivedFile, Records, UnkeptSlip};
 use crate::transaction::Transaction;
 use crate::{Error, Event, FileState, IncomingFile, Result};
 
@@ -33,6 +33,8 @@ pub(crate) struct ReceivedFiles {
     /// What this process has of coming files beyond their records.
     arriving: BTreeMap<u64, Arriving>,
     ends: Ends,
+    /// The edges and positions of the bundles whose slips the budget has not paid for.
+    unpaid_slips: Vec<(GrantId, u64)>,
     pub wishes: wishes::Wishes,
 }
 
@@ -42,7 +44,7 @@ pub(crate) struct StoredFiles {
     coming: BTreeMap<u64, ReceivedFile>,
     receipts: BTreeMap<u64, FileReceipt>,
     unsigned: BTreeMap<u64, (GrantId, u64)>,
-    unkept_slips: BTreeMap<u64, (u64, u64)>,
+    unkept_slips: BTreeMap<u64, UnkeptSlip>,
     slip_search: Option<Bytes>,
 }
 
@@ -135,18 +137,20 @@ impl ReceivedFiles {
             tx.records.put(&records::unsigned_files().number(number), &(number, (grant, HAS_SLIP)))?;
             self.stored.unsigned.insert(number, (grant, HAS_SLIP));
         }
-        tx.records.put(&records::unkept_slips().number(number), &(number, (run, seq)))?;
-        self.stored.unkept_slips.insert(number, (run, seq));
+        let unkept = UnkeptSlip { grant, run, seq, was_refused: false };
+        tx.records.put(&records::unkept_slips().number(number), &(number, unkept))?;
+        self.stored.unkept_slips.insert(number, unkept);
         file.save(tx)?;
         tx.records.put(&records::coming_files().number(number), &number)?;
         Ok(self.stored.coming.entry(number).or_insert(file).shown.clone())
     }
 
-    /// The edges and positions of bundles that release 0.5.0 has received, and that must not be signed for yet. Their
-    /// files have no slips, so only they tell a standby of those.
+    /// The edges and positions of bundles that must not be signed for yet, since only they would tell a standby of their
+    /// files. Either the slips have yet to leave, or release 0.5.0 has received them.
     pub(super) fn kept_for_standby(&self, tx: &Transaction) -> impl Iterator<Item = (GrantId, u64)> {
         let are_wanted = tx.settings.failover && tx.signs_once_confirmed;
-        self.stored.unsigned.values().copied().take_while(move |(_, seq)| are_wanted && *seq != HAS_SLIP)
+        let old = self.stored.unsigned.values().take_while(move |(_, seq)| are_wanted && *seq != HAS_SLIP);
+        old.chain(&self.unpaid_slips).copied()
     }
 
     /// The numbers of those that are coming, and not put off.

@@ -16,7 +16,7 @@ use crate::directory::Directory;
 use crate::files::listing::Listed;
 use crate::identity::Me;
 use crate::inbox::{Inbox, seen};
-use crate::records::{self, Key, ReceivedFile};
+use crate::records::{self, Key, ReceivedFile, UnkeptSlip};
 use crate::scheduler::{Demand, Source};
 use crate::timing::backoff;
 use crate::transaction::Transaction;
@@ -46,7 +46,7 @@ pub(super) struct Slip {
 impl Slip {
     fn of(
         ReceivedFile { shown, lane, mission, expires_at, .. }: ReceivedFile,
-        (run, seq): (u64, u64),
+        UnkeptSlip { run, seq, .. }: UnkeptSlip,
     ) -> Self {
         let IncomingFile { id, bundle, index, info, .. } = shown;
         Self {
@@ -95,6 +95,16 @@ impl ReceivedFiles {
         }
     }
 
+    fn note_refusal(&mut self, tx: &mut Transaction, is_refused: impl Fn(u64) -> bool) -> Result<()> {
+        for (number, slip) in
+            self.stored.unkept_slips.iter_mut().filter(|(number, it)| !it.was_refused && is_refused(**number))
+        {
+            slip.was_refused = true;
+            tx.records.put(&records::unkept_slips().number(*number), &(*number, *slip))?;
+        }
+        Ok(())
+    }
+
     /// Two zones have it, or nobody needs it.
     pub(super) fn forget_slip(&mut self, tx: &mut Transaction, number: u64) -> Result<()> {
         let unkept = self.stored.unkept_slips.remove(&number);
@@ -139,10 +149,11 @@ impl SlipClerk {
     pub(crate) fn leave(
         &mut self,
         tx: &mut Transaction,
-        inbox: &Inbox,
+        inbox: &mut Inbox,
         uplink: &mut Uplink,
     ) -> Result<Option<BootTime>> {
         let unkept = &inbox.files.stored.unkept_slips;
+        inbox.files.unpaid_slips.clear();
         if unkept.is_empty() || self.is_in_vain {
             (self.left, self.leave_again) = Default::default();
             return Ok(None);
@@ -150,11 +161,13 @@ impl SlipClerk {
             self.left.clear();
         }
         let mut due = Vec::new();
-        for (number, position) in unkept.iter().filter(|(number, _)| !self.left.contains_key(number)) {
+        let mut unleft = Vec::from_iter(unkept.iter().filter(|(number, _)| !self.left.contains_key(number)));
+        unleft.sort_by_key(|(_, it)| it.was_refused);
+        for &(number, position) in &unleft {
             let slip =
                 Slip::of(tx.records.get(&records::received_files().number(*number))?, *position).seal(&tx.me);
             let (scheduler, bytes) = (&mut uplink.scheduler, slip.encoded_len() as u64 + REQUEST_BYTES);
-            // One that the mail's share does not pay for has to follow the receipt.
+            // One that the mail's share does not pay for waits for a turn of its own, and its receipt waits for it.
             if bytes > scheduler.share(Source::Mail) || !scheduler.admits(Source::Mail, bytes) {
                 if !(due.is_empty() && scheduler.admits(Source::Files, bytes)) {
                     break;
@@ -164,6 +177,8 @@ impl SlipClerk {
             scheduler.expect(bytes);
             due.push((*number, slip));
         }
+        let unpaid = unleft[due.len()..].iter().filter(|(_, it)| !it.was_refused);
+        inbox.files.unpaid_slips.extend(unpaid.map(|(_, it)| (it.grant, it.seq)));
         for part in due.chunks(SLIPS_A_FRAME_MAX) {
             let slips = part.iter().map(|(_, slip)| slip.clone()).collect();
             let request = self.send(uplink, pb::Slips { slips, ..Default::default() });
@@ -232,7 +247,10 @@ impl SlipClerk {
         pb::GiveUps { give_ups, slips }: &pb::GiveUps,
     ) -> Result<()> {
         match slips {
-            None if give_ups.is_empty() => (self.is_in_vain, self.search) = (true, None),
+            None if give_ups.is_empty() => {
+                (self.is_in_vain, self.search) = (true, None);
+                inbox.files.note_refusal(tx, |_| true)?;
+            }
             // On a slow link, the answer to an earlier request for the same ones comes first.
             Some(answer) if answer.wanted > 0 && self.search.is_some() => {
                 (self.search, self.search_again) = Default::default();
@@ -242,8 +260,10 @@ impl SlipClerk {
             }
             Some(answer) if answer.wanted == 0 => {
                 self.has_answer = true;
-                let mut kept =
-                    self.left.extract_if(.., |_, request| answer.are_kept && *request == answer.request);
+                if !answer.are_kept {
+                    return inbox.files.note_refusal(tx, |it| self.left.get(&it) == Some(&answer.request));
+                }
+                let mut kept = self.left.extract_if(.., |_, request| *request == answer.request);
                 kept.try_for_each(|(number, _)| inbox.files.forget_slip(tx, number))?;
             }
             _ => {}
