@@ -86,7 +86,7 @@ The earlier repairs looked for a better date. Here there is none: the authority'
 An era is a value of the checkpoints' `stepped_ms`. A bundle or a ticket keeps the era that it was counted from, and a grant signs its own. A gap that no running machine spans now always adds to the sum: clocks that had missed all of an outage added nothing.
 The test is for equality, since a restore can lose a gap's card and lower the sum.
 
-The price: a phone that was offline through a blackout and a revocation gives up what it has queued for that edge, though the clocks were right. It hears `in_doubt`.
+The price: a phone that was offline through a blackout and a revocation gives up what it has queued for that edge, though the clocks were right. [phone-200](bugs/phone-200-mail-for-a-new-phone-is-dropped.md) has since ended most of that.
 
 `blind_dates.rs` stays, and a second reading found no hole in it. After a reboot, eras make it needless for phones of 0.5.0. But phones of 0.4.0 read no era, and the time can also be unknown while machines keep running, which is no step.
 Phones of 0.4.0 keep the leak of this section, since only the sender can know what it has counted from.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use postern_wire::{BootId, BootTime, Entropy, Reading, Time, TimeBounds};
 
 use crate::Clocks;
-use crate::records::{Anchor, Era, Moment, Steps};
+use crate::records::{Anchor, Era, Moment, Recount, Steps};
 
 /// A relay's time may be this far from the device's own count. With the age at which a relay calls its lease
 /// stale, that makes the 10 s for which a lease holds.
@@ -208,14 +208,39 @@ impl Clock {
         let present = self.counted(now);
         if self.has_run_since(now, moment) {
             let age = now.0 - moment.since_boot;
-            let span = TimeBounds::default().after(age, age);
-            let early = self.passed(now).before(span.late - Time(0));
-            let late = self.latest(now).before(span.early - Time(0));
+            let TimeBounds { early, late } = self.count_back(now, age);
             return (TimeBounds { early: early.max(moment.floor).min(late), late }, present.before(age));
         }
         let floor = moment.floor.min(present);
         let counts_from = moment.counts_from.unwrap_or(floor).min(present).max(floor);
         (TimeBounds { early: floor, late: self.latest(now) }, counts_from)
+    }
+
+    fn count_back(&self, now: BootTime, age: Duration) -> TimeBounds {
+        let span = TimeBounds::default().after(age, age);
+        let early = self.passed(now).before(span.late - Time(0));
+        TimeBounds { early, late: self.latest(now).before(span.early - Time(0)) }
+    }
+
+    pub(crate) fn begin_recount(&self, now: BootTime) -> Recount {
+        Recount::From { boot: self.boot, since_boot: now.0, era: self.era }
+    }
+
+    /// Counts back to a moment once a new era has begun. The count forward to it, `dated`, is too late if the network's
+    /// time has stood still, and the count back is if this clock has. So it takes both, and they must agree.
+    pub(crate) fn finish_recount(
+        &self,
+        now: BootTime,
+        recount: Recount,
+        dated: TimeBounds,
+    ) -> Option<Recount> {
+        let Recount::From { boot, since_boot, era } = recount else { return None };
+        if era == self.era || boot != self.boot || !self.can_date() {
+            return None;
+        }
+        let back = self.count_back(now, now.0.checked_sub(since_boot)?);
+        ((back.early - dated.late).max(dated.early - back.late) <= DISAGREEMENT_MAX)
+            .then(|| Recount::Done { queued_after: back.early.min(dated.early), era: self.era })
     }
 
     /// Whether the monotonic clock connects the moment to the present.

@@ -16,8 +16,8 @@ from harness.machines import Machines
 SAYS_UNSENT = {"in_doubt", "recipient_replaced"}
 
 
-@pytest.mark.open_bug("phone-200")
-def test_mail_for_a_new_phone_comes_or_is_called_unsent(deploy, control):
+@pytest.mark.bug("phone-200")
+def test_mail_for_a_new_phone_comes(deploy, control):
     """Control: the sender connects once between the power cut and the replacement."""
     net = deploy(partitions=8)
     net.pair("ana", "ben")
@@ -36,6 +36,4 @@ def test_mail_for_a_new_phone_comes_or_is_called_unsent(deploy, control):
     sent = net.send("ana", "ben", "the road is cut", must=False).last
     states = {sent["state"], *net.outcomes("ana", sent["id"], wait=6, until=SAYS_UNSENT)}
     got = net.recv("ben2")
-    assert got.texts == ["the road is cut"] or (not control and states & SAYS_UNSENT), (
-        f"{states}, and the new phone got: {got}"
-    )
+    assert got.texts == ["the road is cut"], f"{states}, and the new phone got: {got}"

@@ -20,7 +20,7 @@ from harness.outages import PENDING
 SAYS_UNSENT = {"in_doubt", "recipient_replaced"}
 
 
-@pytest.mark.open_bug("phone-200")
+@pytest.mark.bug("phone-200")
 def test_mail_for_a_new_phone_comes_or_is_called_unsent(deploy, control):
     """Control: there is no second reboot."""
     net = deploy(partitions=8)

@@ -213,6 +213,8 @@ fn grant(state: &State, index: GrantIndex) -> pb::Grant {
         not_before: it.not_before.0,
     });
     let not_led = leavings.shared_but_not_led(grant).filter(|_| is_live);
+    let follows_at =
+        state.revocations.get(revocation).map_or(Time(0), |it| issued_by(state, it, grant.not_before));
     pb::Grant {
         not_led: not_led.flat_map(|it| missions.tag(it).0).collect(),
         explicit_until: state
@@ -235,10 +237,8 @@ fn grant(state: &State, index: GrantIndex) -> pb::Grant {
         issuer: state.operators.id(grant.issue.by).to_bytes(),
         issued_at: grant.issue.at.0,
         follows: follows.map(|(_, grant)| grant.to_bytes()).unwrap_or_default(),
-        follows_at: state
-            .revocations
-            .get(revocation)
-            .map_or(0, |it| issued_by(state, it, grant.not_before).0),
+        follows_at: follows_at.0,
+        stepped_before_ms: follows.map_or(0, |_| state.steps.sum_forward_by(follows_at).as_millis() as u64),
         stepped_ms: follows.map_or(0, |_| state.steps.sum_forward().as_millis() as u64),
         missions: (!named.is_empty()).then(|| tags.concat().into()),
         is_held,

@@ -119,7 +119,11 @@ impl Steps {
     }
 
     pub(crate) fn sum_forward(&self) -> Duration {
-        self.0.iter().filter(|it| it.is_forward()).map(|it| it.length).sum()
+        self.sum_forward_by(Time(u64::MAX))
+    }
+
+    pub(crate) fn sum_forward_by(&self, time: Time) -> Duration {
+        self.0.iter().filter(|it| it.is_forward() && it.at <= time).map(|it| it.length).sum()
     }
 
     /// The earliest stamp that the moment which an operator names may bear. `time` has today's offset in it.

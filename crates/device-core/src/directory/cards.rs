@@ -116,6 +116,9 @@ impl Directory {
             follows: follows.or(known.and_then(|edge| edge.follows)),
             revoked: grant.standing != pb::Standing::Good as i32 || known.is_some_and(|edge| edge.revoked),
             era: known.filter(|_| follows.is_none()).map_or(Era(grant.stepped_ms), |edge| edge.era),
+            revoked_in: known
+                .filter(|_| follows.is_none())
+                .map_or(Era(grant.stepped_before_ms), |edge| edge.revoked_in),
         })
     }
 

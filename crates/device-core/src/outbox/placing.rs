@@ -7,7 +7,7 @@ use postern_wire::{GrantId, Header, MissionTag, Time};
 use super::bundles::{envelop, sent_bundle};
 use super::copies::{self, change, settle};
 use super::fate::{give_up, last_word, was_given_up};
-use super::queue::{dated, may_come_unmarked, sign_in_turn};
+use super::queue::{dated, follows_revocation, may_come_unmarked, sign_in_turn};
 use super::{Sender, set_aside};
 use crate::directory::takes_orders;
 use crate::records::{Basis, CopyId, Edge, InLine, SentBundle, SentCopy, Stage, Waiting};
@@ -236,7 +236,11 @@ fn decide(
     let has_joined = directory.peer(edge.recipient).keys.is_some();
     // The ticket's maker may have known of a joining or a revocation that this copy of the device has yet to hear of.
     let disputes_ticket = dates.basis == Basis::Ticket && (has_left || waiting.known_dead == Some(grant));
+    // A grant can come before the Welcome that shows a step in the time, and with it how old the bundle is.
+    let awaits_era = s.tx.clock.era() != edge.era
+        && edge.follows.is_some_and(|(_, revoked_by)| directory.checkpoint_time() <= revoked_by);
     Ok(match bar(s, sent, waiting, edge) {
+        Some(_) if awaits_era && is_queued && !has_expired => Stay(Cause::Checkpoint),
         Some(word) => GiveUp(word),
         None if disputes_ticket && !is_newer_than_bundle => Stay(Cause::Checkpoint),
         None if has_left && directory.lags() => Stay(Cause::Checkpoint),
@@ -280,12 +284,11 @@ fn bar(s: &Sender, sent: &SentBundle, waiting: &Waiting, edge: &Edge) -> Option<
         return None;
     }
     let ended = waiting.meant_for.filter(|old| !s.edges.is_live(s.directory, *old));
-    let follows_revocation = edge.follows.map_or(ended.is_none(), |(last, revoked_by)| {
-        waiting.known_dead == Some(last)
-            || sent.dates.era == Some(edge.era) && sent.dates.queued_after > revoked_by
+    let is_newer = edge.follows.map_or(ended.is_none(), |(last, _)| {
+        waiting.known_dead == Some(last) || follows_revocation(sent, edge)
     });
     let precedes_grant = sent.dates.queued_by < edge.not_before;
-    if follows_revocation && !(ended.is_some() && precedes_grant) {
+    if is_newer && !(ended.is_some() && precedes_grant) {
         return None;
     }
     Some(match ended.map_or(State::Withheld, |old| s.edges.word_for_dead(s.directory, old)) {

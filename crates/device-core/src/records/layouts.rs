@@ -130,17 +130,26 @@ pub(crate) struct Edge {
     /// The last grant before it to the same name, and a time by which that was revoked.
     pub follows: Option<(GrantId, Time)>,
     pub revoked: bool,
-    /// In which the time in `follows` was signed. It is stored last in the [`EdgeRow`].
+    /// In which the time in `follows` was signed. It is stored at the end of the [`EdgeRow`].
     #[serde(skip)]
     pub era: Era,
+    /// That of the time in `follows`, or an earlier one. It is stored behind `era`.
+    #[serde(skip)]
+    pub revoked_in: Era,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct EdgeRow(Edge, Sending, Receiving, #[serde(deserialize_with = "added_later")] Era);
+pub(crate) struct EdgeRow(
+    Edge,
+    Sending,
+    Receiving,
+    #[serde(deserialize_with = "added_later")] Era,
+    #[serde(deserialize_with = "added_later")] Era,
+);
 
 impl EdgeRow {
     pub(crate) fn into_shares(self) -> (Edge, Sending, Receiving) {
-        (Edge { era: self.3, ..self.0 }, self.1, self.2)
+        (Edge { era: self.3, revoked_in: self.4, ..self.0 }, self.1, self.2)
     }
 }
 

@@ -40,6 +40,17 @@ pub(crate) struct SentBundle {
     pub lists_files: bool,
     #[serde(deserialize_with = "added_later")]
     pub is_urgent: bool,
+    #[serde(deserialize_with = "added_later")]
+    pub recount: Option<Recount>,
+}
+
+/// Dates a bundle in a later era than its [`Dates`] were counted from.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Recount {
+    /// When it was queued by the monotonic clock, and the era that the device knew then.
+    From { boot: BootId, since_boot: Duration, era: Era },
+    /// The earliest that it can have been queued, counted back from a time of that era.
+    Done { queued_after: Time, era: Era },
 }
 
 #[derive(Serialize, Deserialize)]

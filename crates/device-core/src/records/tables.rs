@@ -332,7 +332,8 @@ impl Records {
     }
 
     pub(crate) fn put_edge(&mut self, edge: &Edge, sending: &Sending, receiving: &Receiving) -> Result<()> {
-        self.0.put(&edges().id(&edge.grant.0).0, encode(&(edge, sending, receiving, edge.era)))
+        self.0
+            .put(&edges().id(&edge.grant.0).0, encode(&(edge, sending, receiving, edge.era, edge.revoked_in)))
     }
 
     pub(crate) fn delete_all(&mut self) -> Result<()> {

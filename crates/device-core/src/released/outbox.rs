@@ -184,6 +184,7 @@ fn convert(s: &mut Sender, lists: &Lists, old: Bundle) -> Result<()> {
         files: 0,
         lists_files: false,
         is_urgent: false,
+        recount: None,
         number: old.number,
         dates: Dates {
             queued_after: old.queued_after,

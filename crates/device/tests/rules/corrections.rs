@@ -214,3 +214,37 @@ fn a_sender_that_has_heard_the_time_since_a_gap_tells_again_what_came_after_a_re
     expiries(&mut alice, &authority);
     assert_eq!(sent.map(|it| alice.state(it)), [State::Accepted; 2]);
 }
+
+#[test]
+fn a_sender_that_missed_an_outage_sends_just_what_it_queued_after_the_revocation() {
+    for has_rebooted in [false, true] {
+        let (mut authority, mut alice, _, grant) = pair();
+        if has_rebooted {
+            crate::bad_days::power_on(&mut alice, MINUTE, EPOCH + MINUTE, 2);
+        }
+        alice.wait(HOUR);
+        authority.stepped = HOUR / 2;
+        let before = alice.send("before");
+        alice.wait(millis(1));
+        let new_bob = Phone::join(&mut authority, "bob");
+        authority.replace(grant, new_bob.device.id(), alice.time());
+        alice.wait(2 * MINUTE);
+        let after = alice.send("after");
+        alice.wait(MINUTE);
+        expiries(&mut alice, &authority);
+        assert_eq!([before, after].map(|it| alice.state(it)), [State::InDoubt, State::Accepted]);
+    }
+}
+
+/// The count forward is too late since the network's time has stood still, and the count back since the phone has.
+#[test]
+fn a_pause_of_the_sender_after_an_unmeasured_outage_frees_nothing() {
+    let (mut authority, mut alice, _, grant) = pair();
+    alice.wait(HOUR);
+    let before = alice.send("before");
+    (alice.network_lags_by, authority.stepped) = (HOUR / 2, millis(1));
+    authority.regrant(grant, alice.time() + MINUTE, alice.time() + MINUTE);
+    alice.booted_after = 10 * MINUTE;
+    expiries(&mut alice, &authority);
+    assert_eq!(alice.state(before), State::InDoubt);
+}

@@ -548,3 +548,19 @@ fn a_backup_gives_a_joiner_no_order_that_its_original_has_cancelled_but_every_ot
         |it: Sent| Vec::from_iter(alice.device.deliveries(it.id).unwrap().iter().map(|it| it.state));
     assert_eq!([states(sent), states(other)], [[State::Accepted, State::InDoubt], [State::Accepted; 2]]);
 }
+
+#[test]
+fn an_undated_bundle_that_never_left_is_in_doubt_unless_custodians_have_seen_more_than_this_store_sent() {
+    for (highest, word) in [(0, State::InDoubt), (1, State::Unknown)] {
+        let (mut authority, mut alice, _, grant) = pair();
+        let new_bob = Phone::join(&mut authority, "bob");
+        authority.replace(grant, new_bob.device.id(), EPOCH + MINUTE);
+        crate::bad_days::power_on(&mut alice, 2 * MINUTE, EPOCH + 2 * MINUTE, 2);
+        let sent = ["1", "2"].map(|text| alice.send(text));
+        crate::bad_days::power_on(&mut alice, 3 * MINUTE, EPOCH + 3 * MINUTE, 3);
+        alice.connect(&authority, Mode::SendOnly);
+        let handovers = Some(pb::Handovers { known_from: EPOCH.0, highest, latest: EPOCH.0 });
+        answer(&mut alice, pb::CancelAnswer { handovers, ..vouched(false) });
+        assert_eq!(sent.map(|it| alice.state(it)), [word; 2]);
+    }
+}

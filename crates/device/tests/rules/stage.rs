@@ -110,6 +110,7 @@ impl Authority {
         let grant = self.grants.get_mut(&id).unwrap();
         (grant.follows, grant.follows_at) = (old.to_bytes(), revoked_at.0);
         grant.stepped_ms = self.stepped.as_millis() as u64;
+        grant.stepped_before_ms = grant.stepped_ms;
         id
     }
 

@@ -14,6 +14,7 @@ use super::asker::{Question, Wording};
 use crate::outbox::Sender;
 use crate::outbox::bundles::{save, sent_bundle};
 use crate::outbox::copies::{self, change, settle};
+use crate::outbox::queue::may_be_judged_otherwise;
 use crate::records::{CopyId, Joiners, SentBundle, Stage, Subject, TakeBack, Topic};
 use crate::transaction::Transaction;
 use crate::{Result, State};
@@ -32,7 +33,8 @@ pub(crate) fn joiners_mark(tx: &Transaction, bundle: BundleId) -> [u8; 16] {
 
 /// What keeps a copy from a live edge keeps a backup's from that and all later ones, if it has the same dates.
 pub(super) fn needs_mark(s: &Sender, sent: &SentBundle, name: &str) -> bool {
-    let is_barred = s.live_grant_to(name).is_some() && !sent.dates.may_differ();
+    let bars_all = |grant| !may_be_judged_otherwise(&sent.dates, s.directory.edge(grant));
+    let is_barred = s.live_grant_to(name).is_some_and(bars_all) && !sent.dates.may_differ();
     !is_barred && !s.directory.is_revoked() && sent.dates.latest_expiry() > s.passed()
 }
 

@@ -22,7 +22,8 @@ use crate::outbox::bundles::sent_bundle;
 use crate::outbox::copies::{self, change, or_unknown, settle};
 use crate::outbox::custody::settle_ended;
 use crate::outbox::edges::{entries, entry_key};
-use crate::records::{self, CopyId, SentBundle, SentCopy, Stage, Subject, Topic, Waiting};
+use crate::outbox::queue::may_be_judged_otherwise;
+use crate::records::{self, Basis, CopyId, SentBundle, SentCopy, Stage, Subject, Topic, Waiting};
 use crate::{Result, State};
 
 /// For the receipt of a recipient that is connected, and for relays' clocks to agree that it is over.
@@ -107,6 +108,9 @@ pub(super) fn take_answer(
         return Ok(());
     }
     tracing::debug!("custodians have answered about an expired bundle");
+    if let Some((asked, known)) = answer.cancel.as_ref().zip(answer.handovers) {
+        note_lack_of_trace(s, subject, asked, known);
+    }
     conclude(s, subject, answer.never_handed)?;
     answer
         .cancel
@@ -136,8 +140,23 @@ pub(super) fn take_silence(
         Stage::Waiting(_) => conclude(s, subject, false)?,
         _ => change(s, subject.copy, |it| (it.state, it.stage) = (State::Unknown, stage))?,
     }
-    let nothing = pb::Handovers { known_from: u64::MAX, highest: 0, latest: 0 };
+    let nothing = pb::Handovers { known_from: u64::MAX, highest: u64::MAX, latest: 0 };
     if expires_at > passed { decide_edge(s, asked, nothing, decided) } else { Ok(()) }
+}
+
+/// For custodians whose logs do not go back far enough to vouch, but show nothing beyond what this store has sent.
+fn note_lack_of_trace(s: &mut Sender, subject: Subject, asked: &pb::Cancel, known: pb::Handovers) {
+    if let Some(memo) = s.questions.memo(subject)
+        && asked_from(asked) < known.known_from
+        && known.highest <= s.edges.get(memo.grant).accepted
+    {
+        s.questions.note_no_trace(subject);
+    }
+}
+
+/// Custodians go by whole seconds.
+fn asked_from(asked: &pb::Cancel) -> u64 {
+    asked.expired_and_queued_after.unwrap_or(0) / 1000 * 1000
 }
 
 fn conclude(s: &mut Sender, subject @ Subject { copy: id, .. }: Subject, never_handed: bool) -> Result<()> {
@@ -191,7 +210,8 @@ fn decide_edge(
             && let Wording::Ask(Question::Fate(asked)) = word(s, subject)?
             && asked.grant == first.grant
         {
-            match asked.expired_and_queued_after.unwrap_or(0) / 1000 * 1000 {
+            note_lack_of_trace(s, subject, &asked, known);
+            match asked_from(&asked) {
                 queued_after if queued_after < known.known_from => conclude(s, subject, false)?,
                 _ if is_placed && asked.has_one_number => conclude(s, subject, known.highest < asked.seq)?,
                 queued_after if known.latest < queued_after => conclude(s, subject, true)?,
@@ -241,11 +261,15 @@ pub(crate) fn last_word(
 ) -> Result<Option<State>> {
     let (directory, live) = (s.directory, s.live_grant_to(name).map(|grant| s.directory.edge(grant)));
     // A backup's original may have dated the copy otherwise, found it newer than the revocation, and sent it on the new edge.
-    let may_be_on_live_edge = matches!(word, State::Withheld | State::RecipientReplaced)
-        && live.and_then(|it| it.follows).is_some_and(|(_, revoked_by)| sent.dates.queued_by > revoked_by)
-        && sent.dates.may_differ();
+    let is_in_doubt = matches!(word, State::Withheld | State::RecipientReplaced | State::InDoubt)
+        && live.is_some_and(|edge| may_be_judged_otherwise(&sent.dates, edge));
+    let word = match sent.dates.basis {
+        _ if !is_in_doubt => word,
+        Basis::Ticket => State::Unknown,
+        _ => State::InDoubt,
+    };
     // A revoked device can ask nobody, and is not even told of the grants that came after its backup.
-    if word == State::Unknown || directory.is_revoked() || may_be_on_live_edge {
+    if word == State::Unknown || directory.is_revoked() {
         return Ok(Some(State::Unknown));
     }
     // No copy of this phone has sent it, if the recipient has still not joined.
@@ -271,7 +295,9 @@ pub(crate) fn last_word(
         // The block stands even if its answer is lost, so a return to the mission must not revive the copy.
         change(s, id, |it| it.waiting_mut().into_iter().for_each(|it| it.is_left_behind = true))?;
     }
-    Ok(answer.map(|never_handed| if never_handed { word } else { State::Unknown }))
+    // That word speaks only for this store, so it needs no proof that no backup's original has sent the copy.
+    let is_unsent = is_in_doubt && !waiting.was_submitted && s.questions.has_left_no_trace(subject);
+    Ok(answer.map(|never_handed| if never_handed || is_unsent { word } else { State::Unknown }))
 }
 
 /// For each device that a backup's original may have sent the copy to, the newest edge that it may have used.

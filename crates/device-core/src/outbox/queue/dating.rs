@@ -12,7 +12,7 @@ use crate::clock::Correction;
 use crate::outbox::bundles::{save, sent_bundle};
 use crate::outbox::edges::entries;
 use crate::outbox::{Sender, copies};
-use crate::records::{self, Basis, Dates, Entry, LATE_BY, SentBundle};
+use crate::records::{self, Basis, Dates, Edge, Entry, LATE_BY, Recount, SentBundle};
 use crate::transaction::Transaction;
 use crate::{Error, Result};
 
@@ -61,6 +61,17 @@ pub(super) fn date(tx: &mut Transaction, valid_for: Duration, basis: Basis) -> R
 
 /// A waiting bundle with its true dates, unless they are still unknown.
 pub(crate) fn dated(tx: &mut Transaction, bundle: BundleId) -> Result<Option<SentBundle>> {
+    let Some(mut sent) = with_dates(tx, bundle)? else { return Ok(None) };
+    let bounds = TimeBounds { early: sent.dates.queued_after, late: sent.dates.queued_by };
+    if let Some(done) = sent.recount.and_then(|it| tx.clock.finish_recount(tx.now, it, bounds)) {
+        // It may wait on for its recipient to join, past a reboot.
+        sent.recount = Some(done);
+        save(tx, &sent)?;
+    }
+    Ok(Some(sent))
+}
+
+fn with_dates(tx: &mut Transaction, bundle: BundleId) -> Result<Option<SentBundle>> {
     let (mut sent, latest) = (sent_bundle(tx, bundle)?, tx.clock.latest(tx.now));
     let dates = &mut sent.dates;
     match &dates.basis {
@@ -83,6 +94,26 @@ pub(crate) fn dated(tx: &mut Transaction, bundle: BundleId) -> Result<Option<Sen
         _ => return Ok(Some(sent)),
     }
     save(tx, &sent).map(|()| Some(sent))
+}
+
+/// Whether the clocks prove that it was queued after the revocation that the edge follows.
+pub(crate) fn follows_revocation(SentBundle { dates, recount, .. }: &SentBundle, edge: &Edge) -> bool {
+    let Some((_, revoked_by)) = edge.follows else { return false };
+    let is_after_by_recount = |recount| match recount {
+        // No time need have passed in the steps since the revocation.
+        Recount::Done { queued_after, era } => {
+            let stepped = era.0.max(edge.era.0).saturating_sub(edge.revoked_in.0);
+            queued_after > revoked_by + Duration::from_millis(stepped)
+        }
+        Recount::From { .. } => false,
+    };
+    dates.era == Some(edge.era) && dates.queued_after > revoked_by || recount.is_some_and(is_after_by_recount)
+}
+
+/// Whether another copy of this device can have answered that otherwise.
+pub(crate) fn may_be_judged_otherwise(dates: &Dates, edge: &Edge) -> bool {
+    edge.follows.is_some_and(|(_, revoked_by)| dates.queued_by > revoked_by)
+        && (dates.may_differ() || dates.era != Some(edge.era))
 }
 
 /// Whether an undated bundle is to be [set aside](crate::outbox::set_aside).
@@ -143,7 +174,11 @@ pub(crate) fn follow_correction(s: &mut Sender, correction: Correction) -> Resul
     for (bundle, count) in unsent.clone() {
         // A bundle has one expiry, which stays if a relay may hold one of its copies.
         let mut sent = sent_bundle(s.tx, bundle)?;
+        let queued_by = sent.dates.queued_by;
         if count >= sent.unsettled && date_anew(s.tx, &mut sent.dates, correction) {
+            // Dates that were fitted to the new time would agree with any count back from it.
+            sent.recount
+                .take_if(|it| matches!(it, Recount::From { .. }) && sent.dates.queued_by != queued_by);
             save(s.tx, &sent)?;
             s.edges.expect_expiry(s.tx, sent.dates.expires_at)?;
         } else {

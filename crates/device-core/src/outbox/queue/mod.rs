@@ -12,7 +12,9 @@ use std::time::Duration;
 use bytes::Bytes;
 pub(crate) use dating::follow_correction;
 use dating::time_left;
-pub(super) use dating::{dated, may_be_too_old, may_come_unmarked, sign_in_turn};
+pub(super) use dating::{
+    dated, follows_revocation, may_be_judged_otherwise, may_be_too_old, may_come_unmarked, sign_in_turn,
+};
 pub(super) use orders::has_lapsed;
 pub(crate) use orders::{address_orders, missions};
 use postern_names::name_key;
@@ -159,6 +161,7 @@ fn store(
         } else {
             Joiners::None
         },
+        recount: (dates.basis != Basis::Ticket).then(|| s.tx.clock.begin_recount(s.tx.now)),
         dates,
         body_bytes: body.len() as u32,
         body_hash: Hash::of(&[body]),
