@@ -75,9 +75,11 @@ async function send({ key, to, text }) {
 // Each recipient's orders go one by one, to keep their order. Sending one again also has a standby tell its outcome.
 async function dispatch() {
   const lines = new Map();
+  const isDelivery = ({ event, state }) => event === "outcome" && state === "delivered";
+  const delivered = new Set([...records.values()].filter(isDelivery).map(({ id }) => id));
   for (const order of parseLines(fs.readFileSync("orders.jsonl", "utf8"))) {
     const id = records.get(`sent ${order.key}`)?.id;
-    if (records.has(`outcome ${id} delivered`)) continue;
+    if (delivered.has(id)) continue;
     lines.set(order.to, (lines.get(order.to) ?? Promise.resolve()).then(() => send(order)));
   }
   await Promise.all(lines.values());
@@ -91,20 +93,13 @@ async function storePhoto({ path, sha256 }) {
   flush("photos");
 }
 
-// What is stored but not yet confirmed comes again, and from a standby under another number.
-function keyOf(event) {
-  if (event.event === "bundle") return `report ${event.from} ${event.id}`;
-  if (event.event === "file") return `photo ${event.from} ${event.id} ${event.name} ${event.sha256}`;
-  if (event.event === "outcome") return `outcome ${event.id} ${event.state}`;
-  return `notice ${JSON.stringify(event)}`;
-}
-
+// What is stored but not yet confirmed comes again. A standby gives it another number, and the same `event_id`.
 async function collect() {
   for (;;) {
     const { events } = await call("/v1/events?wait=30");
     if (events.length === 0) continue;
     const entries = [];
-    for (const entry of events.map((event) => ({ key: keyOf(event), ...event }))) {
+    for (const entry of events.map((event) => ({ key: event.event_id, ...event }))) {
       try {
         if (entry.event === "file" && !records.has(entry.key)) await storePhoto(entry);
         entries.push(entry);

@@ -305,6 +305,9 @@ pub struct Skipped {
     /// The device cannot rule out that it stands for more than `count`, which may then be 0.
     #[serde(default, deserialize_with = "crate::added_later::added_later")]
     pub at_least: bool,
+    /// Names its edge and its position there, as every copy of the device does. `None` for damage, and before release 0.6.0.
+    #[serde(default, deserialize_with = "crate::added_later::added_later")]
+    pub spot: Option<[u8; 16]>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

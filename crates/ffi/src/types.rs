@@ -236,7 +236,9 @@ impl Event {
                 files: list(files),
                 urgent,
             },
-            device::Event::Skipped(device::Skipped { number, from, count, reason, ids, at_least }) => {
+            device::Event::Skipped(device::Skipped {
+                number, from, count, reason, ids, at_least, ..
+            }) => {
                 let ids = ids.iter().map(ToString::to_string).collect();
                 Self::Skipped { number, sender: from, count, reason: reason.code().into(), ids, at_least }
             }

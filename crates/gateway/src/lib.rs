@@ -3,6 +3,7 @@
 //! The device's store is the only truth, so the gateway can be killed at any moment.
 
 mod dispatcher;
+mod event_ids;
 mod lines;
 mod order;
 mod problems;

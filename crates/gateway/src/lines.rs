@@ -9,8 +9,7 @@ use postern_wire::{BundleId, Hash, Time};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-#[derive(Serialize, ToSchema)]
-#[schema(as = Event)]
+#[derive(Serialize)]
 pub struct Numbered<'a> {
     #[serde(flatten)]
     pub line: Line<'a>,

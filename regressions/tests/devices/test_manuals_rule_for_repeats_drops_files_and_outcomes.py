@@ -7,9 +7,8 @@ missed it. No fault is needed.
 
 Promise: docs/http.md, "To lose and repeat nothing".
 
-Cause: docs/http.md takes `id` for an event's own. crates/gateway/src/lines.rs gives a file its bundle's, and line
-67 gives each recipient's outcome the order's. Fix: either ids of their own, or another rule. The scene obeys the
-rule only while the manual has it. Control: the consumer drops only an event that it has whole, but for its number.
+Cause: docs/http.md took `id` for an event's own, and events had none. Control: the consumer drops only an event that
+it has whole, but for its number.
 """
 
 import os
@@ -22,15 +21,10 @@ import pytest
 from harness.command import ROOT, need
 from harness.servers import Gateway
 
-RULE = "Store each event and file before you confirm it, and drop those whose `id` you have already."
+RULE = r"Store each event and file before you confirm it, and drop those whose `(\w+)` you have already."
 
 
-def manual_has_the_rule():
-    manual = Path(ROOT, "docs/http.md").read_text()
-    return re.search(re.escape(RULE) + "$", manual, re.MULTILINE)
-
-
-@pytest.mark.open_bug("http-5")
+@pytest.mark.bug("http-5")
 def test_a_consumer_that_obeys_the_manual_loses_nothing(net, control):
     net.team("desk", "ana", "ben")
     desk = Gateway(net, "desk")
@@ -40,13 +34,13 @@ def test_a_consumer_that_obeys_the_manual_loses_nothing(net, control):
     (net.root / "photo.jpg").write_bytes(photo)
     net.send("ana", "desk", "The bridge", "--attach", net.root / "photo.jpg")
 
-    by_id = manual_has_the_rule() and not control
+    [field] = re.findall(RULE, Path(ROOT, "docs/http.md").read_text())
     given, stored, photos, end = [], {}, [], time.monotonic() + 30
     while (given.count("outcome") < 2 or "file" not in given) and time.monotonic() < end:
         for event in desk.must("/v1/events?wait=1")["events"]:
             number = event.pop("number")
             given.append(event["event"])
-            key = event["id"] if by_id and "id" in event else str(event)
+            key = event[field] if field in event and not control else str(event)
             if key not in stored:
                 stored[key] = event
                 if event["event"] == "file":

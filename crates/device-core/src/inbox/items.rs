@@ -1,6 +1,6 @@
 //! The stored items that wait for the application: bundles, and notices in the place of those it will not get.
 
-use postern_wire::{BundleId, GrantId};
+use postern_wire::{BundleId, GrantId, Hash, Place};
 
 use super::tally::Count;
 use crate::directory::Directory;
@@ -11,15 +11,16 @@ use crate::{Delivery, Error, Event, Result, Skip, Skipped};
 pub(super) fn notice(
     tx: &mut Transaction,
     directory: &Directory,
-    grant: GrantId,
+    (grant, Place { run, seq, .. }): (GrantId, Place),
     count: Count,
     reason: Skip,
     id: Option<BundleId>,
 ) -> Result<()> {
     let from = directory.sender_of(grant).unwrap_or_default().to_owned();
     let Count { least: count, may_be_more: at_least } = count;
+    let spot = Some(Hash::of(&[&grant.0, &run.to_be_bytes(), &seq.to_be_bytes()]).first_half());
     add_to_inbox(tx, |number| {
-        InboxItem::Skipped(Skipped { number, from, count, reason, ids: Vec::from_iter(id), at_least })
+        InboxItem::Skipped(Skipped { number, from, count, reason, ids: Vec::from_iter(id), at_least, spot })
     })
 }
 
@@ -84,7 +85,7 @@ pub(super) fn damage_notice(number: u64, label: Option<Label>) -> InboxItem {
     let (from, id) = label.map(|label| (label.from, label.id)).unzip();
     let (from, ids) = (from.unwrap_or_default(), Vec::from_iter(id));
     let (count, at_least) = (ids.len() as u64, ids.is_empty());
-    InboxItem::Skipped(Skipped { number, from, count, reason: Skip::Damaged, ids, at_least })
+    InboxItem::Skipped(Skipped { number, from, count, reason: Skip::Damaged, ids, at_least, spot: None })
 }
 
 /// Of the first item from `least` on, whether or not it can be read.

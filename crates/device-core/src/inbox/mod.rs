@@ -194,7 +194,7 @@ impl Inbox {
                 _ => continue,
             };
             self.receiving.get_mut(edge.grant).end_noticed = true;
-            notice(tx, directory, edge.grant, Count::exactly(0), reason, None)?;
+            notice(tx, directory, (edge.grant, Default::default()), Count::exactly(0), reason, None)?;
         }
         Ok(())
     }

@@ -52,7 +52,7 @@ impl Inbox {
         let Header { grant, place, .. } = *header;
         self.notice_branch(tx, directory, grant, place)?;
         if self.follows_a_rival(header) {
-            notice(tx, directory, grant, Count::exactly(0), Skip::Branched, None)?;
+            notice(tx, directory, (grant, place), Count::exactly(0), Skip::Branched, None)?;
         }
         let is_new = !self.was_delivered(tx, directory, header)?;
         let mut late = self.is_late(header) || repeat_id.is_some() && self.is_out_of_line(header);
@@ -104,7 +104,11 @@ impl Inbox {
         if reason == Skip::Cancelled {
             note_seen(tx, directory.edge(header.grant).sender, header, Fate::Expired)?;
         }
-        if count.is_none() { Ok(()) } else { notice(tx, directory, header.grant, count, reason, id) }
+        if count.is_none() {
+            Ok(())
+        } else {
+            notice(tx, directory, (header.grant, header.place), count, reason, id)
+        }
     }
 
     /// Passes over an expired position and any expired ancestors that are missing, with one notice for all. A bundle
@@ -136,7 +140,7 @@ impl Inbox {
         if count.is_none() || is_told && count.least == 0 {
             return Ok(());
         }
-        notice(tx, directory, grant, count, reason, id)
+        notice(tx, directory, (grant, place), count, reason, id)
     }
 
     /// Passes over the missing ones, which have expired or are lost.
@@ -154,7 +158,11 @@ impl Inbox {
         // A relay may have handed one over before it lost it, and its receipt too.
         let for_receipt = if reason == Skip::Lost { SkipReason::Unknown } else { SkipReason::Expired };
         let count = self.pass_ancestors(tx, header, for_receipt)?;
-        if count.is_none() { Ok(()) } else { notice(tx, directory, header.grant, count, reason, None) }
+        if count.is_none() {
+            Ok(())
+        } else {
+            notice(tx, directory, (header.grant, header.place), count, reason, None)
+        }
     }
 
     /// Takes a position without its bundle. Returns what a notice is to count, and to name.
@@ -245,7 +253,7 @@ impl Inbox {
             && last
                 .is_some_and(|last| Some(last) == place.predecessor() && last.1 > receiving.expired_prefix.0);
         if on_record.contains(&place.first) && !goes_on && self.through(tx, grant, place.run)? == 0 {
-            notice(tx, directory, grant, Count::exactly(0), Skip::Branched, None)?;
+            notice(tx, directory, (grant, place), Count::exactly(0), Skip::Branched, None)?;
         }
         Ok(())
     }
@@ -272,7 +280,14 @@ impl Inbox {
                 count = count.plus(self.adopt(tx, receipt)?);
             }
             if !count.is_none() {
-                notice(tx, directory, edge[0].grant, count, Skip::Restored, None)?;
+                notice(
+                    tx,
+                    directory,
+                    (edge[0].grant, edge[edge.len() - 1].place),
+                    count,
+                    Skip::Restored,
+                    None,
+                )?;
                 was_ahead = true;
             }
         }

@@ -103,7 +103,7 @@ impl Inbox {
         self.count_forgotten(tx, grant, count);
         run.skip_to(seq, SkipReason::Unknown);
         self.make_current(tx, grant, Run { tip: Place { seq, ..place }, ..run })?;
-        notice(tx, directory, grant, Count::exactly(count), Skip::Restored, None)
+        notice(tx, directory, (grant, place), Count::exactly(count), Skip::Restored, None)
     }
 
     /// Goes by a receipt that this device signed before it was restored, and counts the positions that it passes.

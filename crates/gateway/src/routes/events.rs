@@ -9,13 +9,15 @@ use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
 use postern_device::Page;
 use postern_rest::{Json, Problem, Query, Whole};
+use postern_wire::Hash;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 use utoipa::{IntoParams, ToSchema};
 
 use super::State;
+use crate::event_ids::event_id;
 use crate::problems::DeviceFailure;
-use crate::{Gateway, Line, Numbered};
+use crate::{Gateway, Line};
 
 const EVENTS_MAX: usize = 1_000;
 /// Keeps proxies from closing a quiet stream, and shows that its reader has gone.
@@ -39,9 +41,21 @@ pub(super) struct Reading {
 #[derive(Serialize, ToSchema)]
 pub(super) struct Events<'a> {
     /// Each has a number: `bundle`, `skipped`, `outcome`, `file`, `file_skipped` and `file_outcome`.
-    events: Vec<Numbered<'a>>,
+    events: Vec<Item<'a>>,
     #[serde(flatten)]
     status: Status,
+}
+
+#[derive(Serialize, ToSchema)]
+#[schema(as = Event)]
+struct Item<'a> {
+    #[serde(flatten)]
+    line: Line<'a>,
+    /// To confirm it by. A standby gives the same event another.
+    number: u64,
+    /// To drop a repeat by. It is the same after a restart, and from a standby. `id` is shared by all of a bundle's events.
+    #[schema(value_type = String)]
+    event_id: Hash,
 }
 
 #[derive(PartialEq, Serialize, ToSchema)]
@@ -58,7 +72,7 @@ impl<'a> From<&'a Page> for Events<'a> {
     fn from(page: &'a Page) -> Self {
         let events = page.items.iter().filter_map(|(number, event)| {
             let line = Line::of(event, |file| Some(super::files::path_of(file)))?;
-            Some(Numbered { line, number: Some(*number) })
+            Some(Item { line, number: *number, event_id: event_id(event)? })
         });
         Self { events: events.collect(), status: page.into() }
     }

@@ -1,5 +1,6 @@
 //! `postern gateway`, as a program with an HTTP client meets it. `bench/gateway/drill.mjs` kills it under load.
 
+use std::collections::BTreeSet;
 use std::fs::{self, Permissions};
 use std::io::{BufRead, BufReader, Read};
 use std::os::unix::fs::PermissionsExt;
@@ -313,6 +314,24 @@ fn a_standby_gets_the_file_of_a_report_that_was_confirmed_without_it() {
             .iter()
             .any(|it| it["event"] == "file_outcome" && it["state"] == "delivered")
     });
+}
+
+#[test]
+fn each_event_has_an_id_of_its_own_which_a_standby_gives_it_too() {
+    let desk = Desk::with_devices(&["hq", "ana"]);
+    desk.json("--home hq settings --failover on");
+    desk.copy("hq", "standby");
+    desk.write("photo.jpg", "pixels");
+    desk.json("--home ana send --to hq --attach photo.jpg photo.jpg -- report");
+    for _ in 0..2 {
+        let sent = desk.json("--home ana send --to hq -- mistake");
+        desk.run(&format!("--home ana cancel {}", text(&sent["id"])));
+    }
+    let [first, second] = ["hq", "standby"].map(|home| {
+        let events = Gateway::start(&desk, home).events(5);
+        BTreeSet::from_iter(column(&events, "event_id").into_iter().map(str::to_owned))
+    });
+    assert_eq!((first.len(), &first), (5, &second));
 }
 
 #[test]

@@ -228,7 +228,7 @@ impl World {
                 confirmed = Some(bundle.number);
                 self.consider_files(host, &bundle.files);
             }
-            Event::Skipped(Skipped { number, from, count, reason, ids, at_least }) => {
+            Event::Skipped(Skipped { number, from, count, reason, ids, at_least, .. }) => {
                 trace::count(reason.code());
                 let ids = ids.iter().map(BundleId::to_string).collect();
                 self.observer.record(Line::Skipped {
