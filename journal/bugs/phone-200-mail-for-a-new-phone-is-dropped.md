@@ -22,4 +22,6 @@ After two reboots no clock places the bundle, so it stays behind. It is called `
 | Subtract all steps since the last contact, with no new field | After a day's outage, a day's mail behind any later revocation would be in doubt |
 | Use the wall clock across two reboots | It can have been ahead, and would put last night's orders on a new grant |
 
+**A wrong guess.** We took it that a barred bundle never leaves. But where the Welcome comes ahead of the grants, it is submitted on the old grant first. If the custodians then cannot vouch, it stays *unknown*.
+
 **Cost.** About 30 bytes for each sent bundle, and a field in grants. No format's version changes. Mail still ends as `in_doubt` if the sender missed a blackout and also rebooted after writing, or if the network's time was wrong.

@@ -371,7 +371,9 @@ fn a_new_grant_shows_senders_that_the_time_may_have_stood_still_before_its_revoc
     rig.ask(regrant()).unwrap();
     assert!(follows_at(&mut rig) < revoked_at);
     let mut grants = rig.relays[0].grants.values().map(|(_, grant)| grant);
-    let signed = grants.find(|grant| !grant.follows.is_empty()).unwrap().stepped_ms;
+    let grant = grants.find(|grant| !grant.follows.is_empty()).unwrap();
+    let signed = grant.stepped_ms;
+    assert_eq!(grant.stepped_before_ms, signed, "the outage came before the revocation");
     assert_ne!(signed, before, "what was queued during the outage would go");
 
     rig.elect();
@@ -451,4 +453,18 @@ fn a_confirmation_is_done_though_a_restore_still_waits_for_a_relay() {
     rig.run(seconds(5));
     assert_asks_first_for_a_confirmation(&mut rig);
     assert_eq!(confirm(&mut rig), Ok(Response::Done));
+}
+
+#[test]
+fn a_step_between_a_revocation_and_its_regrant_is_not_signed_as_before_them() {
+    let mut rig = Rig::new(1);
+    rig.add_devices("m", &["hq", "ben"]);
+    rig.grant(&[("hq", "ben")]);
+    revoke_the_edge(&mut rig);
+    rig.run(seconds(5));
+    rig.power_cut(600);
+    rig.ask(regrant()).unwrap();
+    rig.run(seconds(2));
+    let (_, grant) = rig.relays[0].grants.values().find(|(_, grant)| !grant.follows.is_empty()).unwrap();
+    assert!(grant.stepped_ms >= 600_000 && grant.stepped_before_ms == 0, "{grant:?}");
 }

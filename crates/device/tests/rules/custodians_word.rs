@@ -558,7 +558,11 @@ fn an_undated_bundle_that_never_left_is_in_doubt_unless_custodians_have_seen_mor
         crate::bad_days::power_on(&mut alice, 2 * MINUTE, EPOCH + 2 * MINUTE, 2);
         let sent = ["1", "2"].map(|text| alice.send(text));
         crate::bad_days::power_on(&mut alice, 3 * MINUTE, EPOCH + 3 * MINUTE, 3);
-        alice.connect(&authority, Mode::SendOnly);
+        alice.set_mode(Mode::SendOnly);
+        alice.shake_hands();
+        // They come together, so nothing is submitted on the old grant.
+        let welcome = Down::Welcome(authority.welcome("north", alice.time()));
+        alice.hear_all([welcome, authority.directory(), Down::Synced(pb::Synced {})]);
         let handovers = Some(pb::Handovers { known_from: EPOCH.0, highest, latest: EPOCH.0 });
         answer(&mut alice, pb::CancelAnswer { handovers, ..vouched(false) });
         assert_eq!(sent.map(|it| alice.state(it)), [word; 2]);

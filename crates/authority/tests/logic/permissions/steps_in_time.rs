@@ -27,7 +27,7 @@ impl Rig {
     }
 
     /// Every machine is off for that long, and comes back with right clocks.
-    fn power_cut(&mut self, length_s: u64) {
+    pub(crate) fn power_cut(&mut self, length_s: u64) {
         let log = self.backup();
         self.now = self.now + seconds(length_s);
         self.shift_clocks(0);
