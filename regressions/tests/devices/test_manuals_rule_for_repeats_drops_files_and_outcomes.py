@@ -40,7 +40,7 @@ def test_a_consumer_that_obeys_the_manual_loses_nothing(net, control):
         for event in desk.must("/v1/events?wait=1")["events"]:
             number = event.pop("number")
             given.append(event["event"])
-            key = event[field] if field in event and not control else str(event)
+            key = str(event) if control else event[field]
             if key not in stored:
                 stored[key] = event
                 if event["event"] == "file":
