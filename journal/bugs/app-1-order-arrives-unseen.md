@@ -15,3 +15,5 @@ The engine works out each conversation's *calls*: urgent, to acknowledge, not se
 **Tests.** `test_urgent_order_below_the_view_gives_no_sign.py`, `test_backlog_in_the_open_conversation_is_marked_read_unseen.py`, and `app/tests/attention.js`, where the order is the 31st of 731.
 
 **Cost.** Scrolling to the end no longer clears the count. Each kind of call takes a line of a small screen. The rows gain fields, and old ones read as they are.
+
+**Review.** An order that came during a download of 200 MiB showed. An order and an unread message that 0.5.0 had stored still called after the update. Over 100 open orders broke it: [app-20](app-20-oldest-order-deleted-unseen.md).

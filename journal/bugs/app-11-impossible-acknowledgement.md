@@ -9,3 +9,5 @@
 **Fix.** They are two [calls](app-1-order-arrives-unseen.md). With no edge back the app says "Urgent" until she has seen the order, and asks for nothing.
 
 **Test.** `test_announced_order_asks_for_an_impossible_acknowledgement.py`.
+
+**Review.** Unread announced orders outlast a deletion, but did not beyond 100: [app-20](app-20-oldest-order-deleted-unseen.md).

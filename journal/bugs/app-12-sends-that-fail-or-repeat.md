@@ -10,3 +10,5 @@
 `SendAgain` names the entry, and marks it in the write that queues the copy, so a second request does nothing.
 
 **Tests.** `test_refusal_is_lost_while_she_looks_elsewhere.py`, `test_window_that_gave_way_while_preparing_can_send_nothing.py` and `test_two_taps_on_send_again_send_two_copies.py`.
+
+**Review.** A double tap on "Send it now" sent once. Found: [app-22](app-22-lock-clears-not-sent.md).

@@ -11,3 +11,5 @@
 **Test.** `test_frozen_app_says_it_was_up_to_date_after_a_missed_order.py`.
 
 **Cost.** The time can be a ping's period early, and each thaw costs a connection.
+
+**Review.** Only read, with no find.

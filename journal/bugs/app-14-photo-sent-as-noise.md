@@ -11,3 +11,5 @@
 **Test.** `test_photo_is_sent_as_noise_by_a_hardened_firefox.py`.
 
 **Cost.** Such a browser cannot send a photo without its location.
+
+**Review.** Only read, with no find.

@@ -14,3 +14,5 @@ A tap on Send that comes before an uncleanable picture is named sends nothing.
 **Tests.** `test_png_keeps_its_location_under_the_tick.py`, `test_jpeg_under_another_name_keeps_its_location.py`, and "pictures are cleaned by their contents" in `app/tests/files.js`. No test has a readable HEIC, AVIF or TIFF, or an animation.
 
 **Cost.** A map or a screenshot in a PNG now shrinks to 1,600 pixels unless she clears the tick.
+
+**Review.** Sixteen files went through Chromium. A JPEG (also in CMYK, with a second picture, or with bytes appended), a PNG, a WebP and an AVIF lost their metadata. A HEIC (also named `.jpg`), a TIFF and four kinds of animation kept theirs, and each was named first.

@@ -18,3 +18,5 @@ A window drops its drafts whenever it stops showing the unlocked app. For invite
 **Tests.** `test_revoked_phone_with_a_full_disk_keeps_its_mail.py`, on a small tmpfs, open and locked. `test_draft_in_another_window_outlasts_the_wipe.py`. `a_lookout_hears_of_a_revocation_behind_a_welcome_that_the_disk_would_not_take`.
 
 **Cost.** After another program has made room, such a phone can take 30 s to notice.
+
+**Review.** With a disk that took no write, the app erased itself after a replacement of the phone, and after a revocation that followed the draining and removal of every relay that it had started with. Also seen: [app-24](app-24-full-disk-called-no-connection.md).

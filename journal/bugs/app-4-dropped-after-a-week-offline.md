@@ -9,7 +9,7 @@ A reviewer of the promises had also noticed that [truth-9](truth-9-valid-copy-dr
 **Cause.** No monotonic clock of a browser outlasts a start or a sleep. So the device counted the validity from the last contact, found it over, and sent only the header.
 
 **Fix.** With `Config::sets_aside`, a bundle that has less than a sixteenth of its validity left by that count gets no position and no header, and its files stay in the store. Later mail passes it.
-The app says "Not sent" on every screen. One tap queues it anew, with its urgency, quote and files, and she can also delete it. If she has deleted its conversation meanwhile, a notice tells her.
+The app says "Not sent" on every screen. One tap queues it anew, with its urgency, quote and files, and she can also delete it. If she has deleted its conversation meanwhile, [it comes back](app-23-deleted-while-it-waited.md).
 
 **What I built first, and took out.** I let the wall clock date the bundle if it had kept pace with the network from the contact before to the contact after, less two days for safety. Its logic tests passed. Two things ended it.
 
@@ -25,3 +25,5 @@ The app says "Not sent" on every screen. One tap queues it anew, with its urgenc
 
 **Still open.** The command and the bindings drop such a bundle as *unknown*. Sending it is ruled out by the two histories in truth-9. Setting it aside says that it never left, which is false after a restore of a backup, and those stores are restored.
 It would need the custodians' word first, and a call in every interface. `test_a_bundle_that_was_queued_just_now_arrives_or_is_kept_after_two_reboots` is expected to fail.
+
+**Review.** The changed scene is right: that phone cannot bound the age, and the scene demands the words, one tap and the arrival. After 163 and 192 hours these held: an acknowledgement, "Do not send it", a double tap, and an order to a mission with a newcomer and a member who had not joined. So did a message that 0.5.0 had queued. A deleted conversation broke it: [app-23](app-23-deleted-while-it-waited.md).

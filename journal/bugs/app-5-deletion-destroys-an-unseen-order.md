@@ -13,4 +13,6 @@ Entries are deleted in place, since moving the survivors takes room, and she may
 **Tests.** `test_deleting_a_conversation_destroys_an_order_she_never_saw.py`, and "an open order shows in other conversations and in dialogs, and outlasts a deletion" in `app/tests/attention.js`.
 The older test of a full disk deleted unread messages, and now ticks the box.
 
-**Cost.** She must acknowledge an order before she can delete it. Only a conversation's latest 100 open orders count as such, and older ones as plain messages.
+**Cost.** She must acknowledge an order before she can delete it.
+
+**Review.** The older test is as strict with the tick. An open order that 0.5.0 had stored outlasted a deletion. Found: [app-20](app-20-oldest-order-deleted-unseen.md).

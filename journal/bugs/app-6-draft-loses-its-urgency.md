@@ -14,3 +14,5 @@ A lock waits up to 2 s for the last write. If the store refuses one, the compose
 **Tests.** `test_urgent_tick_and_quote_are_dropped_from_a_draft.py`, and "a draft outlasts a lock and a kill" in `app/tests/attention.js`.
 
 **Cost.** Up to one small synced write for each key, with one under way at a time.
+
+**Review.** A draft outlasted a lock and asked for its file again, and on a full disk it said that it was not saved. Found: [app-21](app-21-deleted-message-in-a-quote.md).

@@ -15,3 +15,5 @@
 **Test.** `test_leads_other_missions_are_listed_as_hers.py`.
 
 **Cost.** One whole directory after the update. Until that has come, the old list shows.
+
+**Review.** The list followed a move to her lead's other mission, and back.

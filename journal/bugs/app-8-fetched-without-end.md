@@ -18,3 +18,5 @@ To write twice as much to one file would need no mark, but a browser may keep fo
 **Tests.** `test_file_that_does_not_fit_is_fetched_without_end.py` and `test_mail_that_does_not_fit_is_fetched_without_end.py`, on a small tmpfs. `a_try_for_room_that_loses_power_leaves_the_store_whole_and_no_longer`.
 
 **Cost.** Zeros for twice a file's size before it is stored, and 16 MB more for one that comes. That was not timed. While something waits for room, the disk is full for a moment every 15 s, or less often if the try is slow.
+
+**Review.** A file of 200 MiB was stored, and another fetched. On a disk of 256 MiB, one of 60 MiB was stored in 7 s (0.5.0: 6 s, one run each on a busy machine). One of 150 MiB was refused, and an order still came.

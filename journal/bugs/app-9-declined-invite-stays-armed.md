@@ -12,3 +12,5 @@ in her own, a new link and "I cannot unlock it" are how a forgotten passphrase i
 **Test.** "a colleague's invite outlasts the wipe in no window" in `app/tests/joining.js`.
 
 **Cost.** If she opens her new invite before the app has heard of its replacement, she must open the link again.
+
+**Review.** Only read, with no find.

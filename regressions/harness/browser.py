@@ -196,6 +196,14 @@ class Phone:
             f"\u2068{name}\u2069",
         )
 
+    def delete_conversation(self, also_unread: bool = False) -> None:
+        self.tap("About this conversation")
+        self.tap("Delete this conversation")
+        if also_unread:
+            self.run("await page.getByLabel('Also delete unread').check()")
+        self.tap("Delete")
+        self.run("await page.getByRole('navigation').waitFor()")
+
     def type(self, text: str) -> None:
         self.run("await page.locator('textarea').fill($[0])", text)
 

@@ -1,4 +1,5 @@
 import { useEffect, useLayoutEffect, useRef } from "preact/hooks";
+import type { Entry } from "../protocol";
 import type { Draft } from "./drafts";
 import { Quote } from "./entry";
 import { FileName } from "./files";
@@ -7,8 +8,16 @@ import { isolated, listed, plainName, t, tell } from "./words";
 
 const hasKeyboard = matchMedia("(pointer: fine)");
 
-export function Composer({ draft, onSent }: { draft: Draft; onSent: () => void }) {
-  const { text, asksAck, replyTo, quote, files, shrinksPhotos, missing, stored, refusal, isUnsaved } = draft.use();
+export function Composer({
+  draft,
+  quote,
+  onSent,
+}: {
+  draft: Draft;
+  quote: (id: string) => Entry | null;
+  onSent: () => void;
+}) {
+  const { text, asksAck, replyTo, files, shrinksPhotos, missing, stored, refusal, isUnsaved } = draft.use();
   const chooser = useRef<HTMLInputElement>(null);
   const field = useRef<HTMLTextAreaElement>(null);
   const unclean = files.filter((it) => it.isPicture !== undefined && !it.cleanType).map(({ file }) => file.name);
@@ -40,7 +49,7 @@ export function Composer({ draft, onSent }: { draft: Draft; onSent: () => void }
       {isUnsaved && !refusal && <p class="flag">{t("write.unsaved")}</p>}
       {replyTo && (
         <div class="line">
-          <Quote entry={quote} />
+          <Quote entry={quote(replyTo)} />
           <IconButton icon="close" label={t("write.no_reply")} onClick={() => draft.edit({ replyTo: undefined })} />
         </div>
       )}

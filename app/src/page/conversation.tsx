@@ -63,7 +63,12 @@ export function Conversation(props: {
   const [dialog, setDialog] = useState<"details" | "deleting">();
   const { scroller, review, inSight, goTo } = useReading(open, (number) => onStretch(stretchAt(number)));
   const draft = draftOf(open);
-  const answer = (quote: Entry) => draft.edit({ replyTo: quote.id, quote });
+  const answer = ({ id }: Entry) => draft.edit({ replyTo: id });
+  // Until the draft is stored, the engine does not know what it answers.
+  const quote = (id: string) =>
+    id === open.written.message.reply_to
+      ? open.written_quote
+      : (entries.find((it) => it.entry.id === id)?.entry ?? null);
   const gapButton = (side: "before" | "after") => (
     <button onClick={() => onStretch({ ...stretch, [side]: stretch[side] + ENTRIES_STEP })}>
       {t(side === "before" ? "chat.earlier" : "chat.more")}
@@ -116,7 +121,7 @@ export function Conversation(props: {
         <OutOfSight open={open} inSight={inSight} goTo={goTo} />
       </div>
       {open.reach === 0 && <p class="composer aside">{t("chat.cannot_write", { name: isolated(chat.name) })}</p>}
-      {(open.reach > 0 || !draft.isEmpty()) && <Composer draft={draft} onSent={toEnd} />}
+      {(open.reach > 0 || !draft.isEmpty()) && <Composer draft={draft} quote={quote} onSent={toEnd} />}
       {dialog === "details" && (
         <Dialog title={isolated(chat.name)} onClose={() => setDialog(undefined)}>
           {audience && <p>{audience}</p>}

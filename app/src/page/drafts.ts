@@ -1,6 +1,6 @@
 // What is written and not sent, by conversation. The engine keeps it under her lock, all but the files' contents.
 
-import type { Chat, Entry, Open } from "../protocol";
+import type { Chat, Open } from "../protocol";
 import { ask, refusalOf, view } from "./engine";
 import { examine, type Chosen } from "./photos";
 import { withFiles } from "./transfer";
@@ -13,7 +13,6 @@ interface Contents {
   text: string;
   asksAck: boolean;
   replyTo?: string;
-  quote: Entry | null;
   files: Chosen[];
   shrinksPhotos: boolean;
   /** The names of the files that it had before the app was closed. */
@@ -37,13 +36,12 @@ class Draft extends Watched<Contents> {
   private isSending = false;
   private examining: Promise<unknown> = Promise.resolve();
 
-  constructor({ chat, written: { message, file_names }, written_quote }: Open) {
+  constructor({ chat, written: { message, file_names } }: Open) {
     const { text = "", ask_ack = false, reply_to } = message;
     super({
       text,
       asksAck: ask_ack,
       replyTo: reply_to,
-      quote: written_quote,
       files: [],
       shrinksPhotos: true,
       missing: file_names,
@@ -111,7 +109,7 @@ class Draft extends Watched<Contents> {
     );
     // She may have typed on meanwhile.
     const rest = { text: this.value.text.replace(text, ""), files: this.without(files) };
-    const unquoted = this.value.replyTo === replyTo && { replyTo: undefined, quote: null };
+    const unquoted = this.value.replyTo === replyTo && { replyTo: undefined };
     this.edit({ ...rest, ...unquoted, asksAck: false, shrinksPhotos: true, missing: [] });
     return true;
   }

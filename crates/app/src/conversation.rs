@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::history::{Chat, Entry};
 
-/// Each new entry writes the list of them again. Older ones can still be acknowledged where they stand.
+/// Each new entry writes the list of them again. So older ones get rows of their own.
 const ASKS_MAX: usize = 100;
 
 #[derive(Serialize, Deserialize)]
@@ -43,10 +43,11 @@ impl Conversation {
             Some(from) if entry.message.ask_ack => self.asks.extend([(self.count, from.clone())]),
             _ => {}
         }
-        if self.asks.len() > ASKS_MAX {
-            self.asks.pop_first();
-        }
         self.count
+    }
+
+    pub(crate) fn take_excess_ask(&mut self) -> Option<(u64, String)> {
+        if self.asks.len() > ASKS_MAX { self.asks.pop_first() } else { None }
     }
 
     pub(crate) fn remove(&mut self, number: u64) {

@@ -1,11 +1,11 @@
 //! The conversations, on a shelf of their own beside the device's. Rows are JSON, so a later release can add fields.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use postern_app_store::Shelf;
 use postern_device_core::{
-    Bundle, Delivery, Error, FileDelivery, FileInfo, IncomingFile, Result, Skip, Skipped, Store,
+    Bundle, Delivery, Error, FileDelivery, FileInfo, IncomingFile, Result, Skip, Skipped, State, Store,
 };
 use postern_message::Message;
 use postern_wire::{BundleId, Time};
@@ -131,9 +131,11 @@ enum Table {
     Thumbnails = b't',
 }
 
+const OLDER_ASKS: &[u8] = b"a";
 const CONVERSATIONS: &[u8] = b"c";
 const WRITTEN: &[u8] = b"d";
 const CONTENTS: &[u8] = b"e";
+const HIDDEN: &[u8] = b"h";
 const PLACES: &[u8] = b"i";
 const KNOWS_OWN_MISSIONS: &[u8] = b"m";
 const RECENCY: &[u8] = b"n";
@@ -158,6 +160,11 @@ impl History {
 
     pub(crate) fn conversation(&mut self, chat: &Chat) -> Result<Option<Conversation>> {
         self.find(&chat.key())
+    }
+
+    /// The entries that wait to be acknowledged and that their conversations no longer list, with their senders.
+    pub(crate) fn older_asks(&mut self) -> Result<BTreeMap<Place, String>> {
+        self.all(OLDER_ASKS).map(BTreeMap::from_iter)
     }
 
     pub(crate) fn entry(&mut self, conversation: &Conversation, number: u64) -> Result<Option<Entry>> {
@@ -273,7 +280,19 @@ impl History {
         self.add(&Chat::with(&from), &Entry { at, from: Some(from), notice, ..Entry::default() }).map(drop)
     }
 
-    /// For a message that is set aside after she has deleted its entry.
+    /// For a message that she deletes before it has left. The device may yet set it aside, and keeps no text then.
+    pub(crate) fn keep_hidden(&mut self, id: BundleId, chat: &Chat, mut entry: Entry) -> Result<()> {
+        entry.files.iter_mut().for_each(|file| file.has_thumbnail = false);
+        self.put(&hidden_key(id), &(chat, entry))
+    }
+
+    /// Puts it back into its conversation. Returns whether there was one.
+    pub(crate) fn show_hidden(&mut self, id: BundleId) -> Result<bool> {
+        let Some((chat, entry)) = self.find(&hidden_key(id))? else { return Ok(false) };
+        self.add(&chat, &entry).map(|_| true)
+    }
+
+    /// For what is set aside and has no entry to come back as, such as the acknowledgement of a deleted order.
     pub(crate) fn add_notice_of_unsent(&mut self, to: &str, at: Time) -> Result<()> {
         let notice = Some(Notice { reason: "unsent".into(), count: 0, at_least: false });
         self.add(&Chat::with(to), &Entry { at, from: Some(to.into()), notice, ..Entry::default() }).map(drop)
@@ -285,6 +304,10 @@ impl History {
         let mut conversation =
             self.conversation(chat)?.unwrap_or_else(|| Conversation::new(chat.clone(), recency));
         let place = (conversation.id, conversation.add(entry, recency));
+        if let Some((number, from)) = conversation.take_excess_ask() {
+            let older = (conversation.id, number);
+            self.put(&older_ask_key(older), &(older, from))?;
+        }
         self.put(&chat.key(), &conversation)?;
         self.put(&numbered(Table::Entries, place), entry)?;
         entry.id.map(|id| self.file_under(id, place)).transpose()?;
@@ -301,6 +324,9 @@ impl History {
     }
 
     pub(crate) fn note_delivery(&mut self, Delivery { id, to, state }: &Delivery) -> Result<()> {
+        if *state != State::Queued {
+            self.delete(&hidden_key(*id))?;
+        }
         self.change_copy(*id, to, &|copy| copy.state = state.code().into())
     }
 
@@ -341,6 +367,7 @@ impl History {
     ) -> Result<()> {
         let place = (conversation.id, number);
         conversation.asks.remove(&number);
+        self.delete(&older_ask_key(place))?;
         self.put(&conversation.chat.key(), &conversation)?;
         entry.own_ack.map(|earlier| self.delete(&place_key(earlier))).transpose()?;
         self.put(&numbered(Table::Entries, place), &Entry { own_ack: Some(id), ..entry })?;
@@ -380,6 +407,7 @@ impl History {
                 self.delete_all(&numbered(table, place))?;
             }
             conversation.remove(number);
+            self.delete(&older_ask_key(place))?;
         }
         match conversation.numbers().next() {
             Some(_) => self.put(&conversation.chat.key(), &conversation),
@@ -460,6 +488,14 @@ fn copy_key(conversation: u64, id: BundleId, to: &str) -> Vec<u8> {
 
 fn written_key(chat: &Chat) -> Vec<u8> {
     [WRITTEN, &chat.key()].concat()
+}
+
+fn older_ask_key((conversation, number): Place) -> Vec<u8> {
+    [OLDER_ASKS, &conversation.to_be_bytes(), &number.to_be_bytes()].concat()
+}
+
+fn hidden_key(id: BundleId) -> Vec<u8> {
+    [HIDDEN, &id.0].concat()
 }
 
 fn place_key(id: BundleId) -> Vec<u8> {

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use postern_device_core::{Device, Draft, Expiry, Recipients, Result};
+use postern_device_core::{Delivery, Device, Draft, Expiry, Recipients, Result};
 use postern_message::Message;
-use postern_wire::BundleId;
 use postern_wire::limits::FILE_RECIPIENTS_MAX;
+use postern_wire::{BundleId, Time};
 
 use crate::files::Attached;
 use crate::history::{Chat, History, Kind, Place, TEXT_CHARS_MAX, Written};
@@ -131,6 +131,23 @@ pub(crate) fn set_aside_places(device: &mut Device, history: &mut History) -> Re
         places.extend(history.place_of(id)?);
     }
     Ok(places)
+}
+
+/// She was told that it would still go. So a message comes back, for her to send or to delete.
+pub(crate) fn tell_if_deleted_and_set_aside(
+    device: &mut Device,
+    history: &mut History,
+    &Delivery { id, ref to, .. }: &Delivery,
+    time: Time,
+) -> Result<()> {
+    if history.place_of(id)?.is_none()
+        && device.set_aside()?.contains(&id)
+        && !history.transact(|history| history.show_hidden(id))?
+    {
+        drop_set_aside(device, id)?;
+        history.transact(|history| history.add_notice_of_unsent(to, time))?;
+    }
+    Ok(())
 }
 
 /// Returns whether it was set aside.

@@ -1,12 +1,12 @@
 //! An unlocked app: the device and its history, which change together or not at all.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
 use postern_app_store::Vault;
 use postern_device_core::{
-    Bundle, Clocks, Config, Delay, Device, Error, Event, Mode, Result, Skipped, Store,
+    Bundle, Clocks, Config, Delay, Device, Error, Event, Mode, Result, Skipped, State, Store,
 };
 use postern_message::Message;
 use postern_wire::{BootId, BootTime, Entropy, Time, pb};
@@ -16,7 +16,7 @@ use crate::files::Drafts;
 use crate::history::{Chat, History};
 use crate::lookout::Lookout;
 use crate::protocol::{Answer, Refusal};
-use crate::sending::{drop_set_aside, note_recipients, set_aside_places};
+use crate::sending::{drop_set_aside, note_recipients, set_aside_places, tell_if_deleted_and_set_aside};
 use crate::sockets::Sockets;
 
 const DEVICE_SHELF: u8 = 0;
@@ -233,10 +233,8 @@ impl Session {
                         history.transact(|history| history.add_notice(skipped, time))?
                     }
                     Event::Delivery(delivery) => {
+                        tell_if_deleted_and_set_aside(device, history, &delivery, time)?;
                         history.transact(|history| history.note_delivery(&delivery))?;
-                        if history.place_of(delivery.id)?.is_none() && drop_set_aside(device, delivery.id)? {
-                            history.transact(|history| history.add_notice_of_unsent(&delivery.to, time))?;
-                        }
                         outcomes.push(delivery);
                     }
                     Event::File(file) if file.state.is_end() => {
@@ -305,19 +303,25 @@ impl Session {
         let conversation = self.conversation(chat)?;
         let unsent = set_aside_places(&mut self.device, &mut self.history)?;
         let contacts = self.device.contacts()?;
-        let stays = |number: u64| match conversation.asks.get(&number) {
-            Some(from) => conversation.is_unread(number) || contacts.iter().any(|it| it.name == *from),
-            None => {
-                conversation.is_unread(number) && !takes_unread || unsent.contains(&(conversation.id, number))
-            }
-        };
-        let numbers = Vec::from_iter(conversation.numbers().filter(|it| *it <= through && !stays(*it)));
+        let mut numbers = Vec::new();
+        for number in conversation.numbers().filter(|it| *it <= through) {
+            let entry = self.history.entry(&conversation, number)?.unwrap_or_default();
+            let is_unread = conversation.is_unread(number);
+            let stays = match entry.from.filter(|_| entry.message.ask_ack && entry.own_ack.is_none()) {
+                Some(from) => is_unread || contacts.iter().any(|it| it.name == from),
+                None => is_unread && !takes_unread || unsent.contains(&(conversation.id, number)),
+            };
+            numbers.extend((!stays).then_some(number));
+        }
         self.delete(chat, &numbers)
     }
 
     /// With what the device keeps for them.
     pub(crate) fn delete(&mut self, chat: &Chat, numbers: &[u64]) -> Answer<()> {
         let conversation = self.conversation(chat)?;
+        let outbox = self.device.outbox()?;
+        let queued =
+            BTreeSet::from_iter(outbox.iter().filter(|it| it.state == State::Queued).map(|it| it.sent.id));
         self.change(|device, history| {
             for number in numbers {
                 let entry = history.entry(&conversation, *number)?.unwrap_or_default();
@@ -327,6 +331,9 @@ impl Session {
                     .filter_map(|file| file.number)
                     .try_for_each(|it| device.remove_file(it))?;
                 entry.sent().map(|id| drop_set_aside(device, id)).transpose()?;
+                if let Some(id) = entry.id.filter(|id| entry.from.is_none() && queued.contains(id)) {
+                    history.transact(|history| history.keep_hidden(id, chat, entry))?;
+                }
             }
             history.transact(|history| history.remove(conversation, numbers))
         })?;

@@ -145,6 +145,7 @@ struct Viewer<'a> {
     held: BTreeSet<Chat>,
     pending: BTreeMap<(BundleId, String), Pending>,
     set_aside: BTreeSet<Place>,
+    older_asks: BTreeMap<Place, String>,
 }
 
 pub(crate) fn of(session: &mut Session, focus: &Focus) -> Result<View> {
@@ -161,6 +162,7 @@ pub(crate) fn of(session: &mut Session, focus: &Focus) -> Result<View> {
     let mut viewer = Viewer {
         files: Files::new(device, history, arrived)?,
         set_aside: set_aside_places(device, history)?,
+        older_asks: history.older_asks()?,
         history,
         reach: missions.chain(contacts).collect(),
         held: device.held_senders().into_iter().map(Chat::with).collect(),
@@ -229,7 +231,7 @@ impl Viewer<'_> {
     fn elsewhere(&mut self, conversations: &[Conversation], open: Option<&Chat>) -> Result<Vec<Row>> {
         let mut others = Vec::from_iter(conversations.iter().filter(|it| Some(&it.chat) != open));
         // The last of each kind stays in the map.
-        others.sort_by_cached_key(|it| (it.asks.keys().any(|number| it.is_unread(*number)), it.recency));
+        others.sort_by_cached_key(|it| (self.asks(it).any(|(number, _)| it.is_unread(*number)), it.recency));
         let firsts = BTreeMap::from_iter(others.into_iter().filter_map(|it| Some((self.call(it)?, it))));
         firsts.into_values().map(|it| self.row(it.chat.clone(), Some(it))).collect()
     }
@@ -257,7 +259,7 @@ impl Viewer<'_> {
 
     /// The most pressing first, and of those the unread. Of plain unread entries it has only the first.
     fn calls(&self, conversation: &Conversation) -> Vec<(Call, u64)> {
-        let asks = conversation.asks.iter().filter_map(|(number, from)| match self.reaches(from) {
+        let asks = self.asks(conversation).filter_map(|(number, from)| match self.reaches(from) {
             true => Some((Call::Acknowledge, *number)),
             false => conversation.is_unread(*number).then_some((Call::Urgent, *number)),
         });
@@ -266,6 +268,11 @@ impl Viewer<'_> {
         calls.extend(conversation.first_unread().map(|number| (Call::Unread, number)));
         calls.sort_by_key(|(call, number)| (*call, !conversation.is_unread(*number)));
         calls
+    }
+
+    fn asks<'a>(&'a self, conversation: &'a Conversation) -> impl Iterator<Item = (&'a u64, &'a String)> {
+        let older = self.older_asks.range((conversation.id, 0)..=(conversation.id, u64::MAX));
+        older.map(|((_, number), from)| (number, from)).chain(&conversation.asks)
     }
 
     fn reaches(&self, name: &str) -> bool {
