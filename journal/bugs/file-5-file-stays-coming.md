@@ -9,6 +9,8 @@
 **Fix.** A refusal ends the file as *withheld*. The stream notes when a piece that the gate stops had really arrived, and the news goes by that. A missing piece counts as yet to arrive, so behind a revocation it is *held*. Such a piece had also blocked its whole lane, with the files that *were* released. Now it stops only its own file.
 A restored sender is told of the file from its recipient's [slip](../files-follow-their-bundle.md#a-sender-that-has-forgotten), and fences it as *damaged*.
 
+**Found on the way.** In seed 48 a second restore brought the pieces back behind that fence. One went out as a notice, which has no cause, so the recipient said `cancelled`. Only the news now tells of a fenced file.
+
 **Not built.** Ending a revoked sender's half-sent file. One relay's missing piece proves no loss, and a recipient has no way to ask two. It is *held* until it expires, and nothing waits for it.
 
 **Left.** [file-22](file-22-restored-sender-that-stays-silent.md).

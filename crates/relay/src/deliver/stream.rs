@@ -712,6 +712,12 @@ impl Stream {
                 let download = permit.download(bundle, index, chunk_data(&record));
                 context.fence.hand_over(context.net, context.view.now, context.link, fence_id, download);
             }
+            // A notice cannot say why a file is fenced, and its news can.
+            (Verdict::Notice(_), ..) if edge.lane == Lane::Files && context.is_fenced(edge, fence_id) => {
+                flow.rewind(piece.rank);
+                self.files.hold(piece.grant, piece.rank, stamp.received_at);
+                return self.include(piece.grant, piece.rank);
+            }
             (Verdict::Notice(permit), Some(bundle), _) => {
                 let notice = if is_cancelled {
                     let notes = context.custody.notes();

@@ -482,3 +482,24 @@ fn pieces_are_in_their_senders_account_for_files_until_they_go_and_across_a_rest
     take_back(&mut rig, sole_piece(&film));
     assert!(holdings(&rig).iter().all(|it| it.file_bytes == it.bytes && it.bytes < film.len() as u64));
 }
+
+#[test]
+fn a_piece_that_comes_behind_its_fence_does_not_hide_the_cause() {
+    let (rig, piece) = (&mut rig_with(Config::default()), sole_piece(MAP));
+    let (phone, sender) = (fetching(rig, &[MAP]), rig.connect(0, SENDER));
+    rig.run(10);
+    let cancel = pb::Cancel {
+        grant: piece.grant.to_bytes(),
+        bundle: piece.bundle().to_bytes(),
+        expires_at: NEXT_DAY.0,
+        expired_and_queued_after: Some(0),
+        take_back: true,
+        is_cancellation: true,
+        file_fault: pb::FileFault::Damaged.into(),
+        ..Default::default()
+    };
+    rig.send(sender, FromDevice::Cancel(cancel));
+    rig.submit(sender, &[signed(piece)], MAP);
+    let (parcels, news) = fetched(rig, phone);
+    assert_eq!((parcels.len(), news.first().map(pb::FileNews::fault)), (0, Some(pb::FileFault::Damaged)));
+}
