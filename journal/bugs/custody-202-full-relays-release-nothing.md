@@ -16,6 +16,8 @@ If another custodian has room, the phone is sent there at once, as before.
 `complete_before`, lets a missing bundle on one edge hold up all others, and its margin holds back the last seconds for good.
 
 **Tests.** `relays_that_restart_full_hand_over…` and `a_full_relay_hands_over_no_branch…` in the relay, which both failed before, and the simulator's scene `full-disks`.
-`test_full_relays_release_nothing_after_a_restart.py` is a race. Its set-up failed when the third relay kept some room in four tries, or the mail ran out. It now queues more mail for each try, and goes on after the fourth.
+`test_full_relays_release_nothing_after_a_restart.py` is a race. Its set-up often failed to fill the disks. We twice guessed that the mail ran out. In fact the senders' shares stop them once
+a relay has seen how few blocks are free. Taking the inodes instead filled the disks in 10 of 10 runs, but 0.5.0 then passed in 3 of 3. So the set-up stays, and the scene is skipped after three misses.
+The simulator's scene at first passed without the fix too, since under a steady load one relay always had everything. With a burst in each zone, seed 11 fails without it.
 
 **Cost.** Two optional fields between relays. A peer on 0.5.0 still sends the bundles, so the fix needs the peers upgraded. A full relay no longer fetches bundles only to drop them.

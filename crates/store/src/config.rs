@@ -6,6 +6,8 @@ pub struct Config {
     pub segment_bytes: u32,
     /// Segments kept allocated for what must be written even on a full disk.
     pub reserve_segments: u32,
+    /// How much more than the reserve can spare is taken on the hope that a further file will be made.
+    pub overdraft_bytes: u32,
     /// The store counts as full rather than grow past this, reserve included.
     pub disk_bytes_max: u64,
     /// With more than this waiting for the disk, the store is busy.
@@ -34,6 +36,7 @@ impl Default for Config {
         Self {
             segment_bytes: 8 << 20,
             reserve_segments: 2,
+            overdraft_bytes: 0,
             disk_bytes_max: u64::MAX,
             unsynced_bytes_max: 16 << 20,
             recent_bytes: 4 << 20,
@@ -54,6 +57,8 @@ impl Config {
     pub fn tiny() -> Self {
         Self {
             segment_bytes: 32 << 10,
+            // Its reserve is smaller than one body.
+            overdraft_bytes: u32::MAX,
             unsynced_bytes_max: 256 << 10,
             recent_bytes: 4 << 10,
             clean_patience: Duration::from_secs(10),

@@ -133,10 +133,10 @@ impl Space {
     }
 
     /// What would be left if so many more bytes were appended.
-    pub(crate) fn reserve_after(&self, log: &Log, bytes: u64) -> Reserve {
+    pub(crate) fn reserve_after(&self, log: &Log, bytes: i64) -> Reserve {
         let segment = i64::from(log.config.segment_bytes);
         let further = self.ready_segments(log) - i64::from(log.config.reserve_segments);
-        let beyond = further * segment + log.segments[&log.tail.segment()].free_bytes() as i64 - bytes as i64;
+        let beyond = further * segment + log.segments[&log.tail.segment()].free_bytes() as i64 - bytes;
         if self.is_starved || beyond < -segment / 2 {
             Reserve::Low
         } else if beyond < segment / 4 {
@@ -149,7 +149,7 @@ impl Space {
     /// Whether there is room to move what lives in the segment.
     pub(crate) fn can_afford_sweep(&self, log: &Log, segment: &Segment) -> bool {
         if self.disk_full && !segment.is_reusable(&log.config) {
-            return self.reserve_after(log, segment.live_bytes) == Reserve::Whole;
+            return self.reserve_after(log, segment.live_bytes as i64) == Reserve::Whole;
         }
         // A start needs the last file. That is lent only if no other is about to come back.
         let kept = i64::from(self.disk_full && self.is_file_coming);

@@ -276,6 +276,12 @@ impl Store {
         self.reserve() == Reserve::Whole && !self.is_behind()
     }
 
+    /// Whether it is full, or is so short of files that it would be left with no reserve if the next could not be made.
+    pub fn may_be_full(&self) -> bool {
+        let overdraft = i64::from(self.log.config.overdraft_bytes);
+        self.room() == Room::Full || self.space.reserve_after(&self.log, -overdraft) == Reserve::Low
+    }
+
     pub fn reserve(&self) -> Reserve {
         self.space.reserve_after(&self.log, 0)
     }

@@ -140,10 +140,10 @@ impl Accepting<'_> {
         self.view.gate.ended(&edge.terms).is_none() && self.has_room_for_copies()
     }
 
-    /// A store that is only short of spare files takes them, or a merge would bring them a moment later.
+    /// A store that is only a little short of spare files takes them, or a merge would bring them a moment later.
     fn has_room_for_copies(&self) -> bool {
         match self.view.accepting(self.custody) {
-            Err(Reason::Busy) => !self.custody.store().is_behind(),
+            Err(Reason::Busy) => !(self.custody.store().is_behind() || self.custody.store().may_be_full()),
             other => other.is_ok(),
         }
     }

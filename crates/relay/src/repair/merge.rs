@@ -504,9 +504,9 @@ impl Repairing<'_> {
         }
     }
 
-    /// What a peer holds may have been accepted, so any space at all will do.
+    /// What a peer holds may have been accepted, so any space will do that releasing and revoking can spare.
     fn has_room_for(&self, partition: Partition) -> bool {
-        self.custody.store().room() != Room::Full && self.replicas.get(partition).is_some()
+        !self.custody.store().may_be_full() && self.replicas.get(partition).is_some()
     }
 
     fn end_merge(&mut self, net: &mut Sockets, mut merge: Merge, end: pb::MergeEnd) {

@@ -13,7 +13,7 @@ use crate::world::orders::{Edge, LONG, Subject};
 
 pub(crate) fn play(world: &mut World) -> Option<()> {
     let mix = Mix::draw(&mut world.dice, crate::faults::ALL);
-    world.mix = Mix { relays: [1; 3], long_bodies: 0, ..mix };
+    world.mix = Mix { relays: [1; 3], long_bodies: 0, guards_reserve: true, ..mix };
     found(world);
     await_cluster(world)?;
     let phones = add_phones(world, vec![0, 1, 2, 0, 1])?;
@@ -26,18 +26,21 @@ pub(crate) fn play(world: &mut World) -> Option<()> {
     world.set_mode(hub, Mode::Offline);
     world.record_trouble("cut");
 
-    let (relays, mut lasting, mut rounds) = (world.relays(), Vec::new(), world.dice.within(20..100));
-    wait(world, "filling", 20 * MS, |world| {
+    let (relays, mut lasting) = (world.relays(), Vec::new());
+    for _ in 0..world.dice.within(20..200) {
         for &sender in senders {
             lasting.extend(world.send_with_id(sender, &[hub], LONG));
-            world.send(sender, &[hub], 25 * SECOND);
+            world.send(sender, &[hub], 45 * SECOND);
         }
-        rounds = rounds.saturating_sub(1);
-        relays.iter().filter(|_| rounds == 0).for_each(|&it| world.relay(it).disk.set_capacity(Some(0)));
-        let full = relays.iter().filter(|&&it| world.relay_report(it).is_some_and(|it| it.disk_full));
-        // The last may take nothing more, for want of a second zone.
-        (full.count() < 2).then(String::new)
-    })?;
+        world.run_for(20 * MS).then_some(())?;
+    }
+    // By then each store has returned the files that it kept for the load.
+    world.run_for(20 * SECOND).then_some(())?;
+    relays.iter().for_each(|&relay| world.relay(relay).disk.set_capacity(Some(0)));
+    // Each relay fills with its own zone's bundles, for which the others then have no room.
+    for &sender in senders {
+        (0..30).for_each(|_| world.send_bytes(sender, &[hub], LONG, 3_000));
+    }
     world.run_for(3 * SECOND).then_some(())?;
     senders.iter().for_each(|&host| world.set_mode(host, Mode::Offline));
     world.run_for(30 * SECOND).then_some(())?;

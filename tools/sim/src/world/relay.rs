@@ -140,6 +140,7 @@ impl World {
             operations: self.relay(host).public_key_operations.clone(),
         });
         let store = if self.mix.has_tiny_stores { Config::tiny() } else { Config::default() };
+        let store = if self.mix.guards_reserve { Config { overdraft_bytes: 0, ..store } } else { store };
         let store = if self.mix.sorts { store } else { Config { sort_bytes: 0, ..store } };
         let relay = self.relay(host);
         let identity = Identity::from_invite(&relay.invite, key).expect("the authority gave a sound invite");
