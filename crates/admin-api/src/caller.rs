@@ -4,14 +4,12 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use axum::extract::FromRequestParts;
-use axum::http::HeaderValue;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use postern_admin::limits::WAIT_MAX;
 use postern_admin::{Answer, CommitState, Request, Restricted, RevocationStatus};
 use postern_operator::{Client, NOTHING_TO_DO, Profile, new_request_id};
-use postern_rest::{Json, Problem, Query, Whole};
-use postern_wire::{Hash, RequestId};
+use postern_rest::{Json, Problem, Query, Repeat, Whole};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use utoipa::{IntoParams, ToSchema};
@@ -52,14 +50,6 @@ pub(crate) struct Patience {
     wait_ms: Option<Whole>,
 }
 
-#[derive(IntoParams)]
-#[into_params(parameter_in = Header)]
-pub(crate) struct Repeat {
-    /// The same request with the same key is done once, and gets the same number.
-    #[param(rename = "Idempotency-Key", value_type = Option<String>, nullable = false)]
-    key: Option<HeaderValue>,
-}
-
 pub(crate) struct Caller {
     operator: Operator,
     patience: Patience,
@@ -76,7 +66,7 @@ impl<S: Sync> FromRequestParts<S> for Caller {
             false => Query::from_request_parts(head, state).await?.0,
         };
         let operator = head.extensions.get::<Operator>().expect("the guard has admitted it").clone();
-        Ok(Self { operator, patience, repeat: Repeat { key: head.headers.get("idempotency-key").cloned() } })
+        Ok(Self { operator, patience, repeat: Repeat::from_request_parts(head, state).await? })
     }
 }
 
@@ -139,26 +129,15 @@ pub(crate) struct Desk {
     pub client: Client,
     /// For a commit.
     pub patience: Duration,
-    repeat: Repeat,
+    pub repeat: Repeat,
 }
 
 impl Desk {
     /// Gives the request its id, if it has one.
     pub(crate) fn ask<T: Answer>(&mut self, mut request: Request) -> Result<T> {
-        if let Some(id) = request.id().map(|_| self.id_for(&request)) {
-            request.set_id(id);
-        }
+        let keyed = request.id().and_then(|_| self.id_for(&request));
+        request.set_id(keyed.unwrap_or_else(new_request_id));
         Ok(self.client.ask(request)?)
-    }
-
-    /// The authority answers a known id with its first outcome. So a key that is used for something else must give another.
-    pub(crate) fn id_for(&self, request: &Request) -> RequestId {
-        let Some(key) = &self.repeat.key else { return new_request_id() };
-        let (operator, request) =
-            (self.client.profile().key().public(), request.clone().into_frames().concat());
-        let parts: [&[u8]; 4] =
-            [b"postern/1/api-request", &operator.0, &Hash::of(&[&request]).0, key.as_bytes()];
-        RequestId(Hash::of(&parts).first_half())
     }
 
     /// For a request that is answered with a revocation.
@@ -182,7 +161,7 @@ impl Desk {
     }
 
     pub(crate) fn restrict(&mut self, request: Request, dry_run: bool) -> Result<Done<Restricted>> {
-        let mut hit: Restricted = self.ask(request)?;
+        let mut hit: Restricted = if dry_run { self.ask(request)? } else { self.restrict_once(request)? };
         if !dry_run {
             let logged = hit.revocation.take().ok_or_else(|| Failure::refused(NOTHING_TO_DO))?;
             hit.revocation = Some(self.commit(logged)?);

@@ -1,12 +1,12 @@
 use axum::response::Response;
 use postern_admin::*;
 use postern_operator::replaced_already;
-use postern_rest::{Json, Path, Query, Whole};
+use postern_rest::{Json, Path, Query, Repeat, Whole};
 use postern_wire::DeviceId;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::caller::{Caller, Desk, Done, Patience, Repeat};
+use crate::caller::{Caller, Desk, Done, Patience};
 use crate::failure::{Failure, Result};
 use crate::input::{Name, Named, list_query, name, names, number};
 use crate::invites::{Form, Invite};
@@ -145,11 +145,16 @@ fn replace(desk: &mut Desk, name: String, new: NewPhone) -> Result<Done<Replaced
     let request =
         Request::ReplaceDevice { request: Default::default(), name, reason, shown: phone, is_broken };
     let is_meant = again || phone == Some(device.id);
-    let Some(earlier) = slow_replacement.filter(|it| !is_meant && it.request != desk.id_for(&request)) else {
-        let DeviceReplaced { invite, revocation, was_cut_off, .. } = desk.ask(request)?;
+    let id = desk.id_for(&request);
+    let Some(earlier) = slow_replacement.filter(|it| !is_meant && Some(it.request) != id) else {
+        let DeviceReplaced { invite, revocation, was_cut_off, is_outdated, .. } = desk.ask_once(request)?;
+        if is_outdated {
+            return Err(Failure::outdated(revocation));
+        }
         let replaced = Replaced { invite: form.of(invite), quarantined: Some(!is_broken || was_cut_off) };
         return desk.conclude(Some(revocation), false, replaced);
     };
+    desk.note(id, FirstAnswer::DoneBy(earlier.revocation))?;
     let invite = desk.client.finish_replacement(&device, earlier)?;
     let Some(invite) = invite else {
         desk.conclude(Some(earlier.revocation), false, ())?;
@@ -179,7 +184,7 @@ pub(crate) async fn replace_revoked(caller: Caller, Json(new): Json<NewPhones>) 
     };
     caller
         .run(move |desk| {
-            let added: DevicesAdded = desk.ask(request)?;
+            let added: DevicesAdded = desk.ask_once(request)?;
             desk.conclude(added.members.revocation, false, added).map(Json)
         })
         .await

@@ -42,6 +42,9 @@ pub(crate) struct Failure {
     row_count: usize,
     #[serde(skip_serializing_if = "Option::is_none")]
     revocation: Option<Box<RevocationStatus>>,
+    /// What the first try with this `Idempotency-Key` was answered with, if that no longer holds.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    number: Option<u64>,
 }
 
 impl Failure {
@@ -51,6 +54,14 @@ impl Failure {
 
     pub(crate) fn refused(message: impl Into<String>) -> Self {
         Error::new(ErrorKind::Refused, message).into()
+    }
+
+    pub(crate) fn outdated(number: u64) -> Self {
+        let message = format!(
+            "nothing was changed: the request with this `Idempotency-Key` was done as number {number}, which does NOT \
+             hold for all that it names now, as after a new phone or a resumption. To do it again, use a new key"
+        );
+        Self { number: Some(number), ..Self::refused(message) }
     }
 
     /// Not 202, which `curl --fail` and most libraries take for success. Nor 503, since the server is well.
@@ -63,7 +74,7 @@ impl Failure {
 
 impl From<Problem> for Failure {
     fn from(problem: Problem) -> Self {
-        Self { problem, cause: None, rows: Vec::new(), row_count: 0, revocation: None }
+        Self { problem, cause: None, rows: Vec::new(), row_count: 0, revocation: None, number: None }
     }
 }
 

@@ -11,6 +11,7 @@ mod missions;
 mod network;
 mod operators;
 mod quarantine;
+mod repeats;
 mod reports;
 mod restrictions;
 mod rosters;

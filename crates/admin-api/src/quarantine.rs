@@ -1,11 +1,11 @@
 use axum::response::Response;
 use postern_admin::*;
-use postern_rest::{Json, Query, Whole};
+use postern_rest::{Json, Query, Repeat, Whole};
 use postern_wire::GrantId;
 use serde::Deserialize;
 use utoipa::ToSchema;
 
-use crate::caller::{Caller, Done, Patience, Repeat};
+use crate::caller::{Caller, Done, Patience};
 use crate::input::{Name, Shown, list_query, name, names, number, time};
 
 list_query!(Filter {

@@ -2,11 +2,11 @@ use axum::response::Response;
 use postern_admin::*;
 use postern_operator::Settled;
 use postern_operator::sheet::read_list;
-use postern_rest::{Json, Path, Query, Whole};
+use postern_rest::{Json, Path, Query, Repeat, Whole};
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
-use crate::caller::{Caller, Desk, Done, Patience, Repeat, wait};
+use crate::caller::{Caller, Desk, Done, Patience, wait};
 use crate::failure::{Failure, Result};
 use crate::grants::Edge;
 use crate::input::{Name, Numbered, Search, Shown, time};

@@ -213,4 +213,7 @@ pub struct DeviceReplaced {
     /// The phone was called broken, but was cut off just before. So what it has sent is in quarantine all the same.
     #[serde(default)]
     pub was_cut_off: bool,
+    /// This is a repeat by name, and the phone that it invited has joined or been revoked since.
+    #[serde(default)]
+    pub is_outdated: bool,
 }

@@ -89,6 +89,12 @@ pub enum Request {
 
     /// `Restricted`.
     Restrict(Restrict),
+    /// `Done`: records the answer to the caller's request that has made no revocation of its own, so that a late repeat
+    /// gets that answer, whatever its names mean by then. A number is refused if the request has had another answer.
+    NoteAnswer {
+        request: RequestId,
+        answer: FirstAnswer,
+    },
     /// `Revocation`: as soon as it is committed, or else after `wait_ms`.
     RevocationStatus {
         number: u64,
@@ -341,6 +347,7 @@ impl Request {
             | Self::GrantRows(_) => Role::Issuer,
             Self::Restrict(_)
             | Self::ChangeMembers(_)
+            | Self::NoteAnswer { .. }
             | Self::ResumeDeliveries { .. }
             | Self::ReleaseQuarantine(_)
             | Self::DiscardQuarantine(_) => Role::Revoker,

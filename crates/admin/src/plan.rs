@@ -1,7 +1,10 @@
 //! Keeps a change's counts true when its request is repeated.
 //!
 //! A repeat finds little or nothing left to do, and counts only that. So the leader says what it is about to do before
-//! it logs anything, and the client remembers that across its attempts.
+//! it logs anything, and the client remembers that across its attempts. The leader remembers it too, for a
+//! command that is run again.
+
+use postern_wire::Hash;
 
 use crate::{DevicesAdded, EdgesChanged, GrantsAdded, MembersChanged, MissionsSet, Request, Response};
 
@@ -9,6 +12,19 @@ impl Request {
     /// If its answer counts changes, a [`crate::Reply::Part`] then brings those counts before any is logged.
     pub fn ask_for_plan(&mut self) {
         self.wants_plan().into_iter().for_each(|wanted| *wanted = true);
+    }
+
+    /// The same for every run of one command. `None` unless it asks for a plan.
+    pub fn gist(&mut self) -> Option<Hash> {
+        let mut gist = self.wants_plan().is_some_and(|wanted| *wanted).then(|| self.clone())?;
+        gist.set_id(Default::default());
+        match &mut gist {
+            Self::AddGrants(it) => it.shown = None,
+            Self::ChangeMembers(it) => it.shown = None,
+            Self::SyncRoster(it) => it.shown = None,
+            _ => {}
+        }
+        Some(Hash::of(&[&gist.into_frames().concat()]))
     }
 
     /// `None` for a request that has no plan.
@@ -25,7 +41,7 @@ impl Request {
 }
 
 /// The most that any attempt at one request has set out to do.
-#[derive(Debug, Default)]
+#[derive(Debug, Clone, Default)]
 pub struct Plan(Option<Response>);
 
 impl Plan {

@@ -117,6 +117,19 @@ pub struct Restricted {
     /// The revocations that it has made before that one. Each has its own report.
     #[serde(default)]
     pub earlier_parts: Vec<u64>,
+    /// This is a repeat, and its revocation does not hold for all that it names now: there is a new phone, say.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[schema(ignore)]
+    pub is_outdated: bool,
+}
+
+/// See [`crate::Request::NoteAnswer`].
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FirstAnswer {
+    /// The revocation with this number had done it all.
+    DoneBy(u64),
+    Refused(String),
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -4,6 +4,7 @@
 mod document;
 mod guard;
 mod input;
+mod key;
 mod listen;
 mod problem;
 mod tokens;
@@ -21,6 +22,7 @@ use utoipa_axum::router::OpenApiRouter;
 use crate::guard::Guard;
 pub use crate::guard::Limits;
 pub use crate::input::{Chunks, Json, Path, Query};
+pub use crate::key::Repeat;
 pub use crate::listen::Listen;
 pub use crate::problem::Problem;
 pub use crate::tokens::Tokens;

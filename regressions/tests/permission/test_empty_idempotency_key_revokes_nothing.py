@@ -12,7 +12,7 @@ import pytest
 from harness.servers import Server
 
 
-@pytest.mark.open_bug("permit-209")
+@pytest.mark.bug("permit-209")
 def test_a_second_stolen_phone_is_revoked_though_the_key_is_empty(net, control):
     net.pair("hq", "eva")
     api = Server(net)

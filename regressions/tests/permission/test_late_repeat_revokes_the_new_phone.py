@@ -17,7 +17,7 @@ from harness.command import need
 from harness.servers import Server
 
 
-@pytest.mark.open_bug("permit-210")
+@pytest.mark.bug("permit-210")
 def test_a_keyed_revocation_never_hits_the_next_phone(net, control):
     net.team("hq", "ana")
     api, theft = Server(net), {"devices": ["ana"], "reason": "stolen"}

@@ -21,7 +21,7 @@ CHANGES = {
 }
 
 
-@pytest.mark.open_bug("permit-212")
+@pytest.mark.bug("permit-212")
 @pytest.mark.parametrize("route", CHANGES)
 def test_a_previewed_change_that_is_pending_can_be_repeated(net, control, route):
     net.enrol(*ROSTER.splitlines())

@@ -18,7 +18,7 @@ from harness.missions import ANY_NUMBER
 ROSTER = ("device,mission", "hq,ridge", "ben,ridge")
 
 
-@pytest.mark.open_bug("permit-212")
+@pytest.mark.bug("permit-212")
 def test_some_answer_counts_the_edges_of_a_repeated_sync(net, control):
     net.team("hq", "ana", "ben")
     net.nodes.freeze("west-0")

@@ -17,6 +17,7 @@ mod lanes;
 mod leases;
 mod opening;
 mod placements;
+mod plans;
 mod proposer;
 mod raises;
 mod rank;

@@ -15,6 +15,7 @@ use super::braking::Braking;
 use super::chores::Chores;
 use super::lanes::Lanes;
 use super::opening::{Admitting, Opening};
+use super::plans::Plans;
 use super::proposer::{Proposer, Ticket};
 use super::relays::Relays;
 use super::tending::Tending;
@@ -28,6 +29,7 @@ pub(crate) struct Reign {
     pub(super) log: Proposer,
     pub(super) tending: Tending,
     pub(super) lanes: Lanes,
+    pub(super) plans: Plans,
     /// The revocations of the replacements whose commit no operator has been told of.
     pub(super) unreported_replacements: BTreeSet<u64>,
     /// What each node last signed with, by its key.
@@ -50,6 +52,7 @@ impl Reign {
             log: Proposer::begin(now, entropy, state.restore.is_from_backup),
             tending: Tending::default(),
             lanes: Lanes::default(),
+            plans: Plans::default(),
             unreported_replacements: BTreeSet::new(),
             floors: BTreeMap::new(),
             timekeeping: Timekeeping::default(),

@@ -294,6 +294,8 @@ pub(crate) enum Change {
         order: Order,
         now: Time,
     },
+    /// What the operator with this key was told of a request that made no revocation. The first note stands.
+    NoteAnswer(PublicKey, RequestId, Proto<pb::AnswerDossier>),
 }
 
 impl Change {

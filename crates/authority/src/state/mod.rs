@@ -4,6 +4,7 @@
 //! `audit`; `brake`, `revocations` and `directory`; `change`. What spans parts is a method of [`State`], here or in
 //! `restrict` and `keyless_cards`.
 
+mod answers;
 mod audit;
 mod authors;
 mod blind_dates;
@@ -507,6 +508,7 @@ impl State {
             Change::SetAuthors(all) => all.iter().for_each(|it| self.set_author(it.0.clone())),
             Change::NoteLag(lag) => self.note_lag(lag.dossier(false)),
             Change::BoundBlindDates { by } => self.bound_blind_dates(*by),
+            Change::NoteAnswer(key, request, answer) => self.note_answer(*key, *request, &answer.0),
             Change::NoteGap(gap) => self.note_lag(gap.dossier(true)),
             Change::SetUtcOffset { at, offset, founded_at } => self.set_utc_offset(*at, *offset, *founded_at),
             Change::NoteLeavers(notes) => {

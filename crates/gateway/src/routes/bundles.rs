@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::StatusCode;
 use postern_device::{Cancelled, Progress, State as CopyState};
-use postern_rest::{Json, Path, Problem, Query, Whole};
+use postern_rest::{Json, Path, Problem, Query, Repeat, Whole};
 use postern_wire::BundleId;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -14,7 +14,6 @@ use super::{Patience, State};
 use crate::order::{Id, Name, NewBundle};
 use crate::problems::{DeviceFailure, problem};
 
-const KEY_BYTES_MAX: usize = 255;
 const MEMBERS_WAIT: Duration = Duration::from_secs(10);
 const RECIPIENTS_A_PAGE: usize = 10_000;
 
@@ -60,8 +59,7 @@ impl From<Progress> for Bundle {
 /// Bundles reach a recipient in the order of their commits, so await one's answer before you send the next.
 /// After no answer or a 5xx, repeat the request with the same key or ticket.
 #[utoipa::path(post, path = "/v1/bundles", request_body = NewBundle,
-    params(Patience, ("Idempotency-Key" = Option<String>, Header, nullable = false, pattern = "^[!-~]([ -~]{0,253}[!-~])?$",
-        description = "A repeat queues nothing, and gives the first bundle. With a ticket it is not needed.")),
+    params(Patience, Repeat),
     responses(
         (status = 200, description = "No copy is queued, but for a mission's members who have not joined. See `state`.", body = Bundle),
         (status = 202, description = "A copy is still `queued`, and only on the gateway's disk. Others may have failed.", body = Bundle),
@@ -75,23 +73,13 @@ impl From<Progress> for Bundle {
 pub(super) async fn send(
     gateway: State,
     Query(Patience { wait }): Query<Patience>,
-    headers: HeaderMap,
+    Repeat { key }: Repeat,
     Json(new): Json<NewBundle>,
 ) -> Result<(StatusCode, Json<Bundle>), Problem> {
-    let (wait, order) = (gateway.wait(wait)?, new.check(idempotency_key(&headers)?, &gateway.uploads)?);
+    let (wait, order) = (gateway.wait(wait)?, new.check(key, &gateway.uploads)?);
     let progress = gateway.dispatcher.send(order, wait).await.map_err(problem)?;
     gateway.counters.sends.add(1);
     Ok((if progress.is_queued() { StatusCode::ACCEPTED } else { StatusCode::OK }, Json(progress.into())))
-}
-
-fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Problem> {
-    let Some(key) = headers.get("idempotency-key") else { return Ok(None) };
-    match key.to_str() {
-        Ok(key) if (1..=KEY_BYTES_MAX).contains(&key.len()) && !key.contains('\t') => Ok(Some(key.into())),
-        _ => Err(Problem::bad_input(format!(
-            "`Idempotency-Key` has 1 to {KEY_BYTES_MAX} printable ASCII characters"
-        ))),
-    }
 }
 
 #[derive(Serialize, ToSchema)]

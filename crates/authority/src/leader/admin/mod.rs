@@ -21,7 +21,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use postern_admin::{Cutoff, Error, ErrorKind, NodeRequest, Reply, Request, Response, Role};
-use postern_wire::{LinkId, PublicKey, Service};
+use postern_wire::{Hash, LinkId, PublicKey, Service};
 
 use super::lanes::{Lane, Place};
 use super::proposer::Ticket;
@@ -54,6 +54,7 @@ struct Session {
     for_node: Option<NodeRequest>,
     /// An error if some were refused: the rest must not pass for the whole.
     rows: Result<RowsAhead, Error>,
+    rows_hash: Hash,
     /// See [`Request::Intend`].
     intent: Option<Cutoff>,
     hold: Hold,
@@ -165,6 +166,7 @@ impl Session {
             so_far: SoFar::nothing(Role::Admin),
             for_node: None,
             rows: Ok(RowsAhead::default()),
+            rows_hash: Hash::default(),
             intent: None,
             hold: Hold::default(),
             deed: None,
@@ -215,6 +217,9 @@ impl Session {
                     // It may have held rows, so nothing that follows it can be trusted to be whole.
                     Err(error) => return fail(turn, link, error),
                 };
+                if session::queue::role_for_rows(&frame).is_some() {
+                    self.rows_hash = Hash::of(&[&self.rows_hash.0, &frame]);
+                }
                 self.hold = Hold::of(reign, self.key, &request, self.intent.take());
                 if let Request::Intend(intent) = &request {
                     self.intent = Some(intent.clone());
@@ -265,7 +270,7 @@ impl Session {
         lane: Option<Place>,
     ) {
         self.deed = request.deed();
-        let request = turn.state.steps.in_network_time(request);
+        let mut request = turn.state.steps.in_network_time(request);
         // A status says whose view it is, and must be there to look at while the log is stuck.
         let is_proven = !reign.opening().is_informed()
             || matches!(request, Request::Status | Request::ListRelays | Request::Intend(_));
@@ -276,6 +281,10 @@ impl Session {
         let rows = std::mem::replace(&mut self.rows, Ok(RowsAhead::default()));
         let is_rows =
             matches!(request, Request::DeviceRows(_) | Request::GrantRows(_) | Request::RosterRows(_));
+        if !is_rows {
+            let rows = std::mem::take(&mut self.rows_hash);
+            self.so_far.gist = self.operator.zip(request.gist().map(|it| Hash::of(&[&rows.0, &it.0])));
+        }
         let admitted = allowed.and_then(|operator| {
             let call = &Call { turn, reign, link, operator, so_far: &mut self.so_far };
             session::closed::check_request(call, &request)?;
@@ -331,7 +340,10 @@ impl Session {
                 let outcome = call.confirm(|_| Ok(Step::Done(response)));
                 self.go_on(turn, reign, link, operator, outcome);
             }
-            Ok(Step::Done(response)) => {
+            Ok(Step::Done(mut response)) => {
+                if let Some(gist) = self.so_far.gist {
+                    *response = reign.plans.complete(gist, *response, turn.state.revocations.committed());
+                }
                 self.answer(turn, reign, link, turn.state.steps.encode(&Reply::Done(*response)))
             }
             Ok(Step::Encoded(reply)) => self.answer(turn, reign, link, reply),
@@ -348,6 +360,9 @@ impl Session {
     fn turn_away(&mut self, turn: &mut Turn, reign: &mut Reign, link: LinkId, error: Error) {
         let (error, awaits_log) = std::mem::take(&mut self.hold).fail(turn, reign, error);
         self.so_far.is_proven &= !awaits_log;
+        if let Some(gist) = self.so_far.gist.filter(|_| error.kind != ErrorKind::Unavailable) {
+            reign.plans.forget(gist);
+        }
         if let Some(deed) =
             self.deed.take_if(|_| matches!(error.kind, ErrorKind::Forbidden | ErrorKind::Refused))
         {

@@ -66,6 +66,7 @@ fn reach(request: &Request) -> Reach {
         | Audit(_)
         | ListRelays
         | DiscardQuarantine(_)
+        | NoteAnswer { .. }
         | RevokeOperator { .. }
         | RevokeRelay { .. }
         | DeviceRows(_)

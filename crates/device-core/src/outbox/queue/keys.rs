@@ -15,6 +15,14 @@ use crate::{Attachment, Error, Recipients, Result, Sent};
 /// A retry may count its validity down to the same deadline.
 const DEADLINE_SLACK: Duration = Duration::from_secs(2);
 
+/// An unset variable gives a blank key, under which a second "all clear" would pass for the repeat of the first.
+pub(super) fn check(key: &str) -> Result<()> {
+    if key.trim().is_empty() {
+        return Err(Error::BadInput("the idempotency key is blank; give each bundle its own, or none"));
+    }
+    Ok(())
+}
+
 /// The hashes to list the bundle under, and what it asks for. An order is known by its key with its mission, and takes
 /// the key alone too. Whoever lacks the key cannot test a guess at the payload.
 pub(super) fn describe(

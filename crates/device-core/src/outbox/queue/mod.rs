@@ -48,7 +48,8 @@ pub(crate) fn queue(
             (ends_at - s.tx.clock.counted(s.tx.now), Some(ends_at), Basis::Deadline)
         }
     };
-    // A refusal says that nothing is queued, so no check may come before the look for a first bundle.
+    key.map_or(Ok(()), keys::check)?;
+    // A refusal says that nothing is queued, so no other check may come before the look for a first bundle.
     let (keys, intent) = key.map(|key| keys::describe(s.tx, key, to, (payload, files), valid_for)).unzip();
     if let Some((keys, intent)) = keys.as_ref().zip(intent.as_ref())
         && let Some(first) = keys::find_first(s.tx, keys, (intent, ends_at), to, payload, urgent)?

@@ -37,6 +37,10 @@ fn new_phone(request: RequestId) -> DeviceId {
     DeviceId(Hash::of(&[ID_DOMAIN, &request.0]).first_half())
 }
 
+fn successor(request: RequestId, old: DeviceId) -> DeviceId {
+    DeviceId(Hash::of(&[ID_DOMAIN, &request.0, &old.0]).first_half())
+}
+
 /// A command that is run again has a new request id, and would revoke the phone that it has just invited.
 fn slow_replacement(call: &Call, phone: DeviceIndex) -> Option<SlowReplacement> {
     let (state, now) = (call.state(), call.time().early);
@@ -122,8 +126,16 @@ pub(crate) fn one(
         let open = call.turn.now + call.wait_for_senders(revocation);
         let was_cut_off =
             releases && state.revocations.get(revocation).is_some_and(|it| it.measures().len() == 1);
-        let answer =
-            Response::DeviceReplaced(DeviceReplaced { invite, revocation, grants, suspended, was_cut_off });
+        let is_outdated = (shown, retired) == (None, None)
+            && (devices[index].keys.is_some() || devices[index].restriction.is_revoked());
+        let answer = Response::DeviceReplaced(DeviceReplaced {
+            invite,
+            revocation,
+            grants,
+            suspended,
+            was_cut_off,
+            is_outdated,
+        });
         call.spread([state.directory.devices()[index].partition], grants, move |call| {
             rules::await_grants(call, vec![index], move |_| {
                 when(move |call| call.has_reached(open), |_| done(answer))
@@ -162,6 +174,14 @@ pub(crate) fn revoked(call: &mut Call, request: RequestId, names: &[String], rea
     let names = listed.iter().map(|index| devices[*index].name.clone()).collect();
     let left: Vec<_> =
         listed.iter().copied().filter(|index| devices[*index].restriction.is_revoked()).collect();
+    let mut earlier = left.iter().flat_map(|index| devices.phones_of_name(*index)).map(|it| &devices[it]);
+    if let Some(old) = earlier.find(|old| devices.by_id(successor(request, old.id)).is_some()) {
+        return Err(check::refused(format!(
+            "nothing was changed: this request has given {:?} a new phone before, which has been revoked since",
+            old.name
+        )));
+    }
+    drop(earlier);
     let mut added =
         DevicesAdded { added: left.len(), unchanged: listed.len() - left.len(), ..Default::default() };
     // It is not done while a name's earlier phone can still collect.
@@ -200,8 +220,7 @@ impl Batch {
         call.send(&Reply::Progress { done: (total - self.left.len()) as u64, total: total as u64 });
         let (issue, invite_expiry) = (self.issue, invite_expiry(call, None)?);
         for old in self.left.split_off(self.left.len().saturating_sub(DEVICES_AN_ENTRY)) {
-            let old_id = call.state().directory.devices()[old].id;
-            let new = DeviceId(Hash::of(&[ID_DOMAIN, &self.request.0, &old_id.0]).first_half());
+            let new = successor(self.request, call.state().directory.devices()[old].id);
             changes.push(Change::Replace { old, new, issue, invite_expiry });
         }
         call.log(changes, |call| self.go_on(call, Vec::new()))

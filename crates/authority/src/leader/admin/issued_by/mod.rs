@@ -68,6 +68,10 @@ impl Touched {
         lines
     }
 
+    pub(super) fn missions_are_as_wanted(&self, state: &State) -> bool {
+        self.undoing.is_done(state)
+    }
+
     pub(super) fn changes_missions(&self) -> bool {
         !self.undoing.is_empty()
     }

@@ -90,6 +90,15 @@ impl Undoing {
         self.footings.is_empty() && self.resumed.is_empty() && self.rezoned.is_empty()
     }
 
+    /// A suspension selects what it has suspended, too.
+    pub(crate) fn is_done(&self, state: &State) -> bool {
+        let mut footings = self.footings.iter().chain(&self.resumed);
+        match self.action {
+            Action::Suspend => footings.all(|it| state.directory.leavings().is_suspended(*it)),
+            Action::Revoke | Action::Resume => self.is_empty(),
+        }
+    }
+
     pub(crate) fn memberships(&self, state: &State) -> impl Iterator<Item = (DeviceIndex, MissionTag)> {
         self.footings.iter().chain(&self.resumed).filter_map(|footing| match *footing {
             Footing::Membership(device, mission) => Some((device, state.directory.missions().tag(mission))),

@@ -252,7 +252,8 @@ fn change_members(call: &mut Call, change: ChangeMembers) -> Outcome {
             if dry_run {
                 return done(Response::MembersChanged(summary));
             }
-            check_as_shown(shown, summary.fingerprint)?;
+            // A repeat finds nothing left to do, so it does nothing unseen.
+            check_as_shown(shown.filter(|_| !regroupings.is_empty()), summary.fingerprint)?;
             call.tell_plan(|| Response::MembersChanged(summary.clone()));
             let left = leave.map(|name| call.state().directory.missions().tag_of_name(&name));
             call.keep_out(devices.iter().filter_map(|device| Some((*device, left?))));

@@ -46,7 +46,7 @@ pub(crate) fn discard(call: &mut Call, discard: DiscardQuarantine) -> Outcome {
         ..Selected::of_grants(grants.clone()).summary(state)
     };
     if !preview && state.revocations.number_of(request).is_some() {
-        return answer(call, request, Restricted::default());
+        return answer(call, request, Restricted { is_outdated: summary.edges > 0, ..Default::default() });
     } else if let Some(earlier) = pending_discard(state, &devices, grant)?.filter(|_| summary.edges == 0) {
         return if preview { done(Response::Restricted(summary)) } else { answer(call, earlier, summary) };
     } else if summary.edges == 0 {

@@ -162,7 +162,7 @@ pub(super) fn release(call: &mut Call, release: ReleaseQuarantine) -> Outcome {
         ..Selected::of_grants(grants.clone()).summary(state)
     };
     if !preview && state.revocations.number_of(request).is_some() {
-        return answer(call, request, summary);
+        return answer(call, request, Restricted { is_outdated: summary.already < summary.edges, ..summary });
     }
     if summary.edges == 0 {
         return Err(idle.into_result().err().unwrap_or_else(|| check::bad_input("no device is named")));

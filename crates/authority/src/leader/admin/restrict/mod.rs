@@ -170,7 +170,18 @@ fn select_and_log(call: &mut Call, mut restrict: Restrict, mut edges: TouchedEdg
     }
     let request =
         if action == Action::Resume { effective_request(state, restrict.request) } else { restrict.request };
-    if !preview && state.revocations.number_of(request).is_some() {
+    let restrictions = || devices.iter().chain(&grants).map(|(_, restriction)| *restriction);
+    if let Some(number) = state.revocations.number_of(request).filter(|_| !preview) {
+        // The caller waits for this number's commit, and for no later one's.
+        let counts = |it| (1..=number.max(state.revocations.committed())).contains(&it);
+        let holds = restrictions().all(|it| match action {
+            Action::Revoke => counts(it.revoked),
+            Action::Suspend => counts(it.revoked) || counts(it.suspended),
+            Action::Resume => it.suspended <= number,
+        });
+        summary.is_outdated = !holds
+            || !touched.missions_are_as_wanted(state)
+            || of_key.already + of_key.still_closed < of_key.edges;
         return answer(call, request, summary);
     }
 
@@ -193,7 +204,6 @@ fn select_and_log(call: &mut Call, mut restrict: Restrict, mut edges: TouchedEdg
     // Its own first parts have changed what is left to hit. A resumption's could hide a later suspension.
     let is_begun = !earlier_parts(state, request).is_empty();
     check_as_shown(shown.filter(|_| !is_begun || action == Action::Resume), summary.fingerprint)?;
-    let restrictions = || devices.iter().chain(&grants).map(|(_, restriction)| *restriction);
     let has_edges = if action == Action::Revoke { of_key.withdrawn } else { of_key.edges } > 0;
     if !is_begun
         && undone.is_empty()

@@ -307,7 +307,9 @@ fn review(call: &mut Call, mut comparison: Comparison, sync: SyncRoster) -> Outc
             if sync.dry_run {
                 return done(Response::DevicesAdded(added));
             }
-            check_as_shown(sync.shown, added.members.fingerprint)?;
+            // A repeat finds nothing left to do, so it does nothing unseen.
+            let has_work = !regroupings.is_empty() || added.added > 0;
+            check_as_shown(sync.shown.filter(|_| has_work), added.members.fingerprint)?;
             call.tell_plan(|| Response::DevicesAdded(added.clone()));
             carry_out(call, comparison, regroupings, sync, added)
         },

@@ -53,7 +53,7 @@ impl Hold {
     }
 
     fn number(&self, state: &State) -> Option<u64> {
-        state.revocations.number_of(self.id?)
+        state.number_answered(self.key, self.id?)
     }
 
     fn mark(&self, turn: &Turn, reign: &Reign) -> Option<Mark> {

@@ -10,6 +10,7 @@ use postern_wire::{BootTime, COMMON, LinkId, MissionTag, Partition, RequestId, T
 use crate::leader::diagnosis::View;
 use crate::leader::feeds::FOLLOW_WAIT;
 use crate::leader::lanes::{Lane, Place};
+use crate::leader::plans::Gist;
 use crate::leader::reign::Reign;
 use crate::leader::turn::Turn;
 use crate::proto::Proto;
@@ -130,6 +131,8 @@ pub(crate) struct SoFar {
     /// Whether it has nothing more to log, and only waits for relays.
     pub has_logged_all: bool,
     pub owes_plan: bool,
+    /// Only if it has asked for a plan.
+    pub gist: Option<Gist>,
     pub lane: Option<Place>,
     pub reassurance: Reassurance,
 }
@@ -143,6 +146,7 @@ impl SoFar {
             is_unconfirmed: false,
             has_logged_all: false,
             owes_plan: false,
+            gist: None,
             lane: None,
             reassurance: Reassurance::default(),
         }
@@ -194,7 +198,9 @@ impl<'t> Call<'_, 't> {
     /// Call it before anything is logged: a repeat could not count what this attempt does.
     pub(crate) fn tell_plan(&mut self, plan: impl FnOnce() -> Response) {
         if std::mem::take(&mut self.so_far.owes_plan) {
-            self.send(&Reply::Part(plan()));
+            let plan = plan();
+            self.so_far.gist.iter().for_each(|it| self.reign.plans.note(*it, plan.clone(), self.turn.now));
+            self.send(&Reply::Part(plan));
         }
     }
 

@@ -10,5 +10,6 @@ pub(super) mod import;
 pub(super) mod job;
 pub(super) mod pages;
 pub(super) mod queue;
+pub(super) mod repeats;
 pub(super) mod room;
 pub(super) mod scope;

@@ -70,8 +70,8 @@ pub(crate) fn check_request(call: &Call, request: &Request) -> Result<(), Error>
         Request::ReplaceRevoked { names, .. } => names.iter().try_for_each(phone),
         Request::ReleaseQuarantine(release) => release.devices.iter().try_for_each(phone),
         Request::DiscardQuarantine(discard) => discard.devices.iter().try_for_each(phone),
-        // It gives up only the key's own.
-        Request::ResumeDeliveries { .. } => Ok(()),
+        // These concern only the key's own requests.
+        Request::ResumeDeliveries { .. } | Request::NoteAnswer { .. } => Ok(()),
         _ => Err(scope.refusal("this concerns the whole network")),
     }
 }

@@ -1,0 +1,36 @@
+//! The header by which a repeat is known.
+
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
+use utoipa::IntoParams;
+
+use crate::Problem;
+
+const KEY_BYTES_MAX: usize = 255;
+
+#[derive(IntoParams)]
+#[into_params(parameter_in = Header)]
+pub struct Repeat {
+    /// The same request with the same key is done once. Take a new key for each new request.
+    #[param(rename = "Idempotency-Key", nullable = false, pattern = "^[!-~]([ -~]{0,253}[!-~])?$")]
+    pub key: Option<String>,
+}
+
+impl<S: Sync> FromRequestParts<S> for Repeat {
+    type Rejection = Problem;
+
+    /// A caller whose variable is unset sends an empty key, under which each request would be the repeat of an earlier one.
+    async fn from_request_parts(head: &mut Parts, _: &S) -> Result<Self, Problem> {
+        let mut keys = head.headers.get_all("idempotency-key").iter();
+        let Some(key) = keys.next() else { return Ok(Self { key: None }) };
+        match key.to_str().map(str::trim) {
+            _ if keys.any(|other| other != key) => Err(Problem::bad_input("send one `Idempotency-Key`")),
+            Ok(key) if (1..=KEY_BYTES_MAX).contains(&key.len()) && !key.contains('\t') => {
+                Ok(Self { key: Some(key.into()) })
+            }
+            _ => Err(Problem::bad_input(format!(
+                "`Idempotency-Key` has 1 to {KEY_BYTES_MAX} printable ASCII characters"
+            ))),
+        }
+    }
+}
