@@ -132,6 +132,10 @@ pub enum DeviceState {
     Active,
     Suspended,
     Revoked,
+    /// Logged, and NOT committed: a relay may still deliver to it.
+    SuspensionPending,
+    /// Likewise.
+    RevocationPending,
 }
 
 /// Lists present holders of names, in the order of the names.
@@ -173,6 +177,9 @@ pub struct DeviceInfo {
     pub joined_at: Option<Time>,
     /// The number that revoked or suspended it.
     pub revocation: Option<u64>,
+    /// The last number that is NOT committed yet, and cuts it or an earlier phone of its name off, or out of a mission.
+    #[serde(default)]
+    pub pending: Option<u64>,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -159,6 +159,12 @@ pub enum GrantState {
     Revoked,
     /// Nothing permits it at present. What waits on it is held, and flows again when something does.
     Ended,
+    /// Logged, and NOT committed: a relay may still deliver on it.
+    SuspensionPending,
+    /// Likewise.
+    RevocationPending,
+    /// Likewise.
+    EndPending,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]

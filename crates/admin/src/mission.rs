@@ -227,6 +227,12 @@ pub struct MembershipInfo {
     /// With the key that made it, by `suspend --issued-by`.
     #[serde(default)]
     pub suspended: bool,
+    /// The number that ends or suspends it, while that is NOT committed.
+    #[serde(default)]
+    pub pending: Option<u64>,
+    /// That number ends it. `issued_by` and `issued_at` are then the leaving's.
+    #[serde(default)]
+    pub is_leaving: bool,
     pub issued_by: String,
     #[schema(value_type = u64)]
     pub issued_at: Time,
@@ -242,6 +248,8 @@ pub struct MissionInfo {
     pub members: Fill,
     /// As [`MembershipInfo::suspended`].
     pub rule_suspended: bool,
+    /// The same, but NOT committed yet.
+    pub rule_suspension_pending: bool,
     #[schema(value_type = Option<u64>)]
     pub until: Option<Time>,
     pub term_ms: Option<u64>,
@@ -251,6 +259,10 @@ pub struct MissionInfo {
     pub unjoined: usize,
     pub suspended: usize,
     pub revoked: usize,
+    /// The members whose revocation, suspension or leaving is NOT committed yet. They are in none of the four counts above.
+    pub pending_devices: usize,
+    /// The last number that is NOT committed yet, and takes members or edges from it. Relays may still go by what was before.
+    pub pending: Option<u64>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]

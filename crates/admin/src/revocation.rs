@@ -117,6 +117,9 @@ pub struct Restricted {
     /// The revocations that it has made before that one. Each has its own report.
     #[serde(default)]
     pub earlier_parts: Vec<u64>,
+    /// In a preview: an earlier number that has cut some of it off, and is NOT committed yet.
+    #[serde(default)]
+    pub pending: Option<u64>,
     /// This is a repeat, and its revocation does not hold for all that it names now: there is a new phone, say.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     #[schema(ignore)]
@@ -254,6 +257,9 @@ pub struct QuarantinedEdge {
     /// The sender is not revoked, but has left. Its bundles can be released, and not discarded.
     #[serde(default)]
     pub has_left: bool,
+    /// That revocation is NOT committed yet, so a relay may still deliver the bundles.
+    #[serde(default)]
+    pub is_pending: bool,
     /// The most that any custodian holds. Absent if too few answered.
     pub bundles: Option<u64>,
     /// The same for files. Also absent if a relay's release is too old to say.

@@ -1,19 +1,21 @@
 // Searching for devices, and the page of each.
 
 import { get, part } from "./api.js";
-import { badge, card, count, el, fill, link, route, table, tile, time, words } from "./dom.js";
+import { badge, card, count, el, fill, link, pendingNote, route, table, tile, time, words } from "./dom.js";
 import { addButton, inviteButtons } from "./invites.js";
 import { pagedList } from "./list.js";
 import { restrictButtons } from "./restrict.js";
 
-const STATES = ["active", "invited", "invite_expired", "suspended", "revoked"];
+const STATES = ["active", "invited", "invite_expired", "suspension_pending", "suspended", "revocation_pending", "revoked"];
+const ACTIONS = { revoked: [], revocation_pending: [], suspended: ["resume", "revoke"], suspension_pending: ["resume", "revoke"] };
 
 function memberships({ missions }) {
-  const one = ({ mission, leads, suspended }, index) => [
+  const one = ({ mission, leads, suspended, pending, is_leaving }, index) => [
     index > 0 && ", ",
     link("missions", mission),
     leads && " (lead)",
     suspended && " (membership suspended)",
+    pending && ` (${is_leaving ? "leaving" : "suspension"} pending)`,
   ];
   return missions.length ? el("span", missions.map(one)) : "–";
 }
@@ -40,7 +42,7 @@ export function deviceList(page, mission) {
       link("devices", device.name),
       memberships(device),
       device.zone || "–",
-      badge(device.state),
+      [badge(device.state), device.pending && !device.state.endsWith("pending") && [" ", badge("pending")]],
       device.issued_by,
       time(device.joined_at),
     ],
@@ -63,7 +65,7 @@ async function show(name) {
 export function devicePage(page, name) {
   page.every(2000, async () => {
     const { device, custodians, grants, grant_count, earlier_revocations, asked } = await show(name);
-    const actions = { revoked: [], suspended: ["resume", "revoke"] }[device.state] ?? ["suspend", "revoke"];
+    const actions = ACTIONS[device.state] ?? ["suspend", "revoke"];
     const end = (other) => (other === device.name ? other : link("devices", other));
     const rows = grants.map((grant) => [
       end(grant.from),
@@ -82,6 +84,7 @@ export function devicePage(page, name) {
         // By its id, since two people can have one name, and the name may have a new phone by the time of the click.
         restrictButtons(actions, { devices: [device.id] }, `device ${device.name}`),
       ),
+      pendingNote(device.pending),
       el(
         "section.tiles.plain",
         tile(
@@ -92,7 +95,7 @@ export function devicePage(page, name) {
         tile("Joined", time(device.joined_at), ["invited by ", el("bdi", device.issued_by)]),
         tile("Mailbox", `Partition ${device.partition}`, custodians.join(", ")),
         tile(
-          device.state === "suspended" ? "Suspension" : "Revocation",
+          device.state.startsWith("suspen") ? "Suspension" : "Revocation",
           device.revocation ? link("revocations", device.revocation) : "None",
           `id ${device.id}`,
         ),
@@ -100,7 +103,7 @@ export function devicePage(page, name) {
           tile(
             "Earlier phones",
             earlier_revocations.map((number, index) => [index > 0 && ", ", link("revocations", number)]),
-            "the revocations that ended them, with their reports",
+            "their revocations, with the reports",
           ),
       ),
       card(

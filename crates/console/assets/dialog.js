@@ -1,7 +1,7 @@
 // The dialog of every change: preview first, then confirm exactly that.
 
 import { post, unlessPending } from "./api.js";
-import { count, el, fill, number, route, span, time } from "./dom.js";
+import { count, el, fill, number, pendingNote, route, span, time } from "./dom.js";
 
 const ROWS_SHOWN = 20;
 const UNFINISHED = new Map([
@@ -51,6 +51,7 @@ function describe(hit, fate) {
     ],
     hit.already > 0 && el("p", `In that state already: ${number(hit.already)}.`),
     hit.revoked > 0 && el("p", `Left out, since revoked for good: ${number(hit.revoked)}.`),
+    pendingNote(hit.pending),
     el("h3", "Selected"),
     el(
       "p.selected",

@@ -58,6 +58,9 @@ const TONES = {
   committed: "good",
   confirmed: "good",
   pending: "warn",
+  suspension_pending: "warn",
+  revocation_pending: "warn",
+  end_pending: "warn",
   suspended: "warn",
   lapsed: "warn",
   invite_expired: "warn",
@@ -65,6 +68,11 @@ const TONES = {
 };
 export const words = (code) => code.replaceAll("_", " ");
 export const badge = (state) => el(`span.badge.${TONES[state] ?? ""}`, words(state));
+
+/** For a page that shows what this number changes, while it is not committed. */
+export const pendingNote = (number) =>
+  number &&
+  el("p.trouble.pending", el("a", { href: route("revocations", number) }, `Number ${number}`), " is NOT committed yet, so a relay may still deliver as before.");
 
 /** A row is its cells, with perhaps a `tone`. On a narrow screen each cell shows its own heading. */
 export function table(headings, rows, empty = "None.") {

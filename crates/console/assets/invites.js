@@ -92,11 +92,13 @@ function replace({ id, name, state }, asked) {
 
 export const addButton = (mission) => el("button.add.for-issuers", { onclick: () => add(mission) }, "Add a device…");
 
+const isBeyondUse = ({ state }) => ["revoked", "revocation_pending"].includes(state);
+
 export const inviteButtons = (device, asked) => [
   !device.joined_at &&
-    device.state !== "revoked" &&
+    !isBeyondUse(device) &&
     el("button.reinvite.for-issuers", { onclick: () => inviteAgain(device) }, "New invite…"),
-  (device.joined_at || device.state === "revoked") &&
+  (device.joined_at || isBeyondUse(device)) &&
     el("button.replace.for-admins", { onclick: () => replace(device, asked) }, "Replace…"),
 ];
 

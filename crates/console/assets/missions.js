@@ -2,7 +2,7 @@
 
 import { get, part } from "./api.js";
 import { deviceList } from "./devices.js";
-import { count, el, fill, link, number, route, span, tile, time } from "./dom.js";
+import { badge, count, el, fill, link, number, pendingNote, route, span, tile, time } from "./dom.js";
 import { addButton } from "./invites.js";
 import { pagedList } from "./list.js";
 import { restrictButtons } from "./restrict.js";
@@ -19,8 +19,8 @@ export function missionsPage(page) {
     placeholder: "Search missions",
     load: (search, paging) => get("missions", { search, ...paging }),
     headings: ["Mission", "Who may talk", "Ends", "Devices", "Leads", "Active", "Not joined", "Suspended", "Revoked"],
-    cells: ({ name, talk, rule_suspended, until, devices, leads, active, unjoined, suspended, revoked }) => [
-      link("missions", name),
+    cells: ({ name, talk, rule_suspended, until, devices, leads, active, unjoined, suspended, revoked, pending }) => [
+      [link("missions", name), pending && [" ", badge("pending")]],
       isPast(until) ? ENDED : who(talk, rule_suspended),
       time(until),
       ...[devices, leads, active, unjoined, suspended, revoked].map(number),
@@ -40,7 +40,7 @@ export function missionPage(page, wanted) {
   });
 }
 
-function describe({ name, talk, members, rule_suspended, until, term_ms, devices, leads, unjoined, revoked }) {
+function describe({ name, talk, members, rule_suspended, until, term_ms, devices, leads, unjoined, revoked, pending, pending_devices }) {
   const actions = members === "named" && devices > revoked ? ["resume", "suspend", "revoke"] : [];
   const buttons = [
     unjoined > 0 && el("a.for-issuers", { href: route("invites", name) }, "Sheet of invites"),
@@ -53,11 +53,16 @@ function describe({ name, talk, members, rule_suspended, until, term_ms, devices
     : [TALK[talk], talk !== "none" && `in grants of ${span(term_ms)}, renewed by the rule`];
   return [
     el("div.bar", el("h1", "Mission ", el("bdi", name)), buttons),
+    pendingNote(pending),
     el(
       "section.tiles.plain",
       tile("Who may talk", ...(hasEnded ? [ENDED] : rule)),
       tile(hasEnded ? "Ended" : "Ends", until ? time(until) : "No end is set", "", hasEnded ? "warn" : ""),
-      tile("Members", count(devices, "device"), [count(leads, "lead"), revoked > 0 && `, ${number(revoked)} revoked`]),
+      tile("Members", count(devices, "device"), [
+        count(leads, "lead"),
+        revoked > 0 && `, ${number(revoked)} revoked`,
+        pending_devices > 0 && `, ${number(pending_devices)} not cut off yet`,
+      ]),
     ),
   ];
 }

@@ -2,7 +2,7 @@
 
 import { get } from "./api.js";
 import { capital, openDialog } from "./dialog.js";
-import { el, link, number, time } from "./dom.js";
+import { badge, el, link, number, time } from "./dom.js";
 import { pagedList } from "./list.js";
 import { roleNote } from "./restrict.js";
 
@@ -21,11 +21,11 @@ export function quarantineList(page, of, after) {
     load: (_, paging) => get("quarantine", { ...of, ...paging }),
     headings: ["From", "To", "Bundles", "Files", "Revocation", "Released before", ""],
     cells: (edge) => [
-      [link("quarantine", edge.from), edge.has_left && " (has left)"],
+      [link("quarantine", edge.from), edge.has_left && !edge.is_pending && " (has left)"],
       link("devices", edge.to),
       edge.bundles === null ? "unknown: too few relays answer" : number(edge.bundles),
       edge.files === null ? "unknown" : number(edge.files),
-      link("revocations", edge.revocation),
+      [link("revocations", edge.revocation), edge.is_pending && [" ", badge("pending")]],
       time(edge.released_before),
       edge.bundles !== null && buttons(edge),
     ],

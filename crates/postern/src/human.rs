@@ -52,6 +52,11 @@ pub(crate) fn or_dash(text: Option<impl ToString>) -> String {
     text.map(|text| text.to_string()).filter(|text| !text.is_empty()).unwrap_or_else(|| "-".into())
 }
 
+/// Follows what is not so yet, until that number is committed.
+pub(crate) fn pending(number: Option<u64>) -> String {
+    number.map_or_else(String::new, |number| format!(" (number {number} is PENDING)"))
+}
+
 pub(crate) fn span_ms(length: u64) -> String {
     span(Duration::from_millis(length))
 }

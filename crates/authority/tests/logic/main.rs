@@ -1,5 +1,6 @@
 //! The authority's logic, through its public interface. Spans of time here are virtual.
 
+mod as_logged;
 mod audit;
 mod callers;
 mod commit;

@@ -187,7 +187,8 @@ fn a_discard_counts_files_and_spares_those_that_may_be_released() {
 fn why_names_what_holds_an_edge() {
     let mut rig = network();
     let suspend = rig.restriction(Action::Suspend, vec![edge("a", "b")]);
-    rig.ask(Request::Restrict(suspend)).unwrap();
+    let number = ask!(rig, Request::Restrict(suspend) => Restricted).revocation.unwrap().number;
+    rig.await_commit(number);
     (rig.relays[0].edge.bundles, rig.relays[2].silent) = (3, true);
     let why = ask!(rig, Request::Why { from: "a".into(), to: "b".into() } => Explanation);
     let codes: Vec<_> = why.obstacles.iter().map(|obstacle| &obstacle.code[..]).collect();

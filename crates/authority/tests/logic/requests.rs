@@ -138,8 +138,10 @@ impl Rig {
         }
     }
 
+    /// The device as the log has it, committed or not.
     pub(crate) fn show(&mut self, name: &str) -> DeviceDetail {
-        ask!(self, Request::ShowDevice { name: name.into(), replacement: None } => Device)
+        let shown = ask!(self, Request::ShowDevice { name: name.into(), replacement: None } => Device);
+        DeviceDetail { device: crate::as_logged::device(shown.device), ..shown }
     }
 
     pub(crate) fn join(&mut self, enrolment: pb::Signed) -> Result<pb::DeviceCard, pb::Reason> {

@@ -163,14 +163,24 @@ fn import(Import { roster, dry_run }: Import, context: &Context) -> Result<()> {
 const DEVICE_HEADINGS: [&str; 6] = ["device", "mission", "zone", "state", "issued by", "issued"];
 
 fn device_cells(device: &DeviceInfo) -> [String; 6] {
-    let DeviceInfo { name, missions, zone, state, issued_by, issued_at, .. } = device;
-    let missions =
-        missions.iter().map(|it| format!("{}{}", it.mission, if it.leads { " (lead)" } else { "" }));
+    let DeviceInfo { name, missions, zone, state, issued_by, issued_at, pending, .. } = device;
+    let missions = missions.iter().map(|it| {
+        format!(
+            "{}{}{}",
+            it.mission,
+            if it.leads { " (lead)" } else { "" },
+            it.pending.map_or("", |_| if it.is_leaving {
+                " (leaving pending)"
+            } else {
+                " (suspension pending)"
+            })
+        )
+    });
     [
         name.clone(),
         human::or_dash(Some(missions.collect::<Vec<_>>().join(", "))),
         human::or_dash(Some(zone)),
-        human::word(state),
+        human::word(state) + &human::pending(*pending),
         issued_by.clone(),
         human::time(*issued_at),
     ]

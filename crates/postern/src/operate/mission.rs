@@ -306,7 +306,9 @@ fn cells(mission: &MissionInfo) -> [String; 6] {
         [mission.devices, mission.leads, mission.active].map(|it| human::number(it as u64));
     [
         mission.name.clone(),
-        human::word(&mission.talk) + if mission.rule_suspended { " (suspended)" } else { "" },
+        human::word(&mission.talk)
+            + if mission.rule_suspended { " (suspended)" } else { "" }
+            + &human::pending(mission.pending),
         human::or_dash(mission.until.map(human::time)),
         match &mission.members {
             Fill::Named => devices,

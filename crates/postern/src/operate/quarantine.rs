@@ -76,8 +76,19 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
                 let [bundles, files] =
                     [edge.bundles, edge.files].map(|it| it.map_or_else(|| "unknown".into(), human::number));
                 let released = human::or_dash(edge.released_before.map(human::time));
-                let from = format!("{}{}", edge.from, if edge.has_left { " (has left)" } else { "" });
-                [from, edge.to.clone(), bundles, files, edge.revocation.to_string(), released]
+                let from = format!(
+                    "{}{}",
+                    edge.from,
+                    if edge.has_left && !edge.is_pending { " (has left)" } else { "" }
+                );
+                [
+                    from,
+                    edge.to.clone(),
+                    bundles,
+                    files,
+                    edge.revocation.to_string() + if edge.is_pending { " (PENDING)" } else { "" },
+                    released,
+                ]
             })
         }
         Command::Discard { mut devices, file, code_page, revocation, released_too, caution } => {

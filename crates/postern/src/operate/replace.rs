@@ -76,7 +76,10 @@ fn consequences(DeviceInfo { name, state, .. }: &DeviceInfo, is_broken: bool) ->
         _ if is_broken => {
             "is still delivered, if relays have accepted it. If a thief may have the phone, leave out --broken"
         }
-        DeviceState::Revoked | DeviceState::Suspended => "is quarantined until `postern quarantine release`",
+        DeviceState::Revoked
+        | DeviceState::Suspended
+        | DeviceState::RevocationPending
+        | DeviceState::SuspensionPending => "is quarantined until `postern quarantine release`",
         _ => "is quarantined until `postern quarantine release`. If the phone is only broken, pass --broken",
     };
     format!(
@@ -103,7 +106,7 @@ fn one(
     let device = detail.device;
     out.note(consequences(&device, is_broken));
     out.confirm(&format!("Replace {name}'s phone?"), yes)?;
-    let DeviceReplaced { invite, revocation, grants, suspended, was_cut_off } =
+    let DeviceReplaced { invite, revocation, grants, suspended, was_cut_off, .. } =
         admin.ask(Request::ReplaceDevice {
             request: new_request_id(),
             name,

@@ -246,6 +246,10 @@ fn describe(hit: &Restricted) -> String {
     if hit.revoked > 0 {
         text += &format!("\nLeft out, since revoked for good: {}.", human::number(hit.revoked as u64));
     }
+    if let Some(number) = hit.pending {
+        text +=
+            &format!("\nNumber {number} is still PENDING, so a relay may deliver to what it has cut off.");
+    }
     if hit.skipped_count > 0 {
         let rows = rows_text(&hit.skipped, hit.skipped_count);
         text += &format!("\nSkipped {}:{rows}", count(hit.skipped_count, "name"));

@@ -11,7 +11,8 @@ use postern_wire::limits::VALIDITY_MAX;
 use postern_wire::pb::Reason;
 use postern_wire::{Time, pb};
 
-use super::devices::listing::{device_state, grant_info};
+use super::devices::listing::grant_info;
+use super::pending::{Pending, device_state, is_pending};
 use super::quarantine::{has_last_reports, is_quarantined, released_before, stopped_by_number};
 use super::session::call::{Call, Outcome, Step, done, repeat};
 use super::session::check;
@@ -25,6 +26,15 @@ use crate::state::{Device, Footing, Grant, GrantIndex, MissionIndex, Outlook, St
 
 /// A few milliseconds.
 const EDGES_A_STEP: usize = 5_000;
+const RESTRICTIONS: [&str; 7] = [
+    "device_revoked",
+    "device_suspended",
+    "edge_revoked",
+    "edge_suspended",
+    "edge_ended",
+    "membership_suspended",
+    "quarantined",
+];
 /// With a day for relays that heard of the hold late.
 const HOLD_EMPTY_AFTER: Duration = VALIDITY_MAX.saturating_add(Duration::from_secs(24 * 3600));
 
@@ -96,6 +106,7 @@ fn quarantined_edge(call: &Call, (index, Mail { bundles, files }): (GrantIndex, 
         to: devices[grant.recipient].name.to_string(),
         grant: grant.id,
         revocation: stopped_by(call.state(), index),
+        is_pending: is_pending(call.state(), stopped_by(call.state(), index)),
         has_left: !devices[grant.sender].restriction.is_revoked(),
         bundles,
         files,
@@ -107,20 +118,26 @@ pub(super) fn why(call: &mut Call, from: &str, to: &str) -> Outcome {
     let (state, now) = (call.state(), call.time().late);
     let (sender, recipient) = (check::device(state, from)?, check::device(state, to)?);
     let devices = state.directory.devices();
-    let mut obstacles: Vec<_> =
-        [sender, recipient].into_iter().filter_map(|end| device_obstacle(&devices[end], now)).collect();
+    let mut obstacles: Vec<_> = [sender, recipient]
+        .into_iter()
+        .filter_map(|end| device_obstacle(state, &devices[end], now))
+        .collect();
     let (pair, edge) = (format!("{} {}", argument(from), argument(to)), argument(&format!("{from}:{to}")));
     let grant_again = |flags| format!("postern grant add {pair} --for 30d{flags}");
     // No grant is the way back for someone who has left.
     let has_outsider =
         [sender, recipient].iter().any(|end| state.directory.leavings().is_in_no_mission(*end));
     let mend_by_grant = |flags| (!has_outsider).then(|| grant_again(flags));
+    let pending = Pending::of(state);
+    let on_ends = pending.on_name(state, sender).max(pending.on_name(state, recipient));
     let Some(index) = state.directory.edges().latest_grant(sender, recipient) else {
         obstacles.push(problem("no_grant", "this edge has never been granted", mend_by_grant("")));
+        let obstacles = heed_pending(obstacles, on_ends);
         return done(Response::Explanation(Explanation { grant: None, custodians: Vec::new(), obstacles }));
     };
     let grant = &state.directory.grants()[index];
-    let info = grant_info(state, index, now);
+    let (info, pending) =
+        (grant_info(state, &pending, index, now), pending.on_grant(state, grant).max(on_ends));
     if grant.restriction.is_revoked() {
         let message =
             format!("revocation {} ended this edge and purged its bundles", grant.restriction.revoked);
@@ -222,6 +239,7 @@ pub(super) fn why(call: &mut Call, from: &str, to: &str) -> Outcome {
             ));
         }
         obstacles.extend(obstacle_at(&custodians, obstacles.is_empty()));
+        let obstacles = heed_pending(obstacles, pending);
         done(Response::Explanation(Explanation { grant: Some(info.clone()), custodians, obstacles }))
     })
 }
@@ -316,18 +334,31 @@ fn why_held(
     problem("edge_ended", format!("{cause}, so the edge's bundles are held until they expire{but}"), mend)
 }
 
-fn device_obstacle(device: &Device, now: Time) -> Option<Problem> {
+/// While a change is pending, what the log says is no obstacle yet.
+fn heed_pending(mut obstacles: Vec<Problem>, pending: Option<u64>) -> Vec<Problem> {
+    let Some(number) = pending else { return obstacles };
+    let is_restriction = |it: &mut Problem| RESTRICTIONS.contains(&&*it.code);
+    let logged = String::from_iter(
+        obstacles.extract_if(.., is_restriction).map(|it| format!(". Once it is: {}", it.message)),
+    );
+    let message =
+        format!("number {number} is NOT committed yet, so a relay may still deliver as before{logged}");
+    obstacles.insert(0, problem("pending", message, format!("postern revocation status {number}")));
+    obstacles
+}
+
+fn device_obstacle(state: &State, device: &Device, now: Time) -> Option<Problem> {
     let name = argument(&device.name);
-    let (code, fate, mend) = match device_state(device, now) {
+    let (code, fate, mend) = match device_state(state, device, now) {
         DeviceState::Active => return None,
         DeviceState::Invited => ("not_joined", "has not joined yet", None),
         DeviceState::InviteExpired => {
             ("not_joined", "has an expired invite", Some(format!("postern device invite {name}")))
         }
-        DeviceState::Suspended => {
+        DeviceState::Suspended | DeviceState::SuspensionPending => {
             ("device_suspended", "is suspended", Some(format!("postern resume --device {name}")))
         }
-        DeviceState::Revoked => {
+        DeviceState::Revoked | DeviceState::RevocationPending => {
             ("device_revoked", "is revoked", Some(format!("postern device replace {name}")))
         }
     };

@@ -8,6 +8,7 @@ mod inspect;
 mod issued_by;
 mod missions;
 mod operators;
+mod pending;
 mod quarantine;
 mod relays;
 mod report;

@@ -142,7 +142,12 @@ impl Missions {
 
     /// Those that have members or a rule, in the order of their names.
     pub(crate) fn in_use(&self) -> impl Iterator<Item = MissionIndex> {
-        self.names.values().copied().filter(|mission| self.is_in_use(*mission))
+        self.in_order().filter(|mission| self.is_in_use(*mission))
+    }
+
+    /// Of their names, whether in use or not.
+    pub(crate) fn in_order(&self) -> impl Iterator<Item = MissionIndex> {
+        self.names.values().copied()
     }
 
     pub(crate) fn is_in_use(&self, mission: MissionIndex) -> bool {

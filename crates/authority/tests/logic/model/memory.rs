@@ -3,6 +3,7 @@
 use postern_admin::*;
 use postern_wire::PublicKey;
 
+use crate::as_logged;
 use crate::requests::ask;
 use crate::rig::Rig;
 
@@ -31,7 +32,9 @@ impl Memory {
         let audit = audit.into_iter().map(|line| line.entry).collect();
         let missions = ask!(rig, Request::ListMissions(SearchQuery::default()) => Missions).items;
         let devices = ask!(rig, Request::ListDevices(DeviceQuery::default()) => Devices).items;
-        let memberships = devices.into_iter().map(|it| (it.name, it.missions)).collect();
+        let missions = missions.into_iter().filter_map(|it| as_logged::mission(it, &devices)).collect();
+        let memberships =
+            devices.into_iter().map(as_logged::device).map(|it| (it.name, it.missions)).collect();
         Self { operators, relays, missions, memberships, audit }
     }
 }

@@ -53,6 +53,26 @@ fn an_operator_finds_a_device_and_watches_its_revocation_commit() {
 
 #[test]
 #[ignore = "needs chromium and chromedriver on PATH"]
+fn no_page_calls_a_device_revoked_before_the_commit() {
+    let desk = Desk::with_devices(&["a", "b"]);
+    let (browser, _console) = Browser::at(&desk);
+    let silent = ["relay-south-0", "relay-west-0"];
+    silent.iter().for_each(|relay| desk.cluster().pause(relay).unwrap());
+    desk.run("revoke --device b --yes --timeout 1s").exits(3);
+    browser.go("#missions/red");
+    browser.shows("main .pending", "Number 1 is NOT committed yet");
+    browser.shows(".tiles", "1 not cut off yet");
+    browser.go("#devices/b");
+    browser.sees("h1 .badge", &["revocation pending"]);
+    browser.shows("main .pending", "Number 1 is NOT committed yet");
+
+    silent.iter().for_each(|relay| desk.cluster().resume(relay).unwrap());
+    browser.sees("h1 .badge", &["revoked"]);
+    browser.sees("main .pending", &[]);
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver on PATH"]
 fn a_mission_that_grows_after_its_preview_is_shown_again() {
     let desk = Desk::with_devices(&["a", "b"]);
     let (browser, _console) = Browser::at(&desk);

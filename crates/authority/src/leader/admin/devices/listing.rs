@@ -1,82 +1,76 @@
 //! Lists and searches of devices and grants.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use postern_admin::limits::LISTED_MAX;
-use postern_admin::{
-    DeviceDetail, DeviceInfo, DeviceQuery, DeviceState, GrantInfo, GrantQuery, GrantState, MembershipInfo,
-    Response,
-};
+use postern_admin::{DeviceDetail, DeviceInfo, DeviceQuery, GrantInfo, GrantQuery, MembershipInfo, Response};
 use postern_wire::Time;
 
 use crate::leader::admin::audit::search::Search;
+use crate::leader::admin::pending::{Pending, device_state};
 use crate::leader::admin::session::call::{Call, Outcome, done};
 use crate::leader::admin::session::check;
 use crate::leader::admin::session::pages;
 use crate::state::{
-    Device, DeviceIndex, Footing, Grant, GrantIndex, Outlook, Part, Restriction, State, relay_id,
+    Device, DeviceIndex, Footing, GrantIndex, Issue, Outlook, Part, Restriction, State, relay_id,
 };
 
-pub(crate) fn device_state(device: &Device, now: Time) -> DeviceState {
-    match device.keys {
-        _ if device.restriction.is_revoked() => DeviceState::Revoked,
-        _ if device.restriction.is_suspended() => DeviceState::Suspended,
-        Some(_) => DeviceState::Active,
-        None if now < device.invite_expiry => DeviceState::Invited,
-        None => DeviceState::InviteExpired,
-    }
+/// A mission that it is leaving comes last, and stays until that is committed.
+fn memberships(state: &State, pending: &Pending, index: DeviceIndex) -> Vec<MembershipInfo> {
+    let directory = &state.directory;
+    let mut numbers = BTreeMap::from_iter(pending.memberships_of(&directory.devices()[index]));
+    let describe = |mission, issue: Issue| MembershipInfo {
+        mission: directory.missions()[mission].name.to_string(),
+        leads: false,
+        suspended: false,
+        pending: None,
+        is_leaving: false,
+        issued_by: state.operators.name(issue.by).to_owned(),
+        issued_at: issue.at,
+    };
+    let mut all = Vec::from_iter(directory.memberships(index).map(|it| {
+        let is_in_doubt = Outlook::PRESENT.is_in_doubt(directory, Footing::Membership(index, it.mission));
+        let pending = numbers.remove(&it.mission).filter(|_| is_in_doubt);
+        let suspended = is_in_doubt && pending.is_none();
+        MembershipInfo { leads: it.leads, suspended, pending, ..describe(it.mission, it.issue) }
+    }));
+    all.extend(numbers.into_iter().filter_map(|(mission, number)| {
+        let issue = state.revocations.get(number)?.issue;
+        Some(MembershipInfo { pending: Some(number), is_leaving: true, ..describe(mission, issue) })
+    }));
+    all
 }
 
-fn device_info(state: &State, index: DeviceIndex, now: Time) -> DeviceInfo {
+fn device_info(state: &State, pending: &Pending, index: DeviceIndex, now: Time) -> DeviceInfo {
     let (directory, device) = (&state.directory, &state.directory.devices()[index]);
-    let missions = directory.memberships(index).map(|membership| MembershipInfo {
-        mission: directory.missions()[membership.mission].name.to_string(),
-        leads: membership.leads,
-        suspended: Outlook::PRESENT.is_in_doubt(directory, Footing::Membership(index, membership.mission)),
-        issued_by: state.operators.name(membership.issue.by).to_owned(),
-        issued_at: membership.issue.at,
-    });
+    let being_left = pending.memberships_of(device).map(|(it, _)| &*directory.missions()[it].name);
     let Restriction { revoked, suspended } = device.restriction;
     DeviceInfo {
         name: device.name.to_string(),
         id: device.id,
         person: state.people.of(&device.name).map(|it| it.id.clone()),
         listed_as: state.people.of(&device.name).map(|it| it.listed_as.clone()),
-        mission: directory.missions().names_of(index).next().unwrap_or_default().to_owned(),
-        missions: missions.collect(),
+        mission: directory.missions().names_of(index).chain(being_left).next().unwrap_or_default().to_owned(),
+        missions: memberships(state, pending, index),
         zone: device.zone.to_string(),
         partition: device.partition,
-        state: device_state(device, now),
+        state: device_state(state, device, now),
         issued_by: state.operators.name(device.issue.by).to_owned(),
         issued_at: device.issue.at,
         joined_at: device.joined_at,
         revocation: [revoked, suspended].into_iter().find(|number| *number != 0),
+        pending: pending.on_name(state, index),
     }
 }
 
-fn grant_state(state: &State, grant: &Grant, now: Time) -> GrantState {
-    match state.directory.edges().restrictions(grant) {
-        _ if grant.restriction.is_suspended() && state.directory.edges().is_holding(grant) => {
-            GrantState::Suspended
-        }
-        _ if !grant.restriction.is_revoked() && state.directory.edges().ended_by(grant).is_some() => {
-            GrantState::Ended
-        }
-        all if all.into_iter().any(Restriction::is_revoked) => GrantState::Revoked,
-        _ if state.directory.edges().is_held(grant) && !grant.restriction.is_suspended() => GrantState::Ended,
-        all if all.into_iter().any(Restriction::is_suspended) => GrantState::Suspended,
-        _ if now < grant.not_after => GrantState::Active,
-        _ => GrantState::Lapsed,
-    }
-}
-
-pub(crate) fn grant_info(state: &State, index: GrantIndex, now: Time) -> GrantInfo {
+pub(crate) fn grant_info(state: &State, pending: &Pending, index: GrantIndex, now: Time) -> GrantInfo {
     let (devices, grant) = (state.directory.devices(), &state.directory.grants()[index]);
     GrantInfo {
         id: grant.id,
         from: devices[grant.sender].name.to_string(),
         to: devices[grant.recipient].name.to_string(),
-        state: grant_state(state, grant, now),
+        state: pending.grant_state(state, grant, now),
         expires_at: grant.not_after,
         by_rule: state.directory.grants().is_by_rule(index),
         issued_by: state.operators.name(grant.issue.by).to_owned(),
@@ -91,18 +85,27 @@ pub(crate) fn devices(call: &mut Call, query: &DeviceQuery) -> Outcome {
     let mission = query.mission.as_deref().map(known).transpose()?;
     let person =
         |device: &Device| state.people.of(&device.name).into_iter().flat_map(|it| [&*it.listed_as, &*it.id]);
+    let pending = Pending::of(state);
+    let is_in = |index, mission| {
+        state.directory.part(index, mission) != Part::Outsider
+            || pending.memberships_of(&state.directory.devices()[index]).any(|(it, _)| it == mission)
+    };
     let matches = state.directory.devices().name_holders().filter(|index| {
         let device = &state.directory.devices()[*index];
-        mission.is_none_or(|it| state.directory.part(*index, it) != Part::Outsider)
-            && query.state.is_none_or(|wanted| device_state(device, now) == wanted)
+        mission.is_none_or(|it| is_in(*index, it))
+            && query.state.is_none_or(|wanted| device_state(state, device, now) == wanted)
             && search.finds_in(
                 [&*device.name]
                     .into_iter()
                     .chain(person(device))
-                    .chain(state.directory.missions().names_of(*index)),
+                    .chain(state.directory.missions().names_of(*index))
+                    .chain(
+                        pending.memberships_of(device).map(|(it, _)| &*state.directory.missions()[it].name),
+                    ),
             )
     });
-    let describe = move |call: &Call, index| device_info(call.state(), index, now);
+    let describe =
+        pending.clone().following(move |state, pending, index| device_info(state, pending, index, now));
     pages::answer(call, query.paging, matches, describe, Response::Devices)
 }
 
@@ -115,14 +118,15 @@ pub(crate) fn detail(call: &Call, index: DeviceIndex) -> DeviceDetail {
     let (directory, device) = (&state.directory, &state.directory.devices()[index]);
     let grants =
         || directory.edges().grants_of(index).filter(|grant| !directory.grants()[*grant].is_dormant());
+    let pending = &Pending::of(state);
     DeviceDetail {
-        device: device_info(state, index, now),
+        device: device_info(state, pending, index, now),
         custodians: state
             .roster
             .custodians(device.partition)
             .map(|card| state.roster.name(relay_id(card)))
             .collect(),
-        grants: grants().take(LISTED_MAX).map(|grant| grant_info(state, grant, now)).collect(),
+        grants: grants().take(LISTED_MAX).map(|grant| grant_info(state, pending, grant, now)).collect(),
         grant_count: grants().count(),
         earlier_revocations: (directory.devices().phones_of_name(index).filter(|phone| *phone != index))
             .map(|phone| directory.devices()[phone].restriction)
@@ -139,6 +143,7 @@ pub(crate) fn grants(call: &mut Call, query: &GrantQuery) -> Outcome {
     let (from, to) = (named(&query.from)?, named(&query.to)?);
     let mission = query.mission.as_ref().map(|name| check::mission(state, name)).transpose()?;
     let horizon = query.expiring_within_ms.map(|millis| now + Duration::from_millis(millis));
+    let pending = Pending::of(state);
     let matches = directory.grants().indexed().filter(|(_, grant)| {
         !grant.is_dormant()
             && from.is_none_or(|from| grant.sender == from)
@@ -153,8 +158,9 @@ pub(crate) fn grants(call: &mut Call, query: &GrantQuery) -> Outcome {
                     .iter()
                     .any(|end| directory.part(*end, mission) != Part::Outsider)
             })
-            && query.state.is_none_or(|wanted| grant_state(state, grant, now) == wanted)
+            && query.state.is_none_or(|wanted| pending.grant_state(state, grant, now) == wanted)
     });
-    let describe = move |call: &Call, index| grant_info(call.state(), index, now);
+    let describe =
+        pending.clone().following(move |state, pending, index| grant_info(state, pending, index, now));
     pages::answer(call, query.paging, matches.map(|(index, _)| index), describe, Response::Grants)
 }

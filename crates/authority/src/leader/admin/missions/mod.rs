@@ -17,41 +17,60 @@ use postern_admin::{
 
 use super::audit::search::{Search, plain};
 use super::devices::Zones;
-use super::devices::listing::device_state;
 use super::devices::spelling::is_slip;
+use super::pending::{Pending, device_state, is_pending};
 use super::roster::newcomers::{NewMissions, claim_missions};
 use super::session::call::{Call, Outcome, done};
 use super::session::check;
 use super::session::job::Job;
 use crate::leader::lanes::Lane;
-use crate::state::{Footing, Rearrangement, Rule, State};
+use crate::state::{Footing, MissionIndex, Rearrangement, Rule, State};
 use rearrange::{Counting, Forecast};
 use rule_parts::{RuleParts, SettingRules};
 
 pub(super) fn list(call: &Call, query: &SearchQuery) -> Outcome {
     let (directory, search) = (&call.state().directory, Search::new(query.search.as_deref())?);
-    let missions = directory.missions().in_use().map(|index| (index, &directory.missions()[index]));
-    let matches = missions.filter(|(_, mission)| search.finds_in([&*mission.name]));
-    done(Response::Missions(query.paging.page(matches, |(index, mission)| MissionInfo {
-        rule_suspended: directory.leavings().is_suspended(Footing::Rule(index)),
-        ..describe(call, &mission.name, mission.rule, None)
-    })))
+    let (pending, missions) = (Pending::of(call.state()), directory.missions());
+    let shown = missions
+        .in_order()
+        .filter(|it| missions.is_in_use(*it) || pending.leavers(call.state(), *it).next().is_some());
+    let matches = shown.filter(|it| search.finds_in([&*missions[*it].name]));
+    done(Response::Missions(query.paging.page(matches, |index| describe_known(call, &pending, index))))
 }
 
 pub(super) fn show(call: &Call, name: &str) -> Outcome {
-    let (directory, index) = (&call.state().directory, check::mission(call.state(), name)?);
-    let (mission, rule_suspended) =
-        (&directory.missions()[index], directory.leavings().is_suspended(Footing::Rule(index)));
-    done(Response::Mission(MissionInfo {
-        rule_suspended,
-        ..describe(call, &mission.name, mission.rule, None)
-    }))
+    let (state, pending) = (call.state(), Pending::of(call.state()));
+    let being_left =
+        state.directory.missions().by_name(name).filter(|it| pending.leavers(state, *it).next().is_some());
+    let index = being_left.map_or_else(|| check::mission(state, name), Ok)?;
+    done(Response::Mission(describe_known(call, &pending, index)))
 }
 
-fn describe(call: &Call, name: &str, rule: Option<Rule>, fill: Option<&Fill>) -> MissionInfo {
+fn describe_known(call: &Call, pending: &Pending, index: MissionIndex) -> MissionInfo {
+    let (directory, mission) = (&call.state().directory, &call.state().directory.missions()[index]);
+    let is_logged = directory.leavings().is_suspended(Footing::Rule(index));
+    MissionInfo {
+        rule_suspended: is_logged && !pending.suspends_rule(index),
+        rule_suspension_pending: is_logged && pending.suspends_rule(index),
+        ..describe(call, pending, &mission.name, mission.rule, None)
+    }
+}
+
+fn describe(
+    call: &Call,
+    pending: &Pending,
+    name: &str,
+    rule: Option<Rule>,
+    fill: Option<&Fill>,
+) -> MissionInfo {
     let (directory, now) = (&call.state().directory, call.time().late);
     let known = directory.missions().by_name(name);
+    let leavers = known.map_or(0, |it| pending.leavers(call.state(), it).count());
+    let has_pending = is_pending(call.state(), call.state().revocations.latest());
     let mut mission = MissionInfo {
+        devices: leavers,
+        pending_devices: leavers,
+        pending: known.and_then(|it| pending.on_mission(it)),
         members: fill.or(known.map(|it| directory.missions().fill(it))).cloned().unwrap_or_default(),
         name: name.to_owned(),
         talk: rule.map(|rule| rule.talk).unwrap_or_default(),
@@ -62,11 +81,15 @@ fn describe(call: &Call, name: &str, rule: Option<Rule>, fill: Option<&Fill>) ->
     };
     for member in directory.members_if(known, fill) {
         mission.devices += 1;
-        *match device_state(&directory.devices()[member], now) {
+        if has_pending {
+            mission.pending = mission.pending.max(Pending::on_phones(call.state(), member));
+        }
+        *match device_state(call.state(), &directory.devices()[member], now) {
             DeviceState::Active => &mut mission.active,
             DeviceState::Invited | DeviceState::InviteExpired => &mut mission.unjoined,
             DeviceState::Suspended => &mut mission.suspended,
             DeviceState::Revoked => &mut mission.revoked,
+            DeviceState::SuspensionPending | DeviceState::RevocationPending => &mut mission.pending_devices,
         } += 1;
     }
     mission
@@ -110,6 +133,7 @@ fn set_rules(call: &mut Call, set: SetMissions, lane: Lane) -> Outcome {
 }
 
 fn plan(call: &Call, set: &SetMissions) -> Result<(Rearrangement, Vec<MissionInfo>), Error> {
+    let pending = Pending::of(call.state());
     let &SetMissions { ref missions, talk, until, open_ended, term_ms, ref reason, .. } = set;
     check::reason(reason)?;
     let term = term_ms.map(|millis| check::validity(millis, GRANT_VALIDITY_MAX)).transpose()?;
@@ -155,8 +179,10 @@ fn plan(call: &Call, set: &SetMissions) -> Result<(Rearrangement, Vec<MissionInf
         if let Some(old) = old.filter(|old| is_suspended || (talk.is_none() && !outlasts(&rule, old))) {
             rule.issue = old.issue;
         }
-        let info =
-            MissionInfo { rule_suspended: is_suspended, ..describe(call, &name, Some(rule), fill.as_ref()) };
+        let info = MissionInfo {
+            rule_suspended: is_suspended,
+            ..describe(call, &pending, &name, Some(rule), fill.as_ref())
+        };
         if info.members != Fill::Named && !matches!(rule.talk, Talk::Announce | Talk::None) {
             return Err(check::bad_input(format!(
                 "mission {name:?} would keep itself filled, which goes only with `--talk announce` or `--talk none`"

@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use postern_admin::{LargeQueue, LargeSender, RelayInfo};
 use postern_wire::{GrantId, IdSet, pb};
 
+use crate::leader::admin::pending::is_in_force;
 use crate::leader::admin::session::call::Call;
 use crate::leader::diagnosis::disks::sender;
 
@@ -37,7 +38,7 @@ pub(crate) fn largest_senders(call: &Call, relays: &[RelayInfo]) -> Vec<LargeSen
         Some(LargeSender {
             name: device.name.to_string(),
             id: device.id,
-            revoked: device.restriction.is_revoked(),
+            revoked: is_in_force(call.state(), device.restriction.revoked),
             relay: relay.name.clone(),
             bytes: holding.bytes,
         })

@@ -103,6 +103,7 @@ fn select_and_log(call: &mut Call, mut restrict: Restrict, mut edges: TouchedEdg
         selected.include_misdated();
     }
     selected.include_devices(movers.devices());
+    let pending = selected.last_pending(state);
     let revoked = if action == Action::Revoke { 0 } else { selected.leave_out_revoked(state) };
     let [devices, grants] = selected.subjects(state);
     let of_key = std::mem::take(&mut edges.summary);
@@ -156,6 +157,7 @@ fn select_and_log(call: &mut Call, mut restrict: Restrict, mut edges: TouchedEdg
         already: selected.count_as_wanted(state, action) + of_key.already,
         ended: if only_resumes { selected.count_ended(state) + of_key.ended } else { 0 },
         revoked,
+        pending: pending.filter(|_| preview),
         fingerprint: fingerprint(action, devices.iter().chain(&grants), &undone),
         ..named
     };
@@ -191,7 +193,9 @@ fn select_and_log(call: &mut Call, mut restrict: Restrict, mut edges: TouchedEdg
         check_none_revoked(state, &selection.targets)?;
     }
     if is_empty && revoked > 0 {
-        return Err(check::refused("all that the selection matches is revoked for good"));
+        let but = pending
+            .map_or_else(String::new, |it| format!(", once number {it} is committed, which it is NOT yet"));
+        return Err(check::refused(format!("all that the selection matches is revoked for good{but}")));
     }
     check_subject_count(devices.len() + grants.len())?;
     if preview {

@@ -8,6 +8,7 @@ use postern_admin::{Action, Error, OtherMission, Restricted, Selection, Target};
 use postern_wire::{Partition, Time, pb};
 
 use crate::leader::admin::devices::lost;
+use crate::leader::admin::pending::is_pending;
 use crate::leader::admin::session::check::{self, Faults};
 use crate::state::{
     Device, DeviceIndex, Footing, GrantIndex, Issue, MissionIndex, Restriction, State, UNKNOWN_OPERATOR,
@@ -197,6 +198,12 @@ impl Selected {
         devices.chain(edges).filter(is_as_wanted).count()
     }
 
+    /// The last number that has revoked or suspended any of it, unless that is committed.
+    pub(crate) fn last_pending(&self, state: &State) -> Option<u64> {
+        let numbers = self.subjects(state).into_iter().flatten().map(|(_, it)| it.revoked.max(it.suspended));
+        numbers.max().filter(|it| is_pending(state, *it))
+    }
+
     pub(crate) fn summary(&self, state: &State) -> Restricted {
         let mut summary =
             Restricted { devices: self.devices.len(), edges: self.edges.len(), ..Default::default() };
@@ -352,6 +359,11 @@ fn fate(state: &State, target: &Target) -> Option<String> {
         Target::Mission { .. } => return None,
     };
     let number = restriction.revoked;
+    if is_pending(state, number) {
+        return Some(format!(
+            "{what} is being revoked for good, but number {number} is NOT committed yet; {way_back}"
+        ));
+    }
     restriction.is_revoked().then(|| format!("{what} is revoked for good (number {number}); {way_back}"))
 }
 

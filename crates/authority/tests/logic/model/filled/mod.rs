@@ -125,6 +125,7 @@ impl Network {
 
     fn check_members(&mut self, members: &Members) -> Agreement {
         let devices = ask!(self.rig, Request::ListDevices(DeviceQuery::default()) => Devices).items;
+        let devices = Vec::from_iter(devices.into_iter().map(crate::as_logged::device));
         let listed = devices.iter().flat_map(|it| {
             it.missions.iter().map(|own| (&*it.name, &*own.mission, own.leads, own.suspended))
         });
