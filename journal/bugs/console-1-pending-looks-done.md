@@ -14,4 +14,4 @@ We first thought of a `pending` field beside an unchanged `state`, which would b
 
 26 of the authority's tests then failed, since they read these lists before a commit to see what a log holds. Waiting would have changed their timing. They now turn the answer back into the log's view, in `tests/logic/as_logged.rs`.
 
-**Cost.** Release 0.5.0's `postern` cannot read an answer that has a pending state. Each list reads the pending revocations' measures. Beyond 16,384 edges they are not searched, and every mission is marked as pending. After a restore, what came back from relays shows as pending until it is committed again, as its revocation does. A device that is suspended a second time shows as pending until that commits too, since only its last suspension's number is kept.
+**Cost.** Release 0.5.0's `postern` cannot read an answer that has a pending state. Each list reads the pending revocations' measures. Beyond 16,384 edges they are not searched, and every mission is marked as pending. After a restore, a revocation shows as pending only if the card of its commit is lost. At first all that came back from relays did, which the tests of restores caught. A device that is suspended a second time shows as pending until that commits too, since only its last suspension's number is kept.

@@ -10,6 +10,6 @@
 
 We had hoped that [the notes of keyed requests](../keys-and-repeats.md) would end this too. They cannot: a retyped command has no key, and tomorrow's sync of the same file is no repeat.
 
-**Tests.** `test_repeat_after_pending_is_refused.py`, `test_repeat_says_that_no_edge_ended.py` and the last of `test_keys_are_done_once.py`, in `regressions/tests/permission/`.
+**Tests.** `test_repeat_after_pending_is_refused.py`, `test_repeat_says_that_no_edge_ended.py` and `test_keys_are_done_once.py`, in `regressions/tests/permission/`.
 
-**Cost and limits.** The leader hashes each frame of rows, and keeps up to 256 plans for an hour. They are not in the log, where the mark that the commit was heard would cost every change another entry. So a command that is typed again under a new leader counts only what was left. A previewed change that was interrupted half way still needs a new preview.
+**Cost and limits.** The leader hashes each frame of rows, and keeps up to 256 plans for an hour. They are not in the log, where the mark that the commit was heard would cost every change another entry. So a command that is typed again under a new leader counts only what was left: `test_a_leavings_counts_outlast_the_leader` is expected to fail. A previewed change that was interrupted half way still needs a new preview.

@@ -115,3 +115,15 @@ def test_a_leavings_counts_are_told_until_its_commit_is(net, control):
         net.nodes.kill("west-0")
         need(api.call("/v1/memberships?wait_ms=0", leaving)[1].get("code") == "pending", "it was not pending")
     assert [api.must("/v1/memberships", leaving)["left"] for _ in range(2)] == [1, 0]
+
+
+@pytest.mark.open_bug("permit-212")
+def test_a_leavings_counts_outlast_the_leader(net, control):
+    net.team("hq", "ana", "ben")
+    api, leaving = Server(net), ANA | {"leave": "ridge"}
+    net.nodes.kill("west-0")
+    need(api.call("/v1/memberships?wait_ms=0", leaving)[1].get("code") == "pending", "it was not pending")
+    if not control:
+        net.nodes.crash_and_restart(*net.nodes.authorities)
+    net.nodes.start("west-0")
+    assert api.must("/v1/memberships", leaving)["left"] == 1

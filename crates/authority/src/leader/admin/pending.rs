@@ -8,13 +8,17 @@ use postern_wire::pb::MeasureKind;
 use postern_wire::{DeviceId, GrantId, MissionTag, Time, pb};
 
 use super::session::call::Call;
-use crate::state::{Device, DeviceIndex, Grant, MissionIndex, Part, RULE, Restriction, State, subjects};
+use crate::state::{
+    Device, DeviceIndex, Grant, MissionIndex, Part, RULE, Restriction, State, commit_card_id, subjects,
+};
 
 /// A few milliseconds. Further edges are not searched, and are taken to concern every mission and every lapsed grant.
 const LOOK_UPS_MAX: usize = 16_384;
 
+/// What was committed before a restore has stayed in force, though this log has yet to commit it.
 pub(crate) fn is_pending(state: &State, number: u64) -> bool {
-    number > state.revocations.committed()
+    let uncommitted = state.revocations.get(number).filter(|_| number > state.revocations.committed());
+    uncommitted.is_some_and(|it| state.directory.keyless_card(commit_card_id(it.request)).is_none())
 }
 
 pub(crate) fn is_in_force(state: &State, number: u64) -> bool {
@@ -57,6 +61,9 @@ impl Pending {
         for (number, revocation) in
             (revocations.committed() + 1..).map_while(|it| Some((it, revocations.get(it)?)))
         {
+            if !is_pending(state, number) {
+                continue;
+            }
             for measure in revocation.measures() {
                 match measure.kind() {
                     MeasureKind::LeaveMission => this.add_leavings(state, &measure, number),
