@@ -36,6 +36,7 @@ Independent testers showed seven bugs from that (permit-200 to -206). The operat
 ## Checks
 
 400 logs of about 60 random commands each, written by 0.5.0's logic, replay to their snapshots byte for byte. One shorter log is kept as a sample.
+The model played 53,000 fresh seeds on the way, which found the last three wrong guesses. On the final logic 39,000 more (from 200,000) all passed, and so did 1,000 of each older kind.
 
 ## Cost
 
