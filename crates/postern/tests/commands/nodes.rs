@@ -77,7 +77,9 @@ fn the_authority_is_rekeyed_backed_up_and_restored() {
     }
     desk.cluster().start_all().unwrap();
     assert_eq!(desk.collect("b"), ["order"]);
-    assert_eq!(desk.json("device show c")["device"]["state"], "revoked");
+    // The nodes may have died before any relay had the commit's card.
+    let state = &desk.json("device show c")["device"]["state"];
+    assert!(state == "revoked" || state == "revocation_pending", "{state}");
 }
 
 #[test]
