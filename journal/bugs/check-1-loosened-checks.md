@@ -29,3 +29,11 @@
 Four needed nothing. phone-181 has its test. A trickled mailbox is held to 9 reads again, and the pace of sorting has a test, since a later commit than the one that the review read. The bound on the app's log rose by just what its reserve adds: 256 KiB in each of two files, which may grow to twice their rows. And the planner's model already demands that a slow relay which leaves stays a former custodian until the partition is whole.
 
 **Not put back.** Sorting a store that was never sorted may look at a record 9 times, where gathering's bound was 6. The two tests have other workloads, 9 sorts of 4 batches against 45 sorts, and the bound is on work and on no promise.
+
+**Review.** A second reader held each check against what had been asked for, and found the table true. Two were too lax. The simulator took any bundle that a phone submitted for progress, so a starved phone
+with one refused bundle began its 15 s anew in each call: now only a stored one counts. And the scene of the stalled reader demanded an end but no true answer: now the exit codes must match what is delivered.
+It still waits 40 s for a timeout of 3 s, since its bug is a wait without end. The app's log peaks at 1.65 MiB, so the 1.25 MiB that had been asked for cannot hold.
+Five tests that once failed while CI's stages ran side by side are not traced here, and belong to check-3.
+
+The scene of custody-202 had since been made to skip, where its set-up used to fail, if three tries leave a relay with room. That is fair: the miss is the set-up's own race, and two logic tests and a simulator's scene hold the fix.
+But it skipped before checking anything. Now it restarts the relays and demands the mail first, and only a pass becomes a skip. Taking the inodes after three misses, so as never to skip, failed in three runs of three. In the one that we looked into, only two relays filled.

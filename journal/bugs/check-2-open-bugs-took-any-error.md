@@ -9,3 +9,6 @@
 **Test.** The first run with the narrower mark failed four of 175 scenes, each for a slip that we had made in moving them onto the shared harness: a browser that was not started, a path in place of a text, and a manual that was looked for in the wrong folder. The old mark would have called all four expected.
 
 **Cost.** The scenes take about twice as long in CI.
+
+**Review.** A second reader found the mark as described, and that every `should_panic` names its message. "Every control" leaves out the heavy scenes, which CI still skips with theirs.
+The mark is not strict, so a scene that has stopped showing its bug fails nothing.

@@ -15,6 +15,7 @@ import sqlite3
 import pytest
 
 from harness.command import MIB, wait_for
+from harness.outages import PENDING
 
 PATIENCE = 40
 
@@ -29,6 +30,7 @@ def test_a_send_ends_in_time(net, control):
         with contextlib.suppress(FileNotFoundError):
             return store.with_name("device.db-wal").stat().st_size > 0
 
+    codes = []
     for attempt in range(1 if control else 5):
         with contextlib.closing(sqlite3.connect(f"file:{store}?mode=ro", uri=True, isolation_level=None)) as reader:
 
@@ -45,3 +47,8 @@ def test_a_send_ends_in_time(net, control):
             read()
             has_ended = wait_for(lambda send=send: send.poll() is not None, PATIENCE)
             assert has_ended, f"at attempt {attempt + 1}, `send --timeout 3s` still runs after {PATIENCE} s"
+            codes.append(send.returncode)
+
+    net.send("desk", "ana", "whatever was queued leaves before this")
+    came = len(net.recv("ana").bundles) - 1
+    assert codes.count(0) <= came <= codes.count(0) + codes.count(PENDING), f"{came} came after the exit codes {codes}"

@@ -53,8 +53,7 @@ def test_the_accepted_reports_are_delivered(deploy, control):
             fill(net, relay)
         return wait_for(lambda: net.problems().count("disk_full") == 3, 5)
 
-    if not any(fill_disks() for _ in range(3)):
-        pytest.skip("each time, the senders' shares stopped them before the relays were full")
+    were_full = any(fill_disks() for _ in range(3))
     time.sleep(5)
     accepted = sum(phone.deliveries(bundle)[0].state.name == "ACCEPTED" for phone, bundle in sent)
     for phone in phones:
@@ -66,3 +65,5 @@ def test_the_accepted_reports_are_delivered(deploy, control):
     answer = hq.sync(seconds(40))
     count = len(bundles(hq))
     assert count >= accepted, f"{count} of {accepted} accepted reports came: {answer}. {net.advice()}"
+    if not were_full:
+        pytest.skip("the mail came, but the senders were stopped before all three relays had run out of files")

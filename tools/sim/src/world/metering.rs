@@ -194,18 +194,17 @@ impl World {
     }
 }
 
+/// A bundle counts once it is stored, since a starved phone can submit the same one in every call.
 fn is_mail(frame: &Bytes, is_from_phone: bool) -> bool {
-    use pb::from_device::Kind::{Submit, Upload};
     if is_from_phone {
-        return matches!(
-            pb::FromDevice::decode(frame.clone()).map(|it| it.kind),
-            Ok(Some(Submit(_) | Upload(_)))
-        );
+        let kind = pb::FromDevice::decode(frame.clone()).map(|it| it.kind);
+        return matches!(kind, Ok(Some(pb::from_device::Kind::Upload(_))));
     }
-    matches!(
-        pb::ToDevice::decode(frame.clone()).map(|it| it.kind),
-        Ok(Some(Kind::Parcel(_) | Kind::Download(_) | Kind::Packed(_) | Kind::Receipts(_)))
-    )
+    match pb::ToDevice::decode(frame.clone()).map(|it| it.kind) {
+        Ok(Some(Kind::Answers(answers))) => !answers.stored.is_empty(),
+        Ok(Some(Kind::Parcel(_) | Kind::Download(_) | Kind::Packed(_) | Kind::Receipts(_))) => true,
+        _ => false,
+    }
 }
 
 fn cost_to_receive(frame: &Bytes) -> u64 {
