@@ -19,6 +19,10 @@ fn live_on(rig: &mut Rig, span: u64) {
 
 /// The first relay also reports this.
 fn live_on_with(rig: &mut Rig, span: u64, of_first: &pb::RelayReport) {
+    live_on_reporting(rig, span, |at| if at == 0 { of_first.clone() } else { Default::default() });
+}
+
+fn live_on_reporting(rig: &mut Rig, span: u64, more: impl Fn(usize) -> pb::RelayReport) {
     for _ in 0..span {
         let ids =
             |silent| rig.relays.iter().filter(|it| it.silent == silent).map(|it| it.id.to_bytes()).collect();
@@ -40,7 +44,7 @@ fn live_on_with(rig: &mut Rig, span: u64, of_first: &pb::RelayReport) {
                 partitions: relay.partitions().into_iter().map(copy).collect(),
                 unreachable: dead.clone(),
                 in_touch: living.clone(),
-                ..if at == 0 { of_first.clone() } else { Default::default() }
+                ..more(at)
             }));
         }
         rig.run(seconds(1));
@@ -258,6 +262,18 @@ fn what_a_relay_tries_in_vain_is_named() {
     {
         assert!(problems.iter().any(|it| it.code == code && it.message.contains(detail)), "{problems:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "custody-250")]
+fn messages_are_not_called_delivered_while_no_custodian_can_read_its_disk() {
+    let mut rig = Rig::new(1);
+    live_on(&mut rig, 5);
+    assert_eq!(rig.status().diagnosis.delivering, postern_admin::Extent::Yes);
+    let fault = pb::RelayReport { read_fault: Some("cannot read 1.log".into()), ..Default::default() };
+    live_on_reporting(&mut rig, 30, |_| fault.clone());
+    assert!(rig.has_problem("disk_unreadable"));
+    assert_ne!(rig.status().diagnosis.delivering, postern_admin::Extent::Yes, "custody-250");
 }
 
 #[test]

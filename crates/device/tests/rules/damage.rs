@@ -484,6 +484,28 @@ fn a_lost_page_costs_at_most_the_long_payload_in_it() {
 }
 
 #[test]
+#[should_panic(expected = "phone-207")]
+fn a_block_that_is_lost_with_its_spare_costs_only_what_is_in_it() {
+    let (_, _, bob, [_, folder]) = busy_stores();
+    // The last block has neither the device's keys nor the inbox's first items.
+    let first_event_without = |tables: &[&str]| {
+        let copy = killed(folder.path());
+        for table in tables {
+            let damage = format!("UPDATE {table} SET value = zeroblob(length(value)) WHERE key = x'02ff'");
+            let connection = rusqlite::Connection::open(copy.path().join("db")).unwrap();
+            assert_eq!(connection.execute(&damage, []), Ok(1));
+        }
+        let store = open(copy.path(), None)?;
+        let mut device = Device::open(store, Config::default(), Entropy::from_seed(1), clocks(bob.now))?;
+        device.show_inbox();
+        device.next_event()
+    };
+    let mended = first_event_without(&["records"]);
+    assert!(matches!(mended, Ok(Some(Event::Bundle(_)))));
+    assert_eq!(first_event_without(&["records", "spares"]), mended, "phone-207");
+}
+
+#[test]
 fn a_page_that_is_lost_while_the_store_is_open_is_mended_too() {
     let folder = tempfile::tempdir().unwrap();
     let mut store = open(folder.path(), Some(&[1; 32])).unwrap();

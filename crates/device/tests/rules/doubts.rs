@@ -240,8 +240,8 @@ fn only_a_bundle_whose_date_is_sure_is_called_expired() {
 }
 
 /// Each answer waits in the socket of a sender that gets no CPU, so the time in it is behind by as much.
-#[test]
-fn a_bundle_that_slow_answers_have_dated_is_not_called_expired_before_its_time() {
+/// What Bob gets 5 s before a bundle's expiry, if each answer that told Alice the time took 7 s.
+fn story_after_slow_answers() -> Vec<String> {
     let (authority, mut alice, mut bob, _) = pair();
     let lag = millis(7_000);
     // A wall clock that is as far behind spares it the challenge.
@@ -265,7 +265,18 @@ fn a_bundle_that_slow_answers_have_dated_is_not_called_expired_before_its_time()
     bob.wait(true_expiry.before(millis(5_000)) - EPOCH);
     bob.connect(&authority, Mode::Collect);
     bob.hear_all(parcels);
-    assert_eq!(bob.story(), ["1 unknown"]);
+    bob.story()
+}
+
+#[test]
+fn a_bundle_that_slow_answers_have_dated_is_not_called_expired_before_its_time() {
+    assert_eq!(story_after_slow_answers(), ["1 unknown"]);
+}
+
+#[test]
+#[should_panic(expected = "phone-205")]
+fn slow_answers_shorten_no_validity() {
+    assert_eq!(story_after_slow_answers(), ["1"], "phone-205");
 }
 
 #[test]

@@ -352,16 +352,24 @@ fn a_repeat_is_late_behind_a_bundle_that_is_only_a_moment_newer() {
     assert_eq!(came, [(b"stay".to_vec(), false), (b"go".to_vec(), true)]);
 }
 
+fn queue_between_reboots(alice: &mut Phone) {
+    let boot = |id, now| postern_device::Clocks { boot: Some(postern_wire::BootId([id; 16])), ..clocks(now) };
+    alice.restart_on(alice.store.clone(), boot(2, alice.now));
+    alice.send("stay");
+    alice.restart_on(alice.store.clone(), boot(3, alice.now + millis(1_000)));
+}
+
 #[test]
 fn a_repeat_does_not_follow_a_bundle_that_may_be_newer_and_cannot_show_it() {
-    let outcome = repeat_behind(|alice| {
-        let boot =
-            |id, now| postern_device::Clocks { boot: Some(postern_wire::BootId([id; 16])), ..clocks(now) };
-        alice.restart_on(alice.store.clone(), boot(2, alice.now));
-        alice.send("stay");
-        alice.restart_on(alice.store.clone(), boot(3, alice.now + millis(1_000)));
-    });
-    assert_eq!(outcome, (vec![(b"stay".to_vec(), false)], State::Unknown));
+    assert_eq!(repeat_behind(queue_between_reboots), (vec![(b"stay".to_vec(), false)], State::Unknown));
+}
+
+/// The primary died before it had sent the order, so only the repeat can bring it.
+#[test]
+#[should_panic(expected = "truth-206")]
+fn a_valid_repeat_comes_though_its_standby_has_queued_a_bundle_without_the_time() {
+    let (came, state) = repeat_behind(queue_between_reboots);
+    assert!(came.iter().any(|(payload, _)| payload == b"go"), "truth-206: it is {state:?}, and unsent");
 }
 
 /// The copy that sent it is gone, so only the recipient can tell, by when it reached the relays.

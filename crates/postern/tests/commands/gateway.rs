@@ -98,6 +98,20 @@ fn it_needs_a_token_and_off_loopback_tls() {
 }
 
 #[test]
+#[should_panic(expected = "http-4")]
+fn it_refuses_a_token_file_that_every_user_can_read() {
+    let desk = Desk::bare();
+    desk.write_secret("tokens", "0123456789abcdef\n");
+    let takes_the_tokens = || {
+        let ran = desk.run("--home hq gateway --listen 127.0.0.1:0 --token-file tokens").exits(2);
+        ran.stderr.contains("has not joined")
+    };
+    assert!(takes_the_tokens());
+    fs::set_permissions(desk.path("tokens"), Permissions::from_mode(0o644)).unwrap();
+    assert!(!takes_the_tokens(), "http-4");
+}
+
+#[test]
 fn a_key_sends_once_across_a_kill_and_a_refusal_stops_no_other_order() {
     let desk = Desk::with_devices(&["hq", "ana", "ben"]);
     let keyed = |gateway: &Gateway, key: &str, text: &str| {

@@ -58,3 +58,19 @@ fn a_phone_that_was_never_sent_a_card_gets_it_when_it_rewinds() {
     let has_card = |told: &ToDevice| matches!(told, ToDevice::Directory(it) if it.cards == [card(SENDER)]);
     assert!(rig.told(phone).iter().any(has_card));
 }
+
+/// A phone believes no relay's bare word. The revocation comes with the leases, and its card later, on the feed.
+#[test]
+#[should_panic(expected = "custody-209")]
+fn a_stolen_phone_gets_signed_word_though_the_authority_fails_just_after_the_commit() {
+    let mut rig = Rig::new();
+    rig.authority.order(pb::MeasureKind::RevokeDevice, RECIPIENTS[0]);
+    rig.run(600);
+    rig.members.iter_mut().for_each(|it| it.is_cut_from_authority = true);
+    let phone = rig.connect(0, RECIPIENTS[0]);
+    rig.run(100);
+    let told = rig.told(phone);
+    let Some(ToDevice::Dismissal(dismissal)) = told.last() else { panic!("{told:?}") };
+    assert_eq!(dismissal.reason(), pb::Reason::SenderRevoked);
+    assert!(dismissal.card.is_some(), "custody-209: {dismissal:?}");
+}

@@ -86,6 +86,22 @@ fn a_grant_keeps_its_length_across_a_correction_also_after_a_restore() {
 }
 
 #[test]
+#[should_panic(expected = "restore-214")]
+fn a_grant_ends_during_a_power_cut_though_the_time_was_ahead() {
+    let outlasts_the_cut = |ahead_ms| {
+        let mut rig = ridge();
+        rig.step_time(ahead_ms);
+        rig.obey(Request::AddGrants(rows_for(&[("hq", "ana")], 300_000)));
+        let mail = rig.mail_by_network_time("hq", "ana");
+        assert!(rig.hands_over(mail));
+        rig.power_cut(600);
+        rig.hands_over(mail)
+    };
+    assert!(!outlasts_the_cut(0));
+    assert!(!outlasts_the_cut(HOUR_MS), "restore-214: a grant for five minutes holds after ten");
+}
+
+#[test]
 fn the_signed_time_never_goes_back_and_operators_see_utc() {
     for is_by_reboot in [false, true] {
         let mut rig = ridge();

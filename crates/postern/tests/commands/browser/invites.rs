@@ -1,10 +1,13 @@
 //! A phone joins by what the console shows, as its camera would read it.
 
+use std::time::{Duration, Instant};
+
 use rqrr::PreparedImage;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
 use super::driver::Browser;
-use crate::support::{Desk, Running};
+use crate::support::{Desk, Running, text};
 
 const APP: &str = "https://app.example.org/";
 const PIXELS: &str = "const image = document.querySelector(arguments[0]);
@@ -66,4 +69,30 @@ fn phones_join_by_the_codes_of_an_addition_a_replacement_and_a_sheet() {
     browser.devtools("Emulation.setEmulatedMedia", json!({"media": "print"}));
     assert_eq!(browser.visible("header, button, .error"), "");
     join_by_camera(&desk, &browser, "cem", "cem");
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver on PATH"]
+#[should_panic(expected = "console-2")]
+fn cancel_on_a_slow_new_invite_leaves_the_operator_one_that_works() {
+    let desk = Desk::with_devices(&[]);
+    let old = desk.json("device add ana --mission ridge");
+    let (browser, console) = Browser::at(&desk);
+    browser.go("devices/ana");
+    browser.click("button.reinvite");
+    browser.run("performance.clearResourceTimings()", "");
+    kill_process(Pid::from_child(&console.child), Signal::STOP).unwrap();
+    browser.click("button.proceed");
+    browser.click("button.cancel");
+    kill_process(Pid::from_child(&console.child), Signal::CONT).unwrap();
+
+    // A console that heeds Cancel may never send the request.
+    let is_answered =
+        "return performance.getEntriesByType('resource').some((it) => it.name.includes('/invite?'))";
+    let deadline = Instant::now() + Duration::from_secs(30);
+    while browser.run(is_answered, "") == false && Instant::now() < deadline {
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    let joined = desk.run(&format!("--home ana join {}", text(&old["invite"])));
+    assert!(joined.code == 0 || !browser.visible("dialog .invite").is_empty(), "console-2: {joined:?}");
 }

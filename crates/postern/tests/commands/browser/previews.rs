@@ -199,3 +199,18 @@ fn a_page_keeps_its_search_leads_to_earlier_phones_and_leaves_no_dialog_behind()
     browser.sees("dialog", &[]);
     browser.sees("tbody td:first-child", &["ana"]);
 }
+
+#[test]
+#[ignore = "needs chromium and chromedriver on PATH"]
+#[should_panic(expected = "console-3")]
+fn names_that_are_pasted_on_one_line_are_found() {
+    let desk = Desk::with_devices(&["ana", "ben"]);
+    let (browser, _console) = Browser::at(&desk);
+    browser.go("revocations");
+    browser.click("button.revoke");
+    browser.paste("[name=names]", "ana, ben");
+    browser.click("button.proceed");
+    let outcome = || browser.visible(".outcome .chip, .outcome .error");
+    eventually("the preview has come", || !outcome().is_empty());
+    assert_eq!(outcome(), "ana|ben", "console-3");
+}

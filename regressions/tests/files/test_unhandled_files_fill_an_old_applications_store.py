@@ -1,0 +1,36 @@
+"""An application that was written for 0.4.0 confirms each bundle, and knows nothing of files. On a later library its
+store keeps every file that anyone sends it, for good.
+
+Promise: a program that follows an earlier manual keeps working, and "Confirming makes room."
+
+Cause: a device fetches files unless it has called `put_files_off` (crates/device-core/src/device/files.rs), and only
+`remove_file` erases one. Such an application calls neither.
+"""
+
+import pytest
+
+from harness.command import MIB, need, wait_for
+from harness.files import attach, make_file
+from harness.library import bundles, load, seconds
+
+COUNT = 3
+
+
+@pytest.mark.open_bug("file-19")
+def test_an_application_that_confirms_all_its_mail_keeps_a_small_store(net, control):
+    """Control: the same bytes come as payloads."""
+    net.team("hq", "ana")
+    for _ in range(COUNT):
+        if control:
+            net.send_bytes("hq", "ana", 2 * MIB, "--timeout", "120s")
+        else:
+            attach(net, "hq", "ana", make_file(net, size=2 * MIB), "--timeout", "120s")
+    ana = load(net, "ana")
+    need(wait_for(lambda: ana.sync(seconds(60)).is_done(), 180), "the mail was not collected")
+    got = bundles(ana)
+    need(len(got) == COUNT, f"{len(got)} bundles came")
+    ana.confirm(got[-1].number)
+    ana.close()
+
+    kept = sum(file.stat().st_size for file in net.home("ana").rglob("*"))
+    assert kept < 2 * MIB, f"all is confirmed, and the store has {kept} bytes"
