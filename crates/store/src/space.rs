@@ -417,21 +417,22 @@ impl Space {
         self.recycling -= i64::from(spare.is_some());
         let segment = &log.segments[&id];
         let [index, draft] = drafts_of(segment);
-        let mut litter = Vec::from_iter((segment.index_bytes > 0).then_some(index));
+        let has_index = segment.index_bytes > 0;
         match (outcome, spare) {
             (Ok(_), Some(number)) => {
                 let residue = if segment.is_dangerous() { Residue::Dangerous } else { Residue::Harmless };
                 self.spares.push(Spare { number, residue });
                 log.segments.remove(&id);
             }
-            (Ok(_), None) => litter.push(draft),
+            (Ok(_), None) => shred(log, vec![draft]),
             (Err(error), _) if error.lacks_space() || error.is_missing() => {
-                litter.extend([segment.index_file(), segment.file.clone(), draft])
+                shred(log, vec![segment.index_file(), segment.file.clone(), draft])
             }
             (Err(error), _) => return log.fail(&error),
         }
-        if !litter.is_empty() {
-            shred(log, litter);
+        // By itself, or a bad block in it would keep the segment from being wiped.
+        if has_index {
+            shred(log, vec![index]);
         }
     }
 
