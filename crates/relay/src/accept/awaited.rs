@@ -17,7 +17,10 @@ impl Accepting<'_> {
     pub(super) fn tell_of_awaited_files(&mut self, route: Route, grant: GrantId, later: Later) {
         let Some(edge) = self.custody.directory().edge(grant) else { return };
         let count = if matches!(later, Later::All) { TOLD_AT_ONCE } else { 1 };
-        let slips = self.custody.slips_on(edge).take(LOOKED_AT_MAX);
+        let mut slips = self.custody.slips_on(edge).take(LOOKED_AT_MAX).peekable();
+        if slips.peek().is_none() || !self.accepts.searched.insert(grant) {
+            return;
+        }
         for slip in slips.filter(|it| self.custody.lacks_last_piece(it)).take(count) {
             self.accepts.senders.mention(route, slip, count);
         }

@@ -62,7 +62,7 @@ impl Accepting<'_> {
                 return Ok(());
             }
         }
-        self.accepts.choosing = Slice::begin();
+        self.accepts.begin_frame(Slice::begin());
         self.take(net, Route::direct(session), sender, frame)
     }
 
@@ -82,7 +82,7 @@ impl Accepting<'_> {
                 self.accepts.senders.refuse_as_busy(route, &submit)
             }
             Some(frame) if !is_resting || matches!(frame, FromDevice::Watch(_)) => {
-                self.accepts.choosing = if is_resting { Slice::default() } else { Slice::begin() };
+                self.accepts.begin_frame(if is_resting { Slice::default() } else { Slice::begin() });
                 // The fault is the sender's, and must not end a link that others depend on.
                 if let Err(error) = self.take(net, route, sender, frame) {
                     tracing::debug!(%error, %sender, "a forwarded frame is malformed");

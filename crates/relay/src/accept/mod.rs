@@ -25,6 +25,8 @@ mod vouch;
 mod watch;
 mod watchers;
 
+use std::collections::BTreeSet;
+
 use postern_wire::{BootTime, GrantId, IdMap, IdSet, LinkId, Place, RelayId};
 
 use self::answers::Senders;
@@ -61,6 +63,8 @@ pub(crate) struct Accepts {
     ends: IdMap<GrantId, Ends>,
     /// What the present frame may spend on choosing receipts for a byte budget. Past that, its sender gets them all.
     choosing: Slice,
+    /// The edges whose slips have been gone through for the present frame, which may name one any number of times.
+    searched: BTreeSet<GrantId>,
     words: Ration,
     outages: Outages,
 }
@@ -114,6 +118,11 @@ impl Accepts {
         if let Some(watcher) = &mut ends.watcher {
             watcher.offer(&mut self.senders, grant, place, wanted);
         }
+    }
+
+    fn begin_frame(&mut self, choosing: Slice) {
+        self.choosing = choosing;
+        self.searched.clear();
     }
 
     pub(crate) fn session_ended(&mut self, session: LinkId) {

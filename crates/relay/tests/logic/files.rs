@@ -503,3 +503,26 @@ fn a_piece_that_comes_behind_its_fence_does_not_hide_the_cause() {
     let (parcels, news) = fetched(rig, phone);
     assert_eq!((parcels.len(), news.first().map(pb::FileNews::fault)), (0, Some(pb::FileFault::Damaged)));
 }
+
+#[test]
+fn a_frame_that_names_an_edge_again_and_again_goes_through_its_slips_once() {
+    let mut rig = with_map();
+    for part in 0..4 {
+        let of_stored_run =
+            |last| pb::Slip { file: [&slip().file[..14], &[part, last]].concat().into(), ..slip() };
+        let slips = pb::Slips { slips: (0..=u8::MAX).map(of_stored_run).collect(), ..Default::default() };
+        assert!(ask_about_slips(&mut rig, 0, slips).unwrap().are_kept);
+    }
+    let envelope = signed(order()).bytes().clone();
+    let envelopes = (1..=1_000).map(|ticket| pb::Ticketed { ticket, envelope: envelope.clone() }).collect();
+    for frame in [
+        FromDevice::Watch(pb::Watch { grants: vec![order().grant.to_bytes(); 1_000], ..Default::default() }),
+        FromDevice::Submit(pb::Submit { envelopes, body: b"orders"[..].into(), ..Default::default() }),
+    ] {
+        let sender = rig.connect(0, SENDER);
+        rig.steps_at_once = 0;
+        rig.send(sender, frame);
+        rig.run(100);
+        assert!(rig.steps_at_once < crate::large::STEPS_AT_ONCE_MAX, "{}", rig.steps_at_once);
+    }
+}

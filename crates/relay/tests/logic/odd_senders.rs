@@ -54,7 +54,11 @@ fn a_malformed_upload_ends_no_link_between_relays() {
     rig.send(sender, FromDevice::Watch(pb::Watch { grants: grants.clone(), ..Default::default() }));
     rig.run(10);
     let (bundle, data) = (vec![0; 15].into(), vec![0].into());
-    rig.send(sender, FromDevice::Upload(pb::Upload { bundle, data, grants, ..Default::default() }));
+    let upload = FromDevice::Upload(pb::Upload { bundle, data, grants, ..Default::default() });
+    // A forwarder of release 0.5.0 does not read the id.
+    let custodian = (1..3).find(|relay| rig.link_from(0, *relay).is_some()).unwrap();
+    rig.forward(sender, SENDER, custodian, upload.clone());
+    rig.send(sender, upload);
     for _ in 0..10 {
         rig.run(1);
         assert_eq!(rig.peer_links(0), 1);

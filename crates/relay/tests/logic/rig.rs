@@ -477,13 +477,15 @@ impl Rig {
         );
     }
 
-    /// On the link that relay `via` has dialled.
+    /// The link that relay `via` has dialled.
+    pub(crate) fn link_from(&self, via: usize, to: usize) -> Option<LinkId> {
+        let peers = self.members[to].ends.iter().filter(|(_, end)| matches!(end, End::Peer(_)));
+        peers.map(|(link, _)| *link).find(|link| usize::from((link.0 >> 24) as u8) == via)
+    }
+
     pub(crate) fn ask_as_peer(&mut self, via: usize, to: usize, request: pb::peer_request::Kind) {
-        let is_dialled_by_via = |link: &LinkId| usize::from((link.0 >> 24) as u8) == via;
-        let (now, member) = (self.now(), &mut self.members[to]);
-        let mut peers = member.ends.iter().filter(|(_, end)| matches!(end, End::Peer(_)));
-        let (&link, _) = peers.find(|(link, _)| is_dialled_by_via(link)).unwrap();
-        member.deliver(now, link, &pb::PeerRequest { kind: Some(request) });
+        let (now, link) = (self.now(), self.link_from(via, to).unwrap());
+        self.members[to].deliver(now, link, &pb::PeerRequest { kind: Some(request) });
     }
 
     /// What is written to the device from now on stays in the relay's socket for that many steps.
