@@ -21,3 +21,5 @@ Believing `EIO` after a minute, with no look at other blocks, loses everything w
 
 **Cost.** A really missing file or bad block is repaired a minute later. A start has no minute to spare, and believes a block that fails twice, a second apart, on a disk that reads others. If no block of a
 long file can be read, the relay does not start until the file is removed.
+
+**Review.** On real processes with `EIO`, a phone got all its mail from the one custodian that could read it. With another bad block on each of the three, it heard *delayed*, and had all 100 bundles on its next call. Removing an unreadable file brought its mail back. Found: custody-233 and custody-234.

@@ -29,3 +29,5 @@ seen to fail without their fixes, and the fifth on that first version.
 **Cost.** If spares are made too slowly, a merge is now spoilt and asked for again; we did not measure that. Tiny test stores are exempt outside `full-disks`, since one body exceeds their reserve.
 While the reserve is short, a sweep may rewrite 8 MiB to gain 8 KiB. Small expired bundles can keep their bodies until there is room, though the gate releases none. A short file's erasure waits too, and
 `status` says so.
+
+**Review.** Three full stores of 0.5.0 were upgraded, and two of the relays killed six times just after their starts while another file took all free space. They still delivered and revoked. A lead, by reading: a disk whose dead bytes are all in short runs stays full while the reserve is not whole.

@@ -21,3 +21,5 @@ a relay has seen how few blocks are free. Taking the inodes instead filled the d
 The simulator's scene at first passed without the fix too, since under a steady load one relay always had everything. With a burst in each zone, seed 11 fails without it.
 
 **Cost.** Two optional fields between relays. A peer on 0.5.0 still sends the bundles, so the fix needs the peers upgraded. A full relay no longer fetches bundles only to drop them.
+
+**Review.** Only read. The scene asserts what it did, but now skips where its set-up failed, so the Rust tests carry this fix.

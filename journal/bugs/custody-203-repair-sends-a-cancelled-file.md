@@ -18,3 +18,5 @@ list of what counts as progress. The second counted answers that the asker itsel
 On real processes, `test_cancelled_file_keeps_a_relay_from_handing_off.py` and `test_repair_loops_on_a_cancelled_file.py`.
 
 **Cost.** A fast hash of each merged envelope and receipt.
+
+**Review.** Only read. No other kind of note can pass for the fence of a file at a start, and an answer that brings papers also brings records, so it does not count as empty.

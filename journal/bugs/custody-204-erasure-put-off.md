@@ -12,3 +12,5 @@ gives way to sweeps that make room only until its deadline. Three minutes past i
 **Tests.** `later_erasures_put_no_earlier_one_off` in the store, which failed before, and `an_erasure_that_is_late_says_so`. In one run of `test_later_revocations_put_an_erasure_off.py` the bundle went between 496 and 558 s.
 
 **Cost.** A segment that would soon have died by itself may now be swept before an emptier one.
+
+**Review.** Only read, with no find.

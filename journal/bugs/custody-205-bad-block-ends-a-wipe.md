@@ -14,3 +14,5 @@ The exception is a file system that has no room to overwrite. It does not overwr
 **Tests.** `a_file_that_cannot_be_overwritten_is_kept_until_it_can` in the store, and `test_one_bad_block_leaves_a_revoked_phones_mail_unerased.py`.
 
 **Cost.** 256 syncs for each MiB with a bad block, at each try. A kept file does not count towards `disk_bytes_max`.
+
+**Review.** Found custody-230. A spare that is kept for its bad block keeps its name, and the next start took it for a segment. In each try the erasure of that start ended the segment before anything was written to it. Under load a write may come first.

@@ -17,3 +17,5 @@ no room for a chunk, the sender is asked once to resubmit, which phones on 0.5.0
 that follows is refused as *busy*, and the phone begins again at another relay while its chunks wait at the first. The forwarder has to slow the phone down instead.
 
 **Cost.** Up to 4,096 small entries for each session that uploads through a forwarder.
+
+**Review.** The custodian was killed, or frozen, 4 MiB into a bundle of 12 MiB with a file of 6. Both times the phone uploaded 18 MiB, and the file arrived whole.

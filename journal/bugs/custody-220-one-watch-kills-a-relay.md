@@ -13,3 +13,5 @@ We first meant to drop repeated grants from the frame. But a Submit of repeats d
 **Tests.** `a_frame_that_names_an_edge_again_and_again_is_no_more_work_than_a_turn_may_take` took 10 million steps at once without the fix, and allows 100,000. The tester's scene passes with its control.
 
 **Cost.** A sender whose one frame needs over 32,768 looks can get more receipts than its budget allowed for.
+
+**Review.** The same frame still bought work through slips: custody-231.

@@ -11,3 +11,5 @@
 **Tests.** `test_sparse_numbers_cost_relays_their_leases`, which the tester saw fail, and `numbers_that_are_far_apart_take_a_few_steps_each_and_stay_exact`.
 
 **Cost.** 24 bytes for each edge on which a boot has handed something over.
+
+**Review.** Only read, with no find.

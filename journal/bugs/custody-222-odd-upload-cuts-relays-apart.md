@@ -11,3 +11,5 @@
 **Tests.** `a_malformed_upload_ends_no_link_between_relays`, seen to fail without the fix, and the tester's scene.
 
 **Cost.** Such a phone hears nothing of its malformed frame, where a custodian of its own hangs up.
+
+**Review.** Since custody-212's fix the forwarder reads the id itself and hangs up, so the test's frame no longer reached a custodian. The test now also forwards it as a relay of 0.5.0 does.

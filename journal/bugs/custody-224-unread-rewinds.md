@@ -11,3 +11,5 @@
 **Test.** `test_unread_rewinds_fill_a_relays_memory`, which the tester saw fail.
 
 **Cost.** None.
+
+**Review.** Only read, with no find.

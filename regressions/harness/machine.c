@@ -58,7 +58,7 @@ static int touches_bad_block(int file, size_t count, off64_t offset) {
     long long inode = setting("bad-inode");
     if (!inode || fstat(file, &about) || (long long)about.st_ino != inode) return 0;
     long long start = setting("bad-block");
-    return offset < start + 4096 && offset + (long long)count > start;
+    return start < 0 || (offset < start + 4096 && offset + (long long)count > start);
 }
 
 /* As on a real disk, a write of the whole block mends it. One of a part has to read the rest first, and fails. */

@@ -43,6 +43,10 @@ class Machines:
         self._set("bad-block", start)
         self._set("bad-inode", file.stat().st_ino)
 
+    def spoil_file(self, file: Path) -> None:
+        """Every block of it is bad for good. Put it on tmpfs, where a relay has no quicker way to read the cache."""
+        self.spoil_block(file, -1, for_good=True)
+
     def delay_look_ups(self, seconds: int) -> None:
         """Of names such as `named-127.0.0.1`, which no name server is asked for."""
         self._set("look-up", seconds)

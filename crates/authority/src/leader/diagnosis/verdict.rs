@@ -24,6 +24,8 @@ struct Custodian {
     relay: RelayId,
     stores: bool,
     releases: bool,
+    /// It can read all that it has tried to. Otherwise nobody knows whose mail it cannot.
+    reads: bool,
     is_whole: bool,
 }
 
@@ -183,10 +185,12 @@ fn tally(view: View, survey: &Survey, conditions: &Conditions, is_hopeful: bool)
             let is_whole = survey.is_whole(partition, relay) || conditions.of(relay) == Condition::Unheard;
             let is_counted =
                 roster.custody(partition).is_some_and(|it| counts(it, zone, roster.effective_epoch));
+            let report = view.reign.relays().tracker.recent_report(relay, view.now);
             Custodian {
                 relay,
                 stores: stores && is_counted && !conditions.saves_nothing(relay),
                 releases,
+                reads: report.is_none_or(|it| it.read_fault.is_none()),
                 is_whole,
             }
         };
@@ -206,8 +210,10 @@ fn tally(view: View, survey: &Survey, conditions: &Conditions, is_hopeful: bool)
         let can_clear = |it: &Custodian| {
             conditions.of(it.relay) != Condition::DiskStuck || custodians.iter().any(|other| other.stores)
         };
+        let readers = custodians.iter().filter(|it| it.releases && it.reads).count();
         let releases = custodians
             .iter()
+            .filter(|it| it.reads || is_hopeful)
             .any(|it| it.releases && can_clear(it) && conditions.of(it.relay) != Condition::Unreachable);
         // A merge among all three finds every accepted bundle too.
         let all_meet = custodians.iter().all(|first| {
@@ -222,7 +228,8 @@ fn tally(view: View, survey: &Survey, conditions: &Conditions, is_hopeful: bool)
         tally.closed += usize::from(!releases);
         tally.delayed += usize::from(releases && !vouches(None) && !all_meet && !has_survivor);
         tally.exposed += usize::from(
-            custodians.iter().any(|lost| !accepts(Some(lost.relay)) || !vouches(Some(lost.relay))),
+            readers < 2
+                || custodians.iter().any(|lost| !accepts(Some(lost.relay)) || !vouches(Some(lost.relay))),
         );
     }
     tally
