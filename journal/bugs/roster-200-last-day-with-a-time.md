@@ -13,3 +13,6 @@
 **Tests.** `a_last_day_with_a_time_ends_at_that_time` and `a_leaver_is_not_back_before_her_rehire_unless_her_status_says_so`, both seen to fail without the fix, and the scene.
 
 **Cost.** An export that writes a last day as `T00:00:00Z` takes its leaver out a day earlier than before.
+
+**Review.** Ten more spellings were played on 0.5.0 and on the fix. `11:59:59 PM` and `20270109T0800Z` held, and `24:00` is refused. The rest gave [roster-230](roster-230-days-offset-read-as-a-time.md) and [roster-232](roster-232-rehire-for-one-day.md).
+A last day of `23:59:59-08:00` with a rehire on the next day, written with no offset, counts as left. That errs early, and follows from dates being in UTC.

@@ -11,3 +11,5 @@
 **Tests.** `a_mapping_with_letters_that_cannot_be_read_is_refused`, seen to fail without the fix, and the scene.
 
 **Cost.** Such a mapping must be saved again as UTF-8.
+
+**Review.** A mapping that 0.5.0 had drafted could now be refused: [roster-231](roster-231-drafted-mapping-refused.md).

@@ -11,3 +11,5 @@
 **Tests.** `no_grant_opens_before_its_start`, seen to fail without the fix, and the scene.
 
 **Cost.** East of UTC, a row that starts today is refused in the early morning, unless it has an offset. The message says so.
+
+**Review.** By reading, the comparison is right. A start with a zone's name could still be early: [roster-230](roster-230-days-offset-read-as-a-time.md).

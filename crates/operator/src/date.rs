@@ -29,6 +29,7 @@ impl FromStr for DateOrder {
     }
 }
 
+const WESTMOST: Offset = Offset::constant(-12);
 const ORDERS: [DateOrder; 3] = [DateOrder::DayFirst, DateOrder::MonthFirst, DateOrder::YearFirst];
 
 /// The orders that a file's dates leave possible. A spreadsheet rewrites the dates that it understands and leaves the
@@ -112,12 +113,31 @@ pub fn authority_time(moment: Timestamp) -> postern_wire::Time {
 
 /// Whether the text names a day, and no moment in it. Many exports write a day with the time 00:00 and no offset.
 pub(crate) fn is_whole_day(text: &str) -> bool {
+    if split_off_offset(text).is_some() {
+        return true;
+    }
     if let Ok(moment) = text.parse::<DateTime>() {
         return moment.time() == Time::midnight() && text.parse::<Timestamp>().is_err();
     }
     let Some((_, clock)) = split_off_clock(text) else { return text.parse::<Timestamp>().is_err() };
     let names_zone = ["+", "-", "Z", "UTC", "GMT"].iter().any(|it| clock.to_uppercase().contains(it));
     !names_zone && read_clock(clock).is_some_and(|(time, _)| time == Time::midnight())
+}
+
+/// The moment as the text's own clock shows it.
+pub(crate) fn as_written(text: &str, moment: Timestamp) -> DateTime {
+    let of_clock = || Some(read_clock(split_off_clock(text)?.1)?.1);
+    split_off_offset(text).map(|it| it.1).or_else(of_clock).unwrap_or(Offset::UTC).to_datetime(moment)
+}
+
+/// XML writes a day with its offset and no time, as in `2027-03-21-08:00`.
+fn split_off_offset(text: &str) -> Option<(&str, Offset)> {
+    let (day, offset) = text.split_at(text.rfind(['+', '-'])?);
+    let offset = strtime::parse("%:z", offset).ok()?.offset()?;
+    let has_time = day.contains(':') || text.parse::<Timestamp>().is_ok();
+    // Elsewhere a dash may only part a date from its time.
+    let is_west = text.len() == "2027-03-21-08:00".len() && day.parse::<Date>().is_ok() && offset >= WESTMOST;
+    (!has_time && (is_west || text.contains('+'))).then_some((day, offset))
 }
 
 fn split_off_clock(text: &str) -> Option<(&str, &str)> {
@@ -129,8 +149,12 @@ fn read(text: &str, order: DateOrder) -> Option<Timestamp> {
     if let Ok(time) = text.parse::<Timestamp>() {
         return Some(time);
     }
+    if let Some((day, offset)) = split_off_offset(text) {
+        return offset.to_timestamp(read_day(day, order)?.into()).ok();
+    }
     if let Ok(time) = text.parse::<DateTime>() {
-        return TimeZone::UTC.to_timestamp(time).ok();
+        // The parser passes over a zone's name, as in `18:00[Asia/Tokyo]`.
+        return TimeZone::UTC.to_timestamp(time).ok().filter(|_| !text.contains('['));
     }
     let (date, (time, offset)) = match split_off_clock(text) {
         None => (text, (Time::midnight(), Offset::UTC)),
@@ -224,6 +248,13 @@ mod tests {
     }
 
     #[test]
+    fn a_days_offset_is_no_time() {
+        assert_all("2027-03-20T15:00Z", &["2027-03-21+09:00", "21 March 2027 +09:00"]);
+        assert_all("2027-03-21T08:00Z", &["2027-03-21-08:00", "2027-03-21 - 08:00"]);
+        assert_all("2027-03-21T18:00Z", &["2027-03-21-18:00", "2027-03-22T03:00+09:00[Asia/Tokyo]"]);
+    }
+
+    #[test]
     fn a_short_year_may_be_of_the_last_century() {
         assert_all("1998-03-15T00:00Z", &["15-Mar-98", "3/15/98", "15.3.98"]);
     }
@@ -241,6 +272,7 @@ mod tests {
             ("46467", "a number"),
             ("2027-02-30", "not a date"),
             ("21/03/2027 18:30 CET", "not a date"),
+            ("2027-03-21T18:30[Asia/Tokyo]", "not a date"),
             ("March 21", "not a date"),
         ] {
             assert!(parse_date(text, None).unwrap_err().contains(cause), "{text}");

@@ -470,3 +470,20 @@ fn no_grant_opens_before_its_start() {
         assert_eq!(read(start).unwrap().rows.len(), 1, "{start}");
     }
 }
+
+#[test]
+fn a_last_day_with_only_an_offset_counts_to_its_end_there() {
+    let stays = |day| staying(&file("End date", "", day), &today()).unwrap().len() == 2;
+    assert!(stays("2027-03-10-08:00") && stays("2027-03-10+02:00"));
+    assert!(!stays("2027-03-09-08:00") && !stays("2027-03-10+13:00"));
+}
+
+#[test]
+fn a_rehire_on_the_morning_of_the_last_day_has_not_followed_it() {
+    let is_back = |day| {
+        let file = file("End date,Rehire date", ",", &format!("2027-03-01,{day}"));
+        staying(&file, &today()).unwrap().len() == 2
+    };
+    assert!(!is_back("2027-03-01 08:00") && !is_back("2027-03-01T17:00-08:00"));
+    assert!(is_back("2027-03-02") && is_back("2027-03-02T08:00+09:00"));
+}

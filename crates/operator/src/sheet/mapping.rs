@@ -187,8 +187,9 @@ impl Mapping {
         let mut problems = Problems::default();
         let mut note = |key: &str, value: &Spanned<String>, is_repeat: Result<bool, String>| {
             let repeat = "another line has the same in another spelling: keep one";
-            // It would match nothing, and so keep a leaver in.
-            if key.contains(char::REPLACEMENT_CHARACTER) {
+            // It would match nothing, and so keep a leaver in. But a column's heading may be as garbled in the sheet,
+            // and where it is not, the unknown column stops the run.
+            if key.contains(char::REPLACEMENT_CHARACTER) && !saved.column.contains_key(key) {
                 let fault = format!("{key:?} has a letter that cannot be read: save the mapping as UTF-8");
                 problems.push(line_at(value.span().start), fault);
             } else if let Some(fault) = is_repeat.map_or_else(Some, |it| it.then(|| repeat.into())) {

@@ -6,7 +6,7 @@ use jiff::{SignedDuration, Timestamp};
 use postern_names::name_key;
 
 use super::{Listed, Reader};
-use crate::date::is_whole_day;
+use crate::date::{as_written, is_whole_day};
 use crate::sheet::columns::Column;
 use crate::sheet::documented::SURELY_GONE;
 use crate::sheet::mapping::{Field, Verdict, line};
@@ -55,7 +55,7 @@ impl Reader<'_> {
         if column.has_no_date(day) {
             return Ok(false);
         }
-        let rest = if !column.is_count() && is_whole_day(day) { DAY } else { SignedDuration::ZERO };
+        let rest = if names_whole_day(column, day) { DAY } else { SignedDuration::ZERO };
         let is_over = |end| {
             let date = Offset::UTC.to_datetime(end).date();
             let may_be_never = date < FIRST_TRUE_DAY || DAYS_FOR_NEVER.contains(&date);
@@ -74,8 +74,12 @@ impl Reader<'_> {
         let is_active = self.sheet.standing(row) == Verdict::Active;
         let has_come = |day| day <= self.reading.now || is_active && self.may_have_come(day);
         for column in self.sheet.all(field).filter(|it| !it.has_no_date(row.cell(it.place))) {
-            let is_back =
-                |end| self.sheet.judge(column, row.cell(column.place), |it| it > end && has_come(it));
+            let start = row.cell(column.place);
+            let follows = |first, last| match names_whole_day(last_day, end) {
+                true => as_written(start, first).date() > as_written(end, last).date(),
+                false => first > last,
+            };
+            let is_back = |last| self.sheet.judge(column, start, |it| follows(it, last) && has_come(it));
             if self.sheet.judge(last_day, end, is_back)?? {
                 return Ok(Some(column));
             }
@@ -151,6 +155,10 @@ impl Reader<'_> {
     pub(super) fn said_of(&self, name: &str) -> Option<Verdict> {
         self.sheet.mapping.loose_words.verdict(&name_key(name))
     }
+}
+
+fn names_whole_day(column: &Column, cell: &str) -> bool {
+    !column.is_count() && is_whole_day(cell)
 }
 
 /// Of a unit, a place or the like.
