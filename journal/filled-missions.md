@@ -44,3 +44,8 @@ The model played 53,000 fresh seeds on the way, which found the last three wrong
 - A card for each device whose zone has changed. The audit names each, where it used to count them.
 - A sync reads the audit trail once if any mission is filled.
 - An import that ends memberships waits for their commit. None of this was timed.
+
+**Review.** An independent reviewer played about 35 stories on real processes. These held: a sync takes back a joiner's place, also with ids, among 3,000 joiners, after a new phone and after a restore. A thief's zone, fill and regrant are closed after a restore or a new phone. A former lead commands nothing.
+After an upgrade, those who had dropped out under 0.5.0 collect nothing, with relays and phones of 0.5.0 too.
+Five did not: permit-230 to -234. In four of them the model had been taught what the code does, so no number of seeds could have shown them.
+What a lead of the thief's making had ordered flows again when a roster brings her back as a member, as it does in an ordinary mission.

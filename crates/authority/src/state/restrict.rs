@@ -109,6 +109,9 @@ impl State {
         self.directory.note_joinings(&change.moves, now);
         let outdated = self.directory.count_outdated();
         self.directory.regroup(&change.moves, order.issue);
+        if !change.ignores_fills && !change.filling.is_roster {
+            self.directory.confirm_by_name(&change.moves, order.issue);
+        }
         let left: BTreeSet<_> =
             change.moves.iter().filter(|it| it.part == Part::Outsider).map(|it| &it.mission).collect();
         left.into_iter().for_each(|mission| self.witness_left_mission(mission));

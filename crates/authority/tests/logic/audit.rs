@@ -28,7 +28,8 @@ fn revoke(rig: &mut Rig, names: &[impl AsRef<str>]) {
 #[test]
 fn the_words_of_a_name_are_not_gathered_from_other_people() {
     let mut rig = Rig::new(1);
-    rig.add_devices("ridge", &["Quentin Nowak"]);
+    let add = AddDevices { corrects_nothing: true, ..device_rows("ridge", &["Quentin Nowak"]) };
+    ask!(rig, Request::AddDevices(add) => DevicesAdded);
     let others =
         ["Quentin Abara", "Ola Nowak", "Quentin Nowakowski", "Quentin Nowak Jr", "Nowak, Eva", "Quentin Li"];
     rig.add_devices("nowak-pass", &others);

@@ -180,6 +180,7 @@ struct Departure {
     were_leads: bool,
     is_half_of_move: bool,
     kind: LeavingKind,
+    named_at: Time,
 }
 
 /// Each edge is here by its latest grant.
@@ -411,6 +412,7 @@ impl Difference {
                     were_leads: Some(it.were_leads),
                     is_half_of_move: it.is_half_of_move,
                     leaving: it.kind.into(),
+                    named_at: it.named_at.0,
                     holds_untagged: true,
                     before: self.now.0,
                     ..released
@@ -502,7 +504,10 @@ impl Difference {
         let moves_on = self.outlook.undecided.contains(&directory.devices()[device].line);
         let [were_leads, is_half_of_move] = [leads, moves_on].map(|it| it && !directory.is_replaying_release);
         let kind = self.kind_of_leaving(directory, device, mission);
-        let departure = Departure { mission, is_suspension, were_leads, is_half_of_move, kind };
+        let named_at =
+            (kind == LeavingKind::Reservation).then(|| directory.leavings().named_at(device, mission));
+        let named_at = named_at.flatten().unwrap_or_default();
+        let departure = Departure { mission, is_suspension, were_leads, is_half_of_move, kind, named_at };
         self.left.entry(departure).or_default().extend(directory.leavings().phones(device));
         self.leaving.push((device, mission));
     }

@@ -44,6 +44,15 @@ pub(crate) struct Leaving {
     /// This and the next are as in [`LeavingKind`].
     pub is_exception: bool,
     pub is_reservation: bool,
+    /// See [`pb::Measure::named_at`].
+    pub named_at: Time,
+}
+
+/// A return to the roster with a reservation.
+#[derive(Clone, Copy)]
+pub(super) struct Reinstatement {
+    pub at: Time,
+    pub named_at: Time,
 }
 
 /// What relays were last told of a phone that a filled mission had taken in.
@@ -68,8 +77,8 @@ pub(crate) struct Holds {
     suspensions: BTreeSet<(DeviceId, MissionTag)>,
     /// Kept apart from the leavings, since they say nothing of a device's own missions or its explicit grants.
     pub(super) dropouts: BTreeMap<(DeviceId, MissionTag), Dropout>,
-    /// When each last came back to the roster with a reservation.
-    pub(super) reinstated: BTreeMap<(DeviceId, MissionTag), Time>,
+    /// The last of each.
+    pub(super) reinstated: BTreeMap<(DeviceId, MissionTag), Reinstatement>,
 }
 
 impl Holds {
@@ -216,6 +225,7 @@ impl Holds {
                     is_half_of_move: measure.is_half_of_move,
                     is_exception,
                     is_reservation: kind == LeavingKind::Reservation || (is_exception && is_with_roster),
+                    named_at: Time(measure.named_at),
                 };
                 self.last_moves.insert(membership.0, at);
                 self.leavings.insert(membership, leaving);
@@ -239,8 +249,9 @@ impl Holds {
         self.dropouts.remove(&membership);
         if mission == ROSTER {
             for (membership, leaving) in self.leavings.range_mut(all_of(phone)) {
-                self.reinstated
-                    .extend(std::mem::take(&mut leaving.is_reservation).then_some((*membership, at)));
+                if std::mem::take(&mut leaving.is_reservation) {
+                    self.reinstated.insert(*membership, Reinstatement { at, named_at: leaving.named_at });
+                }
             }
         }
     }

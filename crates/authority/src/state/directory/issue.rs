@@ -346,10 +346,14 @@ impl Directory {
             moves
                 .iter()
                 .for_each(|it| it.part.enter(&mut memberships, self.open_mission(&it.mission), issue));
-            self.set_memberships(device, memberships);
-            if !self.note_memberships(device) {
-                self.revise_card(device);
-            }
+            self.record_memberships(device, memberships);
+        }
+    }
+
+    pub(super) fn record_memberships(&mut self, device: DeviceIndex, memberships: Vec<Membership>) {
+        self.set_memberships(device, memberships);
+        if !self.note_memberships(device) {
+            self.revise_card(device);
         }
     }
 

@@ -216,7 +216,8 @@ pub(super) fn add(call: &mut Call, mut rows: DeviceRows, add: AddDevices) -> Out
     new.iter().for_each(|device| check::push_listed(&mut added.names, || device.name.to_string()));
     let audit = match &[&new[..], &repairs].concat()[..] {
         [] => Vec::new(),
-        [only] if corrected == 0 => vec![call.audit("device add", only.name.to_string())],
+        [only] if add.corrects_nothing => vec![call.audit("device add", only.name.to_string())],
+        [only] if corrected == 0 => vec![call.audit("device import", only.name.to_string())],
         all => vec![call.audit(
             "device import",
             format!("{}: {}", check::count(all.len(), "device"), names::of_import(all)),

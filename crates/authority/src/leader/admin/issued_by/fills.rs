@@ -1,6 +1,6 @@
 //! What a key has done that puts devices into filled missions with no membership on record to show for it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use postern_admin::{Action, Fill};
 use postern_wire::pb::LeavingKind;
@@ -60,4 +60,26 @@ pub(super) fn exceptions_lifted_by(
         }
     }
     lifted
+}
+
+/// The memberships that the key has made, of names that have been off the roster since. A return gives them another issue.
+pub(super) fn reserved_by(
+    state: &State,
+    is_hit: impl Fn(&Issue) -> bool,
+) -> BTreeSet<(DeviceIndex, MissionIndex)> {
+    let (devices, leavings) = (state.directory.devices(), state.directory.leavings());
+    let mut by_time = BTreeMap::<_, Vec<_>>::new();
+    for (phone, tag) in leavings.ever_reserved() {
+        if let Some(device) = devices.by_id(phone).map(|it| devices.holder(it))
+            && let Some((at, mission)) =
+                leavings.named_at(device, tag).zip(state.directory.missions().by_tag(tag))
+        {
+            by_time.entry(at).or_default().push((device, mission));
+        }
+    }
+    let acts = state.audit.as_logged().filter_map(|entry| Some((entry, by_time.get(&entry.at)?)));
+    let own = acts.filter(|(entry, _)| {
+        state.operators.named(&entry.operator).into_iter().any(|by| is_hit(&Issue { by, at: entry.at }))
+    });
+    own.flat_map(|(_, memberships)| memberships).copied().collect()
 }

@@ -1,6 +1,7 @@
 //! The memberships, rules and zones that `--issued-by` selects. Left as they are, they would open new edges, and put a phone
 //! among the recipients of a mission's orders. A revocation takes them back, and a suspension suspends them.
-//! Those of other keys that the key has resumed are suspended again by either.
+//! Those of other keys that the key has resumed are suspended again by either. And where no membership is on record to
+//! bear a suspension, either rules it out by name.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,7 +11,7 @@ use postern_wire::pb::MeasureKind::{LeaveMission, ReturnToMission};
 use postern_wire::pb::author_dossier::Of;
 use postern_wire::{DeviceId, MissionTag};
 
-use super::fills::{by_zone, exceptions_lifted_by, rezoned_by};
+use super::fills::{by_zone, exceptions_lifted_by, reserved_by, rezoned_by};
 use crate::leader::admin::restrict::selection::was_issued;
 use crate::leader::admin::session::call::Call;
 use crate::state::{
@@ -21,13 +22,15 @@ pub(crate) struct Undoing {
     action: Action,
     footings: Vec<Footing>,
     resumed: Vec<Footing>,
+    /// What the key has opened, and no record shows: the exceptions that it has lifted, and leavers' reservations.
+    ruled_out: Vec<Footing>,
     /// The key gave these their ends, which the next good rule would keep. So a revocation ends them now.
     retimed: BTreeSet<MissionIndex>,
     /// The key has said whom these take in, which the next good rule would keep too.
     filled: BTreeSet<MissionIndex>,
     /// Only for a revocation, which leaves them in no zone. To move one back would give it that zone's orders.
     rezoned: BTreeSet<DeviceIndex>,
-    /// Likewise. These memberships had been ruled out by name, and are so again.
+    /// Where these memberships end, no fill is to bring them back.
     exceptions: BTreeSet<(DeviceIndex, MissionIndex)>,
 }
 
@@ -35,8 +38,8 @@ impl Undoing {
     pub(crate) fn of(state: &State, selection: &Selection, action: Action) -> Self {
         let (directory, missions, mut footings) = (&state.directory, state.directory.missions(), Vec::new());
         if selection.issued_by.is_none() {
-            let (resumed, retimed, filled, rezoned, exceptions) = Default::default();
-            return Self { action, footings, resumed, retimed, filled, rezoned, exceptions };
+            let (resumed, ruled_out, retimed, filled, rezoned, exceptions) = Default::default();
+            return Self { action, footings, resumed, ruled_out, retimed, filled, rezoned, exceptions };
         }
         let is_hit = was_issued(state, selection);
         let retimed = BTreeSet::from_iter(state.authors().filter_map(|(of, issue)| match of {
@@ -68,39 +71,51 @@ impl Undoing {
                 .filter(|it| is_hit(&it.issue) && (!is_spared || missions.is_filled(it.mission)));
             footings.extend(joined.map(|it| Footing::Membership(device, it.mission)));
         }
-        let (mut rezoned, mut exceptions) = (rezoned_by(state, &is_hit), BTreeSet::new());
-        if action == Action::Revoke {
-            exceptions = exceptions_lifted_by(state, &is_hit);
-            // A roster may have ended the membership on record that lifted one.
-            let unrecorded = exceptions
-                .iter()
-                .filter(|it| missions.is_filled(it.1) && missions.membership(it.0, it.1).is_none());
-            footings.extend(unrecorded.map(|it| Footing::Membership(it.0, it.1)));
-        } else {
+        let (mut rezoned, mut exceptions) =
+            (rezoned_by(state, &is_hit), exceptions_lifted_by(state, &is_hit));
+        let is_recorded = |it: &(_, _)| missions.membership(it.0, it.1).is_some();
+        let (returned, mut unrecorded): (BTreeSet<_>, _) =
+            reserved_by(state, &is_hit).into_iter().partition(is_recorded);
+        let returned = returned.into_iter().map(|it| Footing::Membership(it.0, it.1));
+        footings.extend(Vec::from_iter(returned.filter(|it| !footings.contains(it))));
+        // A roster may have ended the membership on record that lifted one.
+        unrecorded.extend(exceptions.iter().filter(|it| missions.is_filled(it.1) && !is_recorded(it)));
+        unrecorded.retain(|_| action != Action::Resume);
+        exceptions.extend(&unrecorded);
+        let ruled_out = Vec::from_iter(unrecorded.into_iter().map(|it| Footing::Membership(it.0, it.1)));
+        if action != Action::Revoke {
             footings
                 .extend(std::mem::take(&mut rezoned).into_iter().flat_map(|it| by_zone(state, it, action)));
         }
+        footings.retain(|it| !ruled_out.contains(it));
         footings.retain(|it| action != Action::Resume || directory.leavings().is_suspended(*it));
         let mut resumed = if action == Action::Resume { Vec::new() } else { resumed_by(state, is_hit) };
-        resumed.retain(|it| !footings.contains(it));
-        Self { action, footings, resumed, retimed, filled, rezoned, exceptions }
+        resumed.retain(|it| !footings.contains(it) && !ruled_out.contains(it));
+        Self { action, footings, resumed, ruled_out, retimed, filled, rezoned, exceptions }
+    }
+
+    fn steps(&self) -> impl Iterator<Item = (&Footing, Action)> {
+        let ruled_out = self.ruled_out.iter().map(|it| (it, Action::Revoke));
+        self.footings.iter().map(|it| (it, self.action)).chain(ruled_out)
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.footings.is_empty() && self.resumed.is_empty() && self.rezoned.is_empty()
+        self.steps().next().is_none() && self.resumed.is_empty() && self.rezoned.is_empty()
     }
 
     /// A suspension selects what it has suspended, too.
     pub(crate) fn is_done(&self, state: &State) -> bool {
         let mut footings = self.footings.iter().chain(&self.resumed);
         match self.action {
-            Action::Suspend => footings.all(|it| state.directory.leavings().is_suspended(*it)),
+            Action::Suspend => {
+                self.ruled_out.is_empty() && footings.all(|it| state.directory.leavings().is_suspended(*it))
+            }
             Action::Revoke | Action::Resume => self.is_empty(),
         }
     }
 
     pub(crate) fn memberships(&self, state: &State) -> impl Iterator<Item = (DeviceIndex, MissionTag)> {
-        self.footings.iter().chain(&self.resumed).filter_map(|footing| match *footing {
+        self.steps().map(|it| it.0).chain(&self.resumed).filter_map(|footing| match *footing {
             Footing::Membership(device, mission) => Some((device, state.directory.missions().tag(mission))),
             Footing::Rule(_) => None,
         })
@@ -124,16 +139,16 @@ impl Undoing {
         let resumed =
             self.resumed.iter().map(|it| format!("the resumption of {}", describe(it, Action::Suspend)));
         let zones = self.rezoned.iter().map(|it| format!("{} has no zone", devices[*it].name));
-        self.footings.iter().map(|it| describe(it, self.action)).chain(zones).chain(resumed).collect()
+        self.steps().map(|(it, action)| describe(it, action)).chain(zones).chain(resumed).collect()
     }
 
     pub(crate) fn rearrangement(&self, call: &Call) -> Rearrangement {
         let (missions, mut change) = (call.state().directory.missions(), Rearrangement::default());
         let (issue, now) = (call.issue(), call.time().early);
-        for &footing in &self.footings {
+        for (&footing, action) in self.steps() {
             match footing {
-                _ if self.action != Action::Revoke => {
-                    change.suspensions.push((footing, self.action == Action::Suspend))
+                _ if action != Action::Revoke => {
+                    change.suspensions.push((footing, action == Action::Suspend))
                 }
                 Footing::Rule(mission) => {
                     let silenced = missions[mission].rule.map(|rule| Rule {

@@ -1,5 +1,6 @@
 //! Joining, leaving and changing missions.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -14,12 +15,13 @@ use super::rearrange::{self, Counting, Forecast};
 use super::rules;
 use crate::leader::admin::restrict::selection::check_as_shown;
 use crate::leader::admin::roster::newcomers::NewMissions;
+use crate::leader::admin::roster::origins::Origins;
 use crate::leader::admin::session::call::{Call, Outcome, done, in_steps};
 use crate::leader::admin::session::check::{self, Faults};
 use crate::leader::admin::session::scope::Scope;
 use crate::leader::lanes::Lane;
 use crate::leader::reign::Reign;
-use crate::state::{DeviceIndex, Filling, GrantIndex, Move, Part, Rearrangement, State};
+use crate::state::{DeviceIndex, Filling, Footing, GrantIndex, Move, Part, Rearrangement, State};
 
 /// A few milliseconds of work.
 pub(crate) const REGROUPINGS_A_STEP: usize = 2_048;
@@ -37,6 +39,8 @@ pub(crate) struct Regrouping {
     /// A mission that it is to leave, though the log knows neither that it is in, nor that it has left. A restore may
     /// have lost its joining, and only a leaving stops the orders that relays took meanwhile.
     kept_out_of: Option<Arc<str>>,
+    /// A filled mission that a roster has put it in, and that it now joins by name, in the same part.
+    kept_in: Option<(Arc<str>, Part)>,
     /// This and the next two are as in [`Filling`].
     pub zone: Option<Arc<str>>,
     pub by_name: Vec<Arc<str>>,
@@ -112,7 +116,8 @@ impl Regrouping {
 
     pub(crate) fn moves(&self) -> impl Iterator<Item = Move> {
         let kept_out = self.kept_out_of.iter().map(|mission| (mission, Part::Outsider));
-        let parts = kept_out.chain(self.parts.iter().map(|(mission, _, part)| (mission, *part)));
+        let kept = kept_out.chain(self.kept_in.iter().map(|(mission, part)| (mission, *part)));
+        let parts = kept.chain(self.parts.iter().map(|(mission, _, part)| (mission, *part)));
         parts.map(|(mission, part)| Move { device: self.device, mission: mission.clone(), part })
     }
 
@@ -124,6 +129,7 @@ impl Regrouping {
             _ => format!("joins {mission}"),
         };
         let deeds = self.parts.iter().map(deed).chain(self.is_leaver.then(|| "is off the roster".into()));
+        let deeds = deeds.chain(self.kept_in.iter().map(|(mission, _)| format!("stays in {mission}")));
         let kept_out_of =
             self.kept_out_of.as_ref().or(self.by_name.first().filter(|_| self.parts.is_empty()));
         let zone = self.zone.as_deref().map(|zone| match zone {
@@ -200,7 +206,7 @@ fn change_members(call: &mut Call, change: ChangeMembers) -> Outcome {
     };
     let is_leaving = join.is_none();
     let (mut devices, mut regroupings, mut faults) = (BTreeSet::new(), Vec::new(), Faults::default());
-    let scope = Scope::of(call);
+    let (scope, origins) = (Scope::of(call), LazyCell::new(|| Origins::of(state)));
     for name in &names {
         let mut take = || {
             let device = check::device(state, name)?;
@@ -227,6 +233,15 @@ fn change_members(call: &mut Call, change: ChangeMembers) -> Outcome {
                 };
                 regrouping.by_name.extend(is_exception.then(|| mission.clone()));
             }
+            if let Some((name, Wanted::In(_))) = wanted.last()
+                && let Some(mission) = state.directory.missions().by_name(name)
+                && state.directory.missions().is_filled(mission)
+                && regrouping.moves().all(|it| it.mission != *name)
+                && !state.directory.leavings().is_suspended(Footing::Membership(device, mission))
+                && origins.is_from_roster(state, device, mission)
+            {
+                regrouping.kept_in = Some((name.clone(), state.directory.part(device, mission)));
+            }
             if !devices.insert(device) || regrouping.is_empty() {
                 return Ok(());
             }
@@ -242,6 +257,7 @@ fn change_members(call: &mut Call, change: ChangeMembers) -> Outcome {
         };
         take().unwrap_or_else(|error| faults.add(0, error));
     }
+    drop(origins);
     faults.into_result()?;
     rules::check_sizes(state, sizes(&regroupings))?;
     summarize(

@@ -11,10 +11,10 @@ use crate::state::{DeviceIndex, MissionIndex, State};
 
 /// When rosters were synced or imported, and by whom.
 #[derive(Default)]
-pub(super) struct Origins(BTreeSet<(Time, String)>);
+pub(crate) struct Origins(BTreeSet<(Time, String)>);
 
 impl Origins {
-    pub(super) fn of(state: &State) -> Self {
+    pub(crate) fn of(state: &State) -> Self {
         let entries =
             state.audit.as_logged().take_while(|_| state.directory.missions().filled().next().is_some());
         let (mut rosters, mut by_name) = (BTreeSet::new(), BTreeSet::new());
@@ -29,7 +29,7 @@ impl Origins {
     }
 
     /// Whether the device is on the mission's record because a roster has listed it there.
-    pub(super) fn is_from_roster(&self, state: &State, device: DeviceIndex, mission: MissionIndex) -> bool {
+    pub(crate) fn is_from_roster(&self, state: &State, device: DeviceIndex, mission: MissionIndex) -> bool {
         state.directory.missions().membership(device, mission).is_some_and(|it| {
             self.0.contains(&(it.issue.at, state.operators.name(it.issue.by).to_owned()))
                 && !state.directory.leavings().is_reinstated(device, it)

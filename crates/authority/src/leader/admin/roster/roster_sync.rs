@@ -25,7 +25,7 @@ use crate::leader::admin::session::call::{Call, Outcome, Step, done, repeat};
 use crate::leader::admin::session::check::{self, Faults};
 use crate::leader::admin::session::scope::Scope;
 use crate::leader::lanes::{Lane, Place};
-use crate::state::{DeviceIndex, MissionIndex, NewDevice, Part, State};
+use crate::state::{DeviceIndex, Footing, MissionIndex, NewDevice, Part, State};
 
 /// A few milliseconds of look-ups.
 const DEVICES_A_STEP: DeviceIndex = 4_096;
@@ -172,7 +172,14 @@ impl Comparison {
         let wanted = listed.map_or(&[][..], |listed| &listed.missions);
         let missions = directory.missions();
         let is_from_roster = |mission| self.origins.is_from_roster(state, index, mission);
-        let lent = missions.filled().filter(|it| listed.is_some() && is_from_roster(*it));
+        let stated = listed.map(|it| &it.zone).filter(|it| !it.is_empty()).unwrap_or(&device.zone);
+        // The fill would keep the device, so only its suspension would end.
+        let stays_suspended = |mission| {
+            missions.fill(mission).covers(stated)
+                && directory.leavings().is_suspended(Footing::Membership(index, mission))
+        };
+        let lent =
+            missions.filled().filter(|it| listed.is_some() && is_from_roster(*it) && !stays_suspended(*it));
         let own =
             missions.ordinary(index).chain(lent).filter(|it| scope.has(*it)).map(|it| &missions[it].name);
         let dropped = own.filter(|name| wanted.iter().all(|(other, _)| other != *name));
@@ -229,7 +236,6 @@ impl Comparison {
                     && missions.fill(it).covers(zone)
                     && directory.leavings().may_be_readmitted(index, missions.tag(it))
             };
-            let stated = if zone.is_empty() { &device.zone } else { zone };
             regrouping.zone = (is_new || missions.filled().any(is_kept_out)).then(|| stated.clone());
             self.new_zones += usize::from(is_new);
         }

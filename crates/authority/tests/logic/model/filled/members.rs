@@ -14,7 +14,15 @@ pub(super) type Seat = (Name, Name);
 struct Record {
     leads: bool,
     by: Name,
+    /// Before any return to the roster.
+    first_by: Name,
     is_from_roster: bool,
+}
+
+impl Record {
+    fn is_thiefs(&self) -> bool {
+        [self.by, self.first_by].contains(&THIEF)
+    }
 }
 
 #[derive(Clone, Default)]
@@ -36,8 +44,8 @@ pub(super) struct Members {
     lifted_by_thief: BTreeSet<Seat>,
     /// What `--issued-by` has taken, and nothing has given back yet.
     taken: BTreeSet<Seat>,
-    /// Where `mission join` had put those who are off the roster, and whether they led.
-    reserved: BTreeMap<Seat, bool>,
+    /// Where `mission join` had put those who are off the roster.
+    reserved: BTreeMap<Seat, Record>,
 }
 
 impl Members {
@@ -88,8 +96,13 @@ impl Members {
                 }
             }
             Command::Join(seat, leads) => {
-                if self.records.get(&seat).is_none_or(|it| it.leads != leads) {
-                    self.put(seat, Record { leads, by, is_from_roster: false });
+                let may_confirm = self.is_filled(seat.1) && !self.suspended.contains(&seat);
+                if self
+                    .records
+                    .get(&seat)
+                    .is_none_or(|it| it.leads != leads || (it.is_from_roster && may_confirm))
+                {
+                    self.put(seat, leads, by, false);
                     self.reinstate(seat.0, by, false);
                 }
             }
@@ -107,7 +120,9 @@ impl Members {
         }
     }
 
-    fn put(&mut self, seat: Seat, record: Record) {
+    fn put(&mut self, seat: Seat, leads: bool, by: Name, is_from_roster: bool) {
+        let first_by = self.reserved.get(&seat).map_or(by, |it| it.first_by);
+        let record = Record { leads, by, first_by, is_from_roster };
         if self.seats_of(seat.0).next().is_none() {
             self.taken.retain(|it| it.0 != seat.0);
         }
@@ -124,10 +139,11 @@ impl Members {
     }
 
     fn reinstate(&mut self, name: Name, by: Name, may_lead: bool) {
-        for (seat, led) in Vec::from_iter(self.reserved.extract_if(.., |it, _| it.0 == name)) {
+        for (seat, record) in self.reserved.clone().into_iter().filter(|it| it.0.0 == name) {
             if self.is_filled(seat.1) {
-                self.put(seat, Record { leads: led && may_lead, by, is_from_roster: false });
+                self.put(seat, record.leads && may_lead, by, false);
             }
+            self.reserved.remove(&seat);
         }
     }
 
@@ -144,9 +160,11 @@ impl Members {
         for seat in Vec::from_iter(self.seats_of(name)) {
             let is_named = self.is_filled(seat.1) && !self.records[&seat].is_from_roster;
             if is_named && row.is_none() {
-                self.reserved.insert(seat, self.leads(seat));
+                self.reserved.insert(seat, self.records[&seat]);
             }
-            if row.is_none() || (!is_named && listed.iter().all(|it| it.0 != seat.1)) {
+            let stays_suspended = self.suspended.contains(&seat)
+                && row.is_some_and(|it| self.missions[seat.1].fill.0.covers(it.zone));
+            if row.is_none() || (!is_named && !stays_suspended && listed.iter().all(|it| it.0 != seat.1)) {
                 self.remove(seat);
             }
         }
@@ -154,7 +172,7 @@ impl Members {
         for &(mission, leads) in listed {
             if self.records.get(&(name, mission)).is_none_or(|it| it.leads != leads) {
                 let is_from_roster = !self.reserved.contains_key(&(name, mission));
-                self.put((name, mission), Record { leads, by, is_from_roster });
+                self.put((name, mission), leads, by, is_from_roster);
             }
         }
         self.reinstate(name, by, true);
@@ -164,14 +182,18 @@ impl Members {
 
     fn undo(&mut self, action: Action) {
         let rezoned = Vec::from_iter(NAMES.into_iter().filter(|it| self.zones[it].1 == THIEF));
-        let mut seats = Vec::from_iter(self.records.iter().filter(|it| it.1.by == THIEF).map(|it| *it.0));
+        let mut seats = Vec::from_iter(self.records.iter().filter(|it| it.1.is_thiefs()).map(|it| *it.0));
+        let is_in_effect = |seat: &&Seat| {
+            self.records
+                .get(*seat)
+                .map_or(self.is_filled(seat.1), |it| it.is_thiefs() && action == Action::Revoke)
+        };
+        let reserved = self.reserved.iter().filter(|it| it.1.first_by == THIEF).map(|it| it.0);
+        let ruled_out = self.lifted_by_thief.iter().filter(is_in_effect).chain(reserved);
+        for seat in Vec::from_iter(ruled_out.copied().filter(|_| action != Action::Resume)) {
+            self.obey(FIRST, &Command::Leave(seat));
+        }
         if action == Action::Revoke {
-            let is_in_effect =
-                |seat: &&Seat| self.records.get(*seat).map_or(self.is_filled(seat.1), |it| it.by == THIEF);
-            let lifted = self.lifted_by_thief.iter().filter(is_in_effect);
-            for seat in Vec::from_iter(lifted.copied()) {
-                self.obey(FIRST, &Command::Leave(seat));
-            }
             seats.iter().for_each(|it| self.remove(*it));
             self.taken.extend(seats);
             self.zones.extend(rezoned.into_iter().map(|it| (it, ("", FIRST))));
