@@ -12,4 +12,4 @@
 
 **Cost.** No backup can be taken while the leader's disk is full. A large change that may take permission away is never refused, and can still spend the reserve.
 
-**Tests.** The scenes marked restore-208, and `a_node_with_a_full_disk_is_a_problem_and_keeps_its_reserve_for_revocations`. No test makes the disk fill between the look and the write.
+**Tests.** The scenes marked restore-208, and `a_node_with_a_full_disk_is_a_problem_and_keeps_its_reserve_for_revocations`.

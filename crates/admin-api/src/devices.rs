@@ -138,14 +138,15 @@ pub(crate) async fn replace_device(
 fn replace(desk: &mut Desk, name: String, new: NewPhone) -> Result<Done<Replaced>> {
     let NewPhone { broken: is_broken, again, phone, reason, app, qr } = new;
     let form = Form::new(app, qr)?;
-    desk.client.intend_replacement(name.clone(), is_broken);
     // The request itself checks `is_broken`, unless it is a repeat.
-    let DeviceDetail { device, slow_replacement, .. } =
-        desk.ask(Request::preview_replacement(name.clone(), false))?;
+    let preview = Request::preview_replacement(name.clone(), false);
     let request =
         Request::ReplaceDevice { request: Default::default(), name, reason, shown: phone, is_broken };
+    let (id, mut intended) = (desk.id_for(&request), request.clone());
+    intended.set_id(id.unwrap_or_default());
+    desk.client.intend(Some(&intended));
+    let DeviceDetail { device, slow_replacement, .. } = desk.ask(preview)?;
     let is_meant = again || phone == Some(device.id);
-    let id = desk.id_for(&request);
     let Some(earlier) = slow_replacement.filter(|it| !is_meant && Some(it.request) != id) else {
         let DeviceReplaced { invite, revocation, was_cut_off, is_outdated, .. } = desk.ask_once(request)?;
         if is_outdated {

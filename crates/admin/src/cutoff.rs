@@ -32,6 +32,9 @@ pub struct Cutoff {
     pub words: String,
     /// Absent if there are many.
     pub concerns: Option<Concerns>,
+    /// The id under which it is logged whole, if that is known. It tells a late repeat from a new request.
+    #[serde(default)]
+    pub request: Option<RequestId>,
 }
 
 /// The names in a request, by which it is later told whether a key for some missions had any say in it.
@@ -80,7 +83,7 @@ impl Request {
 
     /// Present if it [cuts off](Self::cuts_off). Its `--since` must be in UTC.
     pub fn cutoff(&self) -> Option<Cutoff> {
-        Some(match self {
+        let cutoff = match self {
             _ if !self.cuts_off() => return None,
             Self::Restrict(restrict) => Cutoff::of_restriction(restrict),
             Self::ChangeMembers(change) => Cutoff::of_leaving(change),
@@ -92,7 +95,9 @@ impl Request {
             }
             Self::RevokeOperator { name, .. } => Cutoff::of_operator(name),
             _ => return None,
-        })
+        };
+        let request = self.id().filter(|id| *id != RequestId::default() && !self.may_go_in_parts());
+        Some(Cutoff { request, ..cutoff })
     }
 }
 
@@ -145,13 +150,14 @@ impl Cutoff {
         let keys = BTreeSet::from_iter(subjects.iter().map(|it| Hash::of(&[name_key(it).as_bytes()]).0));
         let mut id = RequestId(Hash::of(&[&Vec::from_iter(keys.into_iter().flatten())]).first_half());
         id.0[..5].copy_from_slice(&[reach, 0, 0, 0, 0]);
-        Self { id, words: cut_short(format!("{verb} {}", subjects.join(", ")), WORDS_CHARS_MAX), concerns }
+        let words = cut_short(format!("{verb} {}", subjects.join(", ")), WORDS_CHARS_MAX);
+        Self { id, words, concerns, request: None }
     }
 
     /// For one that a caller has made.
     pub fn within_limits(self) -> Self {
         let concerns = self.concerns.and_then(|it| Concerns::of(&it.devices, &it.missions));
-        Self { id: self.id, words: cut_short(self.words, WORDS_CHARS_MAX + SINCE_CHARS_MAX), concerns }
+        Self { words: cut_short(self.words, WORDS_CHARS_MAX + SINCE_CHARS_MAX), concerns, ..self }
     }
 
     /// Whether it names the same, and goes at least as far.

@@ -91,7 +91,7 @@ impl Session<'_> {
                 let snapshot = Snapshot { meta, snapshot: self.take_arriving(records)? };
                 // Raft stops for good if the copy fails. The leader only tries again.
                 let bytes = snapshot.snapshot.metadata()?.len();
-                if !block_in_place(|| self.node.room.fits(bytes)) {
+                if !block_in_place(|| self.node.room.fits_copy(bytes)) {
                     return Err(io::ErrorKind::StorageFull.into());
                 }
                 let installed = self.raft()?.install_full_snapshot(vote, snapshot).await;

@@ -50,6 +50,11 @@ impl Room {
         scarce.is_none()
     }
 
+    /// For the leader's snapshot. The node cannot follow without it, so it is taken even if the disk then counts as full.
+    pub(crate) fn fits_copy(&self, snapshot_bytes: u64) -> bool {
+        self.free_bytes().is_none_or(|free| free >= snapshot_bytes + STEP_BYTES)
+    }
+
     /// This does not wait for the disk.
     pub(crate) fn scarce_bytes(&self) -> Option<u64> {
         *self.scarce.borrow()

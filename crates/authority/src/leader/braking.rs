@@ -39,8 +39,10 @@ impl Braking {
 
     /// Only before the first lease. Returns when the mark is in the log, if there is room for it.
     pub(super) fn set(&mut self, turn: &Turn, log: &mut Proposer, mark: &Mark) -> Option<Ticket> {
-        if !self.own.contains(&mark.name()) {
-            let brake = self.ahead(turn.state, log);
+        let brake = self.ahead(turn.state, log);
+        let is_for_another =
+            brake.get(mark.name()).and_then(Mark::request).is_some_and(|id| mark.request() != Some(id));
+        if is_for_another || !self.own.contains(&mark.name()) {
             (brake.get(mark.name()).is_some() || brake.has_room_for(mark)).then_some(())?;
             self.propose(turn, log, vec![mark.name()], vec![brake.merged_with(mark)]);
             self.own.insert(mark.name());

@@ -40,12 +40,14 @@ struct Notes {
     is_upheld: bool,
     /// Devices and missions.
     concerns: Option<(Vec<String>, Vec<String>)>,
+    /// Absent unless the mark stands for this one request alone.
+    request: Option<RequestId>,
 }
 
 impl Mark {
     pub(crate) fn new(cutoff: Cutoff, key: PublicKey, asked_at: Time, operators: &Operators) -> Self {
         let concerns = cutoff.concerns.clone().map(|it| (it.devices, it.missions));
-        let notes = Notes { asked_at: Some(asked_at), is_upheld: false, concerns };
+        let notes = Notes { asked_at: Some(asked_at), is_upheld: false, concerns, request: cutoff.request };
         Self::with_notes(cutoff, key, operators.by_key(key).is_none(), &notes)
     }
 
@@ -73,11 +75,16 @@ impl Mark {
             id: self.id,
             words: self.words.clone().unwrap_or_default(),
             concerns: self.notes().concerns.map(|(devices, missions)| Concerns { devices, missions }),
+            request: self.request(),
         })
     }
 
     pub(crate) fn asked_at(&self) -> Option<Time> {
         self.notes().asked_at
+    }
+
+    pub(crate) fn request(&self) -> Option<RequestId> {
+        self.notes().request
     }
 
     pub(crate) fn is_upheld(&self) -> bool {
@@ -127,7 +134,8 @@ impl Brake {
     pub(crate) fn merged_with(&self, new: &Mark) -> Mark {
         let Some(old) = self.get(new.name()) else { return new.clone() };
         let later = if old.asked_at() > new.asked_at() { old } else { new };
-        let later = Mark { is_strangers: old.is_strangers && new.is_strangers, ..later.clone() };
+        let notes = Notes { request: old.request().filter(|id| new.request() == Some(*id)), ..later.notes() };
+        let later = Mark::with_notes(later.cutoff(), later.key, old.is_strangers && new.is_strangers, &notes);
         if old.is_upheld() || new.is_upheld() { later.upheld() } else { later }
     }
 

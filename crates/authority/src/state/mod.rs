@@ -310,6 +310,11 @@ impl State {
         true
     }
 
+    /// Whether the mark stands only for the repeat of a request that is logged.
+    pub(crate) fn has_answered(&self, mark: &Mark) -> bool {
+        mark.request().is_some_and(|request| self.number_answered(mark.key, request).is_some())
+    }
+
     /// What revokers have asked for, and has kept deliveries closed since.
     pub(crate) fn held_up(&self) -> impl Iterator<Item = &Mark> {
         self.brake.marks().filter(|mark| mark.is_revokers(&self.operators))

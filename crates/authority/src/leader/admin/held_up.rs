@@ -36,7 +36,7 @@ fn is_full_admin(state: &State, operator: OperatorIndex) -> bool {
 }
 
 /// Whether deliveries are closed for another admin's request to revoke this key, which may thus be a thief's.
-fn is_accused(state: &State, operator: OperatorIndex) -> bool {
+pub(super) fn is_accused(state: &State, operator: OperatorIndex) -> bool {
     let revocation = Cutoff::of_operator(state.operators.name(operator));
     let accusers = state.brake.marks().filter(|mark| mark.id == revocation.id);
     let mut accusers = accusers.filter_map(|mark| state.operators.by_key(mark.key));

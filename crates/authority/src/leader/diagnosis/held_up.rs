@@ -23,7 +23,8 @@ pub(super) fn as_problem(view: View) -> Option<Problem> {
 /// Only a whole log can tell which marks are fresh.
 fn advice(view: View) -> String {
     let (state, last_open) = (view.state, view.reign.opening().last_open(view.state));
-    let (undated, dated): (Vec<_>, Vec<_>) = state.held_up().partition(|mark| mark.asked_at().is_none());
+    let (answered, open): (Vec<_>, Vec<_>) = state.held_up().partition(|mark| state.has_answered(mark));
+    let (undated, dated): (Vec<_>, Vec<_>) = open.into_iter().partition(|mark| mark.asked_at().is_none());
     // No checkpoint is signed under the brake. So such a mark was lifted or lost, and old data has brought it back.
     let (revived, fresh) = dated.into_iter().partition(|mark| mark.asked_at() < Some(last_open));
     let parts = [
@@ -33,6 +34,10 @@ fn advice(view: View) -> String {
                 "old data has brought back what was asked before deliveries last ran: {all}; a repeat would hit whoever \
                  has those names now, so see in `postern audit` that it was dealt with, and {GIVE_UP}"
             )
+        }),
+        listed(state, answered).map(|all| {
+            format!("a caller has asked again for what was done before: {all}; a new request would hit whoever has those \
+                     names now, so {GIVE_UP}")
         }),
         listed(state, undated).map(|all| {
             format!(

@@ -114,6 +114,29 @@ fn a_late_repeat_of_a_committed_revocation_lifts_no_mark_for_the_next_phone() {
 }
 
 #[test]
+fn a_late_repeat_in_a_restore_lifts_its_mark_unless_another_request_shares_it() {
+    for is_shared in [false, true] {
+        let mut rig = network();
+        let (first, admin, backup) = (revocation(&mut rig, &[device("ben")]), rig.operator, rig.backup());
+        rig.ask(first.clone()).unwrap();
+        rig.ask(replacement()).unwrap();
+        rig.run(seconds(2));
+        silence(&mut rig, &[0, 1, 2]);
+        rig.take_over(Some(&backup));
+        rig.run(seconds(5));
+        assert_eq!(rig.ask(first.clone()).unwrap_err().cause, Cause::HeldUp);
+        if is_shared {
+            hold_up(&mut rig, admin, &[device("ben")]);
+            rig.ask(first.clone()).unwrap_err();
+        }
+        end_wait(&mut rig);
+        rig.ask(first).unwrap();
+        rig.run(seconds(15));
+        assert_eq!(rig.status().ready, !is_shared);
+    }
+}
+
+#[test]
 fn a_mark_outlasts_a_change_of_its_keys_role_or_missions() {
     for (role, missions) in [(Role::Issuer, ["m"]), (Role::Revoker, ["other"])] {
         let mut rig = network();

@@ -5,7 +5,7 @@ use postern_admin::{Cause, Cutoff, Error, ErrorKind, NOTHING_IS_CLOSED, Reply, R
 use postern_wire::{LinkId, PublicKey, RequestId};
 
 use super::closed;
-use crate::leader::admin::held_up::may_give_up;
+use crate::leader::admin::held_up::{is_accused, may_give_up};
 use crate::leader::proposer::Ticket;
 use crate::leader::reign::Reign;
 use crate::leader::turn::{Turn, rough_time};
@@ -60,6 +60,7 @@ impl Hold {
         let cutoff = self.own.as_ref().or(self.intent.as_ref())?;
         (self.number(turn.state).is_none() && closed::is_recovering(turn, reign))
             .then(|| new_mark(turn, cutoff.clone(), self.key))
+            .filter(|mark| !turn.state.has_answered(mark))
     }
 
     /// For a request that must wait for relays. Returns the refusal and when it may be sent, if it is to wait no longer.
@@ -103,10 +104,17 @@ impl Hold {
     /// For a request that has nothing more to log. Returns whether its marks are yet to leave the log.
     pub(crate) fn finish(self, turn: &Turn, reign: &mut Reign) -> bool {
         let state = turn.state;
-        // Nothing commits under the brake. So that is a late repeat, and the marks are for the name's next phone.
-        if !self.is_last_step || self.number(state).is_some_and(|it| it <= state.revocations.committed()) {
+        if !self.is_last_step {
             return false;
         }
+        // Nothing commits under the brake. So that is a late repeat, and other requests' marks are for the name's next phone.
+        let committed = state.revocations.committed().max(state.last_commit().unwrap_or_default().0);
+        if self.number(state).is_some_and(|it| it <= committed) {
+            reign.lift_brake(turn, |mark| mark.key == self.key && mark.request() == self.id);
+            return !reign.is_brake_settled();
+        }
+        // A thief could undo the repeat at once.
+        let is_accused = state.operators.by_key(self.key).is_some_and(|it| is_accused(state, it));
         let repeats =
             |cutoff: &Option<Cutoff>, mark: &Mark| cutoff.iter().any(|it| it.repeats(&mark.cutoff()));
         // Only the caller's word ties an intent to what was logged.
@@ -115,7 +123,8 @@ impl Hold {
                 && state.operators.by_key(self.key).is_some_and(|it| may_give_up(state, it)(mark))
         };
         reign.lift_brake(turn, |mark| {
-            repeats(&self.own, mark) || repeats(&self.intent, mark) && is_believed(mark)
+            repeats(&self.own, mark) && (mark.key == self.key || !is_accused)
+                || repeats(&self.intent, mark) && is_believed(mark)
         });
         !reign.is_brake_settled()
     }

@@ -1,0 +1,11 @@
+# restore-240: a repeated replacement is told that nothing is closed
+
+**Found by** an independent reviewer of the fixes of restore-200 to -208. Rank 3.
+
+**How it showed.** Two replacements were held up. The repeat of the first was logged, ran into its timeout, and said that the leader was silent and "NOTHING is closed". Once the second was repeated, deliveries opened, and another repeat of the first gave its invite.
+
+**Cause.** The answer waits until relays have the new phone, and they are fed nothing while any mark is left. With timeouts of 8 and 30 s the command gave up with those words. With 25 s it did not.
+
+**Open.** No fix was tried.
+
+**Tests.** The scenes marked restore-240, which are expected to fail.
