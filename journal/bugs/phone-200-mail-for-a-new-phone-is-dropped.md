@@ -25,3 +25,5 @@ After two reboots no clock places the bundle, so it stays behind. It is called `
 **A wrong guess.** We took it that a barred bundle never leaves. But where the Welcome comes ahead of the grants, it is submitted on the old grant first. If the custodians then cannot vouch, it stays *unknown*.
 
 **Cost.** About 30 bytes for each sent bundle, and a field in grants. No format's version changes. Mail still ends as `in_doubt` if the sender missed a blackout and also rebooted after writing, or if the network's time was wrong.
+
+**Review.** On real processes, clocks that lost 30 s in a power cut freed nothing, whether they were corrected before the regrant, after it or never. A paused sender and a slow answer did: phone-230 to phone-232. Restored backups showed truth-230 and truth-231.

@@ -13,3 +13,5 @@
 **Wrong guess.** The trace showed a Welcome with no cards, so we first looked for a second cause in the scheduler. The trace leaves them out.
 
 **Cost.** Such a phone's chunk now follows a long greeting, and can pass its allowance by the excess, which is [phone-181](phone-181-chunk-after-a-long-greeting.md). A digest of the phone's cards in the Hello would let relays leave them out. That is not built.
+
+**Review.** It was only read, with no find.

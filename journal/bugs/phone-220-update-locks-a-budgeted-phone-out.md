@@ -13,3 +13,5 @@
 **Test.** `a_store_opens_whose_last_sync_in_format_4_ran_out_of_budget`, seen to fail without the fix. The tester's scene needs a build of 0.4.0's binding, so it is not kept.
 
 **Cost.** None.
+
+**Review.** It was only read, with no find.

@@ -14,3 +14,5 @@
 But the question needs a checkpoint, and the copy would stand in its line until then, ahead of the standby's live orders.
 
 **Cost.** A ticket that nobody has sent is *unknown* too, once it is late.
+
+**Review.** The command calls a late ticket `unknown` too, and its cancellation `maybe`.

@@ -13,3 +13,5 @@
 **Dropped on paper.** 202 for every queued copy: an order to a mission with one unused invite would never get 200. Those members stay the one exception, and `states` counts them.
 
 **Cost.** None.
+
+**Review.** It was only read, with no find.

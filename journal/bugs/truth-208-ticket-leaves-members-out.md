@@ -15,3 +15,5 @@ A device that is offline connects for the call, so `sync` followed by `prepare` 
 
 **Cost.** A round trip for each ticket to a mission. Greetings for orders are 200 ms apart, so the order itself can leave that much later.
 No ticket for a mission is made without a relay, or while the authority is out. Its order did not leave then before, either.
+
+**Review.** 400 tickets, 100 at a time, all came, and each ticket straight after an invite had the new member. A frozen relay delayed one by 5.4 s. Elections showed phone-233.

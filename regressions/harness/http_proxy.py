@@ -4,14 +4,14 @@ import contextlib
 import socket
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 from .links import shut
 from .network import Network
 from .nodes import host_and_port
 
 
-def start_proxy(net: Network, answer: Callable[[bytes], bytes]) -> int:
+def start_proxy(net: Network, answer: Callable[[bytes], bytes], routes: Mapping[str, str] = {}) -> int:
     """Gives its port. `answer` takes a request's head, and gives the reply. After a 200 it opens the tunnel."""
     listener = socket.create_server(("127.0.0.1", 0))
     net.cleanups.callback(listener.close)
@@ -33,7 +33,8 @@ def start_proxy(net: Network, answer: Callable[[bytes], bytes]) -> int:
             if b" 200 " not in reply:
                 shut(near)
                 return
-            far = socket.create_connection(host_and_port(head.split()[1].decode()))
+            target = head.split()[1].decode()
+            far = socket.create_connection(host_and_port(routes.get(target, target)))
             threading.Thread(target=pump, args=(near, far), daemon=True).start()
             pump(far, near)
 

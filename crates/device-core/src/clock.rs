@@ -223,24 +223,21 @@ impl Clock {
     }
 
     pub(crate) fn begin_recount(&self, now: BootTime) -> Recount {
-        Recount::From { boot: self.boot, since_boot: now.0, era: self.era }
+        Recount::From { boot: self.boot, since_boot: now.0, era: self.era, forward: self.reading.at(now) }
     }
 
-    /// Counts back to a moment once a new era has begun. The count forward to it, `dated`, is too late if the network's
+    /// Counts back to a moment once a new era has begun. The count forward to it is too late if the network's
     /// time has stood still, and the count back is if this clock has. So it takes both, and they must agree.
-    pub(crate) fn finish_recount(
-        &self,
-        now: BootTime,
-        recount: Recount,
-        dated: TimeBounds,
-    ) -> Option<Recount> {
-        let Recount::From { boot, since_boot, era } = recount else { return None };
-        if era == self.era || boot != self.boot || !self.can_date() {
+    pub(crate) fn finish_recount(&self, now: BootTime, recount: Recount) -> Option<Recount> {
+        let Recount::From { boot, since_boot, era, forward } = recount else { return None };
+        // Another era can also be an older one, if the process that queued it never stored the time that it had heard.
+        let has_heard_since = boot == self.boot && since_boot <= self.reading.answered.0;
+        if era == self.era || !has_heard_since || !self.can_date() {
             return None;
         }
         let back = self.count_back(now, now.0.checked_sub(since_boot)?);
-        ((back.early - dated.late).max(dated.early - back.late) <= DISAGREEMENT_MAX)
-            .then(|| Recount::Done { queued_after: back.early.min(dated.early), era: self.era })
+        ((back.early - forward.late).max(forward.early - back.late) <= DISAGREEMENT_MAX)
+            .then(|| Recount::Done { queued_after: back.early.min(forward.early), era: self.era })
     }
 
     /// Whether the monotonic clock connects the moment to the present.

@@ -152,6 +152,7 @@ pub enum State {
     /// No grant leads to that name.
     NoGrant,
     /// The edge was revoked and granted again, and the bundle may be from before that. Sending it anew works.
+    /// If this device was restored from a backup, its original may have sent it.
     InDoubt,
     /// Every custodian has fenced it, and vouches that it was never handed over.
     Cancelled,

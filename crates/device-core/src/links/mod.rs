@@ -332,7 +332,10 @@ impl Links {
         let mut due =
             self.has_backlog().then(|| parts.tx.now + BACKLOG_PAUSE).or(self.backlog.gathers_until());
         let wants_welcome = self.is_synced()
-            && self.directory_wanted.take().is_some_and(|since| !self.has_fresh_lease(since));
+            && self
+                .directory_wanted
+                .take()
+                .is_some_and(|since| !self.has_fresh_lease(since) || parts.directory.lags());
         if let Some(link) = &mut self.serving {
             link.wants_welcome |= wants_welcome;
             due = earliest(due, self.homing.pump(parts, link));

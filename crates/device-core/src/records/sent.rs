@@ -47,8 +47,9 @@ pub(crate) struct SentBundle {
 /// Dates a bundle in a later era than its [`Dates`] were counted from.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum Recount {
-    /// When it was queued by the monotonic clock, and the era that the device knew then.
-    From { boot: BootId, since_boot: Duration, era: Era },
+    /// When it was queued by the monotonic clock, and by the count `forward` from the last contact, which was in `era`.
+    /// Across a reboot, that count is the wall clock's.
+    From { boot: BootId, since_boot: Duration, era: Era, forward: wire::TimeBounds },
     /// The earliest that it can have been queued, counted back from a time of that era.
     Done { queued_after: Time, era: Era },
 }

@@ -248,3 +248,17 @@ fn a_pause_of_the_sender_after_an_unmeasured_outage_frees_nothing() {
     expiries(&mut alice, &authority);
     assert_eq!(alice.state(before), State::InDoubt);
 }
+
+#[test]
+fn a_pause_frees_nothing_that_was_queued_without_the_time() {
+    for stepped in [Duration::ZERO, MINUTE] {
+        let (mut authority, mut alice, _, grant) = pair();
+        crate::bad_days::power_on(&mut alice, MINUTE, EPOCH + MINUTE, 2);
+        alice.send("before");
+        authority.stepped = stepped;
+        authority.regrant(grant, alice.time() + 2 * MINUTE, alice.time() + 2 * MINUTE);
+        alice.booted_after += 10 * MINUTE;
+        alice.connect(&authority, Mode::SendOnly);
+        assert!(alice.submits().iter().all(|it| envelope(it).header().grant == grant), "{stepped:?}");
+    }
+}

@@ -100,7 +100,7 @@ pub(crate) fn run(Options { draft, idempotency_key, ticket }: Options, context: 
         device.confirm_outcomes(&failed).ok();
         let causes =
             failed.iter().filter_map(|each| Some(format!("\n  {}: {}", each.to, failure(each.state)?)));
-        let is_sure = failed.iter().all(|each| each.state != State::Unknown);
+        let is_sure = failed.iter().all(|each| !matches!(each.state, State::Unknown | State::InDoubt));
         bail!(
             "it {} not reach {} of {} recipients:{}",
             if is_sure { "will" } else { "may" },

@@ -62,8 +62,7 @@ pub(super) fn date(tx: &mut Transaction, valid_for: Duration, basis: Basis) -> R
 /// A waiting bundle with its true dates, unless they are still unknown.
 pub(crate) fn dated(tx: &mut Transaction, bundle: BundleId) -> Result<Option<SentBundle>> {
     let Some(mut sent) = with_dates(tx, bundle)? else { return Ok(None) };
-    let bounds = TimeBounds { early: sent.dates.queued_after, late: sent.dates.queued_by };
-    if let Some(done) = sent.recount.and_then(|it| tx.clock.finish_recount(tx.now, it, bounds)) {
+    if let Some(done) = sent.recount.and_then(|it| tx.clock.finish_recount(tx.now, it)) {
         // It may wait on for its recipient to join, past a reboot.
         sent.recount = Some(done);
         save(tx, &sent)?;
@@ -99,15 +98,17 @@ fn with_dates(tx: &mut Transaction, bundle: BundleId) -> Result<Option<SentBundl
 /// Whether the clocks prove that it was queued after the revocation that the edge follows.
 pub(crate) fn follows_revocation(SentBundle { dates, recount, .. }: &SentBundle, edge: &Edge) -> bool {
     let Some((_, revoked_by)) = edge.follows else { return false };
-    let is_after_by_recount = |recount| match recount {
+    let is_after_by_dates = dates.era == Some(edge.era) && dates.queued_after > revoked_by;
+    match *recount {
         // No time need have passed in the steps since the revocation.
-        Recount::Done { queued_after, era } => {
+        Some(Recount::Done { queued_after, era }) => {
             let stepped = era.0.max(edge.era.0).saturating_sub(edge.revoked_in.0);
-            queued_after > revoked_by + Duration::from_millis(stepped)
+            is_after_by_dates || queued_after > revoked_by + Duration::from_millis(stepped)
         }
-        Recount::From { .. } => false,
-    };
-    dates.era == Some(edge.era) && dates.queued_after > revoked_by || recount.is_some_and(is_after_by_recount)
+        // Dates that were counted back are too late if the machine was paused.
+        Some(Recount::From { forward, .. }) => is_after_by_dates && forward.early > revoked_by,
+        None => is_after_by_dates,
+    }
 }
 
 /// Whether another copy of this device can have answered that otherwise.
