@@ -14,3 +14,5 @@ The library hashes the files of a known key in place of copying them. The gatewa
 **Dropped on paper.** Finding the upload among the first bundle's files: those are erased once they have ended, long before the key. Trusting the key alone would call another file sent.
 
 **Cost.** Uploads have longer names. A repeat still needs its files to be readable, since nothing else shows that they are the same.
+
+**Review.** A repeat with a file found the bundle that 0.5.0 had queued, and the reverse. Repeats held offline after a reboot, and with a file on a revoked device. There, `send --mission` still only says that the device is revoked.

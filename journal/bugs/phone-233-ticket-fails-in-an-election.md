@@ -8,7 +8,7 @@
 
 **Fix.** It also asks again while the directory lags.
 
-**Test.** `test_tickets_are_made_through_an_election`.
+**Test.** `test_tickets_are_made_through_an_election`, which failed twice of two without the fix. With a ticket only every 200 ms, it had missed the moment.
 
 **Wrong guess.** It first showed after 500 tickets, so we suspected the relay's pacing. Elections with no invites before them had passed.
 

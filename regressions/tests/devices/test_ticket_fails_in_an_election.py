@@ -18,10 +18,10 @@ def test_tickets_are_made_through_an_election(net, control):
     desk_with_standby(net, "ana")
     desk, statuses = Gateway(net, "desk"), set()
 
-    def ask_for_tickets(count):
+    def ask_for_tickets(count, pause=0.2):
         for _ in range(count):
             statuses.add(desk.call("/v1/tickets", {"mission": "ridge", "message": {"text": "Go"}})[0])
-            time.sleep(0.2)
+            time.sleep(pause)
 
     for index in range(6):
         net.invite(f"new{index}")
@@ -32,5 +32,5 @@ def test_tickets_are_made_through_an_election(net, control):
     net.settle()
     if not control:
         net.nodes.freeze(net.leader())
-    ask_for_tickets(40)
+    ask_for_tickets(400, pause=0.01)
     assert statuses == {200}
