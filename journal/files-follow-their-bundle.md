@@ -37,3 +37,7 @@ An accepted file has no hole at two whole custodians, so it is left alone.
 
 Both excused every file that was sent before any restore of its recipient, which is exactly file-12. They now excuse one only if the recipient was told `restored` of it. They also fail an accepted file that ends with no cause, and a falsehood to its sender.
 The simulator had drawn files beside leavings all along. It missed file-1 because it took `not_member` for true of any order, and file-5 because it looked only at what senders still had.
+
+**Review.** An independent reviewer found [file-30](bugs/file-30-slip-passes-a-closed-gate.md) and [file-31](bugs/file-31-gateway-signs-though-slips-are-refused.md) in this design, and file-32 to file-34 beside it.
+These held, once each on real processes: two takeovers in a row; a takeover with a zone cut off, mended or dead; a file 70 texts back; a sender that the standby had never heard of, among 3,000; one relay on 0.5.0; 60 files on budgets from 3,000 bytes; a half-sent file that is cancelled.
+A standby that writes while its primary still uploads ends that file as `damaged` at both ends, before it is accepted. A slip holds no key, and none was on any disk 197 s after a revocation, though one relay was away and one crashed.

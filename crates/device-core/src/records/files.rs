@@ -133,7 +133,7 @@ pub(crate) struct UnkeptSlip {
     pub grant: GrantId,
     pub run: u64,
     pub seq: u64,
-    /// Relays have had no room for it, or know of no slips. No receipt waits for it any more.
+    /// Relays have had no room for it, or know of no slips. Only a gateway's receipt still waits for it.
     pub was_refused: bool,
 }
 

@@ -190,6 +190,8 @@ tables! {
     unkept_slips = b"/L": (u64, UnkeptSlip);
     /// While this copy of the device has not read all slips: the lane and the file of the last.
     slip_search = b"/F": Bytes;
+    /// It is there if the gate has withheld a slip from the last search.
+    withheld_slip = b"/W": ();
     /// Those that are signed for only once they are removed: by number, with their bundles' edges and positions.
     unsigned_files = b"/u": (u64, (GrantId, u64));
 }

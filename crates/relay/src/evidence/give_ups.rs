@@ -178,6 +178,10 @@ impl Recording<'_> {
         answer.slips.sort_by(|a, b| (&a.lane, &a.file).cmp(&(&b.lane, &b.file)));
         answer.slips.dedup_by(|a, b| (&a.lane, &a.file) == (&b.lane, &b.file));
         answer.slips.truncate(answer.wanted as usize);
+        for slip in answer.slips.iter_mut().filter(|it| !self.custody.may_show_slip(self.view.now, gate, it))
+        {
+            slip.sealed.clear();
+        }
         let is_stopped =
             gate.revocations.is_device_revoked(device) || gate.revocations.is_device_suspended(device);
         (answer.wanted == 0 || gate.open(self.view.now).is_ok() && !is_stopped).then_some(())

@@ -375,7 +375,7 @@ const SEALED: &[u8] = b"the name of the map";
 
 fn slip() -> pb::Slip {
     let (lane, file) = (sole_piece(MAP).grant.to_bytes(), sole_piece(MAP).bundle().to_bytes());
-    pb::Slip { lane, file, pieces: 1, expires_at: NEXT_DAY.0, sealed: SEALED.into() }
+    pb::Slip { lane, file, pieces: 1, expires_at: NEXT_DAY.0, sealed: SEALED.into(), ..Default::default() }
 }
 
 fn ask_about_slips(rig: &mut Rig, relay: usize, slips: pb::Slips) -> Option<pb::Slips> {

@@ -143,7 +143,8 @@ impl Fetcher {
         credit: Option<u64>,
     ) -> Result<Option<BootTime>> {
         let count_max = count_for(uplink, credit);
-        let search_at = self.slips.search(tx, &inbox.files, uplink, count_max);
+        let reread_at = self.slips.reread(tx, &mut inbox.files)?;
+        let search_at = earliest(reread_at, self.slips.search(tx, &inbox.files, uplink, count_max));
         if count_max == 0 {
             return Ok(search_at);
         }

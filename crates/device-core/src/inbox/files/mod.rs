@@ -12,7 +12,9 @@ use bytes::Bytes;
 pub(crate) use fetch::Fetcher;
 use pieces::Arriving;
 use postern_wire::limits::VALIDITY_MAX;
-use postern_wire::{BundleId, GrantId, Header, Lane, Lineage, Place, Receipt, Skip, SkipReason, Time};
+use postern_wire::{
+    BootTime, BundleId, GrantId, Header, Lane, Lineage, Place, Receipt, Skip, SkipReason, Time,
+};
 use slips::Slip;
 
 use super::Inbox;
@@ -35,6 +37,8 @@ pub(crate) struct ReceivedFiles {
     ends: Ends,
     /// The edges and positions of the bundles whose slips the budget has not paid for.
     unpaid_slips: Vec<(GrantId, u64)>,
+    /// When to ask again for the slips that the gate has withheld. A new process asks at once.
+    reread_at: Option<BootTime>,
     pub wishes: wishes::Wishes,
 }
 
@@ -46,6 +50,7 @@ pub(crate) struct StoredFiles {
     unsigned: BTreeMap<u64, (GrantId, u64)>,
     unkept_slips: BTreeMap<u64, UnkeptSlip>,
     slip_search: Option<Bytes>,
+    is_slip_withheld: bool,
 }
 
 impl StoredFiles {
@@ -61,6 +66,7 @@ impl StoredFiles {
             unsigned,
             unkept_slips: store.all(&records::unkept_slips())?.into_iter().collect(),
             slip_search: store.find(&records::slip_search())?,
+            is_slip_withheld: store.find(&records::withheld_slip())?.is_some(),
         })
     }
 }
@@ -146,11 +152,13 @@ impl ReceivedFiles {
     }
 
     /// The edges and positions of bundles that must not be signed for yet, since only they would tell a standby of their
-    /// files. Either the slips have yet to leave, or release 0.5.0 has received them.
+    /// files. Either the slips have yet to leave, or release 0.5.0 has received them. A gateway with a standby also waits
+    /// until two zones have the slips, since relays may refuse them.
     pub(super) fn kept_for_standby(&self, tx: &Transaction) -> impl Iterator<Item = (GrantId, u64)> {
         let are_wanted = tx.settings.failover && tx.signs_once_confirmed;
         let old = self.stored.unsigned.values().take_while(move |(_, seq)| are_wanted && *seq != HAS_SLIP);
-        old.chain(&self.unpaid_slips).copied()
+        let unkept = self.stored.unkept_slips.values().take_while(move |_| are_wanted);
+        old.chain(&self.unpaid_slips).copied().chain(unkept.map(|it| (it.grant, it.seq)))
     }
 
     /// The numbers of those that are coming, and not put off.

@@ -68,6 +68,7 @@ impl Slip {
             pieces: self.listed.info.pieces(),
             expires_at: self.expires_at.0,
             sealed: me.slips_key().seal_slip(me.id, &records::encode(self)),
+            mission: self.mission.map(|it| it.to_bytes()).unwrap_or_default(),
         }
     }
 
@@ -84,6 +85,9 @@ impl Slip {
 impl ReceivedFiles {
     /// Another copy of the device has signed for bundles.
     pub(in crate::inbox) fn begin_search(&mut self, tx: &mut Transaction) -> Result<()> {
+        if std::mem::take(&mut self.stored.is_slip_withheld) {
+            tx.records.delete(&records::withheld_slip())?;
+        }
         self.move_search(tx, Some(Bytes::new()))
     }
 
@@ -124,6 +128,8 @@ pub(crate) struct SlipClerk {
     /// The request for slips that has no answer yet.
     search: Option<u32>,
     search_again: Retry,
+    /// The search is only for what the gate withheld a while ago, so it delays no verdict.
+    is_rereading: bool,
     /// The relay knows of no slips.
     is_in_vain: bool,
 }
@@ -198,6 +204,23 @@ impl SlipClerk {
         }
     }
 
+    /// Nothing tells when the gate lets a withheld slip pass, so the search is repeated. Returns when that is next.
+    pub(super) fn reread(
+        &mut self,
+        tx: &mut Transaction,
+        files: &mut ReceivedFiles,
+    ) -> Result<Option<BootTime>> {
+        if files.stored.slip_search.is_some() {
+            return Ok(None);
+        }
+        self.is_rereading = false;
+        if files.stored.is_slip_withheld && files.reread_at <= Some(tx.now) {
+            self.is_rereading = files.reread_at.is_some();
+            files.begin_search(tx)?;
+        }
+        Ok(files.reread_at.filter(|_| files.stored.is_slip_withheld))
+    }
+
     /// Asks for up to `count` slips, if any are to be read. Returns when to be called again.
     pub(super) fn search(
         &mut self,
@@ -231,7 +254,7 @@ impl SlipClerk {
 
     /// Whether files may be about to turn up.
     pub(crate) fn awaits_slips(&self) -> bool {
-        self.search.is_some() && self.search_again.count == 0
+        self.search.is_some() && self.search_again.count == 0 && !self.is_rereading
     }
 
     /// The same, or the relay has yet to be asked.
@@ -286,6 +309,11 @@ impl Inbox {
                 tx.emit(Event::File(file));
             }
         }
+        if answer.slips.iter().any(|it| it.sealed.is_empty()) {
+            self.files.stored.is_slip_withheld = true;
+            tx.records.put(&records::withheld_slip(), &())?;
+        }
+        self.files.reread_at = Some(tx.now + ASK_AGAIN_MAX);
         let last = answer.slips.last().filter(|_| answer.slips.len() >= answer.wanted as usize);
         self.files.move_search(tx, last.map(|it| [&it.lane[..], &it.file].concat().into()))
     }

@@ -3,9 +3,11 @@
 use std::ops::{Bound, RangeBounds, RangeInclusive};
 use std::time::Duration;
 
-use postern_gate::Gate;
+use postern_gate::{Gate, Stamp, Verdict};
 use postern_wire::limits::{SLIP_AFTERLIFE, SLIP_BYTES_MAX, SLIPS_MAX};
-use postern_wire::{BootTime, BundleId, DeviceId, GrantId, Message, Partition, Place, Time, WireError, pb};
+use postern_wire::{
+    BootTime, BundleId, DeviceId, GrantId, Message, MissionTag, Partition, Place, Time, WireError, pb,
+};
 
 use super::{NO_BUNDLE, NO_GRANT, Subject};
 use crate::custody::{Custody, Directory, Edge, mail};
@@ -83,6 +85,21 @@ impl Custody {
         let needed =
             later.filter(|it| !is_signed_for(directory, it) && ended_edge(directory, gate, it).is_none());
         needed.take(asked.wanted as usize).cloned().collect()
+    }
+
+    /// A slip repeats a part of its bundle, so it passes the gate only if a piece of its file would.
+    pub(crate) fn may_show_slip(&self, now: BootTime, gate: &Gate, slip: &pb::Slip) -> bool {
+        let Some((lane, last)) = last_piece(slip) else { return false };
+        // After a release, only a file whose last piece was sent by then can come whole.
+        let piece = self.directory().queue(lane).and_then(|queue| queue.get(&last));
+        let stamp = Stamp {
+            expires_at: Time(u64::MAX),
+            received_at: piece.map_or(Time(u64::MAX), |it| it.sent_at()),
+            mission: MissionTag::parse(&slip.mission).ok(),
+            untagged_at: None,
+        };
+        let edge = self.directory().edge(lane.other_lane());
+        edge.is_some_and(|it| matches!(gate.check(now, &it.terms, stamp), Verdict::Release(_)))
     }
 
     /// Those of the edge's files that its recipient waits for.
