@@ -325,7 +325,7 @@ def test_a_list_cut_in_its_last_name_revokes_no_other_phone(net, control):
     net.import_devices("unit-1,dam", "unit-12,dam")
     (net.root / "cut.txt").write_text("unit-12" if control else "unit-1")
     net.op("revoke", "--file", "cut.txt", "--yes", must=control)
-    assert net.op("device", "show", "unit-1").last["device"]["state"] != "revoked"
+    assert net.op("device", "show", "unit-1").last["device"]["state"] == "invited"
 
 
 @bug("roster-3")

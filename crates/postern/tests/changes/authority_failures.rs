@@ -223,6 +223,8 @@ pub(crate) fn a_revocation_outlives(keep: impl Fn(&mut Run), lose: impl Fn(&mut 
         scene.under_load(&mut run, "resumed", RATE, |cluster| await_status(cluster, "service", is_at_rest));
     assert!(after.checkpoint > before.checkpoint);
     assert_eq!((after.revocation, after.grants), (before.revocation, before.grants));
+    // The nodes may have died before they told any relay of the commit, which must then be made again.
+    postern(&cluster, "revocation status 1 --wait");
     assert_eq!(
         postern(&cluster, &format!("device show {}", device(0, 'c')))[0]["device"]["state"],
         "revoked"

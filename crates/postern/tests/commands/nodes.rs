@@ -77,9 +77,9 @@ fn the_authority_is_rekeyed_backed_up_and_restored() {
     }
     desk.cluster().start_all().unwrap();
     assert_eq!(desk.collect("b"), ["order"]);
-    // The nodes may have died before any relay had the commit's card.
-    let state = &desk.json("device show c")["device"]["state"];
-    assert!(state == "revoked" || state == "revocation_pending", "{state}");
+    // The nodes may have died before they told any relay of the commit, which must then be made again.
+    desk.json("revocation status 1 --wait");
+    assert_eq!(desk.json("device show c")["device"]["state"], "revoked");
 }
 
 #[test]

@@ -72,7 +72,7 @@ fn a_mission_shows_its_rule_and_its_revocation_shows_the_other_missions_that_it_
     desk.run("mission join quay ana").exits(0);
     browser.click("button.proceed.revoke");
     browser.shows(".outcome", "5 other missions");
-    assert!(desk.list("device list --state revoked").is_empty());
+    assert!(desk.list("revocation list").is_empty());
 }
 
 #[test]

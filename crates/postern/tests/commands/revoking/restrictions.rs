@@ -152,7 +152,7 @@ fn a_selection_that_grows_after_its_preview_is_shown_again() {
     desk.enrol("c");
     revoke.answer("y");
     assert!(revoke.question().contains("3 devices"));
-    assert!(desk.list("device list --state revoked").is_empty());
+    assert!(desk.list("revocation list").is_empty());
     revoke.answer("y");
     assert_eq!((revoke.exit_code(), desk.list("device list --state revoked").len()), (0, 3));
 }
