@@ -30,3 +30,9 @@ A request that fails for an unknown name, bad input or its role is not noted. It
 ## A wrong guess
 
 From reading the state machine we believed that a sync of grants under a reused key withdrew nothing and said *committed*, and gave it a fresh id. The test, played on 0.5.0, showed that it had always been refused. Our change would have let a late repeat withdraw later grants, so we took it back.
+
+## Review
+
+An independent reviewer sent eleven keyed requests over all seven routes, and repeated them before and after new phones. That held across a restore from an empty network's backup, and across an upgrade from 0.5.0, but for permit-251. A restore that had not heard the new phone's custodians gave permit-250.
+
+The new admin API before an authority of 0.5.0 still calls a reused key committed, and gives 409 `invalid` where it would make a note. So the authority must be upgraded first. Release 0.5.0's command exits with 3 on a pending state, and can still revoke and suspend. A release with `untagged_to` has no route, so it cannot have a key.

@@ -15,3 +15,7 @@ We first thought of a `pending` field beside an unchanged `state`, which would b
 26 of the authority's tests then failed, since they read these lists before a commit to see what a log holds. Waiting would have changed their timing. They now turn the answer back into the log's view, in `tests/logic/as_logged.rs`.
 
 **Cost.** Release 0.5.0's `postern` cannot read an answer that has a pending state. Each list reads the pending revocations' measures. Beyond 16,384 edges they are not searched, and every mission is marked as pending. After a restore, a revocation shows as pending only if the card of its commit is lost. At first all that came back from relays did, which the tests of restores caught. A device that is suspended a second time shows as pending until that commits too, since only its last suspension's number is kept.
+
+**Review.** A test of restores had failed once after this fix, and had been made to accept either state. An independent reviewer looked for the cause. The leader gathers cards for 5 ms before it feeds them to relays, and says *committed* at once. If every node loses its log in between, nothing is left that tells of the commit. The phone stays shut out, and shows as pending until the new leader's commit, 10.2 s later. Twelve restores straight after a commit did not hit that gap, and the failed run's output was not kept, so it is only the likely cause. A scene in which no relay is up at the commit shows the effect. An election cannot do it, since the commit is in the log.
+
+Holding *committed* back until relays have the card would slow every revocation, and stop it where they have just died. So the test waits for the commit, and then demands `revoked`, as do the three `a_revocation_outlives` tests. Three other checks, that nothing had been revoked, would now have passed a pending revocation, and are strict again.

@@ -127,3 +127,37 @@ def test_a_leavings_counts_outlast_the_leader(net, control):
         net.nodes.crash_and_restart(*net.nodes.authorities)
     net.nodes.start("west-0")
     assert api.must("/v1/memberships", leaving)["left"] == 1
+
+
+@pytest.mark.bug("permit-250")
+@pytest.mark.parametrize("backup_is", ["older", "newer"])
+def test_a_reused_key_is_not_called_committed_while_the_new_phones_relays_are_unheard(deploy, control, backup_is):
+    """The backup is older or newer than the first theft. Control: the restore hears every relay."""
+    net = deploy(per_zone=2, partitions=8)
+    net.pair("hq", "ana")
+    api, backups = Server(net, None, "--timeout", "20s"), {"older": net.backup("older")}
+    api.must("/v1/revoke", ANA, KEY)
+    backups["newer"] = net.backup("newer")
+    net.replace_phone("ana", "ana-2")
+    unheard = [] if control else net.op("device", "show", "ana").last["custodians"]
+    net.nodes.kill(*net.nodes.authorities, *unheard)
+    net.load_backup(backups[backup_is])
+    net.nodes.start(*net.nodes.authorities)
+    if not control:
+        net.op("revocation", "list", "--timeout", "60s")
+        # Nor *pending*, after which the caller may wait for that number.
+        assert api.call("/v1/revoke?wait_ms=0", ANA, KEY)[0] == 503
+        net.nodes.start(*unheard)
+    net.settle()
+    assert api.call("/v1/revoke", ANA, KEY)[1].get("code") == "refused"
+
+
+@pytest.mark.open_bug("permit-251")
+def test_a_replacement_that_found_no_revoked_phone_is_not_done_by_its_late_repeat(net, control):
+    net.pair("hq", "ana")
+    api = Server(net)
+    need(api.must("/v1/replacements", ANA, KEY)["added"] == 0, "an active phone was replaced")
+    net.op("revoke", "--device", "ana", "--yes")
+    if not control:
+        api.call("/v1/replacements", ANA, KEY)
+    assert api.must("/v1/devices/ana")["device"]["state"] == "revoked"

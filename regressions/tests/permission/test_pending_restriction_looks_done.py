@@ -10,7 +10,7 @@ The control lets the change commit before it looks.
 
 import pytest
 
-from harness.command import need
+from harness.command import need, wait_for
 from harness.servers import Server
 
 # What each command leaves of ana and of her edge from hq, once it is committed.
@@ -54,3 +54,35 @@ def test_no_answer_shows_a_pending_restriction_as_done(net, control, command):
         net.nodes.thaw("south-0", "west-0")
         api.must("/v1/revocations/1?wait_ms=60000")
     check(is_pending=False)
+
+
+@pytest.mark.bug("console-1")
+def test_a_commit_that_no_relay_heard_of_stays_in_force_and_is_made_again_after_a_restore(net):
+    net.pair("hq", "ana")
+    net.send("hq", "ana", "last night's orders")
+    backup = net.backup()
+    net.nodes.kill("west-0")
+    net.op("revoke", "--device", "ana", "--yes", "--timeout", "2s", must=False)
+
+    def is_saved():
+        status = net.op("revocation", "status", "1", must=False).last
+        return status.get("state") == "committed" or status.get("witnesses_missing") == 0
+
+    need(wait_for(is_saved, 30), "the relays have not saved it")
+    net.nodes.kill("north-0", "south-0")
+    net.op("revocation", "status", "1", "--wait")
+    net.restore(backup)
+    net.nodes.start(*net.nodes.relays)
+    assert not net.recv("ana").texts
+    net.settle()
+    assert net.op("device", "show", "ana").last["device"]["state"] == "revoked"
+
+
+@pytest.mark.open_bug("console-10")
+def test_no_relay_is_listed_as_revoked_before_the_commit(net, control):
+    if not control:
+        net.nodes.kill("south-0", "west-0")
+    patience = "60s" if control else "4s"
+    is_committed = net.op("relay", "revoke", "west-0", "--yes", "--timeout", patience, must=False).code == 0
+    need(is_committed == control, "only the control commits")
+    assert (net.relay("west-0")["state"] == "revoked") == is_committed

@@ -231,6 +231,30 @@ fn edges(rig: &mut Rig, state: GrantState) -> BTreeMap<(String, String), GrantId
 }
 
 #[test]
+#[should_panic(expected = "permit-252")]
+fn a_repeat_finishes_a_previewed_roster_that_is_half_done() {
+    let mut rig = Rig::new(1);
+    ask!(rig, eight_missions(false) => DevicesAdded);
+    let missions = Vec::from_iter((0..8).map(|at| format!("m{at}")));
+    ask!(rig, Request::SetMissions(SetMissions { missions, ..rule("", Talk::All) }) => MissionsSet);
+    let Request::SyncRoster(sync) = eight_missions(true) else { unreachable!() };
+    let preview =
+        ask!(rig, Request::SyncRoster(SyncRoster { dry_run: true, ..sync.clone() }) => DevicesAdded);
+    let sync = Request::SyncRoster(SyncRoster { shown: Some(preview.members.fingerprint), ..sync });
+
+    rig.send(rig.operator, sync.clone());
+    while rig.authority.metrics(rig.now).revocation == 0 {
+        rig.step();
+    }
+    let log = rig.backup();
+    rig.take_over(Some(&log));
+    rig.await_ready();
+    let repeat = rig.send(rig.operator, sync);
+    let Some(Step::Finished(answer)) = rig.answer(repeat, seconds(120)) else { panic!("no answer") };
+    assert!(!answer.is_err_and(|it| it.message.contains("changed since the preview")), "permit-252");
+}
+
+#[test]
 fn a_repeat_finishes_a_roster_whose_leader_was_lost_between_two_parts_and_nothing_is_destroyed() {
     let run = |pause: Option<u64>| {
         let mut rig = Rig::new(1);

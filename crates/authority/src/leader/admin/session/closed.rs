@@ -8,6 +8,7 @@ use postern_admin::{
 use super::call::{Call, Outcome, done};
 use super::{brake, check};
 use crate::genesis::Past;
+use crate::leader::admin::pending::is_pending;
 use crate::leader::diagnosis::restoring::{explain, may_go_on, unheard};
 use crate::leader::opening::UNFOUNDED;
 use crate::leader::reign::Reign;
@@ -17,6 +18,8 @@ use crate::state::{Change, OperatorIndex, ROOT_OPERATOR, State};
 const NO_TIME: &str = "the time is unknown, so NOTHING of this is logged; `postern authority confirm-time` starts \
     deliveries at once, so first cut off any phone that must not collect";
 const NOT_BRAKED: &str = "NOTHING of this is logged, and deliveries may start once they are";
+const REPEAT_IN_DOUBT: &str = "this request was made before, and whether that still holds is NOT known yet, so cut \
+    off a later phone with a new request";
 const ROOT_HINT: &str = "if they are gone, `postern authority resume --root-key FILE` says what it waits for";
 
 /// Until the hearing is over the log may be old, and only what helps to end the hearing is served. A restore with
@@ -142,7 +145,11 @@ pub(crate) fn check_request(call: &Call, request: &Request) -> Result<(), Error>
     if is_allowed || !call.state().restore.is_closed {
         return Ok(());
     }
-    let message = format!("{}; until then it only revokes and suspends by name", explain(call.view()).0);
+    let mut message = format!("{}; until then it only revokes and suspends by name", explain(call.view()).0);
+    let (state, key) = (call.state(), call.state().operators.all[call.operator].key);
+    if request.cuts_off() && request.id().is_some_and(|id| state.number_answered(key, id).is_some()) {
+        message += &format!("; {REPEAT_IN_DOUBT}");
+    }
     Err(Error::new(ErrorKind::Unavailable, message))
 }
 
@@ -169,7 +176,8 @@ fn is_by_name(state: &State, reign: &Reign, restrict: &Restrict) -> bool {
     let is_whole =
         || has_every_name && crate::leader::admin::roster::open_end::check_whole(state, restrict).is_ok();
     let Selection { targets, issued_by, open_end, .. } = &restrict.selection;
-    state.revocations.number_of(restrict.request).is_some()
+    // Since its commit, a repeat's names may have got such successors too.
+    state.revocations.number_of(restrict.request).is_some_and(|it| has_every_name || is_pending(state, it))
         || (restrict.action != Action::Resume
             && issued_by.is_none()
             && (open_end.is_none() || is_whole())
