@@ -46,6 +46,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Public-key work once a run](run-keys.md)
 - [Version 3 of the envelope and the receipt](version-3.md)
 - [Files: a second lane that the recipient pulls](files.md)
+- [A file has its bundle's promises](files-follow-their-bundle.md)
 - [Where the lane for files was not just a second edge](files-at-relays.md)
 - [Upgrading a live network](upgrade.md)
 - [One floor: programs talk to 0.4.0 and later](floor.md)
@@ -69,6 +70,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [One diagnosis](diagnosis.md)
 - [The network's time never goes back](time-never-goes-back.md)
 - [A restriction that is held up: keep a brake, and no request](held-up-restrictions.md)
+- [Marks have owners, dates and one verdict](marks-with-owners.md)
 - [After a blackout, wait for every relay](blackout.md)
 - [A restore goes on only without relays that it does not need](needed-relays.md)
 
@@ -90,6 +92,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The admin API, the audit's feed and encrypted backups](admin-api.md)
 - [A roster's meaning is declared](declared-rosters.md)
 - [One order reaches the whole fleet](whole-fleet.md)
+- [One kind of membership](filled-missions.md)
 - [The authority at ten times the fleet, and 1,000 relays](national-fleet.md)
 - [Long jobs, and what waits for them](long-jobs.md)
 - [A release's preview counts what its time frees](what-a-release-frees.md)
