@@ -12,3 +12,5 @@
 
 **Review.** A second reader found the mark as described, and that every `should_panic` names its message. "Every control" leaves out the heavy scenes, which CI still skips with theirs.
 The mark is not strict, so a scene that has stopped showing its bug fails nothing.
+
+**Still left out of CI** are the heavy scenes, of which one takes 17 minutes.

@@ -327,7 +327,8 @@ def joining_that_one_relay_knows(net, paths, loss):
     time.sleep(0.5)
     net.nodes.snapshot(*authorities)
     backup = net.backup()
-    net.op("mission", "join", "ridge", "ben", "--timeout", "1s", must=False)
+    join = ("mission", "join", "ridge", "ben", "--timeout", "1s")
+    need(wait_for(lambda: "no authority node" not in net.op(*join, must=False).errors, 5), "no node took the joining")
     yield
     net.nodes.wipe("north-0")
     net.nodes.kill(*authorities)

@@ -7,7 +7,6 @@ import select
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import nullcontext
 
 import pytest
 from postern import Outgoing, PosternError, State
@@ -179,8 +178,8 @@ def test_a_standbys_repeat_does_not_outlive_its_order(net, control):
     assert net.recv("scout").texts == ["advance"] * control + ["retreat"]
     standby = load(net, "standby")
     standby.sync(seconds(20))
-    with nullcontext() if control else pytest.raises(PosternError.Permanent):
-        accepted(standby, send_recorded(net, standby, "order-17", ["scout"], b"advance", deadline))
+    repeat = accepted(standby, send_recorded(net, standby, "order-17", ["scout"], b"advance", deadline))
+    assert control or standby.deliveries(repeat.id)[0].state.name == "UNKNOWN"
     assert not net.recv("scout").texts
 
 

@@ -40,9 +40,14 @@ def test_the_relay_is_drained(deploy, control, cancelled):
 
     def cancel_if(moment):
         if moment == cancelled and not control:
+            # An undelivered bundle's file is fenced only once every relay has answered for the bundle.
+            is_delivered = moment == "while it is down"
+            if is_delivered:
+                net.recv("ana")
+                net.outcomes("hq", bundle)
             net.dev("hq", "cancel", bundle, "--timeout", "5s", must=False)
             net.dev("hq", "recv", "--follow", "--timeout", "3s", must=False)
-            need(wait_for(lambda: net.relay("south-0")["bundles"] == 1, 20), "the file is not cancelled")
+            need(wait_for(lambda: net.relay("south-0")["bundles"] == 1 - is_delivered, 20), "the file is not cancelled")
 
     cancel_if("before it stops")
     net.nodes.stop("north-0")

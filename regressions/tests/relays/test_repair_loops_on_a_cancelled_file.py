@@ -39,6 +39,9 @@ def test_a_replaced_relay_that_returns_with_a_cancelled_file_comes_to_rest(deplo
         net.dev("hq", "cancel", sent)
     net.nodes.kill("north-0")
     if cancelled == "meanwhile" and not control:
+        # An undelivered bundle's file is fenced only once every relay has answered for the bundle.
+        net.recv("ana")
+        net.outcomes("hq", sent)
         net.dev("hq", "cancel", sent, "--timeout", "3s", must=False)
     net.add_relay("north-1")
     time.sleep(2)

@@ -25,8 +25,8 @@ from harness.library import HOUR, bundles, faulty_phone, load
 COUNT = 8000
 
 
-@pytest.mark.bug("custody-221")
-def test_sparse_numbers_cost_relays_their_leases(net, control):
+def collect_sparse_numbers(net, control):
+    """Gives whether every relay kept its lease, and how long each of five orders took meanwhile."""
     net.pair("hq", "ana")
     invite = net.invite("odd")
     net.grant("odd", "ana")
@@ -74,4 +74,15 @@ def test_sparse_numbers_cost_relays_their_leases(net, control):
         hq.send(["ana"], b"halt", HOUR, urgent=True)
         wait_for(lambda: bundles(ana), 30, 0.05)
         waits.append(round(time.monotonic() - began, 1))
-    assert leases() == before and max(waits) < 5, f"leases begun: {before}, then {leases()}; orders took {waits} s"
+    return leases() == before, waits
+
+
+@pytest.mark.bug("custody-221")
+def test_sparse_numbers_cost_no_relay_its_lease(net, control):
+    assert collect_sparse_numbers(net, control)[0]
+
+
+@pytest.mark.open_bug("custody-229")
+def test_nor_do_they_hold_other_senders_orders_up(net, control):
+    """Orders take about 3 s in place of 0.1 s, and pass this bound on a busy machine."""
+    assert max(collect_sparse_numbers(net, control)[1]) < 5

@@ -1,0 +1,9 @@
+# check-3: tests that failed once each, and nobody found why
+
+**Open.** Found by an independent review of the journal, and by a run of CI in a clean clone.
+
+**What we tried.** Three of the eight are known by name: `a_minute_without_the_authority_delays_releases_and_nothing_else`, `a_zone_that_returns_one_relay_at_a_time_keeps_its_partitions` and `takeovers_by_the_manual_raise_no_alarm_and_a_copy_that_returns_does`. Each passed five more runs on 32 cores at a load of about 50. The other five failed in one overloaded run, and their names were not kept. So we ran all 874 tests on real processes beside builds, at loads of 70 to 140, and all passed. Those builds had a low priority, which a stalled host does not have.
+
+**What changed.** The test of takeovers now prints the problem that it sees. It forbids every problem of `status`, so a host that stalls for a few seconds would fail it with a silent relay. That is a guess.
+
+**Test.** None, since nothing has made one of them fail again.
