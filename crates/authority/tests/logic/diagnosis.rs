@@ -265,7 +265,6 @@ fn what_a_relay_tries_in_vain_is_named() {
 }
 
 #[test]
-#[should_panic(expected = "custody-250")]
 fn messages_are_not_called_delivered_while_no_custodian_can_read_its_disk() {
     let mut rig = Rig::new(1);
     live_on(&mut rig, 5);
@@ -273,7 +272,7 @@ fn messages_are_not_called_delivered_while_no_custodian_can_read_its_disk() {
     let fault = pb::RelayReport { read_fault: Some("cannot read 1.log".into()), ..Default::default() };
     live_on_reporting(&mut rig, 30, |_| fault.clone());
     assert!(rig.has_problem("disk_unreadable"));
-    assert_ne!(rig.status().diagnosis.delivering, postern_admin::Extent::Yes, "custody-250");
+    assert_ne!(rig.status().diagnosis.delivering, postern_admin::Extent::Yes);
 }
 
 #[test]
