@@ -13,3 +13,5 @@
 **Tests.** `test_oldest_of_many_open_orders_is_deleted_unseen.py`.
 
 **Cost.** Each view reads those rows. However many orders are open, she must acknowledge each before she can delete it.
+
+**Review.** Only read. An older order's row goes with its acknowledgement and with its deletion.

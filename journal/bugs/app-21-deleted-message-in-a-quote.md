@@ -9,3 +9,5 @@
 **Fix.** The draft has only the id, and the quote is looked up each time. Her own text stays.
 
 **Test.** `test_deleted_message_stays_in_the_drafts_quote.py`.
+
+**Review.** Only read. The draft keeps nothing of the quoted message but its id.

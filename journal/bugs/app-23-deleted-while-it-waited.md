@@ -15,3 +15,5 @@ The notice remains for an acknowledgement, and for what 0.5.0 has deleted.
 **Test.** `test_waiting_message_of_a_deleted_conversation_is_dropped.py`. In its control the message goes by itself, and does not come back.
 
 **Cost.** Such a message shows again after its deletion, without thumbnails.
+
+**Review.** Only read. The hidden entry is shown again before its delivery is noted, which deletes it.

@@ -11,3 +11,5 @@
 **Test.** `test_bad_block_in_an_index_leaves_its_mail_unerased.py`, seen to fail without the fix. The store's own test failed the wipes of all files alike, and so could not see this.
 
 **What is left.** If the disk is too full even to rename the index, it still has to go first, since an index without its segment means loss.
+
+**Review.** Only read. Each job is tried again by itself, and the segment's still ends its leaving.

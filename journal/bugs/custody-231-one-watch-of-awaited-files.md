@@ -11,3 +11,5 @@
 **Test.** `a_frame_that_names_an_edge_again_and_again_goes_through_its_slips_once` took 1,024,000 steps at once without the fix, and allows 100,000. The scene on real processes was not kept, since only a stopwatch tells it from its control.
 
 **What is left.** A frame that names many different edges still looks at up to 1,024 stored slips on each. That was not tried.
+
+**Review.** Only read. Direct and forwarded frames both begin with no edge searched.

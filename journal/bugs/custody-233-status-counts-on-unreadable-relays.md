@@ -11,3 +11,5 @@
 **Test.** `test_status_does_not_count_on_a_relay_that_cannot_read`, seen to fail without the fix.
 
 **What is left.** A restarted relay says nothing of such a file until a phone or the scrub reads it.
+
+**Review.** Only read. With no sound reader delivery is *unknown*, and with one no failure is spare.

@@ -13,3 +13,5 @@
 **Tests.** `test_suspend_issued_by_misses_a_lifted_exception.py`, seen to fail without the fix, and `model::filled`.
 
 **Cost.** It is a leaving: the phone's waiting orders may end as `not_member`, and it takes `mission join`, not `resume`, to bring it back.
+
+**Review.** Only read. Where the lifted exception is still on record it is only suspended, and [permit-260](permit-260-night-off-the-roster-lifts-a-suspension.md) ends that.

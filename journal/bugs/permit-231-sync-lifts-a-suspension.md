@@ -13,3 +13,5 @@
 **Tests.** `test_sync_lifts_a_suspension_in_a_filled_mission.py`, seen to fail without the fix, and `model::filled`.
 
 **Cost.** A good member whom the thief had listed waits for `resume --issued-by` or `revoke --issued-by`.
+
+**Review.** A suspended joining, zone and lifted exception each outlasted a plain sync on real processes. [permit-260](permit-260-night-off-the-roster-lifts-a-suspension.md) and [permit-262](permit-262-resume-brings-back-a-dropped-lead.md) are open.

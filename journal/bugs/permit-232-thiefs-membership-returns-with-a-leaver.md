@@ -13,3 +13,5 @@
 **Tests.** `test_thiefs_membership_returns_with_a_leaver.py`, seen to fail without the fix, and `model::filled`.
 
 **Cost.** One measure for each time of joining among a sync's reservations. Those from before 0.6.0 have no time, and are not found.
+
+**Review.** A lead that the thief had made and taken off the roster was closed on real processes, unless a good joining had come first: [permit-261](permit-261-thiefs-lead-behind-a-good-joining.md).

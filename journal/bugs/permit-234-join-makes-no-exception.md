@@ -11,3 +11,5 @@
 **Tests.** `test_join_makes_no_exception_for_a_listed_member.py`, seen to fail without the fix, and `model::filled`.
 
 **Cost.** A joining of a filled mission that changes no part reads the audit trail once.
+
+**Review.** A joining by name outlasted a roster that listed it in the same part. [permit-263](permit-263-roster-ends-a-joining-by-name.md) has two cases where it does not.

@@ -11,3 +11,5 @@
 **Tests.** `a_days_offset_is_no_time`, `a_last_day_with_only_an_offset_counts_to_its_end_there`, and `test_days_offset_is_read_as_a_time.py`, which was seen to fail without the fix.
 
 **Cost.** An export that writes eight in the morning as `2027-03-21-08:00` keeps its leaver a day longer. We went by XML Schema, where that is an offset.
+
+**Review.** [roster-261](roster-261-never-with-an-offset.md) and [roster-262](roster-262-western-offset-read-as-a-time.md) are open.

@@ -11,3 +11,5 @@
 **Tests.** `test_drafted_mapping_is_refused.py`, seen to fail without the fix.
 
 **Cost.** None.
+
+**Review.** Only read. A garbled heading that the sheet lacks stops the run, unless it is unread.

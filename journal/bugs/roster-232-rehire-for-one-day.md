@@ -11,3 +11,5 @@
 **Tests.** `a_rehire_on_the_morning_of_the_last_day_has_not_followed_it`, and `test_rehire_for_one_day_never_ends.py`, which was seen to fail without the fix.
 
 **Cost.** Someone who leaves and is rehired on one day needs a time on both, as she did where neither had one.
+
+**Review.** It held on real processes where both cells have one offset, east or west. [roster-260](roster-260-rehire-on-another-clock.md) is open.

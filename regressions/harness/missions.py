@@ -24,11 +24,11 @@ def members(net: Network, mission: str) -> set[str]:
     return {device["name"] for device in net.op("device", "list", "--mission", mission).records}
 
 
-def order_gets_to(net: Network, sender: str, mission: str, recipient: str) -> bool:
+def order_gets_to(net: Network, sender: str, mission: str, recipient: str, patience: str = "6s") -> bool:
     """Whether a new order for that mission does."""
     text = f"order {time.monotonic_ns()}"
     net.dev(sender, "recv", "--follow", "--timeout", "2s", must=False)
-    net.order(sender, mission, text, "--timeout", "6s", must=False)
+    net.order(sender, mission, text, "--timeout", patience, must=False)
     return text in net.recv(recipient).texts
 
 

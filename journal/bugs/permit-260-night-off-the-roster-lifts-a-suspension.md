@@ -1,0 +1,11 @@
+# permit-260: a night off the roster lifts a suspension in a filled mission (open)
+
+**Found by** an independent reviewer of [permit-231](permit-231-sync-lifts-a-suspension.md)'s fix. Rank 1.
+
+**How it shows.** A stolen key puts a phone into a filled mission, by name, by a zone or by lifting an exception. `suspend --issued-by` stops its orders. One roster leaves the phone out and the next lists it in its own mission only, and the orders flow. 0.5.0 does the same, and cannot suspend the zone at all.
+
+**Cause.** The leaving takes the suspension's place. The thief's reservation, zone or lifted exception outlasts it, and brings the phone back. The operators' model forgets a suspension with its record too, so it agrees.
+
+**Why it is open.** No fix has been tried. The suspension has to outlast the leaving, or `suspend --issued-by` has to make each of these an exception.
+
+**Test.** `test_night_off_the_roster_lifts_a_suspension.py`, which is expected to fail.
