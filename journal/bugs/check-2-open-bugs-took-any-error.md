@@ -14,3 +14,5 @@
 The mark is not strict, so a scene that has stopped showing its bug fails nothing.
 
 **Still left out of CI** are the heavy scenes, of which one takes 17 minutes.
+
+**One control was a race.** In `test_small_budgets_get_done_though_many_receipts_are_owed`, the control asks once, right after the last reader has signed, and once heard 9 of 10. By reading, that receipt had not reached the lead's custodian yet. The set-up now waits until every relay has freed those bundles.

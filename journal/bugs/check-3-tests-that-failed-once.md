@@ -7,3 +7,5 @@
 **What changed.** The test of takeovers now prints the problem that it sees. It forbids every problem of `status`, so a host that stalls for a few seconds would fail it with a silent relay. That is a guess.
 
 **Test.** None, since nothing has made one of them fail again.
+
+**One more.** At a load of over 100, `test_status_counts_on_no_hung_disk_for_delivery` once failed in its set-up, since no read hung. That is not traced.

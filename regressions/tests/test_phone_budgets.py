@@ -6,7 +6,7 @@ import time
 import pytest
 from postern import Outgoing
 
-from harness.command import need
+from harness.command import need, wait_for
 from harness.library import HOUR, accepted, bundles, load, seconds
 from harness.links import Paths
 
@@ -34,6 +34,9 @@ def test_small_budgets_get_done_though_many_receipts_are_owed(net, control, budg
     lead.close()
     readers = names[::15]
     need(all(net.recv(name).texts for name in readers), "the order was not collected")
+    # A receipt reaches the other custodians a moment later, and the lead may ask any of them.
+    unread = len(names) - len(readers)
+    need(wait_for(lambda: all(it["bundles"] == unread for it in net.status()["relays"]), 30), "no receipts spread")
     for _ in range(160):
         # A phone's process seldom outlives its sync.
         lead = load(net, "lead")

@@ -79,10 +79,12 @@ def collect_sparse_numbers(net, control):
 
 @pytest.mark.bug("custody-221")
 def test_sparse_numbers_cost_no_relay_its_lease(net, control):
-    assert collect_sparse_numbers(net, control)[0]
+    have_kept_leases, waits = collect_sparse_numbers(net, control)
+    assert have_kept_leases
+    assert max(waits) < 30, "an order has not come"
 
 
 @pytest.mark.open_bug("custody-229")
 def test_nor_do_they_hold_other_senders_orders_up(net, control):
-    """Orders take about 3 s in place of 0.1 s, and pass this bound on a busy machine."""
+    """Orders take about 3 s in place of 0.1 s, and exceed this bound only on a busy machine."""
     assert max(collect_sparse_numbers(net, control)[1]) < 5
