@@ -1,0 +1,37 @@
+"""With no signal, "Stop sending" says "Stopped", and the recipient collects the message and its file afterwards.
+
+The request is only on her phone. The app does not count it as "Not sent yet", so nothing tells her to find signal or
+to leave the app unlocked. On a suspended phone, the stop turns back into "Sent" with no word, and the message arrives.
+
+Promise (docs/dispatch.md): while a cancellation is `pending`, there is no answer yet.
+
+Cause: `fates` (crates/app/src/view.rs) shows a pending cancellation as `checking`, whose text is for a copy that can go
+no more: "Stopped. Checking whether it arrived". It shows `barred` and `over_limit` as nothing.
+"""
+
+import pytest
+
+from harness.browser import team
+from harness.command import need, wait_for
+
+
+@pytest.mark.open_bug("app-311")
+def test_nothing_is_collected_after_the_app_says_stopped(deploy, control):
+    net, ana = team(deploy)
+    ana.open("hq")
+    (net.root / "patients.txt").write_text("names")
+    ana.attach(net.root / "patients.txt")
+    ana.write("The wrong list")
+    ana.expect("Sent, not yet delivered")
+    if not control:
+        ana.go_offline()
+        ana.expect("No connection.")
+    ana.tap("Stop sending")
+    ana.tap("Stop it")
+    need(wait_for(lambda: not ana.text("dialog"), 30), ana.text())
+    if control:
+        need(wait_for(lambda: ana.text(".own :is(.tone-failed, .tone-unsure)"), 60), ana.text())
+    fate = ana.text(".own .fate")
+    assert not ("Stopped" in fate and net.recv("hq").bundles), fate
+    if control:
+        assert not net.recv("hq").bundles
