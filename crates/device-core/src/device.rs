@@ -291,9 +291,10 @@ impl Device {
         self.links.ask_for_directory(since);
     }
 
-    /// Whether a relay with a fresh lease has sent all that it had at some moment after this one.
+    /// Whether a relay has sent all that it had at some moment after this one. If its lease was stale, a ticket stays open
+    /// for those whom it has missed.
     pub fn knows_members(&self, since: BootTime) -> bool {
-        self.has_current_cards() && self.links.has_fresh_lease(since)
+        self.has_current_cards() && self.links.has_lease_since(since)
     }
 
     /// Fixes a bundle's id, time and recipients, and queues nothing. It needs [failover](Settings::failover) on, and

@@ -18,7 +18,7 @@ import pytest
 from harness.command import need
 
 
-@pytest.mark.open_bug("phone-210")
+@pytest.mark.bug("phone-210")
 def test_relays_go_on_accepting_behind_an_order(net, control):
     net.team("ana", "hq")
     net.nodes.kill(*net.nodes.authorities)

@@ -18,7 +18,7 @@ from harness.command import need
 from harness.files import make_file
 
 
-@pytest.mark.open_bug("file-16")
+@pytest.mark.bug("file-16")
 def test_relays_go_on_accepting_files(net, control):
     net.team("ana", "hq")
     if not control:

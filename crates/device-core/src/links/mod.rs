@@ -335,7 +335,7 @@ impl Links {
             && self
                 .directory_wanted
                 .take()
-                .is_some_and(|since| !self.has_fresh_lease(since) || parts.directory.lags());
+                .is_some_and(|since| !self.has_lease_since(since) || parts.directory.lags());
         if let Some(link) = &mut self.serving {
             link.wants_welcome |= wants_welcome;
             due = earliest(due, self.homing.pump(parts, link));
@@ -441,7 +441,7 @@ impl Links {
     fn end(&mut self, parts: &mut Parts, id: LinkId, fault: Fault) {
         if let Some(link) = self.serving.take_if(|link| link.id == id) {
             self.backlog = Backlog::default();
-            parts.outbox.edges.lose_link();
+            parts.outbox.lose_link();
             self.search.router.penalize(&mut parts.tx, &link.target.address, fault);
             self.search.ended.push(id);
         }
@@ -483,7 +483,7 @@ impl Links {
 
     /// Ends every link, and forgets every penalty. What was handed to the network may still leave.
     pub(crate) fn hang_up(&mut self, parts: &mut Parts, net: &mut dyn Network) {
-        parts.outbox.edges.lose_link();
+        parts.outbox.lose_link();
         let mut links = std::mem::take(self);
         links.serving.iter().for_each(|link| net.close(link.id));
         links.search.keep_only(None);
@@ -520,9 +520,9 @@ impl Links {
     }
 
     /// Whether the serving relay has shown one in answer to a greeting from this moment on.
-    pub(crate) fn has_fresh_lease(&self, since: BootTime) -> bool {
+    pub(crate) fn has_lease_since(&self, since: BootTime) -> bool {
         let lease = self.serving.as_ref().and_then(|link| link.lease);
-        lease.is_some_and(|lease| lease.is_fresh() && lease.asked_at >= since)
+        lease.is_some_and(|lease| !lease.is_doubted && lease.asked_at >= since)
     }
 
     /// What the serving link has cost, once it has greeted.

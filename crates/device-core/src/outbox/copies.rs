@@ -4,6 +4,7 @@
 use std::mem::discriminant;
 
 use super::bundles::{forget, save, sent_bundle};
+use super::queue::awaits_joiners;
 use super::{Sender, edges, files};
 use crate::records::{self, Caveat, CopyId, InLine, SentBundle, SentCopy, Stage, Subject, TakeBack, Topic};
 use crate::{Delivery, Event, Result, State};
@@ -58,19 +59,28 @@ pub(super) fn change(s: &mut Sender, id: CopyId, edit: impl FnOnce(&mut SentCopy
     let has_settled = before.stage != Stage::Settled && copy.stage == Stage::Settled;
     sent.queued -= u32::from(has_left_queue);
     sent.unsettled -= u32::from(has_settled);
+    if has_left_queue || has_settled { let_go(s, sent) } else { Ok(()) }
+}
+
+/// Saves the bundle's counts, and erases what no copy needs any more.
+pub(super) fn let_go(s: &mut Sender, mut sent: SentBundle) -> Result<()> {
+    if awaits_joiners(s, &sent) {
+        return save(s.tx, &sent);
+    }
+    let bundle = sent.id();
     if sent.queued == 0 && sent.key.take().is_some() {
         s.tx.needs_scrub = true;
-        s.tx.records.delete(&records::bodies().id(&id.bundle.0))?;
+        s.tx.records.delete(&records::bodies().id(&bundle.0))?;
         s.lines.stop_addressing(s.tx, sent.number)?;
     }
-    if has_settled && sent.unsettled == 0 {
+    if sent.unsettled == 0 {
         if s.tx.config.remember_sent.is_zero() {
             return forget(s.tx, &sent);
         }
         let until = s.tx.clock.counted(s.tx.now) + s.tx.config.remember_sent;
-        s.tx.records.put(&records::finished().number(until.0).id(&id.bundle.0), &id.bundle)?;
+        s.tx.records.put(&records::finished().number(until.0).id(&bundle.0), &bundle)?;
     }
-    if has_left_queue || has_settled { save(s.tx, &sent) } else { Ok(()) }
+    save(s.tx, &sent)
 }
 
 /// Weakens a word that the custodians cannot back, and drops what the new state makes pointless.

@@ -31,6 +31,10 @@ pub(super) struct Lines {
     own: BTreeSet<u64>,
     /// The numbers of those that wait for a directory which is newer than they are.
     unaddressed: BTreeSet<u64>,
+    /// Those up to this number hold nothing back, since no relay can tell more at present.
+    passable_through: u64,
+    /// The last relay that told who is in the missions had no fresh lease.
+    pub has_stale_members: bool,
     /// The last urgent bundle that this process has put among those.
     last_urgent: u64,
 }
@@ -263,9 +267,23 @@ impl Lines {
     }
 
     pub(super) fn stop_addressing(&mut self, tx: &mut Transaction, number: u64) -> Result<()> {
-        let has_waited = self.unaddressed.remove(&number);
-        self.is_routine_due |= has_waited;
-        if has_waited { tx.records.delete(&records::unaddressed().number(number)) } else { Ok(()) }
+        if !self.unaddressed.remove(&number) {
+            return Ok(());
+        } else if self.unaddressed.is_empty() {
+            tx.records.delete(&records::placed_in_outage())?;
+        }
+        self.is_routine_due = true;
+        tx.records.delete(&records::unaddressed().number(number))
+    }
+
+    /// Returns the former number.
+    pub(super) fn let_pass_through(&mut self, number: u64) -> u64 {
+        self.is_routine_due |= number > self.passable_through;
+        std::mem::replace(&mut self.passable_through, number)
+    }
+
+    pub(super) fn has_unaddressed_through(&self, number: u64) -> bool {
+        self.unaddressed.first().is_some_and(|first| *first <= number)
     }
 
     pub(super) fn is_unaddressed(&self, number: u64) -> bool {
@@ -280,9 +298,9 @@ impl Lines {
         self.unaddressed.last().copied()
     }
 
-    /// Whether the bundle with this number is unaddressed, or was queued after one that is.
+    /// Whether the bundle with this number is held back as unaddressed, or was queued after one that is.
     pub(super) fn awaits_members(&self, number: u64) -> bool {
-        self.unaddressed.first().is_some_and(|first| *first <= number)
+        self.unaddressed.range(self.passable_through + 1..).next().is_some_and(|first| *first <= number)
     }
 }
 

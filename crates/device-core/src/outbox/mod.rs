@@ -48,7 +48,9 @@ pub(crate) use placing::place_waiting;
 pub use progress::Progress;
 pub(crate) use progress::{progress, some_deliveries};
 pub use queue::Ticket;
-pub(crate) use queue::{address_orders, follow_correction, missions, prepare, queue, queue_prepared};
+pub(crate) use queue::{
+    address_orders, follow_correction, let_orders_pass, missions, prepare, queue, queue_prepared,
+};
 use stepping::Window;
 pub(crate) use stepping::{next_step_at, take_step};
 pub(crate) use submit::Submitter;
@@ -152,6 +154,20 @@ impl Outbox {
     /// The time has moved on, which may decide a copy that waits.
     pub(crate) fn look_again(&mut self) {
         self.lines.look_at_the_unparked();
+    }
+
+    pub(crate) fn lose_link(&mut self) {
+        self.edges.lose_link();
+        self.hold_behind_orders();
+    }
+
+    /// The next relay to answer may know more of who is in the missions.
+    pub(crate) fn hold_behind_orders(&mut self) {
+        self.lines.let_pass_through(0);
+    }
+
+    pub(crate) fn note_members(&mut self, are_stale: bool) {
+        self.lines.has_stale_members = are_stale;
     }
 
     pub(crate) fn is_cancelling(&self) -> bool {

@@ -7,7 +7,7 @@ use postern_wire::{GrantId, Header, MissionTag, Time};
 use super::bundles::{envelop, sent_bundle};
 use super::copies::{self, change, settle};
 use super::fate::{give_up, last_word, was_given_up};
-use super::queue::{dated, follows_revocation, may_come_unmarked, sign_in_turn};
+use super::queue::{dated, follows_revocation, may_come_unmarked, note_turn, sign_in_turn};
 use super::{Sender, set_aside};
 use crate::directory::takes_orders;
 use crate::records::{Basis, CopyId, Edge, InLine, SentBundle, SentCopy, Stage, Waiting};
@@ -213,11 +213,13 @@ fn decide(
     use Decision::*;
     let (directory, dates) = (s.directory, &sent.dates);
     let (is_queued, has_expired) = (copy.state == State::Queued, dates.expires_at <= s.passed());
-    if s.lines.awaits_members(sent.number) && !has_expired && !directory.is_revoked() {
+    let may_learn_more =
+        s.lines.has_unaddressed_through(sent.number) && !has_expired && !directory.is_revoked();
+    if may_learn_more && s.lines.awaits_members(sent.number) {
         return Ok(Stay(Cause::Other));
     } else if waiting.meant_for.is_some_and(|grant| directory.find_edge(grant).is_none()) {
-        // Its ticket names a grant of which relays no longer tell.
-        return Ok(GiveUp(State::Unknown));
+        // Its ticket names a grant of which relays no longer tell, or a stale one has yet to hear.
+        return Ok(if may_learn_more { Stay(Cause::Other) } else { GiveUp(State::Unknown) });
     }
     let is_newer_than_bundle = directory.checkpoint_time() > dates.queued_by && !directory.lags();
     let Some(grant) = s.live_grant_to(&copy.name) else {
@@ -243,7 +245,7 @@ fn decide(
         Some(_) if awaits_era && is_queued && !has_expired => Stay(Cause::Checkpoint),
         Some(word) => GiveUp(word),
         None if disputes_ticket && !is_newer_than_bundle => Stay(Cause::Checkpoint),
-        None if has_left && directory.lags() => Stay(Cause::Checkpoint),
+        None if has_left && (directory.lags() || may_learn_more) => Stay(Cause::Checkpoint),
         None if has_left || is_queued && waiting.is_left_behind => {
             End(if waiting.was_submitted { State::Unknown } else { State::NotMember })
         }
@@ -319,6 +321,7 @@ fn next_header(
 ) -> Result<Option<(Header, SealingPublicKey)>> {
     let recipient = s.directory.peer(s.directory.edge(grant).recipient);
     let Some((_, key)) = recipient.keys else { return Ok(None) };
+    note_turn(s, sent, grant)?;
     let header = Header {
         version: sent.envelope_version(),
         sender_epoch: s.directory.key_epoch(),

@@ -5,6 +5,7 @@ use postern_wire::{BundleId, GrantId, Hash, MissionTag, Time};
 use serde::{Deserialize, Serialize};
 
 use super::{CopyId, Key};
+use crate::added_later::added_later;
 use crate::files::listing::Listed;
 use crate::{FileState, IncomingFile};
 
@@ -67,6 +68,9 @@ pub(crate) struct FileCopy {
     pub accepted: u32,
     pub received: u32,
     pub course: Course,
+    /// The same as `accepted`, on the word of a relay [without a fresh lease](super::Caveat::Unconfirmed).
+    #[serde(deserialize_with = "added_later")]
+    pub unconfirmed: u32,
     /// Its bundle's cancellation awaits an answer. The bundle's record has that.
     #[serde(skip)]
     pub is_paused: bool,

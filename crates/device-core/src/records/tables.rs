@@ -90,6 +90,8 @@ tables! {
     audiences = b"U": GrantId;
     /// By the bundle's number: those that wait for a directory which is newer than they are.
     unaddressed = b"X": (u64, BundleId);
+    /// By grant, while any bundle is unaddressed: the number of the last one that has got a position meanwhile.
+    placed_in_outage = b"/O": u64;
     /// By bundle, for those whose records are [filed](Records::file_under) under their number.
     bundle_numbers = b"I": u64;
     /// By the bundle's number, another table's letter, and the rest of the key there.

@@ -8,7 +8,7 @@ use super::Client;
 use super::worker::Session;
 use crate::{Error, Recipients, Result, Sent, Ticket};
 
-/// A relay whose lease was stale may have a fresh one by then.
+/// A relay whose directory lagged may have caught up by then.
 const ASK_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Client {

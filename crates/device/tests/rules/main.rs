@@ -28,6 +28,7 @@ mod large_stores;
 mod lost;
 mod old_leases;
 mod orders;
+mod outages;
 mod progress;
 mod receiving;
 #[allow(dead_code)]

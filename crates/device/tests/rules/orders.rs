@@ -6,7 +6,7 @@ use postern_wire::{GrantId, pb};
 use crate::stage::*;
 
 /// Bob is in ridge, and both know it.
-fn members() -> (Authority, Phone, Phone, GrantId) {
+pub(crate) fn members() -> (Authority, Phone, Phone, GrantId) {
     let (mut authority, mut alice, mut bob, grant) = pair();
     authority.name_missions(grant, &["ridge"]);
     alice.post(&authority);
@@ -14,14 +14,14 @@ fn members() -> (Authority, Phone, Phone, GrantId) {
     (authority, alice, bob, grant)
 }
 
-fn order(phone: &mut Phone, payload: &[u8]) -> Sent {
+pub(crate) fn order(phone: &mut Phone, payload: &[u8]) -> Sent {
     let order = ToMission { mission: "ridge", payload, valid_for: HOUR, idempotency_key: None };
     let sent = phone.device.send_to_mission(phone.now, order).unwrap();
     phone.poll();
     sent
 }
 
-fn states(phone: &mut Phone, sent: Sent) -> Vec<String> {
+pub(crate) fn states(phone: &mut Phone, sent: Sent) -> Vec<String> {
     let copies = phone.device.deliveries(sent.id).unwrap().into_iter();
     copies.map(|copy| format!("{} {}", copy.to, copy.state.code())).collect()
 }

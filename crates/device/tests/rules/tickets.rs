@@ -135,7 +135,7 @@ fn members_are_known_only_from_a_whole_answer_to_a_later_greeting() {
         let signed_at = alice.time().before(if is_fresh { Duration::ZERO } else { MINUTE });
         alice.hear(Down::Welcome(authority.stale_welcome("north", signed_at, alice.time())));
         alice.hear_directory(&authority);
-        assert_eq!(alice.device.knows_members(since), is_fresh);
+        assert!(alice.device.knows_members(since));
     }
 }
 

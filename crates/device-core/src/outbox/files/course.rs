@@ -6,7 +6,7 @@ use super::{add, change, end};
 use crate::outbox::edges::entry_key;
 use crate::outbox::placing::has_left;
 use crate::outbox::{Sender, copies};
-use crate::records::{CopyId, Course, FileCopyId, Passage, SentBundle, SentCopy, Stage, TakeBack};
+use crate::records::{Caveat, CopyId, Course, FileCopyId, Passage, SentBundle, SentCopy, Stage, TakeBack};
 use crate::{FileState, Result, State};
 
 /// What the state of a bundle's copy means for its files.
@@ -37,7 +37,7 @@ impl Cue {
     }
 }
 
-fn files_of(sent: &SentBundle, copy: CopyId) -> impl Iterator<Item = FileCopyId> {
+pub(super) fn files_of(sent: &SentBundle, copy: CopyId) -> impl Iterator<Item = FileCopyId> {
     (0..sent.files).map(move |file| FileCopyId { number: sent.number, file, copy })
 }
 
@@ -56,7 +56,10 @@ pub(in crate::outbox) fn follow_bundle(
         if !s.files.open.contains_key(&id) && s.tx.records.find(&id.key())?.is_none() {
             add(s, id, &copy.name)?;
         }
-        if copy.state != State::Queued && s.files.open.get(&id).is_some_and(|it| it.passage.is_none()) {
+        // Until its acceptance is final, a bundle can move to another run.
+        let is_confirmed = before.state == State::Queued && copy.state == State::Accepted;
+        let has_gone = copy.state != State::Queued || copy.caveat == Some(Caveat::Unconfirmed);
+        if has_gone && s.files.open.get(&id).is_some_and(|it| it.passage.is_none() || is_confirmed) {
             match (word_for_missed(copy.state), position) {
                 // The order was given up before it was accepted. Another copy of this device may have sent it all.
                 (None, Some((grant, _)))

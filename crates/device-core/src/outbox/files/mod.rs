@@ -23,6 +23,7 @@ use postern_wire::{BundleId, GrantId, Time};
 pub(crate) use upload::Uploader;
 
 use super::Sender;
+use super::queue::awaits_joiners;
 use crate::files::Ends;
 use crate::records::{
     self, CopyId, Course, FileCopy, FileCopyId, Passage, Records, SentBundle, SentFile, TakeBack,
@@ -111,15 +112,25 @@ impl FileCopy {
             && self.accepted < self.pieces
     }
 
+    /// The pieces that the application hears of as accepted.
+    fn stored(&self) -> u32 {
+        self.accepted.max(self.unconfirmed)
+    }
+
+    /// Those that need not go to a relay, whose word may be final.
+    fn done(&self, is_final: bool) -> u32 {
+        if is_final { self.accepted } else { self.stored() }
+    }
+
     fn delivery(&self, SentFile { bundle, index, listed, .. }: &SentFile) -> FileDelivery {
         let (state, outcome) = match self.course {
             Course::Ended(state, outcome) => (state, Some(outcome)),
             NOT_TAKEN => (FileState::Unsupported, None),
-            _ if self.accepted < self.pieces => (FileState::Queued, None),
+            _ if self.stored() < self.pieces => (FileState::Queued, None),
             _ => (FileState::Accepted, None),
         };
         let [accepted_bytes, received_bytes] =
-            [self.accepted, self.received].map(|it| listed.info.bytes_in(it));
+            [self.stored(), self.received].map(|it| listed.info.bytes_in(it));
         let (to, info) = (self.name.clone(), listed.info.clone());
         FileDelivery {
             bundle: *bundle,
@@ -191,6 +202,7 @@ fn add(s: &mut Sender, id: FileCopyId, name: &str) -> Result<()> {
         accepted: 0,
         received: 0,
         course: Course::Going,
+        unconfirmed: 0,
         is_paused: false,
     };
     s.tx.records.put(&copy.id.key(), &copy)?;
@@ -212,14 +224,31 @@ fn change(s: &mut Sender, id: FileCopyId, edit: impl FnOnce(&mut FileCopy)) -> R
     }
     s.files.left_behind.remove(&id);
     s.tx.records.put(&id.key(), copy)?;
-    let mut file = s.tx.records.get(&id.file_key())?;
+    let file = s.tx.records.get(&id.file_key())?;
     if matches!(copy.course, Course::Ended(..)) {
         s.files.open.remove(&id);
         s.tx.records.delete(&open_key(id))?;
-    } else if (copy.accepted, copy.received) != (before.accepted, before.received) {
+    } else if (copy.stored(), copy.received) != (before.stored(), before.received) {
         s.tx.emit(Event::FileDelivery(copy.delivery(&file)));
     }
+    erase_if_unneeded(s, id, file)
+}
+
+/// For a bundle that will get no more copies.
+pub(super) fn erase_unneeded(s: &mut Sender, sent: &SentBundle) -> Result<()> {
+    course::files_of(sent, CopyId { bundle: sent.id(), index: 0 }).try_for_each(|id| {
+        let file = s.tx.records.get(&id.file_key())?;
+        erase_if_unneeded(s, id, file)
+    })
+}
+
+fn erase_if_unneeded(s: &mut Sender, id: FileCopyId, mut file: SentFile) -> Result<()> {
     if s.files.of_same_file(id).all(|it| it.accepted == it.pieces || it.course == NOT_TAKEN)
+        && !s
+            .tx
+            .records
+            .find(&records::sent_bundles().id(&file.bundle.0))?
+            .is_some_and(|it| awaits_joiners(s, &it))
         && let Some(staging) = file.staging.take()
     {
         staging::erase_pieces(s.tx, staging)?;

@@ -47,6 +47,8 @@ pub(crate) struct Uploader {
     /// Only a budget goes by it. Without one, every copy is tried on each link.
     rota: Rota<FileCopyId>,
     has_budget: bool,
+    /// Whether the relay has shown a fresh lease lately.
+    is_final: bool,
 }
 
 /// One copy's progress on this link.
@@ -133,15 +135,14 @@ impl Uploader {
     fn follow_copies(&mut self, s: &mut Sender) -> Result<()> {
         self.cursors.retain(|id, _| s.files.open.get(id).is_some_and(FileCopy::is_uploading));
         for copy in s.files.open.values().filter(|it| it.is_uploading()) {
+            let done = copy.done(self.is_final);
             match self.cursors.get_mut(&copy.id) {
                 // Another process is ahead.
-                Some(cursor) if cursor.next <= copy.accepted => {
-                    (cursor.next, cursor.chunk) = (copy.accepted + 1, None)
-                }
+                Some(cursor) if cursor.next <= done => (cursor.next, cursor.chunk) = (done + 1, None),
                 Some(_) => {}
                 None => {
                     let has_left = s.tx.records.get(&copy.id.file_key())?.has_left;
-                    self.cursors.insert(copy.id, Cursor::at(copy.accepted + 1, (!has_left).then_some(0)));
+                    self.cursors.insert(copy.id, Cursor::at(done + 1, (!has_left).then_some(0)));
                 }
             }
         }
@@ -160,7 +161,7 @@ impl Uploader {
         }
         let ready = |copy: &FileCopy| {
             let (cursor, last) =
-                (self.cursors.get(&copy.id)?, copy.pieces.min(copy.accepted + PIECES_AHEAD_MAX));
+                (self.cursors.get(&copy.id)?, copy.pieces.min(copy.done(self.is_final) + PIECES_AHEAD_MAX));
             (copy.is_uploading() && cursor.next <= last && cursor.retry_at <= s.tx.now)
                 .then_some((copy.id, cursor))
                 .filter(|_| is_idle || !self.is_known_closed(copy.id))
@@ -279,23 +280,39 @@ impl Uploader {
         }
     }
 
-    /// For when the relay has shown a fresh lease, so that its word is final.
-    pub(crate) fn accept_stored(&mut self, s: &mut Sender) -> Result<()> {
+    /// The relay's word `is_final` if it has shown a fresh lease.
+    pub(crate) fn accept_stored(&mut self, s: &mut Sender, is_final: bool) -> Result<()> {
+        if !std::mem::replace(&mut self.is_final, is_final) && is_final {
+            // What was skipped on another link's word is asked about now.
+            self.cursors.retain(|id, cursor| {
+                let has_all = |it: &FileCopy| {
+                    (it.accepted + 1..=it.unconfirmed).all(|seq| cursor.stored.contains(&seq))
+                };
+                s.files.open.get(id).is_some_and(has_all)
+            });
+        }
         let is_time = self.note_at <= s.tx.now;
         for (id, cursor) in self.cursors.iter_mut().filter(|(_, it)| !it.stored.is_empty()) {
-            let lacking = s.files.open.get(id).map_or(0, |copy| copy.pieces - copy.accepted);
-            if !is_time && cursor.stored.len() < lacking.min(PIECES_AHEAD_MAX / 2) as usize {
+            let Some(copy) = s.files.open.get(id) else { continue };
+            let done = copy.done(is_final);
+            let more = (done + 1..).take_while(|seq| cursor.stored.contains(seq)).count() as u32;
+            if more == 0 || !is_time && more < (copy.pieces - done).min(PIECES_AHEAD_MAX / 2) {
                 continue;
             }
             self.note_at = s.tx.now + NOTING_INTERVAL;
-            change(s, *id, |copy| {
-                while let Some(&seq) = cursor.stored.first().filter(|seq| **seq <= copy.accepted + 1) {
-                    cursor.stored.pop_first();
-                    (copy.accepted, cursor.refusal, cursor.strikes) = (seq.max(copy.accepted), None, 0);
-                }
-            })?;
+            (cursor.refusal, cursor.strikes) = (None, 0);
+            if is_final {
+                cursor.stored = cursor.stored.split_off(&(done + more + 1));
+                change(s, *id, |copy| copy.accepted = done + more)?;
+            } else {
+                change(s, *id, |copy| copy.unconfirmed = done + more)?;
+            }
         }
         Ok(())
+    }
+
+    pub(crate) fn awaits_lease(&self, files: &SentFiles) -> bool {
+        !self.is_final && files.open.values().any(|it| it.is_uploading() && it.unconfirmed > it.accepted)
     }
 
     /// Forgets what is unanswered, so that the relay is asked about it.

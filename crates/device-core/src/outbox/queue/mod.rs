@@ -15,8 +15,8 @@ use dating::time_left;
 pub(super) use dating::{
     dated, follows_revocation, may_be_judged_otherwise, may_be_too_old, may_come_unmarked, sign_in_turn,
 };
-pub(super) use orders::has_lapsed;
-pub(crate) use orders::{address_orders, missions};
+pub(crate) use orders::{address_orders, let_orders_pass, missions};
+pub(super) use orders::{awaits_joiners, has_lapsed, note_turn};
 use postern_names::name_key;
 use postern_seal::PayloadKey;
 use postern_wire::limits::{

@@ -6,16 +6,19 @@
 //! have left end as [`State::NotMember`]. Until then nothing that was queued later gets a position either, for any of
 //! its recipients may turn out to be a member. For example, hq queues an order for ridge and then a correction for cy
 //! alone. If cy has joined ridge meanwhile, she must get the order first.
+//!
+//! While the authority is out, no relay has a current directory. The copies then go to the members that are known, and
+//! later mail follows. The order keeps its body and stays open for joiners until a fresh relay has answered.
 
 use std::collections::BTreeSet;
 
 use postern_names::name_key;
-use postern_wire::{GrantId, MissionTag};
+use postern_wire::{BundleId, GrantId, MissionTag};
 
 use crate::directory::{Directory, audience, find_mission};
 use crate::outbox::bundles::{copies_of, save, sent_bundle};
-use crate::outbox::{Sender, copies, place_waiting};
-use crate::records::{self, CopyId, Joiners, Reach, SentBundle, SentCopy, Stage, Waiting};
+use crate::outbox::{Sender, copies, files, place_waiting};
+use crate::records::{self, Basis, CopyId, Joiners, Reach, SentBundle, SentCopy, Stage, Waiting};
 use crate::{Error, Result, State};
 
 /// The clock alone does not tell: a grant may have been renewed while the device was away.
@@ -85,25 +88,60 @@ fn members<'a>(s: &mut Sender<'a>, mission: MissionTag) -> Result<Vec<(&'a str, 
 
 /// The directory is newer than every bundle up to this number.
 pub(crate) fn address_orders(s: &mut Sender, through: u64) -> Result<()> {
-    if !s.lines.awaits_members(through) {
+    if !s.lines.has_unaddressed_through(through) {
         return Ok(());
     }
-    let last = records::unaddressed().number(through);
-    for (number, bundle) in s.tx.records.between(&records::unaddressed(), &last, usize::MAX)? {
-        let sent = sent_bundle(s.tx, bundle)?;
-        if let Some(mission) = sent.mission
-            && sent.joiners == Joiners::Welcome
-            && sent.dates.expires_at > s.passed()
-        {
-            add_joiners(s, sent, mission)?;
-        }
+    for (number, bundle) in unaddressed(s, [0, through])? {
+        add_joiners(s, bundle)?;
         s.lines.stop_addressing(s.tx, number)?;
+        let sent = sent_bundle(s.tx, bundle)?;
+        files::erase_unneeded(s, &sent)?;
+        if sent.queued == 0 {
+            copies::let_go(s, sent)?;
+        }
     }
     s.questions.wake();
     place_waiting(s)
 }
 
-fn add_joiners(s: &mut Sender, mut sent: SentBundle, mission: MissionTag) -> Result<()> {
+/// Only a stale relay has answered for the bundles up to this number. They hold nothing back while it serves.
+pub(crate) fn let_orders_pass(s: &mut Sender, through: u64) -> Result<()> {
+    let former = s.lines.let_pass_through(through);
+    if former >= through {
+        return Ok(());
+    }
+    unaddressed(s, [former + 1, through])?.into_iter().try_for_each(|(_, bundle)| add_joiners(s, bundle))?;
+    place_waiting(s)
+}
+
+fn unaddressed(s: &mut Sender, numbers: [u64; 2]) -> Result<Vec<(u64, BundleId)>> {
+    let [first, last] = numbers.map(|it| records::unaddressed().number(it));
+    s.tx.records.between(&first, &last, usize::MAX)
+}
+
+/// Whether the bundle may yet get more copies.
+pub(crate) fn awaits_joiners(s: &Sender, sent: &SentBundle) -> bool {
+    sent.joiners == Joiners::Welcome
+        && s.lines.is_unaddressed(sent.number)
+        && sent.dates.expires_at > s.passed()
+        && !s.directory.is_revoked()
+}
+
+/// For each copy that gets a position.
+pub(crate) fn note_turn(s: &mut Sender, sent: &SentBundle, grant: GrantId) -> Result<()> {
+    if !s.lines.has_unaddressed_through(sent.number) || is_overtaken(s, sent, grant)? {
+        return Ok(());
+    }
+    s.tx.records.put(&records::placed_in_outage().id(&grant.0), &sent.number)
+}
+
+fn is_overtaken(s: &mut Sender, sent: &SentBundle, grant: GrantId) -> Result<bool> {
+    Ok(s.tx.records.find(&records::placed_in_outage().id(&grant.0))? > Some(sent.number))
+}
+
+fn add_joiners(s: &mut Sender, bundle: BundleId) -> Result<()> {
+    let mut sent = sent_bundle(s.tx, bundle)?;
+    let Some(mission) = sent.mission.filter(|_| awaits_joiners(s, &sent)) else { return Ok(()) };
     let (known, members) = (copies_of(s.tx, sent.id())?, members(s, mission)?);
     if known.iter().map(|copy| &copy.name).eq(members.iter().map(|(name, _)| name)) {
         return Ok(());
@@ -111,10 +149,16 @@ fn add_joiners(s: &mut Sender, mut sent: SentBundle, mission: MissionTag) -> Res
     let known =
         BTreeSet::from_iter(known.iter().filter_map(|copy| s.edges.grant_to(s.directory, &copy.name)));
     let joiners = members.into_iter().filter(|(_, grant)| !known.contains(grant));
-    for (index, (name, _)) in (sent.recipients..u32::MAX).zip(joiners) {
+    for (index, (name, grant)) in (sent.recipients..u32::MAX).zip(joiners) {
         (sent.recipients, sent.queued, sent.unsettled) = (index + 1, sent.queued + 1, sent.unsettled + 1);
-        // It was not queued for this grant, so it goes only if it followed the edge's last revocation.
-        let copy = SentCopy::new(name, State::Queued, Stage::Waiting(Waiting::default()));
+        let stage = if sent.dates.basis != Basis::Ticket && is_overtaken(s, &sent, grant)? {
+            // It would pass for its sender's last word, since a recipient marks only a ticket's bundle as late.
+            Stage::GivingUp(State::InDoubt)
+        } else {
+            // It was not queued for this grant, so it goes only if it followed the edge's last revocation.
+            Stage::Waiting(Waiting::default())
+        };
+        let copy = SentCopy::new(name, State::Queued, stage);
         copies::add(s, &sent, CopyId { bundle: sent.id(), index }, &copy)?;
     }
     save(s.tx, &sent)

@@ -17,13 +17,15 @@ use postern_wire::{BundleId, GrantId, Hash, MissionTag, Time};
 use serde::{Deserialize, Serialize};
 
 use super::{check, dating, recipients, store, time_left};
+use crate::outbox::bundles::save;
 use crate::outbox::placing::await_step;
 use crate::outbox::{Sender, copies, place_waiting, sent};
-use crate::records::{self, Basis, CopyId, Dates, Era, SentBundle, SentCopy, Stage, Waiting};
+use crate::records::{self, Basis, CopyId, Dates, Era, Joiners, SentBundle, SentCopy, Stage, Waiting};
 use crate::transaction::Transaction;
 use crate::{Error, Reason, Recipients, Result, Sent, State};
 
 const PREFIX: &str = "ticket1";
+const OPEN_PREFIX: &str = "ticket2";
 const NEEDS_FAILOVER: Error = Error::BadInput("tickets are for a device that has failover on");
 
 /// All that makes a bundle the one it is, but for its payload. Its text is what the application records.
@@ -34,6 +36,9 @@ pub struct Ticket {
     id: BundleId,
     terms: Terms,
     is_urgent: bool,
+    /// Its recipients are a stale relay's, so whoever sends it adds the members that a fresh one knows.
+    #[serde(skip)]
+    is_open: bool,
 }
 
 /// The payload's key depends on these, so the id proves that none has changed.
@@ -81,7 +86,8 @@ impl Ticket {
 
 impl fmt::Display for Ticket {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{PREFIX}{}", URL_SAFE_NO_PAD.encode(records::encode(self)))
+        let prefix = if self.is_open { OPEN_PREFIX } else { PREFIX };
+        write!(f, "{prefix}{}", URL_SAFE_NO_PAD.encode(records::encode(self)))
     }
 }
 
@@ -89,9 +95,11 @@ impl FromStr for Ticket {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let bytes = text.trim().strip_prefix(PREFIX).and_then(|rest| URL_SAFE_NO_PAD.decode(rest).ok());
+        let open = text.trim().strip_prefix(OPEN_PREFIX);
+        let bytes =
+            open.or(text.trim().strip_prefix(PREFIX)).and_then(|rest| URL_SAFE_NO_PAD.decode(rest).ok());
         let ticket = bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok());
-        ticket.ok_or(Error::BadInput("this is not a whole ticket"))
+        Ok(Self { is_open: open.is_some(), ..ticket.ok_or(Error::BadInput("this is not a whole ticket"))? })
     }
 }
 
@@ -134,12 +142,13 @@ pub(crate) fn prepare(s: &mut Sender, to: Recipients, payload: &[u8], deadline: 
         mission,
         copies,
     };
-    Ok(Ticket { id: terms.seal(s.tx, payload)?.0, terms, is_urgent: false })
+    let is_open = mission.is_some() && s.lines.has_stale_members;
+    Ok(Ticket { id: terms.seal(s.tx, payload)?.0, terms, is_urgent: false, is_open })
 }
 
 pub(crate) fn queue_prepared(
     s: &mut Sender,
-    Ticket { id, terms, is_urgent }: &Ticket,
+    Ticket { id, terms, is_urgent, is_open }: &Ticket,
     payload: &[u8],
 ) -> Result<Sent> {
     let (sealed_as, key, body) = terms.seal(s.tx, payload)?;
@@ -171,9 +180,12 @@ pub(crate) fn queue_prepared(
         basis: Basis::Ticket,
         is_repeat,
     };
-    let sent = store(s, (&key, &body), dates, (mission, terms.copies.len()), None, *is_urgent)?;
+    let mut sent = store(s, (&key, &body), dates, (mission, terms.copies.len()), None, *is_urgent)?;
     if has_expired {
         return end_unsent(s, &sent, &terms.copies).map(|()| sent.summary());
+    } else if *is_open {
+        sent.joiners = Joiners::Welcome;
+        save(s.tx, &sent)?;
     }
     // This directory may be older than the ticket's, and take a member for one who has left.
     let is_known = |grant: &GrantId| s.directory.find_edge(*grant).is_some();

@@ -1,0 +1,137 @@
+//! Relays go on accepting orders and files while the authority is out.
+
+use postern_device::{Draft, Expiry, FileState, Mode, Recipients, State};
+use postern_wire::GrantId;
+
+use crate::file_budgets::{attach, file_states, send_files};
+use crate::orders::{members, order, states};
+use crate::stage::*;
+
+fn connect_in_outage(phone: &mut Phone, authority: &Authority) {
+    phone.wait(HOUR / 60);
+    phone.set_mode(Mode::SendOnly);
+    phone.answer(Down::Welcome(authority.stale_welcome("north", EPOCH, phone.time())));
+    phone.hear_directory(authority);
+}
+
+fn post_in_outage(phone: &mut Phone, authority: &Authority) -> Vec<Down> {
+    connect_in_outage(phone, authority);
+    let mut parcels = Vec::new();
+    for _ in 0..12 {
+        parcels.extend(phone.post_on_link());
+        phone.wait(millis(100));
+        phone.hear(Down::Welcome(authority.stale_welcome("north", EPOCH, phone.time())));
+    }
+    phone.set_mode(Mode::Offline);
+    parcels
+}
+
+/// A fresh relay whose directory lags takes the two things that have left.
+fn confirm_without_news_of_joining(alice: &mut Phone, authority: &mut Authority, to_joiner: GrantId) {
+    let lagging = authority.directory();
+    authority.name_missions(to_joiner, &["ridge"]);
+    alice.set_mode(Mode::SendOnly);
+    alice.answer(Down::Welcome(authority.welcome("north", alice.time())));
+    alice.hear_all([lagging, Down::Synced(Default::default())]);
+    assert_eq!(alice.post_on_link().len(), 2);
+}
+
+/// Alice may reach Carol, who is not in ridge.
+fn with_outsider() -> (Authority, Phone, Phone, Phone, GrantId) {
+    let (mut authority, mut alice, bob, _) = members();
+    let carol = Phone::join(&mut authority, "carol");
+    let to_carol = authority.grant(alice.device.id(), carol.device.id(), EPOCH);
+    alice.post(&authority);
+    (authority, alice, bob, carol, to_carol)
+}
+
+#[test]
+fn an_order_goes_to_the_known_members_and_stays_open_for_joiners_though_all_have_signed() {
+    let (mut authority, mut alice, mut bob, mut carol, to_carol) = with_outsider();
+    let sent = [order(&mut alice, b"order"), alice.send("later")];
+    bob.connect(&authority, Mode::Collect);
+    bob.hear_all(post_in_outage(&mut alice, &authority));
+    assert_eq!(sent.map(|it| alice.state(it)), [State::Accepted; 2]);
+    assert_eq!(bob.story(), ["order", "later"]);
+    confirm_without_news_of_joining(&mut alice, &mut authority, to_carol);
+    alice.hear(Down::Receipts(bob.receipts()));
+    assert_eq!(states(&mut alice, sent[0]), ["bob delivered"]);
+
+    alice.restart();
+    alice.send_for(&["carol"], b"correction", HOUR);
+    carol.connect(&authority, Mode::Collect);
+    carol.hear_all(alice.post(&authority));
+    assert_eq!(carol.story(), ["order", "correction"]);
+}
+
+#[test]
+fn a_joiner_gets_no_order_behind_a_later_bundle_and_the_sender_is_told() {
+    let (mut authority, mut alice, _, _, to_carol) = with_outsider();
+    let first = order(&mut alice, b"order");
+    let correction = alice.send_for(&["carol"], b"correction", HOUR);
+    let last = order(&mut alice, b"last");
+    post_in_outage(&mut alice, &authority);
+    assert_eq!(alice.state(correction), State::Accepted);
+
+    alice.restart();
+    authority.name_missions(to_carol, &["ridge"]);
+    alice.post(&authority);
+    assert_eq!(states(&mut alice, first), ["bob accepted", "carol in_doubt"]);
+    assert_eq!(states(&mut alice, last), ["bob accepted", "carol accepted"]);
+}
+
+#[test]
+fn a_ticket_from_a_stale_relays_members_leaves_nobody_out_whichever_copy_sends_it() {
+    let (mut authority, mut alice, _, _, to_carol) = with_outsider();
+    alice.device.set_failover(true).unwrap();
+    let (standby, since) = (alice.store.snapshot(), alice.now);
+    connect_in_outage(&mut alice, &authority);
+    assert!(alice.device.knows_members(since));
+    let ticket = alice.device.prepare(alice.now, Recipients::Mission("ridge"), b"go", EPOCH + HOUR).unwrap();
+    alice.set_mode(Mode::Offline);
+    let sent = alice.device.send_prepared(alice.now, &ticket, b"go").unwrap();
+    post_in_outage(&mut alice, &authority);
+    assert_eq!(states(&mut alice, sent), ["bob accepted"]);
+
+    authority.name_missions(to_carol, &["ridge"]);
+    for store in [alice.store.clone(), standby] {
+        alice.restore(store);
+        alice.device.send_prepared(alice.now, &ticket.to_string().parse().unwrap(), b"go").unwrap();
+        alice.post(&authority);
+        assert_eq!(states(&mut alice, sent), ["bob accepted", "carol accepted"]);
+    }
+}
+
+#[test]
+fn a_file_is_accepted_once_by_stale_relays_and_again_by_a_fresh_one() {
+    let (authority, mut alice, _, _) = pair();
+    let sent = send_files(&mut alice, &["bob"], 1, 10);
+    let pieces = |parcels: Vec<Down>| {
+        let is_piece = |it: &&Down| matches!(it, Down::Parcel(it) if postern_wire::Header::parse(&it.envelope).unwrap().file.is_some());
+        parcels.iter().filter(is_piece).count()
+    };
+    assert_eq!(pieces(post_in_outage(&mut alice, &authority)), 1);
+    assert_eq!(file_states(&mut alice, sent, "bob"), [FileState::Accepted]);
+
+    alice.restart();
+    connect_in_outage(&mut alice, &authority);
+    assert_eq!(pieces(alice.post_on_link()), 0);
+    alice.hear(Down::Welcome(authority.welcome("north", alice.time())));
+    assert_eq!(pieces(alice.post_on_link()), 1);
+    alice.set_mode(Mode::Offline);
+    assert_eq!(alice.post(&authority), []);
+}
+
+#[test]
+fn a_joiner_gets_the_file_of_an_order_that_left_in_an_outage() {
+    let (mut authority, mut alice, _, _, to_carol) = with_outsider();
+    let files = &[attach(&mut alice, 10)];
+    let draft = Draft { files, ..Draft::new(Recipients::Mission("ridge"), b"map", Expiry::After(HOUR)) };
+    let sent = alice.device.send(alice.now, draft).unwrap();
+    post_in_outage(&mut alice, &authority);
+
+    confirm_without_news_of_joining(&mut alice, &mut authority, to_carol);
+    alice.set_mode(Mode::Offline);
+    alice.post(&authority);
+    assert_eq!(file_states(&mut alice, sent, "carol"), [FileState::Accepted]);
+}
