@@ -1,0 +1,51 @@
+"""Under 0.5.0 a roster puts ana in another zone's filled mission, and a later one leaves her out altogether. After the
+upgrade a roster lists her again, in `ridge` only. She is back in the filled mission, gets its orders, and gives them if
+she had led it. No later roster ends that. It is the same if she had come back before the upgrade.
+
+Promise: docs/upgrading.md: a sync "ends places in filled missions that an earlier roster gave and this one lacks, leads
+too".
+
+Cause: each leaving that 0.5.0 logged together with the roster's counts as a reservation, as if an operator had named
+her (`take_leaving`, crates/authority/src/state/directory/holds.rs). Her return makes it a reinstatement, and
+`is_from_roster` is false of those (crates/authority/src/leader/admin/roster/origins.rs).
+"""
+
+import pytest
+
+from harness.command import released
+from harness.deployment import RELAYS
+from harness.missions import ANY_NUMBER, filled, order_gets_to
+
+OTHERS = ("device,mission,zone,lead,employee id", "hq,base,north,,E71", "ben,ridge,north,,E52")
+PLAIN = (*OTHERS, "ana,ridge,south,,E93")
+
+
+def history(deploy, before, after):
+    """Syncs those rosters before and after the upgrade."""
+    net = deploy(released("0.5.0"), partitions=8)
+    net.enrol(*PLAIN)
+    filled(net, "alerts", "zone:north")
+    for roster in before:
+        net.sync(*roster, options=ANY_NUMBER)
+    net.upgrade(RELAYS)
+    net.settle()
+    for roster in after:
+        net.sync(*roster, options=ANY_NUMBER)
+    return net
+
+
+@pytest.mark.open_bug("permit-320")
+def test_a_rehired_leaver_does_not_lead_again(deploy, control):
+    """Control: she leaves after the upgrade."""
+    rosters = [(*PLAIN, "ana,alerts,south,yes,E93"), OTHERS, PLAIN, PLAIN]
+    old = 1 if control else 2
+    net = history(deploy, rosters[:old], rosters[old:])
+    assert not order_gets_to(net, "ana", "alerts", "ben")
+
+
+@pytest.mark.open_bug("permit-320")
+def test_a_roster_ends_the_place_of_one_who_was_once_off_it(deploy, control):
+    """Control: she was never off the roster."""
+    listed = (*PLAIN, "ana,alerts,south,,E93")
+    net = history(deploy, [listed] if control else [listed, OTHERS, listed], [PLAIN, PLAIN])
+    assert not order_gets_to(net, "hq", "alerts", "ana")
