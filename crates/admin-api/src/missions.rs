@@ -97,7 +97,7 @@ pub(crate) struct Memberships {
 pub(crate) async fn change_members(caller: Caller, Json(change): Json<Memberships>) -> Response {
     let Memberships { devices, join, leads, leave, reason, dry_run, shown } = change;
     let (names, join, leave, shown) = (names(devices), name(join), name(leave), shown.map(|it| it.0));
-    let request = ChangeMembers { names, join, leads, leave, reason, dry_run, shown, wants_plan: false };
+    let request = ChangeMembers { names, join, leads, leave, reason, dry_run, shown, ..Default::default() };
     caller
         .run(move |desk| {
             let changed: MembersChanged = desk.ask(Request::ChangeMembers(request))?;

@@ -113,6 +113,9 @@ pub struct ChangeMembers {
     pub wants_plan: bool,
     /// A dry run's [`MembersChanged::fingerprint`]. The request is refused if it would now do anything else.
     pub shown: Option<Hash>,
+    /// The joining comes from a file, and not by name. So a roster can end it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_from_import: bool,
 }
 
 /// Makes the memberships those of a whole roster, and adds the devices that are new.

@@ -84,7 +84,13 @@ impl Leads {
             let names = Vec::from_iter(rows.iter().filter(is_new).map(|[_, name]| name.clone()));
             if !dry_run && !names.is_empty() {
                 let (names, join) = (names.clone(), Some(mission.clone()));
-                let join = ChangeMembers { names, join, leads: Some(true), ..Default::default() };
+                let join = ChangeMembers {
+                    names,
+                    join,
+                    leads: Some(true),
+                    is_from_import: true,
+                    ..Default::default()
+                };
                 let failure = "the devices are imported, but not all of their leads: repeat the import";
                 let explain = |error: Error| Error { message: format!("{failure}: {error}"), ..error };
                 admin.ask::<MembersChanged>(Request::ChangeMembers(join)).map_err(explain)?;

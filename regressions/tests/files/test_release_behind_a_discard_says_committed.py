@@ -17,7 +17,7 @@ from harness.links import route_to_authority
 from harness.missions import time_of_loss
 
 
-@pytest.mark.open_bug("file-33")
+@pytest.mark.bug("file-33")
 def test_a_release_that_succeeds_frees_its_mail(net, control):
     paths = route_to_authority(net, "west-0")
     net.team("ana", "hq")

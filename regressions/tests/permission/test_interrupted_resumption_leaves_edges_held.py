@@ -21,7 +21,7 @@ from harness.command import Answer, need, wait_for
 MEMBERS = 330
 
 
-@pytest.mark.open_bug("permit-213")
+@pytest.mark.bug("permit-213")
 def test_a_resumption_that_loses_its_leader_is_finished(deploy, control):
     net = deploy(partitions=8)
     names, slowly = [f"d{n}" for n in range(MEMBERS)], ("--timeout", "120s")

@@ -17,7 +17,7 @@ EVE = "eve,harbour,E217"
 WITH_ZONES = ("device,mission,id,zone", "hq,ridge,E100,north")
 
 
-@pytest.mark.open_bug("permit-260")
+@pytest.mark.bug("permit-260")
 @pytest.mark.parametrize("act", ["joining", "zone", "lifted exception"])
 def test_a_suspension_outlasts_a_night_off_the_roster(net, control, act):
     net.enrol(*WITH_ZONES, f"{EVE},{'north' if act == 'lifted exception' else 'south'}")

@@ -15,7 +15,7 @@ from harness.missions import ANY_NUMBER, filled, order_gets_to, time_of_loss, un
 ROSTER = ("device,mission,lead", "hq,ridge,", "ana,ridge,", "eve,harbour,")
 
 
-@pytest.mark.open_bug("permit-262")
+@pytest.mark.bug("permit-262")
 def test_a_roster_ends_a_suspended_lead(net, control):
     net.enrol(*ROSTER)
     filled(net, "everyone", "all")

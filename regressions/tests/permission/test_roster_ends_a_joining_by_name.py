@@ -15,7 +15,7 @@ from harness.missions import ANY_NUMBER, filled, members
 ROSTER = ("device,mission,zone,lead", "hq,ridge,north,", "ana,ridge,south,")
 
 
-@pytest.mark.open_bug("permit-263")
+@pytest.mark.bug("permit-263")
 def test_a_joining_outlasts_a_turn_as_lead(net, control):
     net.enrol(*ROSTER)
     filled(net, "alerts", "zone:north")
@@ -26,7 +26,7 @@ def test_a_joining_outlasts_a_turn_as_lead(net, control):
     assert "ana" in members(net, "alerts")
 
 
-@pytest.mark.open_bug("permit-263")
+@pytest.mark.bug("permit-263")
 def test_a_joining_may_come_before_the_fill(net, control):
     net.enrol(*ROSTER)
     if not control:

@@ -16,7 +16,7 @@ OTHERS = ("device,mission,id", "hq,ridge,E100", "ana,ridge,E342")
 EVE = "eve,harbour,E217"
 
 
-@pytest.mark.open_bug("permit-261")
+@pytest.mark.bug("permit-261")
 def test_issued_by_takes_back_a_lead_that_a_return_has_made(net, control):
     net.enrol(*OTHERS, EVE)
     filled(net, "everyone", "all")

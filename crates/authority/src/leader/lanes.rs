@@ -15,7 +15,7 @@ use crate::state::{DeviceIndex, OperatorIndex, State};
 
 #[derive(Clone, Copy)]
 pub(super) enum Lane {
-    /// What changes rules and memberships, or decides by them whose mail to release.
+    /// What changes rules and memberships, or decides by them whose mail to release or discard.
     Missions,
     /// These only extend grants, so any number go together.
     Grants,
@@ -84,6 +84,7 @@ impl Lane {
             Request::ChangeMembers(it) => (Self::Missions, it.dry_run),
             Request::SyncRoster(it) => (Self::Roster, it.dry_run),
             Request::ReleaseQuarantine(it) => (Self::Missions, it.preview),
+            Request::DiscardQuarantine(it) => (Self::Missions, it.preview),
             Request::Restrict(it) if it.selection.issued_by.is_none() => return None,
             Request::Restrict(it) if it.action == Action::Resume => (Self::Missions, it.preview),
             Request::Restrict(it) => (Self::Overtaking, it.preview),

@@ -75,7 +75,7 @@ struct Work {
 impl Work {
     fn rearranges(&self) -> bool {
         let Rearrangement { reviewed, moves, filling, .. } = &self.rearrangement;
-        !(reviewed.is_empty() && moves.is_empty() && filling.inherited.is_empty())
+        !(reviewed.is_empty() && moves.is_empty() && filling.inherited.is_empty() && filling.acts.is_empty())
     }
 }
 
@@ -150,6 +150,7 @@ impl Tending {
             let filled = state.directory.missions().filled();
             work.rearrangement.filling.inherited =
                 filled.filter(|it| state.author_of_fill(*it).is_none()).collect();
+            work.rearrangement.filling.acts = state.acts_left_unsuspended().map(|it| (it, true)).collect();
             if work.rearranges() {
                 return self.propose(turn, log, time, work);
             }

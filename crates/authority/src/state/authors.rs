@@ -21,11 +21,6 @@ impl State {
         self.author(&Of::Fill(self.directory.missions()[mission].name.to_string()))
     }
 
-    /// Absent while the name has the zone that it was added with.
-    pub(crate) fn author_of_zone(&self, device: DeviceIndex) -> Option<Issue> {
-        self.author(&Of::Zone(self.directory.devices()[device].name.to_string()))
-    }
-
     fn author(&self, of: &Of) -> Option<Issue> {
         Some(self.author_in(&self.directory.keyless_card(self.author_card_id(of))?.dossier.0)?.1)
     }

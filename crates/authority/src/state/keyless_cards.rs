@@ -237,7 +237,7 @@ impl State {
                 self.directory.dates.adopt(step);
                 Some(())
             }
-            Some(Kind::Lag(_) | Kind::Offset(_) | Kind::Answer(_)) => Some(()),
+            Some(Kind::Lag(_) | Kind::Offset(_) | Kind::Answer(_) | Kind::Grounds(_)) => Some(()),
             Some(Kind::LeftMission(name)) => {
                 self.directory.adopt_mission(name);
                 Some(())

@@ -12,6 +12,7 @@ mod brake;
 mod change;
 mod clearances;
 mod directory;
+mod grounds;
 mod keyless_cards;
 mod keys;
 mod measures;
@@ -40,6 +41,7 @@ pub(crate) use clearances::Clearance;
 use clearances::Clearances;
 pub(crate) use clearances::Lapse;
 pub(crate) use directory::*;
+pub(crate) use grounds::Grounds;
 pub(crate) use keyless_cards::commit_card_id;
 use keys::KeyRecords;
 pub(crate) use keys::{Keys, NextKey};
@@ -193,9 +195,12 @@ impl State {
         directory.joinings = image.version_4.joinings;
         directory.earlier_issues = image.version_4.earlier_issues;
         for (number, revocation) in (1..).map_while(|number| Some((number, revocations.get(number)?))) {
-            revocation.measures().iter().for_each(|it| {
-                directory.recall_holds(it, number, revocation.issue.at, revocations.is_recovered(number))
-            });
+            image.operators.has_index(revocation.issue.by).then_some(()).ok_or(FormatError::Dangling)?;
+            let act = Act { key: image.operators.id(revocation.issue.by), at: revocation.issue.at };
+            revocation
+                .measures()
+                .iter()
+                .for_each(|it| directory.recall_holds(it, number, act, revocations.is_recovered(number)));
         }
         let touched = image.touched.unwrap_or_else(|| Touched::recall(&directory));
         touched.is_within(directory.devices().len()).then_some(()).ok_or(FormatError::Dangling)?;

@@ -90,6 +90,10 @@ impl Operators {
         if index == UNKNOWN_OPERATOR { UNKNOWN_NAME } else { &self.all[index].name }
     }
 
+    pub(super) fn has_index(&self, index: OperatorIndex) -> bool {
+        index == UNKNOWN_OPERATOR || (index as usize) < self.ids.len()
+    }
+
     pub(crate) fn id(&self, index: OperatorIndex) -> OperatorId {
         if index == UNKNOWN_OPERATOR { OperatorId::default() } else { self.ids[index] }
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use postern_admin::AuditEntry;
-use postern_wire::pb::MeasureKind;
+use postern_wire::pb::{LeavingKind, MeasureKind};
 use postern_wire::{
     DeviceId, Hash, MissionTag, OperatorId, Partition, RelayId, RequestId, Signable, Time, pb,
 };
@@ -74,7 +74,11 @@ impl State {
     pub(super) fn rearrange_in_part(&mut self, part: &Rearrangement, order: &Order, now: Time) {
         if self.revocations.number_of(order.request).is_none() {
             self.rearrange(part, order, now);
-            let ruled = part.rules.iter().map(|(mission, _)| mission).filter(|it| part.anew.contains(it));
+            // Release 0.5.0 forgot the missions that a job had resumed.
+            let ruled = part
+                .anew
+                .iter()
+                .filter(|it| !part.ignores_fills || part.rules.iter().any(|set| set.0 == **it));
             let missions = self.directory.missions();
             let ruled = Vec::from_iter(ruled.filter_map(|it| missions.by_name(it)));
             self.directory.ruled_anew.extend(ruled);
@@ -109,9 +113,7 @@ impl State {
         self.directory.note_joinings(&change.moves, now);
         let outdated = self.directory.count_outdated();
         self.directory.regroup(&change.moves, order.issue);
-        if !change.ignores_fills && !change.filling.is_roster {
-            self.directory.confirm_by_name(&change.moves, order.issue);
-        }
+        self.note_grounds(change);
         let left: BTreeSet<_> =
             change.moves.iter().filter(|it| it.part == Part::Outsider).map(|it| &it.mission).collect();
         left.into_iter().for_each(|mission| self.witness_left_mission(mission));
@@ -165,8 +167,16 @@ impl State {
             holds_untagged: true,
             ..measure(MeasureKind::LeaveMission, [phone.0].into_iter())
         };
+        let by_fill = |mission| pb::Measure {
+            leaving: LeavingKind::ByFill.into(),
+            is_inherited: false,
+            holds_untagged: false,
+            ..suspension(mission)
+        };
+        let leavings = self.directory.leavings();
+        let measures = leavings.suspended_missions(index).map(suspension);
         let measures =
-            Vec::from_iter(self.directory.leavings().suspended_missions(index).map(suspension).map(Proto));
+            Vec::from_iter(measures.chain(leavings.suspended_by_fill(index).map(by_fill)).map(Proto));
         if !measures.is_empty() && !self.directory.is_replaying_release {
             self.restrict_and_reissue(&Order {
                 request: RequestId(Hash::of(&[b"postern/1/inherited-suspension", &phone.0]).first_half()),
@@ -257,8 +267,8 @@ impl State {
         }
         self.directory.forget_holds();
         for (number, measure) in kept.iter().flat_map(|(number, all)| all.iter().map(|it| (*number, it))) {
-            let at = self.revocations.get(number).map_or(Time(0), |revocation| revocation.issue.at);
-            self.directory.recall_holds(measure, number, at, self.revocations.is_recovered(number));
+            let Some(act) = self.revocations.get(number).map(|it| self.act(it.issue)) else { continue };
+            self.directory.recall_holds(measure, number, act, self.revocations.is_recovered(number));
             // These have ended terms, which is not forgotten here. They must not end a later renewal's.
             if matches!(measure.kind(), MeasureKind::ReopenGrant | MeasureKind::LimitGrant) {
                 continue;
@@ -293,7 +303,7 @@ impl State {
             self.directory.recall_holds(
                 measure,
                 number,
-                order.issue.at,
+                self.act(order.issue),
                 self.revocations.is_recovered(number),
             );
             closed

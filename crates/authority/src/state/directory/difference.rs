@@ -12,6 +12,7 @@ use postern_wire::pb::{LeavingKind, MeasureKind};
 use postern_wire::{DeviceId, Hash, MissionTag, Time, pb};
 use serde::{Deserialize, Serialize};
 
+use super::acts::Acts;
 use super::dropouts::Dropouts;
 use super::last_reports::LastReports;
 use super::rules::{NEVER, Shift};
@@ -144,6 +145,7 @@ impl Rearrangement {
             && self.suspensions.is_empty()
             && self.filling.zones.is_empty()
             && self.filling.inherited.is_empty()
+            && self.filling.acts.is_empty()
     }
 
     /// Those whose own memberships or zones it names.
@@ -180,7 +182,6 @@ struct Departure {
     were_leads: bool,
     is_half_of_move: bool,
     kind: LeavingKind,
-    named_at: Time,
 }
 
 /// Each edge is here by its latest grant.
@@ -201,6 +202,7 @@ pub(crate) struct Difference {
     /// By the mission, and by whether it is about a suspension.
     returned: BTreeMap<(MissionTag, bool), BTreeSet<DeviceId>>,
     dropouts: Dropouts,
+    acts: [pb::Measure; 2],
     /// Those of [`Filling::by_name`] that no move has had yet.
     by_name: BTreeSet<(DeviceIndex, MissionTag)>,
     ignores_fills: bool,
@@ -246,6 +248,7 @@ impl Difference {
             left: BTreeMap::new(),
             returned: BTreeMap::new(),
             dropouts: Dropouts::begin(directory, change, &outlook),
+            acts: Acts::measures(&change.filling.acts),
             by_name: by_name.collect(),
             ignores_fills: change.ignores_fills,
             outlook,
@@ -264,9 +267,14 @@ impl Difference {
             let tag = directory.missions().tag_of_name(mission);
             let holder = directory.devices().holder(*device);
             let stays = |it| !self.outlook.leavings.contains(&(holder, it));
+            let stays_suspended = |it| {
+                let footing = Footing::Membership(holder, it);
+                directory.leavings().is_suspended(footing) && self.outlook.is_suspended(directory, footing)
+            };
             match part {
                 Part::Outsider if directory.missions().by_name(mission).is_some_and(stays) => {}
                 Part::Outsider => self.leave(directory, *device, (tag, false)),
+                _ if directory.missions().by_name(mission).is_some_and(stays_suspended) => {}
                 _ => [tag, ROSTER].into_iter().for_each(|tag| self.come_back(directory, *device, tag)),
             }
         }
@@ -306,7 +314,9 @@ impl Difference {
         let mut this = Self::begin(directory, change, now);
         this.advance(directory, change, usize::MAX);
         // Only the part that changes the rule can tell which releases that takes back.
-        if change.only.is_some() && !(change.rules.is_empty() && change.suspensions.is_empty()) {
+        if change.only.is_some()
+            && !(change.rules.is_empty() && change.suspensions.is_empty() && change.filling.acts.is_empty())
+        {
             let released = directory.holds().released().filter_map(|id| directory.grants().by_id(id));
             released.for_each(|index| this.review_release(directory, index));
         }
@@ -412,13 +422,15 @@ impl Difference {
                     were_leads: Some(it.were_leads),
                     is_half_of_move: it.is_half_of_move,
                     leaving: it.kind.into(),
-                    named_at: it.named_at.0,
                     holds_untagged: true,
                     before: self.now.0,
                     ..released
                 },
             }
         });
+        // Who returns to a suspended membership must be suspended after that.
+        let (suspended, left): (Vec<_>, Vec<_>) =
+            left.partition(|it| it.is_suspension && !self.ignores_fills);
         let returned = self.returned.iter().map(|it| of_phones(MeasureKind::ReturnToMission, it));
         let limits = directory.limit_measures(self.limited.clone());
         let all = edges
@@ -426,7 +438,9 @@ impl Difference {
             .chain(limits)
             .chain(left)
             .chain(returned)
-            .chain(self.dropouts.measures(directory));
+            .chain(suspended)
+            .chain(self.dropouts.measures(directory))
+            .chain(self.acts.clone());
         all.filter(|it| !it.subjects.is_empty()).collect()
     }
 
@@ -499,15 +513,16 @@ impl Difference {
         device: DeviceIndex,
         (mission, is_suspension): (MissionTag, bool),
     ) {
-        let leads =
-            directory.missions().by_tag(mission).is_some_and(|it| directory.part(device, it) == Part::Lead);
+        let outlook = if is_suspension { &self.outlook } else { Outlook::PRESENT };
+        let record = |it| outlook.record(directory, directory.devices().holder(device), it);
+        let leads = directory.missions().by_tag(mission).and_then(record).is_some_and(|it| it.leads);
         let moves_on = self.outlook.undecided.contains(&directory.devices()[device].line);
         let [were_leads, is_half_of_move] = [leads, moves_on].map(|it| it && !directory.is_replaying_release);
-        let kind = self.kind_of_leaving(directory, device, mission);
-        let named_at =
-            (kind == LeavingKind::Reservation).then(|| directory.leavings().named_at(device, mission));
-        let named_at = named_at.flatten().unwrap_or_default();
-        let departure = Departure { mission, is_suspension, were_leads, is_half_of_move, kind, named_at };
+        let kind = match is_suspension && !self.ignores_fills {
+            true => LeavingKind::Plain,
+            false => self.kind_of_leaving(directory, device, mission),
+        };
+        let departure = Departure { mission, is_suspension, were_leads, is_half_of_move, kind };
         self.left.entry(departure).or_default().extend(directory.leavings().phones(device));
         self.leaving.push((device, mission));
     }

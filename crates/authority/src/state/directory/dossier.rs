@@ -136,6 +136,7 @@ impl Directory {
         revision: Option<u64>,
     ) {
         let next = self.keyless_card(id).map_or(0, |known| known.revision).max(self.number()) + 1;
+        self.rezonings.take(&dossier);
         let card = KeylessCard { number: 0, revision: revision.unwrap_or(next), dossier: Proto(dossier) };
         Arc::make_mut(&mut self.keyless).insert(id, card);
         if self.has_fresh_numbers {

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::holds::Dropout;
 use super::*;
+use crate::state::grounds::Grounds;
 use crate::state::measures::measure;
 
 /// What a [`Rearrangement`] says for the sake of filled missions.
@@ -26,6 +27,10 @@ pub(crate) struct Filling {
     pub is_roster: bool,
     /// Missions that an earlier release has filled, which named nobody who dropped out.
     pub inherited: Vec<MissionIndex>,
+    /// Each with whether it is to be suspended or resumed.
+    pub acts: BTreeMap<ActId, bool>,
+    /// Any other membership that a move makes or changes rests on that move alone.
+    pub grounds: BTreeMap<(DeviceIndex, Arc<str>), Grounds>,
 }
 
 /// In the order in which relays must hear of them.
@@ -58,6 +63,7 @@ impl Dropouts {
             let rule = Footing::Rule(mission);
             let concerns_all = after.fills.contains_key(&mission)
                 || this.inherited.contains(&mission)
+                || !change.filling.acts.is_empty()
                 || after.is_suspended(directory, rule) != directory.leavings().is_suspended(rule);
             match concerns_all {
                 true => this.unseen.extend(directory.devices().name_holders().map(|it| (it, mission))),

@@ -5,11 +5,10 @@
 //! `dropouts` tells relays as they go and come back.
 
 use postern_admin::Fill;
-use postern_wire::{DeviceId, MissionTag, Time};
+use postern_wire::{MissionTag, Time};
 
-use super::holds::{Dropout, Reinstatement};
+use super::holds::Dropout;
 use super::*;
-use crate::state::operators::Issue;
 
 /// Relays stop a mission's orders for as long as a leaving stands. So any leaving keeps a name out of a filled mission.
 #[derive(Clone, Copy, PartialEq)]
@@ -34,6 +33,12 @@ impl Leavings<'_> {
         self.phones(device).find_map(|phone| self.holds.dropouts.get(&(phone, mission))).copied()
     }
 
+    /// The missions that take the name in by themselves, on a footing that is suspended.
+    pub(crate) fn suspended_by_fill(self, device: DeviceIndex) -> impl Iterator<Item = MissionTag> {
+        let tags = self.missions.filled().map(move |it| self.missions.tag(it));
+        tags.filter(move |it| self.dropout(device, *it) == Some(Dropout::Suspended))
+    }
+
     /// Whether the name has left the mission or dropped out of it, and no operator has made that an exception.
     pub(crate) fn may_be_readmitted(self, device: DeviceIndex, mission: MissionTag) -> bool {
         self.bar(device, mission) == Some(Bar::UntilReadmitted)
@@ -44,30 +49,11 @@ impl Leavings<'_> {
         self.is_leaver(device) && self.standing(device, mission).is_some_and(|it| it.is_reservation)
     }
 
-    /// Whether the membership dates from a return with such a reservation.
+    /// Whether the membership dates from a return with such a reservation, whose grounds no card has noted.
     pub(crate) fn is_reinstated(self, device: DeviceIndex, membership: &Membership) -> bool {
-        self.reinstatement(device, membership).is_some()
-    }
-
-    fn reinstatement(self, device: DeviceIndex, membership: &Membership) -> Option<Reinstatement> {
         let mission = self.missions.tag(membership.mission);
-        let mut all = self.phones(device).filter_map(|phone| self.holds.reinstated.get(&(phone, mission)));
-        all.find(|it| it.at == membership.issue.at).copied()
-    }
-
-    /// When the name was given its membership or reservation, however often it has been off the roster since.
-    pub(crate) fn named_at(self, device: DeviceIndex, mission: MissionTag) -> Option<Time> {
-        match self.missions.membership(self.devices.holder(device), self.missions.by_tag(mission)?) {
-            Some(own) => Some(self.reinstatement(device, own).map_or(own.issue.at, |it| it.named_at)),
-            None => self.standing(device, mission).filter(|it| it.is_reservation).map(|it| it.named_at),
-        }
-    }
-
-    /// The phones that have a reservation, or have returned with one.
-    pub(crate) fn ever_reserved(self) -> impl Iterator<Item = (DeviceId, MissionTag)> {
-        let is_reserved =
-            move |it: &(_, _)| self.holds.leaving(it.0, it.1).is_some_and(|it| it.is_reservation);
-        self.holds.leavings().filter(is_reserved).chain(self.holds.reinstated.keys().copied())
+        self.phones(device)
+            .any(|phone| self.holds.reinstated.get(&(phone, mission)) == Some(&membership.issue.at))
     }
 
     /// Of the phone's name, whether or not a membership is on record.
@@ -81,7 +67,9 @@ impl Leavings<'_> {
         let &Grant { sender, recipient, .. } = grant;
         let has_led = move |tag| self.standing(sender, tag).is_some_and(|it| it.has_led == Some(true));
         self.missions.filled().filter(move |it| {
-            (self.missions.part(sender, *it) == Part::Lead || has_led(self.missions.tag(*it)))
+            self.missions
+                .membership(sender, *it)
+                .map_or_else(|| has_led(self.missions.tag(*it)), |own| own.leads)
                 && self.part(recipient, *it) != Part::Outsider
                 && !self.has_missed_suspension(recipient, *it)
         })
@@ -187,22 +175,6 @@ impl Directory {
     pub(in crate::state) fn publish_announcements_to(&mut self, device: DeviceIndex) {
         let live = self.announcements_to(device).filter(|it| !self.edges().is_dead(&self.grants[*it]));
         Vec::from_iter(live).into_iter().for_each(|grant| self.publish_grant(grant));
-    }
-
-    /// Gives the moves' issue also to the memberships of filled missions that they only confirm, so that no roster ends them.
-    pub(in crate::state) fn confirm_by_name(&mut self, moves: &[Move], issue: Issue) {
-        for Move { device, mission, .. } in moves {
-            let device = self.devices.holder(*device);
-            let Some(mission) = self.missions.by_name(mission).filter(|it| self.missions.is_filled(*it))
-            else {
-                continue;
-            };
-            let mut memberships = self.missions.memberships(device).to_vec();
-            if let Some(own) = memberships.iter_mut().find(|it| it.mission == mission && it.issue != issue) {
-                own.issue = issue;
-                self.record_memberships(device, memberships);
-            }
-        }
     }
 
     /// Returns whether that is another zone.

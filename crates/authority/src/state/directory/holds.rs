@@ -9,6 +9,7 @@ use std::ops::RangeInclusive;
 use postern_wire::pb::{LeavingKind, MeasureKind};
 use postern_wire::{DeviceId, GrantId, IdMap, MissionTag, Time, pb};
 
+use super::acts::{Act, Acts};
 use super::limits::{Limit, Limits};
 use super::suspensions::Suspensions;
 use crate::state::measures::subjects;
@@ -44,15 +45,8 @@ pub(crate) struct Leaving {
     /// This and the next are as in [`LeavingKind`].
     pub is_exception: bool,
     pub is_reservation: bool,
-    /// See [`pb::Measure::named_at`].
-    pub named_at: Time,
-}
-
-/// A return to the roster with a reservation.
-#[derive(Clone, Copy)]
-pub(super) struct Reinstatement {
-    pub at: Time,
-    pub named_at: Time,
+    /// An operator has since taken the name out once more, so it has no part to come back to.
+    pub is_confirmed: bool,
 }
 
 /// What relays were last told of a phone that a filled mission had taken in.
@@ -66,6 +60,7 @@ pub(super) enum Dropout {
 pub(crate) struct Holds {
     pub limits: Limits,
     pub causes: Suspensions,
+    pub acts: Acts,
     /// The last revocation that resumed a membership or a rule, or 0.
     pub(super) last_resumption: u64,
     grants: IdMap<GrantId, Hold>,
@@ -74,11 +69,11 @@ pub(crate) struct Holds {
     /// When each phone last left or returned.
     pub(super) last_moves: BTreeMap<DeviceId, Time>,
     /// Those of the leavings that only suspend a membership or a rule, which a key in doubt has made.
-    suspensions: BTreeSet<(DeviceId, MissionTag)>,
+    pub(super) suspensions: BTreeSet<(DeviceId, MissionTag)>,
     /// Kept apart from the leavings, since they say nothing of a device's own missions or its explicit grants.
     pub(super) dropouts: BTreeMap<(DeviceId, MissionTag), Dropout>,
-    /// The last of each.
-    pub(super) reinstated: BTreeMap<(DeviceId, MissionTag), Reinstatement>,
+    /// When each last returned to the roster with a reservation from before release 0.6.0.
+    pub(super) reinstated: BTreeMap<(DeviceId, MissionTag), Time>,
 }
 
 impl Holds {
@@ -128,11 +123,16 @@ impl Holds {
     }
 
     /// For each measure of each revocation, in order.
-    pub(super) fn take(&mut self, measure: &pb::Measure, number: u64, at: Time, is_recovered: bool) {
+    pub(super) fn take(&mut self, measure: &pb::Measure, number: u64, act: Act, is_recovered: bool) {
+        let at = act.at;
         let grants = subjects(measure).map(GrantId);
         let mission = MissionTag::parse(&measure.mission).ok();
         let memberships = subjects(measure).filter_map(|phone| Some((DeviceId(phone), mission?)));
+        if measure.kind() == MeasureKind::ReturnToMission && measure.is_suspension {
+            self.last_resumption = number;
+        }
         match measure.kind() {
+            _ if measure.leaving() == LeavingKind::OfActs => self.acts.take(measure),
             MeasureKind::HoldGrant => {
                 let new = Hold {
                     number,
@@ -172,12 +172,7 @@ impl Holds {
             MeasureKind::LeaveMission => {
                 memberships.for_each(|it| self.take_leaving(it, measure, number, at))
             }
-            MeasureKind::ReturnToMission => {
-                if measure.is_suspension {
-                    self.last_resumption = number;
-                }
-                memberships.for_each(|it| self.take_return(it, measure, at))
-            }
+            MeasureKind::ReturnToMission => memberships.for_each(|it| self.take_return(it, measure, act)),
             MeasureKind::LimitGrant => {
                 let limit = Limit { end: Time(measure.before), number, since: at, is_recovered };
                 let is_released =
@@ -199,11 +194,16 @@ impl Holds {
         number: u64,
         at: Time,
     ) {
+        if !measure.is_suspension
+            && matches!(measure.leaving(), LeavingKind::Exception | LeavingKind::Confirmation)
+        {
+            self.acts.liftings.remove(&membership);
+        }
         match measure.leaving() {
             LeavingKind::Confirmation => {
-                self.leavings
-                    .entry(membership)
-                    .and_modify(|it| (it.is_exception, it.is_reservation) = (true, false));
+                self.leavings.entry(membership).and_modify(|it| {
+                    (it.is_exception, it.is_reservation, it.is_confirmed) = (true, false, true)
+                });
             }
             LeavingKind::ByFill => {
                 if self.suspensions.remove(&membership) {
@@ -224,8 +224,8 @@ impl Holds {
                     has_led: measure.were_leads,
                     is_half_of_move: measure.is_half_of_move,
                     is_exception,
+                    is_confirmed: false,
                     is_reservation: kind == LeavingKind::Reservation || (is_exception && is_with_roster),
-                    named_at: Time(measure.named_at),
                 };
                 self.last_moves.insert(membership.0, at);
                 self.leavings.insert(membership, leaving);
@@ -240,17 +240,20 @@ impl Holds {
         &mut self,
         membership @ (phone, mission): (DeviceId, MissionTag),
         measure: &pb::Measure,
-        at: Time,
+        act: Act,
     ) {
-        if self.leavings.remove(&membership).is_some() || measure.leaving() != LeavingKind::ByFill {
-            self.last_moves.insert(phone, at);
+        let leaving = self.leavings.remove(&membership);
+        if leaving.is_some() || measure.leaving() != LeavingKind::ByFill {
+            self.last_moves.insert(phone, act.at);
         }
-        self.suspensions.remove(&membership);
+        if !self.suspensions.remove(&membership) && leaving.is_some_and(|it| it.is_exception) {
+            self.acts.liftings.insert(membership, act);
+        }
         self.dropouts.remove(&membership);
         if mission == ROSTER {
             for (membership, leaving) in self.leavings.range_mut(all_of(phone)) {
-                if std::mem::take(&mut leaving.is_reservation) {
-                    self.reinstated.insert(*membership, Reinstatement { at, named_at: leaving.named_at });
+                if std::mem::take(&mut leaving.is_reservation) && leaving.is_exception {
+                    self.reinstated.insert(*membership, act.at);
                 }
             }
         }

@@ -11,7 +11,7 @@ use super::dates::{Dates, Moment};
 use super::devices::Devices;
 use super::holds::{Holds, Leaving, ROSTER, RULE};
 use super::missions::{LONG_LIST, Missions, Move, Part};
-use super::records::{DeviceIndex, Grant, MissionIndex};
+use super::records::{DeviceIndex, Grant, Membership, MissionIndex};
 
 /// One of the things that a rule's permit rests on.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -47,7 +47,7 @@ impl Leavings<'_> {
         match leavings
             .get(&mission)
             .zip(leavings.get(&ROSTER))
-            .filter(|(own, roster)| own.number == roster.number)
+            .filter(|(own, roster)| own.number == roster.number && !own.is_confirmed)
         {
             Some((own, _)) if own.has_led == Some(true) => Part::Lead,
             Some(_) => Part::Member,
@@ -92,6 +92,17 @@ impl Leavings<'_> {
                 self.holds.is_suspended(self.phones(device), self.missions.tag(mission))
             }
         }
+    }
+
+    /// Those on record that a release before 0.6.0 has suspended, to which every leaving was an exception.
+    pub(crate) fn suspended_by_release(self) -> impl Iterator<Item = Membership> {
+        let all = self.holds.suspensions.iter();
+        all.filter(move |it| self.holds.leaving(it.0, it.1).is_some_and(|it| it.is_exception)).filter_map(
+            move |&(phone, tag)| {
+                let device = self.devices.holder(self.devices.by_id(phone)?);
+                self.missions.membership(device, self.missions.by_tag(tag)?).copied()
+            },
+        )
     }
 
     pub(crate) fn suspended_missions(self, device: DeviceIndex) -> impl Iterator<Item = MissionTag> {

@@ -5,6 +5,7 @@
 //! What changes several parts at once is a method of [`Directory`]:
 //! here, or in `issue`, `restrict`, `dossier`, `fills`, `long_lists` and `adopt`.
 
+mod acts;
 mod adopt;
 mod cuts;
 mod dates;
@@ -43,6 +44,8 @@ use std::sync::Arc;
 use postern_seal::NamesKey;
 use postern_wire::{Partition, Time};
 
+use acts::Rezonings;
+pub(crate) use acts::{Act, ActId};
 pub(crate) use cuts::{Cut, Loss};
 pub(crate) use dates::{Dates, Setback};
 use devices::Devices;
@@ -75,6 +78,7 @@ pub(crate) struct Directory {
     grants: Grants,
     missions: Missions,
     holds: Holds,
+    rezonings: Rezonings,
     pub imports: Imports,
     pub(super) joinings: Joinings,
     pub(super) dates: Dates,
@@ -111,7 +115,10 @@ impl Directory {
                 helpers.join(|| Missions::open(&records, &added, names), devices)
             },
         );
+        let mut rezonings = Rezonings::default();
+        added.keyless.values().for_each(|card| rezonings.take(&card.dossier.0));
         Self {
+            rezonings,
             history,
             grants,
             missions,

@@ -32,6 +32,7 @@ pub(crate) struct Outlook {
     pub(super) relisted: BTreeSet<GrantIndex>,
     /// Whether each is suspended.
     suspensions: BTreeMap<Footing, bool>,
+    acts: BTreeMap<ActId, bool>,
     /// This and the next are as in the [`Rearrangement`].
     pub(super) undecided: BTreeSet<DeviceIndex>,
     is_roster: bool,
@@ -56,6 +57,7 @@ impl Outlook {
             leavers: BTreeMap::new(),
             relisted: BTreeSet::new(),
             suspensions: BTreeMap::new(),
+            acts: BTreeMap::new(),
             undecided: BTreeSet::new(),
             is_roster: false,
             follows_fills: false,
@@ -86,26 +88,21 @@ impl Outlook {
             leavers: change.leavers.iter().map(|leaver| (devices.holder(*leaver), true)).collect(),
             relisted: change.relisted.iter().copied().collect(),
             suspensions,
+            acts: change.filling.acts.clone(),
             undecided: change.undecided.clone(),
             is_roster: change.filling.is_roster,
             follows_fills: !change.ignores_fills,
             ..Self::unchanged()
         };
         for (device, zone) in &change.filling.zones {
-            this.take_zone(directory, devices.holder(*device), zone);
+            this.take_zone(devices.holder(*device), zone);
         }
         this
     }
 
-    fn take_zone(&mut self, directory: &Directory, device: DeviceIndex, zone: &Arc<str>) {
+    fn take_zone(&mut self, device: DeviceIndex, zone: &Arc<str>) {
         self.zones.insert(device, zone.clone());
         self.readmitted.extend((self.is_roster || !zone.is_empty()).then_some(device));
-        if *zone != directory.devices()[device].zone {
-            // These were suspended for the sake of its former zone.
-            let missions = directory.missions();
-            let unnamed = missions.filled().filter(|it| missions.membership(device, *it).is_none());
-            self.suspensions.extend(unnamed.map(|it| (Footing::Membership(device, it), false)));
-        }
     }
 
     /// Takes the moves of one device.
@@ -127,8 +124,8 @@ impl Outlook {
             let footing = Footing::Membership(device, mission);
             if *part == Part::Outsider {
                 left.push(mission);
-            } else if self.suspensions.contains_key(&footing) || directory.leavings().is_suspended(footing) {
-                self.suspensions.insert(footing, false);
+            } else if directory.leavings().is_suspended(footing) {
+                self.suspensions.entry(footing).or_insert(false);
             }
         }
         own.sort_unstable_by_key(|it| it.mission);
@@ -181,7 +178,28 @@ impl Outlook {
             |it: &Membership| self.is_suspended(directory, Footing::Membership(device, it.mission));
         self.record(directory, device, mission).is_none()
             && (self.is_suspended(directory, Footing::Rule(mission))
-                || (!own.is_empty() && own.iter().all(is_suspended) && !self.arriving.contains(&device)))
+                || (!own.is_empty() && own.iter().all(is_suspended) && !self.arriving.contains(&device))
+                || self
+                    .acts_that_admit(directory, device, mission)
+                    .any(|it| self.is_act_suspended(directory, it)))
+    }
+
+    /// The earlier acts without which the fill would not take the device in.
+    fn acts_that_admit(
+        &self,
+        directory: &Directory,
+        device: DeviceIndex,
+        mission: MissionIndex,
+    ) -> impl Iterator<Item = Act> {
+        let is_by_zone = matches!(self.fill(directory, mission), Fill::Zone(_))
+            && self.zones.get(&device).is_none_or(|it| *it == directory.devices()[device].zone);
+        let rezoning = is_by_zone.then(|| directory.rezoning(device)).flatten();
+        rezoning.into_iter().chain(directory.lifting(device, mission))
+    }
+
+    fn is_act_suspended(&self, directory: &Directory, act: Act) -> bool {
+        let changed = (!self.acts.is_empty()).then(|| self.acts.get(&act.id())).flatten();
+        changed.copied().unwrap_or_else(|| directory.holds().acts.is_suspended(act))
     }
 
     pub(super) fn rule<'a>(&'a self, directory: &'a Directory, mission: MissionIndex) -> Option<&'a Rule> {

@@ -270,7 +270,7 @@ impl KeylessCard {
         let own = (u128::from_be_bytes(id) % u128::from(partitions)) as Partition;
         match &self.dossier.0.kind {
             Some(pb::dossier::Kind::Audit(entry)) if !entry.by_operator => own,
-            Some(pb::dossier::Kind::Person(_)) => own,
+            Some(pb::dossier::Kind::Person(_) | pb::dossier::Kind::Grounds(_)) => own,
             Some(pb::dossier::Kind::Author(it))
                 if matches!(
                     it.of,

@@ -8,7 +8,9 @@ use postern_wire::pb::MeasureKind;
 use postern_wire::{DeviceId, GrantId, MissionTag, Partition, Time, pb};
 
 use super::missions::LONG_LIST;
-use super::{DeviceIndex, Directory, Grant, GrantIndex, Item, MissionIndex, Move, Part, Restriction, Term};
+use super::{
+    Act, DeviceIndex, Directory, Grant, GrantIndex, Item, MissionIndex, Move, Part, Restriction, Term,
+};
 use crate::state::measures::subjects;
 
 pub(super) const REISSUES_A_STEP: usize = 256;
@@ -19,10 +21,10 @@ impl Directory {
         &mut self,
         measure: &pb::Measure,
         number: u64,
-        at: Time,
+        act: Act,
         is_recovered: bool,
     ) {
-        self.holds.take(measure, number, at, is_recovered);
+        self.holds.take(measure, number, act, is_recovered);
     }
 
     pub(in crate::state) fn forget_holds(&mut self) {

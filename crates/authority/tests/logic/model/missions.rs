@@ -29,6 +29,19 @@ pub(super) struct Missions {
     suspended: BTreeSet<(Name, Name)>,
     /// Who has ended each one's last suspension.
     resumed: BTreeMap<(Name, Name), Issue>,
+    /// The memberships that only a roster speaks for, and the leads.
+    listed: BTreeSet<(Name, Name)>,
+    listed_as_lead: BTreeSet<(Name, Name)>,
+    /// Who has joined a listed member by name.
+    named: BTreeMap<(Name, Name), Issue>,
+    /// Who has made each lead one. That outlasts a night off the roster.
+    appointed: BTreeMap<(Name, Name), Issue>,
+    /// The leavings by name, and who has ended them.
+    exceptions: BTreeSet<(Name, Name)>,
+    lifted: BTreeMap<(Name, Name), Issue>,
+    /// The commands that `--issued-by` has suspended, and who has last resumed each.
+    suspended_steps: BTreeSet<Step>,
+    resumed_steps: BTreeMap<Step, Issue>,
 }
 
 impl Missions {
@@ -73,9 +86,68 @@ impl Missions {
         self.members.extend(is_news.then_some(((name, mission), (leads, issue))));
         if is_news {
             self.left.retain(|it, _| ![(name, mission), (name, ROSTER)].contains(it));
-            self.suspended.remove(&(name, mission));
+            let seat = (name, mission);
+            _ = (self.suspended.remove(&seat), self.named.remove(&seat), self.appointed.remove(&seat));
+            _ = (self.listed.remove(&seat), self.listed_as_lead.remove(&seat));
+            self.appointed.extend(leads.then_some((seat, issue)));
+            self.lifted.extend(self.exceptions.take(&seat).map(|it| (it, issue)));
         }
         is_news
+    }
+
+    /// As [`Self::join`]. It also speaks for what only a roster had.
+    pub(super) fn join_by_name(
+        &mut self,
+        name: Name,
+        mission: Name,
+        leads: Option<bool>,
+        issue: Issue,
+    ) -> bool {
+        let (seat, is_news) = ((name, mission), self.join(name, mission, leads, issue));
+        self.named.extend(self.listed.take(&seat).map(|it| (it, issue)));
+        if leads == Some(true) && !self.suspended_steps.contains(&self.appointed[&seat].step) {
+            self.appointed.extend(self.listed_as_lead.take(&seat).map(|it| (it, issue)));
+        }
+        is_news
+    }
+
+    /// As [`Self::join`], by a file. One that says nothing of leads gives a leaver the place that it had.
+    pub(super) fn list(
+        &mut self,
+        seat: (Name, Name),
+        leads: Option<bool>,
+        has_led: bool,
+        issue: Issue,
+    ) -> bool {
+        let earlier = self.appointed.get(&seat).copied().filter(|_| has_led && leads.is_none());
+        let is_by_name = earlier.is_some() && !self.listed_as_lead.contains(&seat);
+        let is_news = self.join(seat.0, seat.1, leads.or(has_led.then_some(true)), issue);
+        if is_news {
+            self.listed.insert(seat);
+            self.listed_as_lead.extend((!is_by_name).then_some(seat));
+            self.appointed.extend(earlier.map(|it| (seat, it)));
+            if earlier.is_some_and(|it| self.suspended_steps.contains(&it.step)) {
+                self.suspend(seat, issue.step);
+            }
+        }
+        is_news
+    }
+
+    fn suspend(&mut self, seat: (Name, Name), step: Step) {
+        if self.suspended.insert(seat) {
+            self.note_part(seat.0, seat.1);
+            self.left.insert(seat, step);
+        }
+    }
+
+    /// What a membership rests on, or what a leaver's would.
+    fn grounds(&self, seat: (Name, Name)) -> Vec<Issue> {
+        let (member, appointed) = (self.members.get(&seat), self.appointed.get(&seat));
+        let all = match member {
+            Some((_, issue)) => [Some(issue), self.named.get(&seat), appointed],
+            None => [None, None, appointed.filter(|_| self.led_until_unlisted(seat.0, seat.1))],
+        };
+        all.into_iter().flatten().copied().collect()
     }
 
     pub(super) fn leave(&mut self, name: Name, mission: Name, step: Step) -> bool {
@@ -106,6 +178,8 @@ impl Missions {
     pub(super) fn keep_out(&mut self, name: Name, mission: Name, step: Step) {
         self.note_part(name, mission);
         self.left.entry((name, mission)).or_insert(step);
+        _ = (self.exceptions.insert((name, mission)), self.lifted.remove(&(name, mission)));
+        self.appointed.remove(&(name, mission));
     }
 
     pub(super) fn has_left(&self, name: Name, mission: Name) -> bool {
@@ -166,6 +240,7 @@ impl Missions {
         unlisted.is_some()
             && self.left.get(&(name, mission)) == unlisted
             && self.led.contains(&(name, mission))
+            && self.appointed.contains_key(&(name, mission))
     }
 
     pub(super) fn is_leaver(&self, name: Name) -> bool {
@@ -215,6 +290,12 @@ impl Missions {
         only.led.retain(|it| it.1 == mission);
         only.suspended.retain(|it| it.1 == mission);
         only.resumed.retain(|it, _| it.1 == mission);
+        for seats in [&mut only.listed, &mut only.listed_as_lead, &mut only.exceptions] {
+            seats.retain(|it| it.1 == mission);
+        }
+        for issues in [&mut only.named, &mut only.appointed, &mut only.lifted] {
+            issues.retain(|it, _| it.1 == mission);
+        }
         only.end_issues.retain(|it, _| *it == mission);
         only.talk_issues.retain(|it, _| *it == mission);
         only.rules.retain(|it, _| *it == mission);
@@ -246,18 +327,56 @@ impl Missions {
                 && made(it).is_some_and(|made| !is_hit(made) && made.step <= by.step)
                 && !(it.0 == RULE && is_rule_hit(it.1))
         });
-        let resumed = Vec::from_iter(resumed.map(|(it, _)| (*it, Action::Suspend)));
+        let mut resumed = Vec::from_iter(resumed.map(|(it, _)| (*it, Action::Suspend)));
         let is_spared = |name| {
             is_invited(name) && self.members.iter().all(|(it, (_, issue))| it.0 != name || is_hit(*issue))
         };
-        let members = self
-            .members
-            .iter()
-            .filter(|(it, (_, issue))| is_hit(*issue) && (action == Action::Resume || !is_spared(it.0)));
+        let seats = BTreeSet::from_iter(self.members.keys().chain(self.appointed.keys()).copied());
+        let grounds = seats.iter().flat_map(|seat| {
+            let is_spared = self.members.contains_key(seat) && action != Action::Resume && is_spared(seat.0);
+            let passed_over = self.members.get(seat).map(|it| it.1).filter(|it| !is_hit(*it) || is_spared);
+            let all = self.grounds(*seat).into_iter().map(|it| (*seat, it));
+            all.filter(move |it| Some(it.1) != passed_over)
+        });
+        let grounds = Vec::from_iter(grounds);
         let rules = self.rules.iter().filter(|(mission, _)| is_rule_hit(mission));
-        let mut hit: Vec<_> =
-            members.map(|(it, _)| *it).chain(rules.map(|(mission, _)| (RULE, *mission))).collect();
-        hit.retain(|it| action != Action::Resume || self.suspended.contains(it));
+        let members = grounds.iter().filter(|it| is_hit(it.1)).map(|it| it.0);
+        let mut hit = BTreeSet::from_iter(members.chain(rules.map(|(mission, _)| (RULE, *mission))));
+        let is_resumed = |it: &Issue| is_hit(*it) || !self.suspended_steps.contains(&it.step);
+        hit.retain(|it| {
+            action != Action::Resume
+                || (self.suspended.contains(it) && self.grounds(*it).iter().all(is_resumed))
+        });
+        let was_resumed = |it: Issue| {
+            action != Action::Resume
+                && !is_hit(it)
+                && self.resumed_steps.get(&it.step).is_some_and(|by| is_hit(*by))
+        };
+        resumed.extend(grounds.iter().filter(|it| was_resumed(it.1)).map(|it| (it.0, Action::Suspend)));
+        resumed.retain(|it| !hit.contains(&it.0));
+        let turns = |it: &Issue| match action {
+            Action::Resume => is_hit(*it) && self.suspended_steps.contains(&it.step),
+            _ => was_resumed(*it) || (is_hit(*it) && action == Action::Suspend),
+        };
+        let mut turned =
+            Vec::from_iter(grounds.iter().map(|it| it.1).chain(self.lifted.values().copied()).filter(turns));
+        turned.extend(resumed.iter().filter_map(|it| Some(self.members.get(&it.0)?.1)));
+        for Issue { step, .. } in &turned {
+            match action {
+                Action::Resume => {
+                    _ = (self.suspended_steps.remove(step), self.resumed_steps.insert(*step, issue))
+                }
+                _ => _ = (self.suspended_steps.insert(*step), self.resumed_steps.remove(step)),
+            }
+        }
+        let is_put_back = |seat: &_, by: &mut Issue| {
+            action == Action::Revoke
+                && is_hit(*by)
+                && (hit.contains(seat) || !self.members.contains_key(seat))
+        };
+        let put_back = Vec::from_iter(self.lifted.extract_if(.., is_put_back).map(|it| it.0));
+        self.exceptions.extend(&put_back);
+        self.appointed.retain(|it, _| !put_back.contains(it));
         let hit = Vec::from_iter(hit.into_iter().map(|it| (it, action)).chain(resumed));
         for &(it @ (name, mission), action) in &hit {
             match action {
@@ -267,18 +386,15 @@ impl Missions {
                     if retimed.contains(mission) { today } else { self.rules[mission].1 },
                     issue,
                 ),
-                Action::Revoke => _ = self.leave(name, mission, step),
-                Action::Suspend if self.suspended.insert(it) => {
-                    self.note_part(name, mission);
-                    self.left.insert(it, step);
-                }
-                Action::Suspend => {}
+                Action::Revoke if self.leave(name, mission, step) => {}
+                Action::Revoke => _ = (self.led.remove(&it), self.left.insert(it, step)),
+                Action::Suspend => self.suspend(it, step),
                 Action::Resume => {
                     _ = (self.suspended.remove(&it), self.left.remove(&it), self.resumed.insert(it, issue))
                 }
             }
         }
-        !hit.is_empty()
+        !(hit.is_empty() && turned.is_empty() && put_back.is_empty())
     }
 
     /// `None` if there is no such mission.

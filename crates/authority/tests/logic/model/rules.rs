@@ -624,7 +624,7 @@ impl Model {
                 for &(name, mission) in rows {
                     require(rows.iter().all(|other| other.0 != name || other.1 == mission))?;
                     let is_new = self.add_person(name, issue);
-                    require(self.missions.join(name, mission, None, issue) == is_new)?;
+                    require(self.missions.list((name, mission), None, false, issue) == is_new)?;
                 }
             }
             Command::SetRule { mission, talk, until_day } => {
@@ -644,8 +644,9 @@ impl Model {
                 for name in names {
                     self.phone_of(name)?;
                     let has_left = leave.is_none_or(|mission| self.missions.leave(name, mission, issue.step));
-                    let has_joined =
-                        join.is_some_and(|(mission, leads)| self.missions.join(name, mission, leads, issue));
+                    let has_joined = join.is_some_and(|(mission, leads)| {
+                        self.missions.join_by_name(name, mission, leads, issue)
+                    });
                     require(has_left || !has_joined)?;
                     let is_own = issue.by != LIMITED || self.missions.of(name).contains(&MISSIONS[0]);
                     if let Some(mission) = leave.filter(|_| is_own) {
@@ -745,8 +746,7 @@ impl Model {
         });
         for &(name, mission, leads) in rows {
             self.add_person(name, issue);
-            let leads = leads.or(earlier.led_until_unlisted(name, mission).then_some(true));
-            self.missions.join(name, mission, leads, issue);
+            self.missions.list((name, mission), leads, earlier.led_until_unlisted(name, mission), issue);
         }
         require(!rows.is_empty())
     }

@@ -312,3 +312,15 @@ fn a_dropout_stays_out_after_a_restore_that_has_lost_her_zone_until_a_roster_sta
     rig.obey(roster(&ROSTER));
     assert!(rig.hands_over(order));
 }
+
+#[test]
+fn a_sync_takes_out_a_lead_whom_an_import_has_appointed() {
+    let mut rig = fleet();
+    rig.add_devices("everyone", &["xia"]);
+    let Request::ChangeMembers(join) = regroup("xia", None, Some(("everyone", true))) else { panic!() };
+    rig.obey(Request::ChangeMembers(ChangeMembers { is_from_import: true, ..join }));
+    rig.run(seconds(1));
+    assert!(rig.is_open("xia", "ana"));
+    rig.obey(roster(&[&ROSTER[..], &[("xia", "harbour", false)]].concat()));
+    assert!(!rig.is_open("xia", "ana") && rig.is_open("desk", "xia"));
+}

@@ -195,7 +195,8 @@ fn a_leaving_that_overtakes_a_suspension_by_issuer_outlasts_the_resumption() {
     let returns = |rig: &Rig| count(rig, MeasureKind::ReturnToMission);
     let (before, request) = (returns(&rig), by_key(&mut rig, Action::Resume));
     rig.obey(request);
-    assert_eq!(returns(&rig) - before, MEMBERS - 1);
+    let (members, commands) = (MEMBERS - 1, 1);
+    assert_eq!(returns(&rig) - before, members + commands);
     assert!(rig.is_open("d0", "d228") && !rig.is_open("d0", "d229"));
 }
 

@@ -2,9 +2,9 @@
 //! before, and the operator's roster, rules and grants can.
 
 pub(super) mod edges;
-mod fills;
 mod releases;
 mod resumptions;
+mod traces;
 mod undo;
 
 use postern_admin::{Action, Error, Restrict, Selection};
@@ -20,7 +20,7 @@ use super::session::call::Call;
 use super::session::check;
 use super::session::job::Job;
 use crate::proto::Proto;
-use crate::state::{Change, DeviceIndex, GrantIndex, Rearrangement, State};
+use crate::state::{Change, DeviceIndex, GrantIndex, State};
 use edges::TouchedEdges;
 use releases::Releases;
 use resumptions::Resumptions;
@@ -104,8 +104,8 @@ impl Restricting {
     ) -> Self {
         let state = call.state();
         measures.extend(resumptions.suspensions(state).chain(releases.withdrawals()));
-        let change =
-            Rearrangement { reviewed: edges.unfinished.into_iter().collect(), ..undoing.rearrangement(call) };
+        let mut change = undoing.rearrangement(call);
+        change.reviewed.extend(edges.unfinished);
         let regranted =
             change.devices(&state.directory).into_iter().filter(|_| action == Action::Resume).collect();
         if action != Action::Resume && selection.issued_by.is_some() {

@@ -1,7 +1,6 @@
 //! The memberships, rules and zones that `--issued-by` selects. Left as they are, they would open new edges, and put a phone
 //! among the recipients of a mission's orders. A revocation takes them back, and a suspension suspends them.
-//! Those of other keys that the key has resumed are suspended again by either. And where no membership is on record to
-//! bear a suspension, either rules it out by name.
+//! Those of other keys that the key has resumed are suspended again by either.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,35 +10,40 @@ use postern_wire::pb::MeasureKind::{LeaveMission, ReturnToMission};
 use postern_wire::pb::author_dossier::Of;
 use postern_wire::{DeviceId, MissionTag};
 
-use super::fills::{by_zone, exceptions_lifted_by, reserved_by, rezoned_by};
+use super::traces::{Trace, acts_resumed_by};
 use crate::leader::admin::restrict::selection::was_issued;
 use crate::leader::admin::session::call::Call;
 use crate::state::{
-    DeviceIndex, Footing, Issue, MissionIndex, Move, Part, RULE, Rearrangement, Rule, State, subjects,
+    ActId, DeviceIndex, Footing, Issue, Membership, MissionIndex, Move, Part, RULE, Rearrangement, Rule,
+    State, subjects,
 };
 
+#[derive(Default)]
 pub(crate) struct Undoing {
     action: Action,
-    footings: Vec<Footing>,
-    resumed: Vec<Footing>,
-    /// What the key has opened, and no record shows: the exceptions that it has lifted, and leavers' reservations.
-    ruled_out: Vec<Footing>,
+    footings: BTreeSet<Footing>,
+    resumed: BTreeSet<Footing>,
+    /// Each with whether it is to be suspended or resumed.
+    acts: BTreeMap<ActId, bool>,
+    /// What those have left behind, besides the footings.
+    traces: BTreeSet<Trace>,
     /// The key gave these their ends, which the next good rule would keep. So a revocation ends them now.
     retimed: BTreeSet<MissionIndex>,
     /// The key has said whom these take in, which the next good rule would keep too.
     filled: BTreeSet<MissionIndex>,
     /// Only for a revocation, which leaves them in no zone. To move one back would give it that zone's orders.
     rezoned: BTreeSet<DeviceIndex>,
+    /// Those of a revocation's footings that need a leaving. The others have one, which becomes an exception.
+    ended: BTreeSet<(DeviceIndex, MissionIndex)>,
     /// Where these memberships end, no fill is to bring them back.
     exceptions: BTreeSet<(DeviceIndex, MissionIndex)>,
 }
 
 impl Undoing {
     pub(crate) fn of(state: &State, selection: &Selection, action: Action) -> Self {
-        let (directory, missions, mut footings) = (&state.directory, state.directory.missions(), Vec::new());
+        let (directory, missions) = (&state.directory, state.directory.missions());
         if selection.issued_by.is_none() {
-            let (resumed, ruled_out, retimed, filled, rezoned, exceptions) = Default::default();
-            return Self { action, footings, resumed, ruled_out, retimed, filled, rezoned, exceptions };
+            return Self { action, ..Self::default() };
         }
         let is_hit = was_issued(state, selection);
         let retimed = BTreeSet::from_iter(state.authors().filter_map(|(of, issue)| match of {
@@ -58,7 +62,11 @@ impl Undoing {
                 _ => retimed.contains(mission) || issues.any(|it| is_hit(&it)),
             }
         };
-        footings.extend(missions.in_use().filter(is_rule_hit).map(Footing::Rule));
+        let rules = missions.in_use().filter(is_rule_hit).map(Footing::Rule);
+        let footings =
+            rules.filter(|it| action != Action::Resume || directory.leavings().is_suspended(*it)).collect();
+        let mut this = Self { action, footings, retimed, filled, ..Self::default() };
+        let (mut own, others): (Vec<_>, Vec<_>) = Trace::all(state).partition(|(_, issue)| is_hit(issue));
         for (device, phone) in directory.devices().indexed().filter(|(_, phone)| phone.holds_name) {
             let memberships = missions.memberships(device);
             // A name that has all from this key is cut off whole, and keeps its missions for its next phone. The next
@@ -69,38 +77,82 @@ impl Undoing {
             let joined = memberships
                 .iter()
                 .filter(|it| is_hit(&it.issue) && (!is_spared || missions.is_filled(it.mission)));
-            footings.extend(joined.map(|it| Footing::Membership(device, it.mission)));
+            own.extend(joined.map(|it| (Trace::Ground(device, it.mission), it.issue)));
         }
-        let (mut rezoned, mut exceptions) =
-            (rezoned_by(state, &is_hit), exceptions_lifted_by(state, &is_hit));
-        let is_recorded = |it: &(_, _)| missions.membership(it.0, it.1).is_some();
-        let (returned, mut unrecorded): (BTreeSet<_>, _) =
-            reserved_by(state, &is_hit).into_iter().partition(is_recorded);
-        let returned = returned.into_iter().map(|it| Footing::Membership(it.0, it.1));
-        footings.extend(Vec::from_iter(returned.filter(|it| !footings.contains(it))));
-        // A roster may have ended the membership on record that lifted one.
-        unrecorded.extend(exceptions.iter().filter(|it| missions.is_filled(it.1) && !is_recorded(it)));
-        unrecorded.retain(|_| action != Action::Resume);
-        exceptions.extend(&unrecorded);
-        let ruled_out = Vec::from_iter(unrecorded.into_iter().map(|it| Footing::Membership(it.0, it.1)));
-        if action != Action::Revoke {
-            footings
-                .extend(std::mem::take(&mut rezoned).into_iter().flat_map(|it| by_zone(state, it, action)));
+        for (trace, issue) in own {
+            match action {
+                Action::Revoke => this.revoke(state, trace),
+                Action::Suspend => {
+                    this.footings.extend(record_on(state, trace));
+                    this.turn(state, trace, issue, true);
+                }
+                Action::Resume => this.resume(state, trace, issue, &is_hit),
+            }
         }
-        footings.retain(|it| !ruled_out.contains(it));
-        footings.retain(|it| action != Action::Resume || directory.leavings().is_suspended(*it));
-        let mut resumed = if action == Action::Resume { Vec::new() } else { resumed_by(state, is_hit) };
-        resumed.retain(|it| !footings.contains(it) && !ruled_out.contains(it));
-        Self { action, footings, resumed, ruled_out, retimed, filled, rezoned, exceptions }
+        if action != Action::Resume {
+            let resumed = acts_resumed_by(state, &is_hit);
+            for (trace, issue) in others.into_iter().filter(|it| resumed.contains(&state.act(it.1).id())) {
+                this.resumed.extend(record_on(state, trace));
+                this.turn(state, trace, issue, true);
+            }
+            this.resumed.extend(resumed_by(state, is_hit));
+            this.resumed.retain(|it| !this.footings.contains(it));
+            let records = Vec::from_iter(this.resumed.iter().filter_map(|it| record(state, *it)));
+            this.acts.extend(records.into_iter().map(|it| (state.act(it.issue).id(), true)));
+        }
+        let is_footing = |(device, mission)| {
+            [&this.footings, &this.resumed]
+                .iter()
+                .any(|it| it.contains(&Footing::Membership(device, mission)))
+        };
+        this.traces.retain(|it| !it.membership().is_some_and(is_footing));
+        this
     }
 
-    fn steps(&self) -> impl Iterator<Item = (&Footing, Action)> {
-        let ruled_out = self.ruled_out.iter().map(|it| (it, Action::Revoke));
-        self.footings.iter().map(|it| (it, self.action)).chain(ruled_out)
+    fn revoke(&mut self, state: &State, trace: Trace) {
+        let Some((device, mission)) = trace.membership() else {
+            self.rezoned.insert(trace.device());
+            return;
+        };
+        let footing = Footing::Membership(device, mission);
+        let (leavings, tag) = (state.directory.leavings(), state.directory.missions().tag(mission));
+        let is_lifting = matches!(trace, Trace::LiftedException(..));
+        self.exceptions
+            .extend((is_lifting || leavings.has_reservation(device, tag)).then_some((device, mission)));
+        // A membership that another key has made would have lifted the exception too.
+        if is_lifting && record(state, footing).is_some() {
+            return;
+        }
+        self.footings.insert(footing);
+        self.ended.extend((!is_lifting || !leavings.has_left(device, tag)).then_some((device, mission)));
+    }
+
+    /// A membership stays suspended while it rests on another key's act that is.
+    fn resume(&mut self, state: &State, trace: Trace, issue: Issue, is_hit: impl Fn(&Issue) -> bool) {
+        if state.is_suspended(issue) {
+            self.turn(state, trace, issue, false);
+        }
+        if let Some(footing @ Footing::Membership(device, mission)) = record_on(state, trace)
+            && state.directory.leavings().is_suspended(footing)
+        {
+            let mut issues = state
+                .noted_grounds(device, mission)
+                .issues()
+                .chain(record(state, footing).map(|it| it.issue));
+            self.footings.extend(issues.all(|it| is_hit(&it) || !state.is_suspended(it)).then_some(footing));
+        }
+    }
+
+    fn turn(&mut self, state: &State, trace: Trace, issue: Issue, suspends: bool) {
+        self.traces.insert(trace);
+        self.acts.extend((state.is_suspended(issue) != suspends).then(|| (state.act(issue).id(), suspends)));
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.steps().next().is_none() && self.resumed.is_empty() && self.rezoned.is_empty()
+        self.footings.is_empty()
+            && self.resumed.is_empty()
+            && self.rezoned.is_empty()
+            && self.traces.is_empty()
     }
 
     /// A suspension selects what it has suspended, too.
@@ -108,17 +160,19 @@ impl Undoing {
         let mut footings = self.footings.iter().chain(&self.resumed);
         match self.action {
             Action::Suspend => {
-                self.ruled_out.is_empty() && footings.all(|it| state.directory.leavings().is_suspended(*it))
+                self.acts.is_empty() && footings.all(|it| state.directory.leavings().is_suspended(*it))
             }
             Action::Revoke | Action::Resume => self.is_empty(),
         }
     }
 
     pub(crate) fn memberships(&self, state: &State) -> impl Iterator<Item = (DeviceIndex, MissionTag)> {
-        self.steps().map(|it| it.0).chain(&self.resumed).filter_map(|footing| match *footing {
-            Footing::Membership(device, mission) => Some((device, state.directory.missions().tag(mission))),
+        let on_record = self.footings.iter().chain(&self.resumed).filter_map(|footing| match *footing {
+            Footing::Membership(device, mission) => Some((device, mission)),
             Footing::Rule(_) => None,
-        })
+        });
+        let all = on_record.chain(self.traces.iter().filter_map(|it| it.membership()));
+        all.map(|(device, mission)| (device, state.directory.missions().tag(mission)))
     }
 
     /// One line for each rule, membership and zone.
@@ -139,16 +193,23 @@ impl Undoing {
         let resumed =
             self.resumed.iter().map(|it| format!("the resumption of {}", describe(it, Action::Suspend)));
         let zones = self.rezoned.iter().map(|it| format!("{} has no zone", devices[*it].name));
-        self.steps().map(|(it, action)| describe(it, action)).chain(zones).chain(resumed).collect()
+        let traces = self.traces.iter().map(|it| it.describe(state));
+        self.footings
+            .iter()
+            .map(|it| describe(it, self.action))
+            .chain(zones)
+            .chain(traces)
+            .chain(resumed)
+            .collect()
     }
 
     pub(crate) fn rearrangement(&self, call: &Call) -> Rearrangement {
         let (missions, mut change) = (call.state().directory.missions(), Rearrangement::default());
         let (issue, now) = (call.issue(), call.time().early);
-        for (&footing, action) in self.steps() {
+        for &footing in &self.footings {
             match footing {
-                _ if action != Action::Revoke => {
-                    change.suspensions.push((footing, action == Action::Suspend))
+                _ if self.action != Action::Revoke => {
+                    change.suspensions.push((footing, self.action == Action::Suspend))
                 }
                 Footing::Rule(mission) => {
                     let silenced = missions[mission].rule.map(|rule| Rule {
@@ -161,7 +222,8 @@ impl Undoing {
                 }
                 Footing::Membership(device, mission) => {
                     let name = &missions[mission].name;
-                    change.moves.push(Move { device, mission: name.clone(), part: Part::Outsider });
+                    let leaving = || Move { device, mission: name.clone(), part: Part::Outsider };
+                    change.moves.extend(self.ended.contains(&(device, mission)).then(leaving));
                     let is_exception = self.exceptions.contains(&(device, mission));
                     change.filling.by_name.extend(is_exception.then(|| (device, name.clone())));
                 }
@@ -171,8 +233,29 @@ impl Undoing {
         change.filling.unfilled = self.filled.iter().map(|it| missions[*it].name.clone()).collect();
         change.filling.zones = self.rezoned.iter().map(|it| (*it, "".into())).collect();
         change.suspensions.extend(self.resumed.iter().map(|it| (*it, true)));
+        change.filling.acts.clone_from(&self.acts);
+        change.reviewed = self.traces.iter().map(|it| it.device()).collect();
+        change.reviewed.extend(change.filling.by_name.iter().map(|it| it.0));
+        // The first part resumes all whom fills take in, and later ones reopen their edges.
+        let resumed = change.reviewed.iter().filter(|_| self.action == Action::Resume);
+        let tags = BTreeSet::from_iter(
+            resumed.flat_map(|it| call.state().directory.leavings().suspended_by_fill(*it)),
+        );
+        change.anew =
+            tags.into_iter().filter_map(|it| Some(missions[missions.by_tag(it)?].name.clone())).collect();
         change
     }
+}
+
+fn record(state: &State, footing: Footing) -> Option<&Membership> {
+    let Footing::Membership(device, mission) = footing else { return None };
+    state.directory.missions().membership(device, mission)
+}
+
+/// The membership on record that rests on it.
+fn record_on(state: &State, trace: Trace) -> Option<Footing> {
+    let Trace::Ground(device, mission) = trace else { return None };
+    Some(Footing::Membership(device, mission)).filter(|it| record(state, *it).is_some())
 }
 
 /// The footings that other keys have made, whose suspension the key has ended, and that nobody has set anew since.
@@ -209,10 +292,7 @@ fn resumed_by(state: &State, is_hit: impl Fn(&Issue) -> bool) -> Vec<Footing> {
                 .rule
                 .filter(|it| it.talk != Talk::None || missions.is_filled(mission))
                 .map(|it| it.issue),
-            Footing::Membership(device, mission) => missions
-                .membership(device, mission)
-                .map(|it| it.issue)
-                .or_else(|| state.author_of_zone(device).filter(|_| missions.is_filled(mission))),
+            Footing::Membership(..) => record(state, *footing).map(|it| it.issue),
         };
         made.is_some_and(|it| {
             !is_hit(&it) && directory.dates().moment(it.at) <= directory.dates().moment(*at)

@@ -1,7 +1,6 @@
 //! Joining, leaving and changing missions.
 
-use std::cell::LazyCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use postern_admin::limits::{LISTED_MAX, MEMBERSHIPS_MAX};
@@ -21,7 +20,9 @@ use crate::leader::admin::session::check::{self, Faults};
 use crate::leader::admin::session::scope::Scope;
 use crate::leader::lanes::Lane;
 use crate::leader::reign::Reign;
-use crate::state::{DeviceIndex, Filling, Footing, GrantIndex, Move, Part, Rearrangement, State};
+use crate::state::{
+    DeviceIndex, Filling, Footing, GrantIndex, Grounds, Issue, MissionIndex, Move, Part, Rearrangement, State,
+};
 
 /// A few milliseconds of work.
 pub(crate) const REGROUPINGS_A_STEP: usize = 2_048;
@@ -39,12 +40,20 @@ pub(crate) struct Regrouping {
     /// A mission that it is to leave, though the log knows neither that it is in, nor that it has left. A restore may
     /// have lost its joining, and only a leaving stops the orders that relays took meanwhile.
     kept_out_of: Option<Arc<str>>,
-    /// A filled mission that a roster has put it in, and that it now joins by name, in the same part.
-    kept_in: Option<(Arc<str>, Part)>,
+    /// By mission. Without a change of part, it joins by name where a roster had put it.
+    pub carried: BTreeMap<Arc<str>, Carried>,
     /// This and the next two are as in [`Filling`].
     pub zone: Option<Arc<str>>,
     pub by_name: Vec<Arc<str>>,
     pub is_from_roster: bool,
+}
+
+/// What a membership goes on resting on.
+pub(crate) struct Carried {
+    mission: MissionIndex,
+    grounds: Grounds,
+    /// For the sake of those.
+    is_suspended: bool,
 }
 
 impl Regrouping {
@@ -85,12 +94,63 @@ impl Regrouping {
         Ok(this)
     }
 
+    /// Only a command that names the device and the mission starts a membership afresh. Any other change keeps the
+    /// joining by name, and the appointment of a lead who stays one. `stated` is what the request itself says.
+    pub(crate) fn carry_grounds_over(
+        &mut self,
+        state: &State,
+        origins: &Origins,
+        stated: &[(Arc<str>, Wanted)],
+    ) {
+        let (missions, stated) = (state.directory.missions(), BTreeMap::from_iter(stated.iter().cloned()));
+        for (name, _, after) in &self.parts {
+            let (stated, leaves) = (stated.get(name), *after == Part::Outsider);
+            let keeps_any = if leaves { self.is_leaver } else { self.is_from_roster || stated.is_none() };
+            let Some(mission) = missions.by_name(name).filter(|_| keeps_any) else { continue };
+            let Grounds { named, appointed } = origins.grounds(state, self.device, mission);
+            let named = named.filter(|_| missions.is_filled(mission));
+            let is_appointed_anew = named.is_none() && stated == Some(&Wanted::In(Some(true)));
+            let grounds = Grounds {
+                named,
+                appointed: appointed.filter(|_| *after != Part::Member && !is_appointed_anew),
+            };
+            if grounds != Grounds::default() {
+                let is_suspended = !leaves && grounds.issues().any(|it| state.is_suspended(it));
+                self.carried.insert(name.clone(), Carried { mission, grounds, is_suspended });
+            }
+        }
+    }
+
+    /// Makes a joining that changes no part the ground of what a roster had given, so that no roster ends that.
+    fn confirm(
+        &mut self,
+        state: &State,
+        origins: &Origins,
+        (name, wanted): &(Arc<str>, Wanted),
+        issue: Issue,
+    ) {
+        let Some(mission) = state.directory.missions().by_name(name) else { return };
+        let old = origins.grounds(state, self.device, mission);
+        // `resume --issued-by` must still find what it has suspended.
+        let is_confirmed =
+            |it| *wanted == Wanted::In(Some(true)) && origins.is_roster(state, it) && !state.is_suspended(it);
+        let appointed = old.appointed.map(|it| if is_confirmed(it) { issue } else { it });
+        let grounds = Grounds { named: old.named.or(Some(issue)), appointed };
+        if grounds != old {
+            self.carried.insert(name.clone(), Carried { mission, grounds, is_suspended: false });
+        }
+    }
+
     pub(crate) fn to_zone(device: DeviceIndex, zone: &str) -> Self {
         Self { device, zone: Some(zone.into()), ..Self::default() }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        !self.is_leaver && self.zone.is_none() && self.by_name.is_empty() && self.moves().next().is_none()
+        !self.is_leaver
+            && self.zone.is_none()
+            && self.by_name.is_empty()
+            && self.carried.is_empty()
+            && self.moves().next().is_none()
     }
 
     /// Keeps what the name loses, and returns what it gains.
@@ -98,7 +158,8 @@ impl Regrouping {
         let gains =
             self.parts.extract_if(.., |(_, before, after)| *before == Part::Outsider || *after == Part::Lead);
         let (device, parts) = (self.device, Vec::from_iter(gains));
-        (!parts.is_empty()).then(|| Self { device, parts, ..Self::default() })
+        let carried = parts.iter().filter_map(|(mission, ..)| self.carried.remove_entry(mission)).collect();
+        (!parts.is_empty()).then(|| Self { device, parts, carried, ..Self::default() })
     }
 
     fn changes(&self) -> impl Iterator<Item = (&Arc<str>, MemberChangeKind)> {
@@ -116,8 +177,7 @@ impl Regrouping {
 
     pub(crate) fn moves(&self) -> impl Iterator<Item = Move> {
         let kept_out = self.kept_out_of.iter().map(|mission| (mission, Part::Outsider));
-        let kept = kept_out.chain(self.kept_in.iter().map(|(mission, part)| (mission, *part)));
-        let parts = kept.chain(self.parts.iter().map(|(mission, _, part)| (mission, *part)));
+        let parts = kept_out.chain(self.parts.iter().map(|(mission, _, part)| (mission, *part)));
         parts.map(|(mission, part)| Move { device: self.device, mission: mission.clone(), part })
     }
 
@@ -129,7 +189,9 @@ impl Regrouping {
             _ => format!("joins {mission}"),
         };
         let deeds = self.parts.iter().map(deed).chain(self.is_leaver.then(|| "is off the roster".into()));
-        let deeds = deeds.chain(self.kept_in.iter().map(|(mission, _)| format!("stays in {mission}")));
+        let confirmed =
+            self.carried.keys().filter(|it| self.parts.iter().all(|(mission, ..)| mission != *it));
+        let deeds = deeds.chain(confirmed.map(|mission| format!("stays in {mission}")));
         let kept_out_of =
             self.kept_out_of.as_ref().or(self.by_name.first().filter(|_| self.parts.is_empty()));
         let zone = self.zone.as_deref().map(|zone| match zone {
@@ -184,7 +246,7 @@ pub(crate) fn change(call: &mut Call, change: ChangeMembers) -> Outcome {
 }
 
 fn change_members(call: &mut Call, change: ChangeMembers) -> Outcome {
-    let ChangeMembers { names, join, leads, leave, reason, dry_run, shown, .. } = change;
+    let ChangeMembers { names, join, leads, leave, reason, dry_run, shown, is_from_import, .. } = change;
     check::reason(&reason)?;
     let (state, mut wanted) = (call.state(), Vec::new());
     if let Some(name) = &leave {
@@ -200,13 +262,14 @@ fn change_members(call: &mut Call, change: ChangeMembers) -> Outcome {
     let action = match &wanted[..] {
         _ if names.is_empty() => return Err(check::bad_input("no device is named")),
         [(_, Wanted::Out)] => "mission leave",
+        [_] if is_from_import => "device import",
         [_] => "mission join",
         [(from, _), (to, _)] if from != to => "mission move",
         _ => return Err(check::bad_input("name a mission to join, or another to leave")),
     };
     let is_leaving = join.is_none();
     let (mut devices, mut regroupings, mut faults) = (BTreeSet::new(), Vec::new(), Faults::default());
-    let (scope, origins) = (Scope::of(call), LazyCell::new(|| Origins::of(state)));
+    let (scope, origins) = (Scope::of(call), Origins::default());
     for name in &names {
         let mut take = || {
             let device = check::device(state, name)?;
@@ -233,20 +296,20 @@ fn change_members(call: &mut Call, change: ChangeMembers) -> Outcome {
                 };
                 regrouping.by_name.extend(is_exception.then(|| mission.clone()));
             }
-            if let Some((name, Wanted::In(_))) = wanted.last()
-                && let Some(mission) = state.directory.missions().by_name(name)
-                && state.directory.missions().is_filled(mission)
+            regrouping.is_from_roster = is_from_import && leave.is_none();
+            regrouping.carry_grounds_over(state, &origins, &wanted);
+            if let Some(joining @ (name, Wanted::In(_))) = wanted.last()
+                && !regrouping.is_from_roster
                 && regrouping.moves().all(|it| it.mission != *name)
-                && !state.directory.leavings().is_suspended(Footing::Membership(device, mission))
-                && origins.is_from_roster(state, device, mission)
             {
-                regrouping.kept_in = Some((name.clone(), state.directory.part(device, mission)));
+                regrouping.confirm(state, &origins, joining, call.issue());
             }
             if !devices.insert(device) || regrouping.is_empty() {
                 return Ok(());
             }
             // The device would stay where it really is, and the operator would think it moved.
             if wanted.len() == 2
+                && !regrouping.parts.is_empty()
                 && regrouping.kept_out_of.is_none()
                 && regrouping.count(MemberChangeKind::Leaves) == 0
             {
@@ -257,7 +320,6 @@ fn change_members(call: &mut Call, change: ChangeMembers) -> Outcome {
         };
         take().unwrap_or_else(|error| faults.add(0, error));
     }
-    drop(origins);
     faults.into_result()?;
     rules::check_sizes(state, sizes(&regroupings))?;
     summarize(
@@ -273,11 +335,16 @@ fn change_members(call: &mut Call, change: ChangeMembers) -> Outcome {
             call.tell_plan(|| Response::MembersChanged(summary.clone()));
             let left = leave.map(|name| call.state().directory.missions().tag_of_name(&name));
             call.keep_out(devices.iter().filter_map(|device| Some((*device, left?))));
+            // Those have cards in partitions of their own.
+            let has_grounds = regroupings.iter().any(|it| !it.carried.is_empty());
             log(call, regroupings, (action, &reason), move |call, revocation| {
                 call.give_way();
                 let foreseen = std::mem::take(&mut summary.edges);
-                let partitions: Vec<_> =
-                    devices.iter().map(|it| call.state().directory.devices()[*it].partition).collect();
+                let directory = &call.state().directory;
+                let partitions: Vec<_> = match has_grounds {
+                    true => (0..directory.partitions()).collect(),
+                    false => devices.iter().map(|it| directory.devices()[*it].partition).collect(),
+                };
                 let devices = Vec::from_iter(devices);
                 rearrange::count_kept(call, devices.clone(), move |call, kept| {
                     let answer = move |edges: EdgesChanged| {
@@ -375,10 +442,11 @@ impl Sums {
                 }
             }
         }
-        let Rearrangement { moves, leavers, closing, filling, .. } = rearrangement(regroupings);
+        let Rearrangement { moves, leavers, closing, suspensions, filling, .. } = rearrangement(regroupings);
         change.moves.extend(moves);
         change.leavers.extend(leavers);
         change.closing.extend(closing);
+        change.suspensions.extend(suspensions);
         change.filling.zones.extend(filling.zones);
         change.filling.by_name.extend(filling.by_name);
         change.filling.is_roster |= filling.is_roster;
@@ -405,8 +473,15 @@ pub(crate) fn rearrangement(regroupings: &[Regrouping]) -> Rearrangement {
 pub(crate) fn without_moves(regroupings: &[Regrouping]) -> Rearrangement {
     let by_name =
         regroupings.iter().flat_map(|it| it.by_name.iter().map(|mission| (it.device, mission.clone())));
+    let carried =
+        || regroupings.iter().flat_map(|it| it.carried.iter().map(|(name, own)| (it.device, name, own)));
+    let suspended = carried().filter(|(.., it)| it.is_suspended);
     Rearrangement {
+        suspensions: suspended
+            .map(|(device, _, it)| (Footing::Membership(device, it.mission), true))
+            .collect(),
         filling: Filling {
+            grounds: carried().map(|(device, name, it)| ((device, name.clone()), it.grounds)).collect(),
             zones: regroupings.iter().filter_map(|it| Some((it.device, it.zone.clone()?))).collect(),
             by_name: by_name.collect(),
             is_roster: regroupings.iter().any(|it| it.is_from_roster),

@@ -115,7 +115,7 @@ impl Job for Parts {
         let mut part = Vec::from_iter(self.left.drain(..length));
         // A leaving that has overtaken the request counts as coming after it.
         let (missions, mut reviewed) = (directory.missions(), Vec::new());
-        for Regrouping { device, parts, .. } in &mut part {
+        for Regrouping { device, parts, carried, .. } in &mut part {
             let is_undone = |(mission, _, after): &mut (Arc<str>, Part, Part)| {
                 let key = (directory.devices()[*device].line, missions.tag_of_name(mission));
                 let leads =
@@ -124,7 +124,10 @@ impl Job for Parts {
                 !takes_away && call.reign.lanes.leavings.get(&key).is_some_and(|it| *it > call.serial())
             };
             // Earlier parts have left its edges open for the sake of those.
-            reviewed.extend(parts.extract_if(.., is_undone).map(|_| *device));
+            for (mission, ..) in parts.extract_if(.., is_undone) {
+                reviewed.push(*device);
+                carried.remove(&mission);
+            }
         }
         // A wider rule may have overtaken it too.
         rules::check_sizes(state, sizes(&part)).map_err(|error| {

@@ -41,7 +41,7 @@ impl RuleParts {
             (Footing::Rule(mission), false) => Some(&missions[*mission].name),
             _ => None,
         });
-        rest.anew = ruled.chain(resumed).cloned().collect();
+        rest.anew.extend(ruled.chain(resumed).cloned());
         let members = rest.devices(directory).into_iter().rev().collect();
         rest.reviewed.clear();
         Self { rest, members, lines: None }
@@ -84,6 +84,7 @@ impl RuleParts {
             filling: Filling {
                 zones: rest.filling.zones.extract_if(.., |it| is_due(&it.0)).collect(),
                 by_name: rest.filling.by_name.extract_if(.., |it| is_due(&it.0)).collect(),
+                acts: std::mem::take(&mut rest.filling.acts),
                 unfilled: std::mem::take(&mut rest.filling.unfilled),
                 ..Default::default()
             },

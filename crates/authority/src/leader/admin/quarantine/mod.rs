@@ -216,14 +216,12 @@ impl QuarantineOrder {
                     .custodians(partition_of(state, grant))
                     .all(|relay| answers.contains_key(&relay_id(relay)))
             };
-            // A release may have come while the custodians counted.
-            let may_be_uncollected = |grant: GrantIndex, count: Mail, counted_before: Time| {
-                vouched_before(state, grant).is_some_and(|before| {
-                    count != Mail::NOTHING || !have_all_answered(grant) || before > counted_before
-                })
+            let may_be_uncollected = |grant: GrantIndex, count: Mail| {
+                vouched_before(state, grant).is_some()
+                    && (count != Mail::NOTHING || !have_all_answered(grant))
             };
-            if let Earlier::AreReleased(before) = earlier
-                && grants.iter().zip(&counts).any(|(grant, count)| may_be_uncollected(*grant, *count, before))
+            if let Earlier::AreReleased(_) = earlier
+                && grants.iter().zip(&counts).any(|(grant, count)| may_be_uncollected(*grant, *count))
             {
                 let why = "some of it is released, and may not be collected yet; --released-too discards that as well";
                 return Err(check::refused(why).because(Cause::SomeAreReleased));

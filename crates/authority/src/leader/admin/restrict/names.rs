@@ -49,7 +49,7 @@ fn telling(measures: &[pb::Measure]) -> impl Iterator<Item = &pb::Measure> {
     measures.iter().filter(move |it| match it.kind() {
         MeasureKind::HoldGrant | MeasureKind::ReopenGrant | MeasureKind::LimitGrant => !is_regrouping,
         MeasureKind::ReleaseQuarantine | MeasureKind::WithdrawQuarantineRelease => !is_revoking,
-        _ => true,
+        _ => it.leaving() != pb::LeavingKind::OfActs,
     })
 }
 

@@ -44,6 +44,8 @@ fn deed(measure: &pb::Measure) -> (&'static str, &'static str) {
         MeasureKind::ReleaseUntagged if measure.is_withdrawal => ("take back the release of", "edge"),
         MeasureKind::ReleaseQuarantine => ("release", "quarantined edge"),
         MeasureKind::DiscardQuarantine => ("discard", "quarantined edge"),
+        MeasureKind::LeaveMission if measure.leaving() == pb::LeavingKind::OfActs => ("suspend", "command"),
+        MeasureKind::ReturnToMission if measure.leaving() == pb::LeavingKind::OfActs => ("resume", "command"),
         MeasureKind::LeaveMission if measure.mission == ROSTER.0[..] => ("unlist", "device"),
         MeasureKind::ReturnToMission if measure.mission == ROSTER.0[..] => ("relist", "device"),
         MeasureKind::LeaveMission if measure.subjects == RULE.0[..] => ("suspend", "rule"),

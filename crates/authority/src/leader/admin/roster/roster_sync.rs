@@ -25,7 +25,7 @@ use crate::leader::admin::session::call::{Call, Outcome, Step, done, repeat};
 use crate::leader::admin::session::check::{self, Faults};
 use crate::leader::admin::session::scope::Scope;
 use crate::leader::lanes::{Lane, Place};
-use crate::state::{DeviceIndex, Footing, MissionIndex, NewDevice, Part, State};
+use crate::state::{DeviceIndex, Grounds, MissionIndex, NewDevice, Part, State};
 
 /// A few milliseconds of look-ups.
 const DEVICES_A_STEP: DeviceIndex = 4_096;
@@ -171,15 +171,10 @@ impl Comparison {
         }
         let wanted = listed.map_or(&[][..], |listed| &listed.missions);
         let missions = directory.missions();
-        let is_from_roster = |mission| self.origins.is_from_roster(state, index, mission);
+        let grounds = |mission| self.origins.grounds(state, index, mission);
+        let is_from_roster = |it| missions.membership(index, it).is_some() && grounds(it).named.is_none();
         let stated = listed.map(|it| &it.zone).filter(|it| !it.is_empty()).unwrap_or(&device.zone);
-        // The fill would keep the device, so only its suspension would end.
-        let stays_suspended = |mission| {
-            missions.fill(mission).covers(stated)
-                && directory.leavings().is_suspended(Footing::Membership(index, mission))
-        };
-        let lent =
-            missions.filled().filter(|it| listed.is_some() && is_from_roster(*it) && !stays_suspended(*it));
+        let lent = missions.filled().filter(|it| listed.is_some() && is_from_roster(*it));
         let own =
             missions.ordinary(index).chain(lent).filter(|it| scope.has(*it)).map(|it| &missions[it].name);
         let dropped = own.filter(|name| wanted.iter().all(|(other, _)| other != *name));
@@ -197,16 +192,15 @@ impl Comparison {
                 },
             )
         };
-        let is_led_again = |it: &MissionIndex| {
-            listed.is_some_and(|listed| listed.missions.iter().all(|(name, _)| *name != missions[*it].name))
-                && scope.has(*it)
-                && directory.leavings().has_reservation(index, missions.tag(*it))
-                && directory.leavings().led_until_unlisted(index, missions.tag(*it))
+        // Where the file leaves a filled mission out, one who was named for it leads only if that was by name too.
+        let named_part = |mission: MissionIndex| {
+            let name = &missions[mission].name;
+            let is_left_out = listed?.missions.iter().all(|(other, _)| other != name) && scope.has(mission);
+            let Grounds { named, appointed } = is_left_out.then(|| grounds(mission))?;
+            let leads = self.origins.is_roster(state, named.and(appointed)?).then_some(false);
+            Some(as_before(&(name.clone(), Wanted::In(leads))))
         };
-        let led = missions
-            .filled()
-            .filter(is_led_again)
-            .map(|it| as_before(&(missions[it].name.clone(), Wanted::In(None))));
+        let led = missions.filled().filter_map(named_part);
         let mut regrouping =
             Regrouping::of(state, index, dropped.chain(wanted.iter().map(as_before)).chain(led))?;
         regrouping.is_leaver = listed.is_none()
@@ -240,6 +234,7 @@ impl Comparison {
             self.new_zones += usize::from(is_new);
         }
         regrouping.is_from_roster = true;
+        regrouping.carry_grounds_over(state, &self.origins, wanted);
         self.regroupings.extend((!regrouping.is_empty()).then_some(regrouping));
         Ok(())
     }
@@ -255,7 +250,7 @@ pub(crate) fn sync(call: &mut Call, mut rows: RosterRows, mut sync: SyncRoster) 
     } else if sync.ends_abruptly {
         rows.check_last_cell(call.state())?;
     }
-    let mut comparison = Comparison { rows, origins: Origins::of(call.state()), ..Default::default() };
+    let mut comparison = Comparison { rows, ..Default::default() };
     repeat(move |call| {
         let (state, scope) = (call.state(), Scope::of(call));
         let end = (state.directory.devices().len() as DeviceIndex).min(comparison.next + DEVICES_A_STEP);

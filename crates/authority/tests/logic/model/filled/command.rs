@@ -17,9 +17,10 @@ pub(super) const THIEF: Name = "kim";
 #[derive(Debug, Clone)]
 pub(super) struct Row {
     pub name: Name,
+    /// Empty if the file does not say.
     pub zone: Name,
-    /// Each with whether it leads.
-    pub missions: Vec<(Name, bool)>,
+    /// Each with whether it leads, if the file says.
+    pub missions: Vec<(Name, Option<bool>)>,
 }
 
 #[derive(Debug, Clone)]
@@ -48,7 +49,7 @@ pub(super) enum Command {
 impl Command {
     /// Makes a network in which things can happen. The second ordinary mission is yet to be made.
     pub(super) fn opening() -> Vec<Self> {
-        let rows = NAMES.map(|name| Row { name, zone: ZONES[0], missions: vec![(ORDINARY[0], false)] });
+        let rows = NAMES.map(|name| Row { name, zone: ZONES[0], missions: vec![(ORDINARY[0], Some(false))] });
         let set = |mission, fill| Self::Set { mission, talk: Talk::Announce, fill };
         vec![
             Self::Sync(rows.into()),
@@ -85,6 +86,29 @@ impl Command {
         }
     }
 
+    /// The same, with many more rosters and undoings. Most of its files say nothing of zones or of leads.
+    pub(super) fn draw_around_rosters(dice: &mut Entropy) -> (Name, Self) {
+        let (by, mut command) = match dice.below(8) {
+            0..2 => (FIRST, Self::Sync(NAMES.into_iter().filter_map(|it| draw_row(dice, it)).collect())),
+            2 => (FIRST, Self::Undo(pick(dice, &[Action::Suspend, Action::Suspend, Action::Revoke]))),
+            _ => Self::draw(dice),
+        };
+        if let Self::Sync(rows) = &mut command {
+            let (has_zones, has_leads) = (dice.below(3) == 0, dice.below(2) == 0);
+            rows.retain(|it| it.name == NAMES[3] || dice.below(5) > 0);
+            for row in rows {
+                row.zone = if has_zones { row.zone } else { "" };
+                row.missions.iter_mut().for_each(|it| it.1 = it.1.filter(|_| has_leads));
+            }
+        }
+        (by, command)
+    }
+
+    /// The same, all by the good operator.
+    pub(super) fn draw_without_thief(dice: &mut Entropy) -> (Name, Self) {
+        (FIRST, Self::draw_around_rosters(dice).1)
+    }
+
     pub(super) fn request(&self, request: RequestId, dry_run: bool) -> Option<Request> {
         let row = |name: Name, mission: Name, zone: Name| DeviceRow {
             name: name.into(),
@@ -115,7 +139,7 @@ impl Command {
                 let rows = listed.iter().flat_map(|it| {
                     it.missions.iter().map(move |&(mission, leads)| RosterRow {
                         device: row(it.name, mission, it.zone),
-                        leads: Some(leads),
+                        leads,
                     })
                 });
                 let (rows, most) = (rows.collect(), Some(usize::MAX));
@@ -152,10 +176,10 @@ impl Command {
 
 /// The last name is always listed, since a roster of nobody is refused.
 fn draw_row(dice: &mut Entropy, name: Name) -> Option<Row> {
-    let mut missions = vec![(pick(dice, &[ORDINARY[0], ORDINARY[0], ORDINARY[1]]), false)];
+    let mut missions = vec![(pick(dice, &[ORDINARY[0], ORDINARY[0], ORDINARY[1]]), Some(false))];
     if dice.below(5) == 0 {
         missions.truncate(dice.below(4) as usize);
-        missions.push((pick(dice, &FILLABLE), dice.below(2) == 0));
+        missions.push((pick(dice, &FILLABLE), Some(dice.below(2) == 0)));
     }
     (name == NAMES[3] || dice.below(5) > 0).then(|| Row { name, zone: pick(dice, &ZONES[..2]), missions })
 }

@@ -4,24 +4,31 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use postern_admin::{Action, Fill, Talk};
 
-use super::command::{Command, FILLABLE, MISSIONS, NAMES, Row, THIEF};
+use super::command::{Command, MISSIONS, NAMES, Row, THIEF};
 use crate::model::command::{FIRST, Name};
 
 /// A name and a mission.
 pub(super) type Seat = (Name, Name);
 
+/// One command.
+#[derive(Clone, Copy, Default)]
+struct Act {
+    step: usize,
+    is_thiefs: bool,
+    is_roster: bool,
+}
+
 #[derive(Clone, Copy)]
 struct Record {
-    leads: bool,
-    by: Name,
-    /// Before any return to the roster.
-    first_by: Name,
-    is_from_roster: bool,
+    /// Absent while the name is off the roster.
+    made: Option<Act>,
+    named: Option<Act>,
+    appointed: Option<Act>,
 }
 
 impl Record {
-    fn is_thiefs(&self) -> bool {
-        [self.by, self.first_by].contains(&THIEF)
+    fn acts(self) -> impl Iterator<Item = Act> {
+        [self.made, self.named, self.appointed].into_iter().flatten()
     }
 }
 
@@ -34,18 +41,22 @@ struct Mission {
 
 #[derive(Clone, Default)]
 pub(super) struct Members {
-    /// Each with who has set it.
-    zones: BTreeMap<Name, (Name, Name)>,
+    /// The present command.
+    act: Act,
+    /// As it began.
+    without_mission: BTreeSet<Name>,
+    /// The thief's acts before this step are suspended.
+    suspended_before: usize,
+    zones: BTreeMap<Name, (Name, Act)>,
     missions: BTreeMap<Name, Mission>,
     records: BTreeMap<Seat, Record>,
-    suspended: BTreeSet<Seat>,
     /// By `mission leave`.
     exceptions: BTreeSet<Seat>,
-    lifted_by_thief: BTreeSet<Seat>,
+    lifted: BTreeMap<Seat, Act>,
     /// What `--issued-by` has taken, and nothing has given back yet.
     taken: BTreeSet<Seat>,
-    /// Where `mission join` had put those who are off the roster.
-    reserved: BTreeMap<Seat, Record>,
+    /// What those who are off the roster had.
+    former: BTreeMap<Seat, Record>,
 }
 
 impl Members {
@@ -62,15 +73,20 @@ impl Members {
     }
 
     pub(super) fn leads(&self, seat: Seat) -> bool {
-        self.records.get(&seat).is_some_and(|it| it.leads)
+        self.records.get(&seat).is_some_and(|it| it.appointed.is_some())
     }
 
     /// Whether a member's orders wait.
     pub(super) fn is_suspended(&self, seat @ (name, mission): Seat) -> bool {
-        let rests_on_doubt = || {
-            self.missions[mission].is_suspended || self.seats_of(name).all(|it| self.suspended.contains(&it))
-        };
-        self.suspended.contains(&seat) || (!self.records.contains_key(&seat) && rests_on_doubt())
+        let is_in_doubt = |it: Act| it.is_thiefs && it.step < self.suspended_before;
+        if let Some(record) = self.records.get(&seat) {
+            return record.acts().any(is_in_doubt);
+        }
+        let Mission { fill, is_suspended, .. } = &self.missions[mission];
+        *is_suspended
+            || self.seats_of(name).all(|it| self.is_suspended(it))
+            || self.lifted.get(&seat).copied().is_some_and(is_in_doubt)
+            || (matches!(fill.0, Fill::Zone(_)) && is_in_doubt(self.zones[name].1))
     }
 
     pub(super) fn is_filled(&self, mission: Name) -> bool {
@@ -86,6 +102,9 @@ impl Members {
     }
 
     pub(super) fn obey(&mut self, by: Name, command: &Command) {
+        let is_roster = matches!(command, Command::Sync(_));
+        self.act = Act { step: self.act.step + 1, is_thiefs: by == THIEF, is_roster };
+        self.without_mission = NAMES.into_iter().filter(|it| self.seats_of(it).next().is_none()).collect();
         match *command {
             Command::Set { mission, talk, ref fill } => {
                 let own = self.missions.get_mut(mission).unwrap();
@@ -95,116 +114,100 @@ impl Members {
                     self.taken.retain(|it| it.1 != mission);
                 }
             }
-            Command::Join(seat, leads) => {
-                let may_confirm = self.is_filled(seat.1) && !self.suspended.contains(&seat);
-                if self
-                    .records
-                    .get(&seat)
-                    .is_none_or(|it| it.leads != leads || (it.is_from_roster && may_confirm))
-                {
-                    self.put(seat, leads, by, false);
-                    self.reinstate(seat.0, by, false);
-                }
-            }
-            Command::Leave(seat) => {
-                self.remove(seat);
-                self.reserved.remove(&seat);
-                self.exceptions.insert(seat);
-            }
-            Command::Import { name, zone, .. } => self.move_to(name, zone, by),
+            Command::Join(seat, leads) => self.join(seat, leads),
+            Command::Leave(seat) => self.keep_out(seat),
+            Command::Import { name, zone, .. } => self.move_to(name, zone),
             Command::Sync(ref rows) => {
-                NAMES.into_iter().for_each(|name| self.sync(name, rows.iter().find(|it| it.name == name), by))
+                NAMES.into_iter().for_each(|name| self.sync(name, rows.iter().find(|it| it.name == name)))
             }
             Command::Undo(action) => self.undo(action),
             Command::Grant(_) | Command::ReplaceBroken(_) | Command::BackUp | Command::Restore => {}
         }
     }
 
-    fn put(&mut self, seat: Seat, leads: bool, by: Name, is_from_roster: bool) {
-        let first_by = self.reserved.get(&seat).map_or(by, |it| it.first_by);
-        let record = Record { leads, by, first_by, is_from_roster };
-        if self.seats_of(seat.0).next().is_none() {
+    fn join(&mut self, seat: Seat, leads: bool) {
+        let (act, suspended_before) = (self.act, self.suspended_before);
+        let Some(own) = self.records.get_mut(&seat).filter(|it| it.appointed.is_some() == leads) else {
+            self.put(seat, Some(act), leads.then_some(act));
+            return self.reinstate(seat.0, false);
+        };
+        own.named.get_or_insert(act);
+        if own.appointed.is_some_and(|it| it.is_roster && !(it.is_thiefs && it.step < suspended_before)) {
+            own.appointed = Some(act);
+        }
+    }
+
+    fn keep_out(&mut self, seat: Seat) {
+        _ = (self.records.remove(&seat), self.former.remove(&seat), self.lifted.remove(&seat));
+        self.exceptions.insert(seat);
+    }
+
+    fn put(&mut self, seat: Seat, named: Option<Act>, appointed: Option<Act>) {
+        if self.without_mission.contains(seat.0) {
             self.taken.retain(|it| it.0 != seat.0);
         }
         if self.exceptions.remove(&seat) {
-            self.lifted_by_thief.remove(&seat);
-            self.lifted_by_thief.extend((record.by == THIEF).then_some(seat));
+            self.lifted.insert(seat, self.act);
         }
-        _ = (self.suspended.remove(&seat), self.taken.remove(&seat), self.reserved.remove(&seat));
-        self.records.insert(seat, record);
+        _ = (self.taken.remove(&seat), self.former.remove(&seat));
+        self.records.insert(seat, Record { made: Some(self.act), named, appointed });
     }
 
-    fn remove(&mut self, seat: Seat) {
-        _ = (self.records.remove(&seat), self.suspended.remove(&seat));
-    }
-
-    fn reinstate(&mut self, name: Name, by: Name, may_lead: bool) {
-        for (seat, record) in self.reserved.clone().into_iter().filter(|it| it.0.0 == name) {
-            if self.is_filled(seat.1) {
-                self.put(seat, record.leads && may_lead, by, false);
+    fn reinstate(&mut self, name: Name, may_lead: bool) {
+        for (seat, old) in Vec::from_iter(self.former.extract_if(.., |it, _| it.0 == name)) {
+            if self.is_filled(seat.1) && old.named.is_some() {
+                self.put(seat, old.named, old.appointed.filter(|it| may_lead && !it.is_roster));
             }
-            self.reserved.remove(&seat);
         }
     }
 
-    fn move_to(&mut self, name: Name, zone: Name, by: Name) {
-        if self.zones.get(name).is_none_or(|it| it.0 != zone) {
-            self.zones.insert(name, (zone, by));
+    fn move_to(&mut self, name: Name, zone: Name) {
+        if !zone.is_empty() && self.zones.get(name).is_none_or(|it| it.0 != zone) {
+            self.zones.insert(name, (zone, self.act));
             self.taken.retain(|it| it.0 != name);
-            self.suspended.retain(|it| it.0 != name || self.records.contains_key(it));
         }
     }
 
-    fn sync(&mut self, name: Name, row: Option<&Row>, by: Name) {
+    fn sync(&mut self, name: Name, row: Option<&Row>) {
         let listed = row.map_or(&[][..], |it| &it.missions);
-        for seat in Vec::from_iter(self.seats_of(name)) {
-            let is_named = self.is_filled(seat.1) && !self.records[&seat].is_from_roster;
-            if is_named && row.is_none() {
-                self.reserved.insert(seat, self.records[&seat]);
-            }
-            let stays_suspended = self.suspended.contains(&seat)
-                && row.is_some_and(|it| self.missions[seat.1].fill.0.covers(it.zone));
-            if row.is_none() || (!is_named && !stays_suspended && listed.iter().all(|it| it.0 != seat.1)) {
-                self.remove(seat);
+        for seat in Vec::from_iter(self.seats_of(name).filter(|own| listed.iter().all(|it| it.0 != own.1))) {
+            let Record { named, appointed, .. } = self.records[&seat];
+            let named = named.filter(|_| self.is_filled(seat.1));
+            self.former.extend(row.is_none().then_some((seat, Record { made: None, named, appointed })));
+            if row.is_none() || named.is_none() {
+                self.records.remove(&seat);
+            } else if appointed.is_some_and(|it| it.is_roster) {
+                self.put(seat, named, None);
             }
         }
         let Some(row) = row else { return };
         for &(mission, leads) in listed {
-            if self.records.get(&(name, mission)).is_none_or(|it| it.leads != leads) {
-                let is_from_roster = !self.reserved.contains_key(&(name, mission));
-                self.put((name, mission), leads, by, is_from_roster);
+            let seat = (name, mission);
+            let old = self.records.get(&seat).or(self.former.get(&seat));
+            let (named, appointed) = (old.and_then(|it| it.named), old.and_then(|it| it.appointed));
+            let named = named.filter(|_| self.is_filled(mission));
+            match leads {
+                _ if self.records.contains_key(&seat) && leads.is_none_or(|it| it == appointed.is_some()) => {
+                }
+                Some(true) => self.put(seat, named, named.and(appointed).or(Some(self.act))),
+                Some(false) => self.put(seat, named, None),
+                None => self.put(seat, named, appointed),
             }
         }
-        self.reinstate(name, by, true);
-        self.move_to(name, row.zone, by);
-        self.taken.retain(|it| it.0 != name);
+        self.reinstate(name, true);
+        self.move_to(name, row.zone);
+        if self.taken.iter().any(|it| {
+            it.0 == name && self.missions[it.1].fill.0.covers(row.zone) && !self.exceptions.contains(it)
+        }) {
+            self.taken.retain(|it| it.0 != name);
+        }
     }
 
     fn undo(&mut self, action: Action) {
-        let rezoned = Vec::from_iter(NAMES.into_iter().filter(|it| self.zones[it].1 == THIEF));
-        let mut seats = Vec::from_iter(self.records.iter().filter(|it| it.1.is_thiefs()).map(|it| *it.0));
-        let is_in_effect = |seat: &&Seat| {
-            self.records
-                .get(*seat)
-                .map_or(self.is_filled(seat.1), |it| it.is_thiefs() && action == Action::Revoke)
-        };
-        let reserved = self.reserved.iter().filter(|it| it.1.first_by == THIEF).map(|it| it.0);
-        let ruled_out = self.lifted_by_thief.iter().filter(is_in_effect).chain(reserved);
-        for seat in Vec::from_iter(ruled_out.copied().filter(|_| action != Action::Resume)) {
-            self.obey(FIRST, &Command::Leave(seat));
-        }
-        if action == Action::Revoke {
-            seats.iter().for_each(|it| self.remove(*it));
-            self.taken.extend(seats);
-            self.zones.extend(rezoned.into_iter().map(|it| (it, ("", FIRST))));
-        } else {
-            let by_zone = rezoned.into_iter().flat_map(|name| FILLABLE.map(|it| (name, it))).filter(|it| {
-                let is_of_zone = matches!(self.missions[it.1].fill.0, Fill::Zone(_));
-                !self.records.contains_key(it) && self.is_in(*it) && (is_of_zone || action == Action::Resume)
-            });
-            seats.extend(by_zone);
-            self.suspended.retain(|it| !seats.contains(it));
-            self.suspended.extend(seats.into_iter().filter(|_| action == Action::Suspend));
+        match action {
+            Action::Revoke => self.revoke(),
+            Action::Suspend => self.suspended_before = self.act.step,
+            Action::Resume => self.suspended_before = 0,
         }
         for own in self.missions.values_mut() {
             let has_filled = own.fill.1 == THIEF && own.fill.0 != Fill::Named;
@@ -218,11 +221,12 @@ impl Members {
         }
     }
 
-    /// A membership that has ended is suspended no longer, nor is one that had rested on a zone which is gone.
-    pub(super) fn settle(&mut self) {
-        let mut suspended = self.suspended.clone();
-        suspended
-            .retain(|it| self.records.contains_key(it) || (self.is_in(*it) && self.zones[it.0].1 == THIEF));
-        self.suspended = suspended;
+    fn revoke(&mut self) {
+        let is_thiefs = |_: &Seat, it: &mut Record| it.acts().any(|it| it.is_thiefs);
+        self.taken.extend(self.records.extract_if(.., is_thiefs).map(|it| it.0));
+        let reserved = self.former.extract_if(.., is_thiefs).filter(|it| it.1.named.is_some()).map(|it| it.0);
+        let lifted = self.lifted.iter().filter(|it| it.1.is_thiefs && !self.records.contains_key(it.0));
+        Vec::from_iter(reserved.chain(lifted.map(|it| *it.0))).into_iter().for_each(|it| self.keep_out(it));
+        self.zones.values_mut().filter(|it| it.1.is_thiefs).for_each(|it| *it = ("", self.act));
     }
 }

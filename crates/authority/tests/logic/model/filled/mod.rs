@@ -2,11 +2,12 @@
 //!
 //! After each command the authority lists the model's members, and no edition of a grant lets an order through to a
 //! former member. Leads reach all others, and no order between members is destroyed. What a preview has said is done,
-//! and tending finds nothing left to close or reopen.
+//! and tending finds nothing left to close or reopen. `promises` judges the members once more, by rules of its own.
 
 mod command;
 mod members;
 mod orders;
+mod promises;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,6 +23,7 @@ use crate::rig::Rig;
 use command::{Command, MISSIONS, NAMES, THIEF};
 use members::Members;
 use orders::Orders;
+use promises::{Listed, Promises};
 
 const STEPS: usize = 30;
 
@@ -123,12 +125,14 @@ impl Network {
         newest.into_iter().filter_map(|(ends, is_held)| is_held.then_some(ends)).collect()
     }
 
-    fn check_members(&mut self, members: &Members) -> Agreement {
+    fn check_members(&mut self, members: &Members, promises: &Promises) -> Agreement {
         let devices = ask!(self.rig, Request::ListDevices(DeviceQuery::default()) => Devices).items;
         let devices = Vec::from_iter(devices.into_iter().map(crate::as_logged::device));
         let listed = devices.iter().flat_map(|it| {
             it.missions.iter().map(|own| (&*it.name, &*own.mission, own.leads, own.suspended))
         });
+        let parts = listed.clone().map(|it| ((it.0, it.1), Listed { leads: it.2, is_suspended: it.3 }));
+        promises.judge(&parts.collect())?;
         let seats = NAMES.into_iter().flat_map(|name| MISSIONS.map(|mission| (name, mission)));
         let due = seats
             .filter(|it| members.is_in(*it))
@@ -140,19 +144,24 @@ impl Network {
 
 /// Adds a line to `story` for each command.
 fn play(seed: u64, story: &mut String) {
+    play_with(Command::draw, seed, story);
+}
+
+fn play_with(draw: fn(&mut Entropy) -> (Name, Command), seed: u64, story: &mut String) {
     let (mut network, mut members, mut orders) = (Network::new(seed), Members::new(), Orders::default());
-    let mut dice = Entropy::from_seed(seed);
+    let (mut dice, mut promises) = (Entropy::from_seed(seed), Promises::default());
     let opening = Command::opening().into_iter().map(|it| (FIRST, it));
-    for (operator, command) in opening.chain((0..STEPS).map(|_| Command::draw(&mut dice))) {
+    for (operator, command) in opening.chain((0..STEPS).map(|_| draw(&mut dice))) {
         *story += &format!("\n{operator}: {command:?}");
         let agreement = network.play(operator, &command).and_then(|is_done| {
             if is_done {
                 members.obey(operator, &command);
-                members.settle();
+                promises.hear(operator, &command);
             } else {
                 *story += " is refused";
             }
-            orders.judge(&network, &members).and_then(|()| network.check_members(&members))
+            network.check_members(&members, &promises)?;
+            orders.judge(&network, &members)
         });
         agreement.unwrap_or_else(|fault| panic!("{fault}"));
     }
@@ -161,6 +170,16 @@ fn play(seed: u64, story: &mut String) {
 #[test]
 fn no_command_leaves_a_filled_missions_orders_to_a_former_member() {
     play_seeds(play);
+}
+
+#[test]
+fn no_roster_brings_back_what_issued_by_has_closed() {
+    play_seeds(|seed, story| play_with(Command::draw_around_rosters, seed, story));
+}
+
+#[test]
+fn no_roster_ends_a_joining_by_name_or_keeps_a_lead_that_it_has_dropped() {
+    play_seeds(|seed, story| play_with(Command::draw_without_thief, seed, story));
 }
 
 #[test]
@@ -180,4 +199,16 @@ fn a_roster_that_ends_a_suspended_membership_has_resumed_nothing() {
     for seed in [102_318, 114_487, 118_075] {
         play(seed, &mut String::new());
     }
+}
+
+#[test]
+fn a_leaver_does_not_come_back_as_a_lead_of_the_thiefs_making() {
+    for seed in [171, 185] {
+        play_with(Command::draw_around_rosters, seed, &mut String::new());
+    }
+}
+
+#[test]
+fn a_leaver_who_is_taken_out_by_name_does_not_come_back_as_a_lead() {
+    play_with(Command::draw_without_thief, 529, &mut String::new());
 }

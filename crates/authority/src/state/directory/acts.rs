@@ -1,0 +1,102 @@
+//! The acts that `suspend --issued-by` has put in doubt.
+//!
+//! A membership's suspension ends with its record, and a roster can end that. But a key's zone, or an exception that it
+//! has lifted, would take the device in again. So the acts themselves are suspended too, and only a resumption ends
+//! that. Whatever comes to rest on such an act is suspended by the change that brings it about.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use postern_wire::pb::author_dossier::Of;
+use postern_wire::pb::dossier::Kind;
+use postern_wire::pb::{LeavingKind, MeasureKind};
+use postern_wire::{DeviceId, Hash, MissionTag, OperatorId, Time, pb};
+
+use super::*;
+use crate::state::measures::{measure, subjects};
+
+/// What one key did at one time. Unlike an operator's index, it means the same in every log.
+#[derive(Clone, Copy)]
+pub(crate) struct Act {
+    pub key: OperatorId,
+    pub at: Time,
+}
+
+pub(crate) type ActId = [u8; 16];
+
+impl Act {
+    pub(crate) fn id(self) -> ActId {
+        Hash::of(&[b"postern/1/act-id", &self.key.0, &self.at.0.to_be_bytes()]).first_half()
+    }
+}
+
+/// It follows from the list of revocations.
+#[derive(Default)]
+pub(crate) struct Acts {
+    suspended: BTreeSet<ActId>,
+    /// What has lifted each exception that nobody has made again.
+    pub(super) liftings: BTreeMap<(DeviceId, MissionTag), Act>,
+}
+
+impl Acts {
+    pub(crate) fn is_suspended(&self, act: Act) -> bool {
+        !self.suspended.is_empty() && self.suspended.contains(&act.id())
+    }
+
+    pub(super) fn take(&mut self, measure: &pb::Measure) {
+        match measure.kind() {
+            MeasureKind::LeaveMission => self.suspended.extend(subjects(measure)),
+            _ => subjects(measure).for_each(|it| _ = self.suspended.remove(&it)),
+        }
+    }
+
+    /// No phone has an act's id and no order has this tag, so relays of every release make nothing of these.
+    pub(super) fn measures(acts: &BTreeMap<ActId, bool>) -> [pb::Measure; 2] {
+        [(MeasureKind::LeaveMission, true), (MeasureKind::ReturnToMission, false)].map(|(kind, suspends)| {
+            pb::Measure {
+                mission: ROSTER.to_bytes(),
+                is_suspension: true,
+                leaving: LeavingKind::OfActs.into(),
+                ..measure(kind, acts.iter().filter(|it| *it.1 == suspends).map(|it| *it.0))
+            }
+        })
+    }
+}
+
+/// What has given each name its zone. It follows from the cards.
+#[derive(Default)]
+pub(super) struct Rezonings(BTreeMap<String, Act>);
+
+impl Rezonings {
+    pub(super) fn take(&mut self, dossier: &pb::Dossier) {
+        if let Some(Kind::Author(pb::AuthorDossier { of: Some(Of::Zone(name)), issue: Some(it) })) =
+            &dossier.kind
+        {
+            let key = OperatorId::parse(&it.issuer).unwrap_or_default();
+            self.0.insert(name.clone(), Act { key, at: Time(it.at) });
+        }
+    }
+}
+
+impl Directory {
+    /// Each with the phone that holds the name.
+    pub(crate) fn rezonings(&self) -> impl Iterator<Item = (DeviceIndex, Act)> {
+        let all = self.rezonings.0.iter().filter_map(|(name, act)| Some((self.devices.by_name(name)?, *act)));
+        all.filter(|(device, _)| !self.devices[*device].zone.is_empty())
+    }
+
+    /// The same, for the exceptions that have been lifted.
+    pub(crate) fn liftings(&self) -> impl Iterator<Item = (DeviceIndex, MissionIndex, Act)> {
+        self.holds.acts.liftings.iter().filter_map(|(&(phone, tag), act)| {
+            Some((self.devices.holder(self.devices.by_id(phone)?), self.missions.by_tag(tag)?, *act))
+        })
+    }
+
+    pub(super) fn rezoning(&self, device: DeviceIndex) -> Option<Act> {
+        self.rezonings.0.get(&*self.devices[device].name).copied()
+    }
+
+    pub(super) fn lifting(&self, device: DeviceIndex, mission: MissionIndex) -> Option<Act> {
+        let tag = self.missions.tag(mission);
+        self.leavings().phones(device).find_map(|phone| self.holds.acts.liftings.get(&(phone, tag))).copied()
+    }
+}
