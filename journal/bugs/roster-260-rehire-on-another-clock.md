@@ -1,4 +1,4 @@
-# roster-260: a rehire and a last day are compared on two clocks (open)
+# roster-260: a rehire and a last day are compared on two clocks
 
 **Found by** an independent reviewer of [roster-232](roster-232-rehire-for-one-day.md)'s fix. Rank 2.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The fix compares the two days as each is written.
 
-**Why it is open.** No fix has been tried. Where both cells have an offset, the rehire has to be read on the last day's clock.
+**Fix.** A last day with an offset is a known stretch of time, so a rehire with a time follows it if it is at or after its end. Days alone are still compared as they are written.
 
-**Test.** `test_rehire_and_last_day_on_two_clocks.py`, which is expected to fail.
+**Test.** `test_rehire_and_last_day_on_two_clocks.py`.

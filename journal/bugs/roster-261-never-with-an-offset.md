@@ -1,4 +1,4 @@
-# roster-261: a day for never, with an offset, makes a leaver (open)
+# roster-261: a day for never, with an offset, makes a leaver
 
 **Found by** an independent reviewer of [roster-230](roster-230-days-offset-read-as-a-time.md)'s fix, which caused it. Rank 3.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Those days are looked for in UTC, where that one now begins on the day before.
 
-**Why it is open.** No fix has been tried. They have to be looked for as the cell has them, with `as_written`.
+**Fix.** They are looked for as the cell has them. So is the end of 1999, which had the same mistake.
 
-**Test.** `test_never_with_an_offset_makes_a_leaver.py`, which is expected to fail.
+**Test.** `test_never_with_an_offset_makes_a_leaver.py`.

@@ -1,4 +1,4 @@
-# roster-262: a western offset is still read as a time (open)
+# roster-262: a western offset is still read as a time
 
 **Found by** an independent reviewer of [roster-230](roster-230-days-offset-read-as-a-time.md)'s fix. Rank 3.
 
@@ -6,6 +6,6 @@
 
 **Cause.** A minus counts as that of an offset only in the form `2027-03-21-08:00`. Elsewhere it is dropped, and the digits are a time in UTC.
 
-**Why it is open.** No fix has been tried. A minus with a space before it and none after has to be an offset, or be refused.
+**Fix.** A minus with a space before it and none after is an offset. A time behind a typographic minus sign is refused.
 
-**Test.** `test_western_offset_is_still_read_as_a_time.py`, which is expected to fail.
+**Test.** `test_western_offset_is_still_read_as_a_time.py`.

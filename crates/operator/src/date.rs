@@ -30,6 +30,8 @@ impl FromStr for DateOrder {
 }
 
 const WESTMOST: Offset = Offset::constant(-12);
+/// It parts nothing, so what follows it is no time of day.
+const MINUS_SIGN: char = '\u{2212}';
 const ORDERS: [DateOrder; 3] = [DateOrder::DayFirst, DateOrder::MonthFirst, DateOrder::YearFirst];
 
 /// The orders that a file's dates leave possible. A spreadsheet rewrites the dates that it understands and leaves the
@@ -64,7 +66,7 @@ impl DateOrders {
         let mut all = Vec::from_iter(self.of(text, given).into_iter().map(|(_, time)| time));
         all.sort();
         all.dedup();
-        let is_end_of_99 = |it: &Timestamp| Offset::UTC.to_datetime(*it).date() == date(1999, 12, 31);
+        let is_end_of_99 = |it: &Timestamp| as_written(text, *it).date() == date(1999, 12, 31);
         if all.iter().any(is_end_of_99) && !text.contains("1999") {
             Err(format!("{text:?} could be in 1999, or mean never: write the year in full"))
         } else if !all.is_empty() {
@@ -113,7 +115,7 @@ pub fn authority_time(moment: Timestamp) -> postern_wire::Time {
 
 /// Whether the text names a day, and no moment in it. Many exports write a day with the time 00:00 and no offset.
 pub(crate) fn is_whole_day(text: &str) -> bool {
-    if split_off_offset(text).is_some() {
+    if is_day_with_offset(text) {
         return true;
     }
     if let Ok(moment) = text.parse::<DateTime>() {
@@ -130,13 +132,19 @@ pub(crate) fn as_written(text: &str, moment: Timestamp) -> DateTime {
     split_off_offset(text).map(|it| it.1).or_else(of_clock).unwrap_or(Offset::UTC).to_datetime(moment)
 }
 
+/// Whether the text names a day, and says when that begins.
+pub(crate) fn is_day_with_offset(text: &str) -> bool {
+    split_off_offset(text).is_some()
+}
+
 /// XML writes a day with its offset and no time, as in `2027-03-21-08:00`.
 fn split_off_offset(text: &str) -> Option<(&str, Offset)> {
     let (day, offset) = text.split_at(text.rfind(['+', '-'])?);
     let offset = strtime::parse("%:z", offset).ok()?.offset()?;
     let has_time = day.contains(':') || text.parse::<Timestamp>().is_ok();
-    // Elsewhere a dash may only part a date from its time.
-    let is_west = text.len() == "2027-03-21-08:00".len() && day.parse::<Date>().is_ok() && offset >= WESTMOST;
+    // Elsewhere a dash with no space before it only parts a date from its time.
+    let is_xml = text.len() == "2027-03-21-08:00".len() && day.parse::<Date>().is_ok();
+    let is_west = (is_xml || day.ends_with(char::is_whitespace)) && offset >= WESTMOST;
     (!has_time && (is_west || text.contains('+'))).then_some((day, offset))
 }
 
@@ -158,6 +166,7 @@ fn read(text: &str, order: DateOrder) -> Option<Timestamp> {
     }
     let (date, (time, offset)) = match split_off_clock(text) {
         None => (text, (Time::midnight(), Offset::UTC)),
+        Some((date, _)) if date.ends_with(MINUS_SIGN) => return None,
         Some((date, clock)) => (date, read_clock(clock)?),
     };
     offset.to_timestamp(read_day(date, order)?.to_datetime(time)).ok()
@@ -251,6 +260,9 @@ mod tests {
     fn a_days_offset_is_no_time() {
         assert_all("2027-03-20T15:00Z", &["2027-03-21+09:00", "21 March 2027 +09:00"]);
         assert_all("2027-03-21T08:00Z", &["2027-03-21-08:00", "2027-03-21 - 08:00"]);
+        assert!(
+            ["21 March 2027 -08:00", "2027-03-21 -08:00", "3/21/2027 -08:00"].into_iter().all(is_whole_day)
+        );
         assert_all("2027-03-21T18:00Z", &["2027-03-21-18:00", "2027-03-22T03:00+09:00[Asia/Tokyo]"]);
     }
 
@@ -274,6 +286,7 @@ mod tests {
             ("21/03/2027 18:30 CET", "not a date"),
             ("2027-03-21T18:30[Asia/Tokyo]", "not a date"),
             ("March 21", "not a date"),
+            ("21 March 2027 \u{2212}08:00", "not a date"),
         ] {
             assert!(parse_date(text, None).unwrap_err().contains(cause), "{text}");
         }

@@ -10,7 +10,7 @@ import pytest
 from harness.missions import ANY_NUMBER, members
 
 
-@pytest.mark.open_bug("roster-261")
+@pytest.mark.bug("roster-261")
 def test_a_day_for_never_takes_nobody_out(net, control):
     net.enrol("device,mission,id", "hq,ridge,E100", "ana,ridge,E217")
     ana = f"ana,ridge,E217,1980-01-01{'' if control else '+01:00'}"

@@ -15,7 +15,7 @@ from harness.missions import ANY_NUMBER, members
 HOUR, DAY = 3_600, 86_400
 
 
-@pytest.mark.open_bug("roster-260")
+@pytest.mark.bug("roster-260")
 @pytest.mark.parametrize(("offset", "hour"), [(-8, 17), (9, 24 + 8)], ids=["that evening", "next morning"])
 def test_a_rehire_means_the_same_in_utc(net, control, offset, hour):
     net.enrol("device,mission,id", "hq,ridge,E100", "ana,ridge,E217")

@@ -15,7 +15,7 @@ from harness.missions import ANY_NUMBER, members
 HOUR, DAY = 3_600, 86_400
 
 
-@pytest.mark.open_bug("roster-262")
+@pytest.mark.bug("roster-262")
 def test_a_last_day_in_the_west_counts_to_its_end(net, control):
     net.enrol("device,mission,id", "hq,ridge,E100", "ana,ridge,E217")
     now = int(time.time())

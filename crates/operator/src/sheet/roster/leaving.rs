@@ -1,12 +1,11 @@
 //! Whether a row says that its person has left.
 
 use jiff::civil::{Date, date};
-use jiff::tz::Offset;
 use jiff::{SignedDuration, Timestamp};
 use postern_names::name_key;
 
 use super::{Listed, Reader};
-use crate::date::{as_written, is_whole_day};
+use crate::date::{as_written, is_day_with_offset, is_whole_day};
 use crate::sheet::columns::Column;
 use crate::sheet::documented::SURELY_GONE;
 use crate::sheet::mapping::{Field, Verdict, line};
@@ -57,7 +56,7 @@ impl Reader<'_> {
         }
         let rest = if names_whole_day(column, day) { DAY } else { SignedDuration::ZERO };
         let is_over = |end| {
-            let date = Offset::UTC.to_datetime(end).date();
+            let date = as_written(day, end).date();
             let may_be_never = date < FIRST_TRUE_DAY || DAYS_FOR_NEVER.contains(&date);
             (!may_be_never).then(|| self.reading.now.duration_since(end) >= rest)
         };
@@ -76,6 +75,9 @@ impl Reader<'_> {
         for column in self.sheet.all(field).filter(|it| !it.has_no_date(row.cell(it.place))) {
             let start = row.cell(column.place);
             let follows = |first, last| match names_whole_day(last_day, end) {
+                true if is_day_with_offset(end) && !names_whole_day(column, start) => {
+                    Timestamp::duration_since(first, last) >= DAY
+                }
                 true => as_written(start, first).date() > as_written(end, last).date(),
                 false => first > last,
             };
