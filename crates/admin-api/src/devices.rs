@@ -51,10 +51,18 @@ pub(crate) struct NewDevice {
     qr: bool,
 }
 
+#[derive(serde::Serialize, ToSchema)]
+struct AddedDevice {
+    #[serde(flatten)]
+    invite: Invite,
+    /// False if the name was there before. Unless this is your repeat, the invite is another person's.
+    added: bool,
+}
+
 /// Add a device, and get its invite
 ///
-/// Until the device joins, a repeat gives the same invite.
-#[utoipa::path(post, path = "/v1/devices", request_body = NewDevice, responses((status = 200, body = Invite)))]
+/// Until the device joins, a repeat gives the same invite, with `added: false`. Give a namesake another name.
+#[utoipa::path(post, path = "/v1/devices", request_body = NewDevice, responses((status = 200, body = AddedDevice)))]
 pub(crate) async fn add_device(caller: Caller, Json(new): Json<NewDevice>) -> Response {
     caller
         .run(move |desk| {
@@ -63,9 +71,10 @@ pub(crate) async fn add_device(caller: Caller, Json(new): Json<NewDevice>) -> Re
                 "{:?} exists, and waits for no invite of yours: invite it again, or replace it",
                 new.name.0
             );
-            let invite =
+            let device =
                 desk.client.add_device(new.name.0, new.mission.0, new.zone, number(new.invite_for_ms))?;
-            Ok(Json(form.of(invite.ok_or_else(|| Failure::refused(taken))?)))
+            let device = device.ok_or_else(|| Failure::refused(taken))?;
+            Ok(Json(AddedDevice { invite: form.of(device.invite), added: device.added }))
         })
         .await
 }

@@ -40,6 +40,8 @@ export function logOut() {
   return told;
 }
 
+export const isLoggedIn = () => localStorage.getItem(SESSION) !== null;
+
 export const overview = () => call("/console/overview");
 
 /** A name within a path. */

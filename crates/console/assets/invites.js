@@ -1,11 +1,13 @@
 // Adding, inviting and replacing devices, and a mission's sheet of invites.
 
-import { get, overview, part, post } from "./api.js";
+import { get, isLoggedIn, overview, part, post } from "./api.js";
 import { openDialog } from "./dialog.js";
 import { count, el, fill, link, number, sentence, time } from "./dom.js";
 
 const SHEET_INVITES = 300;
 const NO_APP = "For links that open the web app, start the console with `postern console --app URL`.";
+const NAME_TAKEN =
+  " exists, and has not joined yet. Give another person another name. If it is the same person, go on to see that invite again.";
 
 const form = async () => ({ app: (await overview()).app, qr: true });
 
@@ -42,20 +44,29 @@ function showInvite(invite, note) {
 function askForInvite(title, fields, path, read) {
   const outcome = el("div.outcome", { role: "status" });
   const proceed = el("button.proceed", "Make the invite");
-  const cancel = el("button.cancel", { type: "button", onclick: () => dialog.close() }, "Cancel");
+  const isSent = () => proceed.ariaDisabled === "true";
+  const cancel = el("button.cancel", { type: "button", onclick: () => isSent() || dialog.close() }, "Cancel");
+  // The name whose earlier invite the operator has been asked about.
+  let doubted;
   async function onsubmit(submit) {
     submit.preventDefault();
-    if (proceed.ariaDisabled === "true") return;
-    proceed.ariaDisabled = true;
+    if (isSent()) return;
+    proceed.ariaDisabled = cancel.ariaDisabled = true;
+    fill(outcome, el("strong", "Sent. It is too late to cancel."), el("p", "Waiting for the authority…"));
     try {
       const invite = await post(path, { ...read(), ...(await form()) });
-      if (!dialog.open) return;
-      dialog.close();
-      showInvite(invite);
-    } catch ({ message }) {
-      fill(outcome, el("p.error", sentence(message)));
+      if (invite.added === false && doubted !== invite.name) {
+        doubted = invite.name;
+        fill(outcome, el("p.error", el("bdi", invite.name), NAME_TAKEN));
+      } else if (isLoggedIn()) {
+        // Also if she has left the page, since the earlier invite is void by now.
+        dialog.close();
+        showInvite(invite);
+      }
+    } catch ({ message, kind }) {
+      fill(outcome, kind === "unavailable" && el("strong", "It may or may not have been done. Try again."), el("p.error", sentence(message)));
     }
-    proceed.ariaDisabled = false;
+    proceed.ariaDisabled = cancel.ariaDisabled = false;
   }
   const dialog = modal(el("form", { onsubmit }, el("h1", title), fields, outcome, el("div.pager", cancel, proceed)));
 }

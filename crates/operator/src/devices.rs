@@ -37,6 +37,15 @@ pub fn replaced_already(device: &DeviceInfo, earlier: SlowReplacement, advice: &
     )
 }
 
+#[derive(serde::Serialize)]
+pub struct AddedDevice {
+    #[serde(flatten)]
+    pub invite: DeviceInvite,
+    /// False if the name was there before. Only the caller knows whether this is a repeat, or a namesake who must not
+    /// get that invite.
+    pub added: bool,
+}
+
 impl Client {
     /// `None` if the name exists, and waits for no invite of this operator's.
     pub fn add_device(
@@ -45,10 +54,11 @@ impl Client {
         mission: String,
         zone: Option<String>,
         invite_valid_ms: Option<u64>,
-    ) -> Result<Option<DeviceInvite>, Error> {
+    ) -> Result<Option<AddedDevice>, Error> {
         let rows = vec![DeviceRow { name, mission, zone: zone.unwrap_or_default(), ..Default::default() }];
         let add = AddDevices { rows, invite_valid_ms, corrects_nothing: true, ..Default::default() };
-        Ok(self.ask::<DevicesAdded>(Request::AddDevices(add))?.invites.pop())
+        let DevicesAdded { mut invites, added, .. } = self.ask(Request::AddDevices(add))?;
+        Ok(invites.pop().map(|invite| AddedDevice { invite, added: added > 0 }))
     }
 
     /// For one that is confirmed, and begins with a look at the device.

@@ -24,7 +24,7 @@ def shape(answer, name):
     return answer.code, re.sub(r'[^\s"]{30,}|\d[\d:-]+', "_", text)
 
 
-@pytest.mark.open_bug("permit-214")
+@pytest.mark.bug("permit-214")
 def test_adding_a_namesake_does_not_look_like_a_new_device(net, control):
     net.add("hq")
     first = net.invite("Ana Silva")

@@ -1,3 +1,5 @@
+use std::io::IsTerminal;
+
 use anyhow::{Context as _, Result};
 use postern_admin::*;
 use postern_operator::sheet::Kind;
@@ -96,8 +98,17 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
                  `device invite {0}` or `device replace {0}` gives a new one",
                 shell_word(&name)
             );
-            let invite = admin.add_device(name, mission, zone, life.invite_for)?.context(taken)?;
-            display.show(&invite, &invite, out)
+            let device = admin.add_device(name, mission, zone, life.invite_for)?.context(taken)?;
+            if !device.added {
+                let name = &device.invite.name;
+                out.note(format!(
+                    "Nothing was added: {name} exists, and has not joined yet. Whoever uses that invite becomes that \
+                     device, so add another person under another name."
+                ));
+                // A script's repeat gets the answer that it missed.
+                out.confirm(&format!("Is this the same {name}?"), !std::io::stdin().is_terminal())?;
+            }
+            display.show(&device.invite, &device, out)
         }
         Command::Import(options) => import(options, context),
         Command::Sync(options) => roster::run(options, context),

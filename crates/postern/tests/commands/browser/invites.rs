@@ -73,7 +73,6 @@ fn phones_join_by_the_codes_of_an_addition_a_replacement_and_a_sheet() {
 
 #[test]
 #[ignore = "needs chromium and chromedriver on PATH"]
-#[should_panic(expected = "console-2")]
 fn cancel_on_a_slow_new_invite_leaves_the_operator_one_that_works() {
     let desk = Desk::with_devices(&[]);
     let old = desk.json("device add ana --mission ridge");
@@ -94,5 +93,5 @@ fn cancel_on_a_slow_new_invite_leaves_the_operator_one_that_works() {
         std::thread::sleep(Duration::from_millis(100));
     }
     let joined = desk.run(&format!("--home ana join {}", text(&old["invite"])));
-    assert!(joined.code == 0 || !browser.visible("dialog .invite").is_empty(), "console-2: {joined:?}");
+    assert!(joined.code == 0 || !browser.visible("dialog .invite").is_empty(), "{joined:?}");
 }
