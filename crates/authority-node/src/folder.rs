@@ -15,7 +15,7 @@ use crate::notes;
 use crate::roster::Roster;
 
 const CONFIG: &str = "authority.toml";
-const KEY: &str = "node.key";
+pub(crate) const KEY: &str = "node.key";
 const GENESIS: &str = "genesis.toml";
 const MEMBERS: &str = "members.toml";
 /// Its presence tells a node with an empty log that the network is not a new one, whatever the root key says.

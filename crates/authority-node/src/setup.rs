@@ -10,9 +10,10 @@ use postern_mounts::Site;
 use postern_wire::{Entropy, PublicKey, SigningKey};
 
 use crate::error::Error;
-use crate::folder::{Config, Folder, write_roster};
+use crate::folder::{Config, Folder, KEY, write_roster};
 use crate::roster::Roster;
 use crate::storage;
+use postern_net::as_owner_of;
 
 const NODES: usize = 3;
 
@@ -124,8 +125,10 @@ pub fn restore(dir: &Path, backup: &Path, root: Option<&SigningKey>) -> Result<b
     if root.is_some_and(|root| root.public() != folder.genesis.root) {
         return Err(Error::BadInput("that is not this network's root key".into()));
     }
-    let _lock = folder.lock()?;
-    Site { dir, data: &folder.data() }.mount()?;
+    // Under the package, only root can both read a backup and write here.
+    let key_file = dir.join(KEY);
+    let _lock = as_owner_of(&key_file, || folder.lock())??;
+    as_owner_of(&key_file, || Site { dir, data: &folder.data() }.mount())??;
     let read = storage::read_backup(backup, folder.genesis.root, root.unwrap_or(&folder.key));
     let checked = match read.map_err(|error| Error::bad_file(backup, error))? {
         Ok(checked) => checked,
@@ -136,12 +139,14 @@ pub fn restore(dir: &Path, backup: &Path, root: Option<&SigningKey>) -> Result<b
             return Err(Error::bad_file(backup, advice));
         }
     };
-    // A node may have been replaced since the backup was taken, or since the folder was copied.
-    if let Some(backups) = checked.roster() {
-        write_roster(dir, &folder.roster.clone().or_newer(backups))?;
-    }
-    storage::restore(&folder.data(), checked)?;
-    Ok(true)
+    as_owner_of(&key_file, || {
+        // A node may have been replaced since the backup was taken, or since the folder was copied.
+        if let Some(backups) = checked.roster() {
+            write_roster(dir, &folder.roster.clone().or_newer(backups))?;
+        }
+        storage::restore(&folder.data(), checked)?;
+        Ok(true)
+    })?
 }
 
 fn has_peer_among(folder: &Folder, keys: &[PublicKey]) -> bool {

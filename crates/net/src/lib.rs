@@ -13,6 +13,8 @@ mod helpers;
 mod line;
 mod link;
 mod listener;
+#[cfg(target_os = "linux")]
+mod owner;
 mod reactor;
 mod resolver;
 mod restraint;
@@ -30,9 +32,11 @@ pub use client::Client;
 pub use descriptors::grow_descriptor_table;
 pub use dial::{Arrivals, Dial, Routes};
 pub use helpers::{Errands, Haste, Helpers};
+#[cfg(target_os = "linux")]
+pub use owner::as_owner_of;
 pub use reactor::{Callers, Event, Reactor};
 pub use restraint::Restraint;
-pub use secret::{check_private, create_folder, read_key, write_key, write_secret};
+pub use secret::{check_private, create_folder, read_key, rewrite_secret, write_key, write_secret};
 pub use steady::SteadyFile;
 pub use transport::{Identity, Transport};
 pub use tunnel::{Certificate, CertificateFiles, Proxy, Tunnel};

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 
 use postern_wire::SigningKey;
@@ -16,9 +16,19 @@ pub fn create_folder(path: &Path) -> io::Result<()> {
 
 /// Replaces the file in one step, with mode 0600. It is on the disk when this returns.
 pub fn write_secret(path: &Path, contents: &[u8]) -> io::Result<()> {
+    replace(path, contents, |_| Ok(()))
+}
+
+/// Like [`write_secret`], for what was read from that file. It keeps its owner, also if root calls this.
+pub fn rewrite_secret(path: &Path, contents: &[u8]) -> io::Result<()> {
+    replace(path, contents, |file| fchown(file, Some(fs::metadata(path)?.uid()), None))
+}
+
+fn replace(path: &Path, contents: &[u8], prepare: impl Fn(&File) -> io::Result<()>) -> io::Result<()> {
     let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
     let write = || {
         let mut file = tempfile::NamedTempFile::new_in(folder)?;
+        prepare(file.as_file())?;
         file.write_all(contents)?;
         file.as_file().sync_all()?;
         file.persist(path)?;

@@ -22,7 +22,7 @@ from harness.outages import ORDERS, exited, with_orders_for_ben
 USER = 65534
 
 
-@pytest.mark.open_bug("restore-209")
+@pytest.mark.bug("restore-209")
 def test_restore_under_sudo_leaves_nodes_unable_to_start(deploy, control):
     """Control: the nodes' own user runs the restore. So does the scene, if root is refused."""
     net = with_orders_for_ben(deploy)

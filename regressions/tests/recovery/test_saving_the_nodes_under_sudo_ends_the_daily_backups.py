@@ -22,7 +22,7 @@ from harness.command import CURRENT
 USER = 65534
 
 
-@pytest.mark.open_bug("restore-221")
+@pytest.mark.bug("restore-221")
 def test_the_timer_still_backs_up(deploy, control):
     """Control: the key's folder is its user's too, so that nobody turns to root."""
     net = deploy(partitions=8)

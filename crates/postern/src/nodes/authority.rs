@@ -325,7 +325,7 @@ fn members(request: NodeRequest, save: bool, context: &Context) -> Result<()> {
         let contact = |node: &Member| Contact { address: node.address.clone(), key: node.key };
         // Every node in the file counts towards the majority that must confirm a leader.
         profile.set_authorities(members.iter().filter(|node| node.voter).map(contact).collect());
-        profile.save(context.admin_file()?)?;
+        postern_net::rewrite_secret(context.admin_file()?, profile.to_text().as_bytes())?;
     }
     context.out.list(&members, ["zone", "address", "role", "entries behind", "key"], |node| {
         let role = match (node.leader, node.voter) {
