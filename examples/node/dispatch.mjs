@@ -3,7 +3,8 @@
 //   GATEWAY=http://127.0.0.1:7470 TOKEN=... node dispatch.mjs DIR [--tickets]
 //
 // It sends each line of DIR/orders.jsonl, such as {"key": "order-1", "to": "ana", "text": "Hold the bridge"}. It records
-// reports and outcomes in DIR/journal.jsonl, and stores photos in DIR/photos. A gateway with a standby needs --tickets.
+// reports, outcomes and refused orders in DIR/journal.jsonl, and stores photos in DIR/photos. A gateway with a standby
+// needs --tickets.
 
 import fs from "node:fs";
 import { pipeline } from "node:stream/promises";
@@ -50,11 +51,14 @@ async function call(path, { body, headers, read = (answer) => answer.json() } = 
       const answer = await fetch(process.env.GATEWAY + path, request);
       if (answer.ok) return await read(answer);
       const text = await answer.text();
-      if (answer.status < 500 && answer.status !== 429) refusal = text;
+      if (answer.status < 500 && answer.status !== 429) refusal = { status: answer.status, text };
     } catch (error) {
       console.error(`${path}: ${error.cause?.message ?? error.message}`);
     }
-    if (refusal) throw new Error(`${path}: ${refusal}`, { cause: JSON.parse(refusal).code });
+    if (refusal) {
+      const cause = { status: refusal.status, code: JSON.parse(refusal.text).code };
+      throw new Error(`${path}: ${refusal.text}`, { cause });
+    }
     await sleep(200);
   }
 }
@@ -72,15 +76,25 @@ async function send({ key, to, text }) {
   record({ key: `sent ${key}`, id });
 }
 
-// Each recipient's orders go one by one, to keep their order. Sending one again also has a standby tell its outcome.
+// A refusal of one order is its end, and stops no other.
+function recordRefusal({ key }, error) {
+  if (![400, 409, 413].includes(error.cause?.status)) throw error;
+  console.error(`${key}: ${error.message}`);
+  record({ key: `refused ${key}`, code: error.cause.code });
+}
+
+// Each recipient's orders go one by one, to keep their order. A ticket is sent again until its order has ended, so that a
+// standby tells the outcome. A key is not, since the gateway forgets it in time.
 async function dispatch() {
   const lines = new Map();
-  const isDelivery = ({ event, state }) => event === "outcome" && state === "delivered";
-  const delivered = new Set([...records.values()].filter(isDelivery).map(({ id }) => id));
+  const isEnd = ({ event, state }) => event === "outcome" && state !== "held";
+  const ended = new Set([...records.values()].filter(isEnd).map(({ id }) => id));
   for (const order of parseLines(fs.readFileSync("orders.jsonl", "utf8"))) {
-    const id = records.get(`sent ${order.key}`)?.id;
-    if (delivered.has(id)) continue;
-    lines.set(order.to, (lines.get(order.to) ?? Promise.resolve()).then(() => send(order)));
+    const sent = records.get(`sent ${order.key}`);
+    if (records.has(`refused ${order.key}`) || (sent && (!usesTickets || ended.has(sent.id)))) continue;
+    const earlier = lines.get(order.to) ?? Promise.resolve();
+    const sending = earlier.then(() => send(order).catch((error) => recordRefusal(order, error)));
+    lines.set(order.to, sending);
   }
   await Promise.all(lines.values());
 }
@@ -105,7 +119,7 @@ async function collect() {
         entries.push(entry);
       } catch (error) {
         // The gateway's disk has damaged the file, and a later event tells of it again.
-        if (error.cause !== "not_whole") throw error;
+        if (error.cause?.code !== "not_whole") throw error;
       }
     }
     record(...entries);

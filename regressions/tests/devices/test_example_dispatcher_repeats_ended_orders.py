@@ -68,7 +68,7 @@ class Service:
         print((self.folder / "journal.jsonl").read_text())
 
 
-@pytest.mark.open_bug("http-6")
+@pytest.mark.bug("http-6")
 def test_an_order_that_has_ended_is_not_sent_anew(net, control):
     net.add("desk", "ana")
     net.grant("desk", "ana", "60d")
@@ -80,7 +80,7 @@ def test_an_order_that_has_ended_is_not_sent_anew(net, control):
     assert net.recv("ana").texts == ["Stay put"]
 
 
-@pytest.mark.open_bug("http-6")
+@pytest.mark.bug("http-6")
 def test_the_service_runs_after_a_takeover(net, control):
     desk_with_standby(net, "ana")
     service = Service(net, "--tickets")
