@@ -129,6 +129,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Most calls of {{ $labels.instance }} to the wake webhook fail, so sleeping phones do not hear of their mail. Its log says why."
+      - alert: PosternCertificateUnusable
+        expr: postern_relay_certificate_unusable > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} has expired or cannot be loaded, so the app cannot connect there, at the latest after a restart. Its log says why."
       - alert: PosternRelayCutFromPeers
         expr: postern_relay_peers_unreachable > 0
         for: 5m

@@ -591,6 +591,7 @@ impl Device {
             synced: self.links.is_synced() && !self.must_hang_up,
             delay: self.delay_or(self.inbox_delay()),
             queued: self.has_queued() || self.parts.outbox.files.has_queued(),
+            refusal: self.links.refusal(),
             traffic_bytes: self.traffic_bytes(),
         }
     }

@@ -364,6 +364,8 @@ pub struct Status {
     pub delay: Option<Delay>,
     /// Whether any bundle or file is still `Queued` for any recipient.
     pub queued: bool,
+    /// Why that custodian accepts none of them, if the cause lies with the relays and not with a recipient.
+    pub refusal: Option<Reason>,
     /// Bytes of frames since the device was opened, in both directions.
     pub traffic_bytes: u64,
 }

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use postern_device::{Awaiting, Client, Errand, Error, Event, Progress, Result, Served, State, Ticket};
+use postern_rest::Allowance;
 use postern_wire::BundleId;
 use tokio::sync::{oneshot, watch};
 
@@ -28,6 +29,7 @@ struct Job {
     /// `None` asks for a ticket.
     waits_until: Option<Instant>,
     reply: oneshot::Sender<Result<Served>>,
+    _allowance: Option<Arc<Allowance>>,
 }
 
 struct Waiter {
@@ -74,7 +76,9 @@ impl Dispatcher {
 
     async fn ask(&self, order: Order, waits_until: Option<Instant>) -> Result<Served> {
         let (reply, answer) = oneshot::channel();
-        self.jobs.send(Job { order, waits_until, reply }).map_err(|_| Error::Closed)?;
+        self.jobs
+            .send(Job { order, waits_until, reply, _allowance: Allowance::current() })
+            .map_err(|_| Error::Closed)?;
         answer.await.map_err(|_| Error::Closed)?
     }
 

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use postern_device::{Client, Error};
 use postern_http::Server;
-use postern_rest::{Problem, Tokens};
+use postern_rest::{Allowance, Problem, Tokens};
 use tokio::sync::{Semaphore, oneshot};
 
 use crate::dispatcher::Dispatcher;
@@ -63,10 +63,11 @@ impl Gateway {
         &self,
         call: impl FnOnce(&Client) -> postern_device::Result<T> + Send + 'static,
     ) -> Result<T, Problem> {
-        let device = self.device.clone();
-        tokio::task::spawn_blocking(move || call(&device))
-            .await
-            .unwrap_or(Err(Error::Closed))
-            .map_err(problem)
+        let (device, allowance) = (self.device.clone(), Allowance::current());
+        let work = move || {
+            let _allowance = allowance;
+            call(&device)
+        };
+        tokio::task::spawn_blocking(work).await.unwrap_or(Err(Error::Closed)).map_err(problem)
     }
 }

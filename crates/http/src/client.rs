@@ -10,6 +10,10 @@ use ureq::unversioned::transport::DefaultConnector;
 
 use crate::look_up::LastAnswer;
 
+/// For each of a look-up and a connection, so that an address which drops packets soon gives way to the next.
+const DIAL_TIME_MAX: Duration = Duration::from_secs(5);
+const IDLE_CONNECTIONS_A_HOST: usize = 16;
+
 /// The system's, or those in `SSL_CERT_FILE`. Without HTTPS it loads none.
 pub fn root_certificates(uses_https: bool) -> io::Result<RootCerts> {
     let found = if uses_https { rustls_native_certs::load_native_certs().certs } else { Vec::new() };
@@ -29,6 +33,10 @@ pub fn agent(roots: RootCerts, call_time_max: Duration) -> Agent {
             TlsConfig::builder().root_certs(roots).unversioned_rustls_crypto_provider(provider).build(),
         )
         .timeout_global(Some(call_time_max))
+        .timeout_resolve(Some(DIAL_TIME_MAX))
+        .timeout_connect(Some(DIAL_TIME_MAX))
+        .max_idle_connections_per_host(IDLE_CONNECTIONS_A_HOST)
+        .max_idle_connections(4 * IDLE_CONNECTIONS_A_HOST)
         .proxy(None)
         .max_redirects(0)
         .http_status_as_error(false)
@@ -36,4 +44,9 @@ pub fn agent(roots: RootCerts, call_time_max: Duration) -> Agent {
         .accept("")
         .build();
     Agent::with_parts(config, DefaultConnector::new(), LastAnswer)
+}
+
+/// Whether an [`agent`] had connected when its time ran out, so that the request may have had its effect.
+pub fn is_unanswered(error: &ureq::Error) -> bool {
+    matches!(error, ureq::Error::Timeout(ureq::Timeout::Global))
 }

@@ -17,15 +17,15 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::Caller;
 
-/// For an API's caller that sends no more of its body, or takes no more of its answer.
+/// For an API's caller that sends no more of its body. One that takes its answer has no such limit: TCP shows a slow
+/// reader's progress only in steps of 64 KB or more, and ends the connection of a dead one by itself.
 pub const STALL_TIME_MAX: Duration = Duration::from_secs(30);
 /// Between two requests. Clients' pools mostly give a connection up sooner, so they never write to a closed one.
 const IDLE_TIME_MAX: Duration = Duration::from_secs(120);
 /// A request's line and headers. Browsers send the cookies of every other program on this host.
 const HEAD_BYTES_MAX: usize = 64 << 10;
-const LINGER_TIME_MAX: Duration = Duration::from_secs(2);
-/// More than the longest body that any route takes whole.
-const LINGER_BYTES_MAX: u64 = 64 << 20;
+const STRANGER_LINGER_TIME_MAX: Duration = Duration::from_secs(2);
+const LINGER_CHUNK_BYTES: usize = 64 << 10;
 
 #[derive(Clone)]
 pub(crate) enum Manner {
@@ -42,24 +42,32 @@ impl Manner {
         } else {
             http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIME_MAX);
             socket.set_nodelay(true)?;
-            rustix::net::sockopt::set_tcp_user_timeout(&socket, STALL_TIME_MAX.as_millis() as u32)?;
         }
         match self {
             Self::Lasting { tls: Some(tls) } => {
-                exchange(http, tls.accept(&mut socket).await?, caller, routes).await?;
+                exchange(http, tls.accept(&mut socket).await?, &caller, routes).await?;
             }
-            _ => exchange(http, &mut socket, caller, routes).await?,
+            _ => exchange(http, &mut socket, &caller, routes).await?,
         }
-        // Closing over the unread body of a refused request would reset the connection, and lose the refusal.
-        let (mut rest, mut nowhere) = (socket.take(LINGER_BYTES_MAX), tokio::io::sink());
-        timeout(LINGER_TIME_MAX, tokio::io::copy(&mut rest, &mut nowhere)).await?.map(drop)
+        if caller.is_stranger() {
+            timeout(STRANGER_LINGER_TIME_MAX, linger(socket)).await?
+        } else {
+            linger(socket).await
+        }
     }
+}
+
+/// Closing over the unread body of a refused request would reset the connection, and lose the refusal.
+async fn linger(mut socket: TcpStream) -> io::Result<()> {
+    let mut unread = vec![0; LINGER_CHUNK_BYTES];
+    while timeout(STALL_TIME_MAX, socket.read(&mut unread)).await?? > 0 {}
+    Ok(())
 }
 
 async fn exchange(
     http: http1::Builder,
     stream: impl AsyncRead + AsyncWrite + Unpin,
-    caller: Caller,
+    caller: &Caller,
     routes: Router,
 ) -> io::Result<()> {
     let routes = TowerToHyperService::new(routes);

@@ -22,7 +22,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
-pub use crate::client::{agent, root_certificates};
+pub use crate::client::{agent, is_unanswered, root_certificates};
 use crate::connection::Manner;
 pub use crate::connection::STALL_TIME_MAX;
 pub use look_up::look_up_ahead;
@@ -66,9 +66,9 @@ impl Server {
     }
 
     /// Connections carry many requests, and handlers run on several threads. A handler is dropped if its caller leaves.
-    pub fn for_api(listener: std::net::TcpListener, tls: Option<ServerConfig>) -> io::Result<Self> {
+    pub fn for_api(listener: std::net::TcpListener, tls: Option<Arc<ServerConfig>>) -> io::Result<Self> {
         let threads = std::thread::available_parallelism()?.get().min(API_THREADS_MAX);
-        let manner = Manner::Lasting { tls: tls.map(|config| Arc::new(config).into()) };
+        let manner = Manner::Lasting { tls: tls.map(Into::into) };
         Self::on(Builder::new_multi_thread().worker_threads(threads), listener, manner)
     }
 

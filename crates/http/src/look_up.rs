@@ -2,7 +2,7 @@
 //! than a call may, so no call would go through if each had to wait for a look-up of its own.
 
 use std::collections::BTreeMap;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::sync::{Condvar, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -29,7 +29,9 @@ static HOSTS: Mutex<BTreeMap<String, Host>> = Mutex::new(BTreeMap::new());
 static ANSWERED: Condvar = Condvar::new();
 
 fn look_up(name: String) {
-    let found = name.to_socket_addrs();
+    // On a kernel without IPv6, ureq gives a call up at the first such address.
+    let has_ipv6 = UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)).is_ok();
+    let found = name.to_socket_addrs().map(|found| found.filter(|address| has_ipv6 || address.is_ipv4()));
     let mut hosts = HOSTS.lock().unwrap_or_else(PoisonError::into_inner);
     let host = hosts.entry(name).or_default();
     host.is_asked_for = false;

@@ -6,6 +6,7 @@
 
 mod origin;
 mod subscription;
+mod turns;
 mod vapid;
 
 use std::net::TcpListener;
@@ -18,24 +19,22 @@ use axum::extract::{Path, Request, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use tokio::sync::Semaphore;
 
 pub use crate::origin::Origin;
 pub use crate::subscription::Subscription;
+use crate::turns::Turns;
 pub use crate::vapid::{Contact, VapidKey};
 
 /// What every message decrypts to.
 const MESSAGE: &[u8] = b"mail";
-/// For each listed origin, so that one that hangs holds up no other.
-const CALLS_MAX: usize = 64;
+/// Less than a relay waits, so that it hears of every push that goes through.
 const CALL_TIME_MAX: Duration = Duration::from_secs(30);
 const ANSWER_BYTES_MAX: u64 = 16 << 10;
 
 pub struct Bridge {
     key: VapidKey,
     contact: Contact,
-    /// With room for their calls.
-    allowed: Vec<(Origin, Arc<Semaphore>)>,
+    allowed: Vec<(Origin, Turns)>,
     agent: ureq::Agent,
 }
 
@@ -43,7 +42,7 @@ impl Bridge {
     /// Phones choose their endpoints, so it calls no origin but the `allowed`.
     pub fn new(key: VapidKey, contact: Contact, allowed: Vec<Origin>) -> Result<Self> {
         let roots = postern_http::root_certificates(allowed.iter().any(Origin::is_https))?;
-        let allowed = allowed.into_iter().map(|origin| (origin, Semaphore::new(CALLS_MAX).into())).collect();
+        let allowed = allowed.into_iter().map(|origin| (origin, Turns::new())).collect();
         Ok(Self { key, contact, allowed, agent: postern_http::agent(roots, CALL_TIME_MAX) })
     }
 
@@ -82,11 +81,14 @@ async fn wake(State(bridge): State<Arc<Bridge>>, Path(token): Path<String>, requ
         return StatusCode::NOT_FOUND.into_response();
     };
     let service = subscription.origin.clone();
-    let Some((_, room)) = bridge.allowed.iter().find(|(allowed, _)| allowed.covers(&service)) else {
+    let Some((_, turns)) = bridge.allowed.iter().find(|(allowed, _)| allowed.covers(&service)) else {
         tracing::warn!(%service, "a phone's push service is not among those of --allow");
         return StatusCode::NOT_FOUND.into_response();
     };
-    let Ok(turn) = room.clone().acquire_owned().await else { unreachable!("nothing closes it") };
+    let Some(turn) = turns.take().await else {
+        tracing::warn!(%service, "a push service is too slow to take more");
+        return StatusCode::TOO_MANY_REQUESTS.into_response();
+    };
     // Until here, the server's budget for strangers bounds the callers that wait.
     postern_http::trust(&request);
     let headers = request.into_parts().0.headers;
@@ -97,7 +99,8 @@ async fn wake(State(bridge): State<Arc<Bridge>>, Path(token): Path<String>, requ
     let pushed = tokio::task::spawn_blocking(push).await.unwrap_or_else(|error| Err(error.into()));
     pushed.unwrap_or_else(|error| {
         tracing::warn!(%service, %error, "a push has failed");
-        StatusCode::BAD_GATEWAY.into_response()
+        let is_unanswered = error.downcast_ref().is_some_and(postern_http::is_unanswered);
+        if is_unanswered { StatusCode::GATEWAY_TIMEOUT } else { StatusCode::BAD_GATEWAY }.into_response()
     })
 }
 
@@ -105,6 +108,9 @@ fn status_for_relay(answer: StatusCode) -> StatusCode {
     match answer {
         _ if answer.is_success() => StatusCode::CREATED,
         StatusCode::NOT_FOUND | StatusCode::GONE => answer,
+        // These too speak of one subscription: it was made under another key (RFC 8292, 4.2), or ntfy has not seen its
+        // phone lately. A relay reports trouble if it hears that of many in a row.
+        StatusCode::FORBIDDEN | StatusCode::INSUFFICIENT_STORAGE => StatusCode::NOT_FOUND,
         // After a 503 a relay calls for no token, though the other services may be well.
         StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => StatusCode::TOO_MANY_REQUESTS,
         _ => StatusCode::BAD_GATEWAY,

@@ -99,6 +99,11 @@ pub(crate) fn snapshot(
             "Devices that are not heard for now, having cost too much work",
             relay.devices_resting() as f64,
         )
+        .gauge(
+            "certificate_unusable",
+            "Whether its certificate's files will not do",
+            report.certificate_fault.is_some().into(),
+        )
         .counter("wake_calls", "Calls to the wake webhook", wakes.calls)
         .counter("wake_failures", "Calls to the wake webhook that did not go through", wakes.failures)
         .gauge("phones_unwoken", "Phones with mail whose last wake call failed", wakes.unwoken as f64)

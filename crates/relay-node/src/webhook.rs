@@ -1,8 +1,10 @@
 //! Calls the operator's webhook to wake phones, as an application server does in Web Push (RFC 8030).
 //!
-//! Each caller is a thread that makes one call at a time. The relay is asked for a call only when one is free, so
-//! none waits here while the gate changes its mind, and a slow endpoint holds up nothing but other calls.
+//! Each call has a thread. The relay is asked for a call only when it can begin, so none waits here while the gate
+//! changes its mind. Slow calls have room of their own, so that they hold up no quick ones.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, SystemTime};
 
@@ -15,7 +17,10 @@ use ureq::Agent;
 use ureq::http::{HeaderMap, StatusCode, Uri, header};
 
 const PLACEHOLDER: &str = "{token}";
-const CALLERS: usize = 16;
+const CALLS_MAX: usize = 256;
+/// Among those, the calls that have not yet taken [`SLOW_AFTER`].
+const QUICK_CALLS_MAX: usize = 16;
+const SLOW_AFTER: Duration = Duration::from_millis(250);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 /// A URL with `{token}` after its host.
@@ -44,59 +49,61 @@ impl TryFrom<String> for WakeUrl {
     }
 }
 
-/// The caller's index, the call, and how the call went.
-type Outcome = (usize, WakeCall, Result<Duration, (WakeFailure, String)>);
+/// How long the service keeps the wake, or why the call has failed.
+type Outcome = Result<Duration, (WakeFailure, String)>;
 
 pub(crate) struct Webhook {
-    callers: Vec<Sender<WakeCall>>,
-    /// The one that was used last goes first, as its connection may still be open.
-    idle: Vec<usize>,
-    outcomes: Receiver<Outcome>,
+    calls: Sender<(u64, Arc<WakeCall>)>,
+    /// By their numbers, each with its start.
+    under_way: BTreeMap<u64, (Arc<WakeCall>, BootTime)>,
+    begun: u64,
+    outcomes: Receiver<(u64, Outcome)>,
     warn_at: BootTime,
 }
 
 impl Webhook {
-    /// Returns once each thread has run `prepare`. A thread calls `wake` when a call has ended.
+    /// Returns once its thread has run `prepare`. The calls' threads are that one's children, and share its descriptor
+    /// table. Each calls `wake` at its end.
     pub(crate) fn start(
-        url: &WakeUrl,
+        url: WakeUrl,
         prepare: fn(),
-        wake: impl Fn() + Clone + Send + 'static,
+        wake: impl Fn() + Send + Sync + 'static,
     ) -> Result<Self> {
-        let (roots, (report, outcomes)) =
-            (postern_http::root_certificates(url.0.starts_with("https:"))?, mpsc::channel());
-        let mut callers = Vec::new();
-        for index in 0..CALLERS {
-            let ((caller, calls), (ready, is_ready)) = (mpsc::channel::<WakeCall>(), mpsc::channel());
-            // An agent's sockets are in its thread's own descriptor table, so none is shared.
-            let (agent, url, report, wake) = (
-                postern_http::agent(roots.clone(), WAKE_CALL_TIME_MAX),
-                url.clone(),
-                report.clone(),
-                wake.clone(),
-            );
-            std::thread::Builder::new().name("webhook".into()).spawn(move || {
-                prepare();
-                ready.send(()).ok();
-                postern_http::look_up_ahead(&url.0.replace(PLACEHOLDER, "token"));
-                for asked in calls {
-                    let outcome = call(&agent, &url, &asked);
-                    report.send((index, asked, outcome)).ok();
-                    wake();
+        let roots = postern_http::root_certificates(url.0.starts_with("https:"))?;
+        let agent = postern_http::agent(roots, WAKE_CALL_TIME_MAX);
+        let ((calls, asked), (report, outcomes)) = (mpsc::channel::<(u64, Arc<WakeCall>)>(), mpsc::channel());
+        let (ready, is_ready) = mpsc::channel();
+        let thread = || std::thread::Builder::new().name("webhook".into());
+        thread().spawn(move || {
+            prepare();
+            ready.send(()).ok();
+            postern_http::look_up_ahead(&url.0.replace(PLACEHOLDER, "token"));
+            let (agent, url) = (&agent, &url);
+            let end = |number, outcome| {
+                report.send((number, outcome)).ok();
+                wake();
+            };
+            std::thread::scope(|scope| {
+                for (number, asked) in asked {
+                    if let Err(error) =
+                        thread().spawn_scoped(scope, move || end(number, call(agent, url, &asked)))
+                    {
+                        end(number, Err((WakeFailure::Other, format!("cannot start a thread: {error}"))));
+                    }
                 }
-            })?;
-            is_ready.recv()?;
-            callers.push(caller);
-        }
-        Ok(Self { callers, idle: (0..CALLERS).collect(), outcomes, warn_at: BootTime::default() })
+            });
+        })?;
+        is_ready.recv()?;
+        Ok(Self { calls, under_way: BTreeMap::new(), begun: 0, outcomes, warn_at: BootTime::default() })
     }
 
     /// Never waits.
     pub(crate) fn serve(&mut self, relay: &mut Relay, now: BootTime) {
-        for (caller, call, outcome) in self.outcomes.try_iter() {
-            self.idle.push(caller);
+        for (number, outcome) in self.outcomes.try_iter() {
+            let (call, _) = self.under_way.remove(&number).expect("each call ends once");
             let (failure, error) = match outcome {
                 Ok(life) => {
-                    relay.wake_call_went_through(now, call.device, life);
+                    relay.wake_call_went_through(now, &call, life);
                     continue;
                 }
                 Err(failed) => failed,
@@ -107,21 +114,24 @@ impl Webhook {
             }
             relay.wake_call_failed(now, &call, failure, error);
         }
-        while let Some(&caller) = self.idle.last()
-            && let Some(call) = relay.next_wake_call(now)
+        while self.has_room(now)
+            && let Some(call) = relay.next_wake_call(now).map(Arc::new)
         {
-            self.idle.pop();
-            self.callers[caller].send(call).ok();
+            self.begun += 1;
+            self.under_way.insert(self.begun, (call.clone(), now));
+            self.calls.send((self.begun, call)).ok();
         }
+    }
+
+    fn has_room(&self, now: BootTime) -> bool {
+        let last_quick = self.under_way.values().nth_back(QUICK_CALLS_MAX - 1);
+        self.under_way.len() < CALLS_MAX
+            && last_quick.is_none_or(|(_, began_at)| now - *began_at >= SLOW_AFTER)
     }
 }
 
-/// Returns how long the service keeps the wake, which may be less than it was asked to (RFC 8030, 5.2).
-fn call(
-    agent: &Agent,
-    url: &WakeUrl,
-    WakeCall { token, is_urgent, .. }: &WakeCall,
-) -> Result<Duration, (WakeFailure, String)> {
+/// The service may keep the wake for less time than it was asked to (RFC 8030, 5.2).
+fn call(agent: &Agent, url: &WakeUrl, WakeCall { token, is_urgent, .. }: &WakeCall) -> Outcome {
     // It may have come from a peer.
     if !is_wake_token(token) {
         return Err((WakeFailure::UnknownToken(None), "a token is malformed".into()));
@@ -132,7 +142,11 @@ fn call(
         .header("Urgency", if *is_urgent { "high" } else { "normal" })
         .header("Topic", "mail")
         .send(&[]);
-    let mut response = sent.map_err(|error| (WakeFailure::Other, error.to_string()))?;
+    let mut response = sent.map_err(|error| {
+        let failure =
+            if postern_http::is_unanswered(&error) { WakeFailure::Unanswered } else { WakeFailure::Other };
+        (failure, error.to_string())
+    })?;
     // Only a connection whose answer is read can be used again.
     response.body_mut().with_config().limit(16 << 10).read_to_vec().ok();
     let (status, pause) = (response.status(), retry_after(response.headers()));
@@ -143,6 +157,7 @@ fn call(
         // This status speaks of the whole service. A 429 speaks of one push resource (RFC 8030, 8.4).
         (StatusCode::SERVICE_UNAVAILABLE, Some(pause)) => WakeFailure::AllPaused(pause),
         (_, Some(pause)) => WakeFailure::TokenPaused(pause),
+        (StatusCode::GATEWAY_TIMEOUT, None) => WakeFailure::Unanswered,
         (_, None) => WakeFailure::Other,
     };
     let asked = failure.pause().map(|pause| format!(", and asked for a pause of {} s", pause.as_secs()));

@@ -54,8 +54,7 @@ pub(crate) fn run(dir: &Path, Folder { config, key, identity }: Folder) -> Resul
     reactor.shake_hands_on(&helpers);
 
     let waker = reactor.waker();
-    let webhook =
-        config.wake_url.map(|url| Webhook::start(&url, keep_clear_of_sockets, move || waker.wake()));
+    let webhook = config.wake_url.map(|url| Webhook::start(url, keep_clear_of_sockets, move || waker.wake()));
     let webhook = webhook.transpose()?;
 
     await_ports([config.metrics, config.listen]);
@@ -142,6 +141,7 @@ fn serve(
         let now = BootTime::now();
         webhook.iter_mut().for_each(|webhook| webhook.serve(relay, now));
         if now >= metrics_due {
+            relay.set_certificate_fault(reactor.certificate().and_then(Certificate::fault));
             monitor.publish(metrics::snapshot(relay, &reactor, &longest_turn, started, now));
             metrics_due = now + METRICS_INTERVAL;
             memory::give_back();

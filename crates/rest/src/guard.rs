@@ -8,7 +8,7 @@ use axum::extract::{Request, State};
 use axum::http::{HeaderValue, header};
 use axum::middleware::Next;
 use axum::response::Response;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::{Problem, Tokens};
 
@@ -28,13 +28,21 @@ pub struct Limits {
 pub(crate) struct Guard<T> {
     tokens: Tokens<T>,
     limits: Limits,
-    turns: Semaphore,
+    turns: Arc<Semaphore>,
     memory: Arc<Semaphore>,
 }
 
-/// What a request's body has taken of the memory for bodies. It is given back once the request is answered.
-pub(crate) struct Allowance {
-    pub body_bytes: usize,
+tokio::task_local! {
+    static ALLOWANCE: Arc<Allowance>;
+}
+
+/// A request's turn, and what its body has taken of the memory for bodies.
+///
+/// A handler is dropped when its caller leaves. Work that goes on without it must hold this, or callers that time out
+/// and repeat would pile up such work without bound.
+pub struct Allowance {
+    pub(crate) body_bytes: usize,
+    _turn: OwnedSemaphorePermit,
     memory: Arc<Semaphore>,
     taken: AtomicUsize,
 }
@@ -42,7 +50,7 @@ pub(crate) struct Allowance {
 impl<T> Guard<T> {
     pub(crate) fn new(tokens: Tokens<T>, limits: Limits) -> Self {
         let memory = Arc::new(Semaphore::new(LONGEST_BODIES_MAX * limits.body_bytes));
-        Self { tokens, limits, turns: Semaphore::new(limits.requests_at_once), memory }
+        Self { tokens, limits, turns: Semaphore::new(limits.requests_at_once).into(), memory }
     }
 }
 
@@ -56,17 +64,21 @@ pub(crate) async fn admit<T: Clone + Send + Sync + 'static>(
     let holder = guard.tokens.admit(token, requests_per_second, Instant::now())?;
     postern_http::trust(&request);
     let crowded = |_| Problem::busy(format!("{requests_at_once} requests are under way, which is the limit"));
-    let _turn = guard.turns.try_acquire().map_err(crowded)?;
-    let allowance = Arc::new(Allowance { body_bytes, memory: guard.memory.clone(), taken: 0.into() });
+    let _turn = guard.turns.clone().try_acquire_owned().map_err(crowded)?;
+    let allowance = Arc::new(Allowance { body_bytes, _turn, memory: guard.memory.clone(), taken: 0.into() });
     request.extensions_mut().insert(holder);
-    request.extensions_mut().insert(allowance.clone());
-    let mut response = next.run(request).await;
+    let mut response = ALLOWANCE.scope(allowance, next.run(request)).await;
     response.headers_mut().insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
     response.headers_mut().insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
     Ok(response)
 }
 
 impl Allowance {
+    /// That of the request which is being handled. `None` on an open route.
+    pub fn current() -> Option<Arc<Self>> {
+        ALLOWANCE.try_with(Arc::clone).ok()
+    }
+
     /// It does not wait, since bodies that each hold a part of the memory would wait for each other.
     pub(crate) fn take(&self, bytes: usize) -> Result<(), Problem> {
         let room = u32::try_from(bytes).ok().and_then(|bytes| self.memory.try_acquire_many(bytes).ok());

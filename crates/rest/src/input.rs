@@ -1,7 +1,5 @@
 //! Extractors that keep to the limits, and refuse with a [`Problem`].
 
-use std::sync::Arc;
-
 use axum::body::{Body, Bytes, HttpBody};
 use axum::extract::{self, FromRequest, FromRequestParts, Request};
 use axum::http::request::Parts;
@@ -65,7 +63,8 @@ impl<S: Sync, T: DeserializeOwned> FromRequest<S> for Json<T> {
 
     async fn from_request(request: Request, _: &S) -> Result<Self, Problem> {
         let (head, body) = request.into_parts();
-        let allowance = head.extensions.get::<Arc<Allowance>>();
+        let allowance = Allowance::current();
+        let allowance = allowance.as_deref();
         // Another site's page can set neither a token nor this type. With a token, `curl -d` works as it is.
         let kind = head.headers.get(header::CONTENT_TYPE);
         if allowance.is_none() && !kind.is_some_and(|kind| kind.as_bytes().starts_with(b"application/json")) {

@@ -20,7 +20,7 @@ use axum::routing::get;
 use utoipa_axum::router::OpenApiRouter;
 
 use crate::guard::Guard;
-pub use crate::guard::Limits;
+pub use crate::guard::{Allowance, Limits};
 pub use crate::input::{Chunks, Json, Path, Query};
 pub use crate::key::Repeat;
 pub use crate::listen::Listen;

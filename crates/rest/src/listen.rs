@@ -5,9 +5,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use postern_http::Server;
+use postern_net::{Certificate, CertificateFiles};
 use rustls::ServerConfig;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
 /// Off loopback, where anyone may guess.
 const TOKEN_BYTES_MIN: usize = 16;
@@ -63,17 +62,10 @@ fn look_up(address: &str) -> io::Result<SocketAddr> {
     address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6).ok_or_else(|| invalid("it has no address"))
 }
 
-fn tls(chain_file: &Path, key_file: &Path) -> io::Result<ServerConfig> {
-    let unreadable =
-        |path: &Path, what, error| invalid(format!("{}: cannot read {what} in PEM: {error}", path.display()));
-    let chain = CertificateDer::pem_file_iter(chain_file).and_then(Iterator::collect);
-    let chain = chain.map_err(|error| unreadable(chain_file, "a certificate", error))?;
-    let key = PrivateKeyDer::from_pem_file(key_file)
-        .map_err(|error| unreadable(key_file, "a private key", error))?;
-    ServerConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()))
-        .with_safe_default_protocol_versions()
-        .and_then(|config| config.with_no_client_auth().with_single_cert(chain, key))
-        .map_err(|error| invalid(format!("{} with {}: {error}", chain_file.display(), key_file.display())))
+fn tls(chain: &Path, key: &Path) -> io::Result<Arc<ServerConfig>> {
+    let files = CertificateFiles { certificate: chain.into(), key: key.into() };
+    files.check().map_err(invalid)?;
+    Ok(Certificate::watch(files, || ())?.server())
 }
 
 fn invalid(why: impl Display) -> io::Error {

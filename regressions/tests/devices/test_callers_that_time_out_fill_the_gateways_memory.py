@@ -31,7 +31,7 @@ from harness.servers import TOKEN, Gateway
 STALL = 18
 
 
-@pytest.mark.open_bug("http-7")
+@pytest.mark.bug("http-7")
 def test_abandoned_requests_take_bounded_memory(net, control):
     net.team("desk", "ana")
     machine = Machines(net, "desk")

@@ -36,7 +36,7 @@ def start_nginx(net, upstream):
     return address
 
 
-@pytest.mark.open_bug("http-2")
+@pytest.mark.bug("http-2")
 def test_a_report_comes_through_a_reverse_proxy_at_once(net, control):
     net.pair("ana", "desk")
     gateway, lines = Server(net, "desk"), []

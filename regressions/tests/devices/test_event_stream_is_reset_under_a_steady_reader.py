@@ -20,7 +20,7 @@ from harness.servers import Gateway
 REPORTS = 2_000
 
 
-@pytest.mark.open_bug("http-1")
+@pytest.mark.bug("http-1")
 def test_every_report_comes_on_one_stream(net, control):
     net.pair("ana", "hq")
     ana = load(net, "ana")

@@ -47,7 +47,7 @@ def failure(net, trust, address):
         return error
 
 
-@pytest.mark.open_bug("http-3")
+@pytest.mark.bug("http-3")
 @pytest.mark.parametrize("device", ["hq", None], ids=["gateway", "admin API"])
 def test_a_renewed_certificate_is_taken_up(deploy, control, device):
     """Control: it is renewed before the server starts."""

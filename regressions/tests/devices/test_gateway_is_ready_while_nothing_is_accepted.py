@@ -17,7 +17,7 @@ from harness.servers import Gateway
 RELAYS = ["north-0", "south-0", "west-0"]
 
 
-@pytest.mark.open_bug("http-8")
+@pytest.mark.bug("http-8")
 def test_ready_means_that_bundles_can_go(deploy, control):
     net = deploy(partitions=8, disks=dict.fromkeys(RELAYS, 200))
     net.team("desk", "ana", "ben")

@@ -47,7 +47,7 @@ class Handler(BaseHTTPRequestHandler):
         pass
 
 
-@pytest.mark.open_bug("wake-1")
+@pytest.mark.bug("wake-1")
 def test_phones_of_a_healthy_push_service_are_woken_at_once(net, control):
     healthy, other = services = Service(hangs=False), Service(hangs=not control)
     net.op("push-bridge", "key", net.root / "vapid.key")

@@ -32,7 +32,7 @@ int getaddrinfo(const char *name, const char *service, const struct addrinfo *hi
 """
 
 
-@pytest.mark.open_bug("wake-3")
+@pytest.mark.bug("wake-3")
 def test_the_push_reaches_the_browsers_service(deploy, control):
     net = deploy(init=False)
     manual = Path(ROOT, "docs/phones.md").read_text()

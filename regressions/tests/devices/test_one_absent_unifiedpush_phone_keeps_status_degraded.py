@@ -24,7 +24,7 @@ from harness.nodes import is_free
 from harness.push import network_with_bridges, subscribe
 
 
-@pytest.mark.open_bug("wake-4")
+@pytest.mark.bug("wake-4")
 def test_status_is_well_though_one_phone_is_away(deploy, control):
     need(shutil.which("ntfy"), "there is no ntfy on the PATH")
 

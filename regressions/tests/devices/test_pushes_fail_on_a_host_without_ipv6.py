@@ -37,7 +37,7 @@ int getaddrinfo(const char *name, const char *service, const struct addrinfo *hi
 """
 
 
-@pytest.mark.open_bug("wake-3")
+@pytest.mark.bug("wake-3")
 def test_every_call_goes_through(deploy, control):
     net = deploy(init=False)
     origin = f"http://push.test:{PushService(net).port}"

@@ -14,7 +14,7 @@ from harness.command import MIB
 from harness.servers import Gateway
 
 
-@pytest.mark.open_bug("http-3")
+@pytest.mark.bug("http-3")
 def test_the_caller_hears_why(net, control):
     net.add("hq")
     gateway = Gateway(net, "hq")

@@ -16,7 +16,7 @@ from harness.command import need
 from harness.push import PushService, network_with_bridges, subscribe
 
 
-@pytest.mark.open_bug("wake-2")
+@pytest.mark.bug("wake-2")
 def test_one_message_draws_few_pushes(deploy, control):
     services = []
 

@@ -2,24 +2,19 @@
 
 Promise: docs/phones.md: "For more mail they call again after 5 minutes, or after 5 s if it is urgent".
 
-Cause: crates/relay/src/wake/mod.rs. journal/urgency.md shows that it is meant, so mending the page will do.
+Cause: crates/relay/src/wake/mod.rs.
 """
 
 import time
-from pathlib import Path
 
 import pytest
 
-from harness.command import ROOT, wait_for
+from harness.command import wait_for
 from harness.links import wake_calls
 
-PROMISE = "or after 5 s if it is urgent or the phone has collected meanwhile. They retry"
 
-
-@pytest.mark.open_bug("wake-4")
+@pytest.mark.bug("wake-4")
 def test_each_urgent_order_draws_a_call_as_soon_as_the_manual_says(net, control):
-    if PROMISE not in Path(ROOT, "docs/phones.md").read_text():
-        return
     calls = wake_calls(net)
     net.pair("hq", "ana")
     net.dev("ana", "settings", "--wake-token", "one")

@@ -20,7 +20,7 @@ from harness.command import need
 from harness.web import certificate_files, make_certificate, network_with_certificates
 
 
-@pytest.mark.open_bug("custody-208")
+@pytest.mark.bug("custody-208")
 def test_mail_comes_or_status_says_why_not(deploy, control):
     net = network_with_certificates(deploy)
     net.pair("hq", "ana")

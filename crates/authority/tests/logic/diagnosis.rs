@@ -252,14 +252,18 @@ fn what_a_relay_tries_in_vain_is_named() {
         read_fault: Some("cannot read 1.log".into()),
         erasure_fault: Some("cannot wipe 2.draft".into()),
         stuck_merges,
+        certificate_fault: Some("wss.crt has expired".into()),
         ..Default::default()
     };
     relay.ask_feed(pb::feed_request::Kind::Report(report));
     rig.run(seconds(1));
     let problems = rig.status().problems;
-    for (code, detail) in
-        [("disk_unreadable", "1.log"), ("erasure_late", "2.draft"), ("merge_stuck", "merges from")]
-    {
+    for (code, detail) in [
+        ("disk_unreadable", "1.log"),
+        ("erasure_late", "2.draft"),
+        ("merge_stuck", "merges from"),
+        ("certificate_unusable", "wss.crt"),
+    ] {
         assert!(problems.iter().any(|it| it.code == code && it.message.contains(detail)), "{problems:?}");
     }
 }

@@ -568,6 +568,10 @@ impl Links {
             || self.serving.as_ref().is_some_and(|link| link.files.fetcher.wants_pieces(inbox))
     }
 
+    pub(crate) fn refusal(&self) -> Option<Reason> {
+        self.serving.as_ref()?.submitter.trouble()
+    }
+
     pub(crate) fn wait_on(&self, grant: GrantId) -> Wait {
         self.serving
             .as_ref()

@@ -446,6 +446,7 @@ impl Client {
             synced: false,
             delay: Some(Delay::Store),
             queued: false,
+            refusal: None,
             traffic_bytes: 0,
         })
     }

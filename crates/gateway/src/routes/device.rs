@@ -7,6 +7,7 @@ use axum::response::{IntoResponse, Response};
 use postern_device::{Delay, Status};
 use postern_monitor::{OPEN_METRICS, Snapshot};
 use postern_rest::{Json, Problem};
+use postern_wire::pb::Reason;
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -90,6 +91,10 @@ pub(super) async fn readiness(gateway: State) -> Result<&'static str, Problem> {
 }
 
 fn check_link(status: &Status) -> Result<(), String> {
+    // A busy relay only sets the pace.
+    if let Some(reason) = status.refusal.filter(|reason| *reason != Reason::Busy && !status.revoked) {
+        return Err(format!("bundles are refused: {}", Delay::Relay(reason)));
+    }
     match status.delay {
         _ if status.revoked => Err("this device is revoked".into()),
         None | Some(Delay::Collecting) if status.synced => Ok(()),

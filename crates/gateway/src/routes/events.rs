@@ -115,7 +115,8 @@ pub(super) async fn read_events(
         reader.next_lines().await.map(|lines| Some((lines, reader))).map_err(|problem| problem.message)
     });
     let body = Body::from_stream(stream::iter([Ok(first)]).chain(rest));
-    Ok(([(header::CONTENT_TYPE, STREAM)], body).into_response())
+    // Or nginx would keep each event back until its buffer is full.
+    Ok(([(header::CONTENT_TYPE, STREAM)], [("x-accel-buffering", "no")], body).into_response())
 }
 
 struct Reader {

@@ -36,6 +36,10 @@ impl Reactor {
         self.certificate = Some(certificate);
     }
 
+    pub fn certificate(&self) -> Option<&Certificate> {
+        self.certificate.as_ref()
+    }
+
     /// Without helpers, handshakes run on this thread.
     pub fn shake_hands_on(&mut self, helpers: &Helpers) {
         self.handshakes = Some(Handshakes::new(helpers));

@@ -1,4 +1,4 @@
-//! The certificate under which a node ends `wss`. Browsers and firewalls want one; Postern's own trust is in the link.
+//! The certificate under which a node ends `wss`, or an API serves HTTPS. Browsers and firewalls want one; Postern's own trust is in the link.
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock, Mutex, PoisonError, Weak, mpsc};
@@ -6,14 +6,18 @@ use std::time::Duration;
 use std::{fmt, io, thread};
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::verify_server_cert_signed_by_trust_anchor;
 use rustls::crypto::aws_lc_rs::Ticketer;
 use rustls::crypto::aws_lc_rs::kx_group::{SECP256R1, SECP384R1, X25519};
 use rustls::crypto::{CryptoProvider, verify_tls12_signature, verify_tls13_signature};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::{ClientHello, NoServerSessionStorage, ResolvesServerCert};
+use rustls::server::{ClientHello, NoServerSessionStorage, ParsedCertificate, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
-use rustls::{ClientConfig, DigitallySignedStruct, Error, ServerConfig, SignatureScheme};
+use rustls::{
+    CertificateError, ClientConfig, DigitallySignedStruct, Error, RootCertStore, ServerConfig,
+    SignatureScheme,
+};
 use serde::{Deserialize, Serialize};
 
 use super::wss::ALPN;
@@ -42,7 +46,7 @@ impl CertificateFiles {
 
     fn read(&self) -> io::Result<CertifiedKey> {
         let unusable = |path: &Path, error: &dyn fmt::Display| {
-            io::Error::other(format!("cannot use {} for wss: {error}", path.display()))
+            io::Error::other(format!("cannot use {} for TLS: {error}", path.display()))
         };
         let chain = CertificateDer::pem_file_iter(&self.certificate).and_then(Iterator::collect);
         let chain = chain.map_err(|error| unusable(&self.certificate, &error))?;
@@ -58,6 +62,7 @@ impl CertificateFiles {
 /// Follows its files for as long as it lives.
 pub struct Certificate {
     pub(super) server: Arc<ServerConfig>,
+    latest: Arc<Latest>,
 }
 
 impl Certificate {
@@ -76,45 +81,76 @@ impl Certificate {
             .with_safe_default_protocol_versions()
             .map_err(io::Error::other)?
             .with_no_client_auth()
-            .with_cert_resolver(latest);
+            .with_cert_resolver(latest.clone());
         server.alpn_protocols = vec![ALPN.into()];
         // A ticket spares a reconnect the chain's bytes and the signature, and the node keeps nothing for it.
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.ticketer = Ticketer::new().map_err(io::Error::other)?;
         server.send_tls13_tickets = 1;
-        Ok(Self { server: Arc::new(server) })
+        Ok(Self { server: Arc::new(server), latest })
+    }
+
+    pub fn server(&self) -> Arc<ServerConfig> {
+        self.server.clone()
+    }
+
+    /// Why its files will not do. Browsers are refused now, or will be after the next start.
+    pub fn fault(&self) -> Option<String> {
+        self.latest.fault.lock().unwrap_or_else(PoisonError::into_inner).clone()
     }
 }
 
 fn follow(files: &CertificateFiles, latest: &Weak<Latest>, has_read: impl Fn()) {
     let mut last_complaint = None;
     while let Some(latest) = latest.upgrade() {
-        let complaint = files.read().map(|pair| latest.set(pair)).err().map(|error| error.to_string());
+        let complaint = match files.read() {
+            Ok(pair) => {
+                let expired =
+                    has_expired(&pair).then(|| format!("{} has expired", files.certificate.display()));
+                latest.set(pair);
+                expired
+            }
+            Err(error) => Some(error.to_string()),
+        };
         if let Some(error) = complaint.as_ref().filter(|_| complaint != last_complaint) {
-            tracing::warn!(%error, "the certificate stays as it was");
+            tracing::warn!(%error, "the certificate needs mending");
         }
+        // A renewal replaces the two files one after the other.
+        let lasting = complaint.clone().filter(|_| last_complaint.is_some());
+        *latest.fault.lock().unwrap_or_else(PoisonError::into_inner) = lasting;
         last_complaint = complaint;
         has_read();
         thread::sleep(RELOAD_INTERVAL);
     }
 }
 
+/// rustls checks a certificate's dates before it looks for an issuer, so this needs no roots.
+fn has_expired(pair: &CertifiedKey) -> bool {
+    let verdict = pair.end_entity_cert().and_then(ParsedCertificate::try_from).and_then(|leaf| {
+        verify_server_cert_signed_by_trust_anchor(&leaf, &RootCertStore::empty(), &[], UnixTime::now(), &[])
+    });
+    matches!(verdict, Err(Error::InvalidCertificate(CertificateError::ExpiredContext { .. })))
+}
+
 #[derive(Debug, Default)]
-struct Latest(Mutex<Option<Arc<CertifiedKey>>>);
+struct Latest {
+    pair: Mutex<Option<Arc<CertifiedKey>>>,
+    fault: Mutex<Option<String>>,
+}
 
 impl Latest {
     fn set(&self, pair: CertifiedKey) {
         let pair = Arc::new(pair);
-        let earlier = self.0.lock().unwrap_or_else(PoisonError::into_inner).replace(pair.clone());
+        let earlier = self.pair.lock().unwrap_or_else(PoisonError::into_inner).replace(pair.clone());
         if earlier.is_none_or(|earlier| earlier.cert != pair.cert) {
-            tracing::info!("loaded a certificate for wss");
+            tracing::info!("loaded a certificate");
         }
     }
 }
 
 impl ResolvesServerCert for Latest {
     fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner).clone()
+        self.pair.lock().unwrap_or_else(PoisonError::into_inner).clone()
     }
 }
 
@@ -169,5 +205,21 @@ impl ServerCertVerifier for AnyCertificate {
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
         PROVIDER.signature_verification_algorithms.supported_schemes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_certificate_has_expired_after_its_last_day() {
+        let ends_in = |year| {
+            let (mut draft, key) = (rcgen::CertificateParams::default(), rcgen::KeyPair::generate().unwrap());
+            draft.not_after = rcgen::date_time_ymd(year, 1, 1);
+            let chain = vec![draft.self_signed(&key).unwrap().der().clone()];
+            CertifiedKey::from_der(chain, key.serialize_der().try_into().unwrap(), &PROVIDER).unwrap()
+        };
+        assert!(has_expired(&ends_in(2020)) && !has_expired(&ends_in(3020)));
     }
 }

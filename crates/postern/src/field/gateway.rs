@@ -1,5 +1,4 @@
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,7 +27,7 @@ pub(crate) struct Options {
 
 pub(crate) fn run(Options { listen, token_file }: Options, context: &Context) -> Result<()> {
     crate::nodes::start_logging();
-    let tokens = read_tokens(&token_file, &listen, context)
+    let tokens = read_tokens(&token_file, &listen)
         .map_err(|error| bad_input(format!("{}: {error:#}", token_file.display())))?;
     postern_net::grow_descriptor_table();
     let blame = |it: io::Error| if it.kind() == ErrorKind::InvalidInput { bad_input(it) } else { it.into() };
@@ -48,13 +47,8 @@ pub(crate) fn run(Options { listen, token_file }: Options, context: &Context) ->
     Ok(postern_gateway::serve(device, server, tokens, context.timeout())?)
 }
 
-fn read_tokens(path: &Path, listen: &Listen, context: &Context) -> Result<Tokens<()>> {
-    // A mounted secret can usually be read by all, so that is no reason to refuse it.
-    let is_writable = path.metadata()?.permissions().mode() & 0o002 != 0;
-    anyhow::ensure!(!is_writable, "any user can add a token to it; run `chmod 600` on it");
-    if let Err(advice) = postern_net::check_private(path) {
-        context.out.note(format!("{}: {advice}", path.display()));
-    }
+fn read_tokens(path: &Path, listen: &Listen) -> Result<Tokens<()>> {
+    postern_net::check_private(path)?;
     let (text, tokens) = (std::fs::read_to_string(path)?, Tokens::default());
     let lines = (1..).zip(text.lines().map(str::trim));
     let lines = Vec::from_iter(lines.filter(|(_, line)| !line.is_empty() && !line.starts_with('#')));

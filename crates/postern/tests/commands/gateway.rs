@@ -91,14 +91,9 @@ fn it_needs_a_token_and_off_loopback_tls() {
     start("0.0.0.0:0").says("line 1: off loopback");
     desk.write_secret("tokens", "0123456789abcdef\n");
     start("0.0.0.0:0").says("needs TLS");
-    fs::set_permissions(desk.path("tokens"), Permissions::from_mode(0o644)).unwrap();
-    start("127.0.0.1:0").says("tokens: other users have access").says("has not joined");
-    fs::set_permissions(desk.path("tokens"), Permissions::from_mode(0o666)).unwrap();
-    start("127.0.0.1:0").says("tokens: any user can add a token");
 }
 
 #[test]
-#[should_panic(expected = "http-4")]
 fn it_refuses_a_token_file_that_every_user_can_read() {
     let desk = Desk::bare();
     desk.write_secret("tokens", "0123456789abcdef\n");
@@ -108,7 +103,7 @@ fn it_refuses_a_token_file_that_every_user_can_read() {
     };
     assert!(takes_the_tokens());
     fs::set_permissions(desk.path("tokens"), Permissions::from_mode(0o644)).unwrap();
-    assert!(!takes_the_tokens(), "http-4");
+    assert!(!takes_the_tokens());
 }
 
 #[test]

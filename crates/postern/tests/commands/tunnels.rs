@@ -50,5 +50,5 @@ fn a_relay_names_a_certificate_that_it_cannot_use() {
     desk.cluster().start_all().unwrap();
     desk.cluster().kill("relay-north-0").unwrap();
     desk.write("net/wss.crt", "");
-    desk.run("relay run --dir net/relay-north-0").exits(1).says("wss.crt for wss: it holds no certificate");
+    desk.run("relay run --dir net/relay-north-0").exits(1).says("wss.crt for TLS: it holds no certificate");
 }

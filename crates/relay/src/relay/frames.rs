@@ -141,9 +141,13 @@ impl Relay {
             PeerRequest::Fence(fence) => self.record().take_fence(caller, &fence),
             PeerRequest::GiveUps(asked) => _ = self.record().take_give_ups(Some(caller), asked),
             PeerRequest::Notes(part) => self.record().take_notes(&part.notes)?,
-            PeerRequest::Woken(device) => self.wake().woken(DeviceId::parse(&device)?, crate::WAKE_LIFE),
-            PeerRequest::WokenBriefly(told) => {
-                self.wake().woken(DeviceId::parse(&told.device)?, Duration::from_secs(told.seconds.into()))
+            PeerRequest::WokenForADay(device) => {
+                self.wake().woken(DeviceId::parse(&device)?, crate::WAKE_LIFE, None)
+            }
+            PeerRequest::Woken(told) => {
+                let (life, took) =
+                    (Duration::from_secs(told.seconds.into()), told.took_ms.map(Duration::from_millis));
+                self.wake().woken(DeviceId::parse(&told.device)?, life, took)
             }
             PeerRequest::IsWaking(_) => self.wake().peer_is_waking(caller.relay),
             PeerRequest::Placement(signed) => {

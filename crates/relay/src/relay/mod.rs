@@ -13,8 +13,8 @@ use bytes::Bytes;
 use postern_store::{Config, Disk, Event, OpenError, SyncPoint};
 use postern_wire::pb::Reason;
 use postern_wire::{
-    Admission, BootId, BootTime, Call, DeviceId, Entropy, IdSet, Knock, KnownNodes, LinkId, Network, Node,
-    Precedence, PublicKey, Service, Time,
+    Admission, BootId, BootTime, Call, Entropy, IdSet, Knock, KnownNodes, LinkId, Network, Node, Precedence,
+    PublicKey, Service, Time,
 };
 
 use self::report::SyncWait;
@@ -66,6 +66,7 @@ pub struct Relay {
     replicas: Replicas,
     evidence: Evidence,
     wakes: Wakes,
+    certificate_fault: Option<String>,
     ledger: Ledger,
     uplink: Uplink,
     peers: Peers,
@@ -120,6 +121,7 @@ impl Relay {
             merges: Merges::default(),
             evidence: Evidence::default(),
             wakes: Wakes::default(),
+            certificate_fault: None,
         };
         if let Some(error) = recovered.unreadable.or_else(|| relay.apply().recall_signed_records().err()) {
             relay.failure =
@@ -198,9 +200,9 @@ impl Relay {
     }
 
     /// The push service keeps the wake for `life`, which is [`crate::WAKE_LIFE`] unless it has said less.
-    pub fn wake_call_went_through(&mut self, now: BootTime, device: DeviceId, life: Duration) {
+    pub fn wake_call_went_through(&mut self, now: BootTime, call: &WakeCall, life: Duration) {
         self.now = now;
-        self.wake().call_went_through(device, life);
+        self.wake().call_went_through(call, life);
     }
 
     fn take_store_events(&mut self, net: &mut Sockets) {

@@ -29,6 +29,11 @@ impl Relay {
         self.custody.directory().count_edges()
     }
 
+    /// Only the process knows of it.
+    pub fn set_certificate_fault(&mut self, fault: Option<String>) {
+        self.certificate_fault = fault;
+    }
+
     pub fn read_load(&self) -> ReadLoad {
         self.custody.store().read_load()
     }
@@ -77,6 +82,7 @@ impl Relay {
             usage: Some(self.custody.mail().usage_report()),
             devices_connected: self.sessions.devices_connected() as u64,
             wakes: Some(self.wakes.report(now)),
+            certificate_fault: self.certificate_fault.clone(),
             stored: self.accepts.stored(),
             handed: self.sessions.handed(),
             repaired: self.merges.repaired(),

@@ -10,13 +10,15 @@ use std::time::Duration;
 
 use postern_wire::{BootTime, Pace, pb};
 
+use super::WAKE_CALL_TIME_MAX;
+
 const RETRY_DELAY: Duration = Duration::from_secs(15);
 /// Even once the trouble has ended, or an endpoint that fails every other call would get no rest.
 const RETRY_DELAY_MIN: Duration = Duration::from_secs(2);
 const RETRIES: Pace = Pace { interval: Duration::from_secs(1), burst: 16 };
 /// A token that the endpoint does not know may be dead for good. It waits this part of the time since it first failed.
 const UNKNOWN_TOKEN_PATIENCE_PART: u32 = 16;
-const UNKNOWN_TOKEN_DELAY_MAX: Duration = Duration::from_secs(900);
+const RETRY_DELAY_MAX: Duration = Duration::from_secs(900);
 /// A large fleet always has dead tokens, and they must not keep `status` from being well. They are trouble only if the
 /// endpoint has known none so far, or none of this many in a row, and then only while they are news.
 const UNKNOWN_IN_A_ROW: u32 = 20;
@@ -35,6 +37,8 @@ pub enum WakeFailure {
     TokenPaused(Duration),
     /// It wants no call at all for so long.
     AllPaused(Duration),
+    /// It may have woken the phone all the same.
+    Unanswered,
     Other,
 }
 
@@ -44,7 +48,7 @@ impl WakeFailure {
             Self::UnknownToken(Some(pause)) | Self::TokenPaused(pause) | Self::AllPaused(pause) => {
                 Some(pause.min(PAUSE_MAX))
             }
-            Self::UnknownToken(None) | Self::Other => None,
+            Self::UnknownToken(None) | Self::Unanswered | Self::Other => None,
         }
     }
 }
@@ -57,11 +61,17 @@ pub(super) struct Setback {
     /// `None` while the first call is under way.
     failure: Option<WakeFailure>,
     is_under_way: bool,
+    /// Since the last mail came. Each doubles the time until the next, as each may have made the phone buzz.
+    unanswered: u32,
 }
 
 impl Setback {
     pub(super) fn concerns(&self, token: Option<&str>) -> bool {
         token == Some(&self.token)
+    }
+
+    pub(super) fn note_new_mail(&mut self) {
+        self.unanswered = 0;
     }
 
     pub(super) fn is_unknown_token(&self) -> bool {
@@ -98,11 +108,17 @@ impl Endpoint {
     }
 
     pub(super) fn retry_at(&self, setback: &Setback) -> BootTime {
-        let delay = if self.is_mended(setback) {
+        let delay = if setback.is_under_way {
+            WAKE_CALL_TIME_MAX
+        } else if self.is_mended(setback) {
             RETRY_DELAY_MIN
         } else if setback.is_unknown_token() {
             let patience = (setback.last_at - setback.first_at) / UNKNOWN_TOKEN_PATIENCE_PART;
-            patience.clamp(RETRY_DELAY, UNKNOWN_TOKEN_DELAY_MAX)
+            patience.clamp(RETRY_DELAY, RETRY_DELAY_MAX)
+        } else if setback.failure == Some(WakeFailure::Unanswered) {
+            RETRY_DELAY
+                .saturating_mul(2_u32.saturating_pow(setback.unanswered.saturating_sub(1)))
+                .min(RETRY_DELAY_MAX)
         } else {
             RETRY_DELAY
         };
@@ -126,6 +142,7 @@ impl Endpoint {
             last_at: now,
             failure: None,
             is_under_way: true,
+            unanswered: 0,
         };
         let setback = setback.get_or_insert_with(first);
         (setback.last_at, setback.is_under_way) = (now, true);
@@ -179,6 +196,7 @@ impl Endpoint {
         if is_unknown_token && setback.failure.is_some() && !setback.is_unknown_token() {
             self.mended_at = now;
         }
+        setback.unanswered += u32::from(failure == WakeFailure::Unanswered);
         (setback.failure, setback.last_at, setback.is_under_way) = (Some(failure), now, false);
     }
 

@@ -29,8 +29,8 @@ use crate::replicas::Replicas;
 use crate::view::View;
 use crate::work::Slice;
 
-/// A call that takes longer is given up, since the next custodian's shift begins.
-pub const WAKE_CALL_TIME_MAX: Duration = Duration::from_secs(4);
+/// Far longer than a shift: a call that is given up may wake the phone all the same, and so may each repeat.
+pub const WAKE_CALL_TIME_MAX: Duration = Duration::from_secs(35);
 /// How long a push service is asked to keep a wake. It is the same for every call, so that it tells nothing of the mail.
 pub const WAKE_LIFE: Duration = Duration::from_secs(24 * 3600);
 /// Where a service keeps wakes for less, the time between them doubles up to this, since the phone may be off for weeks.
@@ -40,10 +40,12 @@ const SHIFT: Duration = Duration::from_secs(5);
 const CALLS: Pace = Pace { interval: Duration::from_millis(2), burst: 500 };
 /// A phone that is collecting has signed for the bundle by then.
 const SETTLE: Duration = Duration::from_secs(1);
+/// For word of a call to reach the other custodians. It is less than [`SETTLE`], the least time from a receipt to a call.
+const NEWS_TRAVEL: Duration = Duration::from_millis(900);
 /// How long after a call more mail draws none: while the phone stays away, and once it has collected.
 const QUIET: Duration = Duration::from_secs(300);
 const QUIET_AFTER_COLLECTING: Duration = Duration::from_secs(5);
-/// After an urgent call, more urgent mail draws none for this long. That doubles while the phone stays away.
+/// After an urgent call, more urgent mail draws none for this long.
 const URGENT_QUIET: Duration = Duration::from_secs(5);
 /// An urgent call goes ahead of those that have been due for less than this.
 const URGENT_LEAD: Duration = Duration::from_secs(120);
@@ -62,6 +64,7 @@ pub struct WakeCall {
     pub device: DeviceId,
     pub token: String,
     pub is_urgent: bool,
+    began_at: BootTime,
 }
 
 #[derive(Default)]
@@ -71,8 +74,7 @@ struct Sleeper {
     mail_since: Option<BootTime>,
     not_before: BootTime,
     woken_at: Option<BootTime>,
-    /// When this relay began its last call, and when the phone last signed for mail.
-    called_at: Option<BootTime>,
+    /// When the phone last signed for mail.
     collected_at: Option<BootTime>,
     /// When the phone may last have collected, though no receipt has come.
     visited_at: Option<BootTime>,
@@ -130,10 +132,10 @@ impl Sleeper {
         Some(ahead.fold(first, |begins, relay| begins.max(behind_at(relay)) + SHIFT))
     }
 
-    /// Whether that was after the call that is being answered, which may be another custodian's.
-    fn is_since_call(&self, at: Option<BootTime>, now: BootTime) -> bool {
-        let is_recent = |at: &BootTime| now - *at <= SHIFT;
-        at.filter(is_recent) > self.called_at.filter(is_recent)
+    fn note_arrival(&mut self) {
+        // The shifts that a receipt has begun are not this bundle's. Two custodians would call for it at once.
+        self.mail_since.take_if(|since| Some(*since) == self.collected_at);
+        self.setback.iter_mut().for_each(Setback::note_new_mail);
     }
 
     fn note_visit(&mut self, now: BootTime) {
@@ -143,7 +145,6 @@ impl Sleeper {
 
     /// The last call has done its work, or cannot have told of what waits now.
     fn end_quiet_soon(&mut self) {
-        self.urgent_quiet = self.urgent_quiet.min(QUIET_AFTER_COLLECTING);
         self.shorten_quiet(QUIET_AFTER_COLLECTING);
     }
 
@@ -152,8 +153,7 @@ impl Sleeper {
     }
 
     fn note_call(&mut self, is_urgent: bool) {
-        let quiet = (2 * self.urgent_quiet).clamp(URGENT_QUIET, QUIET);
-        (self.has_urgent, self.urgent_quiet) = (false, if is_urgent { quiet } else { Duration::ZERO });
+        (self.has_urgent, self.urgent_quiet) = (false, if is_urgent { URGENT_QUIET } else { Duration::ZERO });
     }
 }
 
@@ -181,6 +181,7 @@ impl Waking<'_> {
             let (device, time) =
                 (edge.terms.recipient, self.view.gate.time(self.view.now).unwrap_or_default());
             let is_urgent = edge.queue.as_deref().is_some_and(|queue| queue.hurries(&place, time.late));
+            self.wakes.sleepers.entry(device).and_modify(Sleeper::note_arrival);
             self.note_mail(device, edge.partition);
             self.note_urgency(device, is_urgent);
         }
@@ -322,9 +323,13 @@ impl Waking<'_> {
         match token(self.custody, device) {
             Some(token) if !mail.releasable.is_empty() && !is_paused => {
                 self.wakes.endpoint.begin_call(&mut sleeper.setback, token, now);
-                sleeper.called_at = Some(now);
                 sleeper.note_call(mail.is_urgent);
-                return Some(WakeCall { device, token: token.into(), is_urgent: mail.is_urgent });
+                return Some(WakeCall {
+                    device,
+                    token: token.into(),
+                    is_urgent: mail.is_urgent,
+                    began_at: now,
+                });
             }
             Some(_) if !mail.releasable.is_empty() => sleeper.not_before = now + LOOK_AGAIN,
             Some(_) if !mail.held.is_empty() => {
@@ -343,7 +348,8 @@ impl Waking<'_> {
             if sleeper.setback.take_if(|setback| !setback.concerns(token(self.custody, *device))).is_some() {
                 sleeper.mail_since = Some(now);
             }
-            let may_await_answer = sleeper.collected_at.is_some_and(|at| now - at <= SHIFT);
+            let may_await_answer =
+                sleeper.collected_at.is_some_and(|at| now - at <= WAKE_CALL_TIME_MAX + SETTLE);
             sleeper.mail_since.is_some() || sleeper.not_before > now || may_await_answer
         });
         endpoint.count_unwoken(sleepers.values().filter_map(|sleeper| sleeper.setback.as_ref()), now);
@@ -379,22 +385,21 @@ impl Waking<'_> {
         mail
     }
 
-    pub(crate) fn call_went_through(&mut self, device: DeviceId, life: Duration) {
+    pub(crate) fn call_went_through(&mut self, call: &WakeCall, life: Duration) {
         self.wakes.is_behind |= self.wakes.has_first_calls_due();
-        let news = match life < WAKE_LIFE {
-            true => ToPeer::WokenBriefly(pb::WokenBriefly {
-                device: device.to_bytes(),
-                seconds: life.as_secs() as u32,
-            }),
-            false => ToPeer::Woken(device.to_bytes()),
-        };
+        let (device, took) = (call.device, self.view.now - call.began_at);
+        let news = ToPeer::Woken(pb::Woken {
+            device: device.to_bytes(),
+            seconds: life.min(WAKE_LIFE).as_secs() as u32,
+            took_ms: Some(took.as_millis() as u64),
+        });
         let sleeper = self.wakes.sleepers.get(&device);
         self.wakes.endpoint.call_went_through(sleeper.and_then(|it| it.setback.as_ref()), self.view.now);
         self.wakes.untold.extend(sleeper.map(|it| (it.partition, news)));
         // It has come since the call began.
         let has_urgent =
             self.wakes.sleepers.get_mut(&device).is_some_and(|it| std::mem::take(&mut it.has_urgent));
-        self.woken(device, life);
+        self.woken(device, life, Some(took));
         self.note_urgency(device, has_urgent);
     }
 
@@ -425,16 +430,18 @@ impl Waking<'_> {
         Some(())
     }
 
-    /// By this custodian, or by another.
-    pub(crate) fn woken(&mut self, device: DeviceId, life: Duration) {
+    /// By this custodian, or by another. A relay on 0.5.0 does not say how long its call took, but keeps to its shift.
+    pub(crate) fn woken(&mut self, device: DeviceId, life: Duration, took: Option<Duration>) {
         let now = self.view.now;
         self.wakes.endpoint.knew_a_token(now);
         // The call has also told of what the next round would have found.
         self.review(device);
         // A phone can collect, and get more mail, before the call is answered. The call has not told of that.
         let sleeper = self.wakes.sleepers.get(&device);
-        let is_overtaken = sleeper.is_some_and(|it| it.is_since_call(it.collected_at, now));
-        let has_come = is_overtaken || sleeper.is_some_and(|it| it.is_since_call(it.visited_at, now));
+        let call_age = took.map_or(SHIFT, |took| took + NEWS_TRAVEL);
+        let is_since_call = |at: Option<BootTime>| at.is_some_and(|at| now - at <= call_age);
+        let is_overtaken = sleeper.is_some_and(|it| is_since_call(it.collected_at));
+        let has_come = is_overtaken || sleeper.is_some_and(|it| is_since_call(it.visited_at));
         if !is_overtaken {
             self.record_call(device, life);
         }

@@ -182,7 +182,7 @@ fn calls(rig: &mut Rig, seconds: u64) -> Vec<bool> {
         let now = rig.now();
         for member in &mut rig.members {
             let Some(call) = member.relay.next_wake_call(now) else { continue };
-            member.relay.wake_call_went_through(now, call.device, WAKE_LIFE);
+            member.relay.wake_call_went_through(now, &call, WAKE_LIFE);
             calls.push(call.is_urgent);
         }
     }
@@ -190,7 +190,7 @@ fn calls(rig: &mut Rig, seconds: u64) -> Vec<bool> {
 }
 
 #[test]
-fn it_ends_the_quiet_after_a_wake_but_ever_more_rarely() {
+fn it_ends_the_quiet_after_a_wake_once_in_six_seconds() {
     let rig = &mut asleep();
     send(rig, REPORTS, [1], false);
     assert_eq!(calls(rig, 2), [false]);
@@ -201,7 +201,8 @@ fn it_ends_the_quiet_after_a_wake_but_ever_more_rarely() {
         send(rig, ORDERS, [seq], true);
         later.extend(calls(rig, 1));
     }
-    assert_eq!(later, [true; 3]);
+    // With the time that sending takes, those are 48 s.
+    assert_eq!(later, [true; 8]);
 }
 
 #[test]
@@ -213,7 +214,7 @@ fn a_call_that_was_under_way_has_not_told_of_it() {
     let call = rig.members[0].relay.next_wake_call(now).unwrap();
     send(rig, ORDERS, [1], true);
     let now = rig.now();
-    rig.members[0].relay.wake_call_went_through(now, call.device, WAKE_LIFE);
+    rig.members[0].relay.wake_call_went_through(now, &call, WAKE_LIFE);
     assert_eq!((call.is_urgent, calls(rig, 3)), (false, vec![true]));
 }
 

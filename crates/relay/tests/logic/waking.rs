@@ -39,7 +39,7 @@ fn callers(rig: &mut Rig, seconds: u64, reach: &[usize]) -> Vec<usize> {
             let Some(call) = member.relay.next_wake_call(now) else { continue };
             callers.push(index);
             if reach.contains(&index) {
-                member.relay.wake_call_went_through(now, call.device, WAKE_LIFE);
+                member.relay.wake_call_went_through(now, &call, WAKE_LIFE);
             }
         }
     }
@@ -127,9 +127,8 @@ fn a_phone_that_collects_just_after_a_restart_is_woken_for_its_next_mail() {
 }
 
 #[test]
-#[should_panic(expected = "wake-2")]
 fn such_a_phone_is_woken_only_once() {
-    assert_eq!(callers_after_a_restart(600, 20), [0], "wake-2");
+    assert_eq!(callers_after_a_restart(600, 20), [0]);
 }
 
 #[test]
@@ -142,7 +141,7 @@ fn a_receipt_that_dies_with_its_relay_puts_off_no_wake() {
         let call = rig.members[0].relay.next_wake_call(now).unwrap();
         let answer = |rig: &mut Rig| {
             let now = rig.now();
-            rig.members[0].relay.wake_call_went_through(now, call.device, WAKE_LIFE);
+            rig.members[0].relay.wake_call_went_through(now, &call, WAKE_LIFE);
         };
         if !is_before_the_answer {
             answer(&mut rig);
@@ -222,7 +221,7 @@ fn calls(rig: &mut Rig, seconds: u64, failure: Option<WakeFailure>) -> Vec<Strin
             let Some(call) = relay.next_wake_call(now) else { continue };
             match failure {
                 Some(failure) => relay.wake_call_failed(now, &call, failure, "no".into()),
-                None => relay.wake_call_went_through(now, call.device, WAKE_LIFE),
+                None => relay.wake_call_went_through(now, &call, WAKE_LIFE),
             }
             tokens.push(call.token);
         }
@@ -252,6 +251,15 @@ fn a_failure_is_reported_and_the_phone_is_woken_soon_after_it_ends() {
         assert_eq!(calls(&mut rig, 20, None).len(), 1);
         assert!(ALL.into_iter().all(|relay| rig.report(relay).wakes.unwrap().unwoken == 0));
     }
+}
+
+#[test]
+fn unanswered_calls_come_ever_more_rarely_until_new_mail_does() {
+    let mut rig = with_token("token");
+    send(&mut rig, 0, 1);
+    assert_eq!(calls(&mut rig, 300, Some(WakeFailure::Unanswered)).len(), 5 * ALL.len());
+    send(&mut rig, 0, 2);
+    assert_eq!(calls(&mut rig, 3, None)[0], "token");
 }
 
 #[test]
@@ -321,7 +329,7 @@ fn mail_that_is_freed_soon_after_a_call_draws_another_within_seconds() {
 
 #[test]
 fn a_call_tells_of_no_mail_that_came_after_the_phone_had_heeded_it() {
-    for is_before_the_answer in [true, false] {
+    for (is_before_the_answer, answer_steps) in [(true, 50), (false, 50), (true, 2_000), (false, 2_000)] {
         let mut rig = with_token("token");
         send(&mut rig, 0, 1);
         rig.run(200);
@@ -333,9 +341,9 @@ fn a_call_tells_of_no_mail_that_came_after_the_phone_had_heeded_it() {
         if is_before_the_answer {
             send(&mut rig, 0, 2);
         }
-        rig.run(50);
+        rig.run(answer_steps);
         let now = rig.now();
-        rig.members[0].relay.wake_call_went_through(now, call.device, WAKE_LIFE);
+        rig.members[0].relay.wake_call_went_through(now, &call, WAKE_LIFE);
         if !is_before_the_answer {
             assert!(callers(&mut rig, 20, &ALL).is_empty());
             send(&mut rig, 0, 2);
@@ -357,7 +365,7 @@ fn a_wake_that_the_service_has_dropped_is_repeated_ever_more_rarely_by_whichever
         let now = rig.now();
         for (index, member) in rig.members.iter_mut().enumerate().skip(usize::from(second > 600)) {
             if let Some(call) = member.relay.next_wake_call(now) {
-                member.relay.wake_call_went_through(now, call.device, Duration::from_secs(30));
+                member.relay.wake_call_went_through(now, &call, Duration::from_secs(30));
                 calls.push((second / 60, index));
             }
         }
@@ -396,7 +404,7 @@ fn an_order_to_a_crowd_wakes_each_phone_once_and_500_a_second() {
         let now = rig.now();
         for member in &mut rig.members {
             while let Some(call) = member.relay.next_wake_call(now) {
-                member.relay.wake_call_went_through(now, call.device, WAKE_LIFE);
+                member.relay.wake_call_went_through(now, &call, WAKE_LIFE);
                 assert_eq!(called_at.insert(call.token, now), None);
             }
         }

@@ -26,5 +26,9 @@ pub(super) fn problems(view: View, id: RelayId) -> Vec<Problem> {
         let peers = names(view, &peers);
         tell("merge_stuck", format!("merges from {peers} keep bringing nothing; check the disk there, and that both run this release"))
     });
-    [unreadable, unerased, stuck].into_iter().flatten().collect()
+    let uncertified = report.certificate_fault.as_ref().map(|why| {
+        let harm = "the app cannot connect, at the latest after the next restart";
+        tell("certificate_unusable", format!("{harm}: {why:?}; put a valid certificate and its key in place"))
+    });
+    [unreadable, unerased, stuck, uncertified].into_iter().flatten().collect()
 }
