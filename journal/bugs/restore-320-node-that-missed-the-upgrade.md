@@ -1,0 +1,11 @@
+# restore-320: a node that missed the upgrade splits the authority (open)
+
+**Found by** an independent tester of the upgrade. Rank 2.
+
+**How it shows.** An authority node is down when the others go to 0.6.0, and later boots with 0.5.0. It catches up from a snapshot, and `status` only notes the mixed versions. While it leads, someone who had dropped out of a filled mission joins a mission again. Its revocation reopens two edges, and the others' three. Upgrading it mends nothing: `status` says `revocation_lost`, and the failure of one more node stops all deliveries.
+
+**Cause.** Both releases write format 5, though 0.5.0 reads the new kinds of leaving as exceptions. It stops at a new log entry, but a snapshot takes it past those. The other nodes vote for it, and each works its `Rearrange` out by itself.
+
+**Why it is open.** No fix has been tried. A new format number for snapshots would have 0.5.0 refuse them.
+
+**Test.** `test_node_that_missed_the_upgrade_splits_the_authority.py`, which is heavy and expected to fail.
