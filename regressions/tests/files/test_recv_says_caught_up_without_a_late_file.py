@@ -17,7 +17,7 @@ from harness.http_proxy import start_proxy
 from harness.links import Paths
 
 
-@pytest.mark.open_bug("file-310")
+@pytest.mark.bug("file-310")
 def test_exit_0_means_that_each_printed_file_is_saved(net, control):
     net.team("hq", "ana")
     photo, chart, saved = net.root / "photo.jpg", net.root / "map.pdf", net.root / "saved"

@@ -15,7 +15,7 @@ from harness.http_proxy import start_proxy
 from harness.links import Paths
 
 
-@pytest.mark.open_bug("file-311")
+@pytest.mark.bug("file-311")
 def test_it_tells_of_a_file_that_no_relay_has(net, control):
     net.team("hq", "ana")
     video = net.root / "video.mp4"

@@ -92,11 +92,13 @@ fn collect(options: &Options, context: &Context) -> Result<()> {
         has_told |= items.iter().any(|(number, _)| number.is_some());
         let events = Vec::from_iter(items.into_iter().map(|(_, event)| event));
         if !options.follow && events.contains(&Event::CaughtUp) {
-            let has_files = options.save.is_none() || teller.await_files(deadline, context)?;
+            teller.await_files(deadline, context)?;
             finish_sending(&device, deadline, out)?;
+            // Those of the bundles that have come meanwhile.
+            teller.await_files(deadline, context)?;
             teller.tell_late_mail()?;
             teller.tell_outcomes()?;
-            teller.check_files(has_files)?;
+            teller.check_files(teller.has_all_files()?)?;
             return out.result(&Line::CaughtUp, "Caught up.");
         }
         caught_up = events.iter().fold(caught_up, |caught_up, event| match event {
@@ -177,20 +179,27 @@ impl Teller<'_> {
         Err(unfinished(why))
     }
 
-    /// For once the device is caught up. Returns whether all have come that relays do not hold.
-    fn await_files(&self, deadline: Instant, context: &Context) -> Result<bool> {
+    /// Of those that are wanted, and that relays do not hold.
+    fn has_all_files(&self) -> Result<bool> {
+        let is_missing = |file: &IncomingFile| matches!(file.state, FileState::Coming | FileState::NoRoom);
+        Ok(self.saver.is_none() || !self.device.files()?.iter().any(is_missing))
+    }
+
+    /// For once the device is caught up.
+    fn await_files(&self, deadline: Instant, context: &Context) -> Result<()> {
         let mut transfer = None;
-        loop {
+        while self.saver.is_some() {
             let files = self.device.files()?;
             let coming = || files.iter().filter(|file| file.state == FileState::Coming);
             if coming().next().is_none() {
-                return Ok(files.iter().all(|file| file.state != FileState::NoRoom));
+                break;
             }
             let transfer = transfer.get_or_insert_with(|| Transfer::begin("Fetching", self.device, deadline));
             transfer.show(coming().map(|file| (file.received_bytes, file.info.bytes)));
-            let Some(left) = transfer.time_left(self.device, context) else { return Ok(false) };
+            let Some(left) = transfer.time_left(self.device, context) else { break };
             self.tell_news(&self.device.next_numbered_events(BATCH, left)?)?;
         }
+        Ok(())
     }
 
     fn tell_news(&self, items: &[Item]) -> Result<()> {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, bail};
-use postern_device::{Client, Error, State};
+use postern_device::{Client, Error, FileState, State};
 use serde_json::json;
 
 use crate::context::Context;
@@ -23,20 +23,23 @@ struct Contents {
     unsent: usize,
     /// Bundles and notices that were collected, and never shown.
     unread: u64,
+    /// Files that relays lack a part of, or that have come and are not removed.
+    files: usize,
 }
 
 pub(crate) fn run(Options { yes }: Options, context: &Context) -> Result<()> {
     let (home, contents) = (context.home()?, look_inside(context));
     context.out.note(match &contents {
-        Ok(Contents { name, unsent, unread }) => format!(
-            "This destroys the keys of {name}, {} that no relay has, and {}.\nWhat waits for it on relays can never be \
+        Ok(Contents { name, unsent, unread, files }) => format!(
+            "This destroys the keys of {name}, {} that no relay has, {}, and {}.\nWhat waits for it on relays can never be \
              opened. Nobody is told: `postern device replace {}` revokes it, and invites a new phone.",
             count(*unsent, "bundle"),
             count(*unread, "unread item"),
+            count(*files, "unsent or collected file"),
             shell_word(name)
         ),
         Err(error) => format!(
-            "The store cannot be read ({error:#}).\nThis destroys any keys, unsent bundles and unread items in it. \
+            "The store cannot be read ({error:#}).\nThis destroys any keys, unsent bundles, files and unread items in it. \
              Nobody is told, so an operator must still revoke or replace the device."
         ),
     });
@@ -47,18 +50,24 @@ pub(crate) fn run(Options { yes }: Options, context: &Context) -> Result<()> {
         Err(Error::NotJoined) => bail!("there is no device in {}", home.display()),
         outcome => outcome?,
     }
-    let (name, unsent, unread) = match contents {
-        Some(Contents { name, unsent, unread }) => (Some(name), Some(unsent), Some(unread)),
-        None => (None, None, None),
+    let (name, unsent, unread, files) = match contents {
+        Some(Contents { name, unsent, unread, files }) => {
+            (Some(name), Some(unsent), Some(unread), Some(files))
+        }
+        None => Default::default(),
     };
-    let wiped = json!({"name": name, "state": "wiped", "unsent": unsent, "unread": unread});
+    let wiped = json!({"name": name, "state": "wiped", "unsent": unsent, "unread": unread, "files": files});
     context.out.result(&wiped, format!("Wiped {what}."))
 }
 
 fn look_inside(context: &Context) -> Result<Contents> {
     let device = super::open(context)?;
     let queued = device.outbox()?.into_iter().filter(|pending| pending.state == State::Queued);
+    let unsent_files = device.sent_files()?.into_iter().filter(|file| file.state == FileState::Queued);
+    let unsent_files = BTreeSet::from_iter(unsent_files.map(|file| (file.bundle, file.index)));
+    let collected_files = device.files()?.into_iter().filter(|file| file.state == FileState::Delivered);
     Ok(Contents {
+        files: unsent_files.len() + collected_files.count(),
         name: device.status().name.unwrap_or_default(),
         unsent: queued.map(|pending| pending.sent.number).collect::<BTreeSet<_>>().len(),
         unread: device.unconfirmed()?,
