@@ -411,6 +411,11 @@ impl Device {
         Ok(has_item || tx.events.count() > 0 || outbox.outcomes.has_unshown(tx)? || self.has_end_of_file()?)
     }
 
+    /// The inbox's unconfirmed items come again, as after a start.
+    pub fn rewind_inbox(&mut self) {
+        self.parts.inbox.rewind();
+    }
+
     fn has_item(&mut self) -> Result<bool> {
         if !self.shows_inbox {
             return Ok(false);

@@ -207,6 +207,12 @@ impl Device {
         self.call(|client| client.wait_for_event(timeout, || false))
     }
 
+    /// For when you have failed on events that you took. The unconfirmed bundles and notices come again, so that
+    /// confirming a later one erases none that was not handled.
+    pub fn rewind_inbox(&self) -> Result<()> {
+        self.call(device::Client::rewind_inbox)
+    }
+
     /// Gives the listener what `next_events` would return, as it comes. It does not connect: call `follow` or `sync` too.
     pub fn listen(&self, listener: Arc<dyn Listener>) -> Result<Arc<Listening>> {
         self.call(device::Client::check_open)?;

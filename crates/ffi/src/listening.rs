@@ -16,7 +16,8 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// Its calls come one at a time, and may use the device.
 #[uniffi::export(with_foreign)]
 pub trait Listener: Send + Sync {
-    /// An exception ends the listening, so that no later confirmation can erase what was not handled.
+    /// An exception ends the listening. The next reader begins with the first bundle or notice that is not confirmed,
+    /// so no later confirmation erases what was not handled. Outcomes and files' ends come again after the next `load`.
     fn on_events(&self, events: Vec<Event>) -> Result<()>;
 
     /// The listening goes on after a temporary error, and has ended after a permanent one, such as `closed`.
@@ -70,7 +71,10 @@ fn listen(device: &Handle, listener: &dyn Listener, is_cancelled: impl Fn() -> b
         true => client.next_events(EVENTS_MAX, Duration::ZERO).map(Event::convert_all),
         false => Ok(Vec::new()),
     };
-    let tell = |events: Vec<Event>| if events.is_empty() { Ok(()) } else { listener.on_events(events) };
+    let rewind = |_: &PosternError| _ = device.call(Client::rewind_inbox);
+    let tell = |events: Vec<Event>| {
+        if events.is_empty() { Ok(()) } else { listener.on_events(events).inspect_err(rewind) }
+    };
     while !is_cancelled() {
         match device.call(take).map(tell) {
             Ok(Ok(())) => {}

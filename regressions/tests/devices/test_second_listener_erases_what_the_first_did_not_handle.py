@@ -17,7 +17,7 @@ from harness.command import need, wait_for
 from harness.library import load, seconds
 
 
-@pytest.mark.open_bug("phone-310")
+@pytest.mark.bug("phone-310")
 def test_each_order_is_handled_or_comes_again(net, control):
     net.team("hq", "ana")
     orders = [f"Order {number}" for number in range(4)]

@@ -42,7 +42,7 @@ print(handled)
 """
 
 
-@pytest.mark.open_bug("phone-311")
+@pytest.mark.bug("phone-311")
 def test_each_bundle_is_handled_or_comes_again(net, control):
     net.team("hq", "ana")
     hq = load(net, "hq")

@@ -126,6 +126,10 @@ impl Inbox {
         Some((self.shown, item.into()))
     }
 
+    pub(crate) fn rewind(&mut self) {
+        (self.shown, self.read_ahead) = Default::default();
+    }
+
     pub(crate) fn forget_read_ahead(&mut self) {
         self.read_ahead.clear();
     }

@@ -351,6 +351,12 @@ impl Client {
         Ok(self.watch(timeout, look)? == Some(true))
     }
 
+    /// For a reader that has failed on what it took. The unconfirmed bundles and notices come again, so that confirming
+    /// a later one erases none that was not handled.
+    pub fn rewind_inbox(&self) -> Result<()> {
+        self.change(|state| state.device.rewind_inbox())
+    }
+
     /// Has the calls that wait in other threads look again.
     pub fn wake(&self) {
         self.change(|_| ()).ok();

@@ -6,6 +6,7 @@
 from __future__ import annotations
 
 import atexit
+import contextlib
 import dataclasses
 import functools
 import threading
@@ -88,10 +89,20 @@ class Device(_native.Device):  # type: ignore[no-redef]
 
     def next_events(self, timeout: timedelta, count: int = 1000) -> list[_native.Event]:
         """Waits for one event, and takes up to `count` that are there. Empty if the time is over."""
-        if not _takes_signals():
+        if _takes_signals():
+            # The wait takes nothing, so an exception from a signal's handler loses nothing there.
+            if not self.wait_for_event(timeout):
+                return []
+            timeout = timedelta(0)
+        try:
             return super().next_events(timeout, count)
-        # The wait takes nothing, so an exception from a signal's handler loses nothing there.
-        return super().next_events(timedelta(0), count) if self.wait_for_event(timeout) else []
+        except _native.PosternError:
+            raise
+        except BaseException:
+            # Such an exception has come after the events were taken, and the caller will never see them.
+            with contextlib.suppress(_native.PosternError):
+                self.rewind_inbox()
+            raise
 
     def listen(self, listener: _native.Listener) -> _native.Listening:
         """Gives the listener what `next_events` would return, as it comes. Call `follow` or `sync` too."""
