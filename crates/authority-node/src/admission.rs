@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 use crate::audience::Rivalry;
 use crate::error::Error;
 use crate::histories::{self, Course, Holding, Standing};
-use crate::membership;
+use crate::{legacy, membership};
 use crate::node::{Node, Raft};
 use crate::restart::Restart;
 use crate::rpc::{ProbeAnswer, probe};
@@ -89,7 +89,13 @@ async fn take_highest_vote(node: &Node, round: &Round) -> Result<(), Error> {
 async fn settle_history(node: &Node, round: &Round) -> Result<bool, Error> {
     let (own, roster) = (node.standing(), node.roster());
     let may_begin = round.silent.is_empty() && roster.is_voter(node.key);
-    match histories::choose(own, &Vec::from_iter(round.standings(node)), may_begin, node.log.is_rejoining()) {
+    let is_rejoining = node.log.is_rejoining();
+    let course = histories::choose(own, &Vec::from_iter(round.standings(node)), may_begin, is_rejoining);
+    let traders = roster.voters.iter().filter(|voter| round.trades_marks(voter.key));
+    if course != Course::Wait && is_rejoining && !legacy::trade_with(node, traders).await {
+        return Ok(false);
+    }
+    match course {
         Course::Join => Ok(true),
         Course::Wait => Ok(false),
         Course::DropBackup => {
@@ -115,9 +121,7 @@ async fn settle_history(node: &Node, round: &Round) -> Result<bool, Error> {
                 positions().filter_map(|it| Some(it.vote?.leader_id)).chain(ids().map(|id| id.leader_id));
             let terms = leaders.map(|leader| leader.term).chain([Term(roster.since.0)]);
             let first = histories::first_id(node.key, terms, ids().map(|id| id.index).max().unwrap_or(0));
-            let legacies =
-                round.answers.iter().filter_map(|answer| answer.legacy.clone()).chain(node.legacy());
-            node.restart(Restart::Begin(first, storage::Legacy::gather(&Vec::from_iter(legacies)))).await
+            node.restart(Restart::Begin(first)).await
         }
     }
 }
@@ -205,6 +209,10 @@ impl Round {
     fn is_enough(&self, node: &Node) -> bool {
         let must_hear_all = node.log.is_rejoining() && node.roster().is_voter(node.key);
         !self.answers.is_empty() && (self.silent.is_empty() || !must_hear_all)
+    }
+
+    fn trades_marks(&self, node: PublicKey) -> bool {
+        self.answers.iter().zip(&self.answered).any(|(answer, key)| *key == node && answer.trades_marks)
     }
 
     fn standings(&self, node: &Node) -> impl Iterator<Item = Standing> {

@@ -13,6 +13,7 @@ mod histories;
 mod host;
 mod inquiry;
 mod leadership;
+mod legacy;
 mod membership;
 mod node;
 mod notes;

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Mutex, OnceLock};
 
 use openraft::async_runtime::WatchReceiver;
-use postern_authority::Reach;
+use postern_authority::{Marks, Reach};
 use postern_wire::{BootTime, PublicKey};
 use tokio::sync::watch;
 use tokio::task::block_in_place;
@@ -18,7 +18,7 @@ use crate::host::Handle;
 use crate::restart::Restart;
 use crate::roster::Roster;
 use crate::stage::Stage;
-use crate::storage::{BackupSummary, Damage, Legacy, LogStore, Machine, Room, SnapshotFile};
+use crate::storage::{BackupSummary, Damage, LogStore, Machine, Room, SnapshotFile};
 use crate::types::Types;
 
 const UNPOISONED: &str = "nothing panics while it holds the roster";
@@ -52,7 +52,8 @@ pub(crate) struct Node {
     pub dir: PathBuf,
     pub data: PathBuf,
     pub room: Room,
-    legacy: Option<Legacy>,
+    /// As much of the logic's legacy as is in `data`.
+    pub saved_legacy: tokio::sync::Mutex<Marks>,
     stage: watch::Sender<Stage>,
     roster: Mutex<Roster>,
     /// Whether the file is older than `roster`, for lack of room.
@@ -82,7 +83,7 @@ impl Node {
             is_in_doubt: true.into(),
             data: folder.data(),
             room: Room::new(folder.data()),
-            legacy: Legacy::read(&folder.data()),
+            saved_legacy: Default::default(),
             damage,
             started: BootTime::now(),
             probe_rounds: 0.into(),
@@ -137,11 +138,6 @@ impl Node {
             *is_owed = written.as_ref().is_err_and(Error::is_for_lack_of_room);
             if *is_owed { Ok(()) } else { written }
         })
-    }
-
-    /// Only while it holds a backup.
-    pub(crate) fn legacy(&self) -> Option<Legacy> {
-        self.legacy.as_ref().filter(|_| self.backup.borrow().is_some()).cloned()
     }
 
     pub(crate) fn is_in_doubt(&self) -> bool {

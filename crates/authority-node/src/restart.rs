@@ -4,7 +4,6 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::{env, io, process};
 
-use postern_authority::Marks;
 use postern_wire::{BootTime, PublicKey};
 
 use crate::error::{Error, about};
@@ -23,7 +22,7 @@ pub(crate) enum Restart {
     /// As if restored, from all that its log has.
     FromOwnState,
     /// With its backup as a new history's first entry.
-    Begin(LogId, Marks),
+    Begin(LogId),
 }
 
 /// Runs the process's own command line anew, under the same process id. Returns only if that fails.
@@ -38,10 +37,12 @@ pub(crate) async fn carry_out(
     }
     // Queued behind any write that could bring the log's file back.
     node.log.check_files().await?;
+    // Nothing else may write the marks' file from here on.
+    let _legacy = node.saved_legacy.lock().await;
     match restart {
         Restart::AsItIs => {}
         Restart::With(newer) => node.change_roster(|roster| roster.or_newer(newer))?,
-        Restart::Empty => storage::abandon(data)?,
+        Restart::Empty => storage::abandon(data, root)?,
         Restart::FromOwnState => {
             // Entries that were never committed do no harm in a history that has yet to begin.
             let commands = node.log.commands_after(node.snapshots.last_id());
@@ -54,7 +55,7 @@ pub(crate) async fn carry_out(
             let meta = SnapshotMeta { last_log_id: node.log.position().last, ..Default::default() };
             storage::keep_as_backup(data, root, &meta, &state)?;
         }
-        Restart::Begin(first, marks) => storage::begin_history(data, root, first, &node.roster(), &marks)?,
+        Restart::Begin(first) => storage::begin_history(data, root, first, &node.roster())?,
     }
     let mut arguments = env::args_os();
     let name = arguments.next().unwrap_or_default();

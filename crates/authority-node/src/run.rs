@@ -41,13 +41,14 @@ pub fn run(dir: &Path) -> Result<(), Error> {
         .map_err(|error| Error::bad_file(dir, format!("genesis.toml: {error}")))?;
     // If no thread can be had, the job is dropped and its request fails.
     logic.set_worker(|job| drop(std::thread::Builder::new().name("worker".into()).spawn(job)));
-    let storage::Opened { log, snapshots, restored, damage, backup } =
+    let storage::Opened { log, snapshots, restored, damage, backup, legacy } =
         storage::open(&data, mount, folder.genesis.root)?;
     if let Some(restored) = restored {
         logic.restore(restored);
     }
     let reach = log.commands_after(snapshots.last_id()).iter().try_fold(logic.reach(), Reach::after);
     let reach = reach.map_err(|error| io::Error::other(format!("in a log entry: {error}")))?;
+    logic.inherit(&legacy);
     notes::recall(dir, &data, &mut logic)?;
     timekeeping::recall(dir, &mut logic);
 
@@ -65,6 +66,7 @@ pub fn run(dir: &Path) -> Result<(), Error> {
 
     let (host, handle, outputs) = Host::new(reactor, logic, folder.roster.clone(), folder.key.clone());
     let node = Arc::new(Node::new(&folder, handle, log, snapshots, damage, backup, reach));
+    *node.saved_legacy.blocking_lock() = legacy;
     let (host_ended, host_outcome) = oneshot::channel();
     thread::Builder::new().name("authority".into()).spawn(|| host_ended.send(host.run()))?;
 

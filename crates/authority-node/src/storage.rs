@@ -19,7 +19,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 
-use postern_authority::Restored;
+use postern_authority::{Marks, Restored};
 use postern_mounts::Mount;
 use postern_net::create_folder;
 use postern_wire::PublicKey;
@@ -29,7 +29,7 @@ pub(crate) use self::backup::{
 };
 pub(crate) use self::damage::Damage;
 use self::files::{BACKUP, DRAFT_PREFIX, LEGACY, LOG, SNAPSHOT, set_aside};
-pub(crate) use self::legacy::Legacy;
+pub(crate) use self::legacy::write as write_legacy;
 pub(crate) use self::log::LogStore;
 pub(crate) use self::log_file::Position;
 use self::log_file::{Change, Log};
@@ -46,6 +46,7 @@ pub(crate) struct Opened {
     pub restored: Option<Restored>,
     pub damage: Damage,
     pub backup: Option<BackupSummary>,
+    pub legacy: Marks,
 }
 
 /// The data of a node that has never run, which unlike a wiped one can have forgotten nothing.
@@ -74,6 +75,10 @@ pub(crate) fn open(data: &Path, mount: Mount, root: PublicKey) -> io::Result<Ope
         Ok(())
     };
 
+    let legacy = match legacy::read(data) {
+        Ok(marks) => marks,
+        Err(error) => report(LEGACY, error).and_then(|()| set_aside(data, &[LEGACY])).map(|()| Marks::default())?,
+    };
     let backup = match backup::summary(data, root) {
         Ok(backup) => backup,
         Err(error) => report(BACKUP, error).and_then(|()| drop_backup(data)).map(|()| None)?,
@@ -118,10 +123,12 @@ pub(crate) fn open(data: &Path, mount: Mount, root: PublicKey) -> io::Result<Ope
         restored,
         damage,
         backup,
+        legacy,
     })
 }
 
 /// After this the node starts as if wiped.
-pub(crate) fn abandon(data: &Path) -> io::Result<()> {
-    set_aside(data, &[LOG, SNAPSHOT, BACKUP, LEGACY])
+pub(crate) fn abandon(data: &Path, root: PublicKey) -> io::Result<()> {
+    legacy::rescue(data, root)?;
+    set_aside(data, &[LOG, SNAPSHOT, BACKUP])
 }

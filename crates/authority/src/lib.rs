@@ -71,6 +71,7 @@ pub struct Authority {
     past: Past,
     oldest_signer: u32,
     floor: Floor,
+    legacy: Marks,
     /// With its epoch.
     noted_placement: (u64, pb::Signed),
     leader: Option<Box<Leader>>,
@@ -97,6 +98,7 @@ impl Authority {
             past: Past::Unknown,
             oldest_signer: 0,
             floor: Floor::default(),
+            legacy: Marks::default(),
             noted_placement: Default::default(),
             leader: None,
             leader_elsewhere: None,
@@ -158,6 +160,7 @@ impl Authority {
         let entry = command.decode()?;
         let counted = self.state.apply(&entry, command.version());
         self.raise_floor();
+        self.drop_logged_legacy();
         if self.past == Past::New && self.state.roster.placed.is_some() {
             self.past = Past::Unknown;
         }
@@ -440,6 +443,7 @@ impl Authority {
             past: self.past,
             oldest_signer: self.oldest_signer,
             noted_placement: &self.noted_placement,
+            legacy: &self.legacy.0,
             worker: &*self.worker,
             due: now + IDLE_POLL,
             ended: Vec::new(),

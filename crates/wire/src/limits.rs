@@ -37,6 +37,8 @@ pub const DEVICE_FRAME_BYTES_MAX: usize = 512 << 10;
 pub const TO_DEVICE_FRAME_BYTES_MAX: usize = 1 << 20;
 /// What a writer puts into one frame of a list that grows with the data. The rest goes into further frames.
 pub const FRAME_BUDGET_BYTES: usize = DEVICE_FRAME_BYTES_MAX - (4 << 10);
+/// What a relay keeps for the authority comes back in its Hello, which is read as a stranger's frame.
+pub const DEPOSIT_BYTES_MAX: usize = DEVICE_FRAME_BYTES_MAX / 2;
 /// A frame from a relay to another node, or from an operator to the authority.
 pub const NODE_FRAME_BYTES_MAX: usize = 64 << 20;
 /// For all callers of a port that are not yet trusted: their connections, what they have sent and what they

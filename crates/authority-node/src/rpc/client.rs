@@ -14,7 +14,7 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::vote::RaftTerm;
-use postern_authority::Contact;
+use postern_authority::{Contact, Marks};
 use postern_wire::{Message, PublicKey, Statement, pb};
 use tokio::sync::oneshot;
 use tokio::task::block_in_place;
@@ -37,6 +37,13 @@ pub(crate) async fn probe(host: &Handle, peer: &Contact) -> io::Result<ProbeAnsw
             answer.roster.number = answer.list_number;
             Ok(*answer)
         }
+        _ => Err(unexpected()),
+    }
+}
+
+pub(crate) async fn trade_marks(host: &Handle, peer: &Contact, own: Marks) -> io::Result<Marks> {
+    match call(host, peer, Lane::Probe, &Request::TradeMarks(own)).await? {
+        Response::Marks(marks) => Ok(marks),
         _ => Err(unexpected()),
     }
 }

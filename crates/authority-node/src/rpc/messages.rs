@@ -6,13 +6,13 @@ use bytes::Bytes;
 use openraft::raft::{
     AppendEntriesRequest, TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
-use postern_authority::{KeptTime, ListNumber};
+use postern_authority::{KeptTime, ListNumber, Marks};
 use postern_wire::{PublicKey, Statement, Time};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::histories::Holding;
 use crate::roster::Roster;
-use crate::storage::{Legacy, Position};
+use crate::storage::Position;
 use crate::types::{LogId, SnapshotMeta, Types, Vote};
 
 #[derive(Serialize, Deserialize)]
@@ -33,6 +33,7 @@ pub(super) enum Request {
         records: u64,
     },
     Countersign(Statement),
+    TradeMarks(Marks),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -51,6 +52,7 @@ pub(super) enum Response {
     Unavailable(String),
     /// An encoded `Countersignature`.
     Countersigned(Bytes),
+    Marks(Marks),
 }
 
 /// What a node says of itself and of the caller.
@@ -88,9 +90,9 @@ pub(crate) struct ProbeAnswer {
     /// By how much its log can still grow, if its disk is full. Release 0.5.0 ends its answer before this.
     #[serde(deserialize_with = "or_default")]
     pub last_bytes: Option<u64>,
-    /// Only while it holds a backup.
+    /// Whether it reads [`Request::TradeMarks`].
     #[serde(deserialize_with = "or_default")]
-    pub legacy: Option<Legacy>,
+    pub trades_marks: bool,
 }
 
 fn or_default<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(from: D) -> Result<T, D::Error> {

@@ -12,6 +12,7 @@ use postern_wire::{BootTime, Message, Network, Statement, Time, pb};
 use tokio::task::{block_in_place, unconstrained};
 
 use super::messages::{ProbeAnswer, Request, Response, encode};
+use crate::legacy;
 use crate::node::{Node, Raft, read_metrics};
 use crate::raft_links::Caller;
 use crate::restart::Restart;
@@ -74,6 +75,10 @@ impl Session<'_> {
             Request::Countersign(statement) => {
                 Response::Countersigned(self.countersign(statement).await?.encode_to_vec().into())
             }
+            Request::TradeMarks(marks) => {
+                legacy::inherit(self.node, marks).await?;
+                Response::Marks(legacy::all_marks(self.node).await?)
+            }
             Request::Append(request) => return self.append(request),
             Request::SnapshotRecord { number, body } => {
                 self.raft()?;
@@ -126,7 +131,7 @@ impl Session<'_> {
             is_sure: self.node.stage() == Stage::Member && !self.node.is_in_doubt(),
             sync_time: log.sync_time(),
             last_bytes: self.node.last_bytes(),
-            legacy: self.node.legacy(),
+            trades_marks: true,
             misses: self.node.misses.borrow().clone(),
         })
     }

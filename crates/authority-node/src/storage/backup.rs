@@ -4,11 +4,11 @@ use std::fs::File;
 use std::io::{self, Cursor, Read, Seek};
 use std::path::Path;
 
-use postern_authority::{Contact, Marks, Restored, Snapshot};
+use postern_authority::{Contact, Restored, Snapshot};
 use postern_wire::{PublicKey, SigningKey};
 
-use super::files::{BACKUP, LEGACY, LOG, SNAPSHOT, publish, set_aside};
-use super::legacy::Legacy;
+use super::files::{BACKUP, LOG, SNAPSHOT, publish, set_aside};
+use super::legacy;
 use super::log_file::{self, Log};
 use super::sealed_backup::{self, OnlyFor};
 use super::snapshot_file;
@@ -53,7 +53,6 @@ fn check_backup(file: impl Read + Seek, root: PublicKey) -> io::Result<Backup> {
 }
 
 pub(crate) fn restore(data: &Path, Backup { state, root, meta }: Backup) -> io::Result<()> {
-    Legacy::of_data(data, root).write(data)?;
     keep_as_backup(data, root, &meta, &state.into_backup())
 }
 
@@ -64,6 +63,7 @@ pub(crate) fn keep_as_backup(
     meta: &SnapshotMeta,
     state: &Snapshot,
 ) -> io::Result<()> {
+    legacy::rescue(data, root)?;
     publish(snapshot_file::write(data, root, meta, |to| state.write(to))?, data, BACKUP)?;
     set_aside(data, &[LOG, SNAPSHOT])
 }
@@ -77,7 +77,7 @@ pub(super) fn summary(data: &Path, root: PublicKey) -> io::Result<Option<BackupS
 }
 
 pub(crate) fn drop_backup(data: &Path) -> io::Result<()> {
-    set_aside(data, &[BACKUP, LEGACY])
+    set_aside(data, &[BACKUP])
 }
 
 /// Makes the backup the log's snapshot, under that id and with the roster's nodes.
@@ -86,11 +86,8 @@ pub(crate) fn begin_history(
     root: PublicKey,
     first: LogId,
     roster: &Roster,
-    marks: &Marks,
 ) -> io::Result<()> {
-    let mut state = check_backup(File::open(data.join(BACKUP))?, root)?.state;
-    state.keep(marks);
-    let state = state.into_backup();
+    let state = check_backup(File::open(data.join(BACKUP))?, root)?.state.into_backup();
     let last_membership = Membership::new(Some(first), roster.voters_by_id().into());
     let meta = SnapshotMeta { last_log_id: Some(first), last_membership };
     publish(snapshot_file::write(data, root, &meta, |to| state.write(to))?, data, SNAPSHOT)?;

@@ -13,7 +13,7 @@ pub(super) const LOG: &str = "log";
 pub(super) const SNAPSHOT: &str = "snapshot";
 /// In a snapshot's format. It is no part of the log.
 pub(super) const BACKUP: &str = "backup";
-/// Lies beside a backup.
+/// The marks of replaced data, until the log has them.
 pub(super) const LEGACY: &str = "held-up";
 /// The last files that the node gave up on. Nothing reads them.
 const SET_ASIDE: &str = "set-aside";

@@ -1,13 +1,14 @@
 //! What only the leader does. None of it is replicated, and all of it ends with the reign.
 //!
 //! Each part imports only those before it: `turn`, `proposer` and `wording`; the dealings with relays, which `relays` gathers;
-//! `timekeeping`, `braking`, `chores` and `tending`; `opening`; `reign`; `diagnosis`; `admin`.
+//! `timekeeping`, `deposit`, `braking`, `chores` and `tending`; `opening`; `reign`; `diagnosis`; `admin`.
 
 mod admin;
 mod braking;
 mod chores;
 mod clearances;
 mod countersignatures;
+mod deposit;
 mod diagnosis;
 mod enrolments;
 mod feeds;

@@ -62,7 +62,7 @@ impl Reign {
             naming: Weak::new(),
             coming_missions: Vec::new(),
             backdated_to: None,
-            braking: Braking::default(),
+            braking: Braking::new(state),
         }
     }
 
@@ -222,8 +222,10 @@ impl Reign {
             }
         }
         if self.opening.is_open() {
+            self.braking.pass_over(turn, &mut self.log, turn.legacy);
             return self.serve(turn, self.timekeeping.time(turn));
         }
+        self.braking.take_over(turn, &mut self.log, turn.legacy);
         let may_open = self.is_brake_settled() && !turn.state.brake.is_on();
         self.opening.advance(turn, &mut self.log, &mut self.timekeeping, may_open);
         if self.opening.is_open() {
@@ -258,7 +260,7 @@ impl Reign {
     }
 
     fn admitting(&mut self) -> Admitting<'_> {
-        let Self { opening, log, timekeeping, relays, .. } = self;
-        Admitting { opening, log, timekeeping, relays }
+        let Self { opening, log, timekeeping, relays, braking, .. } = self;
+        Admitting { opening, log, timekeeping, relays, braking }
     }
 }

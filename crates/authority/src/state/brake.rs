@@ -3,25 +3,32 @@
 //! An old log can tell neither whether the caller's key is valid nor whose the names are, and deliveries would start by
 //! themselves once it can. So the request leaves a mark, and no lease is given while there is one. Nothing is ever
 //! carried out from a mark, so a wrong one costs only time.
+//!
+//! Marks come back from backups, from replaced data and from relays. So each asking has a [`Stamp`], and a card says of
+//! each stamp that it is settled. That card reaches relays behind the repeat that settled it, and comes back with it.
 
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use postern_admin::{Concerns, Cutoff, HeldUp, Request, Role};
-use postern_wire::{PublicKey, RequestId, Time};
+use postern_wire::{Hash, PublicKey, RequestId, Time};
 use serde::{Deserialize, Serialize};
 
 use super::operators::{Operators, UNKNOWN_OPERATOR};
 
 /// For each operator, so that a stolen key crowds nobody out. All strangers together get as many.
 const MARKS_MAX: usize = 1_024;
+/// A caller that repeats itself adds one in each reign.
+const STAMPS_MAX: usize = 64;
 /// No request starts with it.
 const NOTES_FOLLOW: u8 = 0;
 
 /// As [`super::Change::LiftBrake`] has it.
 pub(crate) type MarkName = (RequestId, PublicKey);
+/// Never the same for two askings, though their mark's name is.
+pub(crate) type Stamp = [u8; 16];
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Mark {
     /// The cutoff's, or that of a whole request.
     pub id: RequestId,
@@ -42,12 +49,14 @@ struct Notes {
     concerns: Option<(Vec<String>, Vec<String>)>,
     /// Absent unless the mark stands for this one request alone.
     request: Option<RequestId>,
+    /// Of the askings that it stands for.
+    stamps: Vec<Stamp>,
 }
 
 impl Mark {
     pub(crate) fn new(cutoff: Cutoff, key: PublicKey, asked_at: Time, operators: &Operators) -> Self {
         let concerns = cutoff.concerns.clone().map(|it| (it.devices, it.missions));
-        let notes = Notes { asked_at: Some(asked_at), is_upheld: false, concerns, request: cutoff.request };
+        let notes = Notes { asked_at: Some(asked_at), concerns, request: cutoff.request, ..Notes::default() };
         Self::with_notes(cutoff, key, operators.by_key(key).is_none(), &notes)
     }
 
@@ -63,7 +72,19 @@ impl Mark {
 
     fn notes(&self) -> Notes {
         let encoded = self.rest.strip_prefix(&[NOTES_FOLLOW]);
-        encoded.and_then(|it| postcard::from_bytes(it).ok()).unwrap_or_default()
+        encoded.and_then(|it| postcard::from_bytes(it).ok()).unwrap_or_else(|| {
+            // No mark is set without notes any more, so the name tells this one from all later ones.
+            Notes { stamps: vec![Hash::of(&[&self.id.0, &self.key.0]).first_half()], ..Notes::default() }
+        })
+    }
+
+    pub(crate) fn stamps(&self) -> Vec<Stamp> {
+        self.notes().stamps
+    }
+
+    pub(crate) fn stamped(&self, stamp: Stamp) -> Self {
+        let notes = Notes { stamps: vec![stamp], ..self.notes() };
+        Self::with_notes(self.cutoff(), self.key, self.is_strangers, &notes)
     }
 
     pub(crate) fn name(&self) -> MarkName {
@@ -109,7 +130,7 @@ impl Mark {
 }
 
 /// In the order in which they came.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Brake(Vec<Mark>);
 
 impl Brake {
@@ -134,7 +155,10 @@ impl Brake {
     pub(crate) fn merged_with(&self, new: &Mark) -> Mark {
         let Some(old) = self.get(new.name()) else { return new.clone() };
         let later = if old.asked_at() > new.asked_at() { old } else { new };
-        let notes = Notes { request: old.request().filter(|id| new.request() == Some(*id)), ..later.notes() };
+        let mut stamps = old.stamps();
+        stamps.extend(Vec::from_iter(new.stamps().into_iter().filter(|it| !stamps.contains(it))));
+        stamps.drain(..stamps.len().saturating_sub(STAMPS_MAX));
+        let notes = Notes { request: old.request().filter(|id| new.request() == Some(*id)), stamps, ..later.notes() };
         let later = Mark::with_notes(later.cutoff(), later.key, old.is_strangers && new.is_strangers, &notes);
         if old.is_upheld() || new.is_upheld() { later.upheld() } else { later }
     }
@@ -145,13 +169,24 @@ impl Brake {
         }
     }
 
-    /// Takes another log's marks, whose callers have been answered already.
-    pub(crate) fn take_over(&mut self, other: &Self) {
-        for mark in other.marks() {
+    /// Whether the mark of its name stands for that asking.
+    pub(crate) fn has(&self, name: MarkName, stamp: Stamp) -> bool {
+        self.get(name).is_some_and(|it| it.stamps().contains(&stamp))
+    }
+
+    /// Takes a mark whose caller has been answered already, so there is always room. Returns whether it was news.
+    pub(crate) fn take_over(&mut self, mark: &Mark) -> bool {
+        let is_news = mark.stamps().into_iter().any(|stamp| !self.has(mark.name(), stamp));
+        if is_news {
             let merged = self.merged_with(mark);
             self.lift(&[mark.name()]);
             self.0.push(merged);
         }
+        is_news
+    }
+
+    pub(crate) fn retain(&mut self, stays: impl Fn(&Mark) -> bool) {
+        self.0.retain(stays);
     }
 
     pub(crate) fn lift(&mut self, marks: &[MarkName]) {

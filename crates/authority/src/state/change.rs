@@ -7,7 +7,7 @@ use postern_admin::{AuditEntry, NewSigner};
 use postern_wire::{DeviceId, Hash, Partition, PublicKey, RelayId, RequestId, Time, TimeBounds, pb};
 use serde::{Deserialize, Serialize};
 
-use super::brake::Mark;
+use super::brake::{Mark, Stamp};
 use super::clearances::Clearance;
 use super::directory::{
     Batch, Cut, DeviceIndex, DeviceKeys, Filling, GrantIndex, Item, Move, Rearrangement, RearrangementPart,
@@ -296,6 +296,8 @@ pub(crate) enum Change {
     },
     /// What the operator with this key was told of a request that made no revocation. The first note stands.
     NoteAnswer(PublicKey, RequestId, Proto<pb::AnswerDossier>),
+    /// What was held up under these has been repeated or given up.
+    Settle(Vec<Stamp>),
 }
 
 impl Change {

@@ -13,6 +13,7 @@ mod change;
 mod clearances;
 mod directory;
 mod grounds;
+mod held_up;
 mod keyless_cards;
 mod keys;
 mod measures;
@@ -35,7 +36,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use audit::backdating;
 use audit::{Audit, AuditOrder};
-pub(crate) use brake::{Brake, Mark, MarkName};
+pub(crate) use brake::{Brake, Mark, MarkName, Stamp};
 pub(crate) use change::{Change, Entry};
 pub(crate) use clearances::Clearance;
 use clearances::Clearances;
@@ -315,16 +316,6 @@ impl State {
         true
     }
 
-    /// Whether the mark stands only for the repeat of a request that is logged.
-    pub(crate) fn has_answered(&self, mark: &Mark) -> bool {
-        mark.request().is_some_and(|request| self.number_answered(mark.key, request).is_some())
-    }
-
-    /// What revokers have asked for, and has kept deliveries closed since.
-    pub(crate) fn held_up(&self) -> impl Iterator<Item = &Mark> {
-        self.brake.marks().filter(|mark| mark.is_revokers(&self.operators))
-    }
-
     /// This state's floor, if it follows from `old`. The state may be a seized leader's snapshot, whose hashes prove
     /// nothing until each has been traced back to the old one.
     pub(crate) fn floor_above(&self, old: Floor) -> Option<Floor> {
@@ -527,6 +518,7 @@ impl State {
             Change::Close => restore.close(),
             Change::Brake(mark) => self.brake.add(mark),
             Change::LiftBrake(marks) => self.brake.lift(marks),
+            Change::Settle(stamps) => stamps.iter().for_each(|stamp| self.settle(*stamp)),
             Change::EndDeferred => self.end_first_deferred(),
             Change::Believe { key, at } => restore.believe(*key, *at),
             Change::Misled => restore.is_misled = true,

@@ -47,6 +47,7 @@ pub(crate) struct Relay {
     pub has_lost_data: bool,
     pub is_told_of_loss: bool,
     pub is_unfed: bool,
+    pub deposit: bytes::Bytes,
     pub peers_checkpoint: Option<pb::Signed>,
     /// Those of this boot that the authority has logged.
     clearances: Vec<pb::Clear>,
@@ -117,6 +118,7 @@ impl Relay {
             has_lost_data: false,
             is_told_of_loss: false,
             is_unfed: false,
+            deposit: Default::default(),
             peers_checkpoint: None,
             clearances: Vec::new(),
             misses_leases: false,
@@ -150,6 +152,7 @@ impl Relay {
     pub(crate) fn wipe(&mut self) {
         self.restart();
         (self.checkpoint, self.placement, self.mark) = (None, None, None);
+        self.deposit.clear();
         (self.revocations, self.cards, self.grants, self.cursors) = Default::default();
     }
 
@@ -223,6 +226,7 @@ impl Relay {
             followed: self.cursors.values().copied().max().unwrap_or(0),
             mark: self.mark.clone(),
             booted_by: self.booted_by,
+            deposit: self.deposit.clone(),
             is_unfed: self.is_unfed,
             signer: self.ring.complete_through(),
             oldest_signer: self.ring.oldest_signer(),
@@ -343,6 +347,7 @@ impl Relay {
                 }
                 (self.checkpoint, self.leased_at) =
                     (Some((lease.checkpoint.unwrap(), checkpoint)), Some(now));
+                self.deposit.clear();
                 self.lease_drawn_at = self.drawn_at;
                 self.renew(now);
             }
@@ -375,6 +380,7 @@ impl Relay {
             lease_reply::Kind::Recall(recall) => self.recall(recall),
             lease_reply::Kind::Elsewhere(elsewhere) => self.refusal = elsewhere.refusal,
             lease_reply::Kind::Logging(_) => {}
+            lease_reply::Kind::Deposit(deposit) => self.deposit = deposit,
         }
     }
 

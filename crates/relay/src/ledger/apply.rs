@@ -82,6 +82,7 @@ impl Applying<'_> {
         if is_awaited {
             self.note_saving();
         }
+        self.custody.keep_deposit(&[]);
         self.ledger.booted_by.get_or_insert(lease.time(self.now).late);
         self.ledger.checkpoint = Some((lease.checkpoint().number, signed));
         self.fencing().extend(net, lease);

@@ -378,6 +378,7 @@ impl Following<'_> {
             oldest_signer: self.view.keys.oldest_signer(),
             placement_signature: self.held_placement().signature,
             has_lost_data: self.ledger.has_lost_data(),
+            deposit: self.custody.deposit(),
             peers_checkpoint: self.uplink.hearsay.checkpoint().cloned(),
         }
     }

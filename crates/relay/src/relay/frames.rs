@@ -249,6 +249,7 @@ impl Relay {
                 self.repair().recall_milestone(found);
             }
             LeaseReply::Logging(_) => {}
+            LeaseReply::Deposit(deposit) => self.custody.keep_deposit(&deposit),
             LeaseReply::PassKey(key) => self.ledger.take_pass_key(&key),
             LeaseReply::Recall(asked) => {
                 let answer = self.ledger.recall(&self.custody, &asked, &self.evidence.logged_clearances());

@@ -10,6 +10,7 @@ use postern_wire::{BootId, BootTime, KnownNodes, LinkId, Message, Nonce, PublicK
 
 use super::Opening;
 use super::evidence::{self, checkpoint_in};
+use crate::leader::braking::Braking;
 use crate::leader::leases::{LeaseLink, send};
 use crate::leader::proposer::{Proposer, Ticket};
 use crate::leader::relays::Relays;
@@ -35,6 +36,8 @@ pub(super) struct Applicant {
     active_at: BootTime,
     /// How many signing keys' cards it has been sent.
     sent_signers: usize,
+    /// What it keeps, once the leader has taken that of its Hello.
+    deposit: Option<Bytes>,
     /// The latest of what it has sent meanwhile.
     nonce: Option<(Nonce, BootTime)>,
     confirm: Option<pb::Confirm>,
@@ -87,6 +90,7 @@ pub(in crate::leader) struct Admitting<'a> {
     pub log: &'a mut Proposer,
     pub timekeeping: &'a mut Timekeeping,
     pub relays: &'a mut Relays,
+    pub braking: &'a mut Braking,
 }
 
 impl Admitting<'_> {
@@ -156,7 +160,7 @@ impl Admitting<'_> {
         let (stage, sent_signers, active_at) = (Stage::Greeted, 0, turn.now);
         self.opening.applicants.insert(
             link,
-            Applicant { relay, boot, key, hello, stage, active_at, sent_signers, nonce: None, confirm: None },
+            Applicant { relay, boot, key, hello, stage, active_at, sent_signers, deposit: None, nonce: None, confirm: None },
         );
         Some(())
     }
@@ -269,6 +273,7 @@ impl Admitting<'_> {
         }
         // After an answer it waits half a minute for a word, and would pass for dead meanwhile.
         (applicant.stage, applicant.sent_signers) = (Stage::Heard, 0);
+        self.exchange_deposits(turn, link, applicant);
         self.timekeeping.add(link, relay, checkpoint_in(&applicant.hello, &ring).is_ok());
         // A lease that this leader did not give shows that it is not the network's first after all.
         if self.opening.hearing.hear(state, relay, &applicant.hello) && !self.relays.leases.has_served(relay)
@@ -278,9 +283,26 @@ impl Admitting<'_> {
         Ok(())
     }
 
+    /// For a known relay. Once deliveries run, its next lease ends what it keeps.
+    fn exchange_deposits(&mut self, turn: &mut Turn, link: LinkId, applicant: &mut Applicant) {
+        if self.opening.is_open() {
+            return;
+        }
+        let kept = applicant.deposit.get_or_insert_with(|| {
+            self.braking.take_deposit(turn, self.log, &applicant.hello.deposit);
+            applicant.hello.deposit.clone()
+        });
+        let due = self.braking.deposit(turn.state);
+        if *kept != due {
+            send(turn.net, link, ReplyKind::Deposit(due.clone()));
+            *kept = due;
+        }
+    }
+
     /// A known relay that gets no lease yet still saves the keys' cards. Any frame also has it dial again in a few
     /// seconds, which shows that it is alive.
     fn keep_waiting(&mut self, turn: &mut Turn, link: LinkId, applicant: &mut Applicant) {
+        self.exchange_deposits(turn, link, applicant);
         let (state, ring) = (turn.state, turn.state.keys.ring());
         if applicant.sent_signers == 0 && state.restore.is_closed {
             turn.net.trust(link);

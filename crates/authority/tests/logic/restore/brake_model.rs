@@ -1,6 +1,6 @@
-//! Mixes elections, blackouts, restores and changes of keys, and holds the brake to what callers were told.
+//! Mixes elections, blackouts, restores, wipes and changes of keys, and holds the brake to what callers were told.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use postern_admin::*;
@@ -52,11 +52,16 @@ pub(super) fn ask_briefly(rig: &mut Rig, key: PublicKey, requests: &[Request], p
 
 /// As the command does it, on nodes that have kept their disks.
 pub(super) fn restore_over_data(rig: &mut Rig, backup: &[u8]) {
-    let mut state = Snapshot::read(backup).unwrap();
-    state.keep(&Marks::of(Some(&Snapshot::read(&rig.backup()[..]).unwrap()), []));
+    let mut marks = rig.authority.marks();
+    marks.extend(rig.authority.legacy());
+    restore_with(rig, backup, &marks);
+}
+
+pub(super) fn restore_with(rig: &mut Rig, backup: &[u8], legacy: &Marks) {
     let mut bytes = Vec::new();
-    state.into_backup().write(&mut bytes).unwrap();
+    Snapshot::read(backup).unwrap().into_backup().write(&mut bytes).unwrap();
     rig.take_over(Some(&bytes));
+    rig.authority.inherit(legacy);
 }
 
 struct Model {
@@ -72,6 +77,8 @@ struct Model {
     void: [PublicKey; 4],
     /// By its phone: what a valid key was told that deliveries stay closed for, and has not been settled.
     owed: BTreeMap<String, (PublicKey, Request)>,
+    /// What was given up or repeated, and deliveries have run since.
+    settled: BTreeSet<RequestId>,
     last_lease: Option<BootTime>,
     /// Most machines have restarted, and a relay has been away ever since.
     is_stuck: bool,
@@ -95,8 +102,8 @@ impl Model {
         rig.run(seconds(3));
         let void = [gone, old, rita, rig.new_key()];
         let (dice, story) = (Entropy::from_seed(seed), vec![format!("seed {seed}")]);
-        let (owed, last_lease, is_stuck) = Default::default();
-        Self { rig, dice, backups, ada, kim, is_kim_sound: true, void, owed, last_lease, is_stuck, story }
+        let (owed, settled, last_lease, is_stuck) = Default::default();
+        Self { rig, dice, backups, ada, kim, is_kim_sound: true, void, owed, settled, last_lease, is_stuck, story }
     }
 
     fn pick<T: Clone>(&mut self, all: &[T]) -> T {
@@ -168,17 +175,20 @@ impl Model {
     }
 
     fn step(&mut self, step: usize) {
-        let (event, admin) = (self.dice.below(16), self.rig.operator);
+        let (event, admin) = (self.dice.below(20), self.rig.operator);
+        let legacy = self.rig.authority.legacy().clone();
         self.story.push(format!("event {event}"));
         match event {
             0 => {
                 self.rig.elect();
+                self.rig.authority.inherit(&legacy);
                 // The rig then has the nodes seem to have run all along.
                 self.is_stuck = false;
             }
             1 | 2 => {
                 self.cut_power();
                 self.rig.take_over(Some(&self.rig.backup()));
+                self.rig.authority.inherit(&legacy);
             }
             3 | 4 => {
                 self.cut_power();
@@ -207,6 +217,8 @@ impl Model {
                     });
                 }
             }
+            16 | 17 => self.wipe_nodes(),
+            18 | 19 => self.reopen(),
             _ => {
                 let (name, key, role, missions) = ("kim".into(), self.kim, Role::Issuer, Vec::new());
                 let request = match event {
@@ -218,6 +230,17 @@ impl Model {
             }
         }
         self.check();
+    }
+
+    /// One relay has been in reach for a moment. Then all machines lose power, and the nodes their data.
+    fn wipe_nodes(&mut self) {
+        let away = self.pick(&[[0, 1], [1, 2], [0, 2]]);
+        silence(&mut self.rig, &away);
+        self.rig.run(seconds(1));
+        self.check();
+        self.cut_power();
+        let backup = self.pick(&self.backups.clone());
+        restore_with(&mut self.rig, &backup, &Marks::default());
     }
 
     fn bring_relays_back(&mut self) {
@@ -233,7 +256,7 @@ impl Model {
         self.last_lease = self.last_lease.max(last);
     }
 
-    fn finish(mut self) {
+    fn reopen(&mut self) {
         self.bring_relays_back();
         self.check();
         let held_up = self.held_up();
@@ -242,9 +265,14 @@ impl Model {
             let state = self.rig.show(name).device.state;
             assert_eq!(state, DeviceState::Invited, "a mark has acted: {:#?}", self.story);
         }
-        let agreed = held_up.iter().map(|it| it.id).collect();
+        let agreed = Vec::from_iter(held_up.iter().map(|it| it.id));
+        let mut phones = held_up.iter().filter(|it| it.what.contains("device"));
+        assert!(phones.all(|it| self.settled.insert(it.id)), "revived: {held_up:?}: {:#?}", self.story);
+        self.backups.push(self.rig.backup());
         self.rig.ask_as(self.rig.root.public(), Request::ResumeDeliveries { agreed }).unwrap();
         self.rig.await_ready();
+        self.rig.run(seconds(1));
+        self.owed.clear();
     }
 }
 
@@ -254,6 +282,6 @@ fn no_lease_follows_the_word_that_deliveries_stay_closed_and_the_root_key_always
     for seed in 0..count {
         let mut model = Model::new(seed);
         (0..STEPS).for_each(|step| model.step(step));
-        model.finish();
+        model.reopen();
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use postern_admin::*;
-use postern_authority::{Marks, Snapshot};
+use postern_authority::Marks;
 use postern_wire::{PublicKey, RequestId};
 
 use super::brake::*;
@@ -220,10 +220,10 @@ fn a_restore_keeps_a_lifted_mark_until_relays_can_have_had_the_repeat() {
         rig.run(seconds(5));
         revoke(&mut rig, &[device("ben")]);
         rig.run(seconds(15));
-        let (mut state, mut kept) = (Snapshot::read(&backup[..]).unwrap(), Vec::new());
-        state.keep(&Marks::of(None, &rig.applied));
-        state.into_backup().write(&mut kept).unwrap();
-        restore(&mut rig, &kept, &[]);
+        let marks = Marks::of(None, &rig.applied);
+        rig.relays.iter_mut().for_each(|relay| relay.deposit.clear());
+        restore(&mut rig, &backup, &[]);
+        rig.authority.inherit(&marks);
         if has_opened { assert_eq!(revocations_in_first_lease(&mut rig), 1) } else { assert_closed(&mut rig) }
     }
 }

@@ -70,14 +70,16 @@ pub(crate) fn watch_openings(world: &mut World) {
     });
 }
 
-/// Only a request that was given up or refused leaves that to do.
+/// Gives up what no open request repeats. Those that are open may be logged already, and pending for just that.
 fn resume_deliveries(world: &mut World) {
-    if world.open_requests().any(|it| it.cuts_off() || matches!(it, Request::ResumeDeliveries { .. })) {
+    if world.open_requests().any(|it| matches!(it, Request::ResumeDeliveries { .. })) {
         return;
     }
     world.ask(Request::ResumeDeliveries { agreed: Vec::new() }, |world, answer| {
         if let Ok(Response::HeldUp(all)) = answer {
-            world.ask(Request::ResumeDeliveries { agreed: all.iter().map(|it| it.id).collect() }, |_, _| {});
+            let open = Vec::from_iter(world.open_requests().filter_map(|it| Some(it.cutoff()?.id)));
+            let agreed = all.iter().map(|it| it.id).filter(|id| !open.contains(id)).collect();
+            world.ask(Request::ResumeDeliveries { agreed }, |_, _| {});
         }
     });
 }
