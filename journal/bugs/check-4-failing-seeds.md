@@ -1,13 +1,30 @@
 # check-4: seeds that fail
 
-**Open.** An independent tester traced three seeds of 0.5.0 to the simulator's own checks: two count a phone as delayed that is collecting or still slowed, and one drops a report's word that it may lack branches. Those seeds now take other courses and pass. The checks are not mended.
+**Found by** an independent tester, and by fresh seeds while the fixes of 0.6.0 were made. Each seed replays only on its own build. Of 5,000 at `81c027ef`, five failed, where 0.5.0 failed about one in 15,000.
 
-Three more failed while the fixes of 0.6.0 were made. Each replays only on its own build.
+## Deliveries stay closed after a second restore
+
+Seeds 8800000417, 9100002275, 9100002417, 9100003914 and 9100004697. A restore brought back the mark of a request that was long done. Both sides were at fault, where we had first blamed the operator alone.
+
+- The authority stopped all mail for something that it had settled. [It now drops such a mark](../marks-that-travel.md).
+- The simulated operator gave nothing up while any restriction was open, and one was pending for that very mark. It now gives up what no open request repeats.
+
+The last four seeds then passed, and their operator gave nothing up.
+
+## The simulator's own checks
+
+The seeds of 0.5.0 take other courses now, so these follow the tester's traces and were not replayed.
+
+| seed | the check | now |
+| --- | --- | --- |
+| 2500009293 | counted a phone as delayed while it collected a backlog | A frame of mail that the phone has not read before begins the stretch anew |
+| 7310012958 | counted a phone as unhindered while a slow frame was still on its way | It is hindered until that frame has arrived |
+| 7310024041 | demanded a full count of a report that said *at least* | A bundle is excused only if it went to a thief who signs falsely, a relay was stopped, and the report says *at least* |
+
+## Others
 
 | seed | what it shows |
 | --- | --- |
-| 8800000417 | After a second restore, deliveries stay closed to the end. By its trace and the code, the restore brings back the mark of a leaving that was long done. The simulated operator gives a mark up only once no revocation is open, and two stay pending for that very mark. So we take it for the operator's fault, which is not confirmed |
-| 7730134 | A sender that is rolled back with its memory keeps a file *accepted* of which its recipient knows nothing. Not traced |
+| 9100000959 | An unasked Welcome after a change of key passes a tiny budget's allowance by 173 bytes (phone-208) |
+| 7730134 | A sender that is rolled back with its memory keeps a file *accepted* of which its recipient knows nothing. It passes at `81c027ef`. Not traced |
 | 6316182 | A phone with a gap and a budget of 3 KB never ends a `sync`. Probably phone-208, and not traced |
-
-Of 5,000 fresh seeds at `81c027ef`, five fail, where 0.5.0 failed about one in 15,000. 9100000959 passes a tiny budget's allowance by 173 bytes, as phone-208 does. 9100002275, 9100002417, 9100003914 and 9100004697 end with a leaving open, like 8800000417. They came with the marks that leavings now set.

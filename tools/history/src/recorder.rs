@@ -119,8 +119,12 @@ impl<'a> Recorder<'a> {
             Event::CaughtUp { at, device, asked_at } => {
                 self.about(*at, device, |device| Fact::CaughtUp { device, asked_at: *asked_at });
             }
-            Event::Hostile { at, devices, .. } => {
+            Event::Hostile { at, devices, mode, .. } => {
                 devices.iter().for_each(|device| self.about(*at, device, Fact::Hostile));
+                devices
+                    .iter()
+                    .filter(|_| mode.as_ref() == "lying")
+                    .for_each(|device| self.about(*at, device, Fact::Lying));
             }
             Event::Link { at, devices, rtt_ms, kbit_s, .. } => {
                 let queueing_ms =
@@ -250,8 +254,8 @@ impl<'a> Recorder<'a> {
         for [id, from] in &account.bundles {
             shares.entry(self.name(from)).or_default().ids.push(Id::of(id));
         }
-        let Account { number, vouched, in_doubt, all_named, .. } = *account;
-        Reported { at, number, vouched, in_doubt, all_named, shares }
+        let Account { number, vouched, in_doubt, at_least, all_named, .. } = *account;
+        Reported { at, number, vouched, in_doubt, at_least, all_named, shares }
     }
 
     fn fault(&mut self, at: Micros, action: &str, target: &str, to: Option<Micros>) {

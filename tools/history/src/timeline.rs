@@ -86,6 +86,8 @@ pub(crate) struct Restore {
 pub(crate) struct Device {
     pub(crate) orders: Orders,
     pub(crate) hostile_since: Option<Micros>,
+    /// Since when it signs receipts falsely, under true tags.
+    pub(crate) lying_since: Option<Micros>,
     pub(crate) last_online: Option<Micros>,
     /// When it came or went, and whether it came.
     presence: Vec<(Micros, bool)>,
@@ -212,6 +214,7 @@ impl Timeline {
                 let asked_at = device.caught_up.last().map_or(asked_at, |last| last.asked_at.max(asked_at));
                 device.caught_up.push(CaughtUp { asked_at, at });
             }
+            Fact::Lying(name) => _ = self.device(name).lying_since.get_or_insert(at),
             Fact::Hostile(name) => _ = self.device(name).hostile_since.get_or_insert(at),
             Fact::Link { device, transit } => self.device(device).links.push((at, transit.min(NEVER))),
             Fact::Skew(name) => self.device(name).was_skewed = true,

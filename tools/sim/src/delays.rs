@@ -1,8 +1,13 @@
 //! No phone may stay delayed for long while it could be served.
 
+use std::collections::BTreeSet;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+use bytes::Bytes;
 use postern_device::Mode;
 use postern_wire::limits::LEASE_FENCE_AGE;
-use postern_wire::{IdMap, Partition, Signable, pb};
+use postern_wire::pb::to_device::Kind;
+use postern_wire::{IdMap, Message, Partition, Signable, pb};
 
 use crate::clock::{MS, Micros, SECOND};
 use crate::trace;
@@ -16,6 +21,22 @@ const INTERVAL: Micros = 500 * MS;
 /// For each delayed phone and each pair of custodians that could serve it, since when both have held.
 type Stretches = IdMap<(HostId, [HostId; 2]), Micros>;
 
+/// The mail that a phone has read. To get the same again is no progress.
+#[derive(Clone, Default)]
+pub(crate) struct Intake {
+    frames: BTreeSet<u64>,
+    has_grown: bool,
+}
+
+impl Intake {
+    pub(crate) fn note(&mut self, frame: &Bytes) {
+        let kind = pb::ToDevice::decode(frame.clone()).ok().and_then(|it| it.kind);
+        if matches!(kind, Some(Kind::Parcel(_) | Kind::Download(_) | Kind::Packed(_))) {
+            self.has_grown |= self.frames.insert(BuildHasherDefault::<DefaultHasher>::new().hash_one(frame));
+        }
+    }
+}
+
 pub(crate) fn watch(world: &mut World) {
     look(world, &Stretches::default());
 }
@@ -23,6 +44,9 @@ pub(crate) fn watch(world: &mut World) {
 fn look(world: &mut World, earlier: &Stretches) {
     let (now, mut stretches) = (world.now(), Stretches::default());
     for phone in world.phones() {
+        if world.phone(phone).is_some_and(|it| std::mem::take(&mut it.intake.has_grown)) {
+            continue;
+        }
         // The application's pauses do not count, but calls in vain add up.
         if world
             .phone(phone)
@@ -56,7 +80,7 @@ fn look(world: &mut World, earlier: &Stretches) {
 fn partition_if_delayed(world: &mut World, host: HostId) -> Option<Partition> {
     let (now, subject) = (world.now(), Subject::Device(host));
     let is_restricted = world.roster.is_revoked(host) || world.roster.suspended.contains(&subject);
-    let is_hindered = !world.is_running(host) || world.net.stations[host].bytes_a_second > 0;
+    let is_hindered = !world.is_running(host) || world.net.is_slowed(host);
     let is_excused = is_restricted || is_hindered || !world.roster.is_free(subject);
     let phone =
         world.phone(host).filter(|it| it.mode == Mode::Collect && !it.has_small_disk && !is_excused)?;

@@ -69,7 +69,15 @@ fn fault(edge: &Edge, report: &Reported, share: &ReportedShare) -> Option<String
     }
 
     // A lost relay takes along what it alone had.
-    let is_known = |parcel: &&Parcel| was_handed(parcel) && (parcel.is_accepted() || !report.in_doubt);
+    let is_kept = |parcel: &Parcel| parcel.is_accepted() || !report.in_doubt;
+    // No merge takes a false receipt, so what it has freed is lost with the relays that took it. The report must say so.
+    let has_lost_relay = edge.context.timeline.faults.iter().any(|it| it.at <= report.at && stops_relay(it));
+    let lied_from = edge.recipient.lying_since.filter(|_| report.at_least && has_lost_relay).unwrap_or(NEVER);
+    let is_lied_about =
+        |parcel: &Parcel| edge.handovers.iter().any(|it| it.at >= lied_from && it.id == Some(parcel.sent.id));
+    let is_known = |parcel: &&Parcel| {
+        was_handed(parcel) && is_kept(parcel) && (lied_from == NEVER || !is_lied_about(parcel))
+    };
     let (known, exposed) = (count(&is_known), share.acknowledged + share.maybe_handed + share.unknown);
     if exposed < known {
         return Some(format!("has {exposed} as read or maybe read, but {known} were handed over"));
@@ -116,12 +124,13 @@ fn loses_clearances(faults: &[NodeFault], fault: &NodeFault) -> bool {
     let started = faults.iter().find(|it| it.at > fault.at && it.action == "start" && of_any_node(it));
     let copied = faults.iter().rfind(|it| it.at < fault.at && it.action == "snapshot" && of_authority(it));
     let heard_by = started.map_or(NEVER, |it| it.at + HEARING);
-    let stops_relay = |it: &NodeFault| {
-        ["kill", "wipe", "snapshot", "rollback", "corrupt"].contains(&it.action.as_str())
-            && !it.target.starts_with("authority")
-    };
     let lost_span = copied.map_or(0, |it| it.at)..heard_by;
     let is_rollback =
         fault.action == "rollback" && faults.iter().any(|it| stops_relay(it) && lost_span.contains(&it.at));
     of_authority(fault) && (is_rollback || fault.action == "wipe")
+}
+
+fn stops_relay(fault: &NodeFault) -> bool {
+    ["kill", "wipe", "snapshot", "rollback", "corrupt"].contains(&fault.action.as_str())
+        && !fault.target.starts_with("authority")
 }

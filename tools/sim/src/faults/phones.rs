@@ -273,6 +273,7 @@ fn give_to_thief(world: &mut World, lies: bool) -> bool {
     let phones = permissions::revocable_phones(world);
     let Some(host) = world.dice.pick(&phones) else { return false };
     let Some(card) = world.device(host).and_then(|device| device.card().cloned()) else { return false };
+    let mode = if lies { "lying" } else { "greedy" };
     let key = world.device(host).filter(|_| lies).map(|device| device.signing_key().clone());
     let lies = key.map(|key| {
         let (network, relays) = (world.roster.root.public().network(), world.relays());
@@ -286,7 +287,7 @@ fn give_to_thief(world: &mut World, lies: bool) -> bool {
         Role::Thief(Thief::new(card, addresses, patience, lies, world.observer.files.clone()));
     world.start(host);
     let (at, devices) = (unix(world.now()), vec![world.name(host)]);
-    world.observer.record(Event::Hostile { at, t: 0.0, devices, mode: "greedy".into() });
+    world.observer.record(Event::Hostile { at, t: 0.0, devices, mode: mode.into() });
     let (hindered_after, revoked_after) = (world.dice.spread(MS..5 * SECOND), fault_span(world));
     strike_after(world, hindered_after, move |world| hinder(world, host));
     undo_after(world, revoked_after, move |world| {

@@ -285,6 +285,14 @@ impl Internet {
         self.stations[from].bytes_a_second.max(self.stations[to].bytes_a_second)
     }
 
+    /// Also while a frame that left when it was slow is still on its way.
+    pub(crate) fn is_slowed(&self, host: HostId) -> bool {
+        let station = &self.stations[host];
+        let mut ends = station.sockets.iter().flat_map(|&id| [Some(id), self.reaches_peer(id)]).flatten();
+        let is_under_way = |span: &std::ops::Range<Micros>| !span.is_empty() && span.end > self.now;
+        station.bytes_a_second > 0 || ends.any(|id| is_under_way(&self.sockets[id].arriving))
+    }
+
     /// How long ago the last packet came of a slow frame, or a relay's answer to one.
     fn since_last_piece(&self, id: SocketId) -> Option<Micros> {
         let peer = self.reaches_peer(id).filter(|&peer| self.reaches_peer(peer).is_some())?;

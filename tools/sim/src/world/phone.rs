@@ -26,6 +26,7 @@ pub(crate) struct Phone {
     pub(crate) mode: Mode,
     pub(crate) joined: bool,
     pub(crate) has_small_disk: bool,
+    pub(crate) intake: crate::delays::Intake,
     pub(crate) caught_up_at: Option<Micros>,
     /// Until the first start.
     invite: Option<pb::Invite>,
@@ -68,6 +69,7 @@ impl World {
             mode: Mode::Offline,
             joined: false,
             has_small_disk: false,
+            intake: Default::default(),
             caught_up_at: None,
             invite: Some(invite),
         };
