@@ -6,6 +6,6 @@
 
 **Cause.** `install_snapshot` copies the file, and Raft stops at any error there.
 
-**Open.** No fix was tried. The copy could be drafted before Raft is told, as a node's own snapshot is.
+**Fix.** The copy is drafted before Raft is told, and the installation only renames it. If the draft fails, the leader tries again.
 
-**Tests.** The scenes marked restore-234, which are expected to fail.
+**Tests.** The scene marked restore-234.

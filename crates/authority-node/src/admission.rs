@@ -18,13 +18,13 @@ use tokio::time::{sleep, timeout};
 use crate::audience::Rivalry;
 use crate::error::Error;
 use crate::histories::{self, Course, Holding, Standing};
-use crate::{legacy, membership};
 use crate::node::{Node, Raft};
 use crate::restart::Restart;
 use crate::rpc::{ProbeAnswer, probe};
 use crate::stage::Stage;
 use crate::storage::{self, Position};
 use crate::types::{LogId, Term, Vote, node_id};
+use crate::{legacy, membership};
 
 const PROBE_TIME_MAX: Duration = Duration::from_millis(1_500);
 const RETRY_AFTER: Duration = Duration::from_millis(100);

@@ -23,7 +23,8 @@ pub(crate) async fn trade_with(node: &Node, peers: impl Iterator<Item = &Contact
         inherit(node, timeout(TRADE_TIME_MAX, rpc::trade_marks(&node.host, peer, own)).await??).await
     };
     let errors = join_all(peers.map(|peer| trade(peer))).await.into_iter().filter_map(Result::err);
-    errors.inspect(|error| tracing::warn!(%error, "cannot trade held-up restrictions with a node")).count() == 0
+    errors.inspect(|error| tracing::warn!(%error, "cannot trade held-up restrictions with a node")).count()
+        == 0
 }
 
 pub(crate) async fn all_marks(node: &Node) -> io::Result<Marks> {

@@ -28,7 +28,8 @@ pub(crate) use self::backup::{
     BackupSummary, begin_history, drop_backup, keep_as_backup, read_backup, restore,
 };
 pub(crate) use self::damage::Damage;
-use self::files::{BACKUP, DRAFT_PREFIX, LEGACY, LOG, SNAPSHOT, set_aside};
+use self::damage::read_or_damaged;
+use self::files::{BACKUP, DRAFT_PREFIX, LEGACY, LOG, SNAPSHOT, link_aside, set_aside};
 pub(crate) use self::legacy::write as write_legacy;
 pub(crate) use self::log::LogStore;
 pub(crate) use self::log_file::Position;
@@ -66,49 +67,38 @@ pub(crate) fn open(data: &Path, mount: Mount, root: PublicKey) -> io::Result<Ope
     }
     let damage = Damage::default();
     let report = |name: &str, error: io::Error| {
-        // Another release or another network wrote it, and repair would destroy it.
-        if matches!(error.kind(), io::ErrorKind::Unsupported | io::ErrorKind::PermissionDenied) {
-            return Err(about(data.join(name).display())(error));
-        }
         damage.count_file();
         tracing::error!(file = %data.join(name).display(), %error, "damaged or missing; repairing from the other nodes");
-        Ok(())
     };
 
-    let legacy = match legacy::read(data) {
-        Ok(marks) => marks,
-        Err(error) => report(LEGACY, error).and_then(|()| set_aside(data, &[LEGACY])).map(|()| Marks::default())?,
-    };
-    let backup = match backup::summary(data, root) {
-        Ok(backup) => backup,
-        Err(error) => report(BACKUP, error).and_then(|()| drop_backup(data)).map(|()| None)?,
-    };
+    let legacy = read_or_set_aside(data, LEGACY, report, || legacy::read(data))?.unwrap_or_default();
+    let backup = read_or_set_aside(data, BACKUP, report, || backup::summary(data, root))?;
     // A crash has cut the making or the use of the backup short.
-    if backup.is_some() && data.join(SNAPSHOT).exists() {
+    if backup.is_some() && data.join(SNAPSHOT).try_exists()? {
         set_aside(data, &[SNAPSHOT])?;
     }
     let mut log = Log::default();
     if backup.is_some() {
         log.rejoining = true;
-    } else if let Err(error) = log_file::read(data, &mut log) {
+    } else if let Err(error) =
+        read_or_damaged(|| log_file::read(data, &mut log)).map_err(about(data.join(LOG).display()))?
+    {
         // A crash leaves half a record too, so that alone need not wait for both other nodes.
         log.rejoining |= error.kind() != io::ErrorKind::UnexpectedEof;
-        report(LOG, error)?;
+        if error.raw_os_error().is_some() {
+            link_aside(data, LOG)?;
+        }
+        report(LOG, error);
     }
-    let (meta, restored) =
-        match File::open(data.join(SNAPSHOT)).and_then(|file| snapshot_file::load(&file, root)) {
-            Ok((meta, restored)) => (Some(meta), Some(restored)),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => (None, None),
-            Err(error) => {
-                report(SNAPSHOT, error)?;
-                log.rejoining = true;
-                set_aside(data, &[SNAPSHOT])?;
-                (None, None)
-            }
-        };
+    let rejoin = |name: &str, error| {
+        log.rejoining = true;
+        report(name, error)
+    };
+    let load = || snapshot_file::load(File::open(data.join(SNAPSHOT))?, root);
+    let (meta, restored) = read_or_set_aside(data, SNAPSHOT, rejoin, load)?.unzip();
     let covered = meta.as_ref().and_then(|meta| meta.last_log_id);
     if log.purged > covered {
-        report(LOG, io::Error::other("no snapshot holds the entries before it"))?;
+        report(LOG, io::Error::other("no snapshot holds the entries before it"));
         log = Log { vote: log.vote, rejoining: true, ..Log::default() };
     }
     if let Some(covered) = covered.filter(|covered| log.id_at(covered.index) != Some(*covered)) {
@@ -125,6 +115,23 @@ pub(crate) fn open(data: &Path, mount: Mount, root: PublicKey) -> io::Result<Ope
         backup,
         legacy,
     })
+}
+
+/// For a file that need not be there.
+fn read_or_set_aside<T>(
+    data: &Path,
+    name: &str,
+    report: impl FnOnce(&str, io::Error),
+    read: impl FnMut() -> io::Result<T>,
+) -> io::Result<Option<T>> {
+    match read_or_damaged(read).map_err(about(data.join(name).display()))? {
+        Ok(read) => Ok(Some(read)),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) => {
+            report(name, error);
+            set_aside(data, &[name]).map(|()| None)
+        }
+    }
 }
 
 /// After this the node starts as if wiped.

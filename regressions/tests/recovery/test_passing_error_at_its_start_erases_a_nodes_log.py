@@ -34,7 +34,7 @@ int open64(const char *path, int flags, int mode) {
 """
 
 
-@pytest.mark.open_bug("restore-220")
+@pytest.mark.bug("restore-220")
 def test_two_nodes_serve_once_the_error_has_passed(deploy, control):
     """Control: the same error meets `members.toml`."""
     net = deploy(partitions=8)

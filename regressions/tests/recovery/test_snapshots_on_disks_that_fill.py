@@ -94,7 +94,7 @@ def test_nearly_full_follower_refuses_a_snapshot_that_fits(deploy, control):
     assert net.op("revoke", "--device", "ben", "--yes", "--timeout", "60s", must=False).code == 0
 
 
-@pytest.mark.open_bug("restore-234")
+@pytest.mark.bug("restore-234")
 def test_disk_that_fills_as_a_snapshot_is_installed_ends_the_follower(deploy, control):
     """Raft stops if the copy in `install_snapshot` fails, though the reserve is unspent. Control: it does not fill."""
     net, name = with_a_node_left_behind(deploy)

@@ -93,13 +93,15 @@ impl Session<'_> {
             Request::InstallSnapshot { vote, meta, records } => {
                 self.check_history(vote, meta.last_log_id)?;
                 self.check_snapshot(vote, meta.last_log_id)?;
-                let snapshot = Snapshot { meta, snapshot: self.take_arriving(records)? };
-                // Raft stops for good if the copy fails. The leader only tries again.
-                let bytes = snapshot.snapshot.metadata()?.len();
+                let (snapshot, raft) = (self.take_arriving(records)?, self.raft()?);
+                let bytes = snapshot.metadata()?.len();
                 if !block_in_place(|| self.node.room.fits_copy(bytes)) {
                     return Err(io::ErrorKind::StorageFull.into());
                 }
-                let installed = self.raft()?.install_full_snapshot(vote, snapshot).await;
+                block_in_place(|| self.node.snapshots.prepare_copy(&meta, &snapshot))?;
+                let installed =
+                    raft.install_full_snapshot(vote, Snapshot { meta: meta.clone(), snapshot }).await;
+                self.node.snapshots.drop_unused_copy(&meta);
                 Response::Installed(installed.map_err(io::Error::other)?.vote)
             }
         };

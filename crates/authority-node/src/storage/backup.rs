@@ -68,12 +68,9 @@ pub(crate) fn keep_as_backup(
     set_aside(data, &[LOG, SNAPSHOT])
 }
 
-pub(super) fn summary(data: &Path, root: PublicKey) -> io::Result<Option<BackupSummary>> {
-    if !data.join(BACKUP).exists() {
-        return Ok(None);
-    }
+pub(super) fn summary(data: &Path, root: PublicKey) -> io::Result<BackupSummary> {
     let Backup { state, meta, .. } = check_backup(File::open(data.join(BACKUP))?, root)?;
-    Ok(Some(BackupSummary { checkpoint: state.reach().checkpoint, last: meta.last_log_id }))
+    Ok(BackupSummary { checkpoint: state.reach().checkpoint, last: meta.last_log_id })
 }
 
 pub(crate) fn drop_backup(data: &Path) -> io::Result<()> {
@@ -81,12 +78,7 @@ pub(crate) fn drop_backup(data: &Path) -> io::Result<()> {
 }
 
 /// Makes the backup the log's snapshot, under that id and with the roster's nodes.
-pub(crate) fn begin_history(
-    data: &Path,
-    root: PublicKey,
-    first: LogId,
-    roster: &Roster,
-) -> io::Result<()> {
+pub(crate) fn begin_history(data: &Path, root: PublicKey, first: LogId, roster: &Roster) -> io::Result<()> {
     let state = check_backup(File::open(data.join(BACKUP))?, root)?.state.into_backup();
     let last_membership = Membership::new(Some(first), roster.voters_by_id().into());
     let meta = SnapshotMeta { last_log_id: Some(first), last_membership };

@@ -7,6 +7,7 @@ use std::path::Path;
 use postern_authority::Marks;
 use postern_wire::PublicKey;
 
+use super::damage::read_or_damaged;
 use super::files::{BACKUP, LEGACY, SNAPSHOT, draft, publish};
 use super::log_file::{self, Log};
 use super::record::{damaged, read_format, read_value, write_format, write_value};
@@ -17,20 +18,25 @@ const VERSION: u32 = 1;
 
 /// Call it before the data is set aside. It takes as much as can be read, since damage is a reason to do that.
 pub(super) fn rescue(data: &Path, root: PublicKey) -> io::Result<()> {
-    let load = |name| snapshot_file::load(File::open(data.join(name))?, root);
-    let ((meta, state), mut log) = (load(SNAPSHOT).ok().unzip(), Log::default());
-    let _ = log_file::read(data, &mut log);
+    let load = |name| readable(|| snapshot_file::load(File::open(data.join(name))?, root));
+    let ((meta, state), mut log) = (load(SNAPSHOT)?.unzip(), Log::default());
+    readable(|| log_file::read(data, &mut log))?;
     let mut marks = Marks::of(state.as_ref(), &log.commands_after(meta.and_then(|meta| meta.last_log_id)));
-    marks.extend(&Marks::of(load(BACKUP).ok().map(|(_, state)| state).as_ref(), []));
-    marks.extend(&read(data).unwrap_or_default());
+    marks.extend(&Marks::of(load(BACKUP)?.map(|(_, state)| state).as_ref(), []));
+    marks.extend(&readable(|| read(data))?.unwrap_or_default());
     write(data, &marks)
 }
 
+/// Another release's or another network's data is a reason to restore too.
+fn readable<T>(read: impl FnMut() -> io::Result<T>) -> io::Result<Option<T>> {
+    match read_or_damaged(read) {
+        Err(error) if error.kind() == io::ErrorKind::Unsupported => Ok(None),
+        outcome => outcome.map(Result::ok),
+    }
+}
+
 pub(super) fn read(data: &Path) -> io::Result<Marks> {
-    let mut file = match File::open(data.join(LEGACY)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Marks::default()),
-        file => BufReader::new(file?),
-    };
+    let mut file = BufReader::new(File::open(data.join(LEGACY))?);
     read_format(&mut file, FORMAT, VERSION)?;
     read_value(&mut file)?.ok_or_else(|| damaged("cut short"))
 }

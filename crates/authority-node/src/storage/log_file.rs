@@ -117,7 +117,7 @@ impl Log {
 /// On an error, `log` holds all that came before it.
 pub(super) fn read(data: &Path, log: &mut Log) -> io::Result<()> {
     // The first change clears this, unless the file was cut before it.
-    log.rejoining = true;
+    *log = Log { rejoining: true, ..Log::default() };
     let mut file = open_at_changes(data)?;
     while let Some(change) = read_value(&mut file)? {
         log.apply(change)?;

@@ -51,6 +51,7 @@ pub(super) fn read_format(from: &mut impl BufRead, name: &str, version: u32) -> 
             ErrorKind::Unsupported,
             format!("written in version {found_version} of its format, and this release reads {version}"),
         )),
+        Err(error) if error.raw_os_error().is_some() => Err(error),
         _ => Err(damaged(format!("not a {name}, or damaged"))),
     }
 }

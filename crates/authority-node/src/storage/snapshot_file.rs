@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use postern_authority::Restored;
 use postern_wire::PublicKey;
+use tempfile::NamedTempFile;
 
 use super::files::{SNAPSHOT, Stamp, draft, publish};
 use super::record::{damaged, read_format, read_record, read_value, write_format, write_record, write_value};
@@ -34,11 +35,19 @@ struct Current {
     saves: u64,
     /// The size of a later state for which there was no room.
     unsaved_bytes: u64,
+    /// The leader's, while Raft decides on it.
+    arrived: Option<(SnapshotMeta, NamedTempFile)>,
 }
 
 impl SnapshotFile {
     pub(super) fn new(data: &Path, root: PublicKey, meta: Option<SnapshotMeta>) -> Self {
-        let current = Current { meta, stamp: Stamp::at(&data.join(SNAPSHOT)), saves: 0, unsaved_bytes: 0 };
+        let current = Current {
+            meta,
+            stamp: Stamp::at(&data.join(SNAPSHOT)),
+            saves: 0,
+            unsaved_bytes: 0,
+            arrived: None,
+        };
         Self { data: data.to_owned(), root, current: Arc::new(Mutex::new(current)) }
     }
 
@@ -93,24 +102,46 @@ impl SnapshotFile {
         load(file, self.root).map(|(_, restored)| restored)
     }
 
-    pub(super) fn copy_in(&self, meta: &SnapshotMeta, from: &File) -> io::Result<()> {
-        let (_, mut blocks) = read_heading(from, self.root)?;
-        self.save(meta, |to| io::copy(&mut blocks, to).map(drop))
+    /// Raft stops for good if an installation fails, so all that needs room is done before it is told.
+    pub(crate) fn prepare_copy(&self, meta: &SnapshotMeta, from: &File) -> io::Result<()> {
+        let draft = self.draft_copy(meta, from)?;
+        self.lock().arrived = Some((meta.clone(), draft));
+        Ok(())
     }
 
-    /// Makes it the current snapshot, unless a newer one has come meanwhile.
+    pub(crate) fn drop_unused_copy(&self, meta: &SnapshotMeta) {
+        self.take_copy(meta);
+    }
+
+    fn take_copy(&self, meta: &SnapshotMeta) -> Option<NamedTempFile> {
+        self.lock().arrived.take_if(|(arrived, _)| arrived == meta).map(|(_, draft)| draft)
+    }
+
+    fn draft_copy(&self, meta: &SnapshotMeta, from: &File) -> io::Result<NamedTempFile> {
+        let (_, mut blocks) = read_heading(from, self.root)?;
+        write(&self.data, self.root, meta, |to| io::copy(&mut blocks, to).map(drop))
+    }
+
+    pub(super) fn copy_in(&self, meta: &SnapshotMeta, from: &File) -> io::Result<()> {
+        self.make_current(meta, self.take_copy(meta).map_or_else(|| self.draft_copy(meta, from), Ok)?)
+    }
+
     pub(super) fn save(
         &self,
         meta: &SnapshotMeta,
         body: impl FnOnce(&mut dyn Write) -> io::Result<()>,
     ) -> io::Result<()> {
-        let draft = write(&self.data, self.root, meta, body)?;
+        self.make_current(meta, write(&self.data, self.root, meta, body)?)
+    }
+
+    /// Unless a newer one has come meanwhile.
+    fn make_current(&self, meta: &SnapshotMeta, draft: NamedTempFile) -> io::Result<()> {
         let mut current = self.lock();
         if current.meta.as_ref().is_none_or(|current| current.last_log_id <= meta.last_log_id) {
             let stamp = Some(Stamp::of(&draft.as_file().metadata()?));
             publish(draft, &self.data, SNAPSHOT)?;
-            *current =
-                Current { meta: Some(meta.clone()), stamp, saves: current.saves + 1, unsaved_bytes: 0 };
+            (current.meta, current.stamp, current.unsaved_bytes) = (Some(meta.clone()), stamp, 0);
+            current.saves += 1;
         }
         Ok(())
     }
@@ -126,7 +157,7 @@ pub(super) fn write(
     root: PublicKey,
     meta: &SnapshotMeta,
     body: impl FnOnce(&mut dyn Write) -> io::Result<()>,
-) -> io::Result<tempfile::NamedTempFile> {
+) -> io::Result<NamedTempFile> {
     let draft = draft(data)?;
     let mut file = draft.as_file();
     write_format(&mut file, FORMAT, VERSION)?;
@@ -194,20 +225,23 @@ struct BlockReader<R> {
     file: R,
     block: Cursor<Vec<u8>>,
     /// Once there is no next block: why not.
-    end: Option<Result<(), String>>,
+    end: Option<io::Result<()>>,
 }
 
 impl<R: BufRead> Read for BlockReader<R> {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         while self.block.fill_buf()?.is_empty() {
-            if let Some(end) = self.end.clone() {
-                return end.map(|()| 0).map_err(damaged);
+            if let Some(end) = &self.end {
+                let again = |error: &io::Error| {
+                    error.raw_os_error().map_or_else(|| damaged(error), io::Error::from_raw_os_error)
+                };
+                return end.as_ref().map(|()| 0).map_err(again);
             }
             match read_record(&mut self.file) {
                 Ok(Some(block)) if block.is_empty() => self.end = Some(Ok(())),
                 Ok(Some(block)) => self.block = Cursor::new(block),
-                Ok(None) => self.end = Some(Err("cut short".into())),
-                Err(error) => self.end = Some(Err(error.to_string())),
+                Ok(None) => self.end = Some(Err(damaged("cut short"))),
+                Err(error) => self.end = Some(Err(error)),
             }
         }
         self.block.read(into)
