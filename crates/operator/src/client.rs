@@ -150,6 +150,11 @@ impl Client {
         (self.profile, self.leader) = (self.profile.with_key(key), None);
     }
 
+    /// For nodes that the root key vouches for, though they were once replaced.
+    pub fn trust_again(&mut self, nodes: &BTreeSet<PublicKey>) {
+        self.profile.replaced.retain(|key| !nodes.contains(key));
+    }
+
     pub fn timeout(&self) -> Duration {
         self.timeout
     }
@@ -442,9 +447,10 @@ impl Client {
                 }
                 Probed::Follows(Some(leader)) if self.profile.replaced.contains(&leader.key) => {
                     call.trouble = format!(
-                        "the nodes follow {}, which your admin.toml lists as replaced; their folders are old, so \
-                         start the relays, which tell them",
-                        leader.address
+                        "the nodes follow {}, which your admin.toml lists as replaced; if their folders are old, \
+                         start the relays, which tell them; only if the root key has vouched for that node since, \
+                         delete {} from `replaced` there, and run `postern authority list --save`",
+                        leader.address, leader.key
                     );
                     None
                 }

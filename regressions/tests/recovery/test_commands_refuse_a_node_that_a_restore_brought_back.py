@@ -15,7 +15,7 @@ from harness.command import need, wait_for
 from harness.outages import ask
 
 
-@pytest.mark.open_bug("restore-210")
+@pytest.mark.bug("restore-210")
 def test_commands_refuse_a_node_that_a_restore_brought_back(deploy, control):
     """Control: another node leads."""
     net = deploy(partitions=8)

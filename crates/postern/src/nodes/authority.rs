@@ -9,7 +9,7 @@ use postern_operator::{Client, Contact, authority_time};
 use postern_wire::PublicKey;
 use serde_json::json;
 
-use super::certifier::{Certifier, RootKey, own_nodes};
+use super::certifier::{Certifier, RootKey, digest, own_nodes};
 use crate::context::Context;
 use crate::exit::{bad_input, unfinished};
 use crate::files::{ensure_absent, read_root};
@@ -174,7 +174,15 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
             // A restored authority may have lost the operator's own key.
             admin.act_as(&root);
             let mut certifier = Certifier::new(&root, &root_key, out);
-            let nodes = vouch_for.map(|folders| own_nodes(&mut admin, &folders)).transpose()?;
+            let vouched = vouch_for.map(|folders| own_nodes(&mut admin, &folders)).transpose()?;
+            let replaced = context.admin()?.profile().replaced.clone();
+            if let Some(members) =
+                vouched.as_ref().filter(|it| it.iter().any(|node| replaced.contains(&node.key)))
+            {
+                save_members(members, context)?;
+                out.note("Your admin.toml no longer lists any of these nodes as replaced.");
+            }
+            let nodes = vouched.map(digest);
             let accepted =
                 accept_lost_revocations.then(|| certifier.accept_lost_revocations(&mut admin, nodes));
             let epoch = match accepted.transpose()? {
@@ -311,6 +319,14 @@ fn stakes(stands: &Resumption) -> String {
     format!("{unheard}\n{risk} All earlier signing keys are retired, which voids unused invites.")
 }
 
+fn save_members(members: &[Member], context: &Context) -> Result<()> {
+    let mut profile = context.admin()?.profile().clone();
+    let contact = |node: &Member| Contact { address: node.address.clone(), key: node.key };
+    // Every node in the file counts towards the majority that must confirm a leader.
+    profile.set_authorities(members.iter().filter(|node| node.voter).map(contact).collect());
+    Ok(postern_net::rewrite_secret(context.admin_file()?, profile.to_text().as_bytes())?)
+}
+
 fn members(request: NodeRequest, save: bool, context: &Context) -> Result<()> {
     let mut admin = context.admin()?;
     let members: Vec<Member> = admin.ask(Request::Node(request))?;
@@ -321,11 +337,7 @@ fn members(request: NodeRequest, save: bool, context: &Context) -> Result<()> {
         );
     }
     if save {
-        let mut profile = admin.profile().clone();
-        let contact = |node: &Member| Contact { address: node.address.clone(), key: node.key };
-        // Every node in the file counts towards the majority that must confirm a leader.
-        profile.set_authorities(members.iter().filter(|node| node.voter).map(contact).collect());
-        postern_net::rewrite_secret(context.admin_file()?, profile.to_text().as_bytes())?;
+        save_members(&members, context)?;
     }
     context.out.list(&members, ["zone", "address", "role", "entries behind", "key"], |node| {
         let role = match (node.leader, node.voter) {

@@ -48,10 +48,11 @@ pub(super) fn write_first_note(root_file: &Path) -> io::Result<()> {
 
 /// The digest of the authority's list of nodes, if that has just the keys in these folders. The zones and addresses
 /// are the leader's word, and give no node a say.
-pub(super) fn own_nodes(admin: &mut Client, folders: &[PathBuf]) -> Result<Hash> {
+pub(super) fn own_nodes(admin: &mut Client, folders: &[PathBuf]) -> Result<Vec<Member>> {
     let keys = folders.iter().map(|dir| key_of_node(dir, admin.profile().root));
     let mut keys: BTreeSet<PublicKey> = keys.collect::<Result<_, _>>()?;
     ensure!(keys.len() == folders.len(), bad_input("two of those folders are of the same node"));
+    admin.trust_again(&keys);
     let mut members: Vec<Member> = admin.ask(Request::Node(NodeRequest::List))?;
     members.retain(|node| node.voter);
     let strangers =
@@ -62,8 +63,12 @@ pub(super) fn own_nodes(admin: &mut Client, folders: &[PathBuf]) -> Result<Hash>
         inert(&strangers.join(", "))
     );
     ensure!(keys.is_empty(), "the leader does not list all of those nodes, so nothing was changed");
+    Ok(members)
+}
+
+pub(super) fn digest(members: Vec<Member>) -> Hash {
     let contact = |Member { zone, address, key, .. }| pb::Contact { address, key: key.to_bytes(), zone };
-    Ok(digest_of_nodes(&Vec::from_iter(members.into_iter().map(contact))))
+    digest_of_nodes(&Vec::from_iter(members.into_iter().map(contact)))
 }
 
 impl<'a> Certifier<'a> {
