@@ -47,5 +47,5 @@ The date, the verdict and the names for a limited key go where 0.4.0 kept a whol
 
 **Review.** An independent reviewer tried it on real processes. These held: two old disks beside the node that has the mark, a mark of 0.5.0 through a restore, 0.5.0's `revoke` at a new
 leader, phones that are newer than the backup, two admins who revoke each other (the root key reopens), a disk that fills during a backup or a purge, and a snapshot to a full follower.
-The change had brought restore-230 and -233, and missed -232 and -242. Those are fixed. Restore-231 and -234 to -241 are open, and include the limits above. The two tests whose set-up
+The change had brought restore-230 and -233, and missed -232 and -242. Those are fixed. It also found restore-231 and -234 to -241, which include the limits above. [A later design](marks-that-travel.md) ended most of those. The two tests whose set-up
 changed are as strict as before: both still follow, or fail on, "repeat that now".

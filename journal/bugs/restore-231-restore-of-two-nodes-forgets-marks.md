@@ -6,6 +6,8 @@
 
 **Cause.** `settle_history` merges marks only when a backup begins a history, and only from nodes that hold a backup.
 
-**Open.** No fix was tried. The second case needs a node with a log to report its marks. The first needs a way to put marks into a log that goes on, before its leader's first lease. Restoring all three nodes avoids both, and the manual now says so.
+**Fix.** A node keeps the marks of any data that it sets aside. A node that rejoins first trades marks with both others, and whoever leads logs them before the first lease: see [the design](../marks-that-travel.md). The manual has its promise back.
 
-**Tests.** The scenes marked restore-231, which are expected to fail.
+**Cost.** One more call to each node when a node rejoins.
+
+**Tests.** The scenes marked restore-231.

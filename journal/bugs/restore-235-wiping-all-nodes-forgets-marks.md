@@ -6,6 +6,8 @@
 
 **Cause.** Only the nodes hold marks.
 
-**Open.** No fix was tried. Relays that are up could hold them too, which helps only if any is.
+**Fix.** Each waiting relay saves a sealed copy of the marks until its next lease, and shows it in its Hello: see [the design](../marks-that-travel.md).
 
-**Tests.** The scenes marked restore-235, which are expected to fail.
+**What is left.** If no relay was in reach between the request and the wipe, no disk has anything of it. The result is the very state that a wipe without the request leaves, so only waiting for an operator after every such restore could cover it. The answer says so.
+
+**Tests.** The scene marked restore-235, the wipes in `restore::brake_model`, and `a_relay_keeps_the_leaders_last_deposit_across_restarts_until_its_next_lease`.

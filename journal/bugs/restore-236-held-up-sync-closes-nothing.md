@@ -6,6 +6,11 @@
 
 **Cause.** Previews and syncs set no mark, and the dialog needs a preview.
 
-**Open.** [The design](../marks-with-owners.md) chose this, since a nightly sync would otherwise stop all mail after each power cut.
+**Fix.** A confirmed `device sync` sets a mark, and so do `grant sync`, `relay revoke` and a `mission set` that can end edges. All syncs of a kind share one mark, since a later list overtakes an earlier one. Only a key that may give that mark up lifts it, so a sync for one mission does not settle the whole roster's.
+A long roster's rows go ahead of it and were all that a waiting leader read, so the command now announces itself first. Rows are never answered, or the rest could pass for the whole. The console offers to send a revocation, suspension or replacement without its preview.
 
-**Tests.** The scenes marked restore-236, which are expected to fail.
+**Also weighed.** Dropping the mark if the roster turns out to take nobody out. That needs the roster in the mark, and is 0.4.0's kept request again.
+
+**Cost.** A nightly sync that falls into an outage stops all mail until it is run again or given up, even if it has no leaver.
+
+**Tests.** The scenes marked restore-236, and `restore::brake_lists`.

@@ -6,6 +6,8 @@
 
 **Cause.** A mark's date is by the nodes' wall clocks, and is compared with the last checkpoint that relays saved. By reading, the same follows if all relays lose power within 5 s of a giving-up.
 
-**Open.** No fix was tried.
+**Fix.** A card says of each asking that it is settled, and a whole log drops such a mark by itself: see [the design](../marks-that-travel.md). No clock has a say.
 
-**Tests.** The scenes marked restore-237, which are expected to fail. They cover only the clocks.
+**What is left.** A mark that was lost, and so never settled, is still told by its date if a backup brings it back. That takes what is left of restore-235 first.
+
+**Tests.** The scene marked restore-237, `a_settled_mark_that_comes_back_with_an_old_log_closes_nothing`, and `restore::brake_model`.

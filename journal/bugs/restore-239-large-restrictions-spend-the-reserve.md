@@ -6,6 +6,8 @@
 
 **Cause.** Only imported rows and renewals are checked against what is left of the reserve.
 
-**Open.** No fix was tried. Resumptions only give, and could be refused like imports.
+**Fix.** `Call::log` checks every entry of every request. Once a request has logged 16 KiB, it must leave 2 MiB of the reserve, or 4 MiB if it is a resumption. What is logged is taken off at once, since requests can come faster than the nodes' probes.
 
-**Tests.** The scene marked restore-239, which is heavy, and expected to fail.
+**Cost.** On the last 2 MiB a restriction of thousands is refused, and must be split. One that goes in parts can stop halfway, and says so.
+
+**Tests.** The scene marked restore-239, which is heavy, and `large_restrictions_leave_a_full_disk_enough_for_one_phone`.

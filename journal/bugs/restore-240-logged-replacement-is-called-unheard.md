@@ -6,6 +6,6 @@
 
 **Cause.** The answer waits until relays have the new phone, and they are fed nothing while any mark is left. With timeouts of 8 and 30 s the command gave up with those words. With 25 s it did not.
 
-**Open.** No fix was tried.
+**Fix.** A leader that has given no lease yet tells the caller as soon as such a request is logged. A command that then runs out of time says that deliveries stay closed until it is logged.
 
-**Tests.** The scenes marked restore-240, which are expected to fail.
+**Tests.** The scene marked restore-240.

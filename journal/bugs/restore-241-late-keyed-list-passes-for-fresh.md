@@ -6,6 +6,10 @@
 
 **Cause.** The id is derived from the list as the authority has read it, so its intent has none. It is what is left of restore-230.
 
-**Open.** No fix was tried. An id from the list's text would differ from those that 0.5.0 has logged.
+**Fix.** The intent of a list that needs the authority's help has an *alias*, from its text and the key. The leader logs with the request that the alias stands for it. The request keeps its id, so that repeats of what 0.5.0 has logged are still known.
 
-**Tests.** The scenes marked restore-241, which are expected to fail.
+**What is left.** A list that 0.5.0 has logged has no alias.
+
+**Cost.** One more card for each such keyed list.
+
+**Tests.** The scene marked restore-241, and `a_late_list_is_known_by_its_alias_and_lifts_its_own_mark`.

@@ -97,9 +97,14 @@ impl Restriction {
 }
 
 /// Returns what the reader has left out.
-fn add_list(restrict: &mut Restrict, list: &str, desk: &mut Desk) -> Result<Vec<String>> {
-    let (list, mut rough) = (read_list(list.as_bytes())?, restrict.clone());
+fn add_list(restrict: &mut Restrict, text: &str, desk: &mut Desk) -> Result<Vec<String>> {
+    let (list, mut rough) = (read_list(text.as_bytes())?, restrict.clone());
     rough.selection.targets.extend(list.plain_targets());
+    if !list.is_plain() {
+        // The request's own id depends on what the list turns out to mean.
+        let with_text = Restrict { reason: format!("{}\0{text}", rough.reason), ..rough.clone() };
+        rough.request = desk.id_for(&Request::Restrict(with_text)).unwrap_or_default();
+    }
     desk.client.intend(Some(&Request::Restrict(rough)));
     let Settled { targets, open_end, notes } = desk.client.settle(list)??;
     if targets.is_empty() {

@@ -79,6 +79,7 @@ pub(crate) struct RosterSync {
 pub(crate) async fn sync_roster(caller: Caller, Json(sync): Json<RosterSync>) -> Response {
     caller
         .run(move |desk| {
+            desk.client.intend_sync(!sync.dry_run);
             let Roster { rows, ends_abruptly, .. } =
                 desk.client.read_roster(sync.csv.as_bytes(), mapping(sync.mapping)?, sync.same_people)??;
             let synced: DevicesAdded = desk.ask(Request::SyncRoster(SyncRoster {

@@ -7,7 +7,7 @@ use postern_wire::{Hash, RequestId, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::NAME_BYTES_MAX;
-use crate::{Action, ChangeMembers, Request, Restrict, Target};
+use crate::{Action, AddGrants, ChangeMembers, Fill, Request, Restrict, SetMissions, Talk, Target};
 
 /// For a request that [may take permission away](Request::may_take_away), was not served, and has no [`Cutoff`].
 pub const NOTHING_IS_CLOSED: &str = "NOTHING is closed for this, and deliveries start by themselves once the authority \
@@ -45,15 +45,23 @@ pub struct Concerns {
 }
 
 impl Request {
-    /// Whether it takes permission from what it names. A leader that must turn that away keeps deliveries closed until
-    /// it is repeated.
+    /// Whether it takes permission from what it names, or from what a whole list lacks. A leader that must turn that away
+    /// keeps deliveries closed until it is repeated.
     pub fn cuts_off(&self) -> bool {
         match self {
             Self::Restrict(restrict) => !restrict.preview && self.may_take_away(),
             Self::ChangeMembers(change) => !change.dry_run && self.may_take_away(),
-            Self::ReplaceDevice { .. } | Self::RevokeOperator { .. } => true,
+            Self::SyncRoster(sync) => !sync.dry_run,
+            Self::AddGrants(add) => !add.dry_run && self.may_take_away(),
+            Self::SetMissions(set) => !set.dry_run && !narrowings(set).is_empty(),
+            Self::ReplaceDevice { .. } | Self::RevokeOperator { .. } | Self::RevokeRelay { .. } => true,
             _ => false,
         }
+    }
+
+    /// Whether it is a whole list, which overtakes any earlier one. All such lists of a kind have the same [`Cutoff`].
+    pub fn is_sync(&self) -> bool {
+        matches!(self, Self::SyncRoster(_) | Self::AddGrants(AddGrants { sync: Some(_), .. }))
     }
 
     /// Whether it is the last step of a command that has [an intent](Self::Intend).
@@ -94,6 +102,17 @@ impl Request {
                 Cutoff::new("replace", &[format!("device {name}")], reach, concerns)
             }
             Self::RevokeOperator { name, .. } => Cutoff::of_operator(name),
+            Self::RevokeRelay { name, .. } => {
+                Cutoff::new("revoke", &[format!("relay {name}")], FOR_GOOD, Some(Concerns::default()))
+            }
+            Self::SyncRoster(_) => Cutoff::new("sync", &["the devices".into()], FOR_GOOD, None),
+            Self::AddGrants(_) => Cutoff::new("sync", &["the grants".into()], FOR_GOOD, None),
+            Self::SetMissions(set) => {
+                let to = narrowings(set).join(" and ");
+                let subjects =
+                    Vec::from_iter(set.missions.iter().map(|name| format!("mission {name} to {to}")));
+                Cutoff::new("set", &subjects, FOR_GOOD, Concerns::of([], &set.missions))
+            }
             _ => return None,
         };
         let request = self.id().filter(|id| *id != RequestId::default() && !self.may_go_in_parts());
@@ -180,6 +199,14 @@ impl Concerns {
         };
         Some(Self { devices: few(&mut devices.into_iter())?, missions: few(&mut missions.into_iter())? })
     }
+}
+
+/// Those of its settings that can end an edge.
+fn narrowings(set: &SetMissions) -> Vec<String> {
+    let talk = set.talk.filter(|talk| *talk != Talk::All).map(|talk| format!("talk {talk:?}").to_lowercase());
+    let members =
+        set.members.as_ref().filter(|fill| **fill != Fill::All).map(|fill| format!("members {fill}"));
+    talk.into_iter().chain(members).chain(set.until.map(|_| "an end".into())).collect()
 }
 
 fn cut_short(mut words: String, chars_max: usize) -> String {

@@ -293,6 +293,10 @@ impl Request {
         }
     }
 
+    pub fn is_rows(&self) -> bool {
+        matches!(self, Self::DeviceRows(_) | Self::GrantRows(_) | Self::RosterRows(_))
+    }
+
     /// Whether losing the leader can leave it half done, so that a repeat has less to do than was previewed.
     pub fn may_go_in_parts(&self) -> bool {
         matches!(

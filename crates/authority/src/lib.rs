@@ -161,6 +161,7 @@ impl Authority {
         let counted = self.state.apply(&entry, command.version());
         self.raise_floor();
         self.drop_logged_legacy();
+        self.nodes.note_logged(command.0.len());
         if self.past == Past::New && self.state.roster.placed.is_some() {
             self.past = Past::Unknown;
         }

@@ -109,6 +109,11 @@ impl Nodes {
         self.last_bytes.insert(node, last_bytes);
     }
 
+    /// Requests can come faster than probes.
+    pub(crate) fn note_logged(&mut self, bytes: usize) {
+        self.last_bytes.values_mut().flatten().for_each(|left| *left = left.saturating_sub(bytes as u64));
+    }
+
     /// By how much its log can still grow, if it runs on a full disk.
     pub(crate) fn last_bytes(&self, node: PublicKey) -> Option<u64> {
         self.last_bytes.get(&node)?.filter(|_| self.describe(node).0 != NodeState::Silent)

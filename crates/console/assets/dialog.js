@@ -9,6 +9,9 @@ const UNFINISHED = new Map([
   ["pending", "It is logged, but not yet in force on every relay. Try again for the outcome."],
 ]);
 
+// While the authority waits for relays it previews nothing, but keeps deliveries closed for these once they are sent.
+const CUTS_OFF = ["revoke", "suspend", "replace"];
+
 export const capital = (word) => word[0].toUpperCase() + word.slice(1);
 
 const faults = (rows) =>
@@ -98,8 +101,21 @@ export function openDialog({ action, title, consequence, fate, fields, read, car
 
   async function preview() {
     const [seen, request] = [edits, [...read(), crypto.randomUUID()]];
-    const hit = await send(request, true);
-    if (seen === edits) show(request, hit, hit.notes ?? []);
+    try {
+      const hit = await send(request, true);
+      if (seen === edits) show(request, hit, hit.notes ?? []);
+    } catch (error) {
+      if (error.kind !== "unavailable" || !CUTS_OFF.includes(action) || seen !== edits) throw error;
+      offer(
+        request,
+        el("strong", "The authority cannot preview this now, and nothing is done yet."),
+        el("p", "If it waits for relays, deliveries start by themselves once those are back. Send this without a preview, and they stay closed until it is done."),
+        el("p.error", error.message),
+      );
+      proceed.textContent = `${capital(action)} without a preview`;
+      // A key that was pressed for the preview must not send it.
+      cancel.focus();
+    }
   }
 
   // Its page follows it to the commit.

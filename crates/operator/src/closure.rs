@@ -30,6 +30,8 @@ pub(crate) struct Closure {
 
 impl Closure {
     pub(crate) fn of(request: &Request, intent: Option<Intent>) -> Self {
+        // Its rows may go ahead of it, and be all that a waiting leader reads.
+        let intent = intent.or_else(|| Intent::of(request).filter(|_| request.is_sync()));
         let intent = intent.or_else(|| request.may_take_away().then_some(Intent::ClosesNothing));
         Self { intent, cuts_off: request.cuts_off(), is_marked: false }
     }

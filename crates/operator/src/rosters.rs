@@ -10,6 +10,11 @@ use crate::Client;
 use crate::sheet::{self, Mapping, Problems, Reading, Roster};
 
 impl Client {
+    /// For one that begins with [`Self::read_roster`].
+    pub fn intend_sync(&mut self, is_confirmed: bool) {
+        self.intend(Some(&Request::SyncRoster(SyncRoster { dry_run: !is_confirmed, ..Default::default() })));
+    }
+
     /// By the authority's time and its missions' names.
     pub fn read_roster(
         &mut self,

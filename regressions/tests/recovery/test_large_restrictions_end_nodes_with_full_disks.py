@@ -17,7 +17,7 @@ DEVICES = 40_000
 
 
 @pytest.mark.heavy
-@pytest.mark.open_bug("restore-239")
+@pytest.mark.bug("restore-239")
 def test_large_restrictions_end_nodes_with_full_disks(deploy, control):
     """Control: the disks have room. Any of the requests may be refused."""
     net = with_small_disks_at_the_nodes(deploy, 128)

@@ -41,7 +41,7 @@ def test_late_keyed_repeat_stops_all_deliveries(deploy, control, verb, outage):
     assert net.recv("new-ben", "30s").texts == ["new orders"], net.advice()
 
 
-@pytest.mark.open_bug("restore-241")
+@pytest.mark.bug("restore-241")
 def test_late_keyed_list_under_a_newer_key_passes_for_fresh(deploy, control):
     """A list has no id until the authority has helped to read it. Control: it is not repeated in the outage."""
     net = with_orders_for_ben(deploy)

@@ -11,7 +11,7 @@ from harness.outages import ORDERS, PENDING, ask, power_cut, relays_return, with
 REVOKE = ("revoke", "--device", "ben")
 
 
-@pytest.mark.open_bug("restore-235")
+@pytest.mark.bug("restore-235")
 def test_wiping_all_nodes_forgets_a_held_up_revocation(deploy, control):
     """Only the nodes hold a mark, though two relays run throughout. Control: one node keeps its data."""
     net = with_orders_for_ben(deploy)
@@ -25,7 +25,7 @@ def test_wiping_all_nodes_forgets_a_held_up_revocation(deploy, control):
     assert net.recv("ben", "8s").texts == []
 
 
-@pytest.mark.open_bug("restore-236")
+@pytest.mark.bug("restore-236")
 def test_leaver_of_a_held_up_roster_collects(deploy, control):
     """A sync sets no mark, nor does the preview that the console's dialog needs. Control: the advice is followed."""
     net, stayers = deploy(partitions=8), ["ana,ridge", *(f"d{n},harbour" for n in range(60))]
@@ -43,7 +43,7 @@ def test_leaver_of_a_held_up_roster_collects(deploy, control):
     assert net.recv("ben", "8s").texts == []
 
 
-@pytest.mark.open_bug("restore-237")
+@pytest.mark.bug("restore-237")
 def test_revived_request_passes_for_fresh_if_clocks_were_ahead(deploy, control):
     """`status` then says to repeat it, which revokes the name's new phone. Control: the nodes' clocks are right."""
     net = with_orders_for_ben(deploy)
@@ -92,7 +92,7 @@ def test_key_that_expired_in_the_outage_stops_all_deliveries(deploy, control):
     assert net.recv("ben", "10s").texts == [ORDERS], net.advice()
 
 
-@pytest.mark.open_bug("restore-240")
+@pytest.mark.bug("restore-240")
 def test_repeated_replacement_is_told_that_nothing_is_closed(deploy, control):
     """It is logged, but its invite waits for relays, and those for the other mark. Control: there is no other."""
     net, replace = with_orders_for_ben(deploy), ("device", "replace", "ben")

@@ -27,7 +27,7 @@ def hold_up(net):
     net.nodes.stop(*net.nodes.authorities)
 
 
-@pytest.mark.open_bug("restore-231")
+@pytest.mark.bug("restore-231")
 def test_absent_nodes_log_drops_a_held_up_revocation(deploy, control):
     """Control: the third node is restored too."""
     net = with_orders_for_ben(deploy)
@@ -43,7 +43,7 @@ def test_absent_nodes_log_drops_a_held_up_revocation(deploy, control):
     assert net.recv("ben", "8s").texts == []
 
 
-@pytest.mark.open_bug("restore-231")
+@pytest.mark.bug("restore-231")
 def test_newer_backup_drops_what_a_keeper_has_held_up(deploy, control):
     """Control: the third node is restored too."""
     net = with_orders_for_ben(deploy)

@@ -55,7 +55,7 @@ impl Braking {
         if is_for_another || !self.own.contains(&mark.name()) {
             (brake.get(mark.name()).is_some() || brake.has_room_for(mark)).then_some(())?;
             let merged = brake.merged_with(&mark.stamped(log.next_stamp()));
- self.propose(turn, log, vec![mark.name()], vec![merged]);
+            self.propose(turn, log, vec![mark.name()], vec![merged]);
             self.own.insert(mark.name());
         }
         Some(self.last)

@@ -37,7 +37,8 @@ impl Deposit {
         }
         let seal = || {
             let encode = |marks: &[&Mark]| postcard::to_stdvec(marks).expect("marks have known lengths");
-            let (mut marks, mut room) = (Vec::from_iter(self.marks.marks()), DEPOSIT_BYTES_MAX - SEAL_BYTES_MAX);
+            let (mut marks, mut room) =
+                (Vec::from_iter(self.marks.marks()), DEPOSIT_BYTES_MAX - SEAL_BYTES_MAX);
             marks.sort_by_cached_key(|mark| !mark.is_revokers(&state.operators));
             marks.retain(|mark| room.checked_sub(encode(&[mark]).len()).map(|left| room = left).is_some());
             state.keys.dossiers.seal_slip(SUBJECT, &encode(&marks))

@@ -26,7 +26,8 @@ impl State {
 
     /// The request's own revocation, or the one that had done its work.
     pub(crate) fn number_answered(&self, key: PublicKey, request: RequestId) -> Option<u64> {
-        let done_by = || RequestId::parse(&self.noted_answer(key, request)?.done_by).ok();
-        self.revocations.number_of(request).or_else(|| self.revocations.number_of(done_by()?))
+        let done_by = |request: &RequestId| RequestId::parse(&self.noted_answer(key, *request)?.done_by).ok();
+        // An alias, the request itself, and the one that had done its work.
+        std::iter::successors(Some(request), done_by).take(3).find_map(|it| self.revocations.number_of(it))
     }
 }

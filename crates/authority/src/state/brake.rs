@@ -158,7 +158,8 @@ impl Brake {
         let mut stamps = old.stamps();
         stamps.extend(Vec::from_iter(new.stamps().into_iter().filter(|it| !stamps.contains(it))));
         stamps.drain(..stamps.len().saturating_sub(STAMPS_MAX));
-        let notes = Notes { request: old.request().filter(|id| new.request() == Some(*id)), stamps, ..later.notes() };
+        let notes =
+            Notes { request: old.request().filter(|id| new.request() == Some(*id)), stamps, ..later.notes() };
         let later = Mark::with_notes(later.cutoff(), later.key, old.is_strangers && new.is_strangers, &notes);
         if old.is_upheld() || new.is_upheld() { later.upheld() } else { later }
     }

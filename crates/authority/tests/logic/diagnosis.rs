@@ -295,3 +295,24 @@ fn a_node_with_a_full_disk_is_a_problem_and_keeps_its_reserve_for_revocations() 
     rig.ask(Request::AddDevices(rows)).unwrap();
     assert!(!rig.has_problem("authority_disk_full"));
 }
+
+#[test]
+fn large_restrictions_leave_a_full_disk_enough_for_one_phone() {
+    use postern_admin::Action;
+
+    use crate::requests::device;
+
+    let (mut rig, names) = (Rig::new(1), Vec::from_iter((0..2_000).map(|number| format!("phone-{number}"))));
+    rig.add_devices("m", &Vec::from_iter(names.iter().map(String::as_str)));
+    let fits = |rig: &mut Rig, action| {
+        let request = rig.restriction(action, names.iter().map(|name| device(name)).collect());
+        rig.ask(Request::Restrict(request))
+            .inspect_err(|error| assert!(error.message.contains("too full")))
+            .is_ok()
+    };
+    rig.authority.hear_disk(rig.nodes[1].key, Some((2 << 20) + 100_000));
+    assert_eq!([Action::Suspend, Action::Resume].map(|action| fits(&mut rig, action)), [true, false]);
+    assert!((0..4).any(|_| !fits(&mut rig, Action::Suspend)));
+    let number = rig.revoke(device("phone-0"));
+    rig.await_commit(number);
+}

@@ -1,6 +1,7 @@
 //! The authority's own failures: relays are the witnesses.
 
 mod brake;
+mod brake_lists;
 mod brake_model;
 mod brake_owners;
 mod closed;

@@ -26,6 +26,14 @@ pub struct List {
 }
 
 impl List {
+    /// Whether it means its [`Self::plain_targets`], whatever names the authority has.
+    pub fn is_plain(&self) -> bool {
+        self.rows.iter().all(|readings| readings.len() == 1)
+            && self.titles.is_empty()
+            && self.passed_over.is_empty()
+            && self.open_end.is_none()
+    }
+
     /// What it most likely names, for as long as the authority cannot be asked.
     pub fn plain_targets(&self) -> impl Iterator<Item = Target> {
         self.rows.iter().filter_map(|readings| readings.last().cloned())

@@ -27,7 +27,9 @@ pub(crate) struct Options {
 
 pub(super) fn run(options: Options, context: &Context) -> Result<()> {
     let Options { roster, max_leavers, max_ended, caution } = options;
-    let Roster { rows, ends_abruptly, .. } = roster.read(context, Ok)?;
+    let is_confirmed = caution.consent.yes && !caution.dry_run;
+    let Roster { rows, ends_abruptly, .. } =
+        roster.read(context, |admin| admin.intend_sync(is_confirmed), Ok)?;
     let (mut admin, invites_file, size) = (context.admin()?, roster.invites_file()?, rows.len());
     let sync = SyncRoster {
         wants_plan: true,

@@ -34,17 +34,20 @@ pub(crate) struct RosterFile {
 }
 
 impl RosterFile {
-    /// `take` makes the request's rows.
+    /// `intend` says what the reading leads up to, and `take` makes the request's rows.
     pub(super) fn read<T>(
         &self,
         context: &Context,
+        intend: impl FnOnce(&mut postern_operator::Client),
         take: impl FnOnce(Roster) -> Result<T, Problems>,
     ) -> Result<T> {
         let mut mapping = self.meaning.read()?;
         mapping.skips_unassigned |= self.skip_unassigned;
         let bytes = self.code_page.read_text(&self.file)?;
         let bad = |problems| bad_sheet(&self.file, problems);
-        let roster = context.admin()?.read_roster(&bytes, mapping, self.same_people)?.map_err(bad)?;
+        let mut admin = context.admin()?;
+        intend(&mut admin);
+        let roster = admin.read_roster(&bytes, mapping, self.same_people)?.map_err(bad)?;
         let columns = roster.columns.iter().map(|(field, heading)| format!("{heading:?} as {field}"));
         if !roster.columns.is_empty() {
             context.out.hint(format!("Reading {}.", columns.collect::<Vec<_>>().join(", ")));

@@ -74,9 +74,11 @@ impl SignedRecords {
                     others.push(((tells_of_retirement, bulletin.number), kind, 0, record));
                 }
                 SignedKind::Checkpoint => rank(0, pb::Checkpoint::unverified(&signed)?.number, record),
-                SignedKind::Followed | SignedKind::Whole | SignedKind::Unpurged | SignedKind::Loss | SignedKind::Deposit => {
-                    rank(0, number_in(&signed), record)
-                }
+                SignedKind::Followed
+                | SignedKind::Whole
+                | SignedKind::Unpurged
+                | SignedKind::Loss
+                | SignedKind::Deposit => rank(0, number_in(&signed), record),
                 SignedKind::Revocation => {
                     let revocation = pb::Revocation::unverified(&signed)?;
                     let key = (revocation.number, Hash::of(&[&signed.payload]));

@@ -175,3 +175,22 @@ fn a_relay_that_the_leader_has_told_of_an_old_disk_is_no_witness() {
         assert_eq!(has_lost_data(&mut rig), is_told);
     }
 }
+
+#[test]
+fn a_relay_keeps_the_leaders_last_deposit_across_restarts_until_its_next_lease() {
+    let after_restart = |rig: &mut Rig| {
+        rig.run(100);
+        rig.restart(0);
+        rig.members[0].is_cut_from_authority = true;
+        rig.run(100);
+        rig.members[0].hello.clone().unwrap().deposit
+    };
+    let mut rig = Rig::new();
+    after_restart(&mut rig);
+    for deposit in [vec![2; postern_wire::limits::DEPOSIT_BYTES_MAX], vec![1]] {
+        rig.tell_on_lease_link(0, postern_wire::pb::lease_reply::Kind::Deposit(deposit.clone().into()));
+        assert!(after_restart(&mut rig) == deposit);
+    }
+    rig.members[0].is_cut_from_authority = false;
+    assert!(after_restart(&mut rig).is_empty());
+}

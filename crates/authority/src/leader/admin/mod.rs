@@ -22,7 +22,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use postern_admin::{Cutoff, Error, ErrorKind, NodeRequest, Reply, Request, Response, Role};
-use postern_wire::{Hash, LinkId, PublicKey, Service};
+use postern_wire::{Hash, LinkId, PublicKey, RequestId, Service};
 
 use super::lanes::{Lane, Place};
 use super::proposer::Ticket;
@@ -58,6 +58,7 @@ struct Session {
     rows_hash: Hash,
     /// See [`Request::Intend`].
     intent: Option<Cutoff>,
+    alias: Option<RequestId>,
     hold: Hold,
     /// The request under way in the audit trail's words, unless it only looks.
     deed: Option<String>,
@@ -169,6 +170,7 @@ impl Session {
             rows: Ok(RowsAhead::default()),
             rows_hash: Hash::default(),
             intent: None,
+            alias: None,
             hold: Hold::default(),
             deed: None,
             refusal: None,
@@ -221,7 +223,9 @@ impl Session {
                 if session::queue::role_for_rows(&frame).is_some() {
                     self.rows_hash = Hash::of(&[&self.rows_hash.0, &frame]);
                 }
-                self.hold = Hold::of(reign, self.key, &request, self.intent.take());
+                let intent = if request.is_rows() { self.intent.clone() } else { self.intent.take() };
+                self.alias = brake::alias(&request, intent.as_ref());
+                self.hold = Hold::of(reign, self.key, &request, intent);
                 if let Request::Intend(intent) = &request {
                     self.intent = Some(intent.clone());
                 }
@@ -280,8 +284,7 @@ impl Session {
         let allowed = operator
             .and_then(|operator| authorize(turn, reign, operator, self.so_far.role).map(|()| operator));
         let rows = std::mem::replace(&mut self.rows, Ok(RowsAhead::default()));
-        let is_rows =
-            matches!(request, Request::DeviceRows(_) | Request::GrantRows(_) | Request::RosterRows(_));
+        let is_rows = request.is_rows();
         if !is_rows {
             let rows = std::mem::take(&mut self.rows_hash);
             self.so_far.gist = self.operator.zip(request.gist().map(|it| Hash::of(&[&rows.0, &it.0])));
@@ -301,6 +304,7 @@ impl Session {
                     reign.note_backdating(turn);
                 }
                 let call = &mut Call { turn, reign, link, operator, so_far: &mut self.so_far };
+                session::repeats::note_alias(call, self.alias.take().zip(request.id()));
                 let outcome = dispatch(call, request, &mut rows);
                 if is_rows {
                     self.rows = Ok(rows);
@@ -322,7 +326,9 @@ impl Session {
     ) {
         let is_done = matches!(outcome, Ok(Step::Done(_)));
         // Nobody repeats a request that is answered, so the answer waits for the log.
-        if (is_done || self.so_far.has_logged_all) && std::mem::take(&mut self.hold).finish(turn, reign) {
+        if (is_done || self.so_far.has_logged_all)
+            && std::mem::take(&mut self.hold).finish(turn, reign, link, !is_done)
+        {
             self.so_far.is_proven &= !is_done;
         }
         match outcome {

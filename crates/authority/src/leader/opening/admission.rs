@@ -160,7 +160,18 @@ impl Admitting<'_> {
         let (stage, sent_signers, active_at) = (Stage::Greeted, 0, turn.now);
         self.opening.applicants.insert(
             link,
-            Applicant { relay, boot, key, hello, stage, active_at, sent_signers, deposit: None, nonce: None, confirm: None },
+            Applicant {
+                relay,
+                boot,
+                key,
+                hello,
+                stage,
+                active_at,
+                sent_signers,
+                deposit: None,
+                nonce: None,
+                confirm: None,
+            },
         );
         Some(())
     }

@@ -414,21 +414,38 @@ fn a_repeat_that_must_wait_for_relays_or_has_nothing_to_do_lifts_the_brake() {
     assert_eq!(revocations_in_first_lease(&mut rig), rig.status().revocation);
 }
 
-#[test]
-fn a_mark_that_comes_back_with_an_old_log_harms_no_later_phone() {
+/// Ben's revocation is held up and then done, and he gets a new phone. Then the backup with the mark is restored.
+fn revive_a_mark(is_lost_meanwhile: bool) -> Rig {
     let mut rig = network();
     let (backup, operator) = (rig.backup(), rig.operator);
-    restore(&mut rig, &backup, SILENT[0]);
+    restore(&mut rig, &backup, &[0, 1, 2]);
     hold_up(&mut rig, operator, &[device("ben")]);
     let marked = rig.backup();
-    end_wait(&mut rig);
-    assert_closed(&mut rig);
+    if is_lost_meanwhile {
+        restore(&mut rig, &backup, &[]);
+    } else {
+        end_wait(&mut rig);
+        assert_closed(&mut rig);
+    }
     revoke(&mut rig, &[device("ben")]);
     rig.await_ready();
     let (request, name, reason) = (RequestId([1; 16]), "ben".into(), String::new());
     rig.ask(Request::ReplaceDevice { request, name, reason, shown: None, is_broken: false }).unwrap();
 
     restore(&mut rig, &marked, &[]);
+    rig
+}
+
+#[test]
+fn a_settled_mark_that_comes_back_with_an_old_log_closes_nothing() {
+    let mut rig = revive_a_mark(false);
+    assert!(revocations_in_first_lease(&mut rig) >= 1);
+    assert_eq!(states(&mut rig), [DeviceState::Invited; 2]);
+}
+
+#[test]
+fn a_lost_mark_that_comes_back_with_an_old_log_harms_no_later_phone() {
+    let mut rig = revive_a_mark(true);
     assert_closed(&mut rig);
     let advice = rig.status().problems.remove(0).message;
     assert!(advice.contains("old data has brought back") && !advice.contains("repeat that"), "{advice}");

@@ -31,7 +31,7 @@ pub(super) fn ask_briefly(rig: &mut Rig, key: PublicKey, requests: &[Request], p
             rig.step();
             for frame in rig.wires.frames.remove(&link).unwrap_or_default() {
                 match Exchange::default().take(&frame).unwrap() {
-                    Step::Part(Response::HeldUp(_)) => heard.stays_closed = true,
+                    Step::Part(Response::HeldUp(marks)) => heard.stays_closed = !marks.is_empty(),
                     Step::Finished(outcome) => heard.outcome = Some(outcome),
                     _ => {}
                 }
@@ -79,6 +79,8 @@ struct Model {
     owed: BTreeMap<String, (PublicKey, Request)>,
     /// What was given up or repeated, and deliveries have run since.
     settled: BTreeSet<RequestId>,
+    /// Restrictions whose repeat was logged, though perhaps no relay has it.
+    repeated: BTreeMap<String, RequestId>,
     last_lease: Option<BootTime>,
     /// Most machines have restarted, and a relay has been away ever since.
     is_stuck: bool,
@@ -102,8 +104,22 @@ impl Model {
         rig.run(seconds(3));
         let void = [gone, old, rita, rig.new_key()];
         let (dice, story) = (Entropy::from_seed(seed), vec![format!("seed {seed}")]);
-        let (owed, settled, last_lease, is_stuck) = Default::default();
-        Self { rig, dice, backups, ada, kim, is_kim_sound: true, void, owed, settled, last_lease, is_stuck, story }
+        let (owed, settled, repeated, last_lease, is_stuck) = Default::default();
+        Self {
+            rig,
+            dice,
+            backups,
+            ada,
+            kim,
+            is_kim_sound: true,
+            void,
+            owed,
+            settled,
+            repeated,
+            last_lease,
+            is_stuck,
+            story,
+        }
     }
 
     fn pick<T: Clone>(&mut self, all: &[T]) -> T {
@@ -205,6 +221,9 @@ impl Model {
             }
             12 => {
                 if let Some((name, (_, request))) = self.owed.clone().pop_first() {
+                    let id =
+                        request.cutoff().filter(|_| matches!(request, Request::Restrict(_))).map(|it| it.id);
+                    self.repeated.extend(id.map(|id| (name.clone(), id)));
                     self.settle(admin, request, |it, _| it == name);
                 }
             }
@@ -212,6 +231,7 @@ impl Model {
                 let key = self.pick(&[admin, self.kim, self.kim, self.void[2]]);
                 let agreed = Vec::from_iter(self.held_up().iter().map(|it| it.id));
                 if !agreed.is_empty() {
+                    self.repeated.retain(|_, id| !agreed.contains(id));
                     self.settle(key, Request::ResumeDeliveries { agreed }, |_, it| {
                         [admin, it].contains(&key)
                     });
@@ -266,8 +286,14 @@ impl Model {
             assert_eq!(state, DeviceState::Invited, "a mark has acted: {:#?}", self.story);
         }
         let agreed = Vec::from_iter(held_up.iter().map(|it| it.id));
-        let mut phones = held_up.iter().filter(|it| it.what.contains("device"));
-        assert!(phones.all(|it| self.settled.insert(it.id)), "revived: {held_up:?}: {:#?}", self.story);
+        let phones =
+            BTreeSet::from_iter(held_up.iter().filter(|it| it.what.contains("device")).map(|it| it.id));
+        assert!(phones.is_disjoint(&self.settled), "revived: {held_up:?}: {:#?}", self.story);
+        for (name, id) in std::mem::take(&mut self.repeated) {
+            let is_lost = self.rig.show(&name).device.state == DeviceState::Invited && !phones.contains(&id);
+            assert!(!is_lost, "{name} has lost both its repeat and its mark: {:#?}", self.story);
+        }
+        self.settled.extend(phones);
         self.backups.push(self.rig.backup());
         self.rig.ask_as(self.rig.root.public(), Request::ResumeDeliveries { agreed }).unwrap();
         self.rig.await_ready();

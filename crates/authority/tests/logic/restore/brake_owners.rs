@@ -222,8 +222,9 @@ fn a_restore_keeps_a_lifted_mark_until_relays_can_have_had_the_repeat() {
         rig.run(seconds(15));
         let marks = Marks::of(None, &rig.applied);
         rig.relays.iter_mut().for_each(|relay| relay.deposit.clear());
-        restore(&mut rig, &backup, &[]);
+        restore(&mut rig, &backup, &[0, 1, 2]);
         rig.authority.inherit(&marks);
+        silence(&mut rig, &[]);
         if has_opened { assert_eq!(revocations_in_first_lease(&mut rig), 1) } else { assert_closed(&mut rig) }
     }
 }

@@ -12,7 +12,7 @@ use crate::leader::turn::{Turn, rough_time};
 use crate::state::{Mark, State};
 
 pub(crate) const SET: &str = "NOTHING of this is done, so repeat it until it is committed; deliveries stay closed \
-    until you do, unless the nodes are wiped or the key had ended already";
+    until you do, unless every node is wiped before a relay is in reach, or the key had ended already";
 pub(crate) const UNLESS_NO_REVOKER: &str = "or the relays do not know the key as a revoker's";
 const UNLESS_OUTSIDE: &str = "or all of this is outside its missions";
 const NOT_SET: &str =
@@ -33,7 +33,19 @@ pub(crate) struct Hold {
     may_take_away: bool,
     /// Of a request that is logged whole or not at all.
     id: Option<RequestId>,
+    /// What the caller knew that request by, before it could work out its id.
+    alias: Option<RequestId>,
+    is_sync: bool,
+    /// Rows get no answer.
+    is_rows: bool,
     is_told: bool,
+}
+
+/// Of a restriction whose list the authority has helped to read.
+pub(crate) fn alias(request: &Request, intent: Option<&Cutoff>) -> Option<RequestId> {
+    intent?.request.filter(|alias| {
+        matches!(request, Request::Restrict(it) if it.request != *alias) && request.cuts_off()
+    })
 }
 
 impl Hold {
@@ -41,9 +53,13 @@ impl Hold {
         if reign.opening().is_open() {
             return Self::default();
         }
+        let alias = alias(request, intent.as_ref());
         Self {
             key,
-            own: request.cutoff(),
+            alias,
+            is_sync: request.is_sync(),
+            is_rows: request.is_rows(),
+            own: request.cutoff().map(|own| Cutoff { request: alias.or(own.request), ..own }),
             intent: intent.map(Cutoff::within_limits),
             is_last_step: request.ends_intent(),
             may_take_away: request.may_take_away(),
@@ -72,7 +88,7 @@ impl Hold {
     ) -> Option<(Ticket, Error)> {
         let mark = self.mark(turn, reign)?;
         let ticket = reign.set_brake(turn, &mark);
-        if closed::has_waited_in_vain(turn, reign) {
+        if !self.is_rows && closed::has_waited_in_vain(turn, reign) {
             let error = Error::new(ErrorKind::Unavailable, WAITS);
             return Some((ticket.unwrap_or_default(), with_fate(error, turn.state, &mark, ticket)));
         }
@@ -102,29 +118,39 @@ impl Hold {
     }
 
     /// For a request that has nothing more to log. Returns whether its marks are yet to leave the log.
-    pub(crate) fn finish(self, turn: &Turn, reign: &mut Reign) -> bool {
+    pub(crate) fn finish(
+        self,
+        turn: &mut Turn,
+        reign: &mut Reign,
+        link: LinkId,
+        awaits_relays: bool,
+    ) -> bool {
         let state = turn.state;
         if !self.is_last_step {
             return false;
+        } else if awaits_relays && (self.own.is_some() || self.intent.is_some()) {
+            // Another mark may outlast the caller's patience. It must know that no delivery comes before this request.
+            turn.net.send(link, &Reply::Part(Response::HeldUp(Vec::new())).encode());
         }
         // Nothing commits under the brake. So that is a late repeat, and other requests' marks are for the name's next phone.
         let committed = state.revocations.committed().max(state.last_commit().unwrap_or_default().0);
         if self.number(state).is_some_and(|it| it <= committed) {
-            reign.lift_brake(turn, |mark| mark.key == self.key && mark.request() == self.id);
+            reign.lift_brake(turn, |mark| {
+                mark.key == self.key && [self.id, self.alias.or(self.id)].contains(&mark.request())
+            });
             return !reign.is_brake_settled();
         }
         // A thief could undo the repeat at once.
         let is_accused = state.operators.by_key(self.key).is_some_and(|it| is_accused(state, it));
         let repeats =
             |cutoff: &Option<Cutoff>, mark: &Mark| cutoff.iter().any(|it| it.repeats(&mark.cutoff()));
-        // Only the caller's word ties an intent to what was logged.
-        let is_believed = |mark: &Mark| {
-            mark.key == self.key
-                && state.operators.by_key(self.key).is_some_and(|it| may_give_up(state, it)(mark))
-        };
+        // Only the caller's word ties an intent to what was logged, or one list to another.
+        let is_believed =
+            |mark: &Mark| state.operators.by_key(self.key).is_some_and(|it| may_give_up(state, it)(mark));
         reign.lift_brake(turn, |mark| {
-            repeats(&self.own, mark) && (mark.key == self.key || !is_accused)
-                || repeats(&self.intent, mark) && is_believed(mark)
+            repeats(&self.own, mark)
+                && (mark.key == self.key || !is_accused && (!self.is_sync || is_believed(mark)))
+                || repeats(&self.intent, mark) && mark.key == self.key && is_believed(mark)
         });
         !reign.is_brake_settled()
     }

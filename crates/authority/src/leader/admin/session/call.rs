@@ -130,6 +130,9 @@ pub(crate) struct SoFar {
     pub is_unconfirmed: bool,
     /// Whether it has nothing more to log, and only waits for relays.
     pub has_logged_all: bool,
+    /// What it has logged while a node's disk was full.
+    pub scarce_bytes: u64,
+    pub is_resumption: bool,
     pub owes_plan: bool,
     /// Only if it has asked for a plan.
     pub gist: Option<Gist>,
@@ -145,6 +148,8 @@ impl SoFar {
             is_proven: false,
             is_unconfirmed: false,
             has_logged_all: false,
+            scarce_bytes: 0,
+            is_resumption: false,
             owes_plan: false,
             gist: None,
             lane: None,
@@ -278,6 +283,7 @@ impl<'t> Call<'_, 't> {
         then: impl FnOnce(&mut Call) -> Outcome + Send + 'static,
     ) -> Outcome {
         crate::leader::admin::authorize(self.turn, self.reign, self.operator, self.so_far.role)?;
+        super::room::take_room(self, &changes)?;
         self.so_far.is_proven = true;
         self.so_far.is_unconfirmed = self.so_far.role != Role::Viewer;
         let ticket = self.reign.log.propose(self.turn.now, changes);

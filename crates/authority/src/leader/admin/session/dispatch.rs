@@ -1,6 +1,6 @@
 //! Which handler takes which request. A new command gets an arm here, and a function in its noun's file.
 
-use postern_admin::{Request, Response};
+use postern_admin::{Action, Request, Response};
 
 use super::call::{Call, Outcome, Step, done};
 use crate::leader::admin::audit;
@@ -35,6 +35,7 @@ pub(crate) struct RowsAhead {
 pub(crate) fn dispatch(call: &mut Call, mut request: Request, rows: &mut RowsAhead) -> Outcome {
     super::repeats::recall(call, &mut request)?;
     call.so_far.owes_plan = request.wants_plan().is_some_and(|wanted| *wanted);
+    call.so_far.is_resumption = matches!(&request, Request::Restrict(it) if it.action == Action::Resume);
     let (state, operator) = (call.state(), call.operator);
     match request {
         Request::Status => done(Response::Status(status::status(call))),

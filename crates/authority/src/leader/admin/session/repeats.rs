@@ -39,6 +39,15 @@ pub(crate) fn note(call: &mut Call, request: RequestId, answer: FirstAnswer) -> 
     })
 }
 
+/// It goes into the log with the request, so that a late repeat which gets no further than its alias is known for one.
+pub(crate) fn note_alias(call: &mut Call, alias_and_id: Option<(RequestId, RequestId)>) {
+    if let Some((alias, id)) = alias_and_id {
+        let (key, dossier) =
+            (callers_key(call), pb::AnswerDossier { done_by: id.to_bytes(), ..Default::default() });
+        call.reign.log.send_along(Change::NoteAnswer(key, alias, Proto(dossier)));
+    }
+}
+
 /// Makes the request a repeat of the one that had done its work, or refuses it again.
 pub(crate) fn recall(call: &Call, request: &mut Request) -> Result<(), Error> {
     let (state, key) = (call.state(), callers_key(call));

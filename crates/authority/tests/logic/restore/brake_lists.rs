@@ -1,0 +1,96 @@
+//! Syncs, rules and lists that are held up.
+
+use postern_admin::*;
+use postern_wire::RequestId;
+
+use super::brake::{assert_closed, end_wait, network, old_backup, restore, revocations_in_first_lease};
+use super::brake_model::ask_briefly;
+use crate::requests::{DAY_MS, device, grant_rows};
+use crate::rig::{Rig, seconds};
+
+fn roster(names: impl Iterator<Item = String>, mission: &str) -> Request {
+    let row = |name| RosterRow {
+        device: DeviceRow { name, mission: mission.into(), ..Default::default() },
+        leads: None,
+    };
+    let (leavers_max, ended_max) = (Some(usize::MAX), Some(usize::MAX));
+    Request::SyncRoster(SyncRoster {
+        rows: names.map(row).collect(),
+        leavers_max,
+        ended_max,
+        ..Default::default()
+    })
+}
+
+fn crowd(count: usize) -> impl Iterator<Item = String> {
+    (0..count).map(|number| format!("phone-{number}"))
+}
+
+fn rule(talk: Talk) -> Request {
+    Request::SetMissions(SetMissions { missions: vec!["m".into()], talk: Some(talk), ..Default::default() })
+}
+
+fn hold_up(rig: &mut Rig, request: &Request) -> [Request; 2] {
+    let (backup, admin) = (old_backup(rig), rig.operator);
+    restore(rig, &backup, &[1, 2]);
+    let steps = [Request::Intend(request.cutoff().unwrap()), request.clone()];
+    assert!(ask_briefly(rig, admin, &steps, seconds(1)).stays_closed);
+    end_wait(rig);
+    assert_closed(rig);
+    steps
+}
+
+#[test]
+fn a_sync_a_rule_and_a_relays_revocation_keep_deliveries_closed_until_they_are_repeated() {
+    let size = 3 * limits::FRAME_ROWS_MAX;
+    let grants =
+        |edge, sync| Request::AddGrants(AddGrants { sync, ended_max: Some(9), ..grant_rows(&[edge]) });
+    for (before, request) in [
+        (roster(crowd(3), "crowd"), roster(crowd(2), "crowd")),
+        (roster(crowd(size), "crowd"), roster(crowd(size / 2), "crowd")),
+        (grants(("ana", "ben"), None), grants(("ben", "ana"), Some(RequestId([1; 16])))),
+        (rule(Talk::All), rule(Talk::None)),
+        (Request::WhoAmI, Request::RevokeRelay { name: "r2".into(), reason: String::new() }),
+    ] {
+        let mut rig = network();
+        rig.ask(before).unwrap();
+        rig.run(seconds(1));
+        let (earlier, admin) = (rig.relays[0].checkpoint().revocation, rig.operator);
+        let steps = hold_up(&mut rig, &request);
+        let outcome = ask_briefly(&mut rig, admin, &steps, seconds(30)).outcome;
+        assert!(matches!(outcome, Some(Ok(_))), "{:?}: {outcome:?}", request.deed());
+        assert!(revocations_in_first_lease(&mut rig) > earlier, "{:?}", request.deed());
+    }
+}
+
+#[test]
+fn a_sync_for_another_mission_is_no_repeat() {
+    let mut rig = network();
+    let (key, name, missions) = (rig.new_key(), "rita".into(), vec!["crowd".into()]);
+    rig.add_devices("crowd", &["phone-0"]);
+    rig.ask(Request::AddOperator(AddOperator { name, key, role: Role::Admin, valid_ms: DAY_MS, missions }))
+        .unwrap();
+    hold_up(&mut rig, &roster(["ana".into()].into_iter(), "m"));
+    ask_briefly(&mut rig, key, &[roster(crowd(2), "crowd")], seconds(1));
+    rig.show("phone-1");
+    assert_closed(&mut rig);
+}
+
+#[test]
+fn a_late_list_is_known_by_its_alias_and_lifts_its_own_mark() {
+    let mut rig = network();
+    let (backup, admin) = (old_backup(&mut rig), rig.operator);
+    let [rough, read] =
+        ["- ben", "ben"].map(|name| Request::Restrict(rig.restriction(Action::Revoke, vec![device(name)])));
+    let intent = Request::Intend(rough.cutoff().unwrap());
+    let last_step = [intent.clone(), read];
+    ask_briefly(&mut rig, admin, &last_step, seconds(1));
+    rig.await_commit(1);
+    restore(&mut rig, &backup, &[0, 1, 2]);
+    assert!(ask_briefly(&mut rig, admin, &[intent, Request::WhoAmI], seconds(1)).stays_closed);
+    end_wait(&mut rig);
+    assert_closed(&mut rig);
+    assert!(!rig.status().problems[0].message.contains("repeat that now"));
+    ask_briefly(&mut rig, admin, &last_step, seconds(1));
+    assert_eq!(revocations_in_first_lease(&mut rig), 1);
+}
