@@ -121,7 +121,6 @@ def test_a_reader_that_comes_during_a_commit_does_not_fail_it(net, control):
         if not control:
             reader.executescript("BEGIN; SELECT count(*) FROM records")
         machine.delay_syncs(0)
-        # The reader outstays the 10 s after which a call that has changed nothing gives up.
-        select.select([app.stdout], [], [], 16)
+        assert select.select([app.stdout], [], [], 60)[0], "the call waits for the reader"
     assert app.stdout.readline() == b"queued\n"
     assert len(net.dev("ana", "outbox").records) == 1

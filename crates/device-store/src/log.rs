@@ -1,7 +1,8 @@
 //! SQLite's log, which holds a write only while that is being committed.
 //!
 //! SQLite takes a damaged frame for the log's end, and drops all later commits with their spares. So a commit
-//! returns once it is in the store's file, and none begins before the log is erased.
+//! returns once it is in the store's file, or else in a [twin](super::log_twin), and none
+//! begins before the log is erased.
 
 use std::fs::{File, OpenOptions};
 use std::io;
@@ -13,10 +14,13 @@ use postern_device_core::store::BUSY_TIME_MAX;
 use rusqlite::Connection;
 
 use super::disk::{followed_by, is_lost_block};
+use super::log_twin;
 use super::wipe::fill_with_zeros;
 use crate::{Error, Result, failure};
 
 const BUSY_PAUSE: Duration = Duration::from_millis(1);
+/// For a reader that came during a commit, before the log gets a twin.
+const READER_WAIT: Duration = Duration::from_secs(1);
 /// From this format on, nothing that is only in the log has been confirmed.
 const FIRST_VERSION_TO_EMPTY: u32 = 5;
 /// Of `user_version`, in the file's header.
@@ -51,20 +55,33 @@ impl Log {
             loop {
                 run("BEGIN IMMEDIATE").map_err(failure)?;
                 if !self.has_frames() {
+                    // It does no harm to the next log, and the next transaction tries again.
+                    log_twin::erase(&self.0).ok();
                     return Ok(());
                 }
                 run("ROLLBACK").map_err(failure)?;
-                move_into_file(connection, Moved::Erased)?;
+                self.move_into_file(connection, Moved::Erased)?;
             }
         })
     }
 
     /// For after a commit. A log that others keep from being erased has that one transaction alone, which damage can
     /// only drop whole, and the file has it too.
-    ///
-    /// It outwaits any other process. The write cannot be taken back and is not safe yet, so neither answer would be true.
     pub(super) fn end(&self, connection: &mut Connection) -> Result<()> {
-        self.move_until(Moved::Copied, connection, Duration::MAX)
+        let start = Instant::now();
+        while_busy(connection, BUSY_TIME_MAX, |connection| {
+            match self.move_into_file(connection, Moved::Copied) {
+                Err(Error::Busy) if start.elapsed() >= READER_WAIT => self.make_twin(connection),
+                moved => moved,
+            }
+        })
+    }
+
+    fn make_twin(&self, connection: &Connection) -> Result<()> {
+        connection.execute_batch("BEGIN IMMEDIATE").map_err(failure)?;
+        let made = log_twin::make(&self.0);
+        connection.execute_batch("ROLLBACK").map_err(failure)?;
+        Ok(made?)
     }
 
     pub(super) fn empty(&self, connection: &mut Connection, patience: Duration) -> Result<()> {
@@ -73,9 +90,20 @@ impl Log {
 
     /// Whoever begins to write next does the same, so a busy log may be empty already.
     fn move_until(&self, goal: Moved, connection: &mut Connection, patience: Duration) -> Result<()> {
-        while_busy(connection, patience, |connection| {
-            if self.has_frames() { move_into_file(connection, goal) } else { Ok(()) }
-        })
+        while_busy(connection, patience, |connection| self.move_into_file(connection, goal))
+    }
+
+    fn move_into_file(&self, connection: &Connection, goal: Moved) -> Result<()> {
+        if self.has_frames() {
+            log_twin::with_mended(&self.0, || checkpoint(connection, goal))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// For before SQLite reads it at a start. If another process is at the same work, that does.
+    pub(super) fn mend(&self) {
+        log_twin::with_mended(&self.0, || Ok(())).ok();
     }
 
     /// Erases a log that the disk cannot read, unless an earlier release has left it. Returns whether it did.
@@ -102,7 +130,7 @@ pub(super) fn await_readers(connection: &mut Connection, patience: Duration) -> 
 }
 
 /// Goes as far as it can, and is busy if that is short of the goal.
-fn move_into_file(connection: &Connection, goal: Moved) -> Result<()> {
+fn checkpoint(connection: &Connection, goal: Moved) -> Result<()> {
     let mut checkpoint = connection.prepare_cached("PRAGMA wal_checkpoint(TRUNCATE)").map_err(failure)?;
     // Both counts are -1 while another connection is at the same work.
     let (is_busy, frames, copied): (bool, i64, i64) =
@@ -136,4 +164,49 @@ pub(super) fn while_busy(
     };
     connection.busy_handler(Some(wait_while_busy)).map_err(failure)?;
     result
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    #[test]
+    fn a_commit_behind_a_reader_returns_and_outlasts_the_loss_of_any_block_of_the_log() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = folder.path().join("db");
+        let [mut writer, reader] = [(); 2].map(|()| Connection::open(&store).unwrap());
+        writer.execute_batch("PRAGMA journal_mode = WAL; CREATE TABLE orders (body)").unwrap();
+        let log = Log::beside(&store).unwrap();
+        log.begin(&mut writer, BUSY_TIME_MAX).unwrap();
+        reader.execute_batch("BEGIN; SELECT count(*) FROM orders").unwrap();
+        writer.execute_batch("INSERT INTO orders VALUES (randomblob(20000)); COMMIT").unwrap();
+        log.end(&mut writer).unwrap();
+
+        let frames = fs::read(&log.0).unwrap();
+        assert!(!frames.is_empty());
+        for lost in 0..frames.len().div_ceil(4_096) {
+            let (killed, mut damaged) = (tempfile::tempdir().unwrap(), frames.clone());
+            for name in ["db", "db-wal.twin"] {
+                fs::copy(folder.path().join(name), killed.path().join(name)).unwrap();
+            }
+            damaged.chunks_mut(4_096).nth(lost).unwrap().fill(0);
+            fs::write(killed.path().join("db-wal"), damaged).unwrap();
+            Log::beside(&killed.path().join("db")).unwrap().mend();
+            let restarted = Connection::open(killed.path().join("db")).unwrap();
+            assert!(restarted.prepare("SELECT 1 FROM orders").unwrap().exists([]).unwrap());
+        }
+
+        let twin = fs::read(folder.path().join("db-wal.twin")).unwrap();
+        drop(reader);
+        log.begin(&mut writer, BUSY_TIME_MAX).unwrap();
+        assert!(!folder.path().join("db-wal.twin").exists());
+        writer.execute_batch("INSERT INTO orders VALUES (randomblob(20000)); COMMIT").unwrap();
+        // As a power cut may bring it back.
+        fs::write(folder.path().join("db-wal.twin"), twin).unwrap();
+        let later = fs::read(&log.0).unwrap();
+        log.mend();
+        assert!(fs::read(&log.0).unwrap() == later);
+    }
 }

@@ -124,6 +124,7 @@ impl Table {
         disk.free_bytes()?;
         let cipher = key.map(|key| RandomizedNonceKey::new(&AES_256_GCM, key).expect("the key has 32 bytes"));
         let log = Log::beside(path)?;
+        log.mend();
         let mut connection = match connect(path, &disk) {
             Err(Error::Io(_)) if log.drop_if_unreadable(path).unwrap_or(false) => connect(path, &disk),
             Err(Error::Damaged(_)) if replace_first_page(path, &disk, cipher.as_ref())? => {

@@ -20,7 +20,7 @@ from harness.outages import PENDING
 PATIENCE = 40
 
 
-@pytest.mark.open_bug("phone-202")
+@pytest.mark.bug("phone-202")
 def test_a_send_ends_in_time(net, control):
     net.pair("desk", "ana")
     store = net.home("desk") / "device.db"

@@ -1,0 +1,81 @@
+//! A second copy of SQLite's log, for a commit that a reader keeps out of the store's file.
+//!
+//! Such a commit cannot be taken back. With a twin it outlasts damage to the log, so its call can return.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use aws_lc_rs::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
+use rustix::fs::{FlockOperation, flock};
+
+use super::disk::{OWNER_ONLY, PAGE_BYTES, folder, followed_by, remove};
+use super::wipe::fill_with_zeros;
+use crate::{Error, Result};
+
+/// See <https://sqlite.org/fileformat2.html#wal_file_format>.
+const HEADER_BYTES: usize = 32;
+const FRAME_BYTES: usize = 24 + PAGE_BYTES;
+const SALT_IN_HEADER: usize = 16;
+const SALT_IN_FRAME: usize = 8;
+const SALT_BYTES: usize = 8;
+
+fn path_of(log: &Path) -> PathBuf {
+    followed_by(log, ".twin")
+}
+
+/// For whoever holds the write lock, so that the log stays as it is.
+pub(super) fn make(log: &Path) -> io::Result<()> {
+    let frames = fs::read(log)?;
+    let mut twin =
+        OpenOptions::new().write(true).create(true).truncate(false).mode(OWNER_ONLY).open(path_of(log))?;
+    twin.write_all(digest(&SHA256, &frames).as_ref())?;
+    twin.write_all(&frames)?;
+    twin.set_len((SHA256_OUTPUT_LEN + frames.len()) as u64)?;
+    twin.sync_all()?;
+    File::open(folder(log))?.sync_all()
+}
+
+/// For work that reads or erases the log. It is mended first, if it has a twin.
+pub(super) fn with_mended<T>(log: &Path, work: impl FnOnce() -> Result<T>) -> Result<T> {
+    let Ok(turn) = File::open(path_of(log)) else { return work() };
+    // The zeros of another process's erasure would pass for damage.
+    flock(&turn, FlockOperation::NonBlockingLockExclusive).map_err(|_| Error::Busy)?;
+    // It may be the twin that the disk has lost.
+    mend(log).ok();
+    work()
+}
+
+/// Puts back the blocks that the log has lost. It leaves a later log alone, which has another salt.
+fn mend(log: &Path) -> io::Result<()> {
+    let twin = fs::read(path_of(log))?;
+    let is_whole = |(sum, frames): &(&[u8], &[u8])| digest(&SHA256, frames).as_ref() == *sum;
+    let Some((_, frames)) = twin.split_at_checked(SHA256_OUTPUT_LEN).filter(is_whole) else { return Ok(()) };
+    let log = OpenOptions::new().read(true).write(true).open(log)?;
+    let has = |at: usize, expected: &[u8]| {
+        let mut found = vec![0; expected.len()];
+        log.read_exact_at(&mut found, at as u64).is_ok() && found == expected
+    };
+    let is_same_log = || {
+        let in_frames = (HEADER_BYTES + SALT_IN_FRAME..frames.len()).step_by(FRAME_BYTES);
+        let mut salts = in_frames.chain([SALT_IN_HEADER]);
+        salts.any(|at| frames.get(at..at + SALT_BYTES).is_some_and(|salt| has(at, salt)))
+    };
+    for (at, block) in (0..).step_by(PAGE_BYTES).zip(frames.chunks(PAGE_BYTES)) {
+        if !has(at, block) {
+            if !is_same_log() {
+                break;
+            }
+            log.write_all_at(block, at as u64)?;
+        }
+    }
+    Ok(())
+}
+
+/// For whoever holds the write lock and finds the log empty.
+pub(super) fn erase(log: &Path) -> io::Result<()> {
+    let Ok(twin) = OpenOptions::new().write(true).open(path_of(log)) else { return Ok(()) };
+    fill_with_zeros(&twin).ok();
+    remove(&path_of(log))
+}
