@@ -14,7 +14,7 @@ use crate::added_later::added_later;
 use crate::{Bundle, Delivery, FileDelivery, IncomingFile, Skipped};
 
 /// A store without a format record has format 1.
-pub(crate) const FORMAT: u8 = 5;
+pub(crate) const FORMAT: u8 = 6;
 
 /// Fixed from `create` on, but for an invite that was never redeemed.
 #[derive(Clone, Serialize, Deserialize)]

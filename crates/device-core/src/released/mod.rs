@@ -31,9 +31,20 @@ fn step(parts: &mut Parts, gathering: &mut Gathering, copies: usize) -> Result<b
         return Ok(true);
     } else if format > FORMAT {
         return Err(Error::Damaged("a later release has written the store".into()));
-    } else if !gathering.go_on(&mut parts.sender(), copies)? {
-        return Ok(false);
-    } else if format < 2 {
+    }
+    // What later formats add to a record of format 5 reads as absent in that.
+    if format < 5 {
+        if !gathering.go_on(&mut parts.sender(), copies)? {
+            return Ok(false);
+        }
+        reach_format_5(parts, format)?;
+    }
+    parts.tx.records.put(&records::format(), &FORMAT).map(|()| true)
+}
+
+/// For once the sent bundles are gathered.
+fn reach_format_5(parts: &mut Parts, format: u8) -> Result<()> {
+    if format < 2 {
         leave_format_1(parts)?;
     }
     let Parts { tx, directory, inbox, .. } = parts;
@@ -46,7 +57,7 @@ fn step(parts: &mut Parts, gathering: &mut Gathering, copies: usize) -> Result<b
         inbox.estimate_queueing(tx);
     }
     parts.outbox.look_again();
-    tx.records.put(&records::format(), &FORMAT).map(|()| true)
+    Ok(())
 }
 
 /// It did not record whether a failure had been told, so each is told now.

@@ -5,5 +5,6 @@ pub(crate) mod location;
 pub(crate) mod name;
 pub(crate) mod record;
 
-/// The store refuses a folder of a later version. Format 1 had no runs, and other indexes.
-pub(crate) const VERSION: u32 = 2;
+/// The store refuses a folder of a later version. Format 1 had no runs, and other indexes. Format 3 has the
+/// layout of 2, and kinds of records that a relay on 0.5.0 would drop.
+pub(crate) const VERSION: u32 = 3;
