@@ -69,8 +69,14 @@ fn the_last_releases_command_works_after_the_upgrade() {
 
 #[test]
 #[ignore = "needs the last release"]
-fn the_present_command_works_before_the_upgrade_but_for_what_would_be_misread() {
-    let site = Site::found(&["hq", "ana", "cy"]);
+fn the_present_command_works_before_the_upgrade() {
+    work_a_day(&Site::found(&["hq", "ana", "cy"]), Release::Present, &[]);
+}
+
+#[test]
+#[ignore = "needs release 0.4.0"]
+fn the_present_command_works_with_0_4_0_but_for_what_would_be_misread() {
+    let site = Site::found_on(Release::Fourth, &["hq", "ana", "cy"]);
     work_a_day(&site, Release::Present, &["revoke --issued-by", "authority backup"]);
     for line in [
         "authority resume-deliveries --yes",
@@ -122,7 +128,7 @@ fn nodes_that_are_put_back_on_the_last_release_harm_nothing() {
     site.install(Release::Last);
     site.restart_roughly(&desk.cluster().nodes());
     let refuses =
-        |node: &Node| std::fs::read_to_string(&node.log).unwrap().contains("version 5, which this release");
+        |node: &Node| std::fs::read_to_string(&node.log).unwrap().contains("version 6, which this release");
     // The last authority node has nobody to elect a leader with, so it may never apply its log.
     eventually("the authority refuses its folders", || {
         site.nodes(Role::Authority).iter().filter(|it| refuses(it)).count() >= 2

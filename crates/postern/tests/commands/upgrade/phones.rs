@@ -39,9 +39,9 @@ fn a_phone_on_the_last_release_talks_to_updated_ones_and_loses_nothing_by_its_up
 }
 
 #[test]
-#[ignore = "needs the last release"]
+#[ignore = "needs release 0.4.0"]
 fn a_sender_learns_which_recipients_have_been_updated_even_those_before_itself() {
-    let site = Site::found(&["hq", "early", "late"]);
+    let site = Site::found_on(Release::Fourth, &["hq", "early", "late"]);
     let desk = &site.desk;
     let reads = |name| {
         desk.collect("hq");
@@ -50,21 +50,21 @@ fn a_sender_learns_which_recipients_have_been_updated_even_those_before_itself()
         hq.version_read_by(name).unwrap()
     };
     site.upgrade_stopped();
-    desk.copy("hq", "hq-of-the-last-release");
+    desk.copy("hq", "hq-of-0.4.0");
     desk.collect("early");
     eventually("its card says so", || reads("early") == Some(DEVICE_VERSION));
 
-    // The last release takes that card, and keeps only what it knows of.
+    // Release 0.4.0 takes that card, and keeps only what it knows of.
     std::fs::remove_dir_all(desk.path("hq")).unwrap();
-    desk.copy("hq-of-the-last-release", "hq");
-    site.run(Release::Last, "--home hq recv").exits(0);
+    desk.copy("hq-of-0.4.0", "hq");
+    site.run(Release::Fourth, "--home hq recv").exits(0);
     assert_eq!([reads("early"), reads("late")], [Some(DEVICE_VERSION), Some(4)]);
 }
 
 #[test]
-#[ignore = "needs the last release"]
-fn a_phone_on_the_last_release_gets_the_text_and_the_sender_hears_that_it_takes_no_files() {
-    let site = Site::found(&["hq", "old", "new"]);
+#[ignore = "needs release 0.4.0"]
+fn a_phone_on_0_4_0_gets_the_text_and_the_sender_hears_that_it_takes_no_files() {
+    let site = Site::found_on(Release::Fourth, &["hq", "old", "new"]);
     let desk = &site.desk;
     site.upgrade_stopped();
     desk.collect("new");
@@ -76,7 +76,7 @@ fn a_phone_on_the_last_release_gets_the_text_and_the_sender_hears_that_it_takes_
     assert_eq!(states("--to old --attach photo alone"), "unsupported");
     eventually("its card says so", || states("--to new old --attach photo both") == "accepted unsupported");
 
-    let events = site.run(Release::Last, "--json --home old recv").exits(0).objects();
+    let events = site.run(Release::Fourth, "--json --home old recv").exits(0).objects();
     let texts = Vec::from_iter(events.iter().filter_map(payload));
     assert!(texts[0] == b"alone" && texts[1].starts_with(b"both\n\n300000 application/octet-stream "));
 
@@ -93,13 +93,13 @@ fn a_phone_on_the_last_release_gets_the_text_and_the_sender_hears_that_it_takes_
 }
 
 #[test]
-#[ignore = "needs the last release"]
-fn relays_and_phones_on_the_last_release_carry_an_urgent_bundle() {
-    let site = Site::found(&["hq", "old", "new"]);
+#[ignore = "needs release 0.4.0"]
+fn relays_and_phones_on_0_4_0_carry_an_urgent_bundle() {
+    let site = Site::found_on(Release::Fourth, &["hq", "old", "new"]);
     for words in ["advance", "--urgent halt", "rest"] {
         site.run(Release::Present, &format!("--home hq send --to old --to new {words}")).exits(0);
     }
-    let events = site.run(Release::Last, "--json --home old recv").exits(0).objects();
+    let events = site.run(Release::Fourth, "--json --home old recv").exits(0).objects();
     assert_eq!(told(&events, "hq"), ["advance", "halt", "rest"]);
     let events = site.run(Release::Present, "--json --home new recv").exits(0).objects();
     assert_eq!(Vec::from_iter(events[..3].iter().map(|event| event["urgent"] == true)), [false, true, false]);
@@ -207,7 +207,7 @@ pub(super) fn use_an_encrypted_store(site: &Site) {
     let tomorrow = jiff::Timestamp::now() + Duration::from_secs(86_400);
     // Release 0.4.0 demands that with failover on.
     let deadline =
-        if site.installed() < Release::Last { String::new() } else { format!("--valid-until {tomorrow} ") };
+        if site.installed() < Release::Fourth { String::new() } else { format!("--valid-until {tomorrow} ") };
     site.note("keyed", &KEYED.map(|line| send(&format!("{deadline}{line}"))));
     let others = ["--to ana wrong", "--to cy secret", "--to ana --valid-for 6s stale", "--to ana regretted"];
     let [cancelled, others @ ..] = others.map(|line| text(&send(line)["id"]).to_owned());
@@ -256,9 +256,9 @@ fn an_encrypted_store_of_0_2_0_keeps_everything() {
 }
 
 #[test]
-#[ignore = "needs the last release"]
-fn an_encrypted_store_of_the_last_release_keeps_everything() {
-    let site = Site::found(&[]);
+#[ignore = "needs release 0.4.0"]
+fn an_encrypted_store_of_0_4_0_keeps_everything() {
+    let site = Site::found_on(Release::Fourth, &[]);
     use_an_encrypted_store(&site);
     site.upgrade_live();
     assert_keeps_its_settings_its_keys_and_what_it_waits_to_hear(&site, ["cancelled", "expired", "withheld"]);

@@ -23,7 +23,7 @@ const STOPPED_MS: i64 = 10_000;
 type Recipe = (&'static str, Release, fn(&Site));
 
 /// A sample's place here gives its address, so a new one goes last.
-const RECIPES: [Recipe; 19] = [
+const RECIPES: [Recipe; 20] = [
     ("mail-0.1.0", Release::First, mail::leave_some_of_each),
     ("mail-0.1.0-then-0.2.0", Release::First, mail::leave_some_of_each_and_go_on_to_0_2_0),
     ("mail-0.2.0", Release::Second, mail::leave_some_of_each),
@@ -31,18 +31,19 @@ const RECIPES: [Recipe; 19] = [
     ("missions-0.2.0", Release::Second, missions::run_missions),
     ("missions-restored-0.2.0", Release::Second, missions::run_missions_and_restore),
     ("twins-0.1.0", Release::First, missions::name_twins),
-    ("untagged-0.2.0", Release::Last, missions::give_untagged_orders_to_leavers),
+    ("untagged-0.2.0", Release::Fourth, missions::give_untagged_orders_to_leavers),
     ("outbox-0.1.0", Release::First, phones::queue_small_photos),
     ("outbox-0.2.0", Release::Second, phones::queue_small_photos),
     ("offline-order-0.2.0", Release::Second, phones::queue_an_order),
     ("encrypted-0.2.0", Release::Second, phones::use_an_encrypted_store),
-    ("unconfirmed-0.3.0", Release::Last, phones::leave_a_report_unconfirmed),
-    ("later-order-0.3.0", Release::Last, phones::read_the_later_of_two_orders),
+    ("unconfirmed-0.3.0", Release::Fourth, phones::leave_a_report_unconfirmed),
+    ("later-order-0.3.0", Release::Fourth, phones::read_the_later_of_two_orders),
     ("backup-0.1.0", Release::First, restores::go_on_after_a_backup),
     ("commit-0.2.0", Release::Second, restores::revoke_after_a_backup),
     ("lost-releaser-0.1.0", Release::First, restores::lose_a_releaser),
     ("edges-0.3.0", Release::Third, restrictions::replace_phones_and_leave),
     ("extensions-0.3.0", Release::Third, restrictions::extend_with_a_lost_key),
+    ("mail-0.4.0", Release::Fourth, mail::leave_some_of_each),
 ];
 
 impl Site {

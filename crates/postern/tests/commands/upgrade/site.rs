@@ -26,6 +26,7 @@ pub(super) enum Release {
     Second,
     Third,
     /// The oldest whose programs talk to the present ones.
+    Fourth,
     Last,
     Present,
 }
@@ -49,7 +50,8 @@ impl Release {
             Self::First => "../releases/0.1.0",
             Self::Second => "../releases/0.2.0",
             Self::Third => "../releases/0.3.0",
-            Self::Last => "../releases/0.4.0",
+            Self::Fourth => "../releases/0.4.0",
+            Self::Last => "../releases/0.5.0",
             Self::Present => ".",
         };
         let program = Path::new(POSTERN).with_file_name(folder).join(name);
@@ -61,7 +63,11 @@ impl Release {
 impl Site {
     /// A network of the last release, as [`Desk::with_devices`] makes it.
     pub(super) fn found(devices: &[&str]) -> Self {
-        let site = Self::new(Desk::bare(), Release::Last, Ipv4Addr::LOCALHOST, None);
+        Self::found_on(Release::Last, devices)
+    }
+
+    pub(super) fn found_on(release: Release, devices: &[&str]) -> Self {
+        let site = Self::new(Desk::bare(), release, Ipv4Addr::LOCALHOST, None);
         site.desk.cluster().start_all().unwrap();
         site.desk.enrol_together(devices);
         site
