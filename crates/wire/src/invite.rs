@@ -14,6 +14,8 @@ impl pb::Invite {
     /// White space is ignored, since mail and chat programs wrap long lines.
     pub fn from_text(text: &str) -> Result<Self, WireError> {
         let text: String = text.split_whitespace().collect();
+        // A link to the web app has it as its fragment.
+        let text = text.split_once('#').map_or(&*text, |(_, fragment)| fragment);
         let bytes = text.strip_prefix(PREFIX).and_then(|rest| URL_SAFE_NO_PAD.decode(rest).ok());
         bytes.and_then(|bytes| Self::decode(&bytes[..]).ok()).ok_or(WireError::Malformed("invite"))
     }

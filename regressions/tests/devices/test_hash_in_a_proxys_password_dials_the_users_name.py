@@ -14,7 +14,7 @@ import pytest
 from harness.http_proxy import start_proxy
 
 
-@pytest.mark.open_bug("phone-209")
+@pytest.mark.bug("phone-209")
 def test_a_password_with_a_hash_works_or_is_refused(deploy, control):
     """Control: it is written as `%23`. The user's name is `localhost`, so that no name server is asked."""
     net = deploy(partitions=8)

@@ -10,7 +10,7 @@ Cause: crates/device/src/client/mod.rs takes only the bare invite.
 import pytest
 
 
-@pytest.mark.open_bug("phone-209")
+@pytest.mark.bug("phone-209")
 def test_join_takes_what_device_add_prints(deploy, control):
     """Control: no `--app`."""
     net = deploy(partitions=8)

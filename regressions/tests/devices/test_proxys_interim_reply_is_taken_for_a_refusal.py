@@ -9,7 +9,7 @@ import pytest
 from harness.http_proxy import start_proxy
 
 
-@pytest.mark.open_bug("phone-209")
+@pytest.mark.bug("phone-209")
 def test_a_device_connects_after_an_interim_reply(deploy, control):
     """Control: the proxy sends only the 200."""
     net = deploy(partitions=8)

@@ -27,6 +27,10 @@ impl FromStr for Proxy {
 
     fn from_str(url: &str) -> Result<Self, Self::Err> {
         let wanted = "write the proxy like http://HOST:PORT, or http://USER:PASSWORD@HOST:PORT";
+        // The parser would end the host's part there, and take a user and a password of digits for host and port.
+        if url.contains(['#', '?']) {
+            return Err("in the proxy's user or password, write # as %23 and ? as %3F");
+        }
         let url = url.parse::<Uri>().map_err(|_| wanted)?;
         let (Some("http"), Some(authority), Some(port), "/") =
             (url.scheme_str(), url.authority(), url.port_u16(), url.path())
@@ -79,7 +83,13 @@ impl Transport for Proxied {
         let Some(response) = &mut self.response else { return self.inner.receive(sealed, plain) };
         let arrived = mem::take(sealed);
         response.extend_from_slice(arrived);
-        let Some(Status(status)) = take_head(response)? else { return Ok(()) };
+        let status = loop {
+            match take_head(response)? {
+                None => return Ok(()),
+                Some(Status(status)) if status.is_informational() => {}
+                Some(Status(status)) => break status,
+            }
+        };
         if !status.is_success() {
             return Err(io::Error::other(format!("the proxy answered {status}")));
         }
