@@ -59,6 +59,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "`postern status` has shown {{ $labels.code }} for five minutes, and gives the next step."
+      - alert: PosternKeyExpiring
+        expr: max(postern_authority_note{code="key_expiring"}) == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "An operator's key is about to end, and with it any job that uses it, such as the backups. `postern status` names it."
       - alert: PosternRevocationPending
         expr: max(postern_authority_revocation_committed) < max(postern_authority_revocation offset 30s)
         labels: { severity: page }

@@ -88,6 +88,8 @@ pub enum RelayState {
     Removed,
     Revoked,
     WrittenOff,
+    /// Logged, and NOT committed: other relays may still trust it.
+    RevocationPending,
 }
 
 /// The worst that the leader knows of a relay.

@@ -89,6 +89,7 @@ fn describe_diagnosis(snapshot: &mut Snapshot, logic: &postern_authority::Metric
         "code",
         &logic.problem_codes,
     );
+    snapshot.flags("note", "1 for each kind of note that `postern status` gives", "code", &logic.note_codes);
 }
 
 fn describe_raft(snapshot: &mut Snapshot, node: &Node) {

@@ -18,4 +18,5 @@ pub struct Metrics {
     pub time_in_doubt: bool,
     pub diagnosis: Diagnosis,
     pub problem_codes: Vec<String>,
+    pub note_codes: Vec<String>,
 }

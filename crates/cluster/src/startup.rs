@@ -75,8 +75,15 @@ impl Cluster {
             found.arg("--admin").arg(self.folder.founder_file()).args(["authority", "found", "--root-key"]);
             run(found.arg(self.dir().join("root.key")))?;
         }
-        let gone =
-            |state| matches!(state, RelayState::Removed | RelayState::Revoked | RelayState::WrittenOff);
+        let gone = |state| {
+            matches!(
+                state,
+                RelayState::Removed
+                    | RelayState::Revoked
+                    | RelayState::RevocationPending
+                    | RelayState::WrittenOff
+            )
+        };
         let gone: HashSet<_> =
             status.relays.iter().filter(|relay| gone(relay.state)).map(|relay| &relay.name).collect();
         let relays: Vec<_> = relays.into_iter().filter(|node| !gone.contains(&node.name)).collect();

@@ -78,7 +78,7 @@ def test_a_commit_that_no_relay_heard_of_stays_in_force_and_is_made_again_after_
     assert net.op("device", "show", "ana").last["device"]["state"] == "revoked"
 
 
-@pytest.mark.open_bug("console-10")
+@pytest.mark.bug("console-10")
 def test_no_relay_is_listed_as_revoked_before_the_commit(net, control):
     if not control:
         net.nodes.kill("south-0", "west-0")

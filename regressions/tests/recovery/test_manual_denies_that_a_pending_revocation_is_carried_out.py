@@ -21,7 +21,7 @@ from harness.outages import PENDING, relays_return
 CLAIM = "may exit with 3. **Such a request is not carried out, then or later.**"
 
 
-@pytest.mark.open_bug("restore-212")
+@pytest.mark.bug("restore-212")
 def test_the_manual_is_true_of_a_revocation_that_exits_with_3(deploy, control):
     """Control: it selects a mission, and not a name."""
     net = deploy(partitions=8)

@@ -14,7 +14,7 @@ import pytest
 from harness.command import need, wait_for
 
 
-@pytest.mark.open_bug("restore-213")
+@pytest.mark.bug("restore-213")
 def test_each_code_of_status_is_in_the_metrics(net, control):
     if control:
         net.nodes.kill("west-0")

@@ -5,15 +5,15 @@ key.
 
 Promise: docs/authority.md says to take a backup *after* each change of key, and the step contradicts that.
 
-Cause: the order in docs/upgrading.md. A fix is to that page, so this scene only shows the effect.
+Cause: the order in docs/upgrading.md. The scene follows that page.
 """
 
 import pytest
 
-from harness.command import released
+from harness.command import ROOT, released
 
 
-@pytest.mark.open_bug("restore-222")
+@pytest.mark.bug("restore-222")
 def test_the_backup_of_step_5_restores_unaided(deploy, control):
     """Control: the backup is taken last."""
     net = deploy(released("0.4.0"), partitions=8)
@@ -22,5 +22,7 @@ def test_the_backup_of_step_5_restores_unaided(deploy, control):
     backup = net.backup()
     folders = [net.root / "offline" / name for name in net.nodes.authorities]
     net.op("authority", "rotate-key", "--root-key", net.root_key, "--vouch-for", *folders)
-    net.restore(net.backup("later") if control else backup)
+    manual = (ROOT / "docs/upgrading.md").read_text().partition("## From 0.4.0")[2].lower()
+    is_backup_last = control or manual.index("--vouch-for") < manual.index("take a new backup")
+    net.restore(net.backup("later") if is_backup_last else backup)
     assert net.becomes_well(30), net.advice()

@@ -22,7 +22,7 @@ from harness.machines import Machines
 from harness.outages import power_cut
 
 
-@pytest.mark.open_bug("restore-212")
+@pytest.mark.bug("restore-212")
 @pytest.mark.parametrize("missing", ["time", "signing key"])
 def test_a_write_off_says_what_it_has_done(deploy, control, missing):
     """Control: neither is missing. It also passes with exit code 3, if the command names the true next step."""

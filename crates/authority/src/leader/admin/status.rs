@@ -101,6 +101,9 @@ fn describe(call: &Call, findings: &Findings, connected: &BTreeSet<RelayId>, id:
         address: relay.address.clone(),
         state: match relay.duty {
             Duty::WrittenOff => RelayState::WrittenOff,
+            _ if relay.revoked.is_some_and(|it| super::pending::is_pending(call.state(), it)) => {
+                RelayState::RevocationPending
+            }
             _ if relay.revoked.is_some() => RelayState::Revoked,
             Duty::Removed => RelayState::Removed,
             _ if relay.key.is_none() => RelayState::Invited,

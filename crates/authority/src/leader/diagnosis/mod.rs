@@ -67,6 +67,7 @@ impl<'a> View<'a> {
         metrics.partitions_short = findings.survey.copies.short_of_copies;
         metrics.diagnosis = findings.diagnosis;
         metrics.problem_codes = findings.problems.into_iter().map(|problem| problem.code).collect();
+        metrics.note_codes = findings.notes.into_iter().map(|note| note.code).collect();
         metrics.time_in_doubt = timekeeping.is_unknown() || timekeeping.wall_distance().is_some();
     }
 }

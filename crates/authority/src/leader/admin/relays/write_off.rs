@@ -58,7 +58,11 @@ pub(crate) fn write_off(call: &mut Call, write_off: WriteOff) -> Outcome {
         None => {}
     }
     changes.push(call.audit_with_reason("relay write-off", write_off.relays.join(", "), &write_off.reason));
-    call.log(changes, |_| done(Response::WrittenOff(outcome)))
+    call.log(changes, |call| {
+        let answer = |_: &mut Call| done(Response::WrittenOff(outcome));
+        // A leader that also lacks the time or the key feeds no relay, and the operator must get to that next step.
+        if call.reign.opening().is_open() { answer(call) } else { call.confirm_if_possible(answer) }
+    })
 }
 
 /// A write-off is final, so it does not guess which of two relays is meant.
