@@ -11,4 +11,4 @@
 **Test.** `test_a_pause_frees_nothing`, seen to fail.
 
 **Cost.** A phone that boots with its wall clock behind shows the same two counts as a paused one. If its count is from before a revocation that it has missed, what it queues before its next contact ends as `in_doubt`.
-A machine that boots with its wall clock ahead, and is then also paused, still has both counts late. No clock is left to tell.
+A machine that boots with its wall clock ahead, and is then also paused, has both counts late: [phone-360](phone-360-pause-after-a-fast-boot.md).

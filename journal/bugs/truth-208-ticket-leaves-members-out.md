@@ -14,6 +14,6 @@ A device that is offline connects for the call, so `sync` followed by `prepare` 
 **Dropped on paper.** Waiting only for a process's first directory leaves a running server that is cut off as wrong as before. Leaving a ticket open for joiners lets two copies give it different recipients.
 
 **Cost.** A round trip for each ticket to a mission. Greetings for orders are 200 ms apart, so the order itself can leave that much later.
-No ticket for a mission is made without a relay, or while the authority is out. Its order did not leave then before, either.
+No ticket for a mission is made without a relay, or while the authority is out. Its order did not leave then before, either. [phone-210](phone-210-order-stops-mail-in-an-outage.md) has since ended both.
 
 **Review.** 400 tickets, 100 at a time, all came, and each ticket straight after an invite had the new member. A frozen relay delayed one by 5.4 s. Elections showed phone-233.

@@ -21,3 +21,6 @@ No sender can tell these two histories apart. In one, the phone was off for 20 s
 was off for 20 s, and had its clock set right. Every clock reading is the same, and in the second the bundle has expired. So to send it in the first breaks P3 in the second.
 We also looked at the words alone. The sender hears *unknown* of a bundle that has expired by the time it is dated. To spare the recipient its `expired` notice, the bundle would have to leave no notice at all,
 or one of a cancellation, which would drop a backup's valid copy again.
+
+Nor can the sender call it unsent with what custodians say today. This was argued, and not built. The store may be a backup, whose original had the bundle accepted under a later expiry. Custodians then vouch that it was never handed over, and still hand it over.
+To block it would destroy an accepted bundle. It takes a new answer, that no custodian holds the bundle, and then a mark that each backup seeks before it sends what it has dated itself.

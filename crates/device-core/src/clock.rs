@@ -5,20 +5,25 @@ use std::time::Duration;
 use postern_wire::{BootId, BootTime, Entropy, Reading, Time, TimeBounds};
 
 use crate::Clocks;
-use crate::records::{Anchor, Era, Moment, Recount, Steps};
+use crate::records::{Anchor, Basis, Dates, Era, Moment, Recount, Steps};
 
 /// A relay's time may be this far from the device's own count. With the age at which a relay calls its lease
 /// stale, that makes the 10 s for which a lease holds.
 const DISAGREEMENT_MAX: Duration = Duration::from_secs(3);
 /// A bundle is dropped as expired no sooner than this before it certainly is.
 const EARLY_DROP_MAX: Duration = Duration::from_secs(1);
-const SAVE_INTERVAL: Duration = Duration::from_secs(600);
+/// After two reboots, the saved time is all that a bundle can be dated by.
+const SAVE_INTERVAL: Duration = Duration::from_secs(2);
 /// A saved time that is off by less is not worth a write.
 const SAVED_ERROR_MAX: Duration = Duration::from_millis(100);
 /// A reading that is wider dates no bundle, since its early bound would shorten the validity by as much.
 const DOUBT_MAX: Duration = Duration::from_secs(300);
 /// A first answer that took longer may have waited in the socket, as while the application was suspended.
 const FIRST_LAG_MAX: Duration = Duration::from_secs(2);
+/// After so many slow answers in a row, the link is taken to be slow, and bundles wait for no better one.
+const SLOW_ANSWERS_MAX: u32 = 3;
+/// A wall clock that nobody sets is off by no more than such a part of the time for which it runs.
+const WALL_DRIFT_DIVISOR: u32 = 10_000;
 
 /// What a new anchor says of the bundles that were dated by the one before it.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -52,7 +57,10 @@ pub(crate) struct Clock {
     reading: Reading,
     era: Era,
     footing: Footing,
-    was_answer_slow: bool,
+    /// In a row.
+    slow_answers: u32,
+    /// When a relay last showed that no closer time is to be had.
+    resigned_at: Option<BootTime>,
     utc_offset: Duration,
 }
 
@@ -76,6 +84,7 @@ impl Clock {
                 (Reading::exact(bounds, start.now), footing)
             }
         };
+        let was_slow = footing == Footing::Firm && is_loose(reading);
         Self {
             start,
             boot,
@@ -83,7 +92,8 @@ impl Clock {
             reading,
             era: saved.map(Anchor::era).unwrap_or_default(),
             footing,
-            was_answer_slow: false,
+            slow_answers: if was_slow { SLOW_ANSWERS_MAX - 1 } else { 0 },
+            resigned_at: None,
             utc_offset: saved.map(Anchor::utc_offset).unwrap_or_default(),
         }
     }
@@ -103,7 +113,18 @@ impl Clock {
 
     /// Whether the [count](Self::counted) rests on slow answers alone, and so may be seconds behind.
     pub(crate) fn may_lag(&self) -> bool {
-        self.was_answer_slow && self.reading.at(self.reading.answered).width() > FIRST_LAG_MAX
+        self.slow_answers > 0 && is_loose(self.reading)
+    }
+
+    /// Whether another answer may yet date the moment more closely.
+    pub(crate) fn awaits_prompt_answer(&self, moment: &Moment) -> bool {
+        self.may_lag()
+            && self.resigned_at.is_none_or(|at| moment.boot == self.boot && moment.since_boot > at.0)
+    }
+
+    /// What has been queued so far waits for no [prompt answer](Self::awaits_prompt_answer).
+    pub(crate) fn resign(&mut self, now: BootTime) {
+        self.resigned_at = Some(now);
     }
 
     /// What is to be believed of a time that rests on a relay's word. `None` if this clock speaks against it.
@@ -137,11 +158,15 @@ impl Clock {
         // A reading that overturns the count is a first one too.
         let is_same_era = std::mem::replace(&mut self.era, steps.era()) == steps.era();
         let is_borne_out = is_same_era && self.reading.at(now).meets(told.at(now));
-        self.was_answer_slow = now - told.asked > FIRST_LAG_MAX;
+        let is_slow = now - told.asked > FIRST_LAG_MAX;
+        self.slow_answers = if is_slow { self.slow_answers.saturating_add(1) } else { 0 };
+        if self.slow_answers >= SLOW_ANSWERS_MAX {
+            self.resign(now);
+        }
         let may_have_waited = match self.footing {
             Footing::Firm if is_borne_out => false,
             Footing::SlowAnswer if is_borne_out => told.asked < self.reading.answered,
-            _ => self.was_answer_slow,
+            _ => is_slow,
         };
         self.reading = if self.is_anchored() && is_same_era { self.reading.followed_by(told) } else { told };
         self.footing = if may_have_waited { Footing::SlowAnswer } else { Footing::Firm };
@@ -226,6 +251,29 @@ impl Clock {
         Recount::From { boot: self.boot, since_boot: now.0, era: self.era, forward: self.reading.at(now) }
     }
 
+    /// The same for a bundle that an earlier release has queued, if the saved anchor is the one that it counted from.
+    pub(crate) fn infer_recount(&self, dates: &Dates) -> Option<Recount> {
+        let (saved, era) = (self.saved?, dates.era?);
+        match &dates.basis {
+            Basis::Undated(Moment { boot, since_boot, wall, floor, .. }, _) => {
+                let forward = saved.reading().at(BootTime(saved.since_boot)).later_by(*wall - saved.wall);
+                (saved.boot != Some(*boot) && saved.bounds.early <= *floor).then_some(Recount::From {
+                    boot: *boot,
+                    since_boot: *since_boot,
+                    era,
+                    forward,
+                })
+            }
+            Basis::Validity | Basis::Deadline if !dates.may_differ() => {
+                let since_boot = saved.since_boot + (dates.signed_at - saved.bounds.early);
+                let forward = TimeBounds { early: dates.queued_after, late: dates.queued_by };
+                (dates.queued_after > saved.bounds.late + saved.lag + DISAGREEMENT_MAX)
+                    .then_some(Recount::From { boot: saved.boot?, since_boot, era, forward })
+            }
+            _ => None,
+        }
+    }
+
     /// Counts back to a moment once a new era has begun. The count forward to it is too late if the network's
     /// time has stood still, and the count back is if this clock has. So it takes both, and they must agree.
     pub(crate) fn finish_recount(&self, now: BootTime, recount: Recount) -> Option<Recount> {
@@ -236,7 +284,7 @@ impl Clock {
             return None;
         }
         let back = self.count_back(now, now.0.checked_sub(since_boot)?);
-        ((back.early - forward.late).max(forward.early - back.late) <= DISAGREEMENT_MAX)
+        (distance(back, forward) <= DISAGREEMENT_MAX)
             .then(|| Recount::Done { queued_after: back.early.min(forward.early), era: self.era })
     }
 
@@ -289,8 +337,23 @@ impl Clock {
 /// By more than any drift explains.
 fn are_apart(one: Reading, other: Reading) -> bool {
     let now = one.answered.max(other.answered);
-    let (one, other) = (one.at(now), other.at(now));
-    (one.early - other.late).max(other.early - one.late) > DISAGREEMENT_MAX
+    distance(one.at(now), other.at(now)) > DISAGREEMENT_MAX
+}
+
+fn distance(one: TimeBounds, other: TimeBounds) -> Duration {
+    (one.early - other.late).max(other.early - one.late)
+}
+
+fn is_loose(reading: Reading) -> bool {
+    reading.at(reading.answered).width() > FIRST_LAG_MAX
+}
+
+impl Moment {
+    /// The count forward is late if the wall clock was ahead at the boot, and the count back if the machine was paused. If
+    /// they differ, one of the two has happened, and nothing shows that the other has not.
+    pub(crate) fn is_borne_out(&self, forward: TimeBounds, back: TimeBounds) -> bool {
+        distance(forward, back) <= DISAGREEMENT_MAX + (forward.early - self.floor) / WALL_DRIFT_DIVISOR
+    }
 }
 
 impl Anchor {

@@ -25,8 +25,8 @@ use crate::store::BUSY_TIME_MAX;
 use crate::timing::earliest;
 use crate::utc::InUtc;
 use crate::{
-    Cancellation, Clocks, Config, Contact, Delay, Delivery, Draft, Error, Event, Expiry, Mode, Pending,
-    Recipients, Result, Sent, Settings, Status, Store, Ticket, ToMission, Wait,
+    Cancellation, Clocks, Config, Contact, Delay, Delivery, Draft, Error, Event, Expiry, FileInfo, Mode,
+    Pending, Recipients, Result, Sent, Settings, Status, Store, Ticket, ToMission, Wait,
 };
 
 const STORE_RETRY: Duration = Duration::from_secs(1);
@@ -280,10 +280,15 @@ impl Device {
         self.send(now, Draft { idempotency_key, ..order })
     }
 
-    /// If so, a send with it is a repeat or is refused, and its files need only be [described](crate::Attachment::described).
-    pub fn knows_key(&mut self, idempotency_key: &str) -> Result<bool> {
+    /// Those of the bundle that has the key, if one has. A send with it is then a repeat or is refused, and its files need
+    /// only be [described](crate::Attachment::described).
+    pub fn files_under_key(&mut self, idempotency_key: &str) -> Result<Option<Vec<FileInfo>>> {
         let key = records::idempotency().id(&self.parts.tx.me.blind(idempotency_key).0);
-        self.change(|parts| Ok(parts.tx.records.find(&key)?.is_some()))
+        self.change(|parts| {
+            let Some(bundle) = parts.tx.records.find(&key)? else { return Ok(None) };
+            let files = parts.tx.records.all(&records::sent_files().id(&bundle.0))?;
+            Ok(Some(files.into_iter().map(|file| file.listed.info).collect()))
+        })
     }
 
     /// Has a relay tell who is in the missions, unless one has since then. A relay that cannot is not asked again.

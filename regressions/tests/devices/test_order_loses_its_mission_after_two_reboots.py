@@ -42,11 +42,11 @@ def order_between_reboots(net, control, *terms):
     return net.recv("ana")
 
 
-@pytest.mark.open_bug("phone-221")
+@pytest.mark.bug("phone-221")
 def test_an_order_keeps_its_mission(net, control):
     assert [it.get("mission") for it in order_between_reboots(net, control).bundles] == ["ridge"]
 
 
-@pytest.mark.open_bug("phone-221")
+@pytest.mark.bug("phone-221")
 def test_a_validity_counts_from_the_last_contact_at_the_earliest(net, control):
     assert order_between_reboots(net, control, "--valid-for", "25s").texts == ["second"]

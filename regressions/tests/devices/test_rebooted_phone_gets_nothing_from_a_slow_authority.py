@@ -18,7 +18,7 @@ from harness.deployment import ZONES
 from harness.machines import Machines
 
 
-@pytest.mark.open_bug("phone-204")
+@pytest.mark.bug("phone-204")
 def test_a_rebooted_phone_gets_its_mail_while_the_authoritys_disks_are_slow(deploy, control):
     net = deploy(start=False)
     authority, phone = Machines(net, *net.nodes.authorities), Machines(net, "ana")

@@ -21,7 +21,7 @@ from harness.servers import Gateway
 RELAYS = ["north-0", "south-0", "west-0"]
 
 
-@pytest.mark.open_bug("truth-220")
+@pytest.mark.bug("truth-220")
 def test_a_repeat_gives_the_first_bundle_after_a_correction(deploy, control):
     net = deploy(partitions=8, start=False)
     machines = Machines(net, *net.nodes, *RELAYS)

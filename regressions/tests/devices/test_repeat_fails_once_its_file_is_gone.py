@@ -13,7 +13,7 @@ from harness.command import need
 from harness.files import attach, make_file
 
 
-@pytest.mark.open_bug("truth-240")
+@pytest.mark.bug("truth-240")
 def test_a_repeat_finds_its_bundle(net, control):
     """Control: the file is still there."""
     net.team("hq", "ana")

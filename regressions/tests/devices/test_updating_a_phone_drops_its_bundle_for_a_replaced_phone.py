@@ -20,7 +20,7 @@ from harness.machines import Machines
 from harness.outages import PENDING
 
 
-@pytest.mark.open_bug("phone-201")
+@pytest.mark.bug("phone-201")
 def test_updating_a_phone_drops_its_bundle_for_a_replaced_phone(deploy, control):
     """Control: the phone stays on 0.4.0."""
     old = released("0.4.0")

@@ -19,7 +19,7 @@ from harness.outages import PENDING
 OUTAGE = 60
 
 
-@pytest.mark.open_bug("restore-215")
+@pytest.mark.bug("restore-215")
 def test_revoked_mail_stays_off_the_new_grant(deploy, control):
     """Control: the machines boot with the right time."""
     net, old = deploy(partitions=8), released("0.4.0")

@@ -595,6 +595,9 @@ fn a_send_is_in_doubt_only_near_a_revocation_that_its_sender_had_missed() {
     let regranted = || Story::new().revoke(9.0, json!({"edges": [["a", "b"]]})).grant(11.0, FAR);
     doubted(Story::new()).breaks(&["progress"]);
     doubted(regranted()).passes();
+    let for_joiner = || doubted(Story::new()).line("addressed", 40.9, json!({"id": "x", "to": "b"}));
+    for_joiner().breaks(&["progress"]);
+    for_joiner().sent(40.2, "later", FAR).got(42.0, "later").passes();
     let verdict = json!({"device": "a", "asked_at": micros(29.0)});
     doubted(regranted().line("caught_up", 30.0, verdict)).breaks(&["progress"]);
 }

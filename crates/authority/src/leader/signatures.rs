@@ -215,6 +215,12 @@ fn grant(state: &State, index: GrantIndex) -> pb::Grant {
     let not_led = leavings.shared_but_not_led(grant).filter(|_| is_live);
     let follows_at =
         state.revocations.get(revocation).map_or(Time(0), |it| issued_by(state, it, grant.not_before));
+    let (stepped_before, stepped) = follows
+        .map(|_| (state.steps.sum_forward_by(follows_at), state.steps.sum_forward()))
+        .unwrap_or_default();
+    // The time may have been that far behind the sender's count.
+    let unread_steps =
+        if state.directory.reads_steps(grant.sender) { Default::default() } else { stepped - stepped_before };
     pb::Grant {
         not_led: not_led.flat_map(|it| missions.tag(it).0).collect(),
         explicit_until: state
@@ -237,9 +243,9 @@ fn grant(state: &State, index: GrantIndex) -> pb::Grant {
         issuer: state.operators.id(grant.issue.by).to_bytes(),
         issued_at: grant.issue.at.0,
         follows: follows.map(|(_, grant)| grant.to_bytes()).unwrap_or_default(),
-        follows_at: follows_at.0,
-        stepped_before_ms: follows.map_or(0, |_| state.steps.sum_forward_by(follows_at).as_millis() as u64),
-        stepped_ms: follows.map_or(0, |_| state.steps.sum_forward().as_millis() as u64),
+        follows_at: (follows_at + unread_steps).0,
+        stepped_before_ms: stepped_before.as_millis() as u64,
+        stepped_ms: stepped.as_millis() as u64,
         missions: (!named.is_empty()).then(|| tags.concat().into()),
         is_held,
         after_revocation,

@@ -298,6 +298,8 @@ pub(crate) enum Change {
     NoteAnswer(PublicKey, RequestId, Proto<pb::AnswerDossier>),
     /// What was held up under these has been repeated or given up.
     Settle(Vec<Stamp>),
+    /// The time has stepped forward, so grants that tell senders on release 0.4.0 of a revocation's time are issued again.
+    RedateRegrants,
 }
 
 impl Change {

@@ -510,6 +510,7 @@ impl State {
             Change::NoteLag(lag) => self.note_lag(lag.dossier(false)),
             Change::BoundBlindDates { by } => self.bound_blind_dates(*by),
             Change::NoteAnswer(key, request, answer) => self.note_answer(*key, *request, &answer.0),
+            Change::RedateRegrants => directory.redate_regrants(),
             Change::NoteGap(gap) => self.note_lag(gap.dossier(true)),
             Change::SetUtcOffset { at, offset, founded_at } => self.set_utc_offset(*at, *offset, *founded_at),
             Change::NoteLeavers(notes) => {

@@ -126,6 +126,21 @@ impl Steps {
         self.0.iter().filter(|it| it.is_forward() && it.at <= time).map(|it| it.length).sum()
     }
 
+    /// For a time that stood still while every machine was off, and is still that far `ahead`. The outage has hidden as much of
+    /// the error as it lasted, so it is what remains of the steps forward. If those do not explain the error, nothing
+    /// bounds the outage, and it counts as that long.
+    pub(crate) fn presumed_outage(&self, ahead: Duration) -> Duration {
+        let lags: Duration = self.0.iter().filter(|it| it.cause == Cause::Lag).map(|it| it.length).sum();
+        lags.checked_sub(self.utc_offset() + ahead).unwrap_or(ahead)
+    }
+
+    /// What makes up for steps that a checkpoint has signed, and of which no relay has a card. With a sum that it has had
+    /// before, phones would compare times across those.
+    pub(crate) fn lost_before(&self, newest: &pb::Checkpoint) -> Option<Lag> {
+        let at_most = Duration::from_millis(newest.stepped_ms).saturating_sub(self.sum_forward());
+        (!at_most.is_zero()).then(|| Lag { checkpoint: newest.number, until: newest.time().early, at_most })
+    }
+
     /// The earliest stamp that the moment which an operator names may bear. `time` has today's offset in it.
     ///
     /// Nobody knows when a lag began, nor whether a gap was one. And a date that the network had shown before it was

@@ -77,11 +77,16 @@ impl Directory {
         let [forward, utc_offset] =
             [checkpoint.stepped_ms, checkpoint.utc_offset_ms].map(Duration::from_millis);
         let steps = Steps { forward, utc_offset };
+        // The news may be of a joining, and no order from after that is to be dated before it.
+        let saved = self.known.anchor.filter(|_| checkpoint.directory <= self.known.directory);
         // Under a stale lease the time is the relay's word alone, and is taken only for want of any other.
         if let Some(time) = time.filter(|_| !stale || !tx.clock.is_sure())
-            && let Some(anchor) = tx.clock.set(time, steps, self.known.anchor)
+            && let Some(anchor) = tx.clock.set(time, steps, saved)
         {
             self.known_mut().anchor = Some(anchor);
+        }
+        if stale {
+            tx.clock.resign(tx.now);
         }
         self.checkpoint = self.checkpoint.max((signed.early, checkpoint.directory));
         Some(ShownLease {

@@ -302,6 +302,7 @@ impl Links {
             return;
         }
         parts.directory.note_handshake(peer, handshake);
+        let follows_unproven = self.serving.as_deref().is_some_and(Link::is_doubted);
         if let Some((rival, trouble)) = rival {
             // A stale relay hands nothing over, though it stores what is sent.
             let is_no_better = trouble == Some(Reason::CheckpointStale)
@@ -314,7 +315,9 @@ impl Links {
             self.end(parts, rival, Fault::Unhelpful);
         }
         self.serving = self.search.finish(id);
-        self.serving.iter_mut().for_each(|link| (link.serving, link.submitter.is_serving) = (true, true));
+        if let Some(link) = &mut self.serving {
+            (link.serving, link.submitter.is_serving, link.follows_unproven) = (true, true, follows_unproven);
+        }
         parts.outbox.edges.gain_link(welcome.salt);
         self.dismissal = None;
     }

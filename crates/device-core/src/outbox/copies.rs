@@ -4,7 +4,7 @@
 use std::mem::discriminant;
 
 use super::bundles::{forget, save, sent_bundle};
-use super::queue::awaits_joiners;
+use super::queue::{awaits_joiners, close_to_joiners};
 use super::{Sender, edges, files};
 use crate::records::{self, Caveat, CopyId, InLine, SentBundle, SentCopy, Stage, Subject, TakeBack, Topic};
 use crate::{Delivery, Event, Result, State};
@@ -71,7 +71,9 @@ pub(super) fn let_go(s: &mut Sender, mut sent: SentBundle) -> Result<()> {
     if sent.queued == 0 && sent.key.take().is_some() {
         s.tx.needs_scrub = true;
         s.tx.records.delete(&records::bodies().id(&bundle.0))?;
-        s.lines.stop_addressing(s.tx, sent.number)?;
+        if s.lines.is_unaddressed(sent.number) {
+            close_to_joiners(s, &sent)?;
+        }
     }
     if sent.unsettled == 0 {
         if s.tx.config.remember_sent.is_zero() {

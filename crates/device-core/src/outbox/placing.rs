@@ -10,7 +10,7 @@ use super::fate::{give_up, last_word, was_given_up};
 use super::queue::{dated, follows_revocation, may_come_unmarked, note_turn, sign_in_turn};
 use super::{Sender, set_aside};
 use crate::directory::takes_orders;
-use crate::records::{Basis, CopyId, Edge, InLine, SentBundle, SentCopy, Stage, Waiting};
+use crate::records::{Basis, CopyId, Edge, InLine, Joiners, SentBundle, SentCopy, Stage, Waiting};
 use crate::transaction::Transaction;
 use crate::{Result, State};
 
@@ -36,9 +36,10 @@ enum Cause {
 
 /// For a copy that is being queued. It skips the line if nothing stands in its way.
 pub(super) fn place_or_wait(s: &mut Sender, sent: &SentBundle, id: CopyId, name: &str) -> Result<()> {
-    let (waiting, can_date) = (s.edges.address(s.directory, name), s.tx.clock.can_date());
+    let waiting = s.edges.address(s.directory, name);
+    let is_dated = !matches!(sent.dates.basis, Basis::Undated(..));
     let is_stepped = await_step(s, sent, name);
-    let is_next = can_date && !is_stepped && !s.lines.has(name) && !s.lines.awaits_members(sent.number);
+    let is_next = is_dated && !is_stepped && !s.lines.has(name) && !s.lines.awaits_members(sent.number);
     if let Some(grant) = waiting.meant_for.filter(|grant| is_next && !s.directory.is_held(*grant))
         && let Some(seq) = place(s, sent, id, true, grant)?
     {
@@ -49,7 +50,7 @@ pub(super) fn place_or_wait(s: &mut Sender, sent: &SentBundle, id: CopyId, name:
             &SentCopy::new(name, State::Queued, Stage::Placed { grant, seq, is_unanswered: false }),
         );
     }
-    if waiting.meant_for.is_none() || !can_date {
+    if waiting.meant_for.is_none() || !is_dated {
         s.lines.await_checkpoint(name);
     }
     s.lines.note_own(sent.number);
@@ -268,6 +269,10 @@ fn decide(
         None if waiting.meant_for == Some(grant) || has_expired || copy.take_back.is_pending() => Go(grant),
         None => match was_given_up(s, sent, id, grant) {
             None => Stay(Cause::Other),
+            // Another server may have given the joiner her copy before it cancelled the ticket.
+            Some(true) if dates.basis == Basis::Ticket && sent.joiners != Joiners::None => {
+                GiveUp(State::Unknown)
+            }
             Some(true) => GiveUp(State::InDoubt),
             Some(false) => Go(grant),
         },

@@ -42,6 +42,9 @@ pub(crate) struct SentBundle {
     pub is_urgent: bool,
     #[serde(deserialize_with = "added_later")]
     pub recount: Option<Recount>,
+    /// In UTC, as a keyed send has asked for it.
+    #[serde(deserialize_with = "added_later")]
+    pub deadline: Option<Time>,
 }
 
 /// Dates a bundle in a later era than its [`Dates`] were counted from.
@@ -52,6 +55,8 @@ pub(crate) enum Recount {
     From { boot: BootId, since_boot: Duration, era: Era, forward: wire::TimeBounds },
     /// The earliest that it can have been queued, counted back from a time of that era.
     Done { queued_after: Time, era: Era },
+    /// Its clocks have disagreed, so only this time had surely passed.
+    Floor(Time),
 }
 
 #[derive(Serialize, Deserialize)]

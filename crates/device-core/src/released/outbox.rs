@@ -185,6 +185,7 @@ fn convert(s: &mut Sender, lists: &Lists, old: Bundle) -> Result<()> {
         lists_files: false,
         is_urgent: false,
         recount: None,
+        deadline: None,
         number: old.number,
         dates: Dates {
             queued_after: old.queued_after,

@@ -34,9 +34,11 @@ impl Client {
         for (draft, paths) in bundles {
             Attachment::check_count(draft.files.len() + paths.len())?;
             let key = draft.idempotency_key.filter(|_| !paths.is_empty());
-            if key.map_or(Ok(false), |key| self.write(|device| device.knows_key(key)))? {
-                let files: Result<Vec<_>> = paths.iter().map(|path| self.describe(path.as_ref())).collect();
-                described.push(Some(files?));
+            if let Some(firsts) =
+                key.map_or(Ok(None), |key| self.write(|device| device.files_under_key(key)))?
+            {
+                let describe = |(index, path): (usize, &P)| self.describe(path.as_ref(), firsts.get(index));
+                described.push(Some(paths.iter().enumerate().map(describe).collect::<Result<Vec<_>>>()?));
             } else {
                 described.push(None);
                 to_copy.extend(*paths);
@@ -52,8 +54,14 @@ impl Client {
         })
     }
 
-    fn describe(&self, path: &Path) -> Result<Attachment> {
-        let (mut file, name) = open(path)?;
+    /// A repeat's file that is gone is taken for the `first` one's of that name, since an error would say that nothing was sent.
+    fn describe(&self, path: &Path, first: Option<&FileInfo>) -> Result<Attachment> {
+        let (mut file, name) = match (open(path), first) {
+            (Err(Error::Io(_)), Some(first)) if path.ends_with(&first.name) => {
+                return Ok(Attachment::described(first.clone()));
+            }
+            (opened, _) => opened?,
+        };
         let mut sealer = self.lock()?.device.begin_file(name, &media_type_of(name))?;
         let mut piece = Vec::with_capacity(PIECE_BYTES);
         loop {

@@ -262,3 +262,80 @@ fn a_pause_frees_nothing_that_was_queued_without_the_time() {
         assert!(alice.submits().iter().all(|it| envelope(it).header().grant == grant), "{stepped:?}");
     }
 }
+
+/// Alice boots with her wall clock that far ahead, queues a bundle, and is paused for so long, through a regrant.
+fn revives_after_a_pause(ahead: Duration, pause: Duration) -> bool {
+    let (mut authority, mut alice, _, grant) = pair();
+    crate::bad_days::power_on(&mut alice, MINUTE, EPOCH + MINUTE + ahead, 2);
+    alice.send("before");
+    authority.regrant(grant, alice.time() + 2 * MINUTE, alice.time() + 2 * MINUTE);
+    alice.booted_after += pause;
+    alice.connect(&authority, Mode::SendOnly);
+    alice.submits().iter().any(|it| envelope(it).header().grant != grant)
+}
+
+#[test]
+fn a_pause_frees_nothing_though_the_wall_clock_was_ahead_at_the_boot() {
+    for ahead in [5 * MINUTE, HOUR] {
+        assert!(!revives_after_a_pause(ahead, 10 * MINUTE), "{ahead:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "phone-361")]
+fn nor_does_one_that_lasts_just_as_long_as_the_clock_was_ahead() {
+    assert!(!revives_after_a_pause(10 * MINUTE, 10 * MINUTE), "phone-361");
+}
+
+#[test]
+fn nor_does_a_second_pause_once_the_bundle_is_dated() {
+    let (mut authority, mut alice, _, grant) = pair();
+    authority.hold(grant, true);
+    expiries(&mut alice, &authority);
+    crate::bad_days::power_on(&mut alice, MINUTE, EPOCH + MINUTE, 2);
+    alice.send("before");
+    authority.regrant(grant, alice.time() + 2 * MINUTE, alice.time() + 2 * MINUTE);
+    alice.booted_after += 10 * MINUTE;
+    alice.set_mode(Mode::SendOnly);
+    alice.answer(Down::Welcome(authority.welcome("north", alice.time())));
+    alice.answer_challenge(&authority);
+    alice.set_mode(Mode::Offline);
+    alice.booted_after += 10 * MINUTE;
+    assert_eq!(expiries(&mut alice, &authority), []);
+}
+
+#[test]
+fn a_wall_clock_that_has_drifted_for_a_week_still_bears_out_mail_for_a_new_grant() {
+    let (mut authority, mut alice, _, grant) = pair();
+    authority.regrant(grant, EPOCH + HOUR, EPOCH + HOUR);
+    crate::bad_days::power_on(&mut alice, 168 * HOUR, EPOCH + 168 * HOUR + MINUTE / 2, 2);
+    let sent = alice.send("after");
+    expiries(&mut alice, &authority);
+    assert_eq!(alice.state(sent), State::Accepted);
+}
+
+#[test]
+fn a_keyed_repeat_finds_its_bundle_after_a_correction() {
+    let (mut authority, mut alice, _) = alice_who_heard(Duration::ZERO);
+    let send = |alice: &mut Phone, deadline| {
+        alice.device.send_until(alice.now, &["bob".into()], b"", deadline, Some("key")).map(|it| it.id)
+    };
+    let first = send(&mut alice, EPOCH + 3 * HOUR);
+    expiries(&mut alice, &authority);
+    authority.utc_offset = HOUR;
+    expiries(&mut alice, &authority);
+    assert_eq!(send(&mut alice, EPOCH + 3 * HOUR), first);
+    assert!(send(&mut alice, EPOCH + 4 * HOUR).is_err());
+}
+
+#[test]
+fn after_two_reboots_a_validity_counts_from_the_last_contact() {
+    let (authority, mut alice, _, _) = pair();
+    alice.wait(5 * MINUTE);
+    expiries(&mut alice, &authority);
+    crate::bad_days::power_on(&mut alice, 6 * MINUTE, EPOCH + 6 * MINUTE, 2);
+    alice.send_for(&["bob"], b"", 3 * MINUTE);
+    crate::bad_days::power_on(&mut alice, 7 * MINUTE, EPOCH + 7 * MINUTE, 3);
+    let left = expiries(&mut alice, &authority)[0] - alice.time();
+    assert!((MINUTE - millis(1_000)..=MINUTE).contains(&left), "{left:?}");
+}

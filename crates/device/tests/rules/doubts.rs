@@ -240,23 +240,23 @@ fn only_a_bundle_whose_date_is_sure_is_called_expired() {
 }
 
 /// Each answer waits in the socket of a sender that gets no CPU, so the time in it is behind by as much.
-/// What Bob gets 5 s before a bundle's expiry, if each answer that told Alice the time took 7 s.
-fn story_after_slow_answers() -> Vec<String> {
+/// What Bob gets 5 s before a bundle's expiry, if the answers that told Alice the time took so many seconds.
+fn story_after_answers(lags: [u64; 3]) -> Vec<String> {
     let (authority, mut alice, mut bob, _) = pair();
     let lag = millis(7_000);
     // A wall clock that is as far behind spares it the challenge.
     power_on(&mut alice, 2 * HOUR, (EPOCH + 2 * HOUR).before(lag), 2);
-    let true_expiry = alice.time() + millis(26_000);
-    alice.send_for(&["bob"], b"1", millis(26_000));
+    let true_expiry = alice.time() + millis(40_000);
+    alice.send_for(&["bob"], b"1", millis(40_000));
     alice.set_mode(Mode::SendOnly);
     alice.shake_hands();
-    for _ in 0..2 {
+    for lag in lags {
         while !alice.drain().iter().any(|it| matches!(it, Up::Hello(_))) {
             assert!(alice.time() < true_expiry, "it does not ask for the time");
             alice.wait(millis(100));
         }
         let welcome = authority.welcome("north", alice.time());
-        alice.now = alice.now + lag;
+        alice.now = alice.now + millis(1_000 * lag);
         alice.hear(Down::Welcome(welcome));
         alice.hear_directory(&authority);
     }
@@ -270,13 +270,38 @@ fn story_after_slow_answers() -> Vec<String> {
 
 #[test]
 fn a_bundle_that_slow_answers_have_dated_is_not_called_expired_before_its_time() {
-    assert_eq!(story_after_slow_answers(), ["1 unknown"]);
+    assert_eq!(story_after_answers([7; 3]), ["1 unknown"]);
 }
 
 #[test]
 #[should_panic(expected = "phone-205")]
 fn slow_answers_shorten_no_validity() {
-    assert_eq!(story_after_slow_answers(), ["1"], "phone-205");
+    assert_eq!(story_after_answers([7; 3]), ["1"], "phone-205");
+}
+
+#[test]
+fn a_prompt_answer_after_slow_ones_gives_a_bundle_its_whole_validity() {
+    assert_eq!(story_after_answers([7, 7, 0]), ["1"]);
+}
+
+#[test]
+fn a_slow_answer_shortens_nothing_that_is_queued_after_it() {
+    for is_restarted in [false, true] {
+        let (authority, mut alice, _, _) = pair();
+        alice.wait(HOUR);
+        alice.set_mode(Mode::SendOnly);
+        alice.shake_hands();
+        let welcome = authority.welcome("north", alice.time());
+        alice.now = alice.now + millis(7_000);
+        alice.hear(Down::Welcome(welcome));
+        alice.set_mode(Mode::Offline);
+        if is_restarted {
+            alice.restart();
+        }
+        let sent = alice.send("1");
+        alice.post(&authority);
+        assert_eq!(alice.device.sent(sent.id).unwrap().unwrap().expires_at, alice.time() + HOUR);
+    }
 }
 
 #[test]

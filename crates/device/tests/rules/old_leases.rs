@@ -194,3 +194,20 @@ fn a_proof_that_waited_in_the_socket_dates_nothing_where_it_overturns_the_count(
     alice.hear(Down::Welcome(authority.proof(Nonce::parse(&hello.challenge).unwrap(), "north", signed_at)));
     assert!(!alice.device.knows_time());
 }
+
+#[test]
+fn the_second_relay_that_is_doubted_gets_as_long_as_a_slow_authority_takes() {
+    let (authority, _, mut bob, _) = pair();
+    crate::bad_days::power_on(&mut bob, HOUR, EPOCH + 2 * HOUR, 2);
+    bob.set_mode(Mode::Collect);
+    for wait in [2_000, 5_000] {
+        bob.link = bob.newest_link();
+        bob.answer(Down::Welcome(authority.welcome(&bob.wires.dialled[bob.link.0 as usize], bob.time())));
+        bob.wait(millis(wait));
+    }
+    assert_eq!(bob.open_addresses().len(), 1, "it looks for a third");
+    assert!(bob.answer_challenge(&authority));
+    bob.hear_directory(&authority);
+    bob.verdict(CAUGHT_UP);
+    assert_eq!(bob.device.status().delay, None);
+}

@@ -135,3 +135,30 @@ fn a_joiner_gets_the_file_of_an_order_that_left_in_an_outage() {
     alice.post(&authority);
     assert_eq!(file_states(&mut alice, sent, "carol"), [FileState::Accepted]);
 }
+
+#[test]
+fn a_later_bundle_that_has_expired_keeps_no_order_from_a_joiner() {
+    let (mut authority, mut alice, _, _, to_carol) = with_outsider();
+    let sent = order(&mut alice, b"order");
+    alice.send_for(&["carol"], b"brief", millis(1_000));
+    alice.wait(millis(5_000));
+    authority.name_missions(to_carol, &["ridge"]);
+    alice.post(&authority);
+    assert_eq!(states(&mut alice, sent), ["bob accepted", "carol accepted"]);
+}
+
+#[test]
+fn a_standby_that_cancels_an_open_ticket_takes_it_back_from_joiners_too() {
+    let (mut authority, mut alice, _, _, to_carol) = with_outsider();
+    alice.device.set_failover(true).unwrap();
+    let standby = alice.store.snapshot();
+    connect_in_outage(&mut alice, &authority);
+    let ticket = alice.device.prepare(alice.now, Recipients::Mission("ridge"), b"go", EPOCH + HOUR).unwrap();
+    authority.name_missions(to_carol, &["ridge"]);
+    alice.restore(standby);
+    alice.device.send_prepared(alice.now, &ticket, b"go").unwrap();
+    alice.device.cancel(ticket.id(), &[]).unwrap();
+    alice.connect(&authority, Mode::SendOnly);
+    let is_for_carol = |it: &Up| matches!(it, Up::Cancel(it) if it.take_back && it.grant == to_carol.0[..]);
+    assert!(alice.drain().iter().any(is_for_carol));
+}

@@ -84,10 +84,11 @@ pub(super) struct Ready {
 }
 
 impl Draft {
-    pub(super) fn open(self, context: &Context) -> Result<Ready> {
+    /// A repeat's files may be gone.
+    pub(super) fn open(self, context: &Context, may_be_repeat: bool) -> Result<Ready> {
         let Self { mut words, mission, valid_for, valid_until, file, urgent, marks } = self;
         let paths = words.take_paths(file.is_some())?;
-        if let Some(path) = paths.iter().find(|path| !Path::new(path).is_file()) {
+        if let Some(path) = paths.iter().find(|path| !may_be_repeat && !Path::new(path).is_file()) {
             bail!(bad_input(format!("{path:?} is no file")));
         }
         let (names, text) = words.read(file.is_some(), marks.ack.is_none() && paths.is_empty())?;

@@ -19,7 +19,7 @@ pub(crate) struct Options {
 
 pub(crate) fn run(Options { draft }: Options, context: &Context) -> Result<()> {
     let Ready { device, to, mission, payload, paths, valid_for, deadline, urgent, .. } =
-        draft.open(context)?;
+        draft.open(context, false)?;
     if !paths.is_empty() {
         return Err(bad_input("a ticket cannot have files"));
     }

@@ -44,7 +44,7 @@ fn read_ticket(text: String) -> Result<Ticket> {
 pub(crate) fn run(Options { draft, idempotency_key, ticket }: Options, context: &Context) -> Result<()> {
     let ticket = ticket.map(read_ticket).transpose()?;
     let Ready { device, to, mission, payload, paths, valid_for, deadline, urgent, has_earlier } =
-        draft.open(context)?;
+        draft.open(context, idempotency_key.is_some())?;
     // Not by a sync, which would first fetch the last order's receipt from every member.
     let timeout = if mission.is_some() {
         contacts::refresh_by(&device, context, |it| device.wait_for_contacts(it))?

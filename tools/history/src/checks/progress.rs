@@ -5,6 +5,7 @@ use super::Check;
 use crate::Finding;
 use crate::context::Context;
 use crate::edge::{Edge, Parcel};
+use crate::records::Word;
 use crate::timeline::{NEVER, Orders};
 
 pub(super) const CHECK: Check = Check { name: "progress", unit: "sends and devices", each_edge, overall };
@@ -15,8 +16,9 @@ fn each_edge(edge: &Edge, finding: &mut Finding) {
     {
         finding.violation(|| format!("{} was sent under a grant, and withheld", edge.describe(parcel)));
     }
-    for parcel in edge.parcels.iter().filter(|parcel| parcel.doubted_at != NEVER && !may_doubt(edge, parcel))
-    {
+    for parcel in edge.parcels.iter().filter(|parcel| {
+        parcel.doubted_at != NEVER && !may_doubt(edge, parcel) && !may_be_overtaken(edge, parcel)
+    }) {
         finding.violation(|| format!("{} was given up as in doubt, with no cause", edge.describe(parcel)));
     }
     let end = edge.context.settled_at();
@@ -52,6 +54,16 @@ fn may_doubt(edge: &Edge, parcel: &Parcel) -> bool {
     let by = parcel.doubted_at + edge.context.clock_error;
     let mut revocations = edge.permission.orders.revocations.iter();
     revocations.any(|it| it.asked <= by && !edge.sender_knew(it, parcel.sent.at))
+}
+
+/// Whether it is an order whose sender learnt of this member only after it had queued a later bundle for her.
+fn may_be_overtaken(edge: &Edge, parcel: &Parcel) -> bool {
+    let mut addressed = parcel.answers.iter().filter(|it| it.word == Word::Addressed);
+    addressed.any(|it| {
+        edge.parcels
+            .iter()
+            .any(|other| other.sent.id != parcel.sent.id && (parcel.sent.at..it.at).contains(&other.sent.at))
+    })
 }
 
 fn overall(context: &Context, finding: &mut Finding) {

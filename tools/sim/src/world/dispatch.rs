@@ -127,7 +127,11 @@ impl World {
             };
         let (at, is_first) = (self.phone_time(), !self.observer.senders.contains_key(&id));
         if is_first {
+            let line = self.observer.history.len();
             self.record_sent(host, draft, sent, order.prepared_at);
+            if ticket.is_open() {
+                self.note_order(host, id, line);
+            }
         }
         if !is_first || at > order.prepared_at {
             trace::count(if is_first {

@@ -23,7 +23,10 @@ pub(super) fn confirm_time(call: &mut Call, own: Time) -> Outcome {
     // Either may be somewhat off, so the bounds cover both.
     let time = wall.covering(TimeBounds { early: own, late: own });
     let old = call.reign.opening().time_so_far(call.turn, call.reign.timekeeping());
-    let ahead = if time.late < old.early { lead_over(old, time) } else { Duration::ZERO };
+    let mut ahead = if time.late < old.early { lead_over(old, time) } else { Duration::ZERO };
+    if !ahead.is_zero() && call.reign.timekeeping().carried_time(call.turn, old).is_none() {
+        ahead += call.state().steps.presumed_outage(ahead);
+    }
     let clock = Clock::set(time.later_by(ahead), call.turn.now).ok_or_else(|| {
         let seconds = time.width().as_secs_f32().round();
         check::refused(format!(

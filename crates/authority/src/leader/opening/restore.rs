@@ -494,12 +494,14 @@ impl Restoring {
         let (checkpoint, directory) = hearing.fresh_numbers(state, time);
         // A node with the lost log must see that this one is later, however soon it began, and on whatever clock.
         let checkpoint = checkpoint.saturating_add(2 * UNCOMMITTED_CHECKPOINTS_MAX);
-        let changes = vec![
+        let mut changes =
+            Vec::from_iter(state.steps.lost_before(&hearing.newest_believed(state)).map(Change::NoteGap));
+        changes.extend([
             Change::SkipNumbers { checkpoint, directory },
             Change::Rank(hearing.highest_rank(state)),
             Change::Reopen { until: time, spared: self.spared(state) },
             audit(turn, "authority", "recovery ends", String::new(), None),
-        ];
+        ]);
         hearing.learn(turn, log, changes);
     }
 

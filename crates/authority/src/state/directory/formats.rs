@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use postern_wire::{PublicKey, UNSTATED_DEVICE_VERSION};
 
-use super::{DeviceIndex, Directory};
+use super::{DeviceIndex, Directory, Grant, GrantIndex, Item};
 
 /// Only devices that have stated more than [`UNSTATED_DEVICE_VERSION`].
 pub(crate) type VersionsRead = Arc<BTreeMap<DeviceIndex, u32>>;
@@ -14,6 +14,25 @@ impl Directory {
     /// As its card has it: 0 if the device has stated none.
     pub(crate) fn stated_version(&self, device: DeviceIndex) -> u32 {
         self.versions_read.get(&device).copied().unwrap_or(0)
+    }
+
+    /// Release 0.4.0 compares its count with a revocation's time, whatever steps lie between them.
+    pub(crate) fn reads_steps(&self, device: DeviceIndex) -> bool {
+        self.stated_version(device) > UNSTATED_DEVICE_VERSION || self.devices()[device].keys.is_none()
+    }
+
+    /// The live grants whose revocation's time must follow each step, since their senders read none.
+    pub(crate) fn regrants_to_redate(&self) -> impl Iterator<Item = GrantIndex> {
+        let is_concerned = |index, grant: &Grant| {
+            !self.reads_steps(grant.sender)
+                && !self.edges().is_dead(grant)
+                && self.predecessor(index).is_some()
+        };
+        self.grants().indexed().filter_map(move |(index, grant)| is_concerned(index, grant).then_some(index))
+    }
+
+    pub(in crate::state) fn redate_regrants(&mut self) {
+        Vec::from_iter(self.regrants_to_redate()).into_iter().for_each(|it| self.republish(Item::Grant(it)));
     }
 
     /// Whether that word of the phone with this key is news.

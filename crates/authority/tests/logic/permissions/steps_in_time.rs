@@ -12,7 +12,7 @@ impl Rig {
     }
 
     /// Sets the time that the network shows that far from the true one.
-    fn step_time(&mut self, skew_ms: i64) {
+    pub(crate) fn step_time(&mut self, skew_ms: i64) {
         self.shift_clocks(skew_ms);
         self.run(seconds(1));
         self.obey(Request::ConfirmClocks { now: Time(self.true_time().0.saturating_add_signed(skew_ms)) });
@@ -86,7 +86,6 @@ fn a_grant_keeps_its_length_across_a_correction_also_after_a_restore() {
 }
 
 #[test]
-#[should_panic(expected = "restore-214")]
 fn a_grant_ends_during_a_power_cut_though_the_time_was_ahead() {
     let outlasts_the_cut = |ahead_ms| {
         let mut rig = ridge();
@@ -99,6 +98,19 @@ fn a_grant_ends_during_a_power_cut_though_the_time_was_ahead() {
     };
     assert!(!outlasts_the_cut(0));
     assert!(!outlasts_the_cut(HOUR_MS), "restore-214: a grant for five minutes holds after ten");
+    assert!(!outlasts_the_cut(660_000), "the outage has hidden most of the error");
+}
+
+/// Every clock then shows what it would after a shorter cut, had the time been right.
+#[test]
+#[should_panic(expected = "restore-360")]
+fn it_does_too_if_the_cut_is_longer_than_the_error() {
+    let mut rig = ridge();
+    rig.step_time(500_000);
+    rig.obey(Request::AddGrants(rows_for(&[("hq", "ana")], 300_000)));
+    let mail = rig.mail_by_network_time("hq", "ana");
+    rig.power_cut(600);
+    assert!(!rig.hands_over(mail), "restore-360");
 }
 
 #[test]
@@ -117,7 +129,8 @@ fn the_signed_time_never_goes_back_and_operators_see_utc() {
         for _ in 0..2 {
             let after = rig.relays[0].checkpoint().clone();
             assert!(after.time_early > before.time_late, "{after:?}");
-            assert!(after.stepped_ms.abs_diff(5 * HOUR_MS as u64) < 20_000, "{after:?}");
+            let outage_ms = if is_by_reboot { 60_000 } else { 0 };
+            assert!(after.stepped_ms.abs_diff(5 * HOUR_MS as u64 + outage_ms) < 20_000, "{after:?}");
             assert!((after.time_early - after.utc_offset_ms).abs_diff(rig.true_time().0) < 1_000);
             let status = rig.status();
             assert!((status.time.early..=status.time.late).contains(&rig.true_time()), "{status:?}");
@@ -461,4 +474,20 @@ fn a_device_that_only_a_corrected_gap_puts_after_the_loss_is_not_revoked() {
     restrict.selection = Selection { issued_by: Some("kim".into()), since, ..restrict.selection };
     rig.obey(Request::Restrict(restrict));
     assert_eq!(rig.show("cy").device.state, DeviceState::Suspended);
+}
+
+#[test]
+fn a_restore_does_not_lower_the_sum_of_steps() {
+    for has_lost_card in [false, true] {
+        let mut rig = ridge();
+        rig.run(seconds(1));
+        let (backup, before) = (rig.backup(), rig.relays.clone());
+        rig.power_cut(600);
+        let stepped_ms = rig.relays[0].checkpoint().stepped_ms;
+        for (relay, old) in rig.relays.iter_mut().zip(before).filter(|_| has_lost_card) {
+            (relay.cards, relay.grants, relay.cursors) = (old.cards, old.grants, old.cursors);
+        }
+        rig.restore_from(&backup);
+        assert_eq!(rig.relays[0].checkpoint().stepped_ms, stepped_ms, "{has_lost_card}");
+    }
 }

@@ -46,7 +46,9 @@ pub(super) fn date(tx: &mut Transaction, valid_for: Duration, basis: Basis) -> R
         basis,
         is_repeat: false,
     };
-    if !tx.clock.can_date() {
+    // A deadline needs no count, and a standby's bundles must sign times that tickets can be compared with.
+    let may_be_cut_short = tx.clock.may_lag() && dates.basis == Basis::Validity && !tx.settings.failover;
+    if !tx.clock.can_date() || may_be_cut_short {
         (dates.signed_at, dates.basis) = (queued_after, Basis::Undated(tx.clock.moment(tx.now), valid_for));
     } else if tx.settings.failover {
         // Each process has its own reading of the time, so the store keeps them from going back. One that has not come
@@ -72,11 +74,23 @@ pub(crate) fn dated(tx: &mut Transaction, bundle: BundleId) -> Result<Option<Sen
 
 fn with_dates(tx: &mut Transaction, bundle: BundleId) -> Result<Option<SentBundle>> {
     let (mut sent, latest) = (sent_bundle(tx, bundle)?, tx.clock.latest(tx.now));
+    if sent.recount.is_none()
+        && let inferred @ Some(_) = tx.clock.infer_recount(&sent.dates)
+    {
+        sent.recount = inferred;
+        save(tx, &sent)?;
+    }
     let dates = &mut sent.dates;
     match &dates.basis {
         Basis::Undated(..) if !tx.clock.can_date() || may_be_too_old(tx, dates) => return Ok(None),
+        Basis::Undated(moment, _) if tx.clock.awaits_prompt_answer(moment) => return Ok(None),
         Basis::Undated(moment, valid_for) => {
-            let (TimeBounds { early, late }, likeliest) = tx.clock.date(tx.now, moment);
+            let (back @ TimeBounds { early, late }, likeliest) = tx.clock.date(tx.now, moment);
+            let is_borne_out = tx.clock.has_run_since(tx.now, moment)
+                && matches!(sent.recount, Some(Recount::From { forward, .. }) if moment.is_borne_out(forward, back));
+            if !is_borne_out {
+                sent.recount = Some(Recount::Floor(moment.floor));
+            }
             // Another process may be a restored backup's, whose original has signed an earlier time.
             let signed_at = if tx.clock.is_from_this_process(moment) { likeliest.max(early) } else { early };
             let is_unsure = tx.clock.may_lag()
@@ -107,7 +121,9 @@ pub(crate) fn follows_revocation(SentBundle { dates, recount, .. }: &SentBundle,
         }
         // Dates that were counted back are too late if the machine was paused.
         Some(Recount::From { forward, .. }) => is_after_by_dates && forward.early > revoked_by,
-        None => is_after_by_dates,
+        Some(Recount::Floor(floor)) => is_after_by_dates && floor > revoked_by,
+        // An earlier release may have counted back, and kept nothing to check that by.
+        None => is_after_by_dates && !dates.may_differ(),
     }
 }
 
@@ -178,8 +194,11 @@ pub(crate) fn follow_correction(s: &mut Sender, correction: Correction) -> Resul
         let queued_by = sent.dates.queued_by;
         if count >= sent.unsettled && date_anew(s.tx, &mut sent.dates, correction) {
             // Dates that were fitted to the new time would agree with any count back from it.
-            sent.recount
-                .take_if(|it| matches!(it, Recount::From { .. }) && sent.dates.queued_by != queued_by);
+            if let Some(Recount::From { forward, .. }) = sent.recount
+                && sent.dates.queued_by != queued_by
+            {
+                sent.recount = Some(Recount::Floor(forward.early));
+            }
             save(s.tx, &sent)?;
             s.edges.expect_expiry(s.tx, sent.dates.expires_at)?;
         } else {

@@ -55,9 +55,13 @@ pub(super) fn find_first(
         keys.iter().filter_map(|hash| tx.records.find(&records::idempotency().id(&hash.0)).transpose());
     let Some(first) = listed.next().transpose()? else { return Ok(None) };
     let (sent, copies) = (sent_bundle(tx, first)?, copies_of(tx, first)?);
-    let deadline = deadline.unwrap_or_else(|| tx.clock.counted(tx.now) + intent.valid_for);
-    let expires_at = sent.dates.expires_at;
-    let has_same_deadline = (deadline - expires_at).max(expires_at - deadline) <= DEADLINE_SLACK;
+    let in_utc = |time: Time| time.before(tx.clock.utc_offset());
+    let deadline = deadline.unwrap_or_else(|| in_utc(tx.clock.counted(tx.now)) + intent.valid_for);
+    // A correction of the time moves the expiry that is shown, and not the one that was asked for.
+    let has_same_deadline = [sent.deadline, Some(in_utc(sent.dates.expires_at))]
+        .into_iter()
+        .flatten()
+        .any(|first| (deadline - first).max(first - deadline) <= DEADLINE_SLACK);
     let has_same_intent = match &sent.intent {
         Some(first) => {
             first.payload == intent.payload && (first.valid_for == intent.valid_for || has_same_deadline)

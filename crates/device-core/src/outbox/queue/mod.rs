@@ -16,7 +16,7 @@ pub(super) use dating::{
     dated, follows_revocation, may_be_judged_otherwise, may_be_too_old, may_come_unmarked, sign_in_turn,
 };
 pub(crate) use orders::{address_orders, let_orders_pass, missions};
-pub(super) use orders::{awaits_joiners, has_lapsed, note_turn};
+pub(super) use orders::{awaits_joiners, close_to_joiners, has_lapsed, note_turn};
 use postern_names::name_key;
 use postern_seal::PayloadKey;
 use postern_wire::limits::{
@@ -41,18 +41,18 @@ pub(crate) fn queue(
     s: &mut Sender,
     Draft { to, payload, expiry, idempotency_key: key, files, urgent }: Draft,
 ) -> Result<Sent> {
-    let (valid_for, ends_at, basis) = match expiry {
+    let (valid_for, deadline, basis) = match expiry {
         Expiry::After(valid_for) => (valid_for, None, Basis::Validity),
         Expiry::At(deadline) => {
             let ends_at = deadline + s.tx.clock.utc_offset();
-            (ends_at - s.tx.clock.counted(s.tx.now), Some(ends_at), Basis::Deadline)
+            (ends_at - s.tx.clock.counted(s.tx.now), Some(deadline), Basis::Deadline)
         }
     };
     key.map_or(Ok(()), keys::check)?;
     // A refusal says that nothing is queued, so no other check may come before the look for a first bundle.
     let (keys, intent) = key.map(|key| keys::describe(s.tx, key, to, (payload, files), valid_for)).unzip();
     if let Some((keys, intent)) = keys.as_ref().zip(intent.as_ref())
-        && let Some(first) = keys::find_first(s.tx, keys, (intent, ends_at), to, payload, urgent)?
+        && let Some(first) = keys::find_first(s.tx, keys, (intent, deadline), to, payload, urgent)?
     {
         return files.iter().try_for_each(|it| staging::discard(s.tx, it.staging)).map(|()| first);
     }
@@ -80,6 +80,10 @@ pub(crate) fn queue(
     if !files.is_empty() {
         (sent.files, sent.lists_files) = (files.len() as u16, lists_files);
         staging::give_to(s.tx, sent.id(), files)?;
+        save(s.tx, &sent)?;
+    }
+    if deadline.is_some() && sent.intent.is_some() {
+        sent.deadline = deadline;
         save(s.tx, &sent)?;
     }
     if mission.is_some() {
@@ -174,6 +178,7 @@ fn store(
         mission,
         keys: keys.unwrap_or_default(),
         intent,
+        deadline: None,
         files: 0,
         lists_files: false,
         is_urgent,

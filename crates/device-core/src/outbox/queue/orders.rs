@@ -18,7 +18,7 @@ use postern_wire::{BundleId, GrantId, MissionTag};
 use crate::directory::{Directory, audience, find_mission};
 use crate::outbox::bundles::{copies_of, save, sent_bundle};
 use crate::outbox::{Sender, copies, files, place_waiting};
-use crate::records::{self, Basis, CopyId, Joiners, Reach, SentBundle, SentCopy, Stage, Waiting};
+use crate::records::{self, Basis, CopyId, Joiners, Reach, SentBundle, SentCopy, Stage, TakeBack, Waiting};
 use crate::{Error, Result, State};
 
 /// The clock alone does not tell: a grant may have been renewed while the device was away.
@@ -91,11 +91,10 @@ pub(crate) fn address_orders(s: &mut Sender, through: u64) -> Result<()> {
     if !s.lines.has_unaddressed_through(through) {
         return Ok(());
     }
-    for (number, bundle) in unaddressed(s, [0, through])? {
+    for (_, bundle) in unaddressed(s, [0, through])? {
         add_joiners(s, bundle)?;
-        s.lines.stop_addressing(s.tx, number)?;
         let sent = sent_bundle(s.tx, bundle)?;
-        files::erase_unneeded(s, &sent)?;
+        close_to_joiners(s, &sent)?;
         if sent.queued == 0 {
             copies::let_go(s, sent)?;
         }
@@ -127,9 +126,18 @@ pub(crate) fn awaits_joiners(s: &Sender, sent: &SentBundle) -> bool {
         && !s.directory.is_revoked()
 }
 
+pub(crate) fn close_to_joiners(s: &mut Sender, sent: &SentBundle) -> Result<()> {
+    s.lines.stop_addressing(s.tx, sent.number)?;
+    files::erase_unneeded(s, sent)
+}
+
 /// For each copy that gets a position.
 pub(crate) fn note_turn(s: &mut Sender, sent: &SentBundle, grant: GrantId) -> Result<()> {
-    if !s.lines.has_unaddressed_through(sent.number) || is_overtaken(s, sent, grant)? {
+    // An expired one waits for no order, and only its header goes.
+    if !s.lines.has_unaddressed_through(sent.number)
+        || sent.dates.expires_at <= s.passed()
+        || is_overtaken(s, sent, grant)?
+    {
         return Ok(());
     }
     s.tx.records.put(&records::placed_in_outage().id(&grant.0), &sent.number)
@@ -141,7 +149,12 @@ fn is_overtaken(s: &mut Sender, sent: &SentBundle, grant: GrantId) -> Result<boo
 
 fn add_joiners(s: &mut Sender, bundle: BundleId) -> Result<()> {
     let mut sent = sent_bundle(s.tx, bundle)?;
-    let Some(mission) = sent.mission.filter(|_| awaits_joiners(s, &sent)) else { return Ok(()) };
+    // The primary may have given them theirs, which a standby has to take back too.
+    let is_recalled =
+        sent.dates.basis == Basis::Ticket && matches!(sent.joiners, Joiners::Marking | Joiners::Barred);
+    let Some(mission) = sent.mission.filter(|_| is_recalled || awaits_joiners(s, &sent)) else {
+        return Ok(());
+    };
     let (known, members) = (copies_of(s.tx, sent.id())?, members(s, mission)?);
     if known.iter().map(|copy| &copy.name).eq(members.iter().map(|(name, _)| name)) {
         return Ok(());
@@ -158,7 +171,8 @@ fn add_joiners(s: &mut Sender, bundle: BundleId) -> Result<()> {
             // It was not queued for this grant, so it goes only if it followed the edge's last revocation.
             Stage::Waiting(Waiting::default())
         };
-        let copy = SentCopy::new(name, State::Queued, stage);
+        let take_back = if is_recalled { TakeBack::Asked } else { TakeBack::No };
+        let copy = SentCopy { take_back, ..SentCopy::new(name, State::Queued, stage) };
         copies::add(s, &sent, CopyId { bundle: sent.id(), index }, &copy)?;
     }
     save(s.tx, &sent)

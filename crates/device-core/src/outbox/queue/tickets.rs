@@ -79,6 +79,11 @@ impl Ticket {
         Self { is_urgent, ..self }
     }
 
+    /// Whether it may go to more than its [recipients](Self::recipients), since it was made while the authority was out.
+    pub fn is_open(&self) -> bool {
+        self.is_open
+    }
+
     pub fn recipients(&self) -> impl Iterator<Item = &str> {
         self.terms.copies.iter().map(|copy| copy.name.as_str())
     }
