@@ -105,6 +105,14 @@ pub struct Permitted<'gate> {
 }
 
 impl<'gate> Permitted<'gate> {
+    /// As in [`pb::Parcel`].
+    pub fn arrived_at(mut self, time: Option<Time>) -> Self {
+        if let ToDevice::Parcel(parcel) = &mut self.frame {
+            parcel.arrived_at = time.unwrap_or_default().0;
+        }
+        self
+    }
+
     pub fn into_parts(self) -> (Permit<'gate>, ToDevice) {
         (self.permit, self.frame)
     }

@@ -5,7 +5,9 @@ use std::fmt;
 use crate::pb;
 
 /// Of the device protocol and its formats. It is raised with a release that sends or reads something new.
-pub const DEVICE_VERSION: u32 = 5;
+pub const DEVICE_VERSION: u32 = 6;
+/// The first that heeds [`Header::is_called_late`](crate::Header::is_called_late).
+pub const CALLED_LATE_VERSION: u32 = 6;
 /// The first that takes files.
 pub const FILES_VERSION: u32 = 5;
 /// That of release 0.4.0, which states none.

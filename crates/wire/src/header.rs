@@ -35,10 +35,16 @@ pub const CLOSE_SPAN: Duration = Duration::from_secs(2);
 
 /// Stands in for a flag, which release 0.4.0 would refuse. It is no round number, since deadlines are.
 const UNSURE_MILLISECONDS: u64 = 613;
+const LATE_MILLISECONDS: u64 = 419;
+
+/// The last time up to this one that ends in so many milliseconds.
+fn ending_in(milliseconds: u64, time: Time) -> Time {
+    time.before(Duration::from_millis((time.0 + 1000 - milliseconds) % 1000))
+}
 
 /// A time up to a second earlier, which shows that it is only a lower bound.
 pub fn unsure_time(time: Time) -> Time {
-    time.before(Duration::from_millis((time.0 + 1000 - UNSURE_MILLISECONDS) % 1000))
+    ending_in(UNSURE_MILLISECONDS, time)
 }
 
 pub fn is_unsure_time(time: Time) -> bool {
@@ -196,6 +202,19 @@ impl Header {
         self.version >= 3
             && !self.is_closely_timed
             && [self.queued_after, self.expires_at].iter().all(|time| is_unsure_time(*time))
+    }
+
+    /// The same header, with its sender's word that an ancestor may be newer. Released relays refuse a new flag, so two
+    /// of its bounds carry that, each wider by under a second.
+    pub fn called_late(self) -> Self {
+        let [queued_after, horizon] = [self.queued_after, self.horizon + Duration::from_millis(999)]
+            .map(|it| ending_in(LATE_MILLISECONDS, it));
+        Self { queued_after, horizon, is_closely_timed: false, ..self }
+    }
+
+    pub fn is_called_late(&self) -> bool {
+        !self.is_closely_timed
+            && [self.queued_after, self.horizon].iter().all(|it| it.0 % 1000 == LATE_MILLISECONDS)
     }
 
     /// How far it is into its stretch: the positions that share an opening.

@@ -145,7 +145,14 @@ fn stray(dice: &mut Entropy, last: Header) -> pb::Parcel {
     }
     let whole = Envelope::new(it, &[opening; _], &dice.bytes(), |_| dice.bytes());
     let envelope = if dice.below(5) == 0 { whole.shrunk() } else { whole }.bytes().clone();
-    pb::Parcel { envelope, body, turn, cancelled: dice.below(9) == 0, not_member: dice.below(9) == 0 }
+    pb::Parcel {
+        envelope,
+        body,
+        turn,
+        cancelled: dice.below(9) == 0,
+        not_member: dice.below(9) == 0,
+        arrived_at: 0,
+    }
 }
 
 #[test]

@@ -34,7 +34,7 @@ def spoil_long_bodies(data):
     return count
 
 
-@pytest.mark.open_bug("truth-202")
+@pytest.mark.bug("truth-202")
 def test_caught_up_is_true_behind_a_lost_bundle(net, control):
     net.team("hq", "ana")
     hq, relays = load(net, "hq"), net.nodes.relays

@@ -22,7 +22,7 @@ from harness.command import need
 from harness.links import route
 
 
-@pytest.mark.open_bug("truth-205")
+@pytest.mark.bug("truth-205")
 def test_a_sender_is_told_what_a_replaced_phone_never_got(net, control):
     net.add("hq", zone="south")
     net.add("ana", zone="north")

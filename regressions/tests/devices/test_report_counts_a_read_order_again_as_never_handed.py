@@ -18,7 +18,7 @@ import pytest
 from harness.command import need
 
 
-@pytest.mark.open_bug("truth-203")
+@pytest.mark.bug("truth-203")
 @pytest.mark.parametrize("collects_again", [False, True])
 def test_a_report_counts_a_repeated_order_once(net, control, collects_again):
     net.team("hq", "ana")

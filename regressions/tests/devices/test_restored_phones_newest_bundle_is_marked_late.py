@@ -21,7 +21,7 @@ from harness.command import need
 from harness.machines import Machines
 
 
-@pytest.mark.open_bug("truth-204")
+@pytest.mark.bug("truth-204")
 def test_what_is_queued_after_a_restore_is_not_late(net, control):
     phone = Machines(net, "ana")
     net.team("ana", "hq")

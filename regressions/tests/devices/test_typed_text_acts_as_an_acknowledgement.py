@@ -18,7 +18,7 @@ from harness.command import need
 from harness.servers import Server
 
 
-@pytest.mark.open_bug("truth-207")
+@pytest.mark.bug("truth-207")
 def test_a_typed_text_stays_a_text(deploy, control):
     """Control: the same text goes through the gateway."""
     net = deploy(partitions=8)

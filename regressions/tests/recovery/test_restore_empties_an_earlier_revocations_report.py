@@ -19,7 +19,7 @@ from harness.command import need, wait_for
 from harness.library import read_without_signing
 
 
-@pytest.mark.open_bug("restore-211")
+@pytest.mark.bug("restore-211")
 def test_a_report_names_what_was_read_after_a_restore(deploy, control):
     """Control: the nine other phones are revoked in one request."""
     net, others = deploy(partitions=8), [f"d{n}" for n in range(9)]

@@ -16,7 +16,7 @@ from harness.command import need, sleep_until
 from harness.library import read_without_signing
 
 
-@pytest.mark.open_bug("custody-207")
+@pytest.mark.bug("custody-207")
 def test_a_report_names_or_counts_a_read_bundle_though_its_sender_was_restored(net, control):
     net.pair("hq", "ana")
     net.recv("ana")

@@ -39,12 +39,13 @@ fn check_edge(world: &mut World, number: u64, account: &DeviceAccount, edge: &Ed
     };
     let (submitted, handed) =
         (on_edge(&world.observer.submitted_places), on_edge(&world.observer.handed_places));
+    let read = world.observer.handed_on_edges.iter().filter(|(it, _)| it == grant).count() as u64;
     let is_complete = account.vouched && account.doubt_until.is_none();
-    if tally.never_handed + handed > submitted || (is_complete && tally.exposed() < handed) {
+    if tally.never_handed + handed > submitted || (is_complete && tally.exposed() < read) {
         let device = &account.name;
         world.fail(
             "report",
-            format!("{device} got {handed} of {submitted} from {from}, but report {number} says {tally:?}"),
+            format!("{device} got {read} bundles at {handed} of {submitted} places from {from}, but report {number} says {tally:?}"),
         );
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use postern_wire::pb::feed_reply::Kind as Reply;
-use postern_wire::{LinkId, Message, RelayId, pb};
+use postern_wire::{FrameBudget, LinkId, Message, RelayId, pb};
 
 use super::feeds::send;
 use super::proposer::{Proposer, Ticket};
@@ -27,6 +27,8 @@ pub(super) struct Testimonies {
     taken: BTreeSet<(u64, RelayId)>,
     /// A relay purges nothing until it hears that its testimony is logged.
     unanswered: BTreeSet<(LinkId, u64, RelayId)>,
+    /// For each link that has brought testimony: its relay, and how many recovered revocations it has been asked about.
+    witnesses: BTreeMap<LinkId, (RelayId, usize)>,
     /// Each change with its length. Short testimonies do not wait for the parts of long ones.
     short: VecDeque<(Change, usize)>,
     parts: VecDeque<(Change, usize)>,
@@ -88,6 +90,7 @@ impl Testimonies {
 
     pub(super) fn forget(&mut self, link: LinkId) {
         self.arriving.remove(&link);
+        self.witnesses.remove(&link);
         self.unanswered.retain(|(other, ..)| *other != link);
     }
 
@@ -95,8 +98,18 @@ impl Testimonies {
         let revocations = &turn.state.revocations;
         let is_done =
             |&(_, number, relay): &(LinkId, u64, RelayId)| !revocations.awaits_testimony(number, relay);
-        for (link, number, _) in self.unanswered.extract_if(.., is_done) {
+        for (link, number, relay) in self.unanswered.extract_if(.., is_done) {
             send(turn.net, link, Reply::Testified(number));
+            self.witnesses.entry(link).or_insert((relay, 0));
+        }
+        // Unasked, a relay repeats only its latest testimonies.
+        let recovered = revocations.all_recovered();
+        for (link, (relay, asked)) in self.witnesses.iter_mut().filter(|(_, it)| it.1 != recovered.len()) {
+            *asked = recovered.len();
+            let wanted = recovered.iter().copied().filter(|it| revocations.awaits_testimony(*it, *relay));
+            for revocations in FrameBudget::split(turn.net.frame_budget(), Vec::from_iter(wanted)) {
+                send(turn.net, *link, Reply::WantedTestimony(pb::WantedTestimony { revocations }));
+            }
         }
     }
 

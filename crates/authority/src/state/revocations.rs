@@ -76,6 +76,10 @@ impl Revocations {
         self.recovered.contains(&number)
     }
 
+    pub(crate) fn all_recovered(&self) -> &BTreeSet<u64> {
+        &self.recovered
+    }
+
     pub(crate) fn awaits_testimony(&self, number: u64, relay: RelayId) -> bool {
         self.get(number).is_some_and(|revocation| {
             let is_custodian = revocation.custodians.values().any(|relays| relays.contains(&relay));

@@ -456,7 +456,7 @@ impl Relay {
                 }
             }
             feed_reply::Kind::Cleared(clear) => self.clearances.push(clear),
-            feed_reply::Kind::Clearances(_) => {}
+            feed_reply::Kind::Clearances(_) | feed_reply::Kind::WantedTestimony(_) => {}
             feed_reply::Kind::Testified(number) => self.testified.push(number),
             feed_reply::Kind::Given(given) => self.given = given,
             feed_reply::Kind::Enrolled(enrolled) => self.enrolled.push(enrolled),

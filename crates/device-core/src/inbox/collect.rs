@@ -272,8 +272,8 @@ impl Collector {
             _ if is_shrunk && parcel.is_cancelled => inbox.skip(tx, directory, &header, Skip::Cancelled)?,
             _ if is_shrunk => inbox.skip(tx, directory, &header, Skip::Abandoned)?,
             Opened::Payload(content) => {
-                inbox.deliver(tx, directory, &header, content)?;
-                inbox.note_if_undated(tx, &header, parcel.turn);
+                inbox.deliver(tx, directory, &header, content, parcel.arrived_at)?;
+                inbox.note_if_undated(tx, parcel);
             }
             Opened::HeaderOnly if header.body_bytes as usize <= BODY_BYTES_MAX => {
                 return Ok(Handled::Download);
@@ -325,11 +325,13 @@ impl Collector {
         let Some(parcel) = parcel.filter(|it| it.envelope.header().bundle().0[..] == download.bundle) else {
             return Ok(());
         };
-        let (envelope, turn) = (parcel.envelope.clone(), parcel.turn);
+        let (envelope, turn, arrived_at) = (parcel.envelope.clone(), parcel.turn, parcel.arrived_at);
         match inbox.downloads.take_chunk(tx, envelope.header(), download.index, &download.data)? {
             Progress::Continues => Ok(()),
             Progress::Complete(body) => {
-                self.take_parcel(tx, directory, inbox, Parcel::new(envelope, body, turn))
+                let mut whole = Parcel::new(envelope, body, turn);
+                whole.arrived_at = arrived_at;
+                self.take_parcel(tx, directory, inbox, whole)
             }
             Progress::Broken => {
                 self.downloading.remove(&envelope.header().grant);
@@ -377,7 +379,7 @@ impl Collector {
         self.drop_closed_gaps(tx, directory, inbox)?;
         let held = BTreeSet::from_iter(self.held_edges());
         let may_be_withheld = |grant: &GrantId| verdict.may_be_purged || held.contains(grant);
-        if self.gaps.weigh_verdict(tx, directory, inbox, self.request, may_be_withheld)?
+        if self.gaps.weigh_verdict(tx, directory, inbox, &verdict, may_be_withheld)?
             || self.gaps.wants_left_out(tx, directory, inbox)?
         {
             (self.verdict, self.rewind_at) = (None, Some(tx.now));
@@ -385,7 +387,7 @@ impl Collector {
         Ok(())
     }
 
-    /// `None` when caught up. A missing predecessor that no relay has does not count, unless it was accepted.
+    /// `None` when caught up. A missing predecessor that no relay has does not count, unless it may have been lost.
     pub(crate) fn delay(&self) -> Option<Delay> {
         let lacks = |cause| self.gaps.any(cause);
         match self.verdict {
@@ -395,7 +397,7 @@ impl Collector {
             Some(Ok(())) if lacks(Cause::Directory) => Some(Delay::Relay(Reason::DirectoryBehind)),
             Some(Ok(())) if lacks(Cause::Body) => Some(Delay::Relay(Reason::BodyMissing)),
             Some(Ok(())) if lacks(Cause::Time) => Some(Delay::Relay(Reason::TimeUncertain)),
-            Some(Ok(())) if self.gaps.has_loss() => Some(Delay::Relay(Reason::NotWhole)),
+            Some(Ok(())) if self.gaps.may_have_loss() => Some(Delay::Relay(Reason::NotWhole)),
             Some(Ok(())) if lacks(Cause::OtherBranch) || lacks(Cause::Room) => Some(Delay::Collecting),
             Some(Ok(())) => None,
         }

@@ -10,15 +10,29 @@
 use postern_wire::{GrantId, Header, Time};
 
 use super::Inbox;
+use super::open::Parcel;
 use super::tally::{QUEUED_AT_ERROR, leaves_line};
 use crate::directory::Directory;
 use crate::records::{Lateness, Receiving};
 use crate::transaction::Transaction;
 
+/// A bundle that its sender could not date counts from its first arrival at a custodian.
+///
+/// Had a backup held it, the lost phone would have sent it ahead of all that it queued later, and the device would know
+/// its id. That does not go for an order, which a backup also gives to those who have joined since.
+pub(super) fn dated_by_arrival(tx: &Transaction, header: &Header, arrived_at: Option<Time>) -> Header {
+    let arrived_at = arrived_at.filter(|_| header.may_outlast_expiry() && header.mission.is_none());
+    let arrived_at = arrived_at.unwrap_or_default().min(tx.clock.latest(tx.now));
+    Header { queued_after: header.queued_after.max(arrived_at), ..*header }
+}
+
 /// Unless it says otherwise, each of these is called before the edge moves.
 impl Inbox {
-    pub(super) fn is_late(&self, header: &Header) -> bool {
-        header.queued_after < elsewhere(self.receiving.get(header.grant), header)
+    /// `dated` is from [`dated_by_arrival`], whose reasoning fails if this device may have forgotten the bundle.
+    pub(super) fn is_late(&self, header: &Header, dated: &Header) -> bool {
+        let receiving = self.receiving.get(header.grant);
+        let may_be_forgotten = header.queued_after < receiving.lateness.forgotten_by;
+        (if may_be_forgotten { header } else { dated }).queued_after < elsewhere(receiving, header)
     }
 
     /// For a bundle that may be a repeat. One that was queued in its turn has a close time, or none well before the last.
@@ -26,14 +40,17 @@ impl Inbox {
         let receiving = self.receiving.get(header.grant);
         header.queued_at().is_none() && header.queued_after + QUEUED_AT_ERROR < receiving.lateness.newest
             || header.queued_after < undated_elsewhere(receiving, header)
+            || header.is_called_late()
     }
 
     /// For a bundle that has been delivered. A relay that has several branches gives an undated one's arrival as its turn.
-    pub(super) fn note_if_undated(&mut self, tx: &Transaction, header: &Header, turn: u64) {
+    pub(super) fn note_if_undated(&mut self, tx: &Transaction, parcel: &Parcel) {
+        let header = parcel.envelope.header();
         if header.may_outlast_expiry() {
             let (newest, now) =
                 (&mut self.receiving.get_mut(header.grant).undated.newest, tx.clock.latest(tx.now));
-            *newest = if turn > 0 { Time(turn).min(now) } else { now }.max(*newest);
+            let arrived_at = (parcel.turn > 0).then_some(Time(parcel.turn)).or(parcel.arrived_at);
+            *newest = arrived_at.unwrap_or(now).min(now).max(*newest);
         }
     }
 
@@ -75,7 +92,7 @@ impl Inbox {
     }
 }
 
-/// A sender holds a repeat back from behind its own undated bundle, but knows of no other copy's.
+/// A sender calls a repeat late behind its own undated bundle, but knows of no other copy's.
 fn undated_elsewhere(receiving: &Receiving, header: &Header) -> Time {
     let is_other_branch = leaves_line(receiving, header.place) && header.place.first <= receiving.highest;
     if is_other_branch { receiving.undated.newest } else { receiving.undated.elsewhere }

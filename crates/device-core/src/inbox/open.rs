@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use postern_seal::threads::{is_worth_threads, map_on_threads};
 use postern_seal::{PayloadKey, Rejected, RepeatId, Verified};
-use postern_wire::{Envelope, Hash, PublicKey, SUITE, chunk_count, pb};
+use postern_wire::{Envelope, Hash, PublicKey, SUITE, Time, chunk_count, pb};
 
 use crate::directory::Directory;
 use crate::files::listing::{self, Listed};
@@ -17,6 +17,8 @@ pub(crate) struct Parcel {
     pub body: Bytes,
     /// The relay's rank for it among the branches of its edge, or 0 if there are none.
     pub turn: u64,
+    /// At a custodian, if its sender could not date it. Relays before 0.6.0 do not say.
+    pub arrived_at: Option<Time>,
     pub is_cancelled: bool,
     /// It is an order that came shrunk, since one end has left its mission.
     pub is_for_leaving: bool,
@@ -41,12 +43,21 @@ pub(super) enum Opened {
 
 impl Parcel {
     pub(crate) fn new(envelope: Envelope, body: Bytes, turn: u64) -> Self {
-        Self { envelope, body, turn, is_cancelled: false, is_for_leaving: false, verified: None }
+        Self {
+            envelope,
+            body,
+            turn,
+            arrived_at: None,
+            is_cancelled: false,
+            is_for_leaving: false,
+            verified: None,
+        }
     }
 
     pub(crate) fn parse(parcel: pb::Parcel) -> Option<Self> {
         let plain = Self::new(Envelope::parse(parcel.envelope).ok()?, parcel.body, parcel.turn);
-        Some(Self { is_cancelled: parcel.cancelled, is_for_leaving: parcel.not_member, ..plain })
+        let arrived_at = (parcel.arrived_at > 0).then_some(Time(parcel.arrived_at));
+        Some(Self { arrived_at, is_cancelled: parcel.cancelled, is_for_leaving: parcel.not_member, ..plain })
     }
 
     /// The memory that it holds.

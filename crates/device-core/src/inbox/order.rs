@@ -5,6 +5,7 @@ use postern_wire::{BundleId, GrantId, Header, Place, Receipt, SkipReason, Time};
 
 use super::Inbox;
 use super::items::{add_to_inbox, notice, put_label};
+use super::lateness::dated_by_arrival;
 use super::open::Content;
 use super::repeats::note_repeat_id;
 use super::seen::{Fate, has_seen, note_seen};
@@ -48,6 +49,7 @@ impl Inbox {
         directory: &Directory,
         header: &Header,
         Content { repeat_id, payload, files }: Content,
+        arrived_at: Option<Time>,
     ) -> Result<()> {
         let Header { grant, place, .. } = *header;
         self.notice_branch(tx, directory, grant, place)?;
@@ -55,7 +57,8 @@ impl Inbox {
             notice(tx, directory, (grant, place), Count::exactly(0), Skip::Branched, None)?;
         }
         let is_new = !self.was_delivered(tx, directory, header)?;
-        let mut late = self.is_late(header) || repeat_id.is_some() && self.is_out_of_line(header);
+        let dated = &dated_by_arrival(tx, header, arrived_at);
+        let mut late = self.is_late(header, dated) || repeat_id.is_some() && self.is_out_of_line(header);
         if is_new && self.has_had_notice(tx, directory, header)? {
             // Unless it was cancelled or stopped, another copy of its sender gave it an earlier expiry. This one is
             // accepted and valid, but later bundles may have followed that notice.
@@ -77,6 +80,9 @@ impl Inbox {
             return Ok(());
         }
         self.overtake_earlier_phones(directory, grant);
+        if !late {
+            self.note_queueing(dated);
+        }
         if tx.signs_late() || payload.len() >= LABELLED_BYTES_MIN {
             put_label(tx, tx.counters.inbox + 1, &Label::of(directory, header, late, tx.signs_late()))?;
         }

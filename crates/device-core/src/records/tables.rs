@@ -116,9 +116,10 @@ tables! {
     first_expiry = b"Z": Time;
     /// By grant: the `seq` of its last urgent position, if that has had to wait behind others.
     last_urgent = b"!": (GrantId, u64);
-    /// With failover: the time of queueing of the newest bundle or ticket, and that of the newest ticket.
+    /// With failover: the time of queueing of the newest bundle or ticket.
     last_signed_time = b"}": Time;
-    last_prepared = b";": Time;
+    /// By expiry and bundle: the tickets that this store has made, and not sent from.
+    own_tickets = b";": ();
     /// By grant, with failover: the newest time that its headers sign, and by when those were queued that sign a vague one.
     newest_signed = b"4": (Time, Time);
     /// By number.

@@ -1,11 +1,15 @@
 //! What both ends hear of a bundle that relays have lost, that has no sure date, or that expires before its recipient joins.
 
+use std::time::Duration;
+
 use postern_device::{Mode, Reason, State};
 use postern_wire::{DeviceId, Envelope, Header, Place, pb};
 
 use crate::bad_days::power_on;
 use crate::branches::serve;
 use crate::stage::*;
+
+const MINUTE: Duration = Duration::from_secs(60);
 
 /// Each is accepted before the next is queued, and has a run of its own.
 fn post_each(authority: &Authority, alice: &mut Phone, texts: &[&str]) -> Vec<Down> {
@@ -334,4 +338,49 @@ fn what_expires_before_its_recipient_joins_leaves_notices_in_its_place_and_one_h
     alice.connect(&authority, Mode::SendOnly);
     alice.hear(Down::Receipts(bob.receipts()));
     assert!(alice.device.outbox().unwrap().is_empty());
+}
+
+#[test]
+fn a_gap_from_before_its_relays_disk_was_damaged_is_a_delay() {
+    for is_damaged_since in [false, true] {
+        let (authority, mut alice, mut bob, _) = pair();
+        alice.wait(MINUTE);
+        ["1", "2"].into_iter().for_each(|text| _ = alice.send(text));
+        let second = alice.post(&authority).remove(1);
+        let damaged_by = if is_damaged_since { alice.time() + MINUTE } else { EPOCH }.0;
+        bob.connect(&authority, Mode::Collect);
+        for _ in 0..2 {
+            bob.hear(second.clone());
+            bob.drain();
+            bob.hear(Down::Verdict(pb::Verdict { request: bob.request, damaged_by, ..Default::default() }));
+            bob.drain();
+        }
+        let story = bob.story();
+        assert_eq!(story.contains(&"CaughtUp".to_owned()), !is_damaged_since, "{story:?}");
+        assert!(!story.contains(&"1 lost".to_owned()));
+    }
+}
+
+/// A bundle can also reach a custodian first, and come last.
+#[test]
+fn a_restored_phones_undated_bundle_is_late_only_if_it_reached_the_relays_before_the_other_branch() {
+    for has_arrived_first in [false, true] {
+        let (authority, mut alice, mut bob, _) = pair();
+        let backup = alice.store.snapshot();
+        alice.wait(2 * MINUTE);
+        alice.send("attack");
+        let mut parcels = alice.post(&authority);
+        alice.store = backup;
+        power_on(&mut alice, 3 * MINUTE, EPOCH + 3 * MINUTE, 2);
+        alice.send_for(&["bob"], b"retreat", HOUR);
+        power_on(&mut alice, 4 * MINUTE, EPOCH + 4 * MINUTE, 3);
+        let Down::Parcel(undated) = alice.post(&authority).remove(0) else { panic!("not a parcel") };
+        let arrived_at = if has_arrived_first { EPOCH + MINUTE } else { alice.time() }.0;
+        parcels.push(Down::Parcel(pb::Parcel { arrived_at, ..undated }));
+        bob.wait(5 * MINUTE);
+        bob.connect(&authority, Mode::Collect);
+        bob.hear_all(parcels);
+        let mark = |event| if let postern_device::Event::Bundle(it) = event { Some(it.late) } else { None };
+        assert_eq!(Vec::from_iter(bob.events().into_iter().filter_map(mark)), [false, has_arrived_first]);
+    }
 }

@@ -157,6 +157,7 @@ fn a_forgery_is_dropped_and_an_unopenable_bundle_becomes_a_notice() {
             turn: 0,
             cancelled: false,
             not_member: false,
+            arrived_at: 0,
         })
     };
     bob.connect(&authority, Mode::Collect);

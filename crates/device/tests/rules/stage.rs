@@ -708,6 +708,7 @@ pub(crate) fn parcel(submit: &pb::Submit) -> Down {
     Down::Parcel(pb::Parcel {
         cancelled: false,
         not_member: false,
+        arrived_at: 0,
         envelope: submit.envelopes[0].envelope.clone(),
         body: submit.body.clone(),
         turn: 0,

@@ -324,6 +324,20 @@ fn an_old_ticket_is_late_behind_its_correction_and_only_those_in_their_turn_are_
     assert_eq!(marks, [false, true, false]);
 }
 
+#[test]
+fn a_repeat_claims_no_close_time_though_its_standby_has_made_a_ticket_since() {
+    let (authority, mut alice, _, _) = dispatch();
+    let (standby, to) = (alice.store.snapshot(), ["bob".to_owned()]);
+    let old = prepare(&mut alice, Recipients::Names(&to), b"go");
+    alice.restore(standby);
+    alice.wait(millis(5_000));
+    let new = prepare(&mut alice, Recipients::Names(&to), b"stay");
+    send(&mut alice, &old, b"go");
+    send(&mut alice, &new, b"stay");
+    let is_close = |parcel: &Down| matches!(parcel, Down::Parcel(it) if Header::parse(&it.envelope).unwrap().is_closely_timed);
+    assert_eq!(Vec::from_iter(alice.post(&authority).iter().map(is_close)), [false, true]);
+}
+
 /// How the standby's own bundle and then a repeat come: each as its payload, and whether it is late.
 fn repeat_behind(queue_newer: impl FnOnce(&mut Phone)) -> (Vec<(Vec<u8>, bool)>, State) {
     let (authority, mut alice, mut bob, _) = dispatch();

@@ -59,8 +59,9 @@ struct Marks {
 }
 
 impl Marks {
-    fn add_to(self, payload: Vec<u8>) -> Result<Vec<u8>> {
-        if self == Self::default() {
+    /// Only a file's bytes go as they are, so that no text can pass for a message with marks.
+    fn add_to(self, payload: Vec<u8>, is_file: bool) -> Result<Vec<u8>> {
+        if is_file && self == Self::default() {
             return Ok(payload);
         }
         let Self { reply_to, ask_ack, ack } = self;
@@ -93,10 +94,11 @@ impl Draft {
         }
         let (names, text) = words.read(file.is_some(), marks.ack.is_none() && paths.is_empty())?;
         let to: Vec<_> = names.iter().map(|name| normal_name(name)).collect();
-        let payload = marks.add_to(match &file {
+        let payload = match &file {
             Some(file) => read_some(file, PAYLOAD_BYTES_MAX)?,
             None => text.iter().flat_map(|text| text.text.bytes()).collect(),
-        })?;
+        };
+        let payload = marks.add_to(payload, file.is_some())?;
         let device = super::open(context)?;
         if let Some(Text { text, may_be_name: true }) = &text
             && !to.iter().any(|name| is_same_name(name, text))

@@ -5,11 +5,12 @@
 //! failure only then, and so neither goes past the record nor asks for it again and again.
 
 use postern_store::{Location, SegmentId};
-use postern_wire::IdSet;
+use postern_wire::limits::VALIDITY_MAX;
+use postern_wire::{IdSet, Time, pb};
 
 use super::mail::{Losses, Search};
 use super::rewriting::Rewriting;
-use super::{Custody, Reader};
+use super::{Custody, Reader, SignedKind, number_in};
 
 #[derive(Default)]
 struct Lost {
@@ -33,9 +34,30 @@ pub(crate) struct Damage {
     rewriting: Option<Rewriting>,
     unsought: Option<Lost>,
     written_off: u64,
+    /// Some has been found since the time was last noted.
+    is_undated: bool,
+}
+
+impl Custody {
+    /// A time by which the disk last lost records, if a bundle among them could still be valid.
+    pub(crate) fn damaged_by(&self, passed: Time) -> Option<Time> {
+        let note = self.signed_records().newest(SignedKind::Damage)?;
+        Some(Time(number_in(&note))).filter(|at| *at + VALIDITY_MAX > passed)
+    }
 }
 
 impl Damage {
+    pub(crate) fn new(is_found_at_boot: bool) -> Self {
+        Self { is_undated: is_found_at_boot, ..Self::default() }
+    }
+
+    pub(crate) fn note_time(&mut self, custody: &mut Custody, latest: Time) {
+        if std::mem::take(&mut self.is_undated) {
+            let note = pb::Signed { payload: latest.0.to_be_bytes().to_vec().into(), ..Default::default() };
+            custody.save_signed(SignedKind::Damage, 0, &note);
+        }
+    }
+
     pub(crate) fn note_read(&mut self, at: Location, reader: Reader, token: u64) {
         let lost = self.unsought.get_or_insert_default();
         lost.records.insert(at);
@@ -71,6 +93,7 @@ impl Damage {
         }
         let losses = custody.mail_mut().write_off(search, &|at| lost.has(at));
         *count += losses.count;
+        self.is_undated |= losses.count > 0;
         let Some((lost, _, bundles)) = self.sought.take_if(|(_, search, _)| search.is_done()) else {
             return Some((losses, Vec::new()));
         };

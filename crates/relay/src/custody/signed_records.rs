@@ -7,6 +7,9 @@ use postern_wire::{Hash, PublicKey, Signable, WireError, pb};
 
 use super::record::{SignedKind, SignedRecord};
 
+/// So that a limit in bytes also bounds the walk through the records.
+const COUNTED_BYTES_MIN: usize = 2 << 10;
+
 /// By kind and number. Kinds of which only the newest is kept have the number 0.
 #[derive(Default)]
 pub(crate) struct SignedRecords(BTreeMap<(SignedKind, u64), SignedRecord>);
@@ -41,7 +44,23 @@ impl SignedRecords {
     }
 
     pub(crate) fn newest(&self, kind: SignedKind) -> Option<pb::Signed> {
-        self.0.get(&(kind, 0)).map(SignedRecord::signed)
+        self.get(kind, 0)
+    }
+
+    pub(crate) fn get(&self, kind: SignedKind, number: u64) -> Option<pb::Signed> {
+        self.0.get(&(kind, number)).map(SignedRecord::signed)
+    }
+
+    /// Forgets the lowest numbers, as far as the kind has more bytes than this.
+    pub(super) fn limit(&mut self, store: &mut Store, kind: SignedKind, bytes_max: usize) {
+        let mut bytes = 0;
+        let last = self.0.range((kind, 0)..=(kind, u64::MAX)).rev().find_map(|(key, record)| {
+            bytes += record.bytes().max(COUNTED_BYTES_MIN);
+            (bytes > bytes_max).then_some(*key)
+        });
+        if let Some(last) = last {
+            self.0.extract_if((kind, 0)..=last, |_, _| true).for_each(|(_, record)| record.free(store));
+        }
     }
 
     pub(super) fn rewrite_if(&mut self, store: &mut Store, picked: &dyn Fn(Location) -> bool) {
@@ -78,7 +97,9 @@ impl SignedRecords {
                 | SignedKind::Whole
                 | SignedKind::Unpurged
                 | SignedKind::Loss
+                | SignedKind::Damage
                 | SignedKind::Deposit => rank(0, number_in(&signed), record),
+                SignedKind::Testimony => rank(number_in(&signed), 0, record),
                 SignedKind::Revocation => {
                     let revocation = pb::Revocation::unverified(&signed)?;
                     let key = (revocation.number, Hash::of(&[&signed.payload]));

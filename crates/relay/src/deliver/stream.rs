@@ -687,6 +687,8 @@ impl Stream {
         match (verdict.on(edge.lane), bundle, piece.chunk) {
             (Verdict::Release(permit), Some(StoredBundle { envelope, body, .. }), _) => {
                 *context.handed += 1;
+                let undated = Some(envelope.header()).filter(|it| it.may_outlast_expiry());
+                let arrival = undated.and_then(|it| Some(edge.queue.as_ref()?.get(&it.place)?.sent_at()));
                 let time = context.time().late;
                 context.evidence.note_handover(
                     context.view.now,
@@ -700,7 +702,7 @@ impl Stream {
                     context.view.now,
                     context.link,
                     fence_id,
-                    permit.parcel(&envelope, body, rank),
+                    permit.parcel(&envelope, body, rank).arrived_at(arrival),
                 );
             }
             (Verdict::Release(permit), None, Some((bundle, index))) => {

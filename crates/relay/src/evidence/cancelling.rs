@@ -368,7 +368,9 @@ impl Recording<'_> {
             return None;
         }
         let answer = inquiry.conclude(logged);
-        if may_wait && !(answer.never_handed || answer.is_pending || inquiry.has_heard_all(self.view)) {
+        // An ended edge's answer also decides its earlier bundles, which the third custodian may be needed for.
+        let is_proven = answer.never_handed && answer.handovers.is_none_or(|it| it.known_from == 0);
+        if may_wait && !(is_proven || answer.is_pending || inquiry.has_heard_all(self.view)) {
             inquiries.awaiting_third.push_back((self.view.now + THIRD_WAIT, logged.clone()));
             return None;
         }

@@ -6,6 +6,7 @@ use std::ops::Range;
 use postern_wire::limits::RECEIPT_SKIPS_MAX;
 use postern_wire::{Place, Receipt, Skip, SkipReason, Time, pb};
 
+use super::folded::{Folded, Held};
 use super::numbers::Numbers;
 use super::reuse::Reuse;
 use crate::custody::{BRANCHED_KEPT_MAX, Entry, Queue, RunKey, after};
@@ -142,8 +143,7 @@ pub(super) struct Examined {
 /// such a bundle would count neither as collected nor as waiting.
 pub(super) struct Tally {
     next: Place,
-    /// The highest sequence number that a receipt or a bundle has spoken for.
-    accounted: u64,
+    folded: Folded,
     /// As in [`Examined`], with the waiting bundles whose numbers a receipt has passed.
     shared: u64,
 }
@@ -200,6 +200,11 @@ impl Examined {
         self.runs.get(&place.run).is_some_and(|through| place.seq <= *through) && queue.is_acknowledged(place)
     }
 
+    /// How far the receipts have counted a position's run, if at all.
+    fn counted_through(&self, run: u64, seq: u64) -> Option<u64> {
+        self.runs.get(&run).copied().max(lies_in(&self.gaps, seq).then_some(seq))
+    }
+
     /// A run's receipt is dropped in the end. Then a higher one stands for it, unless the run still waits.
     pub(super) fn is_acknowledged(&self, run: u64, seq: u64, waiting: &[pb::Stretch]) -> bool {
         let is_in_gap = lies_in(&self.gaps, seq) || lies_in(&self.reused, seq);
@@ -234,7 +239,14 @@ impl Examined {
                 evidence.handed.push(stretch(last.run, from, last.seq));
             }
         }
-        (evidence, Tally { next: Place::default(), accounted: highest, shared: self.shared })
+        (
+            evidence,
+            Tally {
+                next: Place::default(),
+                folded: Folded::new(highest, self.shared > 0),
+                shared: self.shared,
+            },
+        )
     }
 
     fn add_receipts(&self, queue: &Queue, stretches_max: usize, evidence: &mut pb::EdgeEvidence) {
@@ -283,11 +295,18 @@ impl Tally {
                 continue;
             }
             self.shared = self.shared.saturating_add((place.seq <= evidence.highest).into());
-            evidence.may_lack_branches |= self.shared >= SHARED_IN_DOUBT;
-            if expired && place.seq > self.accounted + 1 && evidence.folded.len() < scope.stretches_max {
-                evidence.folded.push(stretch(0, self.accounted + 1, place.seq - 1));
-            }
-            self.accounted = self.accounted.max(place.seq);
+            let held = match expired {
+                true if entry.outlives_ancestors() => Held::StandIn,
+                true => Held::Expired,
+                false => Held::Valid,
+            };
+            evidence
+                .folded
+                .extend(self.folded.add(place, held, |run, seq| receipts.counted_through(run, seq)));
+            evidence.may_lack_branches |= self.shared >= SHARED_IN_DOUBT
+                || self.folded.may_lack_some()
+                || evidence.folded.len() > scope.stretches_max;
+            evidence.folded.truncate(scope.stretches_max);
             let class = covering(queued_after);
             if class == 0 {
                 let earliest = if evidence.later == 0 { queued_after } else { evidence.later_after };

@@ -28,6 +28,10 @@ impl Giving {
         self.unsent.len() < TESTIMONIES_MAX
     }
 
+    pub(super) fn is_to_give(&self, revocation: u64) -> bool {
+        self.unsent.iter().any(|testimony| testimony.revocation == revocation)
+    }
+
     pub(super) fn add(&mut self, testimony: pb::Testimony) {
         self.unsent.push_back(testimony);
         if self.sent.len() + self.unsent.len() > TESTIMONIES_MAX {

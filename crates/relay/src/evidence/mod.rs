@@ -1,9 +1,11 @@
 //! What makes a revocation's report true: a clearance before each release, a log of handovers after it, and
 //! testimony when a revocation ends an edge. A cancelled bundle rests on the same proof.
 
+mod archive;
 mod cancelling;
 mod clearing;
 mod edge;
+mod folded;
 mod give_ups;
 mod giving;
 mod handed;

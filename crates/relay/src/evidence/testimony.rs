@@ -8,8 +8,9 @@ use bytes::Bytes;
 use postern_gate::{Gate, subjects};
 use postern_wire::limits::{REPORT_BUNDLES_A_DEVICE_MAX, REPORT_BUNDLES_MAX};
 use postern_wire::pb::{self, MeasureKind};
-use postern_wire::{BootTime, DeviceId, GrantId, IdMap, Partition, Place, Time, TimeBounds};
+use postern_wire::{BootTime, DeviceId, GrantId, IdMap, Message, Partition, Place, Time, TimeBounds};
 
+use super::archive;
 use super::edge::{Examined, Scope, Tally};
 use super::giving::Giving;
 use super::handed::Handed;
@@ -87,6 +88,8 @@ struct Mailbox {
 #[derive(Default)]
 pub(crate) struct Testifier {
     summoned: Vec<Summons>,
+    /// The revocations whose testimony is to come from the archive.
+    recalled: BTreeSet<u64>,
     draft: Option<Draft>,
     pub(crate) giving: Giving,
     booted_by: Option<Time>,
@@ -141,8 +144,21 @@ impl Testifier {
         for revocation in ending {
             let epoch = view.layout.epoch;
             let kept_in = self.unpurged.covers(revocation.number, epoch).then_some(epoch);
-            self.summoned.push(Summons { is_repeat: true, kept_in, ..Summons::new(view.now, revocation) });
+            if kept_in.is_none() && archive::find(custody, view.gate, revocation.number).is_some() {
+                self.recalled.insert(revocation.number);
+            } else {
+                self.summoned.push(Summons {
+                    is_repeat: true,
+                    kept_in,
+                    ..Summons::new(view.now, revocation)
+                });
+            }
         }
+    }
+
+    /// The authority has lost these with a restore.
+    pub(crate) fn take_wanted(&mut self, wanted: pb::WantedTestimony) {
+        self.recalled.extend(wanted.revocations);
     }
 
     /// After a fork, higher numbers mean other revocations.
@@ -197,6 +213,16 @@ impl Testifier {
         // Only a fresh lease shows that no other custodians have taken over.
         let Ok(time) = sources.view.gate.open(sources.view.now) else { return };
         let booted_by = *self.booted_by.get_or_insert(time.late);
+        while budget > 0
+            && self.giving.has_room()
+            && let Some(number) = self.recalled.pop_last()
+        {
+            let found = archive::find(custody, sources.view.gate, number);
+            budget = budget.saturating_sub(EDGE_COST + found.as_ref().map_or(0, Message::encoded_len));
+            if let Some(testimony) = found.filter(|_| !self.giving.is_to_give(number)) {
+                self.giving.add(testimony);
+            }
+        }
         while budget > 0 {
             if self.draft.is_none() {
                 let ready =
@@ -210,7 +236,9 @@ impl Testifier {
             else {
                 break;
             };
-            self.giving.add(draft.finish(sources, booted_by));
+            let testimony = draft.finish(sources, booted_by);
+            archive::keep(custody, sources.view.gate, &testimony);
+            self.giving.add(testimony);
         }
     }
 }

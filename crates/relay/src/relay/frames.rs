@@ -277,6 +277,7 @@ impl Relay {
             FeedReply::Enrolled(enrolled) => self.deliver().enrolled(net, enrolled),
             FeedReply::Cleared(clear) => self.record().take_cleared(None, &clear)?,
             FeedReply::Testified(number) => self.evidence.testifier().take_logged(&mut self.custody, number),
+            FeedReply::WantedTestimony(wanted) => self.evidence.testifier().take_wanted(wanted),
             FeedReply::Clearances(logged) => self.record().take_logged_clearances(&logged),
             FeedReply::Inspect(question) => {
                 let grants = question.grants.iter().filter_map(|grant| GrantId::parse(grant).ok());

@@ -106,7 +106,7 @@ impl Relay {
             damaged_at_boot: recovered.found.damaged,
             sync_wait: SyncWait::default(),
             is_withdrawn: false,
-            damage: Damage::default(),
+            damage: Damage::new(recovered.found.damaged > 0),
             effects: Effects::new(),
             fence: Fence::new(dead_man),
             uplink: Uplink::default(),
@@ -271,7 +271,11 @@ impl Relay {
     }
 
     fn write_off_some(&mut self, net: &mut Sockets) {
-        let Some((losses, readers)) = self.damage.write_off_some(&mut self.custody) else { return };
+        let written_off = self.damage.write_off_some(&mut self.custody);
+        if let Some(time) = self.view().gate.time(self.now) {
+            self.damage.note_time(&mut self.custody, time.late);
+        }
+        let Some((losses, readers)) = written_off else { return };
         for partition in losses.partitions {
             self.repair().distrust_copy(partition);
             self.deliver().compare_again(partition);

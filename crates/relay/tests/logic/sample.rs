@@ -54,6 +54,7 @@ fn a_version_1_store_opens() {
     let told = rig.told(recipient);
     let parcel = |envelope: Envelope, body: &'static [u8]| {
         ToDevice::Parcel(pb::Parcel {
+            arrived_at: 0,
             envelope: envelope.bytes().clone(),
             body: body.into(),
             turn: 0,

@@ -394,8 +394,8 @@ fn relays_that_all_crash_before_their_testimony_is_logged_still_vouch() {
         rig.run(21_000);
         for member in &rig.members {
             let evidence = member.testimony.as_ref().unwrap().evidence.as_ref().unwrap();
-            assert_eq!(evidence.seats.iter().all(|it| it.whole && !it.after_purge), !is_logged);
-            assert!(is_logged || waiting(evidence) == (0, 1));
+            assert!(evidence.seats.iter().all(|it| it.whole && !it.after_purge));
+            assert_eq!(waiting(evidence), (0, 1));
         }
     }
 }
@@ -415,4 +415,39 @@ fn each_of_many_revocations_costs_one_short_testimony_and_a_few_bytes_of_disk() 
     assert!(member.testified.iter().copied().eq(1..=COUNT), "{:?}", member.testified);
     assert_eq!(member.testimony.as_ref().unwrap().evidence.as_ref().unwrap().seats[0].partitions, [0]);
     assert!(member.disk.used_bytes() - before < 1_200 * COUNT, "{}", member.disk.used_bytes() - before);
+}
+
+#[test]
+fn a_header_stands_for_its_ancestors_though_another_branch_has_their_numbers() {
+    let mut rig = Rig::new();
+    let soon = rig.start + rig.now().0 + Duration::from_secs(5);
+    let sibling = Place { run: place(1).run - 1, ..place(1) };
+    for (place, expiry) in [(place(1), soon), (place(2), soon), (sibling, NEXT_DAY)] {
+        submit(
+            &mut rig,
+            0,
+            signed(Header { horizon: soon, ..*envelope(EDGE, place, b"orders", expiry).header() }),
+        );
+    }
+    rig.run(10 * STEPS_A_SECOND);
+    for evidence in revoke(&mut rig) {
+        let folded = &evidence.mailboxes[0].edges[0].folded;
+        assert_eq!(Vec::from_iter(folded.iter().map(|it| (it.from, it.to))), [(1, 1)]);
+    }
+}
+
+#[test]
+fn a_restored_authority_gets_an_old_testimony_back_from_a_relay_that_has_restarted() {
+    let mut rig = Rig::new();
+    let order = queued_now(&rig, 1);
+    submit(&mut rig, 0, order);
+    start_collecting(&mut rig, 0);
+    let [first, ..] = revoke(&mut rig);
+    (0..9).for_each(|_| rig.authority.revoke_edge(RECIPIENTS[1]));
+    rig.run(10 * STEPS_A_SECOND);
+    restart_each(&mut rig);
+    let wanted = pb::WantedTestimony { revocations: vec![1, 99] };
+    rig.tell_feed(0, pb::feed_reply::Kind::WantedTestimony(wanted));
+    rig.run(50);
+    assert_eq!(rig.members[0].testimony.clone().unwrap().evidence, Some(first));
 }

@@ -26,7 +26,10 @@ impl Packer {
         let Ok(envelope) = Envelope::parse(parcel.envelope.clone()) else { return false };
         let (header, body) = (envelope.header(), &parcel.body[..]);
         let Proof::Tag { opening, .. } = envelope.proof() else { return false };
-        if header.file.is_some() || ![0, header.body_bytes as usize].contains(&body.len()) {
+        if header.file.is_some()
+            || parcel.arrived_at > 0
+            || ![0, header.body_bytes as usize].contains(&body.len())
+        {
             return false;
         }
         let tag_and_key = &envelope.bytes()[header.encoded_len() + opening.len()..];

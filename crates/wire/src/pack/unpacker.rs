@@ -55,7 +55,14 @@ impl Unpacker {
             (fields.turn, reader.has(Bit::Cancelled), reader.has(Bit::NotMember));
         fields.lineage = header.lineage().unwrap_or_default();
         self.0.keep(slot, fields);
-        Some(pb::Parcel { envelope: envelope.bytes().clone(), body, turn, cancelled, not_member })
+        Some(pb::Parcel {
+            envelope: envelope.bytes().clone(),
+            body,
+            turn,
+            cancelled,
+            not_member,
+            arrived_at: 0,
+        })
     }
 }
 

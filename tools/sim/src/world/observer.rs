@@ -51,6 +51,8 @@ pub(crate) struct Observer {
     /// The edge, run and sequence number of each bundle that a device has submitted or passed over, and a relay handed over.
     pub(crate) submitted_places: BTreeSet<(GrantId, u64, u64)>,
     pub(crate) handed_places: BTreeSet<(GrantId, u64, u64)>,
+    /// The same by id, since a repeat has a place of its own.
+    pub(crate) handed_on_edges: BTreeSet<(GrantId, BundleId)>,
     /// By edge, run and sequence number: the first bundle that was submitted there.
     lineages: BTreeMap<(GrantId, u64, u64), Option<Lineage>>,
     /// Each file that has been submitted, as a thief would ask for it.
@@ -296,6 +298,10 @@ impl World {
             self.observer
                 .handed_places
                 .extend(header.file.map(|it| (header.grant.other_lane(), it.run, it.seq)));
+            self.observer.handed_on_edges.insert(match header.file {
+                Some(file) => (header.grant.other_lane(), file.bundle),
+                None => (header.grant, header.bundle()),
+            });
             if header.expires_at.0 * MS < unix(self.now()) {
                 self.fail("P3 expiry", format!("{} left past its envelope's expiry", header.bundle()));
             }

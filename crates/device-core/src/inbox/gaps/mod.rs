@@ -65,6 +65,10 @@ struct Gap {
     is_owed: bool,
     /// The verdict has come all the same.
     is_lost: bool,
+    /// Of the first parcel that this link has dropped.
+    queued_after: Option<Time>,
+    /// The relay has lost records since, so only the sender can tell whether what is missing was accepted.
+    is_in_doubt: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -106,13 +110,29 @@ impl Dropped {
 
 impl Gap {
     fn new(first: Dropped) -> Self {
-        let (rewound, again, confirmed, is_owed, is_lost) = Default::default();
-        Self { first, last: 0, rewound, again, confirmed, accepted_before: 0, is_owed, is_lost }
+        let (rewound, again, confirmed, is_owed, is_lost, queued_after, is_in_doubt) = Default::default();
+        Self {
+            first,
+            last: 0,
+            rewound,
+            again,
+            confirmed,
+            accepted_before: 0,
+            is_owed,
+            is_lost,
+            queued_after,
+            is_in_doubt,
+        }
     }
 
     /// What was concluded so far no longer holds.
     fn start_over(&mut self, first: Dropped) {
-        *self = Self { last: self.last, accepted_before: self.accepted_before, ..Self::new(first) };
+        *self = Self {
+            last: self.last,
+            accepted_before: self.accepted_before,
+            queued_after: self.queued_after,
+            ..Self::new(first)
+        };
     }
 
     fn lacks_accepted_bundle(&self) -> bool {
@@ -138,10 +158,11 @@ impl Gaps {
         is_true: bool,
     ) -> Result<()> {
         let Parcel { ref envelope, turn, .. } = *parcel;
-        let Header { grant, place, horizon, .. } = *envelope.header();
+        let Header { grant, place, horizon, queued_after, .. } = *envelope.header();
         let dropped = Dropped { place, turn, horizon, cause, can_go_alone: can_go_alone(envelope), is_true };
         let gap = self.open.entry((grant, run_key(place))).or_insert(Gap::new(dropped));
         gap.last = gap.last.max(place.seq);
+        gap.queued_after = Some(gap.queued_after.unwrap_or(queued_after).min(queued_after));
         let has_moved = cause != Cause::Directory
             && !inbox.misses(grant, gap.first.place)
             && inbox.through(tx, grant, place.run)? >= gap.first.place.seq;
@@ -194,8 +215,8 @@ impl Gaps {
             && self.on_edge(grant).all(|other| other.first.place.seq >= place.first)
     }
 
-    pub(super) fn has_loss(&self) -> bool {
-        self.open.values().any(|gap| gap.is_lost)
+    pub(super) fn may_have_loss(&self) -> bool {
+        self.open.values().any(|gap| gap.is_lost || gap.is_in_doubt)
     }
 
     /// Whether a parcel of this rank must wait for one of another branch that was dropped. It need not wait for
@@ -279,7 +300,7 @@ impl Gaps {
         tx: &mut Transaction,
         directory: &Directory,
         inbox: &Inbox,
-        request: u64,
+        &pb::Verdict { request, damaged_by, .. }: &pb::Verdict,
         may_be_withheld: impl Fn(&GrantId) -> bool,
     ) -> Result<bool> {
         // From here on, a relay may have let a header of another branch stand for it.
@@ -296,6 +317,10 @@ impl Gaps {
                 Some(again) => {
                     try_again |= !gap.confirmed && again.cause == Cause::Body;
                     gap.confirmed = true;
+                    gap.is_in_doubt = again.cause == Cause::Predecessor
+                        && again.is_true
+                        && !may_be_withheld(grant)
+                        && gap.queued_after.unwrap_or_default() < Time(damaged_by);
                     gap.is_lost =
                         gap.is_owed && !may_be_withheld(grant) && again.horizon > may_have_expired_by;
                 }

@@ -130,7 +130,6 @@ pub(crate) fn prepare(s: &mut Sender, to: Recipients, payload: &[u8], deadline: 
     let (mission, names) = recipients(s, to)?;
     let Dates { queued_after, queued_by, era, signed_at, expires_at: ends_at, .. } =
         dating::date(s.tx, valid_for, Basis::Ticket)?;
-    s.tx.records.put(&records::last_prepared(), &signed_at)?;
     let copies = names.into_iter().map(|name| {
         let Waiting { meant_for, known_dead, .. } = s.edges.address(s.directory, &name);
         Address { name: name.into(), meant_for, known_dead }
@@ -148,7 +147,15 @@ pub(crate) fn prepare(s: &mut Sender, to: Recipients, payload: &[u8], deadline: 
         copies,
     };
     let is_open = mission.is_some() && s.lines.has_stale_members;
-    Ok(Ticket { id: terms.seal(s.tx, payload)?.0, terms, is_urgent: false, is_open })
+    let id = terms.seal(s.tx, payload)?.0;
+    let passed = s.passed();
+    s.tx.records.delete_between(&records::own_tickets(), &records::own_tickets().number(passed.0))?;
+    s.tx.records.put(&own_ticket(id, ends_at), &())?;
+    Ok(Ticket { id, terms, is_urgent: false, is_open })
+}
+
+fn own_ticket(id: BundleId, ends_at: Time) -> records::Key<()> {
+    records::own_tickets().number(ends_at.0).id(&id.0)
 }
 
 pub(crate) fn queue_prepared(
@@ -171,7 +178,8 @@ pub(crate) fn queue_prepared(
         Err(error) if error != Error::PAST_DEADLINE => return Err(error),
         left => left.is_err(),
     };
-    let is_repeat = s.tx.records.find(&records::last_prepared())? < Some(signed_at);
+    let is_repeat = s.tx.records.find(&own_ticket(*id, expires_at))?.is_none();
+    s.tx.records.delete(&own_ticket(*id, expires_at))?;
     if s.tx.records.find(&records::last_signed_time())? < Some(signed_at) {
         s.tx.records.put(&records::last_signed_time(), &signed_at)?;
     }

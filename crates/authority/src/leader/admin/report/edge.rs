@@ -7,6 +7,7 @@ use postern_wire::Time;
 use postern_wire::pb::{EdgeEvidence, NamedBundle, Stretch};
 
 use super::positions::Positions;
+use super::repeats::{Fate, count_once, merge_times};
 use super::skips::{Skips, can_be_proven};
 
 /// What the recipient's clearances prove. Both are times of queueing.
@@ -41,6 +42,8 @@ struct Known<'a> {
     handed: Positions,
     /// Waiting, and neither of those.
     doubted: Positions,
+    /// Waiting at some custodian, and out of the reach of those that have not testified.
+    spared: Positions,
 }
 
 /// What one custodian had waiting.
@@ -71,25 +74,33 @@ pub(super) fn tally(said: &[EdgeEvidence], bounds: Bounds) -> Findings {
     let [listed, expired, forgotten] = [&furthest.acknowledged, &furthest.expired, &furthest.forgotten]
         .map(|it| Positions::of(it.iter().copied()));
 
-    let (mut disputed, mut exposed) = (0, Vec::new());
+    let (mut disputed, mut fates) = (0, Vec::new());
+    let [claimed_expired, claimed_stopped] = [true, false].map(|expired| {
+        Positions::of(
+            counted.skips.iter().flat_map(|it| &it.claimed).filter(|it| it.expired == expired).copied(),
+        )
+    });
     for bundle in named {
         let (run, seq) = (bundle.run, bundle.seq);
         // Branches share numbers, so the highest receipt speaks only where a run's own is gone.
         let receipt = if listed.contains(run, seq) { run } else { 0 };
         let fate = match known.acknowledged.contains(run, seq) {
-            true if forgotten.contains(receipt, seq) => Exposed::Unknown,
-            true if !expired.contains(receipt, seq) => Exposed::Acknowledged,
+            true if forgotten.contains(receipt, seq) => Fate::Unknown,
+            true if !expired.contains(receipt, seq) => Fate::Acknowledged,
             // A thief can sign that what he has read had expired.
             true if bundle.handed_at > 0 && disputed < settled.expired => {
                 disputed += 1;
-                Exposed::MaybeHanded
+                Fate::MaybeHanded
             }
-            true if !can_be_proven(said, bounds) => Exposed::Unknown,
-            false if known.handed.contains(run, seq) => Exposed::MaybeHanded,
-            false if known.doubted.contains(run, seq) => Exposed::Unknown,
+            true if !can_be_proven(said, bounds) => Fate::Unknown,
+            true if claimed_expired.contains(0, seq) => Fate::Expired,
+            true if claimed_stopped.contains(0, seq) => Fate::Stopped,
+            false if known.handed.contains(run, seq) => Fate::MaybeHanded,
+            false if known.doubted.contains(run, seq) => Fate::Unknown,
+            false if known.spared.contains(run, seq) => Fate::Waiting,
             _ => continue,
         };
-        exposed.push((bundle, fate));
+        fates.push((bundle, fate));
     }
 
     let never_handed = said.iter().map(|it| known.waiting(it, bounds).never_handed).max().unwrap_or(0);
@@ -110,12 +121,8 @@ pub(super) fn tally(said: &[EdgeEvidence], bounds: Bounds) -> Findings {
         never_handed: never_handed.saturating_add(stopped),
         expired,
     };
-    Findings {
-        tally,
-        waiting: never_handed,
-        is_cut_short: said.iter().any(|it| it.may_lack_branches),
-        exposed,
-    }
+    let is_cut_short = said.iter().any(|it| it.may_lack_branches);
+    count_once(Findings { tally, waiting: never_handed, is_cut_short, exposed: Vec::new() }, fates)
 }
 
 fn settled_count(said: &EdgeEvidence) -> u64 {
@@ -127,14 +134,12 @@ fn is_informed(said: &EdgeEvidence, bounds: Bounds) -> bool {
     said.later == 0 || said.later_after >= bounds.cleared
 }
 
-/// Each bundle once, with its first arrival and its first handover.
+/// Each position once, with its first arrival and its first handover.
 fn named(said: &[EdgeEvidence]) -> Vec<NamedBundle> {
     let mut all = BTreeMap::new();
     for new in said.iter().flat_map(|it| &it.named) {
         let known = all.entry((new.seq, new.run, &new.id[..])).or_insert_with(|| new.clone());
-        known.received_at = known.received_at.min(new.received_at);
-        known.handed_at =
-            [known.handed_at, new.handed_at].into_iter().filter(|at| *at > 0).min().unwrap_or(0);
+        merge_times(known, new);
         known.acknowledged |= new.acknowledged;
     }
     all.into_values().collect()
@@ -147,12 +152,16 @@ fn single(bundle: &NamedBundle) -> Stretch {
 /// Leaves out what has expired below the highest receipt, whose own receipt may be gone by now. A number for which
 /// another run has a receipt stays: the bundle is on another branch, and that receipt says nothing of it.
 fn early(said: &EdgeEvidence, furthest: &EdgeEvidence) -> impl Iterator<Item = Stretch> {
-    said.early.iter().flat_map(|it| {
-        let above = Stretch { from: it.from.max(if it.expired { furthest.highest + 1 } else { 0 }), ..*it };
+    unsettled(said.early.iter().copied(), furthest)
+}
+
+fn unsettled(all: impl Iterator<Item = Stretch>, furthest: &EdgeEvidence) -> impl Iterator<Item = Stretch> {
+    all.flat_map(|it| {
+        let above = Stretch { from: it.from.max(if it.expired { furthest.highest + 1 } else { 0 }), ..it };
         let receipts = if above.from > it.from { &furthest.acknowledged[..] } else { &[] };
-        let rivals = receipts.iter().filter(|receipt| receipt.run != it.run);
+        let rivals = receipts.iter().filter(move |receipt| ![0, receipt.run].contains(&it.run));
         let beside =
-            rivals.map(|rival| Stretch { from: it.from.max(rival.from), to: it.to.min(rival.to), ..*it });
+            rivals.map(move |rival| Stretch { from: it.from.max(rival.from), to: it.to.min(rival.to), ..it });
         beside.filter(|part| part.from <= part.to).chain([above])
     })
 }
@@ -176,16 +185,19 @@ impl<'a> Known<'a> {
         let handed = Positions::of(all_handed().chain(logged)).without(&acknowledged);
         let spared = Positions::of(all_early().filter(|it| bounds.spares(it)));
         let doubted = Positions::of(all_early()).without(&spared).without(&acknowledged).without(&handed);
-        Self { highest, furthest, acknowledged, handed, doubted }
+        Self { highest, furthest, acknowledged, handed, doubted, spared }
     }
 
     fn waiting(&self, said: &EdgeEvidence, bounds: Bounds) -> Waiting {
         let open = |stretches: Positions| stretches.without(&self.acknowledged).without(&self.handed).count();
         let early = || early(said, self.furthest);
         let spared = open(Positions::of(early().filter(|it| bounds.spares(it))));
-        // Their runs and times are lost.
-        let folded = said.folded.iter().map(|it| Stretch { from: it.from.max(self.highest + 1), ..*it });
-        let folded = Positions::of(folded).without(&self.handed.on_any_run()).count();
+        // Their times are lost, and so are some of their runs.
+        let folded = unsettled(said.folded.iter().map(|it| Stretch { expired: true, ..*it }), self.furthest);
+        let (runless, placed): (Vec<_>, _) = folded.partition(|it| it.run == 0);
+        let placed = Positions::of(placed.into_iter());
+        let runless = Positions::of(runless.into_iter()).without(&placed.on_any_run());
+        let folded = runless.without(&self.handed.on_any_run()).count().saturating_add(open(placed));
         let only_if = |holds: bool, count: u64| if holds { count } else { 0 };
         let sum = |counts: &[u64]| counts.iter().copied().fold(0, u64::saturating_add);
         Waiting {
@@ -210,5 +222,41 @@ mod tests {
         let ahead = EdgeEvidence { highest: 7, acknowledged: vec![stretch(2, 6, 7)], ..Default::default() };
         let behind = EdgeEvidence { early: vec![expired(1, 1, 5), expired(3, 6, 8)], ..Default::default() };
         assert_eq!(tally(&[ahead, behind], Bounds::UNKNOWN).tally.unknown, 3);
+    }
+
+    #[test]
+    fn a_receipt_says_nothing_of_what_a_header_stands_for_on_another_branch() {
+        let stretch = |run, from, to| Stretch { run, from, to, ..Default::default() };
+        let (acknowledged, folded) = (vec![stretch(2, 1, 7)], vec![stretch(3, 1, 4)]);
+        let said = EdgeEvidence { highest: 7, acknowledged, folded, ..Default::default() };
+        assert_eq!(tally(&[said], Bounds::UNKNOWN).tally.unknown, 4);
+    }
+
+    #[test]
+    fn a_read_order_counts_once_whatever_became_of_its_repeat() {
+        let stretch = |run| Stretch { run, from: 1, to: 1, queued_after: 5, expired: false };
+        let bundle = |run| NamedBundle { run, seq: 1, id: vec![9; 16].into(), ..Default::default() };
+        let said = |acknowledged: Vec<Stretch>, early, handed| EdgeEvidence {
+            settled: Some(postern_wire::pb::Settled {
+                collected: acknowledged.len() as u64,
+                ..Default::default()
+            }),
+            highest: 1,
+            named: vec![bundle(1), bundle(2)],
+            acknowledged,
+            early,
+            handed,
+            ..Default::default()
+        };
+        for (said, bounds) in [
+            (said(vec![stretch(1), stretch(2)], vec![], vec![]), Bounds::default()),
+            (said(vec![stretch(2)], vec![stretch(1)], vec![]), Bounds::default()),
+            (said(vec![stretch(2)], vec![stretch(1)], vec![]), Bounds::UNKNOWN),
+            (said(vec![stretch(2)], vec![stretch(1)], vec![stretch(1)]), Bounds::default()),
+        ] {
+            let found = tally(&[said], bounds);
+            assert_eq!(found.tally, Tally { acknowledged: 1, ..Tally::default() });
+            assert_eq!((found.exposed.len(), found.waiting), (1, 0));
+        }
     }
 }

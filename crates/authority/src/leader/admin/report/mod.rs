@@ -4,6 +4,7 @@ mod accounts;
 mod edge;
 mod first_release;
 mod positions;
+mod repeats;
 mod skips;
 mod testimony;
 
