@@ -1,4 +1,4 @@
-# restore-320: a node that missed the upgrade splits the authority (open)
+# restore-320: a node that missed the upgrade splits the authority
 
 **Found by** an independent tester of the upgrade. Rank 2.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Both releases write format 5, though 0.5.0 reads the new kinds of leaving as exceptions. It stops at a new log entry, but a snapshot takes it past those. The other nodes vote for it, and each works its `Rearrange` out by itself.
 
-**Why it is open.** No fix has been tried. A new format number for snapshots would have 0.5.0 refuse them.
+**Fix.** Log entries, snapshots and backups have version 6. A node on 0.5.0 exits at the first that it is sent, and catches up once it is upgraded. Version 5 opens and replays as it did.
 
-**Test.** `test_node_that_missed_the_upgrade_splits_the_authority.py`, which is heavy and expected to fail.
+**Tests.** `test_node_that_missed_the_upgrade_splits_the_authority.py`, which is heavy, and now upgrades the node once it has exited. `nothing_is_written_in_a_version_that_release_0_5_reads`.

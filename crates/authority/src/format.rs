@@ -10,8 +10,8 @@ use crate::state::{Entry, Image, State, released};
 use crate::{FormatError, ListNumber, Reach};
 
 /// Postcard has no field names. So log entries only ever gain variants, at the ends of enums, and [`released`]
-/// keeps the layouts of earlier snapshots.
-const VERSION: u8 = 5;
+/// keeps the layouts of earlier snapshots. Version 6 has the layout of 5, but holds what release 0.5.0 would misread.
+const VERSION: u8 = 6;
 
 /// One entry of the replicated log.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -18,6 +18,7 @@ import pytest
 from harness.command import CURRENT, need, released, wait_for
 from harness.deployment import RELAYS
 from harness.missions import fleet
+from harness.outages import exited
 
 
 def hand_lead_to(net, late):
@@ -36,7 +37,7 @@ def hand_lead_to(net, late):
     need(False, "the late node does not come to lead")
 
 
-@pytest.mark.open_bug("restore-320")
+@pytest.mark.bug("restore-320")
 @pytest.mark.heavy
 def test_two_nodes_serve_once_the_last_is_upgraded(deploy, control):
     """Control: the late node boots with the new release."""
@@ -61,6 +62,9 @@ def test_two_nodes_serve_once_the_last_is_upgraded(deploy, control):
     time.sleep(3)
 
     net.nodes.start(late, program=CURRENT if control else old)
+    if not control and wait_for(lambda: exited(net), 30):
+        need("later" in net.nodes.log(late).read_text(), "it has not refused a later format")
+        net.nodes.start(late, program=CURRENT)
     hand_lead_to(net, late)
     net.op("mission", "join", "ridge", "ana", "--timeout", "60s")
     net.send("hq", "ben", "orders")

@@ -175,3 +175,9 @@ fn write_samples() {
     )
     .unwrap();
 }
+
+#[test]
+fn nothing_is_written_in_a_version_that_release_0_5_reads() {
+    let rig = Rig::new(1);
+    assert!(rig.backup()[0] > 5 && rig.applied.iter().all(|command| command.0[0] > 5));
+}
