@@ -22,7 +22,7 @@ pub(crate) async fn trade_with(node: &Node, peers: impl Iterator<Item = &Contact
         let own = all_marks(node).await?;
         inherit(node, timeout(TRADE_TIME_MAX, rpc::trade_marks(&node.host, peer, own)).await??).await
     };
-    let errors = join_all(peers.map(|peer| trade(peer))).await.into_iter().filter_map(Result::err);
+    let errors = join_all(peers.map(trade)).await.into_iter().filter_map(Result::err);
     errors.inspect(|error| tracing::warn!(%error, "cannot trade held-up restrictions with a node")).count()
         == 0
 }
