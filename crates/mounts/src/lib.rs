@@ -37,6 +37,10 @@ impl Mount {
         Err(naming(path, ErrorKind::NotFound.into()))
     }
 
+    pub fn shares_file_system_with(self, other: Self) -> bool {
+        self.device == other.device
+    }
+
     /// Fails if `data` no longer leads here.
     pub fn check(self, data: &Path) -> io::Result<()> {
         if Self::of(data)? == self {
@@ -95,11 +99,11 @@ impl Site<'_> {
             );
             return Err(naming(self.data, io::Error::new(ErrorKind::NotConnected, advice)));
         }
-        // The folder may be read-only or full, and not to start would protect nothing.
-        if found > noted
-            && let Err(error) = self.note(found)
-        {
-            tracing::warn!(%error, "cannot note that the data has a mount, so a start without it would go unnoticed");
+        if found > noted {
+            self.note(found).map_err(|error| {
+                let why = "the node's folder must be writable, or a start without the data's disk would go unnoticed";
+                io::Error::new(error.kind(), format!("{why}: {error}"))
+            })?;
         }
         Ok(mount)
     }

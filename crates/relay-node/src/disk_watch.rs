@@ -9,13 +9,12 @@ use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
 use postern_mounts::Mount;
-use postern_net::write_secret;
 use postern_relay::DiskNote;
 use postern_store::Mark;
 use postern_wire::KnownNodes;
 use serde::{Deserialize, Serialize};
 
-use crate::known_nodes;
+use crate::{known_nodes, notes};
 
 const NOTE_FILE: &str = "disk.toml";
 const NOTE_HEADING: &str = "# Shows the relay that its data is empty or old. Remove this only if every relay's data is lost for good.";
@@ -47,7 +46,20 @@ pub(crate) fn read_note(dir: &Path) -> Result<Option<DiskNote>> {
 fn write_note(dir: &Path, DiskNote { was_whole, mark }: DiskNote) -> io::Result<()> {
     let file = NoteFile { version: VERSION, was_whole, mark: mark.to_bytes() };
     let text = toml::to_string(&file).map_err(io::Error::other)?;
-    write_secret(&dir.join(NOTE_FILE), format!("{NOTE_HEADING}\n{text}").as_bytes())
+    notes::write(dir, NOTE_FILE, &format!("{NOTE_HEADING}\n{text}"))
+}
+
+/// Whether a write to the folder is done. It may wait only for room on the data's own disk, since the relay accepts
+/// nothing meanwhile, and reports that.
+fn is_written(outcome: io::Result<()>, dir: &Path, data: Mount) -> io::Result<bool> {
+    match outcome {
+        Ok(()) => Ok(true),
+        Err(error) if notes::is_full(&error) && Mount::of(dir)?.shares_file_system_with(data) => Ok(false),
+        Err(error) => {
+            let why = "the relay's folder must be writable, or an empty or old disk would go unnoticed";
+            Err(io::Error::new(error.kind(), format!("{why}: {error}")))
+        }
+    }
 }
 
 enum Note {
@@ -64,6 +76,9 @@ pub(crate) struct DiskWatch {
 impl DiskWatch {
     /// The thread has called `start` when this returns.
     pub(crate) fn start(dir: PathBuf, data: PathBuf, mount: Mount, start: fn()) -> io::Result<Self> {
+        for name in [NOTE_FILE, known_nodes::FILE] {
+            is_written(notes::reserve(&dir, name), &dir, mount)?;
+        }
         let ((notes, to_write), (starting, started)) = (mpsc::channel(), mpsc::channel::<()>());
         thread::Builder::new().name("disk-watch".into()).spawn(move || {
             start();
@@ -92,7 +107,7 @@ impl DiskWatch {
 }
 
 fn watch(dir: &Path, data: &Path, mount: Mount, notes: &mpsc::Receiver<Note>) -> io::Result<()> {
-    let (mut disk, mut nodes, mut has_warned) = (None, None, false);
+    let (mut disk, mut nodes) = (None, None);
     loop {
         match notes.recv_timeout(CHECK_INTERVAL) {
             Ok(Note::Disk(note)) => disk = Some(note),
@@ -101,14 +116,15 @@ fn watch(dir: &Path, data: &Path, mount: Mount, notes: &mpsc::Receiver<Note>) ->
             Err(RecvTimeoutError::Disconnected) => return Ok(()),
         }
         mount.check(data)?;
-        let mut is_written = |outcome: io::Result<()>| match outcome {
-            Err(error) if !std::mem::replace(&mut has_warned, true) => {
-                tracing::warn!(%error, "cannot write to the folder, so an empty or old disk may go unnoticed");
-                false
-            }
-            outcome => outcome.is_ok(),
-        };
-        disk.take_if(|note| is_written(write_note(dir, *note)));
-        nodes.take_if(|note| is_written(known_nodes::write(dir, note)));
+        if let Some(note) = disk
+            && is_written(write_note(dir, note), dir, mount)?
+        {
+            disk = None;
+        }
+        if let Some(note) = &nodes
+            && is_written(known_nodes::write(dir, note), dir, mount)?
+        {
+            nodes = None;
+        }
     }
 }

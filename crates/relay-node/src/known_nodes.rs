@@ -7,7 +7,7 @@ use std::{fs, io};
 use anyhow::{Context, Result};
 use postern_wire::KnownNodes;
 
-const FILE: &str = "nodes.toml";
+pub(crate) const FILE: &str = "nodes.toml";
 const HEADING: &str = "# The authority's nodes. The relay keeps this file up to date. Do not remove.";
 
 pub(crate) fn read(dir: &Path) -> Result<Option<KnownNodes>> {
@@ -21,5 +21,5 @@ pub(crate) fn read(dir: &Path) -> Result<Option<KnownNodes>> {
 
 pub(crate) fn write(dir: &Path, known: &KnownNodes) -> io::Result<()> {
     let text = toml::to_string(known).map_err(io::Error::other)?;
-    postern_net::write_secret(&dir.join(FILE), format!("{HEADING}\n{text}").as_bytes())
+    crate::notes::write(dir, FILE, &format!("{HEADING}\n{text}"))
 }

@@ -10,6 +10,7 @@ mod known_nodes;
 mod log_pipe;
 mod memory;
 mod metrics;
+mod notes;
 mod supervisor;
 mod webhook;
 mod worker;

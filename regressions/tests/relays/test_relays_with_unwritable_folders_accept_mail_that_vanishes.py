@@ -26,7 +26,7 @@ def bind(net, source, target, options="bind"):
     net.mounts.insert(0, target)
 
 
-@pytest.mark.open_bug("custody-206")
+@pytest.mark.bug("custody-206")
 def test_nothing_accepted_vanishes_under_a_late_mount(deploy, control):
     net = deploy(partitions=8, start=False)
     net.found()
