@@ -21,11 +21,19 @@ use crate::strangers::Strangers;
 const ACCEPT_QUEUE: i32 = 65_535;
 /// Descriptors that callers cannot use up, so that the node can still dial its peers and the authority.
 const DESCRIPTORS_RESERVED: u64 = 512;
+/// Links that clients cannot keep, so that a peer can still call.
+const LINKS_RESERVED: usize = 256;
 /// A stranger gives way only after this long. Otherwise a storm of honest devices would push each other
 /// out, and none would finish. Meanwhile newcomers wait in the kernel's queue.
 const STRANGER_GRACE: Duration = Duration::from_secs(2);
 /// For one that has not finished its first message. It has cost nothing, and a phone with a pass may be queued behind it.
 const SILENT_GRACE: Duration = Duration::from_millis(100);
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
+
+/// Whether there can be any number of such callers.
+pub(crate) fn is_client(service: Option<Service>) -> bool {
+    matches!(service, None | Some(Service::Device | Service::Admin))
+}
 
 pub(crate) struct Listener {
     pub(crate) socket: TcpListener,
@@ -36,6 +44,7 @@ pub(crate) struct Listener {
     /// Ids rise, so the oldest is first.
     pub(crate) handshakes: BTreeMap<LinkId, BootTime>,
     links_max: usize,
+    warn_at: BootTime,
 }
 
 pub(crate) enum Room {
@@ -67,7 +76,18 @@ impl Listener {
             door: Door::default(),
             handshakes: BTreeMap::new(),
             links_max: links_max.try_into().unwrap_or(usize::MAX),
+            warn_at: BootTime::default(),
         })
+    }
+
+    /// If not, a client is turned away at once. In the kernel's queue it would keep peers waiting behind it.
+    pub(crate) fn admits_client(&mut self, trusted_links: usize) -> bool {
+        let has_room = trusted_links < self.links_max - LINKS_RESERVED.min(self.links_max / 4);
+        if !has_room && BootTime::now() >= self.warn_at {
+            self.warn_at = BootTime::now() + WARNING_INTERVAL;
+            tracing::warn!(links = trusted_links, "turning callers away; raise the limit on open files");
+        }
+        has_room
     }
 
     /// Only a stranger ever makes way.

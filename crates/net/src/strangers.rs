@@ -34,6 +34,10 @@ impl Strangers {
         self.charge(link, LINK_BYTES);
     }
 
+    pub(crate) fn len(&self) -> usize {
+        self.all.len()
+    }
+
     pub(crate) fn charge(&mut self, link: LinkId, bytes: usize) {
         let Some(stranger) = self.all.get_mut(&link) else { return };
         self.ranking.remove(&stranger.rank(link));

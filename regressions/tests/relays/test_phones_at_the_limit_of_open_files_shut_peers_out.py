@@ -29,7 +29,7 @@ OPEN_FILES = 64
 PHONES = 170
 
 
-@pytest.mark.open_bug("custody-227")
+@pytest.mark.bug("custody-227")
 def test_a_connected_phone_can_send_after_a_short_cut(deploy, control):
     """Control: the relays may open 1,024 files."""
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)

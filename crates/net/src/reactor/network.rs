@@ -153,6 +153,10 @@ impl Network for Reactor {
     }
 
     fn trust(&mut self, id: LinkId) {
+        // More may have been let in at once than there is room for. Those stay strangers, who make way.
+        if !self.has_room_for(self.links.get(&id).and_then(|link| link.service)) {
+            return;
+        }
         let Some(link) = self.links.get_mut(&id) else { return };
         if link.is_stranger && link.ending == Ending::No {
             link.is_stranger = false;

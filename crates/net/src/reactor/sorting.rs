@@ -10,7 +10,7 @@ use crate::Haste;
 use crate::door::{CLIENT_HELLO_BYTES_MAX, Lane, Wish};
 use crate::handshakes::Errand;
 use crate::link::Entry;
-use crate::listener::Listener;
+use crate::listener::{Listener, is_client};
 use crate::schedule::Class;
 use crate::transport::noise::{CALL_MARK, OpenedCall};
 use crate::transport::{Transport, tls};
@@ -95,11 +95,12 @@ impl Reactor {
                 None => self.sort_opened_call(id, open(), judge),
             }
         } else if !is_call && let Some(wish) = Wish::parse(bytes, &listener.services) {
+            let service = wish.service;
             let sorted = match certificate {
                 Some(certificate) if wish.is_web => sort_tunnel(certificate),
                 _ => sort_client_hello(listener, wish, judge),
             };
-            self.line_up(id, sorted);
+            self.line_up(id, service, sorted);
         } else {
             link.readable &= in_tunnel;
         }
@@ -111,10 +112,18 @@ impl Reactor {
         call: Option<Box<OpenedCall>>,
         judge: &mut dyn Judge,
     ) {
-        self.line_up(id, sort_call(call, judge));
+        self.line_up(id, Some(Service::Device), sort_call(call, judge));
     }
 
-    fn line_up(&mut self, id: LinkId, sorted: Sorted) {
+    pub(super) fn has_room_for(&mut self, service: Option<Service>) -> bool {
+        let trusted = self.links.len().saturating_sub(self.strangers.len());
+        !is_client(service) || self.listener.as_mut().is_none_or(|it| it.admits_client(trusted))
+    }
+
+    fn line_up(&mut self, id: LinkId, service: Option<Service>, sorted: Sorted) {
+        if !self.has_room_for(service) {
+            return self.fail(id, io::Error::other("the limit on open files leaves it no room"));
+        }
         let (Some(link), Some(listener)) = (self.links.get_mut(&id), &mut self.listener) else { return };
         let in_tunnel = !link.transport.unsorted().is_empty();
         let (transport, precedence, lane) = match sorted {
