@@ -8,18 +8,20 @@ use postern_wire::{BootTime, pb};
 const LONG_WAIT: Duration = Duration::from_millis(500);
 const LEAVE_AFTER: Duration = Duration::from_secs(20);
 /// A disk looks well as soon as it has nothing to write.
-const DISTRUST: Duration = Duration::from_mins(15);
+pub(crate) const DISTRUST: Duration = Duration::from_mins(15);
 
 /// From the best to the worst.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Pace {
     #[default]
     Sound,
-    /// It was lately too slow. It gets partitions only if they must move, and no other relay can take them.
+    /// It was lately too slow, or failing. It gets partitions only if they must move, and no other relay can take them.
     Distrusted,
     Slow,
     /// It has been slow for so long that its partitions go to a sound neighbour.
     TooSlow,
+    /// The relay keeps restarting, as it does for each failed sync. Its partitions go to a sound neighbour too.
+    Failing,
 }
 
 #[derive(Debug, Default)]

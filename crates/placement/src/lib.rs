@@ -7,6 +7,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod balance;
+mod boots;
 mod disk;
 mod first;
 mod layout;
@@ -22,6 +23,7 @@ use std::time::Duration;
 
 use postern_wire::{RelayId, pb};
 
+pub use boots::BootRecord;
 pub use disk::{DiskRecord, Pace};
 use layout::Layout;
 pub use peers::PEERS_MAX;

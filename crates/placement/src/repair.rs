@@ -1,4 +1,4 @@
-//! Replacing custodians that are gone or dead, or whose disks are stuck or slow.
+//! Replacing custodians that are gone, dead or restarting without end, or whose disks are stuck or slow.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -14,7 +14,7 @@ const REPAIR_BYTES_MAX: u64 = 4 << 30;
 /// Replaces relays that are gone, and gives a second custodian to each partition that is
 /// down to one and so accepts nothing. No rate limit applies.
 pub(crate) fn replace_urgently(layout: &mut Layout) {
-    replace(layout, u64::MAX, Pace::TooSlow, |layout, share, zone| {
+    replace(layout, u64::MAX, Pace::Failing, |layout, share, zone| {
         let lapsed = |zone| is_missed(layout, share, zone, LEASE_WAIT_OUT);
         let is_gone = |zone: usize| layout.members[share.custodians[zone]].is_gone();
         let another_is_out = (0..ZONES).any(|other| other != zone && (is_gone(other) || lapsed(other)));
@@ -29,7 +29,7 @@ pub(crate) fn replace_missed(layout: &mut Layout) {
         member.up && member.relay.back_for.is_none_or(|back_for| back_for >= REPLACE_AFTER)
     };
     let is_steady = layout.zones.each_ref().map(|members| members.iter().any(has_stayed));
-    replace(layout, REPAIR_BYTES_MAX, Pace::TooSlow, |layout, share, zone| {
+    replace(layout, REPAIR_BYTES_MAX, Pace::Failing, |layout, share, zone| {
         let is_stuck = layout.members[share.custodians[zone]].is_stuck_for(REPLACE_AFTER);
         is_steady[zone]
             && (is_stuck || is_missed(layout, share, zone, REPLACE_AFTER))
@@ -37,9 +37,13 @@ pub(crate) fn replace_missed(layout: &mut Layout) {
     });
     // If the neighbours are slow too, it is the load, and a move would only add to that.
     replace(layout, REPAIR_BYTES_MAX, Pace::Sound, |layout, share, zone| {
-        layout.members[share.custodians[zone]].relay.pace == Pace::TooSlow
-            && share.whole[zone]
-            && !would_stall(layout, share, zone)
+        let is_due = match layout.members[share.custodians[zone]].relay.pace {
+            Pace::TooSlow => share.whole[zone],
+            // It may never run for long enough to be whole, so the newcomer must do without it.
+            Pace::Failing => (0..ZONES).all(|other| other == zone || share.whole[other]),
+            _ => false,
+        };
+        is_due && !would_stall(layout, share, zone)
     });
 }
 

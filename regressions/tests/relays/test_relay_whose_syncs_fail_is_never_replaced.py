@@ -47,7 +47,8 @@ int fdatasync(int file) {
 """
 
 
-@pytest.mark.open_bug("custody-228")
+@pytest.mark.heavy
+@pytest.mark.bug("custody-228")
 def test_its_partitions_move(deploy, control):
     """Control: every sync fails, so that the relay does not get through its start."""
     net = deploy(partitions=8, per_zone=2)

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use postern_placement::{DiskRecord, Pace, Situation, Traffic, Unplaced, plan};
+use postern_placement::{BootRecord, DiskRecord, Pace, Situation, Traffic, Unplaced, plan};
 use postern_wire::limits::LEASE_WAIT_OUT;
 use postern_wire::{BootTime, Message, RelayId, Statement, Time, pb};
 
@@ -49,6 +49,7 @@ pub(super) struct RelayTracker {
     had_lease: BTreeMap<RelayId, bool>,
     traffic: Traffic,
     disks: BTreeMap<RelayId, DiskRecord>,
+    boots: BTreeMap<RelayId, BootRecord>,
     /// Silence counts from here at the earliest, so that the authority's outage counts against no relay.
     since: BootTime,
     planned_at: BootTime,
@@ -72,6 +73,7 @@ impl RelayTracker {
             had_lease: BTreeMap::new(),
             traffic: Traffic::default(),
             disks: BTreeMap::new(),
+            boots: BTreeMap::new(),
             since: now,
             planned_at: now,
             draft: None,
@@ -93,6 +95,7 @@ impl RelayTracker {
             self.reports.remove(&relay);
             self.draft = None;
         }
+        self.boots.entry(relay).or_default().observe(now, &hello.boot);
         self.had_lease.insert(relay, hello.booted_by > 0);
         self.hear(relay, now);
     }
@@ -128,6 +131,10 @@ impl RelayTracker {
 
     pub(super) fn pace(&self, relay: RelayId) -> Pace {
         self.disks.get(&relay).map(DiskRecord::pace).unwrap_or_default()
+    }
+
+    pub(super) fn pace_by_boots(&self, relay: RelayId, now: BootTime) -> Pace {
+        self.boots.get(&relay).map(|boots| boots.pace(now)).unwrap_or_default()
     }
 
     pub(super) fn unplaced(&self) -> &BTreeMap<RelayId, Unplaced> {
@@ -218,7 +225,7 @@ impl RelayTracker {
         let relays = cards.iter().map(|(id, relay, card)| postern_placement::Relay {
             card,
             duty: duty(relay, time),
-            pace: self.pace(*id),
+            pace: self.pace(*id).max(self.pace_by_boots(*id, now)),
             silent_for: silent_for(id),
             back_for: self.missed.get(id).map(|missed| now - *missed),
             report: self.reports.get(id).filter(|(_, at)| *at >= self.since).map(|(report, _)| report),

@@ -100,6 +100,7 @@ pub(super) fn diagnose(view: View) -> Findings {
     }
     problems.extend(authority.iter().filter_map(node_problem));
     problems.extend(second_failure::slow_disks(view));
+    problems.extend(second_failure::restarting(view));
     let unseen = unseen_node_problems(view);
     let are_nodes_sound = unseen.is_empty();
     problems.extend(unseen);
@@ -124,6 +125,7 @@ pub(super) fn diagnose(view: View) -> Findings {
         notes.push(problem("no_devices", message, None));
     }
     notes.extend(second_failure::distrusted_disks(view));
+    notes.extend(second_failure::lately_restarting(view));
     notes.extend(second_failure::few_relays(view));
     notes.extend(ends::coming(view));
     let diagnosis =

@@ -49,6 +49,24 @@ pub(super) fn distrusted_disks(view: View) -> Option<Problem> {
     (!ids.is_empty()).then(|| problem("disk_was_slow", format!("{}: {what}", subject(view, &ids)), None))
 }
 
+pub(super) fn restarting(view: View) -> Option<Problem> {
+    let what = "restarting again and again, as when a disk fails its syncs; the relay's log says why; \
+                any sound relays in the zone take over";
+    by_boots(view, Pace::Failing, "relay_restarting", what)
+}
+
+pub(super) fn lately_restarting(view: View) -> Option<Problem> {
+    let what = "kept restarting within the last 15 minutes, so balancing brings no partitions there; \
+                check the relay's log and its disk";
+    by_boots(view, Pace::Distrusted, "relay_was_restarting", what)
+}
+
+fn by_boots(view: View, pace: Pace, code: &'static str, what: &str) -> Option<Problem> {
+    let has_pace = |id: &_| view.reign.relays().tracker.pace_by_boots(*id, view.now) == pace;
+    let ids = Vec::from_iter(view.state.roster.in_service().filter(has_pace));
+    (!ids.is_empty()).then(|| problem(code, format!("{}: {what}", subject(view, &ids)), None))
+}
+
 pub(super) fn few_relays(view: View) -> Option<Problem> {
     let (roster, mut zones) = (&view.state.roster, BTreeMap::<_, usize>::new());
     roster.in_service().for_each(|id| *zones.entry(&roster.relays[&id].zone).or_default() += 1);
