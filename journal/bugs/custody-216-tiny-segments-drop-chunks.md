@@ -6,4 +6,6 @@
 
 **Cause,** from [the first account](../thin-links.md). The store refuses chunks while it has no spare file, and phones then move on to another relay.
 
+**Tried.** Beside [custody-213](custody-213-backlogs-were-refused.md)'s fix, we admitted a chunk whenever a copy would be. Six of the 12 seeds still failed, with up to 367%, so we took that back.
+
 **Test.** `relays_with_tiny_segments_waste_nothing_of_thin_links` is expected to fail.

@@ -1,11 +1,15 @@
-# custody-234: mail in a file that stays unreadable is not fetched again (open)
+# custody-234: mail in a file that stayed unreadable was not fetched again
 
-**Found by** an independent reviewer of [custody-200](custody-200-read-error-is-no-damage.md)'s fix, of which it is the price. Rank 2.
+**Found by** an independent reviewer of [custody-200](custody-200-read-error-is-no-damage.md)'s fix, of which it was the price.
 
-**How it shows.** No block of one run can be read on two relays, whose disks read all else. After two minutes beside a sound third, that one is stopped, and 0 of 100 bundles come. `status` says `disk_unreadable` throughout. If the operator removes the files, as the manual says, all 100 come.
+**How it showed.** No block of one run could be read on two relays. After two minutes beside a sound third, that one was stopped, and 0 of 100 bundles came.
 
-**Cause.** A long file with no readable block never counts as damaged, and a relay fetches only what it has written off.
+**Cause.** A long file with no readable block never counts as damaged, and a relay fetched only what it had written off.
 
-**Why it is open.** No fix was built. To believe such a file after some time is one line, but brings custody-200 back wherever shared storage loses a part of each relay's files for that long, and that loss is worse. The relay has to leave unreadable records out of its summaries, and let a peer's copy replace each. That would also end the minute's wait at a bad block.
+**Fix.** After 15 to 30 s of a read fault, the relay sends its peers by turns summaries that leave the unreadable bundles out (`repair/renewal.rs`). Each copy that comes replaces its record (`custody/mail/renewing.rs`). Nothing is given up before that.
 
-**Test.** `test_the_mail_is_fetched_from_the_relay_that_can_read_it`, which is expected to fail.
+**Dropped on paper.** To believe such a file after some time brings custody-200 back. To leave the bundles out of ordinary summaries would keep all repair from ending when no peer can read them either.
+
+**Tests.** `test_the_mail_is_fetched_from_the_relay_that_can_read_it`, and `mail_that_stays_unreadable_is_fetched…` in the relay. Neither has a body of several chunks.
+
+**Cost.** Each round walks the index, at pauses that grow from 15 s to 5 minutes. Receipts in such a file are not fetched. `status` may say `disk_unreadable` until the file is removed.

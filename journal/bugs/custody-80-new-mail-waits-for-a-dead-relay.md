@@ -14,6 +14,9 @@
 **Tried.** We let the two go on once the third has been silent for 10 s, whatever their disks, and kept only the check for cancellations. Two scripted tests in `two_survivors.rs` then failed:
 beside an old or an empty disk, a new run went out though an earlier branch might be with the dead relay. The promise of order allows that only for a loss that no relay can notice, so we took it back.
 
+**Why no rule at the relays can end it.** Take two histories. In one, the sender writes *before* and then *after*. In the other it is backed up after *before*, writes a bundle that only the dead relay and the lost disk have taken, is restored, and writes *after*.
+The survivors, the sender and the recipient hold the same in both. The promise of order forbids delivering *after* in the second, so it has to wait in the first.
+
 **The move is mended.** No disk has lost anything there, but none could show that. Now the zone *seems intact* if both of its disks say so:
 
 - The newcomer's has a milestone from before the move. An empty disk has none, since a relay writes one only while all its partitions are whole. A new relay writes its first with its first lease, while it has no partition.

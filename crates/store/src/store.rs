@@ -291,6 +291,12 @@ impl Store {
         unreadable::lasting_error(&self.log).map(ToString::to_string)
     }
 
+    /// Whether the record is in a file that has a [`Self::read_fault`].
+    pub fn is_unreadable(&self, at: Location) -> bool {
+        let fault = self.log.segments.get(&at.segment()).and_then(|segment| segment.unreadable.as_ref());
+        fault.is_some_and(|fault| fault.has_lasted)
+    }
+
     /// Why something is not overwritten that should be.
     pub fn erasure_fault(&self) -> Option<String> {
         if let Some(error) = self.unshredded.error().or(self.space.wipe_error()) {

@@ -29,7 +29,8 @@ from harness.zones import links_between_zones, mib_by_relay, thin
 BACKLOG = 45_000_000
 
 
-@pytest.mark.open_bug("custody-213")
+@pytest.mark.heavy
+@pytest.mark.bug("custody-213")
 def test_a_backlog_is_uploaded_once(deploy, control):
     """Control: as many bytes in bundles of 20 KB, whose bodies wait on the relay's disk."""
     size = 20_000 if control else 15_000

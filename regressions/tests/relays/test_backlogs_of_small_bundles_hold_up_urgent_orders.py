@@ -20,7 +20,7 @@ from harness.library import HOUR, accepted, load, seconds
 from harness.links import route
 
 
-@pytest.mark.open_bug("custody-223")
+@pytest.mark.bug("custody-223")
 def test_backlogs_of_small_bundles_hold_up_urgent_orders(net, control):
     relays = net.nodes.relays
     paths = [path for relay in relays for path in route(net, relay, [it for it in relays if it != relay])]

@@ -51,7 +51,8 @@ def test_status_does_not_count_on_a_relay_that_cannot_read(deploy):
     assert delivering != "yes" and net.status()["diagnosis"]["spare_failures"] == 0, f"{delivering}. {net.advice()}"
 
 
-@pytest.mark.open_bug("custody-234")
+@pytest.mark.heavy
+@pytest.mark.bug("custody-234")
 def test_the_mail_is_fetched_from_the_relay_that_can_read_it(deploy, control):
     """Control: the operator removes the files."""
     net, files = with_only_the_west_able_to_read(deploy)

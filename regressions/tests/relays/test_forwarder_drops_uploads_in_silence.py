@@ -26,7 +26,8 @@ from harness.zones import links_between_zones, mib_by_relay, phones_next_door, t
 SIZE = 15 * MIB
 
 
-@pytest.mark.open_bug("custody-213")
+@pytest.mark.heavy
+@pytest.mark.bug("custody-213")
 @pytest.mark.parametrize("way", ["across_zones", "in_the_zone"])
 def test_a_forwarded_bundle_is_uploaded_once(deploy, control, way):
     """Control: they send one after another."""

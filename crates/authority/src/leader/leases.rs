@@ -1,28 +1,32 @@
 //! Checkpoints, and what relays must have before them.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use postern_wire::limits::CHECKPOINT_INTERVAL;
 use postern_wire::merkle::{self, Tree};
 use postern_wire::pb::lease_reply::Kind;
 use postern_wire::{
-    BootId, BootTime, LinkId, Message, Network, Nonce, PublicKey, RelayId, Service, Signable, Statement,
-    TimeBounds, pb,
+    BootId, BootTime, DeviceId, LinkId, Message, Network, Nonce, PublicKey, RelayId, Service, Signable,
+    Statement, TimeBounds, pb,
 };
 
 use super::countersignatures::Countersignatures;
 use super::holders::{Holders, Versions};
 use super::placements::{Held, Placements};
 use super::proposer::Proposer;
+use super::signatures::farewell_card;
 use super::turn::Turn;
-use crate::state::{Change, State};
+use crate::state::{Change, State, relay_id};
 
 /// A lease whose nonce is this old when the next one comes is renewed ahead of the interval.
 const AGEING: Duration = Duration::from_millis(1_500);
 /// Extra checkpoints keep this far apart, and further after one that has answered many relays.
 const EXTRA_SPACING: Duration = Duration::from_millis(20);
 const EXTRA_SPACING_A_RELAY: Duration = Duration::from_micros(100);
+/// A revocation waits while these are signed and sent.
+const REVOKED_CARDS_MAX: usize = 64;
 
 pub(super) fn send(net: &mut dyn Network, link: LinkId, kind: Kind) {
     net.send(link, &frame(kind));
@@ -30,6 +34,28 @@ pub(super) fn send(net: &mut dyn Network, link: LinkId, kind: Kind) {
 
 pub(super) fn frame(kind: Kind) -> Vec<u8> {
     pb::LeaseReply { kind: Some(kind) }.encode_to_vec()
+}
+
+/// Of the relay's own devices that these revocations revoke, the latest first.
+fn revoked_cards(
+    state: &State,
+    relay: RelayId,
+    numbers: RangeInclusive<u64>,
+) -> impl Iterator<Item = pb::Signed> {
+    let devices = state.directory.devices();
+    numbers
+        .rev()
+        .take(REVOKED_CARDS_MAX)
+        .filter_map(|number| pb::Revocation::unverified(&state.revocations.get(number)?.signed.0).ok())
+        .flat_map(|revocation| revocation.measures)
+        .filter(|measure| measure.kind() == pb::MeasureKind::RevokeDevice)
+        .flat_map(|measure| measure.subjects.as_chunks().0.to_vec())
+        .filter_map(|id| devices.by_id(DeviceId(id)))
+        .filter(move |device| {
+            state.roster.custodians(devices[*device].partition).any(|it| relay_id(it) == relay)
+        })
+        .take(REVOKED_CARDS_MAX)
+        .map(|device| farewell_card(state, device))
 }
 
 /// What a checkpoint says that relays should not wait for.
@@ -125,6 +151,9 @@ impl LeaseLink {
         if self.sent_signers < ring.signer_count() {
             ring.signers_after(0).into_iter().for_each(|card| send(net, link, Kind::Signer(card)));
             self.sent_signers = ring.signer_count();
+        }
+        for card in revoked_cards(state, self.relay, self.sent_revocation + 1..=revocation) {
+            send(net, link, Kind::RevokedCard(card));
         }
         while self.sent_revocation < revocation
             && let Some(next) = state.revocations.get(self.sent_revocation + 1)

@@ -125,6 +125,16 @@ fn sign(state: &State, item: Item) -> Option<pb::Signed> {
 }
 
 pub(super) fn signed_card(state: &State, index: DeviceIndex) -> pb::Signed {
+    state.keys.sign(&card(state, index))
+}
+
+/// For a revoked device itself, before the card that says so has a number of its own.
+pub(super) fn farewell_card(state: &State, index: DeviceIndex) -> pb::Signed {
+    let standing = state.directory.devices()[index].next_standing().into();
+    state.keys.sign(&pb::DeviceCard { standing, ..card(state, index) })
+}
+
+fn card(state: &State, index: DeviceIndex) -> pb::DeviceCard {
     let device = &state.directory.devices()[index];
     let mut card = pb::DeviceCard {
         number: device.number,
@@ -145,7 +155,7 @@ pub(super) fn signed_card(state: &State, index: DeviceIndex) -> pb::Signed {
         (card.signing_key, card.sealing_key) = (keys.signing.to_bytes(), keys.sealing.to_vec().into());
         (card.suite, card.key_epoch) = (keys.suite, keys.epoch);
     }
-    state.keys.sign(&card)
+    card
 }
 
 fn keyless_card(state: &State, id: [u8; 16]) -> Option<pb::DeviceCard> {

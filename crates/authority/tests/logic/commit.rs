@@ -36,6 +36,16 @@ fn confirmations_commit_without_a_checkpoint_interval() {
 }
 
 #[test]
+fn a_revoked_phones_custodians_have_its_card_ahead_of_the_revocation() {
+    let mut rig = network(2);
+    let number = rig.revoke(device("a"));
+    rig.await_commit(number);
+    let cards = rig.relays.iter().flat_map(|relay| &relay.revoked_cards);
+    let cards = Vec::from_iter(cards.map(|(after, card)| (*after, card.standing())));
+    assert_eq!(cards, [(0, pb::Standing::Revoked); 3]);
+}
+
+#[test]
 fn a_silent_holder_is_waited_out() {
     let mut rig = network(1);
     rig.relays[2].silent = true;

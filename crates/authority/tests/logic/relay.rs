@@ -44,6 +44,8 @@ pub(crate) struct Relay {
     pub given: pb::GivenNumbers,
     pub mark: Option<pb::Signed>,
     booted_by: u64,
+    /// Each with the number of revocations that had come before it.
+    pub revoked_cards: Vec<(usize, pb::DeviceCard)>,
     pub has_lost_data: bool,
     pub is_told_of_loss: bool,
     pub is_unfed: bool,
@@ -115,6 +117,7 @@ impl Relay {
             given: pb::GivenNumbers::default(),
             mark: None,
             booted_by: 0,
+            revoked_cards: Vec::new(),
             has_lost_data: false,
             is_told_of_loss: false,
             is_unfed: false,
@@ -310,6 +313,9 @@ impl Relay {
     pub(crate) fn lease_reply(&mut self, now: BootTime, frame: &[u8]) {
         let Some(kind) = pb::LeaseReply::decode(frame).unwrap().kind else { return };
         match kind {
+            lease_reply::Kind::RevokedCard(card) => {
+                self.revoked_cards.push((self.revocations.len(), self.ring.open(&card).unwrap()))
+            }
             lease_reply::Kind::Lease(_) if self.misses_leases => {}
             lease_reply::Kind::Lease(lease) => {
                 let checkpoint = merkle::open_lease(&lease, self.key.public(), &self.ring).unwrap();

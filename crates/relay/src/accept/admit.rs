@@ -61,6 +61,7 @@ impl Accepting<'_> {
         })?;
         self.second_zone(
             net,
+            sender,
             partition,
             matches!(write, Write::Envelope(it) | Write::Repeat(it) if is_bulk(it)),
         )?;
@@ -78,10 +79,17 @@ impl Accepting<'_> {
     }
 
     /// Whether a second copy can be had.
-    fn second_zone(&self, net: &Sockets, partition: Partition, for_bulk: bool) -> Result<(), Reason> {
+    fn second_zone(
+        &self,
+        net: &Sockets,
+        sender: DeviceId,
+        partition: Partition,
+        for_bulk: bool,
+    ) -> Result<(), Reason> {
         let mut reason = Reason::NoSecondZone;
         for co_custodian in self.view.co_custodians(partition) {
             if self.peers.is_healthy(co_custodian, self.view.now) {
+                let for_bulk = for_bulk || self.peers.has_backlog_of(co_custodian, sender);
                 if self.peers.has_room(net, co_custodian, for_bulk) {
                     return Ok(());
                 }

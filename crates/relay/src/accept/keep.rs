@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 
 use super::Accepting;
 use super::admit::Write;
+use super::slowing::Way;
 use super::watchers::Later;
 use crate::custody::{Arrival, Kept, NotKept, Wanted};
 use crate::fence::Sockets;
@@ -93,6 +94,7 @@ impl Accepting<'_> {
             match self.custody.mail_mut().keep(self.view.now, envelope, &arrival) {
                 Ok(kept) => {
                     self.await_copies((route, *ticket), partition, envelope, &arrival, &mut batches);
+                    self.slow_if_filling(net, route, Way::Copies(partition));
                     let place = envelope.header().place;
                     let later = Later::at(place.run, place.seq, submit.is_budgeted);
                     if place.seq == place.first && envelope.header().file.is_none() {

@@ -2,7 +2,8 @@
 //!
 //! 1. `forward` takes it to a custodian of the recipient, and `uploads` keeps a long body to one.
 //! 2. `admit` says whether it may go to the disk, and `outages` calls back those who found no second zone.
-//! 3. `keep` stores it there, and copies it to the co-custodians, unless `third_copy` holds one back. `transit` paces long bodies.
+//! 3. `keep` stores it there, and copies it to the co-custodians, unless `third_copy` holds one back. `transit` paces long bodies
+//!    and backlogs, and `slowing` their senders.
 //! 4. `copies` is their side: they store it, and signal when it is fsynced. `vouch` rides along.
 //! 5. `quorum` counts the zones that have it, and times each one's `pace`.
 //! 6. `answers` tells the sender, and later brings it the receipts that `watchers` picks. `watch` asks for those of earlier links,
@@ -18,6 +19,7 @@ mod keep;
 mod outages;
 mod pace;
 mod quorum;
+mod slowing;
 mod third_copy;
 mod transit;
 mod uploads;
@@ -33,6 +35,7 @@ use self::answers::Senders;
 use self::copies::Signals;
 use self::outages::Outages;
 use self::quorum::Quorum;
+use self::slowing::Slowed;
 use self::third_copy::ThirdCopies;
 use self::uploads::Uploads;
 use self::watchers::Watcher;
@@ -51,6 +54,7 @@ pub(crate) struct Accepts {
     /// For each peer, the sessions whose frames its link has carried.
     forwarded: IdMap<RelayId, IdSet<LinkId>>,
     uploads: Uploads,
+    slowed: Slowed,
     may_recall_at: BootTime,
     review_links_at: BootTime,
     is_crowded: bool,

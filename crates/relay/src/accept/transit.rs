@@ -10,6 +10,7 @@ use postern_wire::pb::peer_request::Kind as Request;
 use postern_wire::{BundleId, DeviceId, Envelope, GrantId, Header, RelayId, WireError, chunk_count, pb};
 
 use super::Accepting;
+use super::slowing::Way;
 use crate::custody::{BodyKey, body_key};
 use crate::fence::Sockets;
 use crate::links::{Bulk, Frame, Lane, Origin};
@@ -73,29 +74,29 @@ impl Accepting<'_> {
         envelopes: &[(Envelope, Option<u64>)],
     ) {
         let bulky = envelopes.iter().find(|(envelope, _)| is_bulk(envelope));
-        let headers = envelopes.iter().map(|(envelope, _)| envelope.header());
-        let urgent = headers.clone().next().filter(|header| header.is_urgent());
-        let urgent_sender = urgent.and_then(|it| Some(self.custody.directory().edge(it.grant)?.terms.sender));
-        let lane = self.lane(bulky.map(|(envelope, _)| envelope.header().grant), urgent.is_some());
+        let Some(header) = bulky.or(envelopes.first()).map(|(envelope, _)| envelope.header()) else { return };
+        let sender = self.custody.directory().edge(header.grant).map(|edge| edge.terms.sender);
+        let (now, lane) = (self.view.now, self.lane(Some(header.grant), header.is_urgent()));
         let (quorum, acceptances) = (&mut self.accepts.quorum, envelopes.iter().map(|(_, number)| *number));
-        let bulky = bulky.and_then(|(envelope, _)| {
-            let header = envelope.header();
-            let key = (self.custody.directory().edge(header.grant)?.terms.sender, header.bundle());
-            Some((key, chunk_count(header.body_bytes) == 1))
-        });
-        let Some(link) = self.peers.link_with_room(net, peer, bulky.is_some()) else {
+        let request = Request::Copy(copy);
+        let is_paced =
+            bulky.is_some()
+                || self.peers.ready(peer).zip(sender).is_some_and(|(link, sender)| {
+                    !link.bulk.lets_pass(now, sender, lane, request.encoded_len())
+                });
+        let Some(link) = self.peers.link_with_room(net, peer, is_paced) else {
             return acceptances
                 .flatten()
                 .for_each(|it| quorum.count_copy(it, false, &mut self.accepts.senders));
         };
-        if let Some(sender) = urgent_sender {
-            clear_the_way(&mut link.bulk, sender, headers.map(|header| header.grant));
+        if let Some(sender) = sender.filter(|_| header.is_urgent()) {
+            clear_the_way(&mut link.bulk, sender, envelopes.iter().map(|(it, _)| it.header().grant));
         }
-        let request = Request::Copy(copy);
-        let waits = |(key, is_inline): &(BodyKey, bool)| {
-            if *is_inline { link.answers_marks() } else { link.bulk.has_chunks_of(key) }
-        };
-        let Some((key, is_inline)) = bulky.filter(waits) else {
+        let is_inline = bulky.is_none() || chunk_count(header.body_bytes) == 1;
+        let waits =
+            |key: &BodyKey| if is_inline { link.answers_marks() } else { link.bulk.has_chunks_of(key) };
+        let Some(key) = sender.filter(|_| is_paced).map(|sender| (sender, header.bundle())).filter(waits)
+        else {
             quorum.await_signals(peer, acceptances);
             return link.ask(net, request);
         };
@@ -147,7 +148,10 @@ impl Accepting<'_> {
             && link.answers_marks()
             && match &kind {
                 // One without a body must stay behind its chunks.
-                FromDevice::Submit(submit) => !(1..=PROMPT_BODY_BYTES_MAX).contains(&submit.body.len()),
+                FromDevice::Submit(submit) => {
+                    !(1..=PROMPT_BODY_BYTES_MAX).contains(&submit.body.len())
+                        || !link.bulk.lets_pass(self.view.now, sender, origin.lane, kind.encoded_len())
+                }
                 other => matches!(other, FromDevice::Upload(_)),
             };
         if waits && link.bulk.is_full() {
@@ -156,6 +160,7 @@ impl Accepting<'_> {
                 _ => self.interrupt_uploads(net, route.session),
             };
         }
+        let is_mail = matches!(kind, FromDevice::Submit(_) | FromDevice::Upload(_));
         let frame = Some(pb::FromDevice { kind: Some(kind) });
         let request =
             Request::Forward(pb::Forward { session: route.session.0, sender: sender.to_bytes(), frame });
@@ -164,6 +169,9 @@ impl Accepting<'_> {
             self.send_bulk(net, peer);
         } else {
             link.ask(net, request);
+        }
+        if is_mail {
+            self.slow_if_filling(net, route, Way::Forward(peer));
         }
     }
 

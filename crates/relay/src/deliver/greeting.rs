@@ -275,7 +275,8 @@ impl Delivering<'_> {
                 .directory()
                 .card(device)
                 .filter(|card| card.is_revoked)
-                .map(|card| card.record.signed());
+                .map(|card| card.record.signed())
+                .or_else(|| self.sessions.farewells.card_of(device));
             self.dismiss(
                 net,
                 link,

@@ -15,6 +15,7 @@ mod caught_up;
 mod comparing;
 mod cutoffs;
 mod directory_sync;
+mod farewells;
 mod fetch;
 mod forgetful;
 mod greeting;
@@ -43,6 +44,7 @@ use postern_wire::{DeviceId, Entropy, GrantId, IdMap, IdSet, LinkId, RelayId};
 use smallvec::SmallVec;
 
 use self::cutoffs::Cutoffs;
+use self::farewells::Farewells;
 use self::forgetful::Forgetful;
 use self::leads::Leads;
 use self::line::Line;
@@ -64,6 +66,7 @@ use crate::view::View;
 
 #[derive(Default)]
 pub(crate) struct Sessions {
+    pub(crate) farewells: Farewells,
     all: IdMap<LinkId, Box<Session>>,
     /// Oldest first.
     by_device: IdMap<DeviceId, SmallVec<[LinkId; 2]>>,

@@ -53,6 +53,13 @@ impl Sessions {
         }
     }
 
+    pub(crate) fn resume_unless_resting(&self, net: &mut Sockets, link: LinkId) {
+        let served = self.all.get(&link).and_then(|session| session.served());
+        if !served.is_some_and(|(device, _)| self.debts.is_resting(device)) {
+            net.resume(link);
+        }
+    }
+
     fn end_rests(&mut self, net: &mut Sockets, now: BootTime) {
         while let Some(device) = self.debts.end_rest(now) {
             for link in self.links_of(device).to_vec() {

@@ -1,4 +1,4 @@
-//! The bulk that waits for one link's [`Window`]. All other frames pass it.
+//! The bulk that waits for one link's [`Window`]. All other frames pass it, but for a sender's backlog of small ones.
 //!
 //! Each sender has a line in each [`Lane`], and the lines take turns. So nobody waits for another's backlog. An urgent line
 //! has a few turns ahead of all, and then those of its sender's ordinary line. A long body waits on the disk, and is read
@@ -17,8 +17,14 @@ use crate::pacing::Allowances;
 use crate::route::Route;
 use crate::work;
 
-/// Of frames that wait in memory. It is what one device may have unanswered.
-const FRAME_BYTES_MAX: usize = 32 << 20;
+/// Of frames that wait in memory. From here, senders are slowed. It is what one device may have unanswered in bodies.
+const FRAME_BYTES_FILLING: usize = 32 << 20;
+/// The rest is for envelopes, and for senders whose forwarders cannot be slowed.
+const FRAME_BYTES_MAX: usize = 48 << 20;
+/// The KiB of small frames that each sender may send past the lines. More is a backlog.
+const PROMPT_KIB: Pace = Pace { interval: Duration::from_millis(30), burst: 256 };
+/// Frames are marked for the window once they add up to this.
+const MARK_BYTES: usize = 4 << 10;
 const READ_AHEAD_BYTES: usize = 1 << 20;
 /// Well within a sender's patience.
 const NEWS_INTERVAL: Duration = Duration::from_millis(250);
@@ -225,6 +231,10 @@ pub(crate) struct Bulk {
     bodies: BTreeMap<BodyKey, Body>,
     reading: ReadAhead<(BodyKey, u32)>,
     frame_bytes: usize,
+    unmarked_bytes: usize,
+    prompt: Allowances,
+    /// The senders whose small frames have had to wait, for as long as they have an ordinary line.
+    backlogs: BTreeSet<DeviceId>,
     news_at: BootTime,
 }
 
@@ -233,10 +243,35 @@ impl Bulk {
         self.frame_bytes > FRAME_BYTES_MAX
     }
 
+    pub(super) fn is_filling(&self) -> bool {
+        self.frame_bytes > FRAME_BYTES_FILLING
+    }
+
+    pub(super) fn has_backlog_of(&self, sender: DeviceId) -> bool {
+        self.backlogs.contains(&sender) && self.lines.all.contains_key(&(sender, Lane::Ordinary))
+    }
+
+    /// Whether a small frame may go at once. If not, it takes its turn like a long one.
+    pub(crate) fn lets_pass(&mut self, now: BootTime, sender: DeviceId, lane: Lane, bytes: usize) -> bool {
+        if lane != Lane::Urgent && self.has_backlog_of(sender) {
+            return false;
+        }
+        let passes = (0..bytes.div_ceil(1 << 10)).all(|_| self.prompt.spend(sender, PROMPT_KIB, now));
+        if !passes {
+            self.backlogs.insert(sender);
+        }
+        passes
+    }
+
     pub(crate) fn push_frame(&mut self, now: BootTime, origin: Origin, bundle: BundleId, frame: Frame) {
         self.frame_bytes += frame.request.encoded_len();
+        let stands_alone = matches!(frame.request, Request::Copy(_));
         let load = Load::Frame { frame: Box::new(frame), bundle, route: origin.route, since: now };
-        self.lines.push_frame(origin.sender, origin.lane, load);
+        if stands_alone {
+            self.lines.push(origin.sender, origin.lane, load);
+        } else {
+            self.lines.push_frame(origin.sender, origin.lane, load);
+        }
     }
 
     /// The chunk must be in this relay's store.
@@ -338,6 +373,7 @@ impl Bulk {
             return Vec::new();
         }
         self.news_at = now + NEWS_INTERVAL;
+        self.backlogs.retain(|sender| self.lines.all.contains_key(&(*sender, Lane::Ordinary)));
         let frames = self.lines.all.values().flatten().filter_map(|load| match load {
             Load::Frame { route, since, .. } => Some((*route, *since)),
             Load::Body(_) => None,
@@ -363,10 +399,17 @@ impl Bulk {
                 Some(Load::Frame { frame, .. }) => {
                     let bytes = frame.request.encoded_len();
                     self.frame_bytes -= bytes;
-                    self.window.note_sent(now, bytes);
-                    due.extend([*frame, Request::Mark(true).into()]);
+                    self.unmarked_bytes += bytes;
+                    due.push(*frame);
+                    if self.unmarked_bytes >= MARK_BYTES {
+                        self.window.note_sent(now, std::mem::take(&mut self.unmarked_bytes));
+                        due.push(Request::Mark(true).into());
+                    }
                 }
-                None => return due,
+                None => {
+                    self.backlogs.clear();
+                    return due;
+                }
             }
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use postern_wire::pb::peer_reply::Kind as Reply;
 use postern_wire::pb::peer_request::Kind as Request;
 use postern_wire::pb::{self, Reason};
-use postern_wire::{BootTime, Hash, IdMap, IdSet, LinkId, Partition, PublicKey, RelayId, Release};
+use postern_wire::{BootTime, DeviceId, Hash, IdMap, IdSet, LinkId, Partition, PublicKey, RelayId, Release};
 
 use super::Bulk;
 use crate::custody::{Custody, SignedKind};
@@ -36,6 +36,8 @@ const REDIAL_DELAY_MIN: Duration = Duration::from_millis(50);
 const REDIAL_DELAY_MAX: Duration = Duration::from_secs(1);
 /// Beyond this, copies are skipped and left to a later merge.
 const BACKLOG_BYTES_MAX: usize = 24 << 20;
+/// From here, senders are slowed.
+const BACKLOG_FILLING_BYTES: usize = 8 << 20;
 const LOOK_UP_INTERVAL: Duration = Duration::from_secs(5);
 /// No distance explains such a round trip.
 const CLOGGED_FROM: Duration = Duration::from_secs(1);
@@ -215,6 +217,16 @@ impl Peers {
 
     pub(crate) fn has_room(&self, net: &Sockets, relay: RelayId, for_bulk: bool) -> bool {
         self.outbound(relay).is_some_and(|link| link.has_room(net, for_bulk))
+    }
+
+    pub(crate) fn is_filling(&self, net: &Sockets, relay: RelayId) -> bool {
+        self.outbound(relay).is_some_and(|link| {
+            link.bulk.is_filling() || net.backlog(link.socket.id()) > BACKLOG_FILLING_BYTES
+        })
+    }
+
+    pub(crate) fn has_backlog_of(&self, relay: RelayId, sender: DeviceId) -> bool {
+        self.outbound(relay).is_some_and(|link| link.bulk.has_backlog_of(sender))
     }
 
     /// `answering` gives the rate of repair on a link that a peer has dialled, if that link is full.

@@ -232,6 +232,7 @@ impl Relay {
             }
             LeaseReply::Signer(signed) => self.apply().take_signer(&signed)?,
             LeaseReply::Revocation(signed) => self.apply().take_revocation(net, signed)?,
+            LeaseReply::RevokedCard(signed) => self.sessions.farewells.keep(&signed)?,
             LeaseReply::Bulletin(signed) => self.apply().take_bulletin(net, &signed)?,
             LeaseReply::Placement(signed) => self.leaders_placement(net, signed)?,
             LeaseReply::PlacementPatch(patch) => {

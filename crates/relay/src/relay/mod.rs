@@ -512,6 +512,9 @@ impl Node for Relay {
         accepting.send_third_copies(net);
         accepting.send_signals(net);
         accepting.send_answers(net);
+        for link in self.accept().take_unslowed(net) {
+            self.sessions.resume_unless_resting(net, link);
+        }
         self.take_back_cancelled(net);
         self.record().answer_synced_clearances(net);
         let stored = self.accepts.stored();

@@ -43,6 +43,8 @@ pub(super) enum Purpose {
     Mailbox(MailboxCheck),
     /// A full disk can take no bundle, but a receipt that it has missed would free some.
     Receipts,
+    /// For the bundles that this relay holds, but cannot read.
+    Renewal,
 }
 
 #[derive(Clone)]
@@ -161,7 +163,7 @@ impl Repairing<'_> {
             link.send_placement(net, signed, self.view.layout.epoch);
         }
         let grants = match purpose {
-            Purpose::Partition { .. } | Purpose::Receipts => {
+            Purpose::Partition { .. } | Purpose::Receipts | Purpose::Renewal => {
                 self.custody.directory().shelved(partition).to_vec()
             }
             Purpose::Mailbox(asker) => self.custody.directory().list_incoming(asker.device),
@@ -226,7 +228,11 @@ impl Repairing<'_> {
             let listed = if in_parts.is_some() { RECENT_RUNS } else { listed };
             let forged = self.merges.forged.get(&peer).and_then(|edges| edges.get(&grant));
             let blank = || forged.map(|_| pb::EdgeSummary { grant: grant.to_bytes(), ..Default::default() });
+            let renewed = edge.queue.as_deref().filter(|_| matches!(purpose, Purpose::Renewal));
             if let Some(mut edge) = edge.summary(wants_no_bundles, listed, is_whole).or_else(blank) {
+                if let Some(queue) = renewed {
+                    edge.held = self.custody.mail().readable_in(self.custody.store(), queue);
+                }
                 edge.unwanted_receipts.extend(forged.into_iter().flatten().flat_map(|(run, seq)| [run, seq]));
                 if in_parts.is_some() {
                     (edge.listed_from, edge.unlisted_digest) = Default::default();
@@ -237,7 +243,7 @@ impl Repairing<'_> {
         }
         let mailbox = match purpose {
             Purpose::Mailbox(asker) => asker.device.to_bytes(),
-            Purpose::Partition { .. } | Purpose::Receipts => Default::default(),
+            Purpose::Partition { .. } | Purpose::Receipts | Purpose::Renewal => Default::default(),
         };
         let more = !unsent.grants.is_over() || unsent.resumed.is_some();
         let has_logbooks = !more && mailbox.is_empty();
@@ -560,7 +566,7 @@ impl Repairing<'_> {
                 self.retry_merge(&merge, FULL_DISK_RETRY_DELAY)
             }
             (Purpose::Partition { .. }, None) => self.retry_merge(&merge, RETRY_DELAY),
-            (Purpose::Receipts, _) => {}
+            (Purpose::Receipts | Purpose::Renewal, _) => {}
         }
     }
 

@@ -7,6 +7,7 @@ mod hand_off;
 mod merge;
 mod milestones;
 mod papers;
+mod renewal;
 mod schedule;
 mod serve;
 
@@ -52,6 +53,7 @@ pub(crate) struct Merges {
     /// Summaries whose answers take more than a slice to plan.
     questions: VecDeque<Question>,
     hand_off: HandOff,
+    renewal: renewal::Renewal,
     bodies: bodies::MergedBodies,
     arriving: bodies::ArrivingBodies,
     /// Their last answers left out a body that was gone from here, so the next must bring every body.
@@ -110,6 +112,7 @@ impl Repairing<'_> {
         self.merges.arriving.forget_ended(self.custody, self.view.now);
         self.end_merges_that_await_bodies(net);
         self.ask_for_receipts_if_full(net);
+        self.renew_what_is_unreadable(net);
         self.hand_off(net);
         self.note_milestone();
     }

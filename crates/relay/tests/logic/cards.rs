@@ -59,11 +59,13 @@ fn a_phone_that_was_never_sent_a_card_gets_it_when_it_rewinds() {
     assert!(rig.told(phone).iter().any(has_card));
 }
 
-/// A phone believes no relay's bare word. The revocation comes with the leases, and its card later, on the feed.
+/// A phone believes no relay's bare word. The feed brings its card only after the revocation.
 #[test]
-#[should_panic(expected = "custody-209")]
 fn a_stolen_phone_gets_signed_word_though_the_authority_fails_just_after_the_commit() {
     let mut rig = Rig::new();
+    let good = pb::DeviceCard::unverified(&card(RECIPIENTS[0])).unwrap();
+    let revoked = sign(pb::DeviceCard { standing: pb::Standing::Revoked.into(), ..good });
+    rig.tell_on_lease_link(0, pb::lease_reply::Kind::RevokedCard(revoked.clone()));
     rig.authority.order(pb::MeasureKind::RevokeDevice, RECIPIENTS[0]);
     rig.run(600);
     rig.members.iter_mut().for_each(|it| it.is_cut_from_authority = true);
@@ -72,5 +74,5 @@ fn a_stolen_phone_gets_signed_word_though_the_authority_fails_just_after_the_com
     let told = rig.told(phone);
     let Some(ToDevice::Dismissal(dismissal)) = told.last() else { panic!("{told:?}") };
     assert_eq!(dismissal.reason(), pb::Reason::SenderRevoked);
-    assert!(dismissal.card.is_some(), "custody-209: {dismissal:?}");
+    assert_eq!(dismissal.card, Some(revoked));
 }

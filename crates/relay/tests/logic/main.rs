@@ -2,6 +2,7 @@
 
 mod admission;
 mod authority;
+mod backlogs;
 mod calls;
 mod cancelling;
 mod cards;

@@ -43,3 +43,28 @@ fn errors_on_one_relay_or_on_all_cost_only_time() {
         }
     }
 }
+
+#[test]
+fn mail_that_stays_unreadable_is_fetched_from_the_one_peer_that_can_read_it() {
+    let (rig, body) = (&mut Rig::new(), [1; 2_000]);
+    let sender = rig.connect(0, SENDER);
+    for seq in 1..=BUNDLES {
+        let edges = &RECIPIENTS[..1 + seq as usize % 2];
+        let envelopes = edges.iter().map(|edge| envelope(*edge, place(seq), &body, NEXT_DAY));
+        rig.submit(sender, &Vec::from_iter(envelopes), &body);
+        rig.run(5);
+    }
+    rig.run(100);
+    for relay in 0..2 {
+        rig.disk(relay).fail_reads(Some(EACCES));
+        assert_eq!(collected(rig, relay), None);
+    }
+    let before = rig.merge_bytes;
+    rig.run(5_000);
+    assert!(rig.merge_bytes - before > BUNDLES as usize / 2 * body.len(), "{}", rig.merge_bytes - before);
+    // Both copies of a record are found then.
+    (0..2).for_each(|relay| rig.disk(relay).fail_reads(None));
+    rig.restart(1);
+    rig.run(400);
+    assert_eq!([0, 1].map(|relay| collected(rig, relay)), [Some(BUNDLES); 2]);
+}

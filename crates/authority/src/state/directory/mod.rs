@@ -246,9 +246,7 @@ impl Directory {
     fn publish_card(&mut self, index: DeviceIndex) {
         let device = self.devices.edit(index);
         device.number = self.numbers.draw();
-        if device.restriction.is_revoked() {
-            device.standing = if device.holds_name { Standing::Revoked } else { Standing::Replaced };
-        }
+        device.standing = device.next_standing();
         let far_ends = self.edges().grants_of(index).map(|grant| {
             let grant = &self.grants[grant];
             if grant.sender == index { grant.recipient } else { grant.sender }

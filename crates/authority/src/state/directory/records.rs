@@ -26,6 +26,17 @@ pub(crate) struct Restriction {
     pub suspended: u64,
 }
 
+impl Device {
+    /// What its next card will say.
+    pub(crate) fn next_standing(&self) -> Standing {
+        match (self.restriction.is_revoked(), self.holds_name) {
+            (false, _) => self.standing,
+            (true, true) => Standing::Revoked,
+            (true, false) => Standing::Replaced,
+        }
+    }
+}
+
 impl Restriction {
     pub(crate) fn is_revoked(self) -> bool {
         self.revoked != 0

@@ -18,6 +18,7 @@ mod read_ahead;
 mod receipt_feed;
 mod receipts;
 mod recovery;
+mod renewing;
 mod rivals;
 mod sorting;
 mod sweep;
@@ -157,6 +158,11 @@ impl Mail {
         TimeBounds { early: time.early.max(known.min(time.late)), ..time }
     }
 
+    fn records_of(&self, entry: &Entry) -> impl Iterator<Item = Location> {
+        let chunks = entry.body().into_iter().flat_map(|body| &self.bodies.get(body).chunks);
+        work::counted(chunks.copied()).chain([entry.at])
+    }
+
     /// The record that completes an entry's parcel: its body, if that is apart and has one chunk.
     pub(crate) fn small_body(&self, entry: &Entry) -> Option<Location> {
         match self.bodies.get(entry.body()?).chunks[..] {
@@ -244,6 +250,7 @@ impl MailWriter<'_> {
         arrival: &Arrival,
         body_was_sent: bool,
     ) -> Result<Kept, NotKept> {
+        self.renew_bundle(envelope, arrival);
         let brings_body = !body_was_sent && chunk_count(envelope.header().body_bytes) == 1;
         match self.keep_with(now, envelope, arrival, brings_body) {
             Err(NotKept::WrongBodyLength) => self.keep(now, &envelope.shrunk(), arrival),
@@ -252,7 +259,9 @@ impl MailWriter<'_> {
     }
 
     pub(crate) fn keep_chunk(&mut self, now: BootTime, chunk: &pb::ChunkCopy) -> Result<(), WireError> {
-        self.mail.bodies.write(self.store, now, body_key(chunk)?, chunk.index, &chunk.data);
+        let key = body_key(chunk)?;
+        self.renew_chunk(key, chunk.index, &chunk.data);
+        self.mail.bodies.write(self.store, now, key, chunk.index, &chunk.data);
         Ok(())
     }
 

@@ -3,7 +3,7 @@
 use postern_store::Location;
 use postern_wire::{GrantId, IdSet, Partition, Place};
 
-use super::{Entry, MailWriter, RunKey, after};
+use super::{MailWriter, RunKey, after};
 use crate::work::{self, Slice};
 
 const ENTRIES_AT_ONCE: usize = 4_096;
@@ -77,14 +77,10 @@ impl MailWriter<'_> {
         lost: &dyn Fn(Location) -> bool,
     ) -> (Vec<Place>, Option<Place>) {
         work::count(1);
-        let records = |entry: &Entry| {
-            let chunks = entry.body().into_iter().flat_map(|body| &self.mail.bodies.get(body).chunks);
-            work::counted(chunks.copied()).chain([entry.at])
-        };
         let entries = self.mail.directory.queue(grant).into_iter().flat_map(|queue| queue.iter_from(from));
         let (slice, mut doomed) = (Slice::begin(), Vec::new());
         for (seen, (place, entry)) in (1..).zip(entries) {
-            doomed.extend(records(&entry).any(lost).then_some(place));
+            doomed.extend(self.mail.records_of(&entry).any(lost).then_some(place));
             if seen == ENTRIES_AT_ONCE || slice.is_over() {
                 return (doomed, Some(after(place)));
             }
