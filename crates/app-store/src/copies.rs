@@ -11,6 +11,8 @@ use crate::format::{HEADER_BYTES, Header};
 const BOTH: [usize; 2] = [0, 1];
 const HEADER: Range<u64> = 0..HEADER_BYTES;
 const COPY_STEP_BYTES: u64 = 1 << 20;
+/// What a disk loses at once.
+const BLOCK_BYTES: u64 = 4 << 10;
 /// A file starts with this from the first write of an erasing. Zeros there would pass for damage.
 const BEING_ERASED: &[u8] = b"being erased";
 /// It follows the log in the first file while both are longer than that. No frame has such a length.
@@ -20,11 +22,13 @@ pub(crate) struct Copies {
     files: Files,
     /// What each file has yet to get from the other.
     lacks: [Vec<Range<u64>>; 2],
+    /// Since it was last emptied.
+    has_bad_block: [bool; 2],
 }
 
 impl Copies {
     pub(crate) fn new(files: Files) -> Self {
-        Self { files, lacks: Default::default() }
+        Self { files, lacks: Default::default(), has_bad_block: [false; 2] }
     }
 
     /// `None` if no store was ever finished here. It finishes an erasing that was cut short.
@@ -39,13 +43,47 @@ impl Copies {
             }
         }
         match headers.into_iter().max_by_key(|header| header.generation) {
-            None if !is_empty => Err(Error::damaged("neither file has a header")),
+            None if !is_empty => Err(self.unsound("neither file has a header")),
             newest => Ok(newest),
         }
     }
 
-    /// `None` if the file ends before the range does.
+    /// The error for what neither file has whole. A failed read may pass, so it proves no damage.
+    pub(crate) fn unsound(&self, what: &str) -> Error {
+        if self.has_bad_block() {
+            Error::Io(format!("a read has failed: {what}"))
+        } else {
+            Error::damaged(what)
+        }
+    }
+
+    /// Such a file must be written anew, since a disk refuses a write to a part of the block.
+    pub(crate) fn has_bad_block(&self) -> bool {
+        self.has_bad_block.contains(&true)
+    }
+
+    /// `None` if the file ends before the range does. A block that fails in this file alone reads as zeros, and so as damage.
     pub(crate) fn read(&mut self, file: usize, range: Range<u64>) -> Result<Option<Vec<u8>>> {
+        if let Ok(bytes) = self.read_exactly(file, range.clone()) {
+            return Ok(bytes);
+        }
+        let mut bytes = Vec::new();
+        for block in range.start / BLOCK_BYTES..range.end.div_ceil(BLOCK_BYTES) {
+            let part = range.start.max(block * BLOCK_BYTES)..range.end.min((block + 1) * BLOCK_BYTES);
+            match self.read_exactly(file, part.clone()) {
+                Ok(Some(read)) => bytes.extend(read),
+                Ok(None) => return Ok(None),
+                Err(_) => {
+                    self.read_exactly(1 - file, part.clone())?;
+                    self.has_bad_block[file] = true;
+                    bytes.resize((part.end - range.start) as usize, 0);
+                }
+            }
+        }
+        Ok(Some(bytes))
+    }
+
+    fn read_exactly(&mut self, file: usize, range: Range<u64>) -> Result<Option<Vec<u8>>> {
         // A damaged length must not decide how much memory is taken.
         if range.end - range.start > COPY_STEP_BYTES && range.end > self.files[file].size()? {
             return Ok(None);
@@ -135,7 +173,8 @@ impl Copies {
     /// Empties a file that has nothing which the other lacks, for a new log.
     pub(crate) fn vacate(&mut self, end: u64) -> Result<usize> {
         let sizes = self.sizes()?;
-        let kept = BOTH.into_iter().find(|file| self.lacks[*file].is_empty() && sizes[*file] == end);
+        let whole = BOTH.into_iter().filter(|file| self.lacks[*file].is_empty() && sizes[*file] == end);
+        let kept = whole.min_by_key(|file| self.has_bad_block[*file]);
         let vacated = 1 - kept.map_or_else(|| self.mend(end).map(|()| 0), Ok)?;
         self.replace(vacated, end)?;
         Ok(vacated)
@@ -145,13 +184,13 @@ impl Copies {
     pub(crate) fn replace(&mut self, file: usize, end: u64) -> Result<()> {
         self.lacks[file] = vec![HEADER_BYTES..end, HEADER];
         self.lacks[1 - file].clear();
-        self.cut(file, 0)
+        self.cut(file, 0).map(|()| self.has_bad_block[file] = false)
     }
 
     /// From the other file.
     pub(crate) fn copy(&mut self, range: Range<u64>, file: usize, to: u64) -> Result<()> {
         for start in range.clone().step_by(COPY_STEP_BYTES as usize) {
-            let bytes = self.read(1 - file, start..range.end.min(start + COPY_STEP_BYTES))?;
+            let bytes = self.read_exactly(1 - file, start..range.end.min(start + COPY_STEP_BYTES))?;
             let bytes = bytes.ok_or_else(|| Error::damaged("a file has lost its end"))?;
             self.write(file, to + start - range.start, &bytes)?;
         }

@@ -105,11 +105,14 @@ impl Log {
         let mut log = Self::new(copies, cipher, header);
         log.replay(sizes)?;
         if !log.copies.ends_at(log.end)? {
-            return Err(Error::damaged(format!("both files are damaged at byte {}", log.end)));
+            return Err(log.copies.unsound(&format!("both files are damaged at byte {}", log.end)));
         }
         log.copies.read_sound(0..HEADER_BYTES, |bytes| (bytes == encoded).then_some(()))?;
         // On a full disk it can still be read, and the next write tries again.
         log.copies.mend(log.end).ok();
+        if log.copies.has_bad_block() {
+            log.compact().ok();
+        }
         Ok(log)
     }
 
@@ -209,6 +212,7 @@ impl Log {
                 self.forget_room();
             }
             match appended {
+                Err(Error::Io(_)) if self.copies.has_bad_block() => self.rewrite()?,
                 Err(Error::DiskFull) if self.may_fit_anew() => self.rewrite()?,
                 appended => appended?,
             }
@@ -383,7 +387,7 @@ impl Value {
                 copies.read_sound(*at..at + sealed.length, |bytes| cipher.open_value(*sealed, bytes))?
             }
         };
-        value.ok_or_else(|| Error::damaged("a long value is damaged in both files"))
+        value.ok_or_else(|| copies.unsound("a long value is damaged in both files"))
     }
 
     /// Notes which file lacks it, if they differ. One that is damaged in both is still made alike.

@@ -11,6 +11,7 @@ use postern_wire::Entropy;
 
 const KEY: &[u8; 32] = &[1; 32];
 const SECTOR: usize = 512;
+const BLOCK: usize = 4_096;
 
 #[derive(Clone, Default)]
 struct Disk(Arc<Mutex<Platters>>);
@@ -22,6 +23,8 @@ struct Platters {
     capacity: Option<usize>,
     /// The power goes after so many more writes, resizes and syncs.
     steps_left: Option<u64>,
+    /// Where each file has a block that takes no read, and no write of a part of it.
+    bad_block: [Option<usize>; 2],
 }
 
 struct File(Disk, usize);
@@ -91,7 +94,13 @@ impl Platters {
             return Err(ErrorKind::StorageFull.into());
         }
         self.written[file].resize(size, 0);
+        self.bad_block[file].take_if(|start| size <= *start);
         Ok(())
+    }
+
+    fn touch(&self, file: usize, at: usize, length: usize) -> io::Result<()> {
+        let is_bad = self.bad_block[file].is_some_and(|start| at < start + BLOCK && start < at + length);
+        if is_bad { Err(io::Error::other("a bad block")) } else { Ok(()) }
     }
 }
 
@@ -101,6 +110,7 @@ impl Medium for File {
     }
 
     fn read_at(&mut self, at: u64, into: &mut [u8]) -> io::Result<()> {
+        self.0.platters().touch(self.1, at as usize, into.len())?;
         let file = &self.0.platters().written[self.1];
         into.copy_from_slice(
             file.get(at as usize..at as usize + into.len()).ok_or(ErrorKind::UnexpectedEof)?,
@@ -110,6 +120,8 @@ impl Medium for File {
 
     fn write_at(&mut self, at: u64, bytes: &[u8]) -> io::Result<()> {
         let (mut platters, end) = (self.0.platters(), at as usize + bytes.len());
+        platters.bad_block[self.1].take_if(|start| at as usize <= *start && *start + BLOCK <= end);
+        platters.touch(self.1, at as usize, bytes.len())?;
         let size = platters.written[self.1].len().max(end);
         platters.resize(self.1, size)?;
         platters.written[self.1][at as usize..end].copy_from_slice(bytes);
@@ -212,6 +224,32 @@ fn damage_in_one_file_is_mended_and_in_both_is_never_taken_for_data() {
             Err(error) => assert!(matches!(error, Error::Damaged(_)), "byte {at}: {error}"),
         }
         assert!(disk.platters().written == damaged, "byte {at}");
+    }
+}
+
+#[test]
+fn a_bad_block_in_one_file_is_left_behind_and_in_both_costs_nothing_once_it_reads_again() {
+    let (sound, vault) = Disk::with_vault();
+    transact(&mut vault.shelf(0), |store| store.put(b"long", vec![7; 150_000])).unwrap();
+    (0..12).for_each(|seed| play(&mut vault.shelf(0), seed).unwrap());
+    let rows = all(&mut vault.shelf(0));
+    for at in (0..sound.used() / 2).step_by(BLOCK) {
+        for file in [0, 1] {
+            let disk = sound.copy();
+            disk.platters().bad_block[file] = Some(at);
+            let vault = disk.open().unwrap();
+            assert!(all(&mut vault.shelf(0)) == rows, "byte {at}");
+            transact(&mut vault.shelf(1), |store| store.put(b"a", Vec::new())).unwrap();
+            vault.compact().unwrap();
+            assert_eq!(disk.platters().bad_block, [None; 2]);
+            assert!(all(&mut disk.open().unwrap().shelf(0)) == rows, "byte {at}");
+        }
+        let disk = sound.copy();
+        disk.platters().bad_block = [Some(at); 2];
+        let tried = disk.open().and_then(|vault| vault.compact());
+        assert!(matches!(tried, Ok(()) | Err(Error::Io(_))), "byte {at}: {tried:?}");
+        disk.platters().bad_block = [None; 2];
+        assert!(all(&mut disk.open().unwrap().shelf(0)) == rows, "byte {at}");
     }
 }
 

@@ -19,7 +19,7 @@ from harness.command import need, wait_for
 from harness.machines import Machines
 
 
-@pytest.mark.open_bug("app-10")
+@pytest.mark.bug("app-10")
 def test_the_other_file_serves(deploy, control):
     net, ana = team(deploy)
     ana.go_offline()
