@@ -22,6 +22,9 @@ const PATH: &str = "/postern";
 /// With its tag and its frame's header, an inner record of this size fits one outer record. So the two kinds end
 /// together, and the fence's allowance for one record that has left in part still holds.
 const PLAIN_BYTES_MAX: usize = RECORD_BYTES_MAX - 64;
+/// A browser shows a message only once it is whole, and the app takes the wait for silence. At 2.4 kbit/s, one of this
+/// size still comes within a device's longest patience.
+const BROWSERS_MESSAGE_BYTES_MAX: usize = 2 << 10;
 /// Whoever serves a page can read its mail, so this is all that a node says to a browser's visit.
 const NO_PAGE: &str = "This is a Postern node. It serves no pages.\n";
 
@@ -34,6 +37,7 @@ pub(super) struct Wss {
     /// Out of the WebSocket, while a caller's link has no transport yet.
     unsorted: BytesMut,
     inner: Option<Box<dyn Transport>>,
+    message_bytes_max: usize,
 }
 
 enum Stage {
@@ -77,6 +81,7 @@ impl Wss {
             frames,
             unsorted: BytesMut::new(),
             inner,
+            message_bytes_max: usize::MAX,
         }
     }
 
@@ -104,6 +109,10 @@ impl Wss {
 
     fn answer(&mut self, request: Option<server::Request>) -> io::Result<()> {
         let request = request.filter(|request| request.uri().path() == PATH);
+        // Every browser names its page (RFC 6455, 4.1), and the library does not.
+        if request.as_ref().is_some_and(|request| request.headers().contains_key(header::ORIGIN)) {
+            self.message_bytes_max = BROWSERS_MESSAGE_BYTES_MAX;
+        }
         if let Some(response) = request.and_then(|request| server::create_response(&request).ok()) {
             let mut head = Vec::new();
             server::write_response(&mut head, &response).map_err(io::Error::other)?;
@@ -145,7 +154,7 @@ impl Wss {
         self.inner.as_deref().filter(|_| matches!(self.stage, Stage::Open))
     }
 
-    /// Makes one frame of all that the inner transport has to write.
+    /// Makes messages of all that the inner transport has to write. Each ends an outer record.
     fn wrap(&mut self) -> io::Result<()> {
         let mut records = Vec::new();
         while let (Stage::Open, Some(inner)) = (&self.stage, &mut self.inner)
@@ -153,7 +162,8 @@ impl Wss {
         {
             inner.write_to(&mut records)?;
         }
-        if records.is_empty() { Ok(()) } else { self.send_frame(OpCode::Data(Data::Binary), &records) }
+        let mut messages = records.chunks(self.message_bytes_max);
+        messages.try_for_each(|message| self.send_frame(OpCode::Data(Data::Binary), message))
     }
 }
 

@@ -145,6 +145,28 @@ fn another_websocket_client_may_cut_its_call_anywhere_and_ping() {
 }
 
 #[test]
+fn a_browser_gets_some_of_a_long_record_with_every_few_kilobytes() {
+    serving_wss(|address, _, certificate| {
+        let request = tungstenite::ClientRequestBuilder::new("wss://localhost/postern".parse().unwrap());
+        let request = request.with_header("Origin", "https://app.example.org");
+        let mut socket = tungstenite::client(request, https(address, &certificate).unwrap()).ok().unwrap().0;
+        let mut noise = call(&Identity::new(&key(2)), address, 1, pass(0)).transport().unwrap();
+        let (frame, mut echo) = ([&20_000u32.to_be_bytes()[..], &[7; 20_000]].concat(), BytesMut::new());
+        socket.send(written(&mut *noise).into()).unwrap();
+        noise.receive(&mut &socket.read().unwrap().into_data()[..], &mut echo).unwrap();
+        noise.seal(&frame).unwrap();
+        socket.send(written(&mut *noise).into()).unwrap();
+        while !echo.ends_with(&frame) {
+            let mut message = &socket.read().unwrap().into_data()[..];
+            assert!(message.len() <= 2_048, "{}", message.len());
+            while !message.is_empty() {
+                noise.receive(&mut message, &mut echo).unwrap();
+            }
+        }
+    });
+}
+
+#[test]
 fn no_page_is_served() {
     serving_wss(|address, _, certificate| {
         for request in ["GET / HTTP/1.1", "GET /postern HTTP/1.1", "POST /postern HTTP/1.1", "hello"] {
