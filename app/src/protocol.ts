@@ -14,6 +14,7 @@ export type Request =
   | { send: { chat: Chat; text: string; reply_to?: string; ask_ack: boolean; draft?: number } }
   | { send_again: { chat: Chat; number: number } }
   | { withdraw: { chat: Chat; number: number } }
+  | { dismiss: { chat: Chat; number: number } }
   | { keep: { chat: Chat; written: Written } }
   | { attach: { draft: number; file: Pick<NamedFile, "name" | "media_type" | "bytes"> } }
   | { add_piece: { draft: number } }
@@ -40,6 +41,7 @@ export interface Stretch {
 export interface Written {
   message: { text?: string; reply_to?: string; ask_ack?: boolean };
   file_names: string[];
+  refusal?: string;
 }
 
 export type View =
@@ -60,6 +62,7 @@ export interface Home {
   chats: Row[];
   has_more_chats: boolean;
   elsewhere: Row[];
+  refused: Chat[];
   open: Open | null;
 }
 
@@ -79,7 +82,7 @@ export interface Row {
   tone: Tone | null;
 }
 
-export type Call = "urgent" | "acknowledge" | "unsent" | "unread";
+export type Call = "urgent" | "acknowledge" | "unstopped" | "unsent" | "undelivered" | "unsure" | "unread";
 
 export interface Open {
   chat: Chat;
@@ -103,6 +106,7 @@ export interface Shown {
   fates: Fate[];
   files: ShownFile[];
   can_ack: boolean;
+  can_dismiss: boolean;
 }
 
 export interface ShownFile {
@@ -121,6 +125,7 @@ export interface NamedFile {
 
 export interface Entry {
   at: number;
+  sent_after?: number;
   id?: string;
   from?: string;
   message: { text?: string; reply_to?: string; ack?: string; ask_ack?: true };
@@ -130,6 +135,7 @@ export interface Entry {
   late?: true;
   urgent?: true;
   is_sent_again?: true;
+  is_from_removed_phone?: true;
 }
 
 export interface Attachment {

@@ -180,7 +180,7 @@ export default {
     assert.equal((await team.mail()).length, 1);
     await ana.tap("Stop sending");
     await ana.tap("Stop it");
-    await ana.sees("Stopped. Checking");
+    await ana.sees("Asked to stop, but it may still arrive");
     await ana.comeOnline();
     await ana.sees("Taken back");
     // Being caught up does not wait for files, so that line may come first too.

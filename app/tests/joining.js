@@ -61,7 +61,12 @@ export default {
     await ana.join();
     await ana.sees("This invite does not work");
     await Promise.all([ana.page.waitForEvent("load"), ana.tap("Use another invite")]);
-    await ana.page.getByLabel("Or paste the invite").fill((await team.invite("ana")).invite);
+    await ana.page.getByLabel("Or paste the invite").fill(used.invite);
+    await ana.join();
+    await ana.sees("This invite does not work");
+    await ana.page.goto((await team.invite("ana")).link);
+    await ana.sees("The invite that you tried earlier does not work");
+    await Promise.all([ana.page.waitForEvent("load"), ana.tap("Use the invite from this link")]);
     await ana.join();
     await ana.sees(ana.name);
   },
@@ -122,7 +127,7 @@ export default {
     await second.goto(link);
     await second.getByText("Postern is open in another window").waitFor();
     await first.goto(link);
-    await ana.sees("the invite was not used");
+    await ana.sees("takes no further invite");
     await team.admin("revoke", "--device", ana.name, "--yes");
     for (const [page, button] of [
       [first, "Use another invite"],

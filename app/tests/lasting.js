@@ -223,7 +223,7 @@ export default {
     const storageTypes = "file_systems,local_storage,cache_storage,service_workers";
     await ana.devTools("Storage.clearDataForOrigin", { origin: new URL(team.site.url).origin, storageTypes });
     await ana.page.goto(team.site.url);
-    await ana.sees("The browser has deleted this app's messages and keys.");
+    await ana.sees("This app's messages and keys are gone");
   },
 
   async "what she writes after a sleep in which the clock stood still arrives"(team) {

@@ -105,7 +105,7 @@ export function Conversation(props: {
                 {shown.follows_gap && gapButton(before ? "after" : "before")}
                 {!isSameDay(shown.entry.at, before?.entry.at ?? 0) && <h2 class="day">{dayOf(shown.entry.at)}</h2>}
                 {shown.number === firstUnread && before && <h2 class="day new">{t("chat.new")}</h2>}
-                <EntryView chat={chat} shown={shown} onReply={open.reach > 0 ? answer : undefined} />
+                <EntryView draft={draft} shown={shown} onReply={open.reach > 0 ? answer : undefined} />
               </Fragment>
             );
           })}

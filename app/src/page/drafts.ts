@@ -1,6 +1,6 @@
 // What is written and not sent, by conversation. The engine keeps it under her lock, all but the files' contents.
 
-import type { Chat, Open } from "../protocol";
+import type { Chat, Entry, Open } from "../protocol";
 import { ask, refusalOf, view } from "./engine";
 import { examine, type Chosen } from "./photos";
 import { withFiles } from "./transfer";
@@ -34,9 +34,11 @@ class Draft extends Watched<Contents> {
   keeping = Promise.resolve();
   private hasChanged = false;
   private isSending = false;
+  /** Files take a while to store, and the app may be closed meanwhile. */
+  private isPreparing = false;
   private examining: Promise<unknown> = Promise.resolve();
 
-  constructor({ chat, written: { message, file_names } }: Open) {
+  constructor({ chat, written: { message, file_names, refusal } }: Open) {
     const { text = "", ask_ack = false, reply_to } = message;
     super({
       text,
@@ -45,6 +47,7 @@ class Draft extends Watched<Contents> {
       files: [],
       shrinksPhotos: true,
       missing: file_names,
+      refusal,
     });
     this.chat = chat;
   }
@@ -64,6 +67,18 @@ class Draft extends Watched<Contents> {
     this.examining = Promise.all([this.examining, ...more.map((file) => examine(file).then(note))]);
   }
 
+  /** Adds a message that has failed, whose files she must choose again. */
+  takeUp({ message, files = [] }: Entry): Promise<void> {
+    const { text, asksAck, replyTo, missing } = this.value;
+    this.edit({
+      text: [text, message.text].filter(Boolean).join("\n"),
+      asksAck: asksAck || Boolean(message.ask_ack),
+      replyTo: replyTo ?? message.reply_to,
+      missing: [...missing, ...files.map((file) => file.name)],
+    });
+    return this.keeping;
+  }
+
   isEmpty(): boolean {
     return !(this.value.text || this.value.files.length > 0 || this.value.refusal);
   }
@@ -76,6 +91,7 @@ class Draft extends Watched<Contents> {
   async send(): Promise<boolean> {
     if (this.isSending || !(this.value.text.trim() || this.value.files.length > 0)) return false;
     this.isSending = true;
+    this.isPreparing = this.value.files.length > 0;
     this.refuse(undefined);
     try {
       return (await this.knowsWhatIsUnclean()) && (await this.queue());
@@ -83,14 +99,14 @@ class Draft extends Watched<Contents> {
       this.refuse(refusalOf(error));
       return false;
     } finally {
-      this.isSending = false;
-      this.show({ stored: undefined });
+      this.isSending = this.isPreparing = false;
+      this.edit({ stored: undefined });
     }
   }
 
   refuse(refusal?: string): void {
-    this.show({ refusal });
-    refusedChats.set([...drafts.values()].filter((it) => it.value.refusal).map((it) => it.chat));
+    this.edit({ refusal });
+    listRefused();
   }
 
   /** False if she has tapped before a picture that cannot be cleaned was named. */
@@ -105,8 +121,12 @@ class Draft extends Watched<Contents> {
     const { text, asksAck, replyTo, files, shrinksPhotos } = this.value;
     const message = { chat: this.chat, text: text.trim(), reply_to: replyTo, ask_ack: asksAck };
     await withFiles(files, { shrinksPhotos, onProgress: (stored) => this.show({ stored }) }, (draft) =>
-      this.isCurrent() ? ask({ send: { ...message, draft } }) : Promise.reject(new Error("the app was locked")),
+      // Sending clears the stored draft, which a late keeping would put back.
+      this.keeping.then(() =>
+        this.isCurrent() ? ask({ send: { ...message, draft } }) : Promise.reject(new Error("the app was locked")),
+      ),
     );
+    this.isPreparing = false;
     // She may have typed on meanwhile.
     const rest = { text: this.value.text.replace(text, ""), files: this.without(files) };
     const unquoted = this.value.replyTo === replyTo && { replyTo: undefined };
@@ -120,7 +140,8 @@ class Draft extends Watched<Contents> {
       this.hasChanged = false;
       const { text, asksAck, replyTo, files, missing } = this.value;
       const message = { text, ask_ack: asksAck, reply_to: replyTo };
-      const written = { message, file_names: [...missing, ...files.map(({ file }) => file.name)] };
+      const refusal = this.isPreparing ? "cut_short" : this.value.refusal;
+      const written = { message, refusal, file_names: [...missing, ...files.map(({ file }) => file.name)] };
       const isKept = await ask({ keep: { chat: this.chat, written } }).catch(() => false);
       this.show({ isUnsaved: !isKept });
     }
@@ -150,9 +171,15 @@ export function draftsKept(): Promise<unknown> {
   return Promise.race([all, new Promise((resolve) => setTimeout(resolve, KEEPING_MS_MAX))]);
 }
 
-// Whoever next unlocks or joins in this window need not be she.
+/** The store speaks only for the drafts that this page has not opened. */
+function listRefused(): void {
+  const stored = view.value.screen === "home" ? view.value.refused : [];
+  const open = [...drafts.values()].filter((it) => it.value.refusal).map((it) => it.chat);
+  refusedChats.set([...open, ...stored.filter((chat) => !drafts.has(keyOf(chat)))]);
+}
+
 view.watch(({ screen }) => {
-  if (screen === "home") return;
-  drafts.clear();
-  refusedChats.set([]);
+  // Whoever next unlocks or joins in this window need not be she.
+  if (screen !== "home") drafts.clear();
+  listRefused();
 });

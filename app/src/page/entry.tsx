@@ -1,12 +1,13 @@
 // One message or notice. What others wrote is only ever a text node.
 
-import type { Chat, Entry, Fate, Shown } from "../protocol";
+import type { Entry, Fate, Shown } from "../protocol";
+import type { Draft } from "./drafts";
 import { ask } from "./engine";
 import { FateView } from "./fate";
 import { Payload, ReceivedFile, SentFile, typeOf } from "./files";
 import { Icon, IconButton, Irreversible, useAction } from "./parts";
 import { isPicture } from "./pictures";
-import { isolated, t, tell, timeOf } from "./words";
+import { dateAndTimeOf, isolated, t, tell, timeOf } from "./words";
 
 export function summaryOf({ from = "", message, notice, attachment, files }: Entry): string {
   if (notice) {
@@ -29,10 +30,14 @@ export function Quote({ entry }: { entry: Entry | null }) {
   );
 }
 
-const isUnderWay = ({ tone, state }: Fate) => ["waiting", "sent"].includes(tone) && state !== "checking";
+const isUnderWay = ({ tone, state }: Fate) =>
+  ["waiting", "sent"].includes(tone) && !["checking", "stopping"].includes(state);
+const isMissed = ({ tone }: Fate) => ["failed", "unsure"].includes(tone);
 
 /** `onReply` is absent where she cannot write. */
-export function EntryView({ chat, shown, onReply }: { chat: Chat; shown: Shown; onReply?: (entry: Entry) => void }) {
+export function EntryView(props: { draft: Draft; shown: Shown; onReply?: (entry: Entry) => void }) {
+  const { draft, shown, onReply } = props;
+  const { chat } = draft;
   const { number, entry, fates } = shown;
   const { from, message, attachment } = entry;
   const { run, problem } = useAction();
@@ -48,7 +53,12 @@ export function EntryView({ chat, shown, onReply }: { chat: Chat; shown: Shown; 
   const asks = message.ask_ack && (isOwn || shown.can_ack);
   const standsOut = asks || (message.ask_ack && fates.length === 0);
   const isSetAside = isOwn && fates.some(({ state }) => state === "set_aside");
-  const hasFailed = isOwn && !entry.files && fates.every(({ tone }) => ["failed", "unsure"].includes(tone));
+  const hasFailed = shown.can_dismiss || (isOwn && !entry.files && fates.every(isMissed));
+  const dismiss = () => ask({ dismiss: { chat, number } });
+  // The device keeps the files only of what it has set aside.
+  const lacksFiles = entry.files && !isSetAside;
+  const again = () => (lacksFiles ? draft.takeUp(entry).then(dismiss) : ask({ send_again: { chat, number } }));
+  const againLabel = lacksFiles ? "entry.write_again" : fates.every(isMissed) ? "entry.again" : "entry.again_to_rest";
   const acknowledge = (event: Event) => {
     // The button is about to go.
     (event.currentTarget as HTMLElement).closest("article")?.focus();
@@ -65,6 +75,8 @@ export function EntryView({ chat, shown, onReply }: { chat: Chat; shown: Shown; 
         </p>
       )}
       {entry.late && <p class="flag">{t("entry.late")}</p>}
+      {entry.sent_after && <p class="flag">{t("entry.undated", { time: dateAndTimeOf(entry.sent_after) })}</p>}
+      {entry.is_from_removed_phone && <p class="flag">{t("entry.removed_phone")}</p>}
       {(message.reply_to ?? message.ack) && <Quote entry={shown.quote} />}
       <p class={message.text ? "text" : "text described"} dir="auto">
         {summaryOf(entry)}
@@ -85,8 +97,11 @@ export function EntryView({ chat, shown, onReply }: { chat: Chat; shown: Shown; 
       )}
       {isOwn && fates.map((fate) => <FateView key={fate.state} fate={fate} namesThem={chat.kind === "mission"} />)}
       {onReply && (isSetAside || hasFailed) && !entry.is_sent_again && (
-        <button onClick={() => run(() => ask({ send_again: { chat, number } }))}>
-          {t(isSetAside ? "entry.send_now" : "entry.again")}
+        <button onClick={() => run(again)}>{t(isSetAside ? "entry.send_now" : againLabel)}</button>
+      )}
+      {shown.can_dismiss && (
+        <button class="quiet" onClick={() => run(dismiss)}>
+          {t("entry.dismiss")}
         </button>
       )}
       {isSetAside && (
@@ -107,7 +122,7 @@ export function EntryView({ chat, shown, onReply }: { chat: Chat; shown: Shown; 
       )}
       {problem}
       <footer>
-        <time>{timeOf(entry.at)}</time>
+        <time>{entry.sent_after ? t("entry.came", { time: timeOf(entry.at) }) : timeOf(entry.at)}</time>
         {onReply && !isOwn && <IconButton icon="reply" label={t("entry.reply")} onClick={() => onReply(entry)} />}
       </footer>
     </article>

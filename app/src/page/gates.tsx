@@ -134,7 +134,7 @@ export function Locked({ passkey }: { passkey: string | null }) {
   const unlock = (secret: string) => ask({ unlock: { secret } });
   return (
     <Gate title={t("unlock.title")}>
-      {linkedInvite.use() && <p>{t("refusal.already_joined")}</p>}
+      {linkedInvite.use() && <p>{t("unlock.first")}</p>}
       {problem}
       {passkey ? (
         <button class="main" autofocus onClick={() => run(() => secretOf(passkey).then(unlock))}>
@@ -150,12 +150,13 @@ export function Locked({ passkey }: { passkey: string | null }) {
 
 export function Joining({ link, isRefused }: { link: Link; isRefused: boolean }) {
   const { run, problem } = useAction();
+  const hasAnother = linkedInvite.use();
   return isRefused ? (
-    <Gate key="refused" title={t("joining.refused")}>
+    <Gate key="refused" title={t(hasAnother ? "joining.earlier_refused" : "joining.refused")}>
       <p>{t("joining.refused_why")}</p>
       {problem}
       <button class="main" onClick={() => run(erase)}>
-        {t("joining.other_invite")}
+        {t(hasAnother ? "joining.linked_invite" : "joining.other_invite")}
       </button>
     </Gate>
   ) : (

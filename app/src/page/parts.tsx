@@ -31,7 +31,10 @@ const ICONS = {
 const CALLS = {
   urgent: ["flag", "entry.urgent"],
   acknowledge: ["flag", "ack.wanted"],
+  unstopped: ["failed", "list.unstopped"],
   unsent: ["failed", "list.unsent"],
+  undelivered: ["failed", "tone.failed"],
+  unsure: ["unsure", "tone.unsure"],
   unread: ["info", "chat.new"],
 } as const;
 
@@ -213,7 +216,7 @@ export function LinkState({ link, unsent = 0 }: { link: Link; unsent?: number })
       <Icon name={mood} />
       <p>
         <strong>{tell("link", link.state)}</strong>
-        {link.detail && <code> {link.detail}</code>}
+        {link.detail && ` ${t("link.code", { code: isolated(link.detail) })}`}
         {since ? ` ${t("link.since", { time: timeOrDateOf(since) })}` : ""}
         {mood === "failed" && unsent > 0 && ` ${t("link.unsent", { count: unsent })}`}
       </p>

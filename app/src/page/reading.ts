@@ -21,6 +21,11 @@ export function useReading({ chat, entries }: Open, load: (number: number) => vo
   const isAtEnd = useRef(true);
   const marked = useRef("");
   const goal = useRef(0);
+  /** Urgent ones since her last touch that call her only until they have shown. She may have been looking away. */
+  const pinned = useRef(new Set<number>()).current;
+  entries
+    .filter((it) => it.is_unread && it.entry.message.ask_ack && !it.can_ack)
+    .forEach((it) => pinned.add(it.number));
   const [inSight, setInSight] = useState<number[]>([]);
   const unread = new Set(entries.filter((it) => it.is_unread).map((it) => it.number));
 
@@ -43,7 +48,8 @@ export function useReading({ chat, entries }: Open, load: (number: number) => vo
     if (!box || document.hidden) return;
     const sought = itemsIn(box).find((item) => numberOf(item) === goal.current);
     if (sought || isAtEnd.current) {
-      const isNext = (item: HTMLElement) => unread.has(numberOf(item)) && item.offsetTop >= box.scrollTop;
+      const isNew = (number: number) => unread.has(number) || pinned.has(number);
+      const isNext = (item: HTMLElement) => isNew(numberOf(item)) && item.offsetTop >= box.scrollTop;
       const stop = sought ?? itemsIn(box).find(isNext);
       box.scrollTop = stop ? stop.offsetTop - Math.min(NEAR_END_PIXELS, box.clientHeight / 4) : box.scrollHeight;
       if (sought) goal.current = 0;
@@ -68,6 +74,8 @@ export function useReading({ chat, entries }: Open, load: (number: number) => vo
     // A dialog's `close` does not bubble.
     for (const event of ["visibilitychange", "close"])
       document.addEventListener(event, again, { capture: true, signal: ending.signal });
+    for (const event of ["pointerdown", "keydown"])
+      document.addEventListener(event, () => pinned.clear(), { signal: ending.signal });
     return () => {
       observer.disconnect();
       ending.abort();

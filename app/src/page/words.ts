@@ -29,6 +29,7 @@ export const listed = (names: string[]) => list.format(names.map(isolated));
 
 const clock = new Intl.DateTimeFormat(locale, { timeStyle: "short" });
 const shortDate = new Intl.DateTimeFormat(locale, { month: "short", day: "numeric" });
+const dateAndTime = new Intl.DateTimeFormat(locale, { dateStyle: "medium", timeStyle: "short" });
 const longDate = new Intl.DateTimeFormat(locale, { dateStyle: "full" });
 
 export const isSameDay = (one: number, other: number) =>
@@ -40,6 +41,7 @@ const formatted = (format: Intl.DateTimeFormat, at: number) =>
 
 export const timeOf = (at: number) => formatted(clock, at);
 export const dayOf = (at: number) => (isSameDay(at, Date.now()) ? t("chat.today") : formatted(longDate, at));
+export const dateAndTimeOf = (at: number) => formatted(dateAndTime, at);
 export const timeOrDateOf = (at: number) => formatted(isSameDay(at, Date.now()) ? clock : shortDate, at);
 
 export function sizeOf(bytes: number): string {

@@ -28,7 +28,10 @@ async function activate(): Promise<void> {
 }
 
 async function serve(request: Request): Promise<Response> {
-  const kept = await caches.match(request, { cacheName: CACHE, ignoreSearch: true, ignoreVary: true });
+  // The page has two addresses, and is kept under its folder's.
+  const url = new URL(request.url);
+  url.pathname = url.pathname.replace(/\/index\.html$/, "/");
+  const kept = await caches.match(url, { cacheName: CACHE, ignoreSearch: true, ignoreVary: true });
   return kept ?? fetch(request);
 }
 

@@ -135,6 +135,7 @@ impl Engine {
             }
             Request::SendAgain { chat, number } => session?.send_again(&chat, number)?,
             Request::Withdraw { chat, number } => session?.delete(&chat, &[number])?,
+            Request::Dismiss { chat, number } => session?.dismiss(&chat, number)?,
             Request::Keep { chat, written } => session?.keep_written(&chat, &written)?,
             Request::Attach { draft, file } => session?.attach(draft, file, bytes)?,
             Request::AddPiece { draft } => session?.add_piece(draft, bytes)?,

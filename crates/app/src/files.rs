@@ -6,7 +6,7 @@ use bytes::Bytes;
 use postern_device_core::{Attachment, Error, FileInfo, FileSealer, Store};
 use postern_wire::BundleId;
 
-use crate::history::File;
+use crate::history::{File, Mark};
 use crate::protocol::{Answer, Refusal};
 use crate::session::Session;
 
@@ -97,6 +97,11 @@ impl Session {
 
     /// Takes back whatever of a message and its files has not arrived.
     pub(crate) fn stop(&mut self, id: BundleId) -> Result<(), Error> {
-        self.device.cancel(id, &[])
+        self.change(|device, history| {
+            let place = history.place_of(id)?;
+            history
+                .transact(|history| place.map_or(Ok(()), |it| history.set_mark(it, Some(Mark::Stopped))))?;
+            device.cancel(id, &[])
+        })
     }
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use postern_app_store::Shelf;
 use postern_device_core::{
-    Bundle, Delivery, Error, FileDelivery, FileInfo, IncomingFile, Result, Skip, Skipped, State, Store,
+    Bundle, Delivery, Error, FileDelivery, FileInfo, IncomingFile, Result, Skip, Skipped, Store,
 };
 use postern_message::Message;
 use postern_wire::{BundleId, Time};
@@ -18,6 +18,8 @@ use crate::conversation::Conversation;
 pub(crate) const TEXT_CHARS_MAX: usize = 10_000;
 /// Of one message's files. The others wait until she asks, since data costs money.
 const UNASKED_BYTES_MAX: u64 = 10_000_000;
+/// So far back in each conversation, and in its open orders, a removed phone's messages get a warning.
+const WARNED_ENTRIES: usize = 200;
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Chat {
@@ -39,12 +41,18 @@ pub(crate) struct Written {
     pub message: Message,
     /// A page cannot open her files again by itself, so she is asked for them.
     pub file_names: Vec<String>,
+    /// Why it is still here, though she has tapped Send.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub refusal: Option<String>,
 }
 
 #[derive(Clone, PartialEq, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub(crate) struct Entry {
     pub at: Time,
+    /// If its sender could not tell the time. `at` is then that of its arrival.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sent_after: Option<Time>,
     /// Absent for a notice.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub id: Option<BundleId>,
@@ -67,6 +75,22 @@ pub(crate) struct Entry {
     pub own_ack: Option<BundleId>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_sent_again: bool,
+    /// It repeats a mission's message for the members who had missed that.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_for_some: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_from_removed_phone: bool,
+}
+
+/// What has befallen one of her own messages. A failure stays until she has sent it again or left it.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Mark {
+    Unsent,
+    Undelivered,
+    Unsure,
+    /// She has asked for that.
+    Stopped,
 }
 
 impl Entry {
@@ -135,10 +159,12 @@ const OLDER_ASKS: &[u8] = b"a";
 const CONVERSATIONS: &[u8] = b"c";
 const WRITTEN: &[u8] = b"d";
 const CONTENTS: &[u8] = b"e";
+const MARKS: &[u8] = b"f";
 const HIDDEN: &[u8] = b"h";
 const PLACES: &[u8] = b"i";
 const KNOWS_OWN_MISSIONS: &[u8] = b"m";
 const RECENCY: &[u8] = b"n";
+const REFUSED: &[u8] = b"r";
 const FETCHES_UNASKED: &[u8] = b"u";
 const WANTED_FILES: &[u8] = b"w";
 
@@ -167,6 +193,23 @@ impl History {
         self.all(OLDER_ASKS).map(BTreeMap::from_iter)
     }
 
+    /// With no sender, the entry waits no more.
+    pub(crate) fn set_older_ask(&mut self, place: Place, from: Option<String>) -> Result<()> {
+        self.set(&at_place(OLDER_ASKS, place), from.map(|from| (place, from)))
+    }
+
+    pub(crate) fn marks(&mut self) -> Result<Vec<(Place, Mark)>> {
+        self.all(MARKS)
+    }
+
+    pub(crate) fn mark(&mut self, place: Place) -> Result<Option<Mark>> {
+        Ok(self.find::<(Place, Mark)>(&at_place(MARKS, place))?.map(|(_, mark)| mark))
+    }
+
+    pub(crate) fn set_mark(&mut self, place: Place, mark: Option<Mark>) -> Result<()> {
+        self.set(&at_place(MARKS, place), mark.map(|mark| (place, mark)))
+    }
+
     pub(crate) fn entry(&mut self, conversation: &Conversation, number: u64) -> Result<Option<Entry>> {
         self.entry_at((conversation.id, number))
     }
@@ -176,7 +219,7 @@ impl History {
     }
 
     /// One that cannot be read comes as a notice, so that it hides no others.
-    fn entry_at(&mut self, place: Place) -> Result<Option<Entry>> {
+    pub(crate) fn entry_at(&mut self, place: Place) -> Result<Option<Entry>> {
         match self.find(&numbered(Table::Entries, place)) {
             Err(Error::Damaged(_)) => {
                 let notice = Notice { reason: Skip::Damaged.code().into(), count: 1, at_least: false };
@@ -229,26 +272,18 @@ impl History {
         Ok(wanted)
     }
 
-    pub(crate) fn copies(&mut self, conversation: &Conversation, id: BundleId) -> Result<Vec<Recipient>> {
-        self.all(&copy_key(conversation.id, id, ""))
+    pub(crate) fn copies(&mut self, conversation: u64, id: BundleId) -> Result<Vec<Recipient>> {
+        self.all(&copy_key(conversation, id, ""))
     }
 
-    pub(crate) fn add_sent(
-        &mut self,
-        chat: &Chat,
-        id: BundleId,
-        message: Message,
-        files: Vec<(File, Vec<u8>)>,
-        at: Time,
-    ) -> Result<()> {
+    pub(crate) fn add_sent(&mut self, chat: &Chat, entry: Entry, files: Vec<(File, Vec<u8>)>) -> Result<()> {
         let (files, thumbnails): (_, Vec<_>) = files.into_iter().unzip();
-        let entry = Entry { at, id: Some(id), urgent: message.ask_ack, message, files, ..Entry::default() };
-        let place = self.add(chat, &entry)?;
+        let place = self.add(chat, &Entry { files, ..entry })?;
         (0..).zip(thumbnails).try_for_each(|(index, bytes)| self.0.put(&thumbnail_key(place, index), bytes))
     }
 
     pub(crate) fn add_received(&mut self, bundle: Bundle, message: Option<Message>, now: Time) -> Result<()> {
-        let Bundle { id, from, payload, mission, sent_at, late, urgent, files, .. } = bundle;
+        let Bundle { id, from, payload, mission, sent_at, sent_after, late, urgent, files, .. } = bundle;
         let files = Vec::from_iter(files.into_iter().map(File::from));
         let extension = match &message {
             None => Some(extension_of(&payload)),
@@ -264,32 +299,61 @@ impl History {
             return Ok(());
         }
         message.ask_ack |= urgent;
-        let chat = mission.map_or_else(|| Chat::with(&from), |name| Chat { kind: Kind::Mission, name });
+        let chat = Chat::of(mission, &from);
         let attachment = extension.map(|it| Attachment { bytes: payload.len(), extension: it.into() });
         let (at, id, from) = (sent_at.unwrap_or(now), Some(id), Some(from));
         let place = self.add(
             &chat,
-            &Entry { at, id, from, message, attachment, files, late, urgent, ..Entry::default() },
+            &Entry { at, sent_after, id, from, message, attachment, files, late, urgent, ..Entry::default() },
         )?;
         extension.map_or(Ok(()), |_| self.0.put(&numbered(Table::Payloads, place), payload.into()))
     }
 
     pub(crate) fn add_notice(&mut self, skipped: Skipped, at: Time) -> Result<()> {
-        let Skipped { from, count, reason, at_least, .. } = skipped;
+        let Skipped { from, count, reason, at_least, mission, .. } = skipped;
+        if reason == Skip::Quarantined {
+            self.warn_of_entries_from(&from)?;
+        }
         let notice = Some(Notice { reason: reason.code().into(), count, at_least });
-        self.add(&Chat::with(&from), &Entry { at, from: Some(from), notice, ..Entry::default() }).map(drop)
+        self.add(&Chat::of(mission, &from), &Entry { at, from: Some(from), notice, ..Entry::default() })
+            .map(drop)
     }
 
-    /// For a message that she deletes before it has left. The device may yet set it aside, and keeps no text then.
+    /// The notice stands in its sender's own conversation, and she may act on a mission's order without seeing it.
+    fn warn_of_entries_from(&mut self, name: &str) -> Result<()> {
+        let mut places = Vec::from_iter(self.older_asks()?.into_keys());
+        for it in
+            self.conversations()?.iter().filter(|it| it.chat.kind == Kind::Mission || it.chat.name == name)
+        {
+            let numbers = it.numbers().rev().take(WARNED_ENTRIES).chain(it.asks.keys().copied());
+            places.extend(numbers.map(|number| (it.id, number)));
+        }
+        for place in places {
+            if let Some(entry) = self.entry_at(place)?.filter(|it| it.from.as_deref() == Some(name)) {
+                self.put(&numbered(Table::Entries, place), &Entry { is_from_removed_phone: true, ..entry })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// For a message that she deletes before it has left. The device may yet give it up, and keeps no text then.
     pub(crate) fn keep_hidden(&mut self, id: BundleId, chat: &Chat, mut entry: Entry) -> Result<()> {
         entry.files.iter_mut().for_each(|file| file.has_thumbnail = false);
         self.put(&hidden_key(id), &(chat, entry))
     }
 
-    /// Puts it back into its conversation. Returns whether there was one.
-    pub(crate) fn show_hidden(&mut self, id: BundleId) -> Result<bool> {
-        let Some((chat, entry)) = self.find(&hidden_key(id))? else { return Ok(false) };
-        self.add(&chat, &entry).map(|_| true)
+    pub(crate) fn is_hidden(&mut self, id: BundleId) -> Result<bool> {
+        Ok(self.0.get(&hidden_key(id))?.is_some())
+    }
+
+    /// Puts it back into its conversation.
+    pub(crate) fn show_hidden(&mut self, id: BundleId) -> Result<()> {
+        let Some((chat, entry)) = self.find(&hidden_key(id))? else { return Ok(()) };
+        self.add(&chat, &entry).and_then(|_| self.drop_hidden(id))
+    }
+
+    pub(crate) fn drop_hidden(&mut self, id: BundleId) -> Result<()> {
+        self.delete(&hidden_key(id))
     }
 
     /// For what is set aside and has no entry to come back as, such as the acknowledgement of a deleted order.
@@ -305,8 +369,7 @@ impl History {
             self.conversation(chat)?.unwrap_or_else(|| Conversation::new(chat.clone(), recency));
         let place = (conversation.id, conversation.add(entry, recency));
         if let Some((number, from)) = conversation.take_excess_ask() {
-            let older = (conversation.id, number);
-            self.put(&older_ask_key(older), &(older, from))?;
+            self.set_older_ask((conversation.id, number), Some(from))?;
         }
         self.put(&chat.key(), &conversation)?;
         self.put(&numbered(Table::Entries, place), entry)?;
@@ -324,9 +387,6 @@ impl History {
     }
 
     pub(crate) fn note_delivery(&mut self, Delivery { id, to, state }: &Delivery) -> Result<()> {
-        if *state != State::Queued {
-            self.delete(&hidden_key(*id))?;
-        }
         self.change_copy(*id, to, &|copy| copy.state = state.code().into())
     }
 
@@ -367,7 +427,7 @@ impl History {
     ) -> Result<()> {
         let place = (conversation.id, number);
         conversation.asks.remove(&number);
-        self.delete(&older_ask_key(place))?;
+        self.set_older_ask(place, None)?;
         self.put(&conversation.chat.key(), &conversation)?;
         entry.own_ack.map(|earlier| self.delete(&place_key(earlier))).transpose()?;
         self.put(&numbered(Table::Entries, place), &Entry { own_ack: Some(id), ..entry })?;
@@ -380,6 +440,7 @@ impl History {
         number: u64,
         entry: Entry,
     ) -> Result<()> {
+        self.set_mark((conversation.id, number), None)?;
         self.put(
             &numbered(Table::Entries, (conversation.id, number)),
             &Entry { is_sent_again: true, ..entry },
@@ -407,7 +468,8 @@ impl History {
                 self.delete_all(&numbered(table, place))?;
             }
             conversation.remove(number);
-            self.delete(&older_ask_key(place))?;
+            self.set_older_ask(place, None)?;
+            self.set_mark(place, None)?;
         }
         match conversation.numbers().next() {
             Some(_) => self.put(&conversation.chat.key(), &conversation),
@@ -423,8 +485,13 @@ impl History {
     }
 
     pub(crate) fn keep_written(&mut self, chat: &Chat, written: &Written) -> Result<()> {
-        let key = written_key(chat);
-        if *written == Written::default() { self.delete(&key) } else { self.put(&key, written) }
+        self.set(&[REFUSED, &chat.key()].concat(), written.refusal.as_ref().map(|_| chat))?;
+        self.set(&written_key(chat), Some(written).filter(|it| **it != Written::default()))
+    }
+
+    /// Those whose drafts have a refusal.
+    pub(crate) fn refused_chats(&mut self) -> Result<Vec<Chat>> {
+        self.all(REFUSED)
     }
 
     /// Whether the device has its grants from a release that tells her own missions from others.
@@ -450,6 +517,13 @@ impl History {
         self.0.put(key, serde_json::to_vec(row).map_err(Error::damaged)?)
     }
 
+    fn set(&mut self, key: &[u8], row: Option<impl Serialize>) -> Result<()> {
+        match row {
+            Some(row) => self.put(key, &row),
+            None => self.delete(key),
+        }
+    }
+
     fn delete(&mut self, key: &[u8]) -> Result<()> {
         self.0.delete(key, &[key, &[0]].concat())
     }
@@ -463,6 +537,10 @@ impl History {
 impl Chat {
     pub(crate) fn with(name: &str) -> Self {
         Self { kind: Kind::Contact, name: name.into() }
+    }
+
+    fn of(mission: Option<String>, sender: &str) -> Self {
+        mission.map_or_else(|| Self::with(sender), |name| Self { kind: Kind::Mission, name })
     }
 
     fn key(&self) -> Vec<u8> {
@@ -490,8 +568,8 @@ fn written_key(chat: &Chat) -> Vec<u8> {
     [WRITTEN, &chat.key()].concat()
 }
 
-fn older_ask_key((conversation, number): Place) -> Vec<u8> {
-    [OLDER_ASKS, &conversation.to_be_bytes(), &number.to_be_bytes()].concat()
+fn at_place(prefix: &[u8], (conversation, number): Place) -> Vec<u8> {
+    [prefix, &conversation.to_be_bytes(), &number.to_be_bytes()].concat()
 }
 
 fn hidden_key(id: BundleId) -> Vec<u8> {

@@ -6,6 +6,7 @@
 mod conversation;
 mod engine;
 mod files;
+mod following;
 mod history;
 pub mod host;
 pub mod invite;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use postern_device_core::{Clocks, Device};
+use postern_device_core::{Clocks, Delay, Device};
 use postern_wire::{BootTime, Entropy};
 
 /// A store that has only just run full gives its reserve up, and works again sooner.
@@ -13,6 +13,8 @@ const WATCH: Duration = Duration::from_secs(15);
 #[derive(Default)]
 pub(crate) struct Lookout {
     failing_since: Option<BootTime>,
+    /// What the store's failure was last called, and when.
+    last_failure: Option<(Delay, BootTime)>,
     /// It has the links in the device's place.
     pub stand_in: Option<Device>,
     until: BootTime,
@@ -28,6 +30,16 @@ impl Lookout {
                 (device.lookout(Entropy::from_os(), clocks).ok(), clocks.now + WATCH);
         }
         self.stand_in.is_some()
+    }
+
+    /// A device hangs up when its store fails, and calls relays unreachable until it has tried that again.
+    pub(crate) fn explain(&mut self, delay: Option<Delay>, now: BootTime) -> Option<Delay> {
+        self.last_failure.take_if(|(_, at)| delay.is_none() || now - *at > WATCH);
+        match delay? {
+            failure @ (Delay::DiskFull | Delay::Store) => Some(self.last_failure.insert((failure, now)).0),
+            Delay::Unreachable => self.last_failure.map(|(failure, _)| failure).or(delay),
+            _ => delay,
+        }
     }
 
     pub(crate) fn is_over(&self, now: BootTime) -> bool {

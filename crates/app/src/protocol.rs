@@ -64,6 +64,11 @@ pub(crate) enum Request {
         chat: Chat,
         number: u64,
     },
+    /// Ends the call of one of her own that has failed.
+    Dismiss {
+        chat: Chat,
+        number: u64,
+    },
     /// Keeps what she has written so far.
     Keep {
         chat: Chat,

@@ -3,15 +3,16 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use postern_device_core::{Delivery, Device, Draft, Expiry, Recipients, Result};
+use postern_device_core::{Device, Draft, Expiry, Recipients, Result};
 use postern_message::Message;
+use postern_wire::BundleId;
 use postern_wire::limits::FILE_RECIPIENTS_MAX;
-use postern_wire::{BundleId, Time};
 
 use crate::files::Attached;
-use crate::history::{Chat, History, Kind, Place, TEXT_CHARS_MAX, Written};
+use crate::history::{Chat, Entry, History, Kind, Place, TEXT_CHARS_MAX, Written};
 use crate::protocol::{Answer, Refusal};
 use crate::session::Session;
+use crate::view::is_missed;
 
 const VALID_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
 
@@ -26,20 +27,29 @@ impl Session {
         }
         let files = draft.map(|draft| self.drafts.take(draft)).unwrap_or_default();
         let stored = files.stored.clone();
-        self.queue(chat, message, !stored.is_empty(), |_, history| {
+        self.queue(chat, None, message, !stored.is_empty(), |_, history| {
             history.transact(|history| history.keep_written(chat, &Written::default())).map(|()| files)
         })
         .inspect_err(|_| self.discard(&stored))
     }
 
-    /// One that was set aside never left, so the new entry takes its place.
+    /// One that was set aside never left, so the new entry takes its place. It leaves out those who are known to have it.
     pub(crate) fn send_again(&mut self, chat: &Chat, number: u64) -> Answer<()> {
         let conversation = self.conversation(chat)?;
         let Some(entry) = self.history.entry(&conversation, number)?.filter(|it| !it.is_sent_again) else {
             return Ok(());
         };
         let id = entry.id.filter(|_| entry.from.is_none()).ok_or(Refusal::Failed)?;
-        self.queue(chat, entry.message.clone(), !entry.files.is_empty(), |device, history| {
+        let (missed, others): (Vec<_>, Vec<_>) =
+            self.history.copies(conversation.id, id)?.into_iter().partition(is_missed);
+        let is_for_some = entry.is_for_some || !others.is_empty() && !self.device.set_aside()?.contains(&id);
+        let mut names = self.reach(chat)?;
+        names.retain(|name| missed.iter().any(|copy| copy.to == *name));
+        if is_for_some && names.is_empty() {
+            return Err(Refusal::NobodyThere);
+        }
+        let only = is_for_some.then_some(&names[..]);
+        self.queue(chat, only, entry.message.clone(), !entry.files.is_empty(), |device, history| {
             let Some(stored) = device.take_set_aside(id)? else {
                 history.transact(|history| history.note_sent_again(&conversation, number, entry))?;
                 return Ok(Attached::default());
@@ -54,6 +64,11 @@ impl Session {
             history.transact(|history| history.remove(conversation, &[number]))?;
             Ok(Attached { stored, named })
         })
+    }
+
+    pub(crate) fn dismiss(&mut self, chat: &Chat, number: u64) -> Answer<()> {
+        let place = (self.conversation(chat)?.id, number);
+        Ok(self.history.transact(|history| history.set_mark(place, None))?)
     }
 
     /// It goes to the entry's sender alone.
@@ -76,6 +91,7 @@ impl Session {
     fn queue(
         &mut self,
         chat: &Chat,
+        only: Option<&[String]>,
         message: Message,
         has_files: bool,
         take: impl FnOnce(&mut Device, &mut History) -> Result<Attached>,
@@ -85,20 +101,26 @@ impl Session {
         Ok(self.change(|device, history| {
             let Attached { stored, named } = take(device, history)?;
             let draft = Draft { urgent: message.ask_ack, files: &stored, ..draft_to(chat, &payload) };
-            let id = device.send(now, draft)?.id;
-            history.transact(|history| history.add_sent(chat, id, message, named, time))?;
+            let id = device.send(now, Draft { to: only.map_or(draft.to, Recipients::Names), ..draft })?.id;
+            let (urgent, is_for_some) = (message.ask_ack, only.is_some());
+            let entry = Entry { at: time, id: Some(id), message, urgent, is_for_some, ..Entry::default() };
+            history.transact(|history| history.add_sent(chat, entry, named))?;
             note_recipients(device, history, id)
         })?)
     }
 
-    fn check_reach(&mut self, chat: &Chat, has_files: bool) -> Answer<()> {
-        let reach = match chat.kind {
+    fn reach(&mut self, chat: &Chat) -> Answer<Vec<String>> {
+        let names = match chat.kind {
             Kind::Mission => {
-                self.device.missions()?.iter().find(|(name, _)| *name == chat.name).map(|(_, to)| to.len())
+                self.device.missions()?.into_iter().find(|(name, _)| *name == chat.name).map(|(_, to)| to)
             }
-            Kind::Contact => self.device.can_reach(&chat.name).then_some(1),
+            Kind::Contact => self.device.can_reach(&chat.name).then(|| vec![chat.name.clone()]),
         };
-        if reach.ok_or(Refusal::NobodyThere)? > FILE_RECIPIENTS_MAX && has_files {
+        names.ok_or(Refusal::NobodyThere)
+    }
+
+    fn check_reach(&mut self, chat: &Chat, has_files: bool) -> Answer<()> {
+        if self.reach(chat)?.len() > FILE_RECIPIENTS_MAX && has_files {
             return Err(Refusal::TooManyForFiles);
         }
         Ok(())
@@ -131,23 +153,6 @@ pub(crate) fn set_aside_places(device: &mut Device, history: &mut History) -> Re
         places.extend(history.place_of(id)?);
     }
     Ok(places)
-}
-
-/// She was told that it would still go. So a message comes back, for her to send or to delete.
-pub(crate) fn tell_if_deleted_and_set_aside(
-    device: &mut Device,
-    history: &mut History,
-    &Delivery { id, ref to, .. }: &Delivery,
-    time: Time,
-) -> Result<()> {
-    if history.place_of(id)?.is_none()
-        && device.set_aside()?.contains(&id)
-        && !history.transact(|history| history.show_hidden(id))?
-    {
-        drop_set_aside(device, id)?;
-        history.transact(|history| history.add_notice_of_unsent(to, time))?;
-    }
-    Ok(())
 }
 
 /// Returns whether it was set aside.

@@ -13,11 +13,13 @@ use postern_wire::{BootId, BootTime, Entropy, Time, pb};
 
 use crate::conversation::Conversation;
 use crate::files::Drafts;
+use crate::following::{follow_deliveries, repeat_barred_stops};
 use crate::history::{Chat, History};
 use crate::lookout::Lookout;
 use crate::protocol::{Answer, Refusal};
-use crate::sending::{drop_set_aside, note_recipients, set_aside_places, tell_if_deleted_and_set_aside};
+use crate::sending::{drop_set_aside, note_recipients};
 use crate::sockets::Sockets;
+use crate::view;
 
 const DEVICE_SHELF: u8 = 0;
 const HISTORY_SHELF: u8 = 1;
@@ -179,7 +181,7 @@ impl Session {
             Some((Error::DiskFull, _)) => Some(Delay::DiskFull),
             Some(_) => Some(Delay::Store),
             None => {
-                let delay = self.device.status().delay;
+                let delay = self.lookout.explain(self.device.status().delay, self.at.now);
                 delay.or_else(|| (self.device.unconfirmed() != Ok(0)).then_some(Delay::Collecting))
             }
         }
@@ -232,11 +234,8 @@ impl Session {
                     Event::Skipped(skipped) => {
                         history.transact(|history| history.add_notice(skipped, time))?
                     }
-                    Event::Delivery(delivery) => {
-                        tell_if_deleted_and_set_aside(device, history, &delivery, time)?;
-                        history.transact(|history| history.note_delivery(&delivery))?;
-                        outcomes.push(delivery);
-                    }
+                    Event::Delivery(delivery) => outcomes.push(delivery),
+                    Event::CaughtUp => repeat_barred_stops(device, history)?,
                     Event::File(file) if file.state.is_end() => {
                         history.transact(|history| history.want_file(file.number, false))?
                     }
@@ -246,6 +245,10 @@ impl Session {
                     }
                     _ => {}
                 }
+            }
+            for id in BTreeSet::from_iter(outcomes.iter().map(|it| it.id)) {
+                let events = Vec::from_iter(outcomes.iter().filter(|it| it.id == id).cloned());
+                follow_deliveries(device, history, (id, &events), time)?;
             }
             device.confirm_file_outcomes(&file_outcomes)?;
             through.map(|number| device.confirm(number)).transpose()?;
@@ -298,10 +301,10 @@ impl Session {
         self.history.thumbnail(&conversation, number, index)?.ok_or(Refusal::Failed)
     }
 
-    /// It leaves urgent orders that are open, and her own messages that are set aside.
+    /// It leaves urgent orders that are open, and her own messages that call her.
     pub(crate) fn forget(&mut self, chat: &Chat, through: u64, takes_unread: bool) -> Answer<()> {
         let conversation = self.conversation(chat)?;
-        let unsent = set_aside_places(&mut self.device, &mut self.history)?;
+        let calling = view::calling(self, &conversation)?;
         let contacts = self.device.contacts()?;
         let mut numbers = Vec::new();
         for number in conversation.numbers().filter(|it| *it <= through) {
@@ -309,7 +312,7 @@ impl Session {
             let is_unread = conversation.is_unread(number);
             let stays = match entry.from.filter(|_| entry.message.ask_ack && entry.own_ack.is_none()) {
                 Some(from) => is_unread || contacts.iter().any(|it| it.name == from),
-                None => is_unread && !takes_unread || unsent.contains(&(conversation.id, number)),
+                None => is_unread && !takes_unread || calling.contains(&number),
             };
             numbers.extend((!stays).then_some(number));
         }

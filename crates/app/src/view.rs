@@ -12,7 +12,7 @@ use postern_wire::{BundleId, Time};
 use serde::Serialize;
 
 use crate::conversation::Conversation;
-use crate::history::{Chat, Entry, History, Kind, Place, Written, clip};
+use crate::history::{Chat, Entry, History, Kind, Mark, Place, Recipient, Written, clip};
 use crate::protocol::{Focus, Refusal};
 use crate::sending::set_aside_places;
 use crate::session::Session;
@@ -48,6 +48,8 @@ pub(crate) struct Home {
     has_more_chats: bool,
     /// For each kind of call, the first conversation that has it, besides the open one. No search hides them.
     elsewhere: Vec<Row>,
+    /// The conversations whose stored drafts she has tried to send.
+    refused: Vec<Chat>,
     open: Option<Open>,
 }
 
@@ -79,7 +81,10 @@ enum Call {
     /// What cannot be acknowledged stands out only until it is read.
     Urgent,
     Acknowledge,
+    Unstopped,
     Unsent,
+    Undelivered,
+    Unsure,
     Unread,
 }
 
@@ -114,6 +119,8 @@ struct Shown {
     /// One for each of the entry's.
     files: Vec<ShownFile>,
     can_ack: bool,
+    /// It has failed, and calls her until she sends it again or leaves it.
+    can_dismiss: bool,
 }
 
 /// The recipients that are in one state.
@@ -146,29 +153,18 @@ struct Viewer<'a> {
     pending: BTreeMap<(BundleId, String), Pending>,
     set_aside: BTreeSet<Place>,
     older_asks: BTreeMap<Place, String>,
+    /// Of what she has sent.
+    own_calls: Vec<(Place, Call)>,
 }
 
 pub(crate) fn of(session: &mut Session, focus: &Focus) -> Result<View> {
     let link = link_of(session);
-    let Session { device, history, arrived, .. } = session;
-    let Some(name) = device.status().name else {
-        return Ok(View::Joining { link, is_refused: device.mode() == Mode::Offline });
+    let Some(name) = session.device.status().name else {
+        return Ok(View::Joining { link, is_refused: session.device.mode() == Mode::Offline });
     };
-    let missions = device.missions()?.into_iter().map(|(name, to)| (Chat { kind: Kind::Mission, name }, to));
-    let contacts = device.contacts()?.into_iter().map(|it| (Chat::with(&it.name), vec![it.name]));
-    let outbox = device.outbox()?;
+    let mut viewer = Viewer::new(session)?;
     let is_unsent = |it: &&Pending| it.state == State::Queued && it.waits_for != Wait::RecipientToJoin;
-    let mut unsent = BTreeSet::from_iter(outbox.iter().filter(is_unsent).map(|it| it.sent.id));
-    let mut viewer = Viewer {
-        files: Files::new(device, history, arrived)?,
-        set_aside: set_aside_places(device, history)?,
-        older_asks: history.older_asks()?,
-        history,
-        reach: missions.chain(contacts).collect(),
-        held: device.held_senders().into_iter().map(Chat::with).collect(),
-        pending: outbox.into_iter().map(|it| ((it.sent.id, it.to.clone()), it)).collect(),
-        device,
-    };
+    let mut unsent = BTreeSet::from_iter(viewer.pending.values().filter(is_unsent).map(|it| it.sent.id));
     let has_left = |copy: &&_| viewer.pending.get(*copy).is_none_or(|it| it.state != State::Queued);
     unsent.extend(viewer.files.queued().filter(has_left).map(|(id, _)| *id));
     let conversations = viewer.history.conversations()?;
@@ -183,8 +179,15 @@ pub(crate) fn of(session: &mut Session, focus: &Focus) -> Result<View> {
         chats,
         has_more_chats,
         elsewhere: viewer.elsewhere(&conversations, focus.chat.as_ref())?,
+        refused: viewer.history.refused_chats()?,
         open: focus.chat.as_ref().map(|chat| viewer.open(chat, focus)).transpose()?,
     })))
+}
+
+/// The numbers of the entries that want more of her than to be read.
+pub(crate) fn calling(session: &mut Session, conversation: &Conversation) -> Result<BTreeSet<u64>> {
+    let calls = Viewer::new(session)?.calls(conversation).into_iter();
+    Ok(calls.filter(|(call, _)| *call < Call::Unread).map(|(_, number)| number).collect())
 }
 
 fn link_of(session: &mut Session) -> Link {
@@ -208,7 +211,42 @@ fn link_of(session: &mut Session) -> Link {
     }
 }
 
-impl Viewer<'_> {
+impl<'s> Viewer<'s> {
+    fn new(Session { device, history, arrived, .. }: &'s mut Session) -> Result<Self> {
+        let missions =
+            device.missions()?.into_iter().map(|(name, to)| (Chat { kind: Kind::Mission, name }, to));
+        let contacts = device.contacts()?.into_iter().map(|it| (Chat::with(&it.name), vec![it.name]));
+        let set_aside = set_aside_places(device, history)?;
+        let mut viewer = Self {
+            files: Files::new(device, history, arrived)?,
+            own_calls: set_aside.iter().map(|place| (*place, Call::Unsent)).collect(),
+            set_aside,
+            older_asks: history.older_asks()?,
+            history,
+            reach: missions.chain(contacts).collect(),
+            held: device.held_senders().into_iter().map(Chat::with).collect(),
+            pending: device.outbox()?.into_iter().map(|it| ((it.sent.id, it.to.clone()), it)).collect(),
+            device,
+        };
+        for (place, mark) in viewer.history.marks()? {
+            let call = match mark {
+                Mark::Unsent => Call::Unsent,
+                Mark::Undelivered => Call::Undelivered,
+                Mark::Unsure => Call::Unsure,
+                Mark::Stopped if viewer.is_unstopped(place)? => Call::Unstopped,
+                Mark::Stopped => continue,
+            };
+            viewer.own_calls.push((place, call));
+        }
+        Ok(viewer)
+    }
+
+    fn is_unstopped(&mut self, place @ (conversation, _): Place) -> Result<bool> {
+        let entry = self.history.entry_at(place)?.unwrap_or_default();
+        let (fates, _) = self.fates(conversation, entry.id, entry.files.len())?;
+        Ok(fates.iter().any(|fate| matches!(&fate.state[..], "stopping" | "unstopped")))
+    }
+
     /// What is urgent or unsent, then the latest, then the missions and contacts with nothing said yet.
     fn rows(&mut self, conversations: &[Conversation], search: &str) -> Result<(Vec<Row>, bool)> {
         let mut chats =
@@ -245,7 +283,7 @@ impl Viewer<'_> {
             self.history.entry(conversation, conversation.numbers().next_back().unwrap_or(0))?.map(excerpt);
         let own = last.as_ref().filter(|entry| entry.from.is_none()).and_then(|entry| entry.id);
         let tone = self
-            .fates(conversation, own, last.as_ref().map_or(0, |entry| entry.files.len()))?
+            .fates(conversation.id, own, last.as_ref().map_or(0, |entry| entry.files.len()))?
             .0
             .first()
             .map(|fate| fate.tone);
@@ -263,8 +301,8 @@ impl Viewer<'_> {
             true => Some((Call::Acknowledge, *number)),
             false => conversation.is_unread(*number).then_some((Call::Urgent, *number)),
         });
-        let unsent = self.set_aside.range((conversation.id, 0)..=(conversation.id, u64::MAX));
-        let mut calls = Vec::from_iter(asks.chain(unsent.map(|(_, number)| (Call::Unsent, *number))));
+        let own = self.own_calls.iter().filter(|((id, _), _)| *id == conversation.id);
+        let mut calls = Vec::from_iter(asks.chain(own.map(|((_, number), call)| (*call, *number))));
         calls.extend(conversation.first_unread().map(|number| (Call::Unread, number)));
         calls.sort_by_key(|(call, number)| (*call, !conversation.is_unread(*number)));
         calls
@@ -318,7 +356,7 @@ impl Viewer<'_> {
         let entry = self.history.entry(conversation, number)?.unwrap_or_default();
         let quote = self.quote(entry.message.reply_to.or(entry.message.ack))?;
         let file_count = if entry.from.is_none() { entry.files.len() } else { 0 };
-        let (fates, mut files) = self.fates(conversation, entry.sent(), file_count)?;
+        let (fates, mut files) = self.fates(conversation.id, entry.sent(), file_count)?;
         for number in entry.files.iter().filter_map(|file| file.number) {
             files.push(self.files.received(self.device, number)?);
         }
@@ -326,20 +364,25 @@ impl Viewer<'_> {
             && entry.from.as_ref().is_some_and(|from| self.reaches(from))
             && fates.iter().all(|fate| fate.tone <= Tone::Unsure);
         let is_unread = conversation.is_unread(number);
-        Ok(Shown { number, entry, is_unread, follows_gap, quote, fates, files, can_ack })
+        let can_dismiss = self.history.mark((conversation.id, number))?.is_some_and(|it| it != Mark::Stopped);
+        Ok(Shown { number, entry, is_unread, follows_gap, quote, fates, files, can_ack, can_dismiss })
     }
 
     /// Of a sent bundle, and of each of its files. It has got only as far as the last of them.
     fn fates(
         &mut self,
-        conversation: &Conversation,
+        conversation: u64,
         sent: Option<BundleId>,
         file_count: usize,
     ) -> Result<(Vec<Fate>, Vec<ShownFile>)> {
         let Some(id) = sent else { return Ok(Default::default()) };
         let (mut fates, mut files) = (Vec::new(), vec![ShownFile::default(); file_count]);
-        let stopping = if file_count > 0 { self.stopping(id) } else { Vec::new() };
-        let is_set_aside = self.history.place_of(id)?.is_some_and(|place| self.set_aside.contains(&place));
+        // None for a bundle that the device has forgotten.
+        let stops =
+            if file_count > 0 { self.device.cancellations(id, &[]).unwrap_or_default() } else { Vec::new() };
+        let place = self.history.place_of(id)?.unwrap_or_default();
+        let is_set_aside = self.set_aside.contains(&place);
+        let was_stopped = self.history.mark(place)? == Some(Mark::Stopped);
         for copy in self.history.copies(conversation, id)? {
             // The outbox knows what a copy waits for, and of an acceptance whose event a kill has lost.
             let own = match self.pending.get(&(id, copy.to.clone())) {
@@ -350,7 +393,8 @@ impl Viewer<'_> {
                 None => &copy.state,
             };
             let (mut state, has_left) = (own, tone_of(own) >= Tone::Sent);
-            let is_stopping = stopping.contains(&copy.to);
+            let stop = stops.iter().find(|it| it.to == copy.to).map(|it| it.answer);
+            let is_stopping = stop == Some(Cancelled::Pending);
             for (index, file) in files.iter_mut().enumerate().filter(|_| has_left && !is_stopping) {
                 let with_file = match self.files.sent(id, &copy, index) {
                     ("delivered", _) => continue,
@@ -368,19 +412,18 @@ impl Viewer<'_> {
                 };
                 state = std::cmp::min_by_key(state, with_file, |it| tone_of(it));
             }
-            let state = if is_stopping { "checking" } else { state };
+            let state = match stop {
+                _ if is_stopping => "stopping",
+                _ if !was_stopped || !matches!(tone_of(state), Tone::Waiting | Tone::Sent) => state,
+                Some(Cancelled::Yes | Cancelled::Maybe) => "checking",
+                _ => "unstopped",
+            };
             add(&mut fates, state, &copy.to);
             if copy.acknowledged && state != own {
                 add(&mut fates, own, &copy.to);
             }
         }
         Ok((fates, files))
-    }
-
-    /// The recipients from whom it is being taken back. None for a bundle that the device has forgotten.
-    fn stopping(&mut self, id: BundleId) -> Vec<String> {
-        let answers = self.device.cancellations(id, &[]).into_iter().flatten();
-        answers.filter(|it| it.answer == Cancelled::Pending).map(|it| it.to).collect()
     }
 }
 
@@ -402,13 +445,18 @@ fn queued_as(wait: Wait) -> &'static str {
     }
 }
 
+pub(crate) fn is_missed(copy: &Recipient) -> bool {
+    !copy.acknowledged && tone_of(&copy.state) <= Tone::Unsure
+}
+
 fn tone_of(state: &str) -> Tone {
     match state {
         "acknowledged" => Tone::Acknowledged,
         "delivered" => Tone::Delivered,
         "accepted" | "files_waiting" => Tone::Sent,
         "queued" | "queued_unjoined" | "queued_barred" | "checking" | "held" | "files_going" => Tone::Waiting,
-        "unknown" | "in_doubt" | "files_unknown" => Tone::Unsure,
+        "stopping" | "unstopped" => Tone::Waiting,
+        "unknown" | "files_unknown" => Tone::Unsure,
         _ => Tone::Failed,
     }
 }

@@ -273,7 +273,8 @@ pub struct Bundle {
     /// For an order.
     #[serde(default, deserialize_with = "crate::added_later::added_later")]
     pub mission: Option<String>,
-    /// When it was queued, in authority time by its sender's count. Unknown for a bundle from an old release.
+    /// When it was queued, in authority time by its sender's count. Unknown for a bundle from an old release, and
+    /// for one that has `sent_after`.
     #[serde(default, deserialize_with = "crate::added_later::added_later")]
     pub sent_at: Option<Time>,
     /// Its sender was restored from a backup, and a bundle that has come already may have been queued after this one.
@@ -285,6 +286,9 @@ pub struct Bundle {
     /// Its sender has marked it so. No relay can change that.
     #[serde(default, deserialize_with = "crate::added_later::added_later")]
     pub urgent: bool,
+    /// The earliest that it can have been queued, if its sender could not tell the time. It may be days newer.
+    #[serde(default, deserialize_with = "crate::added_later::added_later")]
+    pub sent_after: Option<Time>,
 }
 
 impl fmt::Debug for Bundle {
@@ -310,6 +314,9 @@ pub struct Skipped {
     /// Names its edge and its position there, as every copy of the device does. `None` for damage, and before release 0.6.0.
     #[serde(default, deserialize_with = "crate::added_later::added_later")]
     pub spot: Option<[u8; 16]>,
+    /// If the bundle that it names was an order.
+    #[serde(default, deserialize_with = "crate::added_later::added_later")]
+    pub mission: Option<String>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -51,7 +51,7 @@ impl InUtc for Event {
     fn in_utc(self, offset: Duration) -> Self {
         let Self::Bundle(bundle) = self else { return self };
         let (expires_at, sent_at) = (bundle.expires_at.in_utc(offset), bundle.sent_at.in_utc(offset));
-        Self::Bundle(Bundle { expires_at, sent_at, ..bundle })
+        Self::Bundle(Bundle { expires_at, sent_at, sent_after: bundle.sent_after.in_utc(offset), ..bundle })
     }
 }
 

@@ -154,7 +154,7 @@ pub enum Event {
         payload: Vec<u8>,
         /// For an order.
         mission: Option<String>,
-        /// When it was queued, by its sender's count.
+        /// When it was queued, by its sender's count. Absent if its sender could not tell the time.
         sent_at: Option<u64>,
         /// Its sender was restored, and a bundle that has come already may have been queued after this one.
         late: bool,
@@ -223,6 +223,7 @@ impl Event {
                 late,
                 files,
                 urgent,
+                sent_after: _,
             }) => Self::Bundle {
                 number,
                 id: id.to_string(),

@@ -37,6 +37,10 @@ pub enum Line<'a> {
         #[serde(skip_serializing_if = "Option::is_none")]
         #[schema(value_type = Option<u64>)]
         sent_at: Option<Time>,
+        /// In place of `sent_at`, if its sender could not tell the time. The order may be days newer.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        #[schema(value_type = Option<u64>)]
+        sent_after: Option<Time>,
         #[serde(skip_serializing_if = "std::ops::Not::not")]
         late: bool,
         #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -86,6 +90,7 @@ impl<'a> Line<'a> {
                 message: Message::read_marked(payload),
                 mission: mission.as_deref(),
                 sent_at: sent_at.filter(|_| mission.is_some()),
+                sent_after: bundle.sent_after.filter(|_| mission.is_some()),
                 late: bundle.late,
                 urgent: bundle.urgent,
                 files: bundle.files.iter().map(FileRow::from).collect(),

@@ -13,7 +13,7 @@ from harness.browser import Phone
 from harness.web import network_with_certificates
 
 
-@pytest.mark.open_bug("app-16")
+@pytest.mark.bug("app-16")
 def test_she_can_unlock_it_again_while_offline(deploy, control):
     net = network_with_certificates(deploy)
     app, page = Phone(net), "" if control else "index.html"

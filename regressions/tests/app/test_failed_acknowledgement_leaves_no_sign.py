@@ -15,7 +15,7 @@ from harness.browser import team
 from harness.command import need, wait_for
 
 
-@pytest.mark.open_bug("app-312")
+@pytest.mark.bug("app-312")
 def test_an_order_that_asks_again_shows_in_the_list(deploy, control):
     net, ana = team(deploy)
     net.order("hq", "ridge", "Leave by the north road", "--ask-ack")
@@ -31,3 +31,8 @@ def test_an_order_that_asks_again_shows_in_the_list(deploy, control):
     need(wait_for(lambda: "I have read this" in ana.text(), 60), ana.text())
     ana.back()
     assert ana.shows("Please acknowledge", 5), ana.text()
+    ana.open("ridge")
+    ana.tap("I have read this")
+    ana.expect("Your acknowledgement: Sent")
+    ana.back()
+    assert "Please acknowledge" not in ana.text()

@@ -12,7 +12,7 @@ from harness.browser import team
 from harness.command import wait_for
 
 
-@pytest.mark.open_bug("app-17")
+@pytest.mark.bug("app-17")
 def test_she_is_not_told_to_wait_for_her_coordinator(deploy, control):
     net, ana = team(deploy, talk="leads" if control else "announce")
     wait_for(lambda: "no contacts yet" not in ana.text(), 10)

@@ -14,13 +14,13 @@ import time
 
 import pytest
 
-from harness.browser import team
+from harness.browser import Phone, team
 from harness.command import need
 
 OFFLINE_SECONDS = 15
 
 
-@pytest.mark.open_bug("truth-310")
+@pytest.mark.bug("truth-310")
 def test_no_recipient_is_told_a_time_from_before_she_wrote(deploy, control):
     net, ana = team(deploy)
     ana.go_offline()
@@ -40,3 +40,25 @@ def test_no_recipient_is_told_a_time_from_before_she_wrote(deploy, control):
     need(len(bundles) == 1, bundles)
     early = written - bundles[0].get("sent_at", written * 1000) / 1000
     assert early < OFFLINE_SECONDS - 3, f"it is dated {early:.0f} s before she wrote it"
+    assert control or bundles[0]["sent_after"] <= written * 1000
+
+
+@pytest.mark.bug("truth-310")
+def test_the_app_does_not_pass_its_arrival_off_as_its_time(deploy, control):
+    net, ana = team(deploy)
+    ben = Phone(net, "ben")
+    ben.enrol()
+    ana.expect("ben")
+    ana.go_offline()
+    ana.lock()
+    time.sleep(3)
+    ana.unlock()
+    ana.open("ben")
+    ana.write("The bridge is open now")
+    if not control:
+        ana.lock()
+        ana.unlock()
+    ana.come_online()
+    ben.open("ana")
+    ben.expect("The bridge is open now")
+    assert control or ("Written some time after" in ben.text() and "Came at" in ben.text()), ben.text()

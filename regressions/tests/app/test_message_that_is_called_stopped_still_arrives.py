@@ -15,7 +15,7 @@ from harness.browser import team
 from harness.command import need, wait_for
 
 
-@pytest.mark.open_bug("app-311")
+@pytest.mark.bug("app-311")
 def test_nothing_is_collected_after_the_app_says_stopped(deploy, control):
     net, ana = team(deploy)
     ana.open("hq")
@@ -35,3 +35,28 @@ def test_nothing_is_collected_after_the_app_says_stopped(deploy, control):
     assert not ("Stopped" in fate and net.recv("hq").bundles), fate
     if control:
         assert not net.recv("hq").bundles
+    else:
+        ana.back()
+        assert ana.shows("Stop not confirmed: hq"), ana.text()
+
+
+@pytest.mark.bug("app-311")
+def test_a_suspended_phones_stop_is_called_refused_and_is_made_after_the_resumption(deploy, control):
+    net, ana = team(deploy)
+    ana.open("hq")
+    (net.root / "patients.txt").write_text("names")
+    ana.attach(net.root / "patients.txt")
+    ana.write("The wrong list")
+    ana.expect("Sent, not yet delivered")
+    if not control:
+        net.op("suspend", "--device", "ana", "--yes")
+        ana.expect("has paused this phone")
+    ana.tap("Stop sending")
+    ana.tap("Stop it")
+    if not control:
+        assert ana.shows("The stop was refused", 60), ana.text()
+        net.op("resume", "--device", "ana", "--yes")
+    assert ana.shows("Taken back", 60), ana.text()
+    assert not net.recv("hq").bundles
+    ana.back()
+    assert wait_for(lambda: "Stop not confirmed" not in ana.text(), 30)

@@ -19,25 +19,43 @@ from harness.browser import team
 from harness.command import need, wait_for
 
 
-@pytest.mark.open_bug("app-310")
-def test_it_comes_or_she_is_told_that_it_did_not(deploy, control):
-    net, ana = team(deploy)
+@pytest.mark.bug("app-310")
+@pytest.mark.parametrize("kind", ["text", "order", "file"])
+def test_it_comes_or_she_is_told_that_it_did_not(deploy, control, kind):
+    net, ana = team(deploy, "ben")
+    chat, file = "ridge" if kind == "order" else "hq", net.root / "patients.txt"
+    file.write_text("names")
     ana.go_offline()
     ana.lock()
     net.replace_phone("hq", "new-hq", "--broken")
     # Beyond any doubt that the clocks leave.
     time.sleep(8)
     ana.unlock()
-    ana.open("hq")
+    ana.open(chat)
     ana.type("We need a doctor")
+    if kind == "file":
+        ana.attach(file)
     ana.run("await page.getByLabel('Urgent').check()")
     ana.write("We need a doctor")
     if not control:
         ana.lock()
         ana.unlock()
-        ana.open("hq")
+        ana.open(chat)
     ana.come_online()
     ana.expect("Up to date.")
     need(wait_for(lambda: not ana.text(".own .tone-waiting"), 60), ana.text())
-    fate = ana.text(".own .fate")
-    assert net.recv("new-hq").bundles or "Not sent" in fate or "Not delivered" in fate, fate
+    if not control:
+        assert "Not sent" in ana.text(".own .fate"), ana.text()
+        ana.delete_conversation()
+        assert ana.shows(f"Not sent: {chat}"), ana.text()
+        ana.open(chat)
+        ana.tap({"text": "Send again", "order": "Send to those who missed it", "file": "Write it again"}[kind])
+        if kind == "file":
+            ana.expect("Add these files again: patients.txt")
+            ana.attach(file)
+            ana.tap("Send")
+        need(wait_for(lambda: len(ana.messages()) == 2 and not ana.text(".own .tone-waiting"), 60), ana.text())
+    assert [it.get("urgent") for it in net.recv("new-hq").bundles] == [True]
+    assert len(net.recv("ben").bundles) == (kind == "order")
+    ana.back()
+    assert "Not sent" not in ana.text()

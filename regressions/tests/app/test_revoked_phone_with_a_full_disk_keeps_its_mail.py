@@ -71,7 +71,7 @@ def test_one_that_is_not_revoked_gets_its_mail_once_there_is_room(deploy, contro
     assert ana.shows("Wait for us", 60), ana.text()[:300]
 
 
-@pytest.mark.open_bug("app-24")
+@pytest.mark.bug("app-24")
 def test_a_full_disk_is_not_called_a_missing_connection(deploy, control):
     _, ana, _ = fill_her_disk(deploy, control)
     assert not ana.shows("No connection", 20)

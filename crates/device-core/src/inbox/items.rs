@@ -1,9 +1,9 @@
 //! The stored items that wait for the application: bundles, and notices in the place of those it will not get.
 
-use postern_wire::{BundleId, GrantId, Hash, Place};
+use postern_wire::{GrantId, Hash, Header, Place};
 
 use super::tally::Count;
-use crate::directory::Directory;
+use crate::directory::{Directory, mission_of_order};
 use crate::records::{self, InboxItem, Label};
 use crate::transaction::Transaction;
 use crate::{Delivery, Error, Event, Result, Skip, Skipped};
@@ -14,14 +14,20 @@ pub(super) fn notice(
     (grant, Place { run, seq, .. }): (GrantId, Place),
     count: Count,
     reason: Skip,
-    id: Option<BundleId>,
+    named: Option<&Header>,
 ) -> Result<()> {
+    let ids = Vec::from_iter(named.map(Header::bundle));
+    let mission = named.map(|header| mission_of(tx, header)).transpose()?.flatten();
     let from = directory.sender_of(grant).unwrap_or_default().to_owned();
     let Count { least: count, may_be_more: at_least } = count;
     let spot = Some(Hash::of(&[&grant.0, &run.to_be_bytes(), &seq.to_be_bytes()]).first_half());
     add_to_inbox(tx, |number| {
-        InboxItem::Skipped(Skipped { number, from, count, reason, ids: Vec::from_iter(id), at_least, spot })
+        InboxItem::Skipped(Skipped { number, from, count, reason, ids, at_least, spot, mission })
     })
+}
+
+pub(super) fn mission_of(tx: &mut Transaction, header: &Header) -> Result<Option<String>> {
+    header.mission.map_or(Ok(None), |tag| mission_of_order(tx, header.grant, tag, header.queued_after))
 }
 
 pub(super) fn add_to_inbox(tx: &mut Transaction, item: impl FnOnce(u64) -> InboxItem) -> Result<()> {
@@ -85,7 +91,16 @@ pub(super) fn damage_notice(number: u64, label: Option<Label>) -> InboxItem {
     let (from, id) = label.map(|label| (label.from, label.id)).unzip();
     let (from, ids) = (from.unwrap_or_default(), Vec::from_iter(id));
     let (count, at_least) = (ids.len() as u64, ids.is_empty());
-    InboxItem::Skipped(Skipped { number, from, count, reason: Skip::Damaged, ids, at_least, spot: None })
+    InboxItem::Skipped(Skipped {
+        number,
+        from,
+        count,
+        reason: Skip::Damaged,
+        ids,
+        at_least,
+        spot: None,
+        mission: None,
+    })
 }
 
 /// Of the first item from `least` on, whether or not it can be read.

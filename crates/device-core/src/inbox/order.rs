@@ -1,16 +1,16 @@
 //! The recipient is the judge of order: when a position's turn has come, and what the application is told.
 
 use bytes::Bytes;
-use postern_wire::{BundleId, GrantId, Header, Place, Receipt, SkipReason, Time};
+use postern_wire::{GrantId, Header, Place, Receipt, SkipReason, Time};
 
 use super::Inbox;
-use super::items::{add_to_inbox, notice, put_label};
+use super::items::{add_to_inbox, mission_of, notice, put_label};
 use super::lateness::dated_by_arrival;
 use super::open::Content;
 use super::repeats::note_repeat_id;
 use super::seen::{Fate, has_seen, note_seen};
 use super::tally::Count;
-use crate::directory::{Directory, mission_of_order};
+use crate::directory::Directory;
 use crate::records::{self, InboxItem, Label, Reminding};
 use crate::transaction::Transaction;
 use crate::{Bundle, IncomingFile, Result, Skip};
@@ -105,7 +105,7 @@ impl Inbox {
             _ => SkipReason::Unknown,
         };
         self.notice_branch(tx, directory, header.grant, header.place)?;
-        let (count, id) = self.pass(tx, directory, header, for_receipt)?;
+        let (count, named) = self.pass(tx, directory, header, for_receipt)?;
         // A backup of its sender knows of no cancellation, and may send it again behind later bundles.
         if reason == Skip::Cancelled {
             note_seen(tx, directory.edge(header.grant).sender, header, Fate::Expired)?;
@@ -113,7 +113,7 @@ impl Inbox {
         if count.is_none() {
             Ok(())
         } else {
-            notice(tx, directory, (header.grant, header.place), count, reason, id)
+            notice(tx, directory, (header.grant, header.place), count, reason, named)
         }
     }
 
@@ -141,12 +141,12 @@ impl Inbox {
         } else {
             Count::exactly(0)
         };
-        let (own, id) = self.pass(tx, directory, header, SkipReason::Expired)?;
+        let (own, named) = self.pass(tx, directory, header, SkipReason::Expired)?;
         let count = ancestors.plus(own);
         if count.is_none() || is_told && count.least == 0 {
             return Ok(());
         }
-        notice(tx, directory, (grant, place), count, reason, id)
+        notice(tx, directory, (grant, place), count, reason, named)
     }
 
     /// Passes over the missing ones, which have expired or are lost.
@@ -172,13 +172,13 @@ impl Inbox {
     }
 
     /// Takes a position without its bundle. Returns what a notice is to count, and to name.
-    fn pass(
+    fn pass<'h>(
         &mut self,
         tx: &mut Transaction,
         directory: &Directory,
-        header: &Header,
+        header: &'h Header,
         reason: SkipReason,
-    ) -> Result<(Count, Option<BundleId>)> {
+    ) -> Result<(Count, Option<&'h Header>)> {
         // Another copy of its sender has brought it, at a position that this copy may not know of.
         let was_delivered = self.was_delivered(tx, directory, header)?;
         let reason = if was_delivered { SkipReason::Unknown } else { reason };
@@ -198,7 +198,7 @@ impl Inbox {
         };
         self.move_to(tx, header, Some(reason))?;
         self.downloads.drop_partial(tx, header.grant, header.bundle())?;
-        Ok((count, is_new.then(|| header.bundle())))
+        Ok((count, is_new.then_some(header)))
     }
 
     fn was_delivered(&self, tx: &mut Transaction, directory: &Directory, header: &Header) -> Result<bool> {
@@ -337,12 +337,9 @@ pub(super) fn bundle_item(
 ) -> Result<impl FnOnce(u64) -> InboxItem + use<>> {
     let Header { grant, place: Place { seq, .. }, expires_at, .. } = *header;
     let (id, from) = (header.bundle(), directory.sender_of(grant).unwrap_or_default().to_owned());
-    let mission = header
-        .mission
-        .map(|tag| mission_of_order(tx, grant, tag, header.queued_after))
-        .transpose()?
-        .flatten();
-    let sent_at = Some(header.queued_after).filter(|time| *time > Time(0));
+    let mission = mission_of(tx, header)?;
+    let signed = Some(header.queued_after).filter(|time| *time > Time(0));
+    let (sent_at, sent_after) = if header.may_outlast_expiry() { (None, signed) } else { (signed, None) };
     let urgent = header.is_urgent();
     Ok(move |number| {
         InboxItem::Bundle(Bundle {
@@ -357,6 +354,7 @@ pub(super) fn bundle_item(
             late,
             files,
             urgent,
+            sent_after,
         })
     })
 }

@@ -10,6 +10,7 @@ use super::bundles::{forget, sent_bundle};
 use super::copies::{self, change, or_unknown, settle};
 use super::edges::{entries, entry_key, shrink};
 use super::placing::{has_left, place_waiting};
+use super::set_aside;
 use super::{Sender, fate, files};
 use crate::records::{self, Caveat, Entry, Recalled, Sending, Stage, Subject, Topic, Waiting};
 use crate::{Result, State};
@@ -27,6 +28,8 @@ pub(super) fn envelope_to_submit(s: &mut Sender, grant: GrantId, seq: u64) -> Re
     let has_expired = envelope.header().expires_at <= s.passed();
     if envelope.wrapped_key().is_none() {
         return Ok(envelope);
+    } else if has_expired && set_aside::has_never_left(s, id, (grant, seq))? {
+        change(s, id, |it| it.state = State::Expired)?;
     } else if has_expired && s.tx.config.track_delivery {
         shrink(s.tx, grant, seq)?;
         change(s, id, |it| it.caveat = it.caveat.or((it.state == State::Queued).then_some(Caveat::Lapsed)))?;

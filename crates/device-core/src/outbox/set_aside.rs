@@ -3,7 +3,7 @@
 //! No copy of one has had a position, so each ends without a header, and holds up no later mail. The application
 //! has the payload. The files stay here, for a new bundle to take.
 
-use postern_wire::BundleId;
+use postern_wire::{BundleId, GrantId};
 
 use super::bundles::sent_bundle;
 use super::queue::may_be_too_old;
@@ -26,6 +26,12 @@ pub(super) fn put_if_too_old(s: &mut Sender, id: CopyId) -> Result<bool> {
         keep(s.tx, id.bundle)?;
     }
     copies::settle(s, id, |_| if is_taken_back { State::Cancelled } else { State::Expired }).map(|()| true)
+}
+
+/// A store that is never restored needs no custodian's word for that.
+pub(super) fn has_never_left(s: &mut Sender, id: CopyId, (grant, seq): (GrantId, u64)) -> Result<bool> {
+    let is_unsubmitted = s.tx.config.sets_aside && seq > s.edges.get(grant).submitted;
+    Ok(is_unsubmitted && copies::get(s, id)?.state == State::Queued)
 }
 
 fn keep(tx: &mut Transaction, bundle: BundleId) -> Result<()> {

@@ -76,6 +76,25 @@ fn across_two_reboots_no_wall_clock_lengthens_a_validity() {
 }
 
 #[test]
+fn the_earliest_time_that_a_bundle_can_have_is_not_given_out_as_its_time() {
+    let (authority, mut alice, mut bob, _) = pair();
+    power_on(&mut alice, 2 * HOUR, EPOCH + 2 * HOUR, 2);
+    alice.send_for(&["bob"], b"undated", DAY);
+    power_on(&mut alice, 2 * HOUR, EPOCH + 2 * HOUR, 3);
+    alice.send_for(&["bob"], b"dated", DAY);
+    bob.wait(2 * HOUR);
+    bob.connect(&authority, Mode::Collect);
+    bob.hear_all(alice.post(&authority));
+    let times = Vec::from_iter(bob.events().into_iter().filter_map(|event| match event {
+        postern_device::Event::Bundle(it) => Some((it.sent_at, it.sent_after)),
+        _ => None,
+    }));
+    let [(None, Some(earliest)), (Some(time), None)] = times[..] else { panic!("{times:?}") };
+    assert_near(earliest, unsure_time(EPOCH));
+    assert_near(time, EPOCH + 2 * HOUR);
+}
+
+#[test]
 fn a_bundle_that_has_had_its_notice_under_an_earlier_date_comes_marked_on_another_branch() {
     let (authority, mut alice, mut bob, _) = pair();
     power_on(&mut alice, 2 * HOUR, EPOCH + 2 * HOUR, 2);

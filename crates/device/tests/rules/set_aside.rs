@@ -2,13 +2,20 @@
 
 use std::time::Duration;
 
-use postern_device::{Clocks, Config, Device};
-use postern_wire::{BootId, BootTime, Entropy};
+use postern_device::{Clocks, Config, Device, Mode, State};
+use postern_wire::{BootId, BootTime, Entropy, Time};
 
 use crate::bad_days::power_on;
 use crate::stage::*;
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
+
+fn open_setting_aside(phone: &mut Phone, wall: Time, boot: u8) {
+    let config = Config { sets_aside: true, ..Config::default() };
+    let clocks = Clocks { now: BootTime::default(), wall, boot: Some(BootId([boot; 16])) };
+    phone.device =
+        Device::open(Box::new(phone.store.clone()), config, Entropy::from_seed(1), clocks).unwrap();
+}
 
 #[test]
 fn whatever_the_wall_clock_says_a_bundle_goes_within_its_validity_or_is_kept() {
@@ -19,10 +26,7 @@ fn whatever_the_wall_clock_says_a_bundle_goes_within_its_validity_or_is_kept() {
             let sent = alice.send_for(&["bob"], b"1", 7 * DAY);
             let wall = EPOCH + walls.1 * DAY;
             power_on(&mut alice, connected * DAY, wall, 3);
-            let config = Config { sets_aside: true, ..Config::default() };
-            let clocks = Clocks { now: BootTime::default(), wall, boot: Some(BootId([3; 16])) };
-            alice.device =
-                Device::open(Box::new(alice.store.clone()), config, Entropy::from_seed(1), clocks).unwrap();
+            open_setting_aside(&mut alice, wall, 3);
             alice.send("2");
             let (parcels, set_aside) = (alice.post(&authority), alice.device.set_aside().unwrap());
             if connected < 7 {
@@ -34,5 +38,26 @@ fn whatever_the_wall_clock_says_a_bundle_goes_within_its_validity_or_is_kept() {
                 assert_eq!((parcels.len(), set_aside), (1, vec![sent.id]));
             }
         }
+    }
+}
+
+#[test]
+fn a_bundle_that_expires_before_it_has_left_needs_no_custodians_word() {
+    for has_left in [false, true] {
+        let (authority, mut alice, _, _) = pair();
+        power_on(&mut alice, DAY, EPOCH + DAY, 2);
+        open_setting_aside(&mut alice, EPOCH + DAY, 2);
+        alice.post(&authority);
+        let sent = alice.send("1");
+        if has_left {
+            alice.connect(&authority, Mode::SendOnly);
+            alice.answer_watches();
+        }
+        power_on(&mut alice, 2 * DAY, EPOCH + 2 * DAY, 3);
+        open_setting_aside(&mut alice, EPOCH + 2 * DAY, 3);
+        // So the custodians do not vouch.
+        alice.handed.extend([sent.id]);
+        alice.post(&authority);
+        assert_eq!(alice.device.deliveries(sent.id).unwrap()[0].state == State::Expired, !has_left);
     }
 }

@@ -386,7 +386,7 @@ fn render_delay(delay: Delay) -> (Line<'static>, String) {
 }
 
 fn describe(
-    Bundle { id, from, seq, payload, mission, sent_at, late, files, urgent, .. }: &Bundle,
+    Bundle { id, from, seq, payload, mission, sent_at, sent_after, late, files, urgent, .. }: &Bundle,
     saved: bool,
 ) -> String {
     let message = Message::read(payload);
@@ -408,10 +408,10 @@ fn describe(
             (files.iter().map(|it| it.info.bytes).sum(), if saved { "" } else { " for --save to fetch" });
         marks += &format!(", with {} of {}{hint}", count(files.len(), "file"), human::bytes(bytes));
     }
-    match mission.as_ref().zip(*sent_at) {
-        Some((mission, sent_at)) => {
-            format!("{from} #{seq} to {mission}, sent {}{marks}: {body}", human::time(sent_at))
-        }
+    let when =
+        sent_at.map(human::time).or(sent_after.map(|it| format!("some time after {}", human::time(it))));
+    match mission.as_ref().zip(when) {
+        Some((mission, when)) => format!("{from} #{seq} to {mission}, sent {when}{marks}: {body}"),
         None => format!("{from} #{seq}{marks}: {body}"),
     }
 }

@@ -1,0 +1,85 @@
+//! Follows what she has sent or stopped, so that no failure passes without a call.
+
+use postern_device_core::{Cancelled, Delivery, Device, Result, State};
+use postern_wire::{BundleId, Time};
+
+use crate::history::{Entry, History, Mark};
+use crate::sending::{drop_set_aside, note_recipients};
+
+/// Whether the copy has ended, and is not known to have arrived.
+fn is_miss(state: State) -> bool {
+    !state.is_in_custody() && !matches!(state, State::Queued | State::Delivered)
+}
+
+/// For one bundle's events.
+pub(crate) fn follow_deliveries(
+    device: &mut Device,
+    history: &mut History,
+    (id, events): (BundleId, &[Delivery]),
+    time: Time,
+) -> Result<()> {
+    let miss = events.iter().find(|it| is_miss(it.state) && it.state != State::Cancelled);
+    let is_hidden = history.is_hidden(id)?;
+    let copies = if miss.is_some() || is_hidden { device.deliveries(id)? } else { Vec::new() };
+    let is_set_aside = miss.is_some() && device.set_aside()?.contains(&id);
+    let mark = miss.and_then(|_| mark_for(events, if copies.is_empty() { events } else { &copies }));
+    if is_hidden && (is_set_aside || mark.is_some()) {
+        // She was told that it would still go.
+        history.transact(|history| history.show_hidden(id))?;
+        note_recipients(device, history, id)?;
+    } else if is_hidden && copies.iter().all(|it| it.state != State::Queued) {
+        history.transact(|history| history.drop_hidden(id))?;
+    }
+    history.transact(|history| events.iter().try_for_each(|it| history.note_delivery(it)))?;
+    match history.place_of(id)?.zip(history.entry_of(id)?) {
+        None if is_set_aside => {
+            drop_set_aside(device, id)?;
+            miss.map_or(Ok(()), |it| history.transact(|history| history.add_notice_of_unsent(&it.to, time)))
+        }
+        // That has a call of its own.
+        _ if is_set_aside => Ok(()),
+        None | Some((_, Entry { is_sent_again: true, .. })) => Ok(()),
+        Some((place, Entry { from: Some(asker), .. })) => {
+            history.transact(|history| history.set_older_ask(place, mark.and(Some(asker))))
+        }
+        Some((place, _)) => match history.mark(place)? {
+            Some(Mark::Stopped) => Ok(()),
+            Some(Mark::Unsent | Mark::Undelivered) | None if mark.is_none() => Ok(()),
+            // A late receipt ends a doubt.
+            _ => history.transact(|history| history.set_mark(place, mark)),
+        },
+    }
+}
+
+/// In a large mission somebody misses every message. So that calls her only if nobody has it, or if sending it again helps.
+fn mark_for(events: &[Delivery], copies: &[Delivery]) -> Option<Mark> {
+    let has = |some: &[Delivery], state| some.iter().any(|it| it.state == state);
+    if has(events, State::InDoubt) {
+        Some(Mark::Unsent)
+    } else if has(events, State::RecipientReplaced) {
+        Some(Mark::Undelivered)
+    } else {
+        let mark = if has(copies, State::Unknown) { Mark::Unsure } else { Mark::Undelivered };
+        copies.iter().all(|it| is_miss(it.state)).then_some(mark)
+    }
+}
+
+/// Relays refuse a suspended phone's stop, and the device does not ask again by itself.
+pub(crate) fn repeat_barred_stops(device: &mut Device, history: &mut History) -> Result<()> {
+    for (place, _) in history.marks()?.into_iter().filter(|(_, mark)| *mark == Mark::Stopped) {
+        let Some(id) = history.entry_at(place)?.and_then(|entry| entry.id) else { continue };
+        if device.deliveries(id)?.is_empty() {
+            history.transact(|history| history.set_mark(place, None))?;
+            continue;
+        }
+        // Where it is too late for the message, its files may still wait.
+        let may_be_barred =
+            |answer| matches!(answer, Cancelled::Barred | Cancelled::Unknown | Cancelled::TooLate);
+        let answers = device.cancellations(id, &[])?.into_iter();
+        let names = Vec::from_iter(answers.filter(|it| may_be_barred(it.answer)).map(|it| it.to));
+        if !names.is_empty() {
+            device.cancel(id, &names)?;
+        }
+    }
+    Ok(())
+}
