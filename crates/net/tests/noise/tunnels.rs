@@ -151,7 +151,8 @@ fn a_browser_gets_some_of_a_long_record_with_every_few_kilobytes() {
         let request = request.with_header("Origin", "https://app.example.org");
         let mut socket = tungstenite::client(request, https(address, &certificate).unwrap()).ok().unwrap().0;
         let mut noise = call(&Identity::new(&key(2)), address, 1, pass(0)).transport().unwrap();
-        let (frame, mut echo) = ([&20_000u32.to_be_bytes()[..], &[7; 20_000]].concat(), BytesMut::new());
+        // A link's first records are short anyway.
+        let (frame, mut echo) = ([&70_000u32.to_be_bytes()[..], &[7; 70_000]].concat(), BytesMut::new());
         socket.send(written(&mut *noise).into()).unwrap();
         noise.receive(&mut &socket.read().unwrap().into_data()[..], &mut echo).unwrap();
         noise.seal(&frame).unwrap();
