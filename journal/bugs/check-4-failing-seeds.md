@@ -25,6 +25,6 @@ The seeds of 0.5.0 take other courses now, so these follow the tester's traces a
 
 | seed | what it shows |
 | --- | --- |
-| 9100000959 | An unasked Welcome after a change of key passes a tiny budget's allowance by 173 bytes (phone-208) |
-| 7730134 | A sender that is rolled back with its memory keeps a file *accepted* of which its recipient knows nothing. It passes at `81c027ef`. Not traced |
+| 9100000959 | An unasked Welcome after a change of custodians passes a tiny budget's allowance by 173 bytes (phone-208). Open |
+| 7730134 | A sender that is rolled back with its memory keeps a file *accepted* of which its recipient knows nothing. It passes at `81c027ef`. 9342000715 later ended alike: the *recipient* was rolled back 50 ms after it had read the text, and did not hear of the file again. The cause is not found |
 | 6316182 | A phone with a gap and a budget of 3 KB never ends a `sync`. Probably phone-208, and not traced |
