@@ -229,8 +229,11 @@ fn grant(state: &State, index: GrantIndex) -> pb::Grant {
         .map(|_| (state.steps.sum_forward_by(follows_at), state.steps.sum_forward()))
         .unwrap_or_default();
     // The time may have been that far behind the sender's count.
-    let unread_steps =
-        if state.directory.reads_steps(grant.sender) { Default::default() } else { stepped - stepped_before };
+    let unread_steps = if state.directory.reads_steps(grant.sender) {
+        Default::default()
+    } else {
+        state.steps.lags_since(follows_at)
+    };
     pb::Grant {
         not_led: not_led.flat_map(|it| missions.tag(it).0).collect(),
         explicit_until: state

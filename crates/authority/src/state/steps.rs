@@ -130,8 +130,12 @@ impl Steps {
     /// the error as it lasted, so it is what remains of the steps forward. If those do not explain the error, nothing
     /// bounds the outage, and it counts as that long.
     pub(crate) fn presumed_outage(&self, ahead: Duration) -> Duration {
-        let lags: Duration = self.0.iter().filter(|it| it.cause == Cause::Lag).map(|it| it.length).sum();
-        lags.checked_sub(self.utc_offset() + ahead).unwrap_or(ahead)
+        self.lags_since(Time(0)).checked_sub(self.utc_offset() + ahead).unwrap_or(ahead)
+    }
+
+    /// The sum of the steps forward that a running clock has measured.
+    pub(crate) fn lags_since(&self, time: Time) -> Duration {
+        self.0.iter().filter(|it| it.cause == Cause::Lag && it.at > time).map(|it| it.length).sum()
     }
 
     /// What makes up for steps that a checkpoint has signed, and of which no relay has a card. With a sum that it has had

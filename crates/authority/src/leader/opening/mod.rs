@@ -253,6 +253,9 @@ impl Opening {
         let mut changes = Vec::from_iter(self.step_to(turn, timekeeping, clock.at(turn.now)));
         if !changes.is_empty() {
             self.step = log.next_ticket();
+        }
+        // A gap is nearly always an outage, through which phones have counted.
+        if matches!(changes[..], [Change::NoteLag(_)]) {
             changes.extend(turn.state.directory.regrants_to_redate().next().map(|_| Change::RedateRegrants));
         }
         timekeeping.set(clock);
