@@ -1,11 +1,13 @@
 # file-32: `recv --save` into a pipe signs for a file that its reader has not confirmed
 
-Open, rank 2. **Found by** an independent reviewer of [file-17](file-17-pipe-erases-a-files-end.md).
+**Found by** an independent reviewer of [file-17](file-17-pipe-erases-a-files-end.md).
 
 **How it shows.** With failover on, the primary is lost before its reader confirms. The standby gets the report again, and its file ends as `restored`. The only copy is in the primary's folder of `--save`.
 
 **Cause.** `replace_file_by_item` removes the file as it numbers the line, and to remove a file signs for it.
 
-**What would end it.** Erase the pieces then, but keep the file's receipt back until its line is confirmed. Not tried.
+**Fix.** Removing a file erases its pieces, but its receipt waits until the item that tells of it is confirmed. That holds for the gateway's `DELETE` too.
 
-**Test.** `test_pipe_signs_for_an_unconfirmed_file.py`.
+**Left.** On a disk too full to number the line, `recv` still prints it without a number and signs.
+
+**Tests.** `test_pipe_signs_for_an_unconfirmed_file.py`, `a_file_that_has_become_an_item_is_signed_for_once_that_is_confirmed`.

@@ -39,6 +39,13 @@ impl Disk {
         Ok(Self { reserve, inode, file: File::open(&store)?, companions: Vec::new(), store })
     }
 
+    /// A file that replaces another often gets its inode.
+    pub(super) fn identity(&self) -> u64 {
+        let created = self.file.metadata().and_then(|it| it.created()).ok();
+        let created = created.and_then(|it| it.duration_since(std::time::UNIX_EPOCH).ok());
+        self.inode ^ created.unwrap_or_default().as_nanos() as u64
+    }
+
     /// For once SQLite has opened its log. No other SQLite removes that for as long as this one has it open.
     pub(super) fn note_log(&mut self) -> io::Result<()> {
         let real = self.store.canonicalize()?;

@@ -9,7 +9,7 @@ use std::fs::{self, File, OpenOptions};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use bytes::Bytes;
@@ -40,6 +40,17 @@ struct Place {
 struct SideFile {
     number: FileNumber,
     handle: File,
+    failed_sync: OnceLock<Error>,
+}
+
+impl SideFile {
+    /// The system reports lost writes once, though they may be those of several transactions. So a failure is for good.
+    fn sync(&self) -> Result<()> {
+        if let Err(error) = self.handle.sync_data() {
+            self.failed_sync.get_or_init(|| failure(error));
+        }
+        self.failed_sync.get().cloned().map_or(Ok(()), Err)
+    }
 }
 
 pub(super) struct Written {
@@ -98,6 +109,7 @@ impl SideFiles {
     }
 
     fn append(&self, file: Option<Arc<SideFile>>, mut value: Vec<u8>) -> Result<Written> {
+        let file = file.filter(|it| it.failed_sync.get().is_none());
         let (offset, file) = match file.map(|it| (it.handle.metadata().map(|file| file.len()), it)) {
             Some((Ok(length @ ..FILE_BYTES_MAX), file)) => (length, file),
             _ => (0, self.create()?),
@@ -117,7 +129,7 @@ impl SideFiles {
         let handle = handle.map_err(failure)?;
         // `File`'s own locks always fail on Android.
         flock(&handle, FlockOperation::LockExclusive).map_err(io::Error::from)?;
-        Ok(Arc::new(SideFile { number, handle }))
+        Ok(Arc::new(SideFile { number, handle, failed_sync: OnceLock::new() }))
     }
 
     /// Whether rows may yet come for it. Only while writers are kept out, since a new one is not locked at once.
@@ -177,7 +189,7 @@ impl SideFiles {
     fn sync_files(&mut self) -> Result<()> {
         for (number, file) in std::mem::take(&mut self.unsynced) {
             self.is_folder_unsynced = true;
-            file.handle.sync_data().map_err(failure)?;
+            file.sync()?;
             if file.handle.metadata()?.nlink() == 0 {
                 let path = path(&self.store, number);
                 return Err(Error::Io(format!("{} was removed as it was written", path.display())));

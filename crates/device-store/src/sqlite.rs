@@ -292,6 +292,10 @@ impl Store for SqliteStore {
         }
     }
 
+    fn identity(&self) -> u64 {
+        self.table.identity()
+    }
+
     fn room(&mut self) -> Result<u64> {
         let unsaved_bytes = self.open.as_ref().map_or(0, |open| open.batch.len());
         if unsaved_bytes > 0 && !self.table.is_roomy() {

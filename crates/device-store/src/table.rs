@@ -779,6 +779,10 @@ impl Table {
         Ok(Parked::OnDisk(Box::new(self.side_files.park(value)?)))
     }
 
+    pub(super) fn identity(&self) -> u64 {
+        self.disk.identity()
+    }
+
     pub(super) fn put_written(&mut self, key: &[u8], value: &Written) -> Result<()> {
         let (number, place) = self.side_files.adopt(value);
         self.put_row(key, place.into(), Some(number))

@@ -25,6 +25,7 @@ pub enum FileState {
     Restored,
     Unsent,
     Unknown,
+    OverLimit,
 }
 
 #[derive(uniffi::Record)]

@@ -19,8 +19,7 @@ from harness.files import make_file, recv_files
 from harness.library import HOUR, load, seconds
 
 
-@pytest.mark.bug("file-5")
-def test_a_file_that_can_never_come_ends(net, control):
+def break_the_phone_in_its_upload(net, control):
     net.team("ana", "hq")
     ana = load(net, "ana")
     ana.sync(seconds(10))
@@ -34,5 +33,20 @@ def test_a_file_that_can_never_come_ends(net, control):
     time.sleep(1)
     need(recv_files(net, "hq").texts == ["The film is attached"], "the report did not come")
 
+
+@pytest.mark.open_bug("file-392")
+def test_it_is_not_called_held_for_good(net, control):
+    break_the_phone_in_its_upload(net, control)
+
+    def is_gone():
+        recv_files(net, "hq")
+        return not net.dev("hq", "files").records
+
+    assert wait_for(is_gone, 8), net.dev("hq", "files")
+
+
+@pytest.mark.bug("file-5")
+def test_a_file_that_can_never_come_ends(net, control):
+    break_the_phone_in_its_upload(net, control)
     has_ended = wait_for(lambda: recv_files(net, "hq").code == 0, 30)
     assert has_ended, f"each recv --save waits in vain, and exits with 3: {net.dev('hq', 'files')}"

@@ -6,7 +6,7 @@ from harness.command import MIB, need, wait_for
 from harness.files import attach, make_file
 
 
-@pytest.mark.open_bug("file-41")
+@pytest.mark.bug("file-41")
 def test_the_relays_that_are_up_let_a_cancelled_file_go(net, control):
     net.pair("hq", "ana", zone="south")
     net.recv("ana")

@@ -43,7 +43,7 @@ int fdatasync(int file) {
 """
 
 
-@pytest.mark.open_bug("file-15")
+@pytest.mark.bug("file-15")
 def test_an_upload_that_got_200_arrives(net, control):
     net.pair("hq", "ana")
     net.recv("ana")

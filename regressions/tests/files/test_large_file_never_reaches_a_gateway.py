@@ -10,6 +10,8 @@ Cause: crates/device-core/src/inbox/files/fetch.rs signs for no piece while the 
 always does (crates/postern/src/field/gateway.rs), so the relays free none.
 """
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 from harness.command import MIB
@@ -18,7 +20,7 @@ from harness.files import attach, make_file
 from harness.servers import Server
 
 
-@pytest.mark.open_bug("file-13")
+@pytest.mark.bug("file-13")
 def test_a_connected_gateway_gets_a_large_file_and_the_next(deploy, control):
     net = small_relays(deploy)
     net.pair("ana", "desk")
@@ -33,3 +35,17 @@ def test_a_connected_gateway_gets_a_large_file_and_the_next(deploy, control):
     net.dev("ana", "outbox")
     # The film may also end with a refusal.
     assert (film.code != 3, photo.code) == (True, 0), f"{film.errors} {photo.errors}"
+
+
+@pytest.mark.bug("file-13")
+def test_files_that_leave_each_other_no_room_do_not_all_wait(deploy):
+    """Each would fit alone."""
+    net, phones = small_relays(deploy), ["ana", "bo", "cy"]
+    net.add("desk", *phones)
+    net.grant_all([(phone, "desk") for phone in phones])
+    Server(net, "desk")
+    film = make_file(net, "film.mp4", 24 * MIB)
+    with ThreadPoolExecutor(len(phones)) as pool:
+        sends = list(pool.map(lambda phone: attach(net, phone, "desk", film, "--timeout", "90s", must=False), phones))
+    codes = [sent.code for sent in sends]
+    assert (0 in codes, 3 in codes) == (True, False), [sent.errors for sent in sends]

@@ -17,7 +17,7 @@ from harness.files import attach, make_file
 SENDERS = [f"camera-{n}" for n in range(7)]
 
 
-@pytest.mark.open_bug("file-34")
+@pytest.mark.bug("file-34")
 def test_urgent_mail_passes_the_files_of_many_senders(deploy, control):
     net = small_relays(deploy)
     net.team("hq", "ana", "cy", "di", *SENDERS)

@@ -16,7 +16,7 @@ from harness.files import attach, file_states, make_file, recv_files
 from harness.servers import desk_with_standby
 
 
-@pytest.mark.open_bug("file-32")
+@pytest.mark.bug("file-32")
 def test_a_standby_gets_the_file_that_no_reader_has_confirmed(net, control):
     desk_with_standby(net, "ana")
     attach(net, "ana", "desk", make_file(net, "photo"))

@@ -19,7 +19,7 @@ from harness.library import HOUR, load
 
 @pytest.mark.parametrize(
     "writes_again",
-    [pytest.param(True, marks=pytest.mark.bug("file-5")), pytest.param(False, marks=pytest.mark.open_bug("file-22"))],
+    [pytest.param(True, marks=pytest.mark.bug("file-5")), pytest.param(False, marks=pytest.mark.bug("file-22"))],
 )
 def test_a_file_that_nobody_has_ends(net, control, writes_again):
     net.team("ana", "hq")

@@ -18,7 +18,7 @@ from harness.outages import PENDING
 FILM_MIB = [22, 16, 12, 9, 6, 4, 3, 2]
 
 
-@pytest.mark.open_bug("file-40")
+@pytest.mark.bug("file-40")
 def test_a_long_order_is_accepted_beside_waiting_files(deploy, control):
     """Control: only the first phone sends its file."""
     net = small_relays(deploy)
@@ -26,8 +26,10 @@ def test_a_long_order_is_accepted_beside_waiting_files(deploy, control):
     net.add("desk", "hq", "ana", *phones)
     net.grant_all([("hq", "ana"), *((phone, "desk") for phone in phones)])
     for phone, mib in zip(phones, FILM_MIB[: 1 if control else None], strict=False):
-        sent = attach(net, phone, "desk", make_file(net, size=mib * MIB), "--timeout", "120s", must=False)
+        sent = attach(net, phone, "desk", make_file(net, size=mib * MIB), "--timeout", "1s", must=False)
         need(sent.code in (0, PENDING), sent)
+        # It ends once the relays have taken all that they will.
+        net.dev(phone, "outbox", "--sync", "--timeout", "120s", must=False)
 
     order = net.send_bytes("hq", "ana", 15 * MIB, "--timeout", "40s", must=False)
     need(order.code == 0 or "has used its share" in order.errors, order)

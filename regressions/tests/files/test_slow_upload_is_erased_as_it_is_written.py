@@ -19,7 +19,7 @@ from harness.command import MIB, need, wait_for
 from harness.nodes import host_and_port, is_free
 
 
-@pytest.mark.open_bug("file-14")
+@pytest.mark.bug("file-14")
 @pytest.mark.heavy
 def test_a_slow_upload_is_kept(net, control):
     net.pair("hq", "ana")

@@ -16,7 +16,7 @@ from harness.library import bundles, load, seconds
 COUNT = 3
 
 
-@pytest.mark.open_bug("file-19")
+@pytest.mark.open_bug("file-393")
 def test_an_application_that_confirms_all_its_mail_keeps_a_small_store(net, control):
     """Control: the same bytes come as payloads."""
     net.team("hq", "ana")
@@ -34,3 +34,20 @@ def test_an_application_that_confirms_all_its_mail_keeps_a_small_store(net, cont
 
     kept = sum(file.stat().st_size for file in net.home("ana").rglob("*"))
     assert kept < 2 * MIB, f"all is confirmed, and the store has {kept} bytes"
+
+
+@pytest.mark.bug("file-19")
+def test_its_store_stops_growing_and_an_application_that_asks_gets_the_rest(net):
+    net.team("hq", "ana")
+    for _ in range(5):
+        attach(net, "hq", "ana", make_file(net, size=17 * MIB), "--timeout", "120s")
+    ana = load(net, "ana")
+    need(wait_for(lambda: ana.sync(seconds(60)).is_done(), 180), "the mail was not collected")
+    ana.confirm(bundles(ana)[-1].number)
+    ana.close()
+    assert sum(file.stat().st_size for file in net.home("ana").rglob("*")) < 45 * MIB
+
+    ana = load(net, "ana")
+    need(len(ana.files()) == 5, "a file is not listed")
+    need(wait_for(lambda: ana.sync(seconds(60)).is_done(), 180), "the files were not collected")
+    assert [file.received_bytes for file in ana.files()] == [17 * MIB] * 5

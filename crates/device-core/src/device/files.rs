@@ -40,6 +40,11 @@ impl Device {
         Ok(())
     }
 
+    /// Starts anew the ten minutes for which these are kept without a bundle. Call it while a slow source is read.
+    pub fn keep_files(&mut self, files: &[Staging]) -> Result<()> {
+        self.change(|Parts { tx, .. }| files.iter().try_for_each(|file| staging::keep(tx, *file)))
+    }
+
     /// Erases a file that is not to be sent after all. It does nothing once a bundle lists the file.
     pub fn discard_file(&mut self, staging: Staging) -> Result<()> {
         self.change(|Parts { tx, .. }| staging::discard(tx, staging))
@@ -53,6 +58,11 @@ impl Device {
     /// The sent files that have not ended, or whose ends are not confirmed, oldest first.
     pub fn sent_files(&mut self) -> Result<Vec<FileDelivery>> {
         files::unfinished(&mut self.parts.tx)
+    }
+
+    /// Whether it has yet to ask relays about files that a restore may have taken from it half sent. A `sync` does that.
+    pub fn seeks_lost_files(&mut self) -> Result<bool> {
+        files::Orphans::is_search_due(&mut self.parts.tx)
     }
 
     /// Stops the ends with these [numbers](FileDelivery::outcome) from coming again.
@@ -78,11 +88,13 @@ impl Device {
 
     /// All that received bundles have listed and that are not removed, oldest first.
     pub fn files(&mut self) -> Result<Vec<IncomingFile>> {
+        self.parts.inbox.files.wishes.note_interest();
         ReceivedFiles::all(&mut self.parts.tx)
     }
 
     /// `None` once it is removed.
     pub fn file(&mut self, number: u64) -> Result<Option<IncomingFile>> {
+        self.parts.inbox.files.wishes.note_interest();
         ReceivedFiles::find(&mut self.parts.tx, number)
     }
 
@@ -108,6 +120,7 @@ impl Device {
     /// A piece of a delivered file, from 0. `None` past the last. If the disk has damaged a file that is not signed for,
     /// that file has another end to come.
     pub fn read_piece(&mut self, number: u64, index: u32) -> Result<Option<Bytes>> {
+        self.parts.inbox.files.wishes.note_interest();
         let piece = ReceivedFiles::read(&mut self.parts.tx, number, index);
         if matches!(piece, Err(Error::Damaged(_)))
             && self.change(|Parts { tx, inbox, .. }| inbox.note_lost_file(tx, number))?

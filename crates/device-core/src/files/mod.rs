@@ -113,6 +113,8 @@ pub enum FileState {
     Unsent,
     /// For a sender: it may have been delivered.
     Unknown,
+    /// It was given up unaccepted: relays cannot hold it whole, as its recipient needs, or it has too many recipients.
+    OverLimit,
 }
 
 impl FileState {
@@ -139,6 +141,7 @@ impl FileState {
             Self::Restored => "restored",
             Self::Unsent => "unsent",
             Self::Unknown => "unknown",
+            Self::OverLimit => "over_limit",
         }
     }
 }
@@ -150,6 +153,7 @@ impl From<pb::FileFault> for FileState {
             pb::FileFault::None => Self::Cancelled,
             pb::FileFault::Damaged => Self::Damaged,
             pb::FileFault::Unsupported => Self::Unsupported,
+            pb::FileFault::OverLimit => Self::OverLimit,
         }
     }
 }
@@ -165,6 +169,9 @@ impl fmt::Display for FileState {
             Self::Restored => "collected before this device was restored",
             Self::Unsent => "not sent, since its bundle was not",
             Self::Unknown => "unknown; it may have been delivered",
+            Self::OverLimit => {
+                "not sent, since it is too large for the relays to hold, or has too many recipients"
+            }
             other => other.code(),
         })
     }

@@ -150,8 +150,13 @@ impl Inbox {
             self.read_ahead.clear();
         }
         self.forget_lost(tx, through)?;
+        self.erase_items(tx, through)
+    }
+
+    fn erase_items(&mut self, tx: &mut Transaction, through: u64) -> Result<()> {
         self.confirmed = None;
-        items::erase(tx, through)
+        items::erase(tx, through)?;
+        self.files.sign_confirmed(tx, through)
     }
 
     fn check_shown(&mut self, tx: &mut Transaction, number: u64) -> Result<()> {
@@ -166,8 +171,8 @@ impl Inbox {
         let first = self.confirmed(tx)? + 1;
         match tx.records.find(&records::inbox().number(first)) {
             Ok(Some(InboxItem::Outcome(_, outcome))) if outcome == *seen => {
-                (self.confirmed, self.read_ahead) = Default::default();
-                items::erase(tx, first)
+                self.read_ahead.clear();
+                self.erase_items(tx, first)
             }
             Ok(_) | Err(Error::Damaged(_)) => Ok(()),
             Err(error) => Err(error),

@@ -60,9 +60,11 @@ impl Inbox {
     /// Removes a file that has ended, and leaves `end` as an item, unless it has an unconfirmed one.
     pub(crate) fn replace_file_by_item(&mut self, tx: &mut Transaction, end: &IncomingFile) -> Result<()> {
         let file = tx.records.find(&records::received_files().number(end.number))?;
-        let Some(file) = file.filter(|it| it.shown.state.is_end()) else { return Ok(()) };
+        let Some(mut file) = file.filter(|it| it.shown.state.is_end()) else { return Ok(()) };
         if file.item <= self.confirmed(tx)? {
             add_to_inbox(tx, |number| InboxItem::FileEnd(number, end.clone()))?;
+            file.item = tx.counters.inbox;
+            file.save(tx)?;
         }
         self.remove_file(tx, end.number)
     }

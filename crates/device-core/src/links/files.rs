@@ -29,6 +29,7 @@ impl FileTraffic {
         let has_lead = uplink.scheduler.leads(Source::Files)
             && self.uploader.demand(parts.tx.now, &parts.outbox.files).has_work;
         let retry_at = earliest(retry_at, self.orphans.pump(&mut parts.sender(), uplink));
+        let retry_at = earliest(retry_at, self.orphans.search(&mut parts.sender(), uplink)?);
         Ok(earliest(retry_at, self.inquirer.pump(&mut parts.sender(), uplink, !has_lead)))
     }
 

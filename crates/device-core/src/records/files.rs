@@ -149,3 +149,19 @@ pub(crate) struct FetchRound {
     pub count: u64,
     pub ended_at: Time,
 }
+
+/// The last search for files that a restore has taken from this sender.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct OrphanSearch {
+    /// The store's, and when that was found changed.
+    pub identity: u64,
+    pub copied_at: Time,
+    pub at: Time,
+}
+
+impl OrphanSearch {
+    /// A new store needs none, and its first link puts the time right.
+    pub(crate) fn of_new_store(identity: u64) -> Self {
+        Self { identity, copied_at: Time(0), at: Time(u64::MAX) }
+    }
+}

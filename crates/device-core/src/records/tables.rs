@@ -11,8 +11,8 @@ use serde::de::DeserializeOwned;
 
 use super::{
     Changes, Counters, Edge, EdgeRow, Entry, HeldReceipt, Identity, InLine, InboxItem, KnownNetwork, Label,
-    Lap, Lapse, LastReceipts, Lost, Outcome, Outsider, Partial, Peer, Reach, Receiving, Reminding,
-    Repeatable, Run, Sending, SentBundle, SentCopy, Subject, Turns, WaitingGap,
+    Lap, Lapse, LastReceipts, Lost, OrphanSearch, Outcome, Outsider, Partial, Peer, Reach, Receiving,
+    Reminding, Repeatable, Run, Sending, SentBundle, SentCopy, Subject, Turns, WaitingGap,
 };
 use super::{
     FetchRound, FileCopy, FileCopyId, FileReceipt, Piece, ReceivedFile, SentFile, Staged, UnkeptSlip,
@@ -181,6 +181,8 @@ tables! {
     file_outcomes = b"/m": (u64, FileCopyId);
     /// By number.
     received_files = b"/r": ReceivedFile;
+    /// By number: those that are removed, and are signed for once their items are confirmed.
+    unconfirmed_files = b"/U": ReceivedFile;
     /// The numbers of those that have not ended.
     coming_files = b"/n": u64;
     /// By the number of the end, with the file's.
@@ -189,6 +191,9 @@ tables! {
     file_receipts = b"/a": FileReceipt;
     file_turns = b"/w": Turns<FileCopyId>;
     fetch_round = b"/k": FetchRound;
+    orphan_search = b"/R": OrphanSearch;
+    /// It is there once an application has removed a file.
+    handles_files = b"/H": ();
     /// By the file's number.
     unkept_slips = b"/L": (u64, UnkeptSlip);
     /// While this copy of the device has not read all slips: the lane and the file of the last.

@@ -91,6 +91,11 @@ pub trait Store: Send {
         true
     }
 
+    /// Most often differs between a store and a copy of it, such as a restored backup.
+    fn identity(&self) -> u64 {
+        0
+    }
+
     /// Whether someone else has removed the store.
     fn is_wiped(&self) -> bool {
         false

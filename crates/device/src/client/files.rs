@@ -3,22 +3,24 @@
 use std::fs::File;
 use std::io::{ErrorKind, Read, Write};
 use std::path::Path;
-use std::sync::mpsc::{Receiver, sync_channel};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, sync_channel};
 use std::time::Duration;
 
 use bytes::Bytes;
 use postern_net::SteadyFile;
-use postern_wire::Hash;
 use postern_wire::limits::PIECE_BYTES;
+use postern_wire::{BootTime, Hash};
 
 use super::Client;
 use crate::{
     Attachment, Awaiting, BundleId, Device, Draft, Error, Event, FileDelivery, FileInfo, IncomingFile, Mode,
-    ParkedPieces, Result, SealedPiece, Sent,
+    ParkedPieces, Result, SealedPiece, Sent, Staging,
 };
 
 /// Every file system takes a name that is a little longer.
 const PART_STEM_BYTES_MAX: usize = 128;
+/// Far below the time after which any process takes a file for left behind.
+const KEEP_INTERVAL: Duration = Duration::from_secs(30);
 
 impl Client {
     /// As [`send`](Self::send), with the files at these paths. They are copied into the store, and may change afterwards.
@@ -90,7 +92,7 @@ impl Client {
         let mut files = Vec::new();
         let attached = paths.iter().try_for_each(|path| {
             let (file, name) = open(path.as_ref())?;
-            match self.attach(file, name, &media_type_of(name)) {
+            match self.attach_after(&files, file, name, &media_type_of(name)) {
                 Err(Error::Io(error)) => Err(io_error(path.as_ref(), error)),
                 attached => attached.map(|it| files.push(it)),
             }
@@ -99,11 +101,24 @@ impl Client {
     }
 
     /// Copies a file into the store, for one [`Draft::files`].
-    pub fn attach(&self, mut content: impl Read, name: &str, media_type: &str) -> Result<Attachment> {
+    pub fn attach(&self, content: impl Read, name: &str, media_type: &str) -> Result<Attachment> {
+        self.attach_after(&[], content, name, media_type)
+    }
+
+    /// The `earlier` ones are kept for as long as this takes.
+    fn attach_after(
+        &self,
+        earlier: &[Attachment],
+        mut content: impl Read,
+        name: &str,
+        media_type: &str,
+    ) -> Result<Attachment> {
         let mut sealer = self.lock()?.device.begin_file(name, media_type)?;
+        let kept = Vec::from_iter(earlier.iter().map(|it| it.staging).chain([sealer.staging()]));
         let (sealed, unstored) = sync_channel(0);
         let stored = std::thread::scope(|scope| {
-            let storing = std::thread::Builder::new().spawn_scoped(scope, || self.store_pieces(unstored))?;
+            let storing =
+                std::thread::Builder::new().spawn_scoped(scope, || self.store_pieces(unstored, &kept))?;
             let mut piece = Vec::with_capacity(PIECE_BYTES);
             let read = loop {
                 piece.clear();
@@ -121,9 +136,19 @@ impl Client {
         stored.inspect_err(|_| self.discard(&file)).map(|()| file)
     }
 
-    fn store_pieces(&self, pieces: Receiver<SealedPiece>) -> Result<()> {
-        let mut parked = ParkedPieces::default();
-        for piece in pieces {
+    fn store_pieces(&self, pieces: Receiver<SealedPiece>, kept: &[Staging]) -> Result<()> {
+        let (mut parked, mut keep_at) = (ParkedPieces::default(), BootTime::now());
+        loop {
+            if keep_at <= BootTime::now() {
+                // The next try is early enough, and a file that is gone is refused.
+                self.write(|device| device.keep_files(kept)).ok();
+                keep_at = BootTime::now() + KEEP_INTERVAL;
+            }
+            let piece = match pieces.recv_timeout(KEEP_INTERVAL) {
+                Ok(piece) => piece,
+                Err(RecvTimeoutError::Timeout) => continue,
+                Err(RecvTimeoutError::Disconnected) => break,
+            };
             if parked.are_due() {
                 self.write(|device| device.store_parked(&mut parked))?;
             }
@@ -155,6 +180,11 @@ impl Client {
     /// The sent files that have not ended, or whose ends are not confirmed, oldest first.
     pub fn sent_files(&self) -> Result<Vec<FileDelivery>> {
         self.write(Device::sent_files)
+    }
+
+    /// Whether it has yet to ask relays about files that a restore may have taken from it half sent. A `sync` does that.
+    pub fn seeks_lost_files(&self) -> Result<bool> {
+        self.write(Device::seeks_lost_files)
     }
 
     /// Stops the ends with these [numbers](FileDelivery::outcome) from coming again.

@@ -1,7 +1,7 @@
 //! Every file comes to an end at its sender, whatever a relay has dropped or refused on the way.
 
-use postern_device::{Cancelled, Draft, Expiry, FileState, Mode, Reason, Recipients, Sent};
-use postern_wire::limits::PIECE_BYTES;
+use postern_device::{Cancelled, Draft, Event, Expiry, FileState, Mode, Reason, Recipients, Sent};
+use postern_wire::limits::{FILE_RECIPIENTS_MAX, PIECE_BYTES};
 use postern_wire::{GrantId, Lane, Receipt, pb};
 
 use crate::custodians_word::{answer, answer_of, cancel, questions, vouched};
@@ -261,4 +261,79 @@ fn a_file_of_which_nothing_comes_keeps_no_room_and_takes_none_that_is_gone() {
     }
     let states = Vec::from_iter(bob.device.files().unwrap().iter().map(|it| it.state));
     assert_eq!(states, [FileState::NoRoom, FileState::Delivered]);
+}
+
+#[test]
+fn a_cancellation_names_its_bundles_files() {
+    let (_, mut alice, _) = cancelling();
+    assert_eq!(questions(&mut alice)[0].files.len(), 1);
+}
+
+#[test]
+fn a_file_that_relays_can_never_hold_is_given_up_and_its_recipient_is_told() {
+    let (authority, mut alice, _, _) = pair();
+    let sent = send_files(&mut alice, &["bob"], 1, 10);
+    post_without_files(&authority, &mut alice);
+    alice.connect(&authority, Mode::SendOnly);
+    let submit = alice.submits().remove(0);
+    alice.refuse(&submit, Reason::PayloadTooLarge, 0);
+    assert_eq!(answer(&mut alice, vouched(true))[0].file_fault(), pb::FileFault::OverLimit);
+    assert_eq!(file_states(&mut alice, sent, "bob"), [FileState::OverLimit]);
+}
+
+#[test]
+fn an_attachment_lasts_for_as_long_as_it_is_kept() {
+    for is_kept in [true, false] {
+        let (authority, mut alice, _, _) = pair();
+        alice.post(&authority);
+        let (files, to) = (&[attach(&mut alice, 10)], ["bob".to_owned()]);
+        for _ in 0..10 {
+            alice.device.keep_files(is_kept.then_some(files[0].staging).as_slice()).unwrap();
+            alice.wait(HOUR / 12);
+            alice.poll();
+        }
+        let draft = Draft { files, ..Draft::new(Recipients::Names(&to), b"see", Expiry::After(HOUR)) };
+        assert_eq!(alice.device.send(alice.now, draft).is_ok(), is_kept);
+    }
+}
+
+#[test]
+fn a_file_that_has_become_an_item_is_signed_for_once_that_is_confirmed() {
+    let (authority, mut alice, mut bob, _) = pair();
+    send_files(&mut alice, &["bob"], 1, 10);
+    bob.device.set_failover(true).unwrap();
+    bob.leaves_marks_to_test = true;
+    bob.connect(&authority, Mode::Collect);
+    alice.post(&authority).into_iter().for_each(|parcel| bob.hear(parcel));
+    let end = bob.events().into_iter().find(|it| matches!(it, Event::File(it) if it.state.is_end()));
+    bob.device.number_end_of_file(&end.unwrap()).unwrap();
+    for (confirmed, is_signed) in [(1, false), (2, true)] {
+        bob.restart();
+        bob.connect(&authority, Mode::Collect);
+        bob.events();
+        bob.device.confirm(confirmed).unwrap();
+        bob.poll();
+        assert_eq!(signs_for_a_file(&bob.drain()), is_signed);
+    }
+}
+
+#[test]
+fn joiners_beyond_the_limit_get_an_order_without_its_files() {
+    let (mut authority, mut alice, _, sent) = order_with_a_file();
+    for number in 0..FILE_RECIPIENTS_MAX {
+        let joiner = Phone::join(&mut authority, &format!("joiner {number}"));
+        let grant = authority.grant(alice.device.id(), joiner.device.id(), EPOCH);
+        authority.name_missions(grant, &["ridge"]);
+    }
+    alice.connect(&authority, Mode::SendOnly);
+    for _ in 0..100 {
+        let frames = alice.answer_watches().into_iter();
+        alice.stored(&Vec::from_iter(
+            frames.filter_map(|it| if let Up::Submit(it) = it { Some(it) } else { None }),
+        ));
+        alice.wait(millis(10));
+    }
+    let files = alice.device.file_deliveries(sent.id).unwrap();
+    let count = |state| files.iter().filter(|it| it.state == state).count();
+    assert_eq!([FileState::Accepted, FileState::OverLimit].map(count), [FILE_RECIPIENTS_MAX, 1]);
 }

@@ -45,7 +45,7 @@ pub(crate) struct Authority {
 impl Authority {
     pub(crate) fn invite(&mut self, name: &str) -> pb::Invite {
         self.number += 1;
-        let (id, names) = (DeviceId([self.number as u8; 16]), NamesKey::from_bytes([9; 32]));
+        let (id, names) = (DeviceId(id_of(self.number)), NamesKey::from_bytes([9; 32]));
         let card = pb::DeviceCard {
             number: self.number,
             device: id.to_bytes(),
@@ -87,7 +87,7 @@ impl Authority {
 
     pub(crate) fn grant(&mut self, sender: DeviceId, recipient: DeviceId, from: Time) -> GrantId {
         self.number += 1;
-        let id = GrantId([self.number as u8; 16]);
+        let id = GrantId(id_of(self.number));
         let grant = pb::Grant {
             number: self.number,
             grant: id.to_bytes(),
@@ -719,4 +719,10 @@ pub(crate) fn shrunk(parcel: &Down) -> Down {
     let Down::Parcel(parcel) = parcel else { panic!("not a parcel") };
     let envelope = Envelope::parse(parcel.envelope.clone()).unwrap().shrunk().bytes().clone();
     Down::Parcel(pb::Parcel { envelope, ..Default::default() })
+}
+
+fn id_of(number: u64) -> [u8; 16] {
+    let mut id = [number as u8; 16];
+    id[0] ^= (number >> 8) as u8;
+    id
 }

@@ -133,7 +133,11 @@ fn collect(options: &Options, context: &Context) -> Result<()> {
 
 /// What `send` left queued goes with this connection, and the receipts that relays have come with it.
 fn finish_sending(device: &Client, deadline: Instant, out: Output) -> Result<()> {
-    if device.status().queued || device.awaits_receipts() || !device.sent_files()?.is_empty() {
+    if device.status().queued
+        || device.awaits_receipts()
+        || !device.sent_files()?.is_empty()
+        || device.seeks_lost_files()?
+    {
         let timeout = deadline.saturating_duration_since(Instant::now());
         if device.sync(SyncLimits { timeout, bytes: None, collect: false })? != Synced::Done
             && device.status().queued

@@ -231,10 +231,14 @@ impl Accepting<'_> {
     /// Two zones are enough, so a disk that is short for everyone has a say only if no other can take the second copy.
     fn check_co_custodians_shares(&self, edge: &Edge, claim: Claim) -> Result<(), Reason> {
         let objection = |usage: &pb::Usage| {
-            let &pb::Holding { bytes, file_bytes, loose_bytes, .. } =
-                usage.senders.iter().find(|holding| holding.id == edge.terms.sender.0[..])?;
-            let held = usage.held_bytes.saturating_sub(loose_bytes);
-            let budget = Budget { disk: usage.disk_bytes, room: usage.room_bytes, held };
+            let budget = Budget { disk: usage.disk_bytes, room: usage.room_bytes, held: usage.held_bytes };
+            let Some(&pb::Holding { bytes, file_bytes, loose_bytes, .. }) =
+                usage.senders.iter().find(|holding| holding.id == edge.terms.sender.0[..])
+            else {
+                return (claim.lane == Lane::Files && budget.is_full_for_files())
+                    .then_some(Objection::Crowding);
+            };
+            let budget = Budget { held: budget.held.saturating_sub(loose_bytes), ..budget };
             budget.objection(Held { bytes, file_bytes }.without(loose_bytes), claim)
         };
         let (mut is_crowding, mut has_second) = (false, false);

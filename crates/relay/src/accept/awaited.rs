@@ -1,7 +1,7 @@
 //! Tells a sender of the unfinished files that a recipient waits for. One that was restored may have forgotten them,
 //! and only it can know that they will never be finished.
 
-use postern_wire::{DeviceId, GrantId, pb};
+use postern_wire::{DeviceId, GrantId, Header, pb};
 
 use super::Accepting;
 use super::watchers::Later;
@@ -13,6 +13,12 @@ const TOLD_AT_ONCE: usize = 128;
 const LOOKED_AT_MAX: usize = 1_024;
 
 impl Accepting<'_> {
+    /// Whether the bundle is the first of its run, or of its link. A process that is rolled back goes on with its run.
+    pub(super) fn turns_to_edge(&self, route: Route, &Header { grant, place, file, .. }: &Header) -> bool {
+        let watcher = || Some(self.accepts.ends.get(&grant)?.watcher.as_ref()?.route);
+        file.is_none() && (place.seq == place.first || watcher() != Some(route))
+    }
+
     /// For a sender that turns to the edge.
     pub(super) fn tell_of_awaited_files(&mut self, route: Route, grant: GrantId, later: Later) {
         let Some(edge) = self.custody.directory().edge(grant) else { return };

@@ -80,6 +80,7 @@ impl Accepting<'_> {
                     if self.is_hopeless(key, envelope.header()) {
                         self.custody.mail_mut().abandon_body(&key);
                     }
+                    let reason = self.refusal_of_piece(envelope.header(), reason);
                     self.turn_away(route, *ticket, envelope.header().grant, reason);
                     continue;
                 }
@@ -97,7 +98,7 @@ impl Accepting<'_> {
                     self.slow_if_filling(net, route, Way::Copies(partition));
                     let place = envelope.header().place;
                     let later = Later::at(place.run, place.seq, submit.is_budgeted);
-                    if place.seq == place.first && envelope.header().file.is_none() {
+                    if self.turns_to_edge(route, envelope.header()) {
                         self.tell_of_awaited_files(route, envelope.header().grant, later);
                     }
                     if kept == Kept::Known {

@@ -26,6 +26,7 @@ mod uploads;
 mod vouch;
 mod watch;
 mod watchers;
+mod whole_files;
 
 use std::collections::BTreeSet;
 
@@ -69,6 +70,8 @@ pub(crate) struct Accepts {
     choosing: Slice,
     /// The edges whose slips have been gone through for the present frame, which may name one any number of times.
     searched: BTreeSet<GrantId>,
+    /// Whether this turn has added up a recipient's [unfinished files](whole_files).
+    has_weighed_files: bool,
     words: Ration,
     outages: Outages,
 }
@@ -127,6 +130,7 @@ impl Accepts {
     fn begin_frame(&mut self, choosing: Slice) {
         self.choosing = choosing;
         self.searched.clear();
+        self.has_weighed_files = false;
     }
 
     pub(crate) fn session_ended(&mut self, session: LinkId) {

@@ -28,8 +28,16 @@ impl Accepting<'_> {
         sender: DeviceId,
         watch: pb::Watch,
     ) -> Result<(), WireError> {
-        let pb::Watch { mut grants, mut after, request, everywhere, answers, receipts_max, is_survey } =
-            watch;
+        let pb::Watch {
+            mut grants,
+            mut after,
+            request,
+            everywhere,
+            answers,
+            receipts_max,
+            is_survey,
+            seeks_orphans,
+        } = watch;
         let later = if receipts_max > 0 { Later::Only(None) } else { Later::All };
         let mut digest = 0;
         if is_survey && route.via.is_none() {
@@ -48,6 +56,7 @@ impl Accepting<'_> {
             let grant = GrantId::parse(&bytes)?;
             let Ok(nearest) = self.way_to(net, route, sender, grant) else { continue };
             match nearest {
+                None if is_survey && seeks_orphans => self.tell_of_awaited_files(route, grant, later),
                 None if is_survey => digest ^= self.digest_of(grant),
                 None if self.custody.directory().is_for_files(grant) => {
                     self.watch_file(route, grant, after, later);
@@ -81,7 +90,16 @@ impl Accepting<'_> {
         let answers = if route.via.is_some() { answers } else { 1 + split.0.len() as u32 };
         for (relay, items) in split.0.into_iter().filter_map(|(to, items)| Some((to?, items))) {
             let (grants, after) = items.into_iter().unzip();
-            let part = pb::Watch { grants, after, request, everywhere, answers, receipts_max, is_survey };
+            let part = pb::Watch {
+                grants,
+                after,
+                request,
+                everywhere,
+                answers,
+                receipts_max,
+                is_survey,
+                seeks_orphans,
+            };
             self.forward(net, relay, route, sender, FromDevice::Watch(part));
         }
         if request != 0 {

@@ -31,7 +31,7 @@ impl Later {
 
 /// Where an edge's sender waits for receipts.
 pub(super) struct Watcher {
-    route: Route,
+    pub(super) route: Route,
     /// Under a budget, the positions that still await one. Few edges have any.
     #[expect(clippy::box_collection, reason = "every busy edge has a watcher")]
     positions: Option<Box<VecDeque<(u64, u64)>>>,

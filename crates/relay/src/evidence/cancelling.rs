@@ -24,7 +24,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use postern_wire::limits::{EDGE_CANCELLED_MAX, EDGE_QUEUE_BUNDLES_MAX, VALIDITY_MAX};
+use postern_wire::limits::{EDGE_CANCELLED_MAX, EDGE_QUEUE_BUNDLES_MAX, FILES_MAX, VALIDITY_MAX};
 use postern_wire::pb::feed_request::Kind as ToAuthority;
 use postern_wire::pb::peer_request::Kind as ToPeer;
 use postern_wire::pb::{self, Reason};
@@ -167,7 +167,13 @@ fn fenceable_positions(queue: &Queue) -> u64 {
 
 impl Recording<'_> {
     /// The edge's sender asks.
-    pub(crate) fn open_inquiry(&mut self, net: &mut Sockets, route: Route, cancel: pb::Cancel) -> Option<()> {
+    pub(crate) fn open_inquiry(
+        &mut self,
+        net: &mut Sockets,
+        route: Route,
+        mut cancel: pb::Cancel,
+    ) -> Option<()> {
+        let mut files = std::mem::take(&mut cancel.files);
         let grant = GrantId::parse(&cancel.grant).ok()?;
         let bundle = BundleId::parse(&cancel.bundle).ok()?;
         let edge = self.custody.directory().edge(grant)?;
@@ -225,6 +231,14 @@ impl Recording<'_> {
             None => queue?.find(cancel.run, cancel.seq).map(|it| (it.queued_after(), it.expires_by()))?,
         };
         let until = if needs_fence { (expires_by + FENCE_SLACK).0 } else { 0 };
+        // A repeat has passed those refusals, and may name any files.
+        if !needs_fence || gate.revocations.is_device_suspended(edge.terms.sender) {
+            files.clear();
+        } else if !files.is_empty() {
+            let room =
+                EDGE_CANCELLED_MAX.saturating_sub(notes.count_cancelled(device, grant.other_lane()) as u64);
+            files.truncate(FILES_MAX.min(room as usize));
+        }
         let inquiries = &mut self.evidence.inquiries;
         if inquiries.open.len().max(inquiries.unsynced.len()) >= INQUIRIES_MAX {
             return None;
@@ -232,8 +246,8 @@ impl Recording<'_> {
         inquiries.count += 1;
         let epoch = self.view.layout.version(partition);
         let (inquiry, after_end) = (inquiries.count, ended_by.is_some());
-        let fence =
-            pb::Fence { inquiry, epoch, cancel: Some(cancel.clone()), until, after_end, despite_receipts };
+        let with_files = Some(pb::Cancel { files, ..cancel.clone() });
+        let fence = pb::Fence { inquiry, epoch, cancel: with_files, until, after_end, despite_receipts };
         let (began, statements) = (self.view.now, BTreeMap::new());
         inquiries.leaseless.retain(|relay| self.view.is_gone(*relay));
         let excused = self.view.co_custodians(partition).find(|it| inquiries.leaseless.contains(it));
@@ -282,10 +296,23 @@ impl Recording<'_> {
             ..Default::default()
         };
         let is_saved = fence.until == 0 || self.custody.keep_note(&note).ok()?;
+        self.fence_files(grant.other_lane(), cancel, &note);
         if let Some(statement) = self.statement(fence, cancel).filter(|_| is_saved) {
             self.evidence.inquiries.unsynced.push(self.custody.sync_point(), (asker, device, statement));
         }
         Some(())
+    }
+
+    /// The bundle's fence stops their pieces for good. Their own frees those, and tells both ends.
+    fn fence_files(&mut self, lane: GrantId, cancel: &pb::Cancel, of_bundle: &pb::Note) {
+        for file in cancel.files.iter().take(FILES_MAX).filter_map(|it| BundleId::parse(it).ok()) {
+            let directory = self.custody.directory();
+            if directory.is_for_files(lane) && directory.queue(lane).is_some_and(|it| it.pieces_of(file) > 0)
+            {
+                let note = pb::Note { grant: lane.to_bytes(), bundle: file.to_bytes(), ..of_bundle.clone() };
+                self.custody.keep_note(&note).ok();
+            }
+        }
     }
 
     fn statement(&self, fence: &pb::Fence, cancel: &pb::Cancel) -> Option<pb::Statement> {

@@ -70,6 +70,10 @@ fn gets_map_among(rig: &mut Rig, relay: usize, pieces: u32) -> bool {
 
 /// Whether it was never handed over, if there is an answer.
 fn take_back(rig: &mut Rig, header: Header) -> Option<bool> {
+    take_back_with(rig, header, &[])
+}
+
+fn take_back_with(rig: &mut Rig, header: Header, files: &[&[u8]]) -> Option<bool> {
     let sender = rig.connect(0, SENDER);
     let cancel = pb::Cancel {
         grant: header.grant.to_bytes(),
@@ -79,6 +83,7 @@ fn take_back(rig: &mut Rig, header: Header) -> Option<bool> {
         expires_at: NEXT_DAY.0,
         expired_and_queued_after: Some(0),
         take_back: true,
+        files: files.iter().map(|it| sole_piece(it).bundle().to_bytes()).collect(),
         ..Default::default()
     };
     rig.send(sender, FromDevice::Cancel(cancel));
@@ -452,6 +457,8 @@ fn a_sender_hears_of_an_awaited_file_unless_its_last_piece_is_there() {
         assert_eq!(awaited(&mut rig, early), count);
         let late = submit(&mut rig, order(), b"orders");
         assert_eq!(awaited(&mut rig, late), count);
+        let in_same_run = submit(&mut rig, *envelope(EDGE, place(2), b"more", NEXT_DAY).header(), b"more");
+        assert_eq!(awaited(&mut rig, in_same_run), count);
     }
 }
 
@@ -525,4 +532,44 @@ fn a_frame_that_names_an_edge_again_and_again_goes_through_its_slips_once() {
         rig.run(100);
         assert!(rig.steps_at_once < crate::large::STEPS_AT_ONCE_MAX, "{}", rig.steps_at_once);
     }
+}
+
+#[test]
+fn a_file_is_fenced_with_its_bundle_so_a_sender_that_forgets_the_request_hears_of_it() {
+    let (rig, piece) = (&mut with_map(), sole_piece(MAP));
+    assert_eq!(take_back_with(rig, order(), &[MAP]), Some(true));
+    assert_eq!(held(rig), [0; 3]);
+    let (sender, grants, after) =
+        (rig.connect(1, SENDER), vec![piece.grant.to_bytes()], vec![piece.place.run]);
+    rig.send(sender, FromDevice::Watch(pb::Watch { grants, after, request: 1, ..Default::default() }));
+    rig.run(50);
+    assert!(
+        rig.told(sender).iter().any(|it| matches!(it, ToDevice::Watched(it) if it.files[0].fence.is_some()))
+    );
+}
+
+#[test]
+fn a_suspended_sender_fences_no_file_by_repeating_a_cancellation() {
+    let rig = &mut with_map();
+    take_back(rig, order());
+    rig.authority.order(pb::MeasureKind::SuspendDevice, SENDER);
+    rig.run(50);
+    assert_eq!(take_back_with(rig, order(), &[MAP]), Some(true));
+    assert_eq!(held(rig), [1; 3]);
+}
+
+#[test]
+fn no_release_shows_a_slip_unless_it_frees_the_file() {
+    let released_before = |time: u64| {
+        let mut rig = with_map();
+        leave_slip(&mut rig);
+        rig.authority.order(pb::MeasureKind::RevokeDevice, SENDER);
+        rig.authority.order_before(pb::MeasureKind::ReleaseQuarantine, EDGE, time);
+        rig.run(50);
+        rig
+    };
+    let times = Vec::from_iter((with_map().start.0..).take(4_096));
+    let first = times.partition_point(|time| !gets_map(&mut released_before(*time), 0));
+    let is_shown = |index: usize| slips_at(&mut released_before(times[index]), 0) == Some(vec![slip()]);
+    assert_eq!([first - 1, first].map(is_shown), [false, true]);
 }

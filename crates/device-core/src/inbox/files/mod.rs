@@ -48,15 +48,20 @@ pub(crate) struct StoredFiles {
     coming: BTreeMap<u64, ReceivedFile>,
     receipts: BTreeMap<u64, FileReceipt>,
     unsigned: BTreeMap<u64, (GrantId, u64)>,
+    unconfirmed: BTreeMap<u64, ReceivedFile>,
     unkept_slips: BTreeMap<u64, UnkeptSlip>,
     slip_search: Option<Bytes>,
     is_slip_withheld: bool,
+    /// An application has removed one. Until then, `delivered_bytes` is added up when it is first needed.
+    are_handled: bool,
+    delivered_bytes: Option<u64>,
 }
 
 impl StoredFiles {
     pub(crate) fn read(store: &mut Records) -> Result<Self> {
         let receipts = store.all(&records::file_receipts())?.into_iter().map(|it| (it.number, it)).collect();
         let unsigned = store.all(&records::unsigned_files())?.into_iter().collect();
+        let unconfirmed = store.all(&records::unconfirmed_files())?.into_iter();
         let numbers = store.all(&records::coming_files())?.into_iter();
         let coming =
             numbers.map(|number| Ok((number, store.get(&records::received_files().number(number))?)));
@@ -64,7 +69,10 @@ impl StoredFiles {
             coming: coming.collect::<Result<_>>()?,
             receipts,
             unsigned,
+            unconfirmed: unconfirmed.map(|it| (it.shown.number, it)).collect(),
             unkept_slips: store.all(&records::unkept_slips())?.into_iter().collect(),
+            are_handled: store.find(&records::handles_files())?.is_some(),
+            delivered_bytes: None,
             slip_search: store.find(&records::slip_search())?,
             is_slip_withheld: store.find(&records::withheld_slip())?.is_some(),
         })
@@ -172,6 +180,17 @@ impl ReceivedFiles {
         tx.signs_late() || self.stored.unsigned.contains_key(&number)
     }
 
+    /// The size of the delivered files. `None` if the application has shown that it knows of files.
+    fn unhandled_bytes(&mut self, tx: &mut Transaction) -> Result<Option<u64>> {
+        if self.wishes.edition > 0 || tx.signs_once_confirmed || self.stored.are_handled {
+            return Ok(None);
+        } else if self.stored.delivered_bytes.is_none() {
+            let delivered = Self::all(tx)?.into_iter().filter(|it| it.state == FileState::Delivered);
+            self.stored.delivered_bytes = Some(delivered.map(|it| it.info.bytes).sum());
+        }
+        Ok(self.stored.delivered_bytes)
+    }
+
     /// For a state that is no end.
     fn restate(&mut self, tx: &mut Transaction, number: u64, state: FileState) -> Result<()> {
         let Some(file) = self.stored.coming.get_mut(&number).filter(|it| it.shown.state != state) else {
@@ -201,6 +220,17 @@ impl ReceivedFiles {
         self.forget_slip(tx, number)?;
         let was_unsigned = self.stored.unsigned.remove(&number);
         was_unsigned.map_or(Ok(()), |_| tx.records.delete(&records::unsigned_files().number(number)))
+    }
+
+    /// For the removed files whose items are confirmed up to this one.
+    pub(super) fn sign_confirmed(&mut self, tx: &mut Transaction, through: u64) -> Result<()> {
+        for (number, file) in
+            Vec::from_iter(self.stored.unconfirmed.extract_if(.., |_, it| it.item <= through))
+        {
+            tx.records.delete(&records::unconfirmed_files().number(number))?;
+            self.sign_off(tx, &file, None)?;
+        }
+        Ok(())
     }
 
     fn drop_receipt(&mut self, tx: &mut Transaction, number: u64) -> Result<()> {
@@ -257,6 +287,9 @@ impl Inbox {
         (file.shown.state, file.end) = (state, Ends::keep(tx, records::ended_files, number)?);
         file.save(tx)?;
         tx.records.delete(&records::coming_files().number(number))?;
+        if let (Some(bytes), FileState::Delivered) = (&mut self.files.stored.delivered_bytes, state) {
+            *bytes += file.shown.info.bytes;
+        }
         let skip = match state {
             FileState::Delivered if tx.signs_late() => return Ok(()),
             FileState::Delivered => return self.files.sign_off(tx, &file, None),
@@ -296,12 +329,20 @@ impl Inbox {
         Ok(is_first_loss)
     }
 
-    /// Declines it if it is still coming.
+    /// Declines it if it is still coming. Relays keep an unsigned one until the item that tells of it is confirmed.
     pub(crate) fn remove_file(&mut self, tx: &mut Transaction, number: u64) -> Result<()> {
         self.end_file(tx, number, FileState::Declined)?;
         let Some(file) = tx.records.find(&records::received_files().number(number))? else { return Ok(()) };
+        if !std::mem::replace(&mut self.files.stored.are_handled, true) {
+            tx.records.put(&records::handles_files(), &())?;
+        }
         if file.shown.state == FileState::Delivered && self.files.is_unsigned(tx, number) {
-            self.files.sign_off(tx, &file, None)?;
+            if file.item > self.confirmed(tx)? {
+                tx.records.put(&records::unconfirmed_files().number(number), &file)?;
+                self.files.stored.unconfirmed.insert(number, file.clone());
+            } else {
+                self.files.sign_off(tx, &file, None)?;
+            }
         }
         tx.records.delete(&records::ended_files().number(file.end))?;
         tx.records.delete(&records::received_files().number(number))?;

@@ -61,8 +61,9 @@ impl Slip {
         }
     }
 
-    fn seal(&self, me: &Me) -> pb::Slip {
+    fn seal(&self, tx @ Transaction { me, .. }: &Transaction) -> pb::Slip {
         pb::Slip {
+            is_taken_whole: tx.signs_late(),
             lane: self.grant.other_lane().to_bytes(),
             file: self.listed.id.to_bytes(),
             pieces: self.listed.info.pieces(),
@@ -170,8 +171,10 @@ impl SlipClerk {
         let mut unleft = Vec::from_iter(unkept.iter().filter(|(number, _)| !self.left.contains_key(number)));
         unleft.sort_by_key(|(_, it)| it.was_refused);
         for &(number, position) in &unleft {
-            let slip =
-                Slip::of(tx.records.get(&records::received_files().number(*number))?, *position).seal(&tx.me);
+            let removed = inbox.files.stored.unconfirmed.get(number).cloned();
+            let file =
+                removed.map_or_else(|| tx.records.get(&records::received_files().number(*number)), Ok)?;
+            let slip = Slip::of(file, *position).seal(tx);
             let (scheduler, bytes) = (&mut uplink.scheduler, slip.encoded_len() as u64 + REQUEST_BYTES);
             // One that the mail's share does not pay for waits for a turn of its own, and its receipt waits for it.
             if bytes > scheduler.share(Source::Mail) || !scheduler.admits(Source::Mail, bytes) {

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 pub(crate) struct Wishes {
     are_all_put_off: bool,
     exceptions: BTreeSet<u64>,
-    /// Rises with each change, so that a link can notice.
+    /// Rises with each change, so that a link can notice. It is 0 until the application has shown any interest in files.
     pub(super) edition: u64,
 }
 
@@ -19,6 +19,11 @@ impl Wishes {
         self.forget(number);
         self.exceptions.extend((is_put_off != self.are_all_put_off).then_some(number));
         self.edition += 1;
+    }
+
+    /// The application has asked about files, so it wants those that it has not put off.
+    pub(crate) fn note_interest(&mut self) {
+        self.edition = self.edition.max(1);
     }
 
     pub(super) fn forget(&mut self, number: u64) {

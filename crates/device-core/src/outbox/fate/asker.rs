@@ -175,7 +175,15 @@ impl Asker {
             asked.push(subject);
             match question {
                 Question::Fate(cancel) => {
-                    uplink.send(Kind::Cancel(pb::Cancel { is_budgeted: uplink.has_budget(), ..cancel }))
+                    let files = match subject.topic {
+                        Topic::TakeBack => s.files.ids_under_way(subject, uplink),
+                        _ => Vec::new(),
+                    };
+                    uplink.send(Kind::Cancel(pb::Cancel {
+                        is_budgeted: uplink.has_budget(),
+                        files,
+                        ..cancel
+                    }))
                 }
                 Question::Mark(mark) => marks.push(mark),
             }
@@ -262,8 +270,8 @@ impl Asker {
 
     pub(crate) fn take_fate(&mut self, s: &mut Sender, answer: &pb::CancelAnswer) -> Result<()> {
         let Some(asked) = answer.cancel.clone() else { return Ok(()) };
-        // It is no part of the question, and a relay of an earlier release does not give it back.
-        let asked = &pb::Cancel { is_budgeted: false, ..asked };
+        // These are no part of the question, and not every relay gives them back.
+        let asked = &pb::Cancel { is_budgeted: false, files: Vec::new(), ..asked };
         for subject in self.subjects_of(s, &Question::Fate(asked.clone())) {
             let question = self.attempts.get(&subject).and_then(|it| it.question.as_ref());
             if !matches!(question, Some(Question::Fate(it)) if it == asked) || !s.questions.is_open(subject) {

@@ -1,5 +1,6 @@
 //! When a file's copy starts, and what stops it.
 
+use postern_wire::limits::FILE_RECIPIENTS_MAX;
 use postern_wire::{FILES_VERSION, GrantId};
 
 use super::{add, change, end};
@@ -128,6 +129,10 @@ fn start(s: &mut Sender, sent: &SentBundle, id: FileCopyId, (grant, seq): (Grant
         latest_expiry: sent.dates.latest_expiry(),
     };
     change(s, id, |it| it.passage = Some(passage))?;
+    // Only those who have joined an order's mission can be so many. They get its text.
+    if id.copy.index as usize >= FILE_RECIPIENTS_MAX {
+        stop(s, id, FileState::OverLimit)?;
+    }
     follow_edge(s, id, passage)
 }
 

@@ -108,6 +108,7 @@ impl Inquirer {
             let fault = match word {
                 FileState::Damaged => pb::FileFault::Damaged,
                 FileState::Unsupported => pb::FileFault::Unsupported,
+                FileState::OverLimit => pb::FileFault::OverLimit,
                 _ => pb::FileFault::None,
             };
             let is_cancellation = word == FileState::Cancelled || fault != pb::FileFault::None;
@@ -302,7 +303,11 @@ fn hole_in(s: &Sender, kept: &pb::KeptFile) -> Option<(FileCopyId, u32)> {
     (is_due && (copy.received..copy.accepted).contains(&kept.through)).then(|| (copy.id, kept.through + 1))
 }
 
-fn judge(s: &mut Sender, &FileCopy { id, pieces, course, .. }: &FileCopy, receipt: &Receipt) -> Result<()> {
+fn judge(
+    s: &mut Sender,
+    &FileCopy { id, pieces, course, is_paused, .. }: &FileCopy,
+    receipt: &Receipt,
+) -> Result<()> {
     let seq = receipt.place.seq.min(pieces.into()) as u32;
     match receipt.skips.first().map(|skip| skip.reason) {
         None if seq == pieces => end(s, id, FileState::Delivered),
@@ -313,6 +318,8 @@ fn judge(s: &mut Sender, &FileCopy { id, pieces, course, .. }: &FileCopy, receip
         Some(_) if matches!(course, Course::Stopping(_)) => Ok(()),
         Some(SkipReason::Expired) if course == Course::Going => stop(s, id, FileState::Expired),
         Some(SkipReason::NotMember) if course == Course::Going => stop(s, id, FileState::NotMember),
+        // It may be fenced with its bundle.
+        Some(_) if is_paused => stop(s, id, FileState::Cancelled),
         Some(_) => end(s, id, FileState::Unknown),
     }
 }

@@ -15,10 +15,12 @@ mod upload;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 pub(super) use course::{follow_bundle, follow_edges, follow_request};
 pub(crate) use course::{follow_cards, follow_time};
 pub(crate) use inquiry::Inquirer;
 pub(crate) use orphans::Orphans;
+use postern_wire::limits::FILES_MAX;
 use postern_wire::{BundleId, GrantId, Time};
 pub(crate) use upload::Uploader;
 
@@ -26,13 +28,17 @@ use super::Sender;
 use super::queue::awaits_joiners;
 use crate::files::Ends;
 use crate::records::{
-    self, CopyId, Course, FileCopy, FileCopyId, Passage, Records, SentBundle, SentFile, TakeBack,
+    self, CopyId, Course, FileCopy, FileCopyId, Passage, Records, SentBundle, SentFile, Subject, TakeBack,
 };
+use crate::scheduler::Source;
 use crate::transaction::Transaction;
+use crate::uplink::Uplink;
 use crate::{Event, FileDelivery, FileState, Result};
 
 /// None of it has left, so this is sure before the custodians have answered. Those of release 0.4.0 never do.
 const NOT_TAKEN: Course = Course::Stopping(FileState::Unsupported);
+/// Twice a file's id in a frame, so that those leave half of a share.
+const ID_BYTES: u64 = 40;
 
 #[derive(Default)]
 pub(crate) struct SentFiles {
@@ -85,6 +91,23 @@ impl SentFiles {
             .filter(|id| !(request.may_have_blocked() && self.refused.contains(id)))
             .filter_map(|id| self.open.get(&id))
             .any(|it| it.passage.is_some() && it.course == Course::Stopping(FileState::Cancelled))
+    }
+
+    /// Those of a bundle's copy, for its cancellation, as far as the budget pays for them.
+    pub(super) fn ids_under_way(
+        &self,
+        Subject { number, copy, .. }: Subject,
+        uplink: &mut Uplink,
+    ) -> Vec<Bytes> {
+        let files =
+            (0..FILES_MAX as u16).filter_map(|file| self.open.get(&FileCopyId { number, file, copy }));
+        let mut ids = Vec::from_iter(files.filter(|it| it.passage.is_some()).map(|it| it.file.to_bytes()));
+        if !ids.is_empty() {
+            ids.truncate(
+                (uplink.scheduler.share(Source::Questions) / ID_BYTES).min(FILES_MAX as u64) as usize
+            );
+        }
+        ids
     }
 
     pub(crate) fn has_queued(&self) -> bool {

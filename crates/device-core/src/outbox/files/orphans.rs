@@ -1,6 +1,10 @@
 //! A sender that is restored between a bundle and its files has lost their pieces, and knows nothing of them. A relay
 //! names such an *orphan*, since its recipient waits for it. It is fenced as damaged, which tells the recipient, once
 //! two whole custodians lack the same piece. One that they have between them was accepted, and is left alone.
+//!
+//! Relays name them only on the edges to which a sender turns. So it turns to all of them once its store has been
+//! copied. A recipient may read of the file only later, so it does that again after ever longer pauses. They stop
+//! growing at a day, which also serves for a restore that does not show.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,15 +15,21 @@ use postern_wire::{BootTime, BundleId, GrantId, Place, Time, pb};
 use super::SentFiles;
 use super::inquiry::{EXPIRY_MARGIN, QUESTION_BYTES};
 use crate::outbox::Sender;
+use crate::records::OrphanSearch;
 use crate::scheduler::{Demand, Source};
 use crate::timing::backoff;
+use crate::transaction::Transaction;
 use crate::uplink::Uplink;
+use crate::{Result, records};
 
 const ORPHANS_MAX: usize = 256;
 /// Sets these apart from all other requests for receipts.
 const ORPHAN_REQUEST: u32 = 3 << 30;
 const ASK_AGAIN_MIN: Duration = Duration::from_secs(2);
 const ASK_AGAIN_MAX: Duration = Duration::from_secs(60);
+const SEARCH_INTERVAL: Duration = Duration::from_secs(24 * 3600);
+/// A call with less to spare leaves the search to a later one.
+const SEARCH_BYTES_MIN: u64 = 16 << 10;
 
 pub(super) struct Orphan {
     slip: pb::Slip,
@@ -31,6 +41,19 @@ pub(super) struct Orphan {
 pub(crate) struct Orphans {
     asked: BTreeMap<(GrantId, u64), Question>,
     requests: u32,
+    search: Search,
+}
+
+#[derive(Default)]
+enum Search {
+    #[default]
+    Unconsidered,
+    Asked {
+        answers: u32,
+        until: BootTime,
+    },
+    Answered,
+    Over,
 }
 
 #[derive(Default)]
@@ -56,6 +79,46 @@ impl Orphans {
                 s.files.orphans.entry((lane, Place::of_piece(file, 1).run)).or_insert(orphan);
             }
         }
+    }
+
+    pub(crate) fn is_search_due(tx: &mut Transaction) -> Result<bool> {
+        let OrphanSearch { identity, copied_at, at } = last_search(tx)?;
+        let pause = (at - copied_at).min(SEARCH_INTERVAL);
+        Ok(identity != tx.records.0.identity() || tx.clock.passed(tx.now).before(pause) >= at)
+    }
+
+    /// Returns when to be called again.
+    pub(crate) fn search(&mut self, s: &mut Sender, uplink: &mut Uplink) -> Result<Option<BootTime>> {
+        match self.search {
+            Search::Unconsidered if !s.directory.lags() => {
+                self.search = Search::Over;
+                let (is_due, at) = (Self::is_search_due(s.tx)?, last_search(s.tx)?.at);
+                if !is_due && at.before(SEARCH_INTERVAL) > s.passed() {
+                    note_search(s)?;
+                } else if is_due && uplink.scheduler.share(Source::Files) >= SEARCH_BYTES_MIN {
+                    let receipts_max = uplink.has_budget().into();
+                    uplink.send(Kind::Watch(pb::Watch {
+                        request: ORPHAN_REQUEST,
+                        is_survey: true,
+                        seeks_orphans: true,
+                        receipts_max,
+                        ..Default::default()
+                    }));
+                    self.search = Search::Asked {
+                        answers: 0,
+                        until: s.tx.now + ASK_AGAIN_MIN + uplink.link_handshake(),
+                    };
+                }
+            }
+            Search::Asked { until, .. } if until <= s.tx.now => self.search = Search::Answered,
+            _ => {}
+        }
+        // A process that ends sooner leaves it all to the next.
+        if matches!(self.search, Search::Answered) && self.is_done(s.files) {
+            self.search = Search::Over;
+            note_search(s)?;
+        }
+        Ok(if let Search::Asked { until, .. } = self.search { Some(until) } else { None })
     }
 
     /// Returns when to be called again.
@@ -94,6 +157,10 @@ impl Orphans {
     }
 
     pub(crate) fn take_watched(&mut self, s: &mut Sender, answer: &pb::Watched) -> Option<()> {
+        if let (Search::Asked { answers, until }, ORPHAN_REQUEST) = (&mut self.search, answer.request) {
+            *answers += 1;
+            *until = if *answers < answer.answers { *until } else { s.tx.now };
+        }
         let (&name, question) = self.asked.iter_mut().find(|(_, it)| it.request == answer.request)?;
         question.answers += 1;
         question.is_awaited &= question.answers < answer.answers;
@@ -127,8 +194,25 @@ impl Orphans {
 
     /// Whether a short connection has nothing more to wait for.
     pub(crate) fn is_done(&self, files: &SentFiles) -> bool {
-        matches!(self.demand(files), Demand { has_work: false, awaited_bytes: 0 })
+        !matches!(self.search, Search::Asked { .. })
+            && matches!(self.demand(files), Demand { has_work: false, awaited_bytes: 0 })
     }
+}
+
+fn last_search(tx: &mut Transaction) -> Result<OrphanSearch> {
+    Ok(tx.records.find(&records::orphan_search())?.unwrap_or_default())
+}
+
+/// It must not fail a link on a full disk.
+fn note_search(s: &mut Sender) -> Result<()> {
+    if !s.tx.records.0.has_room_for(SEARCH_BYTES_MIN)? {
+        return Ok(());
+    }
+    let (identity, at, last) =
+        (s.tx.records.0.identity(), s.passed(), s.tx.records.find(&records::orphan_search())?);
+    let copied_at =
+        last.map_or(Time(0), |last| if last.identity == identity { last.copied_at.min(at) } else { at });
+    s.tx.records.put(&records::orphan_search(), &OrphanSearch { identity, copied_at, at })
 }
 
 impl Orphan {

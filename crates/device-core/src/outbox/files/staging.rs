@@ -9,7 +9,7 @@ use crate::store::Parked;
 use crate::transaction::Transaction;
 use crate::{Attachment, Error, Result, SealedPiece, Staging};
 
-/// A file that has not grown for this long was left by a process that was killed.
+/// A file that has neither grown nor been [kept](keep) for this long was left by a process that was killed.
 const IDLE_TIME_MAX: Duration = Duration::from_secs(600);
 const GONE: Error =
     Error::BadInput("the file is not whole in the store, or has been sent or discarded; attach it again");
@@ -34,6 +34,12 @@ pub(crate) fn store_piece(
     }
     tx.records.put_parked(&records::sealed_pieces().number(staging.0).number(*seq), piece)?;
     tx.records.put(&key, &Staged { staging: staging.0, pieces: *seq, idle_since: None })
+}
+
+pub(crate) fn keep(tx: &mut Transaction, Staging(staging): Staging) -> Result<()> {
+    let key = records::staged_files().number(staging);
+    let idle = tx.records.find(&key)?.filter(|it| it.idle_since.is_some());
+    idle.map_or(Ok(()), |staged| tx.records.put(&key, &Staged { idle_since: None, ..staged }))
 }
 
 /// It does nothing to a file that a bundle lists.

@@ -133,6 +133,8 @@ impl Uploader {
     }
 
     fn follow_copies(&mut self, s: &mut Sender) -> Result<()> {
+        let mut too_large = self.cursors.iter().filter(|(_, it)| it.refusal == Some(Reason::PayloadTooLarge));
+        too_large.try_for_each(|(id, _)| stop(s, *id, FileState::OverLimit))?;
         self.cursors.retain(|id, _| s.files.open.get(id).is_some_and(FileCopy::is_uploading));
         for copy in s.files.open.values().filter(|it| it.is_uploading()) {
             let done = copy.done(self.is_final);

@@ -4,13 +4,15 @@
 //! shrinks as the disk fills, and any number of senders leave room for one more.
 
 use postern_wire::Lane;
-use postern_wire::limits::BODY_BYTES_MAX;
+use postern_wire::limits::{BODY_BYTES_MAX, PIECE_BYTES};
 use postern_wire::pb::Reason;
 
 /// The part of the disk that is left for freed records, receipts and signed records.
 const SLACK_PART: u64 = 8;
 /// The part of the rest that only bundles of one chunk may take.
 const RESERVE_PART: u64 = 4;
+/// The part of the room for large bodies that no piece of a file may take.
+const BUNDLES_PART: u64 = 4;
 /// With less than this part of the disk free, the relay is short of space, whoever asks.
 const CROWDED_PART: u64 = 16;
 /// An edge with less than this waiting takes small bundles until its sender has nearly all the disk.
@@ -90,7 +92,11 @@ impl Claim {
 impl Budget {
     /// Whether a sender that holds so much may have more.
     pub(crate) fn allow(&self, sender: Held, claim: Claim) -> Result<(), Reason> {
-        if claim.charge(sender).saturating_add(claim.bytes) <= self.free(claim.may_take_reserve()) {
+        let free = match claim.lane {
+            Lane::Main => self.free(claim.is_small),
+            Lane::Files => self.free_for_files(),
+        };
+        if claim.charge(sender).saturating_add(claim.bytes) <= free {
             Ok(())
         } else if self.is_crowded(claim.may_take_reserve()) {
             Err(Reason::DiskFull)
@@ -116,6 +122,17 @@ impl Budget {
     /// Whether an operator should hear of it. A sliver of a large disk can still be ample.
     pub(crate) fn needs_attention(&self) -> bool {
         self.is_crowded(false) && self.free(false) <= self.held.max(BODY_BYTES_MAX as u64)
+    }
+
+    pub(crate) fn is_full_for_files(&self) -> bool {
+        self.free_for_files() < self.held.min(2 * PIECE_BYTES as u64)
+    }
+
+    /// Near the bundles' part it shrinks twice as fast as what is free. So the first sender's share is as for bundles,
+    /// and later ones still leave room for one more.
+    fn free_for_files(&self) -> u64 {
+        let (free, for_bundles) = (self.free(false), Self { held: 0, ..*self }.free(false) / BUNDLES_PART);
+        free.min(free.saturating_sub(for_bundles).saturating_mul(2))
     }
 
     fn is_crowded(&self, for_small: bool) -> bool {

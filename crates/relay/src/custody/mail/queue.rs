@@ -71,6 +71,10 @@ impl Entry {
 
     /// A relay's clock is the better one, and a lost phone's bundles all arrived before its replacement's.
     pub(super) fn sending_time(header: &Header, received_at: TimeBounds) -> Time {
+        // Pieces are in no order. The gate is asked about their slips with this time.
+        if header.file.is_some() {
+            return received_at.late;
+        }
         let waited = header.queued_at().filter(|queued_at| received_at.early - *queued_at > PROMPT_ARRIVAL);
         waited.unwrap_or(received_at.early)
     }
@@ -402,6 +406,13 @@ impl Queue {
     /// The first and the last place of each span.
     pub(crate) fn span_ends(&self) -> impl DoubleEndedIterator<Item = (Place, Place)> {
         counted(self.spans.iter()).map(|span| (span.start, span.last()))
+    }
+
+    /// How many of the file's pieces are held.
+    pub(crate) fn pieces_of(&self, file: postern_wire::BundleId) -> u64 {
+        let first = Place::of_piece(file, 1);
+        let spans = counted(self.spans.iter().skip(self.span_from(&first)));
+        spans.take_while(|it| it.start.run == first.run).map(|it| it.entries.len() as u64).sum()
     }
 
     /// The earliest time of sending of a held `place` and of the bundles that follow it without a gap in its run.

@@ -205,7 +205,7 @@ impl Mail {
             loose_bytes: self.bodies.loose_bytes(sender),
             ..Default::default()
         };
-        let budget = self.budget();
+        let (budget, has_files) = (self.budget(), senders.iter().any(|it| self.held_by(*it).file_bytes > 0));
         pb::Usage {
             disk_bytes: budget.disk,
             room_bytes: budget.room,
@@ -213,7 +213,7 @@ impl Mail {
             senders: ranked(senders.into_iter().map(holding)),
             queues: Vec::new(),
             lapsing: Vec::new(),
-            crowded: budget.needs_attention(),
+            crowded: budget.needs_attention() || has_files && budget.is_full_for_files(),
         }
     }
 

@@ -107,6 +107,25 @@ impl Custody {
         self.slips(edge.terms.recipient, all_on(edge.terms.grant.other_lane()))
     }
 
+    pub(crate) fn slip_of(&self, lane: &Edge, file: BundleId) -> Option<&pb::Slip> {
+        let subject = Subject::Slip(lane.id(), file);
+        self.slips(lane.terms.recipient, subject..=subject).next()
+    }
+
+    /// Among the device's first slips, those of files that it takes whole, and of which only a part is here. Each has
+    /// its lane and the number of those pieces.
+    pub(crate) fn begun_whole_files(
+        &self,
+        device: DeviceId,
+        among: usize,
+    ) -> impl Iterator<Item = (&pb::Slip, GrantId, u64)> {
+        self.slips(device, FIRST..).take(among).filter(|it| it.is_taken_whole).filter_map(|slip| {
+            let lane = GrantId::parse(&slip.lane).ok()?;
+            let pieces = self.directory().queue(lane)?.pieces_of(BundleId::parse(&slip.file).ok()?);
+            (1..slip.pieces.into()).contains(&pieces).then_some((slip, lane, pieces))
+        })
+    }
+
     pub(crate) fn lacks_last_piece(&self, slip: &pb::Slip) -> bool {
         last_piece(slip).is_some_and(|(lane, last)| {
             self.directory()
