@@ -9,11 +9,16 @@ The same happened where the old phone had read it before a power cut and its rep
 
 **Fix (truth-230).** The command says "may not", and names the exception. `test_the_command_does_not_say_that_a_read_bundle_will_not_arrive` was seen to fail.
 
-**Open (truth-231).** The state is still `in_doubt`: `test_a_bundle_that_the_original_delivered_is_not_in_doubt`. The backup's store equals that of a phone that has rebooted twice, so only relays can tell them apart. These were weighed on paper only:
+**Fix (truth-231).** The backup's store equals that of a phone that has rebooted twice, so only relays can tell them apart. Before a phone carries a bundle over that a backup could date otherwise, its custodians keep a mark of that. A phone looks for that mark before it says `in_doubt`, and says `unknown` if it finds one.
+With over 64 copies queued, they share one mark for their edge. `test_a_bundle_that_the_original_delivered_is_not_in_doubt` shows it.
+
+**Cost.** One more round trip for such a bundle. No mark is left by a phone on 0.5.0, by one that has used up its marks, or for a bundle that the old phone has read.
+
+These were weighed on paper only:
 
 | idea | why not |
 | --- | --- |
 | Say `unknown` again | Reopens phone-200, which takes no restore |
 | Ask the new edge's custodians | On a live edge they answer only by blocking the bundle, which would destroy the original's accepted copy |
 | Leave a mark for each bundle that is carried over | A device has 4,000 marks, which cancellations need too |
-| Leave one mark for each such edge | The best next try. It does not cover a bundle that the old phone has read |
+| Leave one mark for each such edge | With no restore, a bundle that goes could make an unsent one `unknown` |

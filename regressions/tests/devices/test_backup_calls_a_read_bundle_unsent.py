@@ -45,6 +45,6 @@ def test_the_command_does_not_say_that_a_read_bundle_will_not_arrive(deploy, con
     assert "will not reach" not in backups_repeat(deploy, control).errors
 
 
-@pytest.mark.open_bug("truth-231")
+@pytest.mark.bug("truth-231")
 def test_a_bundle_that_the_original_delivered_is_not_in_doubt(deploy, control):
     assert backups_repeat(deploy, control).last["state"] in ("accepted", "unknown")

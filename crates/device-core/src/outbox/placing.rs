@@ -2,11 +2,11 @@
 
 use postern_seal::{PayloadKey, SealingPublicKey};
 use postern_wire::limits::VALIDITY_MAX;
-use postern_wire::{GrantId, Header, MissionTag, Time};
+use postern_wire::{CALLED_LATE_VERSION, GrantId, Header, MissionTag, Time};
 
 use super::bundles::{envelop, sent_bundle};
 use super::copies::{self, change, settle};
-use super::fate::{give_up, last_word, was_given_up};
+use super::fate::{give_up, has_noted_carrying, last_word, was_given_up};
 use super::queue::{dated, follows_revocation, may_come_unmarked, note_turn, sign_in_turn};
 use super::{Sender, set_aside};
 use crate::directory::takes_orders;
@@ -264,7 +264,12 @@ fn decide(
             }
         }
         None if !is_queued => Go(grant),
-        None if may_come_unmarked(s.tx, sent, grant)? => GiveUp(State::Unknown),
+        // That recipient would take it for the last word.
+        None if directory.version_read_on(grant) < CALLED_LATE_VERSION
+            && may_come_unmarked(s.tx, sent, grant)? =>
+        {
+            GiveUp(State::Unknown)
+        }
         // A copy that this store is taking back gets a fence on that grant.
         None if waiting.meant_for == Some(grant) || has_expired || copy.take_back.is_pending() => Go(grant),
         None => match was_given_up(s, sent, id, grant) {
@@ -274,6 +279,7 @@ fn decide(
                 GiveUp(State::Unknown)
             }
             Some(true) => GiveUp(State::InDoubt),
+            Some(false) if !has_noted_carrying(s, sent, id, grant) => Stay(Cause::Other),
             Some(false) => Go(grant),
         },
     })
@@ -327,6 +333,7 @@ fn next_header(
     let recipient = s.directory.peer(s.directory.edge(grant).recipient);
     let Some((_, key)) = recipient.keys else { return Ok(None) };
     note_turn(s, sent, grant)?;
+    let needs_word = may_come_unmarked(s.tx, sent, grant)?;
     let header = Header {
         version: sent.envelope_version(),
         sender_epoch: s.directory.key_epoch(),
@@ -341,5 +348,6 @@ fn next_header(
     }
     .with_urgency(sent.is_urgent)
     .queued_within(sign_in_turn(s.tx, sent, grant)?);
+    let header = if needs_word { header.called_late() } else { header };
     Ok(Some((s.edges.position(s.tx, header)?, SealingPublicKey(key))))
 }

@@ -264,6 +264,11 @@ pub(crate) enum Topic {
     Overdue,
     /// The same, after it has been called *unknown* for want of an answer.
     Unanswered,
+    /// To keep a mark that it goes on an edge on which a backup might not put it.
+    MarkCarried,
+    /// Whether they keep that mark, or one for the edge's whole backlog.
+    SeekCarried,
+    SeekCarriedBacklog,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -403,8 +408,16 @@ impl TakeBack {
 }
 
 impl Topic {
-    pub(crate) const MARKS: [Self; 5] =
-        [Self::MarkJoiners, Self::MarkCancelled, Self::MarkGivenUp, Self::Seek, Self::SeekJoiners];
+    pub(crate) const MARKS: [Self; 8] = [
+        Self::MarkJoiners,
+        Self::MarkCancelled,
+        Self::MarkGivenUp,
+        Self::Seek,
+        Self::SeekJoiners,
+        Self::MarkCarried,
+        Self::SeekCarried,
+        Self::SeekCarriedBacklog,
+    ];
 
     pub(crate) fn is_mark(self) -> bool {
         Self::MARKS.contains(&self)

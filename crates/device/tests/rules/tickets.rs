@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use postern_device::{Cancelled, Event, Mode, Outgoing, Recipients, State, Ticket, ToMission};
-use postern_wire::{GrantId, Header, pb};
+use postern_wire::{DEVICE_VERSION, GrantId, Header, pb};
 
 use crate::stage::*;
 
@@ -339,8 +339,9 @@ fn a_repeat_claims_no_close_time_though_its_standby_has_made_a_ticket_since() {
 }
 
 /// How the standby's own bundle and then a repeat come: each as its payload, and whether it is late.
-fn repeat_behind(queue_newer: impl FnOnce(&mut Phone)) -> (Vec<(Vec<u8>, bool)>, State) {
-    let (authority, mut alice, mut bob, _) = dispatch();
+fn repeat_behind(bob_reads: u32, queue_newer: impl FnOnce(&mut Phone)) -> (Vec<(Vec<u8>, bool)>, State) {
+    let (mut authority, mut alice, mut bob, _) = dispatch();
+    authority.change_card(bob.device.id(), |card| card.reads = bob_reads);
     let standby = alice.store.snapshot();
     alice.wait(millis(10_000));
     let ticket = prepare(&mut alice, Recipients::Names(&["bob".into()]), b"go");
@@ -359,7 +360,7 @@ fn repeat_behind(queue_newer: impl FnOnce(&mut Phone)) -> (Vec<(Vec<u8>, bool)>,
 
 #[test]
 fn a_repeat_is_late_behind_a_bundle_that_is_only_a_moment_newer() {
-    let (came, _) = repeat_behind(|alice| {
+    let (came, _) = repeat_behind(5, |alice| {
         alice.wait(millis(100));
         alice.send("stay");
     });
@@ -374,16 +375,15 @@ fn queue_between_reboots(alice: &mut Phone) {
 }
 
 #[test]
-fn a_repeat_does_not_follow_a_bundle_that_may_be_newer_and_cannot_show_it() {
-    assert_eq!(repeat_behind(queue_between_reboots), (vec![(b"stay".to_vec(), false)], State::Unknown));
+fn a_repeat_does_not_follow_a_bundle_that_may_be_newer_if_its_recipient_would_not_mark_it() {
+    assert_eq!(repeat_behind(5, queue_between_reboots), (vec![(b"stay".to_vec(), false)], State::Unknown));
 }
 
 /// The primary died before it had sent the order, so only the repeat can bring it.
 #[test]
-#[should_panic(expected = "truth-206")]
 fn a_valid_repeat_comes_though_its_standby_has_queued_a_bundle_without_the_time() {
-    let (came, state) = repeat_behind(queue_between_reboots);
-    assert!(came.iter().any(|(payload, _)| payload == b"go"), "truth-206: it is {state:?}, and unsent");
+    let came = vec![(b"stay".to_vec(), false), (b"go".to_vec(), true)];
+    assert_eq!(repeat_behind(DEVICE_VERSION, queue_between_reboots), (came, State::Accepted));
 }
 
 /// The copy that sent it is gone, so only the recipient can tell, by when it reached the relays.

@@ -4,6 +4,9 @@
 //! someone who joins later. So the device has its own custodians keep a *mark* for each, and tells its application only
 //! once they do. No process knows whether it is a backup's. So each asks for the marks of a copy that is to go under a
 //! grant for which it was not queued.
+//!
+//! A backup may also date a bundle otherwise, and give up what its original has carried over to a new edge. A mark of
+//! that keeps it from calling the bundle unsent.
 
 use std::time::Duration;
 
@@ -15,20 +18,23 @@ use crate::outbox::Sender;
 use crate::outbox::bundles::{save, sent_bundle};
 use crate::outbox::copies::{self, change, settle};
 use crate::outbox::queue::may_be_judged_otherwise;
-use crate::records::{CopyId, Joiners, SentBundle, Stage, Subject, TakeBack, Topic};
+use crate::records::{Basis, CopyId, Joiners, SentBundle, Stage, Subject, TakeBack, Topic};
 use crate::transaction::Transaction;
 use crate::{Result, State};
 
 /// A backup may date the same bundle a little later.
 const MARK_SLACK: Duration = Duration::from_secs(24 * 3600);
+/// The copies of a longer backlog share their edge's mark, since cancellations need the device's marks too.
+const CARRIED_ONE_BY_ONE_MAX: u64 = 64;
+const GIVEN_UP: &str = "given up";
 
 /// It tells relays neither the bundle nor the name.
-fn mark(tx: &Transaction, bundle: BundleId, name: &str) -> [u8; 16] {
-    tx.me.blind(&format!("given up\0{bundle}\0{}", name_key(name))).first_half()
+fn mark(tx: &Transaction, kind: &str, bundle: BundleId, name: &str) -> [u8; 16] {
+    tx.me.blind(&format!("{kind}\0{bundle}\0{}", name_key(name))).first_half()
 }
 
 pub(crate) fn joiners_mark(tx: &Transaction, bundle: BundleId) -> [u8; 16] {
-    mark(tx, bundle, "")
+    mark(tx, GIVEN_UP, bundle, "")
 }
 
 /// What keeps a copy from a live edge keeps a backup's from that and all later ones, if it has the same dates.
@@ -68,15 +74,45 @@ pub(crate) fn was_given_up(s: &mut Sender, sent: &SentBundle, id: CopyId, grant:
     Some(own? | orders?)
 }
 
+/// For a copy that is about to go under a grant for which it was not queued.
+pub(crate) fn has_noted_carrying(s: &mut Sender, sent: &SentBundle, id: CopyId, grant: GrantId) -> bool {
+    sent.dates.basis == Basis::Ticket
+        || !may_be_judged_otherwise(&sent.dates, s.directory.edge(grant))
+        || s.questions.answer_for(Subject::new(Topic::MarkCarried, sent, id), grant, false).is_some()
+}
+
+/// Whether another copy of this device may have sent it under the grant. `None` until the custodians have answered.
+pub(super) fn was_carried(s: &mut Sender, sent: &SentBundle, id: CopyId, grant: GrantId) -> Option<bool> {
+    let [own, backlogs] = [Topic::SeekCarried, Topic::SeekCarriedBacklog]
+        .map(|topic| s.questions.answer_for(Subject::new(topic, sent, id), grant, false));
+    Some(own? | backlogs?)
+}
+
+fn is_search(topic: Topic) -> bool {
+    matches!(topic, Topic::Seek | Topic::SeekJoiners | Topic::SeekCarried | Topic::SeekCarriedBacklog)
+}
+
 pub(super) fn word(s: &mut Sender, subject @ Subject { topic, copy: id, .. }: Subject) -> Result<Wording> {
     let Some(copy) = copies::find(s, id)? else { return Ok(Wording::Moot) };
-    let until = match topic {
-        Topic::Seek | Topic::SeekJoiners if s.questions.memo(subject).is_none() => return Ok(Wording::Moot),
-        Topic::Seek | Topic::SeekJoiners => 0,
-        _ => (sent_bundle(s.tx, id.bundle)?.dates.latest_expiry() + MARK_SLACK).0,
+    let grant = s.questions.memo(subject).map(|memo| memo.grant);
+    if grant.is_none() && (is_search(topic) || topic == Topic::MarkCarried) {
+        return Ok(Wording::Moot);
+    }
+    let until = if is_search(topic) {
+        0
+    } else {
+        (sent_bundle(s.tx, id.bundle)?.dates.latest_expiry() + MARK_SLACK).0
     };
-    let name = if matches!(topic, Topic::MarkJoiners | Topic::SeekJoiners) { "" } else { &copy.name };
-    let mark = mark(s.tx, id.bundle, name).to_vec().into();
+    let carried = |bundle| mark(s.tx, "carried", bundle, &copy.name);
+    let backlog = BundleId(grant.unwrap_or_default().0);
+    let mark = match topic {
+        Topic::MarkJoiners | Topic::SeekJoiners => joiners_mark(s.tx, id.bundle),
+        Topic::MarkCarried if s.tx.counters.queued > CARRIED_ONE_BY_ONE_MAX => carried(backlog),
+        Topic::SeekCarriedBacklog => carried(backlog),
+        Topic::MarkCarried | Topic::SeekCarried => carried(id.bundle),
+        _ => mark(s.tx, GIVEN_UP, id.bundle, &copy.name),
+    };
+    let mark = mark.to_vec().into();
     Ok(Wording::Ask(Question::Mark(pb::GiveUp { mark, until, ..Default::default() })))
 }
 
@@ -89,7 +125,7 @@ pub(super) fn take_answer(
     let Some(copy) = copies::find(s, id)? else { return s.questions.erase(s.tx, subject).map(|()| true) };
     let sent = sent_bundle(s.tx, id.bundle)?;
     match (subject.topic, copy.stage) {
-        (Topic::Seek | Topic::SeekJoiners, _) => {
+        (topic, _) if is_search(topic) || topic == Topic::MarkCarried => {
             s.questions.note_answer(subject, is_kept);
             s.lines.look_at_copy(&copy.name, number);
         }

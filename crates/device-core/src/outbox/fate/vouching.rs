@@ -17,6 +17,7 @@ use std::time::Duration;
 use postern_wire::{GrantId, Time, pb};
 
 use super::asker::{Question, Wording};
+use super::marks::was_carried;
 use crate::outbox::Sender;
 use crate::outbox::bundles::sent_bundle;
 use crate::outbox::copies::{self, change, or_unknown, settle};
@@ -266,7 +267,11 @@ pub(crate) fn last_word(
     let word = match sent.dates.basis {
         _ if !is_in_doubt => word,
         Basis::Ticket => State::Unknown,
-        _ => State::InDoubt,
+        _ => match live.map_or(Some(false), |edge| was_carried(s, sent, id, edge.grant)) {
+            Some(false) => State::InDoubt,
+            None if !directory.is_revoked() => return Ok(None),
+            _ => State::Unknown,
+        },
     };
     // A revoked device can ask nobody, and is not even told of the grants that came after its backup.
     if word == State::Unknown || directory.is_revoked() {

@@ -165,7 +165,7 @@ pub(crate) fn sign_in_turn(
 }
 
 /// Whether a ticket may be older than a bundle before it that was queued without the time. That one has signed the
-/// earliest that it can have been, so no recipient could mark the ticket late.
+/// earliest that it can have been, so only the sender can tell that the ticket is late.
 pub(crate) fn may_come_unmarked(
     tx: &mut Transaction,
     SentBundle { dates, .. }: &SentBundle,
@@ -213,7 +213,11 @@ pub(crate) fn follow_correction(s: &mut Sender, correction: Correction) -> Resul
         s.edges.move_and_amend(s.tx, s.directory, (grant, first.seq), |old, dates| {
             let header = Header { expires_at: dates.expires_at, horizon: old.horizon.max(horizon), ..old };
             horizon = header.horizon.max(dates.latest_expiry());
-            if dates.basis == Basis::Ticket { header } else { header.queued_within(dates.signed()) }
+            match dates.basis {
+                Basis::Ticket if old.is_called_late() => header.called_late(),
+                Basis::Ticket => header,
+                _ => header.queued_within(dates.signed()),
+            }
         })?;
     }
     s.lines.look_at_all();
