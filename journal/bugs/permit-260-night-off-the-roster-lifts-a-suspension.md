@@ -1,4 +1,4 @@
-# permit-260: a night off the roster lifts a suspension in a filled mission (open)
+# permit-260: a night off the roster lifts a suspension in a filled mission
 
 **Found by** an independent reviewer of [permit-231](permit-231-sync-lifts-a-suspension.md)'s fix. Rank 1.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The leaving takes the suspension's place. The thief's reservation, zone or lifted exception outlasts it, and brings the phone back. The operators' model forgets a suspension with its record too, so it agrees.
 
-**Why it is open.** No fix has been tried. The suspension has to outlast the leaving, or `suspend --issued-by` has to make each of these an exception.
+**Fix.** The command suspends the key's acts too, and no roster ends that. See [acts and grounds](../acts-and-grounds.md), also for the cost.
 
-**Test.** `test_night_off_the_roster_lifts_a_suspension.py`, which is expected to fail.
+**Tests.** `test_night_off_the_roster_lifts_a_suspension.py` and `model::filled`, both seen to fail without the fix.

@@ -1,4 +1,4 @@
-# permit-261: a thief's lead hides behind a good joining (open)
+# permit-261: a thief's lead hides behind a good joining
 
 **Found by** an independent reviewer of [permit-232](permit-232-thiefs-membership-returns-with-a-leaver.md)'s fix. Rank 2.
 
@@ -6,6 +6,6 @@
 
 **Cause.** A membership that dates from a return keeps the time of the first joining, even where the return gave it another part. The model's `first_by` does the same, so it agrees.
 
-**Why it is open.** No fix has been tried. A return that changes the part has to count as a new joining.
+**Fix.** Who named a member and who made it a lead are kept apart, and a joining by name sets both anew. See [acts and grounds](../acts-and-grounds.md).
 
-**Test.** `test_thiefs_lead_hides_behind_a_good_joining.py`, which is expected to fail.
+**Tests.** `test_thiefs_lead_hides_behind_a_good_joining.py` and `model::filled`.

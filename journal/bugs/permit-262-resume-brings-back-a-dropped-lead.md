@@ -1,4 +1,4 @@
-# permit-262: `resume` brings back a lead whom a roster has dropped (open)
+# permit-262: `resume` brings back a lead whom a roster has dropped
 
 **Found by** an independent reviewer of [permit-231](permit-231-sync-lifts-a-suspension.md)'s fix, which caused it. Rank 2.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The sync passes over a suspended membership where the fill would keep the device. But the fill would keep it only as a member. The model was taught the same rule.
 
-**Why it is open.** No fix has been tried. The sync has to end the lead and keep the suspension, which a change of part now ends.
+**Fix.** A sync passes over nothing. It can, because the suspension now stays with the key's act. See [acts and grounds](../acts-and-grounds.md).
 
-**Test.** `test_resume_brings_back_a_dropped_lead.py`, which is expected to fail.
+**Tests.** `test_resume_brings_back_a_dropped_lead.py` and `model::filled`.

@@ -1,4 +1,4 @@
-# permit-263: a roster ends a joining by name (open)
+# permit-263: a roster ends a joining by name
 
 **Found by** an independent reviewer of [permit-234](permit-234-join-makes-no-exception.md)'s fix. Rank 2.
 
@@ -6,6 +6,8 @@
 
 **Cause.** Since [permit-202](permit-202-roster-never-takes-back.md)'s fix a sync goes by a membership's last issue. A roster's change of part replaces the operator's, in the model too. And a joining that changes no part is still dropped while the mission is not filled.
 
-**Why it is open.** No fix has been tried. Who named a member has to be kept apart from who gave it its part.
+**Fix.** A roster's change of part carries the joining over, and a joining is noted in any mission. See [acts and grounds](../acts-and-grounds.md).
 
-**Test.** `test_roster_ends_a_joining_by_name.py`, which is expected to fail.
+**Tests.** `test_roster_ends_a_joining_by_name.py` and `model::filled`.
+
+**Cost.** `--issued-by` now also hits a membership that the key has only joined again.

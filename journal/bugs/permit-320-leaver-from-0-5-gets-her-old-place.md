@@ -1,4 +1,4 @@
-# permit-320: a leaver from 0.5.0 gets her old place for good (open)
+# permit-320: a leaver from 0.5.0 gets her old place for good
 
 **Found by** an independent tester of the upgrade. Rank 1.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `take_leaving` counts every leaving that 0.5.0 logged together with the roster's as a reservation, whoever had given the place. Her return makes that a reinstatement, which `is_from_roster` passes over. So [permit-202](permit-202-roster-never-takes-back.md)'s fix does not reach her.
 
-**Why it is open.** No fix has been tried. The audit says whether `mission join` ever named her.
+**Fix.** An old reservation counts only if the audit has a `mission join`, `mission move` or `device add` for it, and no later `mission leave`. That entry also gives `--issued-by` its author.
 
-**Test.** `test_leaver_from_0_5_gets_her_old_place_for_good.py`, which is expected to fail.
+**Test.** `test_leaver_from_0_5_gets_her_old_place_for_good.py`.
+
+**Cost and limits.** A sync reads the audit once for each such place. An old joining still counts if a roster had ended it before the mission was filled, and a later roster gave the place again.

@@ -194,7 +194,9 @@ pub(crate) async fn replace_revoked(caller: Caller, Json(new): Json<NewPhones>) 
     };
     caller
         .run(move |desk| {
+            let id = desk.id_for(&request);
             let added: DevicesAdded = desk.ask_once(request)?;
+            desk.note(id.filter(|_| added.unchanged > 0), postern_admin::FirstAnswer::Finished)?;
             desk.conclude(added.members.revocation, false, added).map(Json)
         })
         .await

@@ -173,6 +173,30 @@ impl Cutoff {
         Self { id, words, concerns, request: None }
     }
 
+    /// The devices, edges and missions that a cutoff's words name in full.
+    pub fn targets_in(words: &str) -> Vec<Target> {
+        let subjects = words.split_once(' ').map_or("", |(_verb, rest)| rest).split(", ");
+        let target = |subject: &str| match subject.split(" since ").next()?.split_once(' ')? {
+            ("device", name) => Some(Target::Device { line: 0, name: name.split(" out of ").next()?.into() }),
+            ("edge", ends) => ends.split_once(':').map(|(from, to)| Target::Edge {
+                line: 0,
+                from: from.into(),
+                to: to.into(),
+            }),
+            ("mission", name) => Some(Target::Mission { line: 0, name: name.into() }),
+            _ => None,
+        };
+        // A name may have a comma.
+        let mut whole = Vec::<String>::new();
+        for subject in subjects {
+            match whole.last_mut().filter(|_| target(subject).is_none()) {
+                Some(last) => *last += &format!(", {subject}"),
+                None => whole.push(subject.into()),
+            }
+        }
+        whole.iter().filter_map(|it| target(it)).collect()
+    }
+
     /// For one that a caller has made.
     pub fn within_limits(self) -> Self {
         let concerns = self.concerns.and_then(|it| Concerns::of(&it.devices, &it.missions));

@@ -5,8 +5,11 @@
 //! command that is run again.
 
 use postern_wire::Hash;
+use serde_json::Value;
 
 use crate::{DevicesAdded, EdgesChanged, GrantsAdded, MembersChanged, MissionsSet, Request, Response};
+
+const BRIEFLY_LISTED_MAX: usize = 32;
 
 impl Request {
     /// If its answer counts changes, a [`crate::Reply::Part`] then brings those counts before any is logged.
@@ -14,17 +17,23 @@ impl Request {
         self.wants_plan().into_iter().for_each(|wanted| *wanted = true);
     }
 
-    /// The same for every run of one command. `None` unless it asks for a plan.
+    /// The same for every run of one command. `None` unless it asks for a plan or has had a preview.
     pub fn gist(&mut self) -> Option<Hash> {
-        let mut gist = self.wants_plan().is_some_and(|wanted| *wanted).then(|| self.clone())?;
+        let is_previewed = self.shown().is_some_and(|it| it.is_some());
+        let mut gist =
+            self.wants_plan().is_some_and(|wanted| *wanted || is_previewed).then(|| self.clone())?;
         gist.set_id(Default::default());
-        match &mut gist {
-            Self::AddGrants(it) => it.shown = None,
-            Self::ChangeMembers(it) => it.shown = None,
-            Self::SyncRoster(it) => it.shown = None,
-            _ => {}
-        }
+        gist.shown().into_iter().for_each(|it| *it = None);
         Some(Hash::of(&[&gist.into_frames().concat()]))
+    }
+
+    fn shown(&mut self) -> Option<&mut Option<Hash>> {
+        match self {
+            Self::AddGrants(it) => Some(&mut it.shown),
+            Self::ChangeMembers(it) => Some(&mut it.shown),
+            Self::SyncRoster(it) => Some(&mut it.shown),
+            _ => None,
+        }
     }
 
     /// `None` for a request that has no plan.
@@ -49,6 +58,37 @@ impl Plan {
         if size(&plan) > self.0.as_ref().map(size).unwrap_or_default() {
             self.0 = Some(plan);
         }
+    }
+
+    /// Whether it makes a revocation, and so may be pending for long.
+    pub fn needs_commit(&self) -> bool {
+        let edges = |it: &EdgesChanged| it.ended + it.reopened;
+        let members = |it: &MembersChanged| it.left + it.kept_out + edges(&it.edges) > 0;
+        match &self.0 {
+            Some(Response::MembersChanged(it)) => members(it),
+            Some(Response::DevicesAdded(it)) => members(&it.members),
+            Some(Response::MissionsSet(it)) => edges(&it.edges) > 0,
+            Some(Response::GrantsAdded(it)) => it.regranted + it.withdrawn + it.shortened > 0,
+            _ => false,
+        }
+    }
+
+    /// With all of its counts, and the starts of its lists.
+    pub fn to_brief_json(&self) -> String {
+        fn shorten(value: &mut Value) {
+            match value {
+                Value::Array(all) => all.truncate(BRIEFLY_LISTED_MAX),
+                Value::Object(fields) => fields.values_mut().for_each(shorten),
+                _ => {}
+            }
+        }
+        let mut value = serde_json::to_value(&self.0).unwrap_or_default();
+        shorten(&mut value);
+        value.to_string()
+    }
+
+    pub fn from_json(json: &str) -> Self {
+        Self(serde_json::from_str(json).unwrap_or_default())
     }
 
     /// The last attempt's answer, with the counts of the whole request.

@@ -133,6 +133,8 @@ pub enum FirstAnswer {
     /// The revocation with this number had done it all.
     DoneBy(u64),
     Refused(String),
+    /// It has done all that there was to do then, and has left some names as they were.
+    Finished,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -16,7 +16,7 @@ import pytest
 from harness.command import need
 
 
-@pytest.mark.open_bug("permit-217")
+@pytest.mark.bug("permit-217")
 def test_an_audit_entry_stays_as_it_was(net, control):
     net.import_devices("ana,harbour", "ben,harbour", "cy,harbour", "dan,ridge")
     net.op("mission", "move", "harbour", "ridge", "cy", "--yes")

@@ -117,7 +117,7 @@ def test_a_leavings_counts_are_told_until_its_commit_is(net, control):
     assert [api.must("/v1/memberships", leaving)["left"] for _ in range(2)] == [1, 0]
 
 
-@pytest.mark.open_bug("permit-212")
+@pytest.mark.bug("permit-212")
 def test_a_leavings_counts_outlast_the_leader(net, control):
     net.team("hq", "ana", "ben")
     api, leaving = Server(net), ANA | {"leave": "ridge"}
@@ -152,7 +152,7 @@ def test_a_reused_key_is_not_called_committed_while_the_new_phones_relays_are_un
     assert api.call("/v1/revoke", ANA, KEY)[1].get("code") == "refused"
 
 
-@pytest.mark.open_bug("permit-251")
+@pytest.mark.bug("permit-251")
 def test_a_replacement_that_found_no_revoked_phone_is_not_done_by_its_late_repeat(net, control):
     net.pair("hq", "ana")
     api = Server(net)

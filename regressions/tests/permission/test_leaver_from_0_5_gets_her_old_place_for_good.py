@@ -34,7 +34,7 @@ def history(deploy, before, after):
     return net
 
 
-@pytest.mark.open_bug("permit-320")
+@pytest.mark.bug("permit-320")
 def test_a_rehired_leaver_does_not_lead_again(deploy, control):
     """Control: she leaves after the upgrade."""
     rosters = [(*PLAIN, "ana,alerts,south,yes,E93"), OTHERS, PLAIN, PLAIN]
@@ -43,7 +43,7 @@ def test_a_rehired_leaver_does_not_lead_again(deploy, control):
     assert not order_gets_to(net, "ana", "alerts", "ben")
 
 
-@pytest.mark.open_bug("permit-320")
+@pytest.mark.bug("permit-320")
 def test_a_roster_ends_the_place_of_one_who_was_once_off_it(deploy, control):
     """Control: she was never off the roster."""
     listed = (*PLAIN, "ana,alerts,south,,E93")

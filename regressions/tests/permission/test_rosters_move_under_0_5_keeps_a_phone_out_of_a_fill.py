@@ -18,7 +18,7 @@ OTHERS = ("device,mission,zone", "hq,base,north", "ben,staff,north")
 MOVED = (*OTHERS, "ana,ridge,north")
 
 
-@pytest.mark.open_bug("permit-321")
+@pytest.mark.bug("permit-321")
 def test_a_fill_takes_in_one_whom_an_old_roster_had_moved(deploy, control):
     """Control: she is moved after the upgrade."""
     net = deploy(released("0.5.0"), partitions=8)

@@ -22,7 +22,7 @@ from harness.missions import time_of_loss, undo_key
 DAY = 86_400
 
 
-@pytest.mark.open_bug("permit-215")
+@pytest.mark.bug("permit-215")
 def test_issued_by_closes_a_rule_from_before_the_upgrade(deploy, control):
     net = deploy(released("0.4.0"), partitions=8)
     net.add("ana", "eve")

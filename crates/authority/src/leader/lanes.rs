@@ -26,16 +26,20 @@ pub(super) enum Lane {
     Paused,
     /// The same, once a change of members has logged a part. Tending then knows which devices it is yet to change.
     Regrouping,
+    /// A sync that has overtaken that, and for which it waits. The sync only takes away, and then enters its own lane.
+    Ahead,
     /// [`Self::Missions`] and [`Self::Grants`] at once, for grants between a mission's members.
     MissionGrants,
     /// [`Self::Missions`], ahead of the requests that give way.
     Overtaking,
     /// [`Self::Missions`], ahead of [`Self::Regrouping`]: for what gives as well as takes.
     Moving,
+    /// [`Self::GrantSync`], ahead of [`Self::Regrouping`].
+    Withdrawing,
 }
 
 /// The rest are only ways into these.
-const KEPT: usize = Lane::Regrouping as usize + 1;
+const KEPT: usize = Lane::Ahead as usize + 1;
 
 /// Holds lanes until it is dropped.
 #[derive(Default)]
@@ -99,12 +103,31 @@ impl Lane {
 }
 
 impl Place {
+    pub(super) fn is_ahead(&self) -> bool {
+        self.tokens[Lane::Ahead as usize].is_some()
+    }
+
     pub(super) fn take_roster(&mut self) -> Option<Arc<()>> {
         self.tokens[Lane::Roster as usize].take()
     }
 }
 
 impl Lanes {
+    /// For a request that has just come.
+    pub(super) fn admit(&mut self, lane: Lane, state: &State, log: &Proposer) -> Option<Place> {
+        let ahead = match lane {
+            _ if self.is_clear(Lane::Regrouping, log) || self.jobs().next().is_none() => None,
+            Lane::Roster => Some(Lane::Moving),
+            Lane::GrantSync => Some(Lane::Withdrawing),
+            _ => None,
+        };
+        let mut place = self.enter(ahead.unwrap_or(lane), state, log)?;
+        if ahead.is_some() {
+            self.take(Lane::Ahead, &mut place);
+        }
+        Some(place)
+    }
+
     pub(super) fn enter(&mut self, lane: Lane, state: &State, log: &Proposer) -> Option<Place> {
         use Lane::*;
         // An import goes on being issued after its request, or its leader, is gone.
@@ -114,10 +137,11 @@ impl Lanes {
         let (awaited, taken): (&[_], &[_]) = match lane {
             Overtaking => (&[Missions], &[Missions]),
             Moving => (&[Missions, Paused], &[Missions]),
-            Missions | Paused | Regrouping => (&[Missions, Paused, Regrouping], &[Missions]),
+            Missions | Paused | Regrouping | Ahead => (&[Missions, Paused, Regrouping], &[Missions]),
             Roster => (&[Missions, Paused, Regrouping, Roster], &[Missions, Roster]),
             Grants => (&[Missions, Paused, Regrouping, Roster, GrantSync], &[Grants]),
             MissionGrants => (&[Missions, Paused, Regrouping, Roster, GrantSync], &[Missions, Grants]),
+            Withdrawing => (&[Missions, Paused, GrantSync, Grants], &[GrantSync]),
             GrantSync if issued < activated => return None,
             GrantSync => (&[Missions, Paused, Regrouping, Roster, GrantSync, Grants], &[GrantSync]),
         };
@@ -152,9 +176,10 @@ impl Lanes {
 
     /// Returns whether the place has all that it had before it gave way.
     pub(super) fn go_on(&mut self, place: &mut Place, log: &Proposer) -> bool {
-        let paused = &mut place.tokens[Lane::Paused as usize..];
+        let is_overtaken = place.is_regrouping && !place.is_ahead() && !self.is_clear(Lane::Ahead, log);
+        let paused = &mut place.tokens[Lane::Paused as usize..=Lane::Regrouping as usize];
         if paused.iter().any(Option::is_some) {
-            if !self.is_clear(Lane::Missions, log) {
+            if is_overtaken || !self.is_clear(Lane::Missions, log) {
                 return false;
             }
             paused.fill(None);

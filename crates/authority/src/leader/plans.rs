@@ -1,14 +1,18 @@
 //! What changes have set out to do, until their operators have heard that they are done.
 //!
 //! A command that is run again after *pending* finds nothing left to do. Its answer has the counts of its first run.
+//! A plan that needs a commit or has had a preview is in the log too, for the next leader.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use postern_admin::{Plan, Response};
-use postern_wire::{BootTime, Hash};
+use postern_wire::{Hash, Time, pb};
 
-use crate::state::OperatorIndex;
+use super::proposer::Proposer;
+use super::turn::Turn;
+use crate::proto::Proto;
+use crate::state::{Change, OperatorIndex, State};
 
 /// The next day's sync of the same file is no repeat.
 const REPEATS_WITHIN: Duration = Duration::from_secs(3600);
@@ -17,51 +21,131 @@ const PLANS_MAX: usize = 256;
 /// Who asks, and a hash of the request and its rows.
 pub(crate) type Gist = (OperatorIndex, Hash);
 
+/// Absent until the log's have been read.
 #[derive(Default)]
-pub(crate) struct Plans(BTreeMap<Gist, Unheard>);
+pub(crate) struct Plans(Option<BTreeMap<Gist, Unheard>>);
 
 #[derive(Default)]
 struct Unheard {
     plan: Plan,
-    asked_at: BootTime,
+    asked_at: Time,
+    shown: Option<Hash>,
+    is_logged: bool,
     /// Once it is answered, the revocation that its operator has yet to see committed.
     awaits: Option<u64>,
 }
 
+impl Unheard {
+    fn read(state: &State, noted: &pb::PlanDossier) -> Option<(Gist, Self)> {
+        let issue = noted.issue.as_ref()?;
+        let (by, plan) = (state.operators.by_id(&issue.issuer), Plan::from_json(&noted.answer));
+        let is_own =
+            |it: &u64| plan.needs_commit() && state.revocations.get(*it).is_some_and(|it| it.issue.by == by);
+        let awaits = Some(noted.next_revocation).filter(is_own);
+        let shown = Hash::parse(&noted.shown).ok();
+        Some((
+            (by, Hash::parse(&noted.gist).ok()?),
+            Self { plan, asked_at: Time(issue.at), shown, is_logged: true, awaits },
+        ))
+    }
+
+    /// For as long as it is pending, and for a while after that.
+    fn may_be_repeated(&self, state: &State, now: Time) -> bool {
+        let awaited = self.awaits.and_then(|it| state.revocations.get(it));
+        now - awaited.map_or(self.asked_at, |it| it.committed_at.unwrap_or(now).max(self.asked_at))
+            < REPEATS_WITHIN
+    }
+}
+
 impl Plans {
-    pub(crate) fn note(&mut self, gist: Gist, plan: Response, now: BootTime) {
-        self.0.retain(|_, it| now - it.asked_at < REPEATS_WITHIN);
-        if self.0.len() >= PLANS_MAX
-            && let Some((&oldest, _)) = self.0.iter().min_by_key(|(_, it)| it.asked_at)
+    fn all(&mut self, state: &State) -> &mut BTreeMap<Gist, Unheard> {
+        self.0.get_or_insert_with(|| state.noted_plans().filter_map(|it| Unheard::read(state, it)).collect())
+    }
+
+    pub(super) fn note(
+        &mut self,
+        (turn, log): (&Turn, &mut Proposer),
+        gist: Gist,
+        plan: Response,
+        shown: Option<Hash>,
+        now: Time,
+    ) {
+        let (state, all) = (turn.state, self.all(turn.state));
+        all.retain(|_, it| it.may_be_repeated(state, now));
+        if all.len() >= PLANS_MAX
+            && let Some((&oldest, _)) = all.iter().min_by_key(|(_, it)| it.asked_at)
         {
-            self.0.remove(&oldest);
+            all.remove(&oldest);
         }
-        let unheard = self.0.entry(gist).or_default();
+        let unheard = all.entry(gist).or_default();
         unheard.plan.hear(plan);
-        unheard.asked_at = now;
+        let is_news = (shown.is_some() && shown != unheard.shown)
+            || (unheard.plan.needs_commit() && !unheard.is_logged);
+        (unheard.asked_at, unheard.shown) = (now, shown.or(unheard.shown));
+        if is_news {
+            unheard.is_logged = true;
+            let noted = pb::PlanDossier {
+                gist: gist.1.to_bytes(),
+                issue: Some(pb::Issue { issuer: state.operators.id(gist.0).to_bytes(), at: now.0 }),
+                shown: unheard.shown.map(|it| it.to_bytes()).unwrap_or_default(),
+                next_revocation: state.revocations.latest() + 1,
+                answer: unheard.plan.to_brief_json(),
+            };
+            log.propose(turn.now, vec![Change::NotePlan(Proto(noted))]);
+        }
+    }
+
+    /// When the request last set out with that preview.
+    pub(super) fn begun_at(
+        &mut self,
+        state: &State,
+        gist: Gist,
+        shown: Option<Hash>,
+        now: Time,
+    ) -> Option<Time> {
+        let unheard = self.all(state).get(&gist)?;
+        (unheard.shown == shown && unheard.may_be_repeated(state, now)).then_some(unheard.asked_at)
     }
 
     /// Gives an answer the counts of all its runs.
-    pub(crate) fn complete(&mut self, gist: Gist, answer: Response, committed: u64) -> Response {
-        let Some(unheard) = self.0.remove(&gist) else { return answer };
-        let awaits = match &answer {
+    pub(super) fn complete(
+        &mut self,
+        (turn, log): (&Turn, &mut Proposer),
+        gist: Gist,
+        answer: Response,
+    ) -> Response {
+        let Some(unheard) = self.all(turn.state).get_mut(&gist) else { return answer };
+        unheard.awaits = match &answer {
             Response::MembersChanged(it) => it.revocation,
             Response::MissionsSet(it) => it.revocation,
             Response::GrantsAdded(it) => it.revocation,
             Response::DevicesAdded(it) => it.members.revocation,
             _ => None,
         };
-        if awaits > Some(committed) {
-            self.0.insert(gist, Unheard { plan: unheard.plan.clone(), awaits, ..unheard });
+        let whole = unheard.plan.clone().complete(answer);
+        if unheard.awaits <= Some(turn.state.revocations.committed()) {
+            self.forget((turn, log), gist);
         }
-        unheard.plan.complete(answer)
+        whole
     }
 
-    pub(crate) fn note_commit_heard(&mut self, operator: OperatorIndex, number: u64) {
-        self.0.retain(|(owner, _), it| (*owner, it.awaits) != (operator, Some(number)));
+    pub(super) fn note_commit_heard(
+        &mut self,
+        (turn, log): (&Turn, &mut Proposer),
+        operator: OperatorIndex,
+        number: u64,
+    ) {
+        let heard =
+            self.all(turn.state).iter().filter(|(gist, it)| (gist.0, it.awaits) == (operator, Some(number)));
+        for gist in Vec::from_iter(heard.map(|(gist, _)| *gist)) {
+            self.forget((turn, log), gist);
+        }
     }
 
-    pub(crate) fn forget(&mut self, gist: Gist) {
-        self.0.remove(&gist);
+    pub(super) fn forget(&mut self, (turn, log): (&Turn, &mut Proposer), gist: Gist) {
+        if self.all(turn.state).remove(&gist).is_some_and(|it| it.is_logged) {
+            let heard = pb::PlanDossier { gist: gist.1.to_bytes(), ..Default::default() };
+            log.propose(turn.now, vec![Change::NotePlan(Proto(heard))]);
+        }
     }
 }

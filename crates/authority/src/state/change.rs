@@ -300,6 +300,7 @@ pub(crate) enum Change {
     Settle(Vec<Stamp>),
     /// The time has stepped forward, so grants that tell senders on release 0.4.0 of a revocation's time are issued again.
     RedateRegrants,
+    NotePlan(Proto<pb::PlanDossier>),
 }
 
 impl Change {

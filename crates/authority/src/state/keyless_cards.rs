@@ -11,7 +11,7 @@ use postern_wire::{DeviceId, Hash, PublicKey, RelayId, RequestId, Time, pb};
 
 use super::State;
 use super::audit::is_adoption;
-use super::directory::{Rule, Setback};
+use super::directory::{Rearrangement, Rule, Setback};
 use super::operators::{Issue, Operator, OperatorIndex};
 use super::roster::{Duty, Relay};
 
@@ -19,6 +19,7 @@ impl State {
     pub(super) fn add_to_audit(&mut self, entry: &AuditEntry, request: Option<RequestId>) {
         let revocation = request.and_then(|request| self.revocations.number_of(request));
         let index = self.audit.entries.push(AuditEntry { revocation, ..entry.clone() });
+        self.directory.sync_dates.take(&entry.action, entry.at);
         self.witness_entry(index, request);
     }
 
@@ -50,16 +51,27 @@ impl State {
         self.witness_operator(index);
     }
 
+    fn rule_dossier(&self, mission: &str) -> Option<&pb::MissionDossier> {
+        let card = self.directory.keyless_card(self.card_id(b"postern/1/mission-id", mission))?;
+        if let Some(Kind::Mission(rule)) = &card.dossier.0.kind { Some(rule) } else { None }
+    }
+
+    /// Whether [`Self::talk_issue`] can be relied on.
+    pub(crate) fn is_talk_traced(&self, mission: &str) -> bool {
+        self.rule_dossier(mission).is_some_and(|it| it.is_talk_traced)
+    }
+
     /// Who last said who may talk in the mission. A later end does not vouch for that.
     pub(crate) fn talk_issue(&self, mission: &str) -> Option<Issue> {
-        let card = self.directory.keyless_card(self.card_id(b"postern/1/mission-id", mission))?;
-        let Some(Kind::Mission(rule)) = &card.dossier.0.kind else { return None };
+        let rule = self.rule_dossier(mission)?;
         let (by, at) =
             rule.talk_issue.as_ref().map_or((&rule.issuer, rule.issued_at), |it| (&it.issuer, it.at));
         Some(Issue { by: self.operators.by_id(by), at: Time(at) })
     }
 
-    pub(super) fn set_rule(&mut self, name: &Arc<str>, rule: Rule, fill: Option<Fill>, keeps_talk: bool) {
+    pub(super) fn set_rule(&mut self, name: &Arc<str>, rule: Rule, change: &Rearrangement) {
+        let (fill, keeps_talk) = (change.fill_of(name), change.keeps_talk_issue);
+        let is_talk_traced = !change.ignores_fills && (!keeps_talk || self.is_talk_traced(name));
         let talk_issue = self.talk_issue(name).filter(|it| keeps_talk && *it != rule.issue);
         let mission = self.directory.set_rule(name, rule);
         fill.into_iter().for_each(|fill| self.directory.set_fill(mission, fill));
@@ -71,6 +83,7 @@ impl State {
             talk: TALKS.iter().position(|listed| *listed == rule.talk).unwrap_or_default() as u32,
             fill: missions.is_filled(mission).then(|| missions.fill(mission).to_string()),
             until: rule.until.map(|until| until.0),
+            is_talk_traced,
             term_ms: rule.term.as_millis() as u64,
             issuer: self.operators.id(rule.issue.by).to_bytes(),
             issued_at: rule.issue.at.0,
@@ -237,7 +250,9 @@ impl State {
                 self.directory.dates.adopt(step);
                 Some(())
             }
-            Some(Kind::Lag(_) | Kind::Offset(_) | Kind::Answer(_) | Kind::Grounds(_)) => Some(()),
+            Some(Kind::Lag(_) | Kind::Offset(_) | Kind::Answer(_) | Kind::Grounds(_) | Kind::Plan(_)) => {
+                Some(())
+            }
             Some(Kind::LeftMission(name)) => {
                 self.directory.adopt_mission(name);
                 Some(())
@@ -270,6 +285,7 @@ impl State {
         }
         let request = RequestId::parse(&dossier.request).ok();
         let revocation = request.and_then(|request| self.revocations.number_of(request));
+        self.directory.sync_dates.take(&dossier.action, Time(dossier.at));
         self.audit.adopt(id, dossier, revocation);
         if let Some(number) = revocation.filter(|_| dossier.by_operator) {
             self.revocations.set_reason(number, &dossier.reason);

@@ -19,6 +19,7 @@ mod keys;
 mod measures;
 mod operators;
 mod people;
+mod plans;
 pub(crate) mod released;
 mod restore;
 mod restrict;
@@ -190,6 +191,7 @@ impl State {
         let mut revocations = Revocations::open(image.revocations, image.recovered_revocations);
         revocations.testimony_parts = image.version_4.testimony_parts;
         let mut directory = Directory::open(image.directory, image.directory_additions, &keys.names);
+        audit.as_logged().for_each(|it| directory.sync_dates.take(&it.action, it.at));
         directory.dates = image.version_4.dates;
         directory.versions_read = image.version_5.versions_read;
         directory.ruled_anew = image.version_5.ruled_anew;
@@ -435,7 +437,9 @@ impl State {
             Change::SetOperator(operator) => self.set_operator(operator, &[]),
             Change::SetLimitedOperator(operator, missions) => self.set_operator(operator, missions),
             Change::Regroup(moves, issue) => directory.regroup(moves, *issue),
-            Change::SetRule(mission, rule) => self.set_rule(mission, *rule, None, false),
+            Change::SetRule(mission, rule) => {
+                self.set_rule(mission, *rule, &Rearrangement::default().ignoring_fills())
+            }
             Change::FollowRules { devices, now } => {
                 devices.iter().for_each(|device| directory.follow_rules(*device, *now))
             }
@@ -511,6 +515,7 @@ impl State {
             Change::BoundBlindDates { by } => self.bound_blind_dates(*by),
             Change::NoteAnswer(key, request, answer) => self.note_answer(*key, *request, &answer.0),
             Change::RedateRegrants => directory.redate_regrants(),
+            Change::NotePlan(plan) => self.note_plan(&plan.0),
             Change::NoteGap(gap) => self.note_lag(gap.dossier(true)),
             Change::SetUtcOffset { at, offset, founded_at } => self.set_utc_offset(*at, *offset, *founded_at),
             Change::NoteLeavers(notes) => {

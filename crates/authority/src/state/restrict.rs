@@ -101,7 +101,7 @@ impl State {
         order.measures.extend(difference.measures(&self.directory).into_iter().map(Proto));
         for (mission, rule) in &change.rules {
             self.note_new_end(mission, rule.until, order.issue);
-            self.set_rule(mission, *rule, change.fill_of(mission), change.keeps_talk_issue);
+            self.set_rule(mission, *rule, change);
             if change.fill_of(mission).is_some() && !change.ignores_fills {
                 self.note_fill(mission, order.issue);
             }

@@ -231,7 +231,6 @@ fn edges(rig: &mut Rig, state: GrantState) -> BTreeMap<(String, String), GrantId
 }
 
 #[test]
-#[should_panic(expected = "permit-252")]
 fn a_repeat_finishes_a_previewed_roster_that_is_half_done() {
     let mut rig = Rig::new(1);
     ask!(rig, eight_missions(false) => DevicesAdded);
@@ -251,7 +250,7 @@ fn a_repeat_finishes_a_previewed_roster_that_is_half_done() {
     rig.await_ready();
     let repeat = rig.send(rig.operator, sync);
     let Some(Step::Finished(answer)) = rig.answer(repeat, seconds(120)) else { panic!("no answer") };
-    assert!(!answer.is_err_and(|it| it.message.contains("changed since the preview")), "permit-252");
+    answer.expect("permit-252");
 }
 
 #[test]

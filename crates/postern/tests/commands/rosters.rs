@@ -173,7 +173,11 @@ fn a_sync_that_loses_its_leader_after_a_part_is_not_called_done_and_a_repeat_los
         admin.ask(Request::SyncRoster(SyncRoster { dry_run: true, ..request.clone() })).unwrap();
     let request = Request::SyncRoster(SyncRoster { shown: Some(preview.members.fingerprint), ..request });
     let cut = admin.ask_watching::<DevicesAdded>(request, |done, _| {
-        leader.take_if(|_| done > 0).into_iter().for_each(|it| desk.cluster().kill(&it.name).unwrap())
+        if let Some(leader) = leader.take_if(|_| done > 0) {
+            desk.cluster().kill(&leader.name).unwrap();
+            // With no other change in between, the client's own repeat would finish it.
+            desk.json("mission set spare --talk all --timeout 5m");
+        }
     });
     let error = cut.unwrap_err();
     assert!(error.exit_code() == 3 && error.message.contains("may be done in part"), "{error:?}");

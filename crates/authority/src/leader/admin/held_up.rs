@@ -1,7 +1,7 @@
 //! Whose marks keep deliveries closed once the log is whole, and who may give them up.
 
 use postern_admin::limits::LISTED_MAX;
-use postern_admin::{Cutoff, Error, ErrorKind, Response, Role};
+use postern_admin::{AuditEntry, Cutoff, Error, ErrorKind, Response, Role};
 use postern_wire::RequestId;
 
 use super::session::call::{Call, Outcome, done, when};
@@ -10,6 +10,9 @@ use super::session::scope::Scope;
 use crate::leader::reign::Reign;
 use crate::leader::turn::Turn;
 use crate::state::{Mark, OperatorIndex, ROOT_OPERATOR, State};
+
+const GIVING_UP: &str = "authority resume-deliveries";
+const WITHOUT: &str = "without: ";
 
 /// Call it before any request of the turn is served. Keys and missions are then as they were when the marks were set.
 pub(super) fn judge(turn: &Turn, reign: &mut Reign) {
@@ -80,8 +83,7 @@ fn give_up(call: &mut Call, agreed: &[RequestId]) -> Outcome {
                        root key can give it up";
         return Err(Error::new(ErrorKind::Forbidden, message));
     }
-    let audit =
-        |mark: &&Mark| call.audit("authority resume-deliveries", format!("without: {}", mark.cutoff().words));
+    let audit = |mark: &&Mark| call.audit(GIVING_UP, format!("{WITHOUT}{}", mark.cutoff().words));
     let names = Vec::from_iter(marks.iter().map(|mark| mark.name()));
     call.log(marks.iter().map(audit).collect(), move |call| {
         // No relay is fed the audit entries while any mark is left.
@@ -89,6 +91,11 @@ fn give_up(call: &mut Call, agreed: &[RequestId]) -> Outcome {
         call.reign.lift_brake(call.turn, |mark| names.contains(&mark.name()));
         when(|call| call.reign.is_brake_settled(), |call| list(call.state()))
     })
+}
+
+/// The words of the request that an entry gives up.
+pub(super) fn given_up_by(entry: &AuditEntry) -> Option<&str> {
+    entry.subject.strip_prefix(WITHOUT).filter(|_| entry.action == GIVING_UP)
 }
 
 fn list(state: &State) -> Outcome {

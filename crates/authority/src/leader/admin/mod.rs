@@ -257,7 +257,7 @@ impl Session {
                 None => Phase::Parked(request),
             };
         }
-        match Lane::of(&request).map(|lane| reign.lanes.enter(lane, turn.state, &reign.log)) {
+        match Lane::of(&request).map(|lane| reign.lanes.admit(lane, turn.state, &reign.log)) {
             Some(None) => {
                 self.so_far.reassurance.give(turn, link);
                 self.phase = Phase::Parked(request);
@@ -349,7 +349,7 @@ impl Session {
             }
             Ok(Step::Done(mut response)) => {
                 if let Some(gist) = self.so_far.gist {
-                    *response = reign.plans.complete(gist, *response, turn.state.revocations.committed());
+                    *response = reign.plans.complete((turn, &mut reign.log), gist, *response);
                 }
                 self.answer(turn, reign, link, turn.state.steps.encode(&Reply::Done(*response)))
             }
@@ -368,7 +368,7 @@ impl Session {
         let (error, awaits_log) = std::mem::take(&mut self.hold).fail(turn, reign, error);
         self.so_far.is_proven &= !awaits_log;
         if let Some(gist) = self.so_far.gist.filter(|_| error.kind != ErrorKind::Unavailable) {
-            reign.plans.forget(gist);
+            reign.plans.forget((turn, &mut reign.log), gist);
         }
         if let Some(deed) =
             self.deed.take_if(|_| matches!(error.kind, ErrorKind::Forbidden | ErrorKind::Refused))

@@ -7,7 +7,7 @@
 use postern_admin::Fill;
 use postern_wire::{MissionTag, Time};
 
-use super::holds::Dropout;
+use super::holds::{Dropout, Leaving};
 use super::*;
 
 /// Relays stop a mission's orders for as long as a leaving stands. So any leaving keeps a name out of a filled mission.
@@ -21,8 +21,9 @@ pub(super) enum Bar {
 
 impl Leavings<'_> {
     pub(super) fn bar(self, device: DeviceIndex, mission: MissionTag) -> Option<Bar> {
+        let is_by_roster = |it: Leaving| !it.is_confirmed && self.directory.sync_dates.contains(it.since);
         match self.standing(device, mission) {
-            Some(leaving) if leaving.is_exception => Some(Bar::UntilNamed),
+            Some(leaving) if leaving.is_exception && !is_by_roster(leaving) => Some(Bar::UntilNamed),
             Some(_) if self.holds.is_suspended(self.phones(device), mission) => None,
             Some(_) => Some(Bar::UntilReadmitted),
             None => (self.dropout(device, mission) == Some(Dropout::Out)).then_some(Bar::UntilReadmitted),
@@ -49,11 +50,28 @@ impl Leavings<'_> {
         self.is_leaver(device) && self.standing(device, mission).is_some_and(|it| it.is_reservation)
     }
 
-    /// Whether the membership dates from a return with such a reservation, whose grounds no card has noted.
-    pub(crate) fn is_reinstated(self, device: DeviceIndex, membership: &Membership) -> bool {
-        let mission = self.missions.tag(membership.mission);
-        self.phones(device)
-            .any(|phone| self.holds.reinstated.get(&(phone, mission)) == Some(&membership.issue.at))
+    /// Whether the name has a reservation from before release 0.6.0, or its membership dates from a return with one.
+    pub(crate) fn was_reserved_by_release(self, device: DeviceIndex, mission: MissionIndex) -> bool {
+        let tag = self.missions.tag(mission);
+        match self.missions.membership(device, mission) {
+            Some(own) => {
+                self.phones(device).any(|it| self.holds.reinstated.get(&(it, tag)) == Some(&own.issue.at))
+            }
+            None => {
+                self.has_reservation(device, tag)
+                    && self.standing(device, tag).is_some_and(|it| it.is_exception)
+            }
+        }
+    }
+
+    /// All of those in filled missions.
+    pub(crate) fn reserved_by_release(self) -> impl Iterator<Item = (DeviceIndex, MissionIndex)> {
+        let all = self.holds.leavings().chain(self.holds.reinstated.keys().copied());
+        let filled =
+            all.filter(move |it| self.missions.is_filled_by_tag(it.1)).filter_map(move |(phone, tag)| {
+                Some((self.devices.holder(self.devices.by_id(phone)?), self.missions.by_tag(tag)?))
+            });
+        filled.filter(move |it| self.was_reserved_by_release(it.0, it.1))
     }
 
     /// Of the phone's name, whether or not a membership is on record.

@@ -224,7 +224,9 @@ impl Holds {
                     has_led: measure.were_leads,
                     is_half_of_move: measure.is_half_of_move,
                     is_exception,
-                    is_confirmed: false,
+                    is_confirmed: is_exception
+                        && self.leavings.contains_key(&membership)
+                        && !self.suspensions.contains(&membership),
                     is_reservation: kind == LeavingKind::Reservation || (is_exception && is_with_roster),
                 };
                 self.last_moves.insert(membership.0, at);

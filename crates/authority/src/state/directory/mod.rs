@@ -37,6 +37,7 @@ mod records;
 mod restrict;
 mod rules;
 mod suspensions;
+mod sync_dates;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -79,6 +80,7 @@ pub(crate) struct Directory {
     missions: Missions,
     holds: Holds,
     rezonings: Rezonings,
+    pub(super) sync_dates: sync_dates::SyncDates,
     pub imports: Imports,
     pub(super) joinings: Joinings,
     pub(super) dates: Dates,
@@ -119,6 +121,7 @@ impl Directory {
         added.keyless.values().for_each(|card| rezonings.take(&card.dossier.0));
         Self {
             rezonings,
+            sync_dates: Default::default(),
             history,
             grants,
             missions,

@@ -38,6 +38,8 @@ pub(crate) struct Outlook {
     is_roster: bool,
     /// Whether relays will be told of all that the request does to filled missions.
     follows_fills: bool,
+    /// As in the [`Rearrangement`]. No fill then takes back anyone who has left.
+    ignores_fills: bool,
 }
 
 impl Outlook {
@@ -61,6 +63,7 @@ impl Outlook {
             undecided: BTreeSet::new(),
             is_roster: false,
             follows_fills: false,
+            ignores_fills: false,
         }
     }
 
@@ -92,6 +95,7 @@ impl Outlook {
             undecided: change.undecided.clone(),
             is_roster: change.filling.is_roster,
             follows_fills: !change.ignores_fills,
+            ignores_fills: change.ignores_fills,
             ..Self::unchanged()
         };
         for (device, zone) in &change.filling.zones {
@@ -263,6 +267,7 @@ impl Outlook {
             && !self.leavings.contains(&(device, mission))
             && directory.leavings().bar(device, directory.missions().tag(mission)).is_none_or(|bar| {
                 bar == Bar::UntilReadmitted
+                    && !self.ignores_fills
                     && (self.readmitted.contains(&device) || self.fills.contains_key(&mission))
             })
     }

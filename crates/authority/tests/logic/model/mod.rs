@@ -242,3 +242,9 @@ fn play_seeds(play: fn(u64, &mut String)) {
         panic!("of the seeds {:?}, these disagree: {}. The shortest is {shortest}", seeds(), all.join(", "));
     }
 }
+
+#[test]
+fn a_resumption_that_lifted_nothing_is_no_suspension_of_its_mission() {
+    play(Dice::eventful(300_577), 300_577, &mut String::new());
+    play(Dice::new(301_099), 301_099, &mut String::new());
+}

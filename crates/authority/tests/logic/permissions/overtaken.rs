@@ -2,6 +2,9 @@
 
 use postern_wire::LinkId;
 
+use postern_wire::pb::MeasureKind;
+
+use super::huge_rule::count;
 use super::huge_rule::{MEMBERS, huge_mission};
 use super::jobs::{begin, by_key, count_closed, everyone, finish, opened_by_key};
 use super::*;
@@ -144,12 +147,55 @@ fn a_move_waits_for_a_change_of_members_only_if_that_changes_its_device() {
 }
 
 #[test]
-#[should_panic(expected = "permit-140")]
 fn a_sync_of_grants_overtakes_a_change_of_members() {
     let mut rig = huge_mission();
     rig.grant(&[("hq", "ana"), ("hq", "ben")]);
     let long = begin(&mut rig, everyone(Some("huge"), Some(("dam", false))));
     let sync = rig.sync_of(grant_rows(&[("hq", "ben")]));
-    let withdrawal = ask!(rig, sync => GrantsAdded).revocation.unwrap();
-    assert!(withdrawal < finish(&mut rig, long), "permit-140");
+    let short = rig.send(rig.operator, sync);
+    let (closed_by, last) = (number_that_closes(&mut rig, "hq", "ana"), finish(&mut rig, long));
+    assert!(closed_by < last, "permit-140");
+    let Some(Step::Finished(Ok(Response::GrantsAdded(done)))) = rig.answer(short, seconds(60)) else {
+        panic!()
+    };
+    assert!(done.withdrawn == 1 && done.revocation.is_some());
+    assert!(!rig.is_open("hq", "ana") && rig.is_open("hq", "ben"));
+}
+
+fn number_that_closes(rig: &mut Rig, from: &str, to: &str) -> u64 {
+    let grant = rig.explain(from, to).grant.unwrap().id;
+    let holds = |it: &postern_wire::pb::Measure| {
+        it.kind() == MeasureKind::HoldGrant && it.subjects.chunks(16).any(|it| it == grant.0)
+    };
+    for number in 1.. {
+        let deadline = rig.now + seconds(60);
+        while rig.relays[0].revocations.len() < number {
+            assert!(rig.now < deadline, "the edge stays open");
+            rig.step();
+        }
+        if rig.relays[0].revocation(number).measures.iter().any(holds) {
+            return number as u64;
+        }
+    }
+    unreachable!()
+}
+
+#[test]
+fn a_roster_takes_away_ahead_of_a_change_of_members_and_has_the_last_word() {
+    let mut rig = huge_mission();
+    rig.set(rule("ridge", Talk::All));
+    rig.grant(&[("hq", "d229")]);
+    let long = begin(&mut rig, everyone(Some("huge"), Some(("dam", false))));
+    let names = Vec::from_iter((0..MEMBERS - 1).map(|it| format!("d{it}")));
+    let rows = names.iter().map(|it| (&**it, if it == "d0" { "cave" } else { "dam" }, false));
+    let short = rig.send(
+        rig.operator,
+        roster(&Vec::from_iter(rows.chain([("hq", "ridge", false), ("ben", "cave", false)]))),
+    );
+    let closed_by = ["ana", "ben"].map(|it| number_that_closes(&mut rig, "hq", it));
+    let last = finish(&mut rig, long);
+    assert!(closed_by.iter().all(|it| *it < last), "{closed_by:?} and {last}");
+    let Some(Step::Finished(Ok(_))) = rig.answer(short, seconds(60)) else { panic!() };
+    assert_eq!(["dam", "cave", "ridge"].map(|it| mission(&mut rig, it).devices), [MEMBERS - 2, 2, 1]);
+    assert!(!rig.is_open("hq", "d229") && count(&rig, MeasureKind::ReopenGrant) == 0);
 }

@@ -88,6 +88,26 @@ fn a_leaving_a_move_and_a_demotion_wait_for_their_repeats() {
 }
 
 #[test]
+fn issued_by_suspends_what_the_key_has_spared_by_giving_up_a_request() {
+    let mut rig = network();
+    let (kim, admin) = (add_operator(&mut rig, "kim", Role::Admin, DAY_MS), rig.operator);
+    blackout(&mut rig);
+    hold_up(&mut rig, admin, &[device("ben")]);
+    end_wait(&mut rig);
+    assert_closed(&mut rig);
+    give_up_all(&mut rig, kim).unwrap();
+    rig.await_ready();
+    for due in [DeviceState::Suspended, rig.show("ben").device.state] {
+        let mut undoing = rig.restriction(Action::Revoke, Vec::new());
+        undoing.selection.issued_by = Some("kim".into());
+        rig.ask(Request::Restrict(undoing)).unwrap();
+        assert_eq!(rig.show("ben").device.state, due);
+        let resumption = rig.restriction(Action::Resume, vec![device("ben")]);
+        rig.ask(Request::Restrict(resumption)).unwrap();
+    }
+}
+
+#[test]
 fn a_made_up_intent_lifts_no_other_keys_mark() {
     let mut rig = network();
     let (kim, admin) = (add_operator(&mut rig, "kim", Role::Revoker, DAY_MS), rig.operator);

@@ -12,12 +12,46 @@ use postern_wire::pb;
 use super::restrict::names::{self, NAMES_IN_A_ROW};
 use super::session::call::{Call, Outcome, Step, done};
 use super::session::check;
-use crate::state::{DeviceIndex, Issued, State};
+use crate::state::{Change, DeviceIndex, Issued, State};
 use finder::Finder;
 use search::Search;
 
 /// In a subject, a device's name comes first, or after one of these.
 const BEFORE_NAMES: [&str; 3] = [", ", ": ", " to "];
+
+/// Parts a logged subject from its devices' missions. No name has one.
+const BEFORE_MISSIONS: char = '\t';
+
+/// Gives each revocation's entry the missions that its devices are in now, since they may move on.
+pub(crate) fn note_missions(state: &State, changes: &mut [Change]) {
+    let mut noted = None;
+    for change in changes {
+        match change {
+            Change::Restrict(order)
+            | Change::Release(order)
+            | Change::SyncGrants { order, .. }
+            | Change::RearrangeAndFill { order, .. }
+                if !order.measures.is_empty() =>
+            {
+                let measures = Vec::from_iter(order.measures.iter().map(|it| it.0.clone()));
+                noted = Some((order.request, names::missions(state, &measures)));
+            }
+            Change::Audit(entry, Some(request)) if !is_regrouping(entry) => {
+                let names = noted.as_ref().filter(|it| it.0 == *request).map(|it| it.1.to_string());
+                entry.subject += &format!("{BEFORE_MISSIONS}{}", names.unwrap_or_default());
+            }
+            _ => {}
+        }
+    }
+}
+
+/// The entry without its missions, and those. Releases before 0.6.0 logged none.
+fn read(state: &State, index: u32) -> (AuditEntry, Option<&str>) {
+    let logged = state.audit.entry(index);
+    let parts = logged.subject.split_once(BEFORE_MISSIONS);
+    let (subject, missions) = parts.filter(|it| it.1.is_empty() || it.1.starts_with(" (in ")).unzip();
+    (AuditEntry { subject: subject.unwrap_or(&logged.subject).to_owned(), ..logged.clone() }, missions)
+}
 
 pub(super) fn list(call: &mut Call, query: AuditQuery) -> Outcome {
     let (state, search) = (call.state(), Search::new(query.search.as_deref())?);
@@ -44,9 +78,11 @@ pub(super) fn list(call: &mut Call, query: AuditQuery) -> Outcome {
 }
 
 fn is_found(state: &State, finder: &Finder, index: &u32) -> bool {
-    let entry = state.audit.entry(*index);
+    let (entry, missions) = &read(state, *index);
     let (named, rest) = read_subject(state, finder, entry);
-    let texts = [&*entry.operator, &entry.action, &entry.reason].into_iter().chain(rest);
+    let texts = [&*entry.operator, &entry.action, &entry.reason, missions.unwrap_or_default()]
+        .into_iter()
+        .chain(rest);
     names::is_found(
         state,
         finder,
@@ -57,13 +93,17 @@ fn is_found(state: &State, finder: &Finder, index: &u32) -> bool {
 }
 
 fn describe(state: &State, finder: &Finder, index: u32) -> AuditLine {
-    let mut entry = state.audit.entry(index).clone();
-    let names = names::names(state, &measures(state, &entry), finder, NAMES_IN_A_ROW);
+    let (mut entry, missions) = read(state, index);
+    let measures = measures(state, &entry);
+    let mut names = names::names(state, &measures, finder, NAMES_IN_A_ROW);
+    names
+        .missions
+        .retain(|_| missions.is_none_or(|it| it.is_empty() && names::is_only_of_memberships(&measures)));
     // One name is the subject itself, unless the request also named devices that it left as they were.
     if names.count > 1
         || (names.count == 1 && is_count(&entry) && names.first.iter().any(|it| *it != entry.subject))
     {
-        entry.subject += &format!(": {names}");
+        entry.subject += &format!(": {names}{}", missions.unwrap_or_default());
     } else if finder.has_hits() {
         let (named, _) = read_subject(state, finder, &entry);
         let devices = state.directory.devices();
@@ -77,12 +117,15 @@ fn describe(state: &State, finder: &Finder, index: u32) -> AuditLine {
     AuditLine { number: state.audit.number(index), entry }
 }
 
+/// These name their devices themselves, in several entries that share one revocation.
+fn is_regrouping(entry: &AuditEntry) -> bool {
+    ["mission join", "mission leave", "mission move", "device sync", "device import"]
+        .contains(&&*entry.action)
+}
+
 fn measures(state: &State, entry: &AuditEntry) -> Vec<pb::Measure> {
-    // These name their devices themselves, in several entries that share one revocation.
-    let is_regrouping = ["mission join", "mission leave", "mission move", "device sync", "device import"]
-        .contains(&&*entry.action);
     let revocation =
-        entry.revocation.filter(|_| !is_regrouping).and_then(|number| state.revocations.get(number));
+        entry.revocation.filter(|_| !is_regrouping(entry)).and_then(|number| state.revocations.get(number));
     revocation.map_or_else(Vec::new, |it| it.measures())
 }
 

@@ -14,6 +14,7 @@ use crate::leader::admin::missions::rules;
 use crate::leader::admin::restrict::selection::check_as_shown;
 use crate::leader::admin::session::call::{Call, Outcome, REOPENING_GAP, done, when};
 use crate::leader::admin::session::check::{self, Faults};
+use crate::leader::admin::session::repeats::check_unfinished;
 use crate::state::{Change, DeviceIndex, Issue, measure};
 
 /// Each takes its grants along, and one entry must not hold a checkpoint up.
@@ -191,6 +192,7 @@ pub(crate) fn revoked(call: &mut Call, request: RequestId, names: &[String], rea
     let Some(last_revocation) = left.iter().map(|index| devices[*index].restriction.revoked).max() else {
         return hand_out_invites(call, names, added);
     };
+    check_unfinished(call, request)?;
     let audit = call.audit_with_reason("device replace", check::count(left.len(), "device"), reason);
     Batch { request, issue: call.issue(), left, last_revocation, names, added }.go_on(call, vec![audit])
 }

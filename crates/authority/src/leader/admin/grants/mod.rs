@@ -24,6 +24,7 @@ use super::session::call::{Call, Outcome, Step, done, in_steps, repeat, when};
 use super::session::check::{self, Faults};
 use super::session::custodians::{Mail, ask_custodians, waiting_on};
 use super::session::import::{BATCH_ROWS, import};
+use crate::leader::lanes::Lane;
 use crate::state::{Change, Cut, DeviceIndex, Edge, GrantIndex, Loss, NewGrant, Rows, State};
 use overtaken::Planned;
 use reopening::{Manner, Reopening};
@@ -33,6 +34,7 @@ const ROWS_A_STEP: usize = 8_192;
 /// Their devices and grants fit the processor's cache.
 const SENDERS_A_GROUP: DeviceIndex = 256;
 
+#[derive(Clone)]
 struct Row {
     line: u64,
     sender: DeviceIndex,
@@ -138,12 +140,21 @@ struct Plan {
     reopening: Reopening,
     withdrawals: Vec<GrantChange>,
     added: GrantsAdded,
+    /// Of a sync that has overtaken a change of members: what it begins again with, once it has made its cuts.
+    again: Option<Box<(GrantRows, AddGrants)>>,
+    /// What it had taken away by then.
+    ahead: Option<GrantsAdded>,
 }
 
-pub(super) fn add(call: &mut Call, mut rows: GrantRows, add: AddGrants) -> Outcome {
-    let AddGrants { rows: last_rows, mission, regrant, is_by_hand, sync, ended_max, dry_run, shown, .. } =
-        add;
-    rows.extend(call, last_rows);
+pub(super) fn add(call: &mut Call, mut rows: GrantRows, mut add: AddGrants) -> Outcome {
+    rows.extend(call, std::mem::take(&mut add.rows));
+    plan(call, rows, add, None)
+}
+
+fn plan(call: &mut Call, mut rows: GrantRows, add: AddGrants, ahead: Option<GrantsAdded>) -> Outcome {
+    let copy = || GrantRows { count: rows.count, groups: rows.groups.clone(), ..Default::default() };
+    let again = call.is_ahead().then(|| Box::new((copy(), add.clone())));
+    let AddGrants { mission, regrant, is_by_hand, sync, ended_max, dry_run, shown, .. } = add;
     check::row_count(rows.count)?;
     sync.map_or(Ok(()), check::request_id)?;
     if let Some(mission) = mission {
@@ -165,6 +176,8 @@ pub(super) fn add(call: &mut Call, mut rows: GrantRows, add: AddGrants) -> Outco
         sync,
         dry_run,
         added,
+        again,
+        ahead,
         latest_start: call.time().late,
         ..Default::default()
     };
@@ -177,6 +190,27 @@ pub(super) fn add(call: &mut Call, mut rows: GrantRows, add: AddGrants) -> Outco
         call.go_on();
         Ok(Step::Wait)
     })
+}
+
+/// Waits for the sync's own lane. Any further cuts are another revocation.
+fn begin_again(call: &mut Call, (rows, add): (GrantRows, AddGrants), mut ahead: GrantsAdded) -> Outcome {
+    ahead.revocation = add.sync.and_then(|it| call.state().revocations.number_of(it));
+    let sync = add.sync.map(|it| RequestId(Hash::of(&[&it.0]).first_half()));
+    call.leave_lane();
+    Call::enter_lane(Lane::GrantSync, move |call| plan(call, rows, AddGrants { sync, ..add }, Some(ahead)))
+}
+
+fn add_cuts(added: &mut GrantsAdded, mut ahead: GrantsAdded) {
+    let sum =
+        |own: Option<u64>, earlier: Option<u64>| Some(earlier? + if added.withdrawn > 0 { own? } else { 0 });
+    (added.waiting, added.waiting_files) =
+        (sum(added.waiting, ahead.waiting), sum(added.waiting_files, ahead.waiting_files));
+    added.withdrawn += ahead.withdrawn;
+    added.shortened += ahead.shortened;
+    added.unchanged = added.unchanged.min(ahead.unchanged);
+    added.revocation = ahead.revocation;
+    ahead.changes.retain(|it| matches!(it.change, ChangeKind::Withdrawn | ChangeKind::Shortened));
+    added.changes.splice(..0, ahead.changes);
 }
 
 pub(super) fn expiry(validity: Validity, now: Time) -> Result<Time, Error> {
@@ -342,6 +376,10 @@ impl Plan {
         if listed.is_some_and(|it| directory.grants().explicit_until(index) <= it.at_most) {
             return;
         }
+        // A rule may not permit it just now only because one end has moved, and the other has yet to.
+        if self.again.is_some() && !directory.grants().has_explicit_term(index, self.added.at) {
+            return;
+        }
         let cut = Cut { grant: index, until: listed.map(|it| it.until), only_if_withdrawn: false };
         let counted_as = listed.and_then(|it| it.counted_as);
         let (change, expires_at) = match directory.loss(cut, self.added.at) {
@@ -415,6 +453,7 @@ impl Plan {
         let withdrawn = withdrawn.into_iter().flat_map(|grant| call.state().directory.grants()[grant].id.0);
         added.fingerprint = Hash::of(&[&Vec::from_iter(withdrawn)]);
         let mut changes = match (&new[..], added.changes.first()) {
+            _ if self.again.is_some() => Vec::new(),
             ([], _) => Vec::new(),
             ([_], Some(only)) => vec![call.audit("grant add", format!("{} to {}", only.from, only.to))],
             (all, _) => vec![call.audit("grant import", check::count(all.len(), "edge"))],
@@ -435,7 +474,13 @@ impl Plan {
             changes.push(Change::SyncGrants { cuts, order, now: call.time().early });
             changes.push(call.audit_of_revocation(request, "grant sync", subject, reason));
         }
+        if let Some(ahead) = self.ahead {
+            add_cuts(&mut added, ahead);
+        }
         call.tell_plan(|| Response::GrantsAdded(added.clone()));
+        if let Some(again) = self.again {
+            return call.log(changes, move |call| begin_again(call, *again, added));
+        }
         let directory = &call.state().directory;
         let cut = |grant: GrantIndex| {
             let key = directory
@@ -470,7 +515,8 @@ impl Plan {
                 move |call, _, (mut added, late)| {
                     let late_id = RequestId(call.turn.entropy.bytes());
                     let finish = move |call: &mut Call| {
-                        added.revocation = revocation_to_await(call.state(), [reopening_id, late_id], sync);
+                        added.revocation = revocation_to_await(call.state(), [reopening_id, late_id], sync)
+                            .max(added.revocation);
                         match added.skipped.first().filter(|_| manner.is_by_hand) {
                             Some(row) => {
                                 Err(check::refused(format!("{}; any other edge is granted", row.message)))

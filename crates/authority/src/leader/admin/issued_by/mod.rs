@@ -2,6 +2,7 @@
 //! before, and the operator's roster, rules and grants can.
 
 pub(super) mod edges;
+mod given_up;
 mod releases;
 mod resumptions;
 mod traces;
@@ -34,6 +35,8 @@ pub(super) struct Touched {
     resumptions: Resumptions,
     /// The devices whose ids the key has given. A leaver's phone with a member's id would come in with the next roster.
     ids: Vec<String>,
+    /// The words of those requests.
+    given_up: Vec<String>,
 }
 
 impl Touched {
@@ -51,8 +54,10 @@ impl Touched {
             Of::Device(name) if is_hit(&issue) => Some(state.people.of(name)?.device.clone()),
             _ => None,
         });
+        let given_up = given_up::requests(state, selection).into_iter().filter(|_| action != Action::Resume);
         Self {
             edges,
+            given_up: given_up.map(|(_, words)| words.to_owned()).collect(),
             undoing: Undoing::of(state, selection, action),
             releases: Releases::of(state, selection, action),
             resumptions: Resumptions::of(state, selection, action, selected),
@@ -62,7 +67,10 @@ impl Touched {
 
     /// One line for each act, other than on edges.
     pub(super) fn describe(&self, call: &Call) -> Vec<String> {
-        let mut lines = self.undoing.describe(call.state());
+        let given_up = self.given_up.iter();
+        let mut lines =
+            Vec::from_iter(given_up.map(|it| format!("the giving up of \"{it}\" (repeat that request)")));
+        lines.extend(self.undoing.describe(call.state()));
         lines.extend(self.ids.iter().map(|name| format!("{name} has no id")));
         lines.extend(self.resumptions.describe(call.state()).chain(self.releases.describe(call.state())));
         lines
@@ -100,7 +108,7 @@ impl Restricting {
         Restrict { request, action, selection, reason, .. }: Restrict,
         subject: String,
         mut measures: Vec<pb::Measure>,
-        Touched { edges, undoing, releases, resumptions, ids }: Touched,
+        Touched { edges, undoing, releases, resumptions, ids, .. }: Touched,
     ) -> Self {
         let state = call.state();
         measures.extend(resumptions.suspensions(state).chain(releases.withdrawals()));

@@ -10,8 +10,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use postern_admin::{Action, Selection};
 use postern_wire::pb::MeasureKind::{ResumeDevice, ResumeGrant, RevokeGrant, SuspendDevice, SuspendGrant};
-use postern_wire::{DeviceId, GrantId, pb};
+use postern_wire::{DeviceId, GrantId, Time, pb};
 
+use super::given_up;
 use crate::leader::admin::restrict::selection::{Subject, earliest_date, was_issued, was_issued_in_doubt};
 use crate::state::{DeviceIndex, Issue, State, Suspensions, measure, subjects};
 
@@ -78,7 +79,11 @@ impl Resumptions {
         }
         let (is_hit, is_doubted) = (was_issued(state, selection), was_issued_in_doubt(state, selection));
         let (since, mut suspensions) = (earliest_date(state, selection), Suspensions::default());
+        let mut given_up = given_up::requests(state, selection);
         for (number, revocation) in (1..).map_while(|it| Some((it, state.revocations.get(it)?))) {
+            given_up
+                .extract_if(.., |it| it.0 < revocation.issue.at)
+                .for_each(|it| this.note_given_up(state, it));
             for measure in revocation.measures() {
                 match measure.kind() {
                     SuspendDevice | SuspendGrant if !measure.lifts_cause => {
@@ -108,12 +113,20 @@ impl Resumptions {
                 suspensions.take(&measure, number);
             }
         }
+        given_up.into_iter().for_each(|it| this.note_given_up(state, it));
         if action == Action::Revoke && !this.is_empty() {
             let revoked = selected.into_iter().flatten().filter_map(|(id, _)| Resumed::by_id(state, *id));
             revoked.for_each(|it| _ = this.0.remove(&it));
         }
         this.0.retain(|resumed, causes| !causes.is_empty() && !resumed.ids(state).is_empty());
         this
+    }
+
+    /// To give up a held-up request counts as resuming by name what it had named.
+    fn note_given_up(&mut self, state: &State, request: (Time, &str)) {
+        for resumed in given_up::spared(state, request).filter_map(|id| Resumed::by_id(state, id)) {
+            self.0.entry(resumed).or_default().insert(Bytes::new());
+        }
     }
 
     fn note(&mut self, state: &State, resumption: &pb::Measure, before: &Suspensions) {

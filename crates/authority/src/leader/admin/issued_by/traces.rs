@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use postern_wire::pb::{LeavingKind, MeasureKind};
 
+use crate::leader::admin::roster::origins::earlier_grounds;
 use crate::state::{ActId, DeviceIndex, Issue, MissionIndex, State, subjects};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -19,7 +20,10 @@ impl Trace {
     pub(super) fn all(state: &State) -> impl Iterator<Item = (Self, Issue)> {
         let zones = state.directory.rezonings().map(|(device, act)| (Self::Zone(device), act));
         let liftings = state.directory.liftings().map(|it| (Self::LiftedException(it.0, it.1), it.2));
-        let grounds = state.all_noted_grounds().flat_map(|(device, mission, grounds)| {
+        let unnoted = state.directory.leavings().reserved_by_release();
+        let unnoted =
+            unnoted.map(|(device, mission)| (device, mission, earlier_grounds(state, device, mission)));
+        let grounds = state.all_noted_grounds().chain(unnoted).flat_map(|(device, mission, grounds)| {
             grounds.issues().map(move |it| (Self::Ground(device, mission), it))
         });
         zones.chain(liftings).map(|(trace, act)| (trace, state.issue_of(act))).chain(grounds)

@@ -11,7 +11,8 @@ use postern_wire::pb::author_dossier::Of;
 use postern_wire::{DeviceId, MissionTag};
 
 use super::traces::{Trace, acts_resumed_by};
-use crate::leader::admin::restrict::selection::was_issued;
+use crate::leader::admin::missions::rule_parts::untraced_talks;
+use crate::leader::admin::restrict::selection::{is_entry_hit, was_issued};
 use crate::leader::admin::session::call::Call;
 use crate::state::{
     ActId, DeviceIndex, Footing, Issue, Membership, MissionIndex, Move, Part, RULE, Rearrangement, Rule,
@@ -53,13 +54,15 @@ impl Undoing {
         let filled = BTreeSet::from_iter(
             missions.filled().filter(|it| state.author_of_fill(*it).is_some_and(|it| is_hit(&it))),
         );
+        let widened = untraced_talks(state).filter(|(_, entry)| is_entry_hit(state, &is_hit, entry));
+        let widened = BTreeSet::from_iter(widened.map(|(mission, _)| mission));
         let is_rule_hit = |mission: &MissionIndex| {
             let Some(rule) = missions[*mission].rule else { return false };
             let mut issues = [rule.issue].into_iter().chain(state.talk_issue(&missions[*mission].name));
             match rule.talk {
                 _ if filled.contains(mission) => true,
                 Talk::None => action == Action::Revoke && retimed.contains(mission),
-                _ => retimed.contains(mission) || issues.any(|it| is_hit(&it)),
+                _ => retimed.contains(mission) || widened.contains(mission) || issues.any(|it| is_hit(&it)),
             }
         };
         let rules = missions.in_use().filter(is_rule_hit).map(Footing::Rule);

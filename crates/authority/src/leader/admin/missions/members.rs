@@ -12,11 +12,11 @@ use postern_wire::Hash;
 use super::parts::Parts;
 use super::rearrange::{self, Counting, Forecast};
 use super::rules;
-use crate::leader::admin::restrict::selection::check_as_shown;
 use crate::leader::admin::roster::newcomers::NewMissions;
-use crate::leader::admin::roster::origins::Origins;
+use crate::leader::admin::roster::origins::{Origins, earlier_grounds};
 use crate::leader::admin::session::call::{Call, Outcome, done, in_steps};
 use crate::leader::admin::session::check::{self, Faults};
+use crate::leader::admin::session::repeats::check_preview;
 use crate::leader::admin::session::scope::Scope;
 use crate::leader::lanes::Lane;
 use crate::leader::reign::Reign;
@@ -70,6 +70,7 @@ impl Regrouping {
         for mission in missions.filled().filter(|_| joins) {
             let name = &missions[mission].name;
             if directory.leavings().has_reservation(device, missions.tag(mission))
+                && earlier_grounds(state, device, mission).named.is_some()
                 && wanted.iter().all(|(other, _)| other != name)
             {
                 wanted.push((name.clone(), Wanted::In(None)));
@@ -331,7 +332,7 @@ fn change_members(call: &mut Call, change: ChangeMembers) -> Outcome {
                 return done(Response::MembersChanged(summary));
             }
             // A repeat finds nothing left to do, so it does nothing unseen.
-            check_as_shown(shown.filter(|_| !regroupings.is_empty()), summary.fingerprint)?;
+            check_preview(call, action, shown.filter(|_| !regroupings.is_empty()), summary.fingerprint)?;
             call.tell_plan(|| Response::MembersChanged(summary.clone()));
             let left = leave.map(|name| call.state().directory.missions().tag_of_name(&name));
             call.keep_out(devices.iter().filter_map(|device| Some((*device, left?))));

@@ -60,7 +60,8 @@ impl Movers {
         let (devices, known) = (state.directory.devices(), state.directory.missions().by_name(name));
         let cause = known.map_or_else(|| state.cause("mission", name), |it| cause_of_mission(state, it));
         let measures = (1..).map_while(|number| state.revocations.get(number)).flat_map(|it| it.measures());
-        let own = measures.filter(|it| it.kind() == MeasureKind::SuspendDevice && it.cause == cause);
+        let own = measures
+            .filter(|it| it.kind() == MeasureKind::SuspendDevice && it.cause == cause && !it.lifts_cause);
         let phones =
             own.flat_map(|it| Vec::from_iter(subjects(&it))).filter_map(|id| devices.by_id(DeviceId(id)));
         let phones = Vec::from_iter(phones.filter(|it| !devices[*it].restriction.is_revoked()));

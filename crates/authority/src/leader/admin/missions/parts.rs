@@ -20,7 +20,7 @@ use crate::leader::admin::roster::newcomers::claim_missions;
 use crate::leader::admin::session::call::{Call, Outcome, in_steps};
 use crate::leader::admin::session::check;
 use crate::leader::admin::session::job::{Job, Logged};
-use crate::state::{Change, DeviceIndex, Outlook, Part, Rearrangement, State};
+use crate::state::{Change, DeviceIndex, Outlook, Part, ROSTER, Rearrangement, State};
 
 /// Edges and memberships, beside those of the part's largest device. An ordinary day of 40,000 devices has fewer.
 pub(crate) const COST_A_PART: usize = 32_768;
@@ -30,6 +30,8 @@ pub(crate) struct Parts {
     action: &'static str,
     reason: String,
     takes_away_first: bool,
+    /// It stops before the first part that gives anything.
+    gives_nothing: bool,
     /// Only if there are several parts.
     whole: Option<Whole>,
 }
@@ -49,12 +51,31 @@ impl Parts {
             action,
             reason: reason.to_owned(),
             takes_away_first: false,
+            gives_nothing: false,
             whole: None,
         }
     }
 
     pub(crate) fn of_roster(regroupings: Vec<Regrouping>, action: &'static str, reason: &str) -> Self {
         Self { takes_away_first: true, ..Self::new(regroupings, action, reason) }
+    }
+
+    /// For a roster that has overtaken a job. That job then undoes none of it.
+    pub(crate) fn of_losses(
+        call: &mut Call,
+        regroupings: Vec<Regrouping>,
+        action: &'static str,
+        reason: &str,
+    ) -> Self {
+        let missions = call.state().directory.missions();
+        for Regrouping { device, parts, is_leaver, .. } in &regroupings {
+            let lost =
+                parts.iter().filter(|(_, before, after)| *before != Part::Outsider && *after != Part::Lead);
+            let tags =
+                lost.map(|(mission, ..)| missions.tag_of_name(mission)).chain(is_leaver.then_some(ROSTER));
+            call.keep_out(tags.map(|it| (*device, it)));
+        }
+        Self { gives_nothing: true, ..Self::of_roster(regroupings, action, reason) }
     }
 
     /// `then` gets the last revocation, which commits after all the others.
@@ -69,7 +90,7 @@ impl Parts {
             drop(claim);
             then(call, logged.awaited(call.state()))
         };
-        if self.next_length(call.state()) == self.left.len() {
+        if !self.gives_nothing && self.next_length(call.state()) == self.left.len() {
             return Job::log(self, call, then);
         }
         call.give_way();
@@ -79,12 +100,15 @@ impl Parts {
             some.iter().for_each(|it| after.enter(&state.directory, &Vec::from_iter(it.moves())))
         };
         in_steps(call, (all, REGROUPINGS_A_STEP), after, enter, move |call, mut all, after| {
+            let mut gains = Vec::new();
             if self.takes_away_first {
-                let gains = Vec::from_iter(all.iter_mut().filter_map(Regrouping::split_off_gains));
+                gains.extend(all.iter_mut().filter_map(Regrouping::split_off_gains));
                 all.retain(|it| !it.is_empty());
-                all.extend(gains);
             }
+            let losses = all.len();
+            all.extend(gains);
             let whole = Some(Whole::begin(call, &all, after));
+            all.truncate(if self.gives_nothing { losses } else { all.len() });
             Job::log(Self { left: all.into(), whole, ..self }, call, then)
         })
     }
@@ -121,7 +145,9 @@ impl Job for Parts {
                 let leads =
                     missions.by_name(mission).is_some_and(|it| directory.part(*device, it) == Part::Lead);
                 let takes_away = *after == Part::Outsider || (*after == Part::Member && leads);
-                !takes_away && call.reign.lanes.leavings.get(&key).is_some_and(|it| *it > call.serial())
+                let is_overtaken =
+                    |key| call.reign.lanes.leavings.get(&key).is_some_and(|it| *it > call.serial());
+                !takes_away && (is_overtaken(key) || is_overtaken((key.0, ROSTER)))
             };
             // Earlier parts have left its edges open for the sake of those.
             for (mission, ..) in parts.extract_if(.., is_undone) {

@@ -4,10 +4,10 @@
 //! once, however many of the missions it is in, and no later part can undo a rule that has overtaken the job. If the
 //! request dies half way, tending makes the rest fit, and a repeat waits for that as for its own.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use postern_admin::{Error, Fill};
+use postern_admin::{AuditEntry, Error, Fill};
 use postern_names::Looks;
 
 use super::parts::COST_A_PART;
@@ -16,7 +16,7 @@ use crate::leader::admin::session::call::Call;
 use crate::leader::admin::session::check;
 use crate::leader::admin::session::job::Job;
 use crate::leader::lanes::Lane;
-use crate::state::{Change, DeviceIndex, Filling, Footing, Part, Rearrangement, Rule, State};
+use crate::state::{Change, DeviceIndex, Filling, Footing, MissionIndex, Part, Rearrangement, Rule, State};
 
 pub(crate) struct RuleParts {
     /// What no part has had yet. Its moves must only take away.
@@ -134,4 +134,28 @@ fn deed(state: &State, mission: &str, rule: &Rule, fill: Option<&Fill>) -> Strin
     let talk = format!("{:?}", rule.talk).to_lowercase();
     let members = fill.map_or_else(String::new, |fill| format!("members {fill}, "));
     format!("{mission}: {members}talk {talk}{until}, in grants of {} minutes", rule.term.as_secs() / 60)
+}
+
+/// The missions in an entry's [`deed`]s, each with who may talk.
+fn talks_in(subject: &str) -> impl Iterator<Item = (&str, &str)> {
+    subject.split(" minutes, ").filter_map(|deed| {
+        let (head, rest) = deed.rsplit_once(" talk ")?;
+        let mission = head.strip_suffix(':').or_else(|| Some(head.rsplit_once(": members ")?.0))?;
+        Some((mission, rest.split([' ', ',']).next()?))
+    })
+}
+
+/// For each rule whose card may not say so: the entry of the audit trail that has last changed who may talk.
+pub(crate) fn untraced_talks(state: &State) -> impl Iterator<Item = (MissionIndex, &AuditEntry)> {
+    let settings = state.audit.newest_first().map(|it| it.1).filter(|it| it.action == "mission set");
+    let mut last = BTreeMap::<_, (_, _)>::new();
+    for entry in Vec::from_iter(settings).into_iter().rev() {
+        for (mission, talk) in talks_in(&entry.subject) {
+            if last.get(mission).is_none_or(|it| it.0 != talk) {
+                last.insert(mission, (talk, entry));
+            }
+        }
+    }
+    let untraced = last.into_iter().filter(|(mission, _)| !state.is_talk_traced(mission));
+    untraced.filter_map(|(mission, (_, entry))| Some((state.directory.missions().by_name(mission)?, entry)))
 }

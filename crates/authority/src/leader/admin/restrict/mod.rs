@@ -242,7 +242,11 @@ fn select_and_log(call: &mut Call, mut restrict: Restrict, mut edges: TouchedEdg
     if summary.undone > 0 || (is_resumption && has_edges) {
         partitions = (0..state.directory.partitions()).collect();
     }
-    let job = Restricting::new(call, Restrict { request, ..restrict }, subject(&summary), measures, touched);
+    let mut subject = subject(&summary);
+    if is_resumption && summary.already > 0 && summary.devices + summary.edges > 1 {
+        subject += &format!(" ({} not suspended)", summary.already);
+    }
+    let job = Restricting::new(call, Restrict { request, ..restrict }, subject, measures, touched);
     job.log(call, move |call, job, _| {
         regranted.extend(job.regranted);
         let rows = summary.edges + summary.held + summary.undone;

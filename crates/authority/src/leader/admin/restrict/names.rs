@@ -133,21 +133,41 @@ pub(crate) fn names(state: &State, measures: &[pb::Measure], finder: &Finder, li
         .flatten()
         .filter(is_hit);
     let others = look_up(state, ids(measures)).filter(|subject| !is_hit(subject));
-    let count = ids(measures).count();
-    let devices = look_up(state, ids(measures)).take(LOOKED_AT_MAX).flat_map(|subject| subject.devices());
-    let missions: BTreeSet<_> = if telling(measures).all(is_membership) {
-        changed_missions(state, measures).collect()
-    } else {
-        devices.flat_map(|device| state.directory.missions().names_of(device)).collect()
-    };
-    let mut missions = Vec::from_iter(missions);
+    let mut missions = Vec::from_iter(present_missions(state, measures));
     missions.sort_by_cached_key(|mission| finder.words_in(mission) == 0);
+    let count = ids(measures).count();
+    let first = hits.chain(others).take(limit).map(|subject| subject.name(state)).collect();
+    Names { first, count, ..only_missions(missions, count) }
+}
+
+/// Its missions are then those that it names, and else those that its devices are in now.
+pub(crate) fn is_only_of_memberships(measures: &[pb::Measure]) -> bool {
+    telling(measures).all(is_membership)
+}
+
+fn present_missions<'a>(state: &'a State, measures: &[pb::Measure]) -> BTreeSet<&'a str> {
+    if is_only_of_memberships(measures) {
+        return changed_missions(state, measures).collect();
+    }
+    let devices = look_up(state, ids(measures)).take(LOOKED_AT_MAX).flat_map(|subject| subject.devices());
+    devices.flat_map(|device| state.directory.missions().names_of(device)).collect()
+}
+
+fn only_missions(missions: Vec<&str>, subjects: usize) -> Names {
     Names {
-        first: hits.chain(others).take(limit).map(|subject| subject.name(state)).collect(),
-        count,
-        more_missions: missions.len() > MISSIONS_MAX || count > LOOKED_AT_MAX,
+        first: Vec::new(),
+        count: 0,
+        more_missions: missions.len() > MISSIONS_MAX || subjects > LOOKED_AT_MAX,
         missions: missions.into_iter().take(MISSIONS_MAX).map(String::from).collect(),
     }
+}
+
+/// As [`names`], without the subjects.
+pub(crate) fn missions(state: &State, measures: &[pb::Measure]) -> Names {
+    only_missions(
+        Vec::from_iter(present_missions(state, measures)),
+        ids(measures).take(LOOKED_AT_MAX + 1).count(),
+    )
 }
 
 pub(crate) fn of_import(devices: &[NewDevice]) -> Names {

@@ -200,7 +200,7 @@ pub(crate) fn await_commit(call: &mut Call, number: u64, wait_ms: u64) -> Outcom
         move |call| {
             if call.state().revocations.committed() >= number {
                 call.reign.unreported_replacements.remove(&number);
-                call.reign.plans.note_commit_heard(call.operator, number);
+                call.reign.plans.note_commit_heard((call.turn, &mut call.reign.log), call.operator, number);
             }
             done(Response::Revocation(describe(call, number)?))
         },

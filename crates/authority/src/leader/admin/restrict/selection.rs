@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use postern_admin::limits::{LISTED_MAX, SUBJECTS_MAX};
-use postern_admin::{Action, Error, OtherMission, Restricted, Selection, Target};
+use postern_admin::{Action, AuditEntry, Error, OtherMission, Restricted, Selection, Target};
 use postern_wire::{Partition, Time, pb};
 
 use crate::leader::admin::devices::lost;
@@ -316,6 +316,12 @@ pub(crate) fn was_issued(state: &State, selection: &Selection) -> impl Fn(&Issue
     let keys = selection.issued_by.as_ref().map(|name| state.operators.named(name)).unwrap_or_default();
     let since = earliest_date(state, selection);
     move |issue| keys.contains(&issue.by) && since.is_none_or(|since| issue.at >= since)
+}
+
+/// Asks [`was_issued`] of an entry of the audit trail.
+pub(crate) fn is_entry_hit(state: &State, is_hit: impl Fn(&Issue) -> bool, entry: &AuditEntry) -> bool {
+    let mut keys = state.operators.named(&entry.operator).into_iter();
+    keys.any(|by| is_hit(&Issue { by, at: entry.at }))
 }
 
 /// That an act from after `since` can bear.

@@ -8,10 +8,7 @@ use std::collections::BTreeSet;
 
 use postern_wire::Time;
 
-use crate::state::{DeviceIndex, Grounds, Issue, MissionIndex, State, UNKNOWN_OPERATOR};
-
-/// Releases before 0.6.0 did not note who had named or appointed a leaver.
-const UNNOTED: Issue = Issue { by: UNKNOWN_OPERATOR, at: Time(0) };
+use crate::state::{DeviceIndex, Grounds, Issue, MissionIndex, Part, State, UNKNOWN_OPERATOR};
 
 /// When rosters were synced or imported, and by whom. It reads the audit trail when it first needs to.
 #[derive(Default)]
@@ -36,25 +33,67 @@ impl Origins {
 
     /// All that a membership on record rests on, or that a leaver's would at her return.
     pub(crate) fn grounds(&self, state: &State, device: DeviceIndex, mission: MissionIndex) -> Grounds {
-        let (missions, leavings) = (state.directory.missions(), state.directory.leavings());
-        let noted = state.noted_grounds(device, mission);
-        let (issue, leads) = match missions.membership(device, mission) {
-            Some(own)
-                if noted.named.is_none()
-                    && leavings.is_reinstated(device, own)
-                    && self.is_roster(state, own.issue) =>
-            {
-                (UNNOTED, own.leads)
-            }
-            Some(own) => (own.issue, own.leads),
-            None if leavings.has_reservation(device, missions.tag(mission)) => {
-                (UNNOTED, leavings.led_until_unlisted(device, missions.tag(mission)))
-            }
-            None => return noted,
-        };
+        let earlier = earlier_grounds(state, device, mission);
+        let Some(own) = state.directory.missions().membership(device, mission) else { return earlier };
         Grounds {
-            named: noted.named.or_else(|| (!self.is_roster(state, issue)).then_some(issue)),
-            appointed: leads.then(|| noted.appointed.unwrap_or(issue)),
+            named: earlier.named.or_else(|| (!self.is_roster(state, own.issue)).then_some(own.issue)),
+            appointed: own.leads.then(|| earlier.appointed.unwrap_or(own.issue)),
         }
     }
+}
+
+/// Those besides a membership's own issue.
+pub(crate) fn earlier_grounds(state: &State, device: DeviceIndex, mission: MissionIndex) -> Grounds {
+    let (noted, directory) = (state.noted_grounds(device, mission), &state.directory);
+    if noted != Grounds::default()
+        || !directory.missions().is_filled(mission)
+        || !directory.leavings().was_reserved_by_release(device, mission)
+    {
+        return noted;
+    }
+    let leads = directory.part(device, mission) == Part::Lead
+        || directory.leavings().led_until_unlisted(device, directory.missions().tag(mission));
+    let Some((issue, part)) = last_joining(state, device, mission) else { return noted };
+    Grounds { named: Some(issue), appointed: (leads && part == Part::Lead).then_some(issue) }
+}
+
+/// By name, as the audit trail tells it. Release 0.5.0 reserved all of a leaver's places, whoever had given them.
+fn last_joining(state: &State, device: DeviceIndex, mission: MissionIndex) -> Option<(Issue, Part)> {
+    let (device, mission) = (&state.directory.devices()[device], &*state.directory.missions()[mission].name);
+    let part_in = |deeds: &str| {
+        let verbs = [
+            ("joins ", Part::Member),
+            ("leads ", Part::Lead),
+            ("stops leading ", Part::Member),
+            ("leaves ", Part::Outsider),
+        ];
+        verbs.into_iter().find_map(|(verb, part)| {
+            let rest = deeds.strip_prefix(verb)?.strip_prefix(mission)?;
+            (rest.is_empty() || rest.starts_with(", ") || rest.starts_with(" and ")).then_some(part)
+        })
+    };
+    let (entry, part) = state.audit.newest_first().find_map(|(_, entry)| {
+        let subject = &*entry.subject;
+        let part = match &*entry.action {
+            "device add" => {
+                (subject == &*device.name && &*device.added_to == mission).then_some(Part::Member)
+            }
+            "mission join" | "mission move" | "mission leave" => {
+                let mut starts = [0].into_iter().chain(subject.match_indices(", ").map(|it| it.0 + 2));
+                starts.find_map(|at| {
+                    let deeds = subject[at..].strip_prefix(&*device.name)?.strip_prefix(' ')?;
+                    let moved_to = || {
+                        deeds
+                            .split_once(" and ")
+                            .filter(|_| entry.action == "mission move" && deeds.starts_with("leaves "))
+                    };
+                    part_in(deeds).or_else(|| part_in(moved_to()?.1))
+                })
+            }
+            _ => None,
+        };
+        Some((entry, part?))
+    })?;
+    let by = state.operators.named(&entry.operator).first().copied().unwrap_or(UNKNOWN_OPERATOR);
+    (part != Part::Outsider).then_some((Issue { by, at: entry.at }, part))
 }

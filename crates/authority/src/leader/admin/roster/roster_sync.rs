@@ -20,9 +20,9 @@ use crate::leader::admin::missions::parts::Parts;
 use crate::leader::admin::missions::rearrange::Counting;
 use crate::leader::admin::missions::rules;
 use crate::leader::admin::restrict::names;
-use crate::leader::admin::restrict::selection::check_as_shown;
 use crate::leader::admin::session::call::{Call, Outcome, Step, done, repeat};
 use crate::leader::admin::session::check::{self, Faults};
+use crate::leader::admin::session::repeats::check_preview;
 use crate::leader::admin::session::scope::Scope;
 use crate::leader::lanes::{Lane, Place};
 use crate::state::{DeviceIndex, Grounds, MissionIndex, NewDevice, Part, State};
@@ -159,6 +159,13 @@ struct Comparison {
     regroupings: Vec<Regrouping>,
     new_zones: usize,
     origins: Origins,
+    ahead: Option<Ahead>,
+}
+
+/// What a sync had set out to do when it overtook a job.
+struct Ahead {
+    lines: BTreeSet<DeviceIndex>,
+    added: DevicesAdded,
 }
 
 impl Comparison {
@@ -250,7 +257,10 @@ pub(crate) fn sync(call: &mut Call, mut rows: RosterRows, mut sync: SyncRoster) 
     } else if sync.ends_abruptly {
         rows.check_last_cell(call.state())?;
     }
-    let mut comparison = Comparison { rows, ..Default::default() };
+    compare_all(Comparison { rows, ..Default::default() }, sync)
+}
+
+fn compare_all(mut comparison: Comparison, mut sync: SyncRoster) -> Outcome {
     repeat(move |call| {
         let (state, scope) = (call.state(), Scope::of(call));
         let end = (state.directory.devices().len() as DeviceIndex).min(comparison.next + DEVICES_A_STEP);
@@ -310,11 +320,46 @@ fn review(call: &mut Call, mut comparison: Comparison, sync: SyncRoster) -> Outc
             }
             // A repeat finds nothing left to do, so it does nothing unseen.
             let has_work = !regroupings.is_empty() || added.added > 0;
-            check_as_shown(sync.shown.filter(|_| has_work), added.members.fingerprint)?;
+            let devices = call.state().directory.devices();
+            let lines = BTreeSet::from_iter(regroupings.iter().map(|it| devices[it.device].line));
+            match &comparison.ahead {
+                None => check_preview(
+                    call,
+                    "device sync",
+                    sync.shown.filter(|_| has_work),
+                    added.members.fingerprint,
+                )?,
+                Some(ahead) if sync.shown.is_some() && !lines.is_subset(&ahead.lines) => {
+                    return Err(check::refused(
+                        "the leavings are done, but another change has since moved devices that the preview did not show; preview it again",
+                    ));
+                }
+                Some(_) => {}
+            }
             call.tell_plan(|| Response::DevicesAdded(added.clone()));
+            if call.is_ahead() {
+                return take_away_ahead(call, comparison.rows, regroupings, sync, Ahead { lines, added });
+            }
             carry_out(call, comparison, regroupings, sync, added)
         },
     )
+}
+
+/// While a job changes members, a sync logs only what it takes away. It then waits for its turn, and begins again.
+fn take_away_ahead(
+    call: &mut Call,
+    rows: RosterRows,
+    regroupings: Vec<Regrouping>,
+    sync: SyncRoster,
+    mut ahead: Ahead,
+) -> Outcome {
+    Parts::of_losses(call, regroupings, "device sync", &sync.reason).log(call, move |call, revocation| {
+        call.leave_lane();
+        ahead.added.members.revocation = revocation;
+        Call::enter_lane(Lane::Roster, |_| {
+            compare_all(Comparison { rows, ahead: Some(ahead), ..Default::default() }, sync)
+        })
+    })
 }
 
 /// Leavers and movers go first, so that no joiner gets an edge to one who is about to leave.
@@ -325,7 +370,8 @@ fn carry_out(
     sync: SyncRoster,
     mut added: DevicesAdded,
 ) -> Outcome {
-    let Comparison { rows: RosterRows { known, joiners, newcomers, people, .. }, .. } = comparison;
+    let Comparison { rows: RosterRows { known, joiners, newcomers, people, .. }, ahead, .. } = comparison;
+    added = ahead.map_or(added, |it| it.added);
     let invite_expiry = invite_expiry(call, sync.invite_valid_ms)?;
     let only_roster = call.so_far.lane.as_mut().and_then(Place::take_roster);
     let (mut changed, deed): (Vec<_>, _) =
@@ -355,7 +401,7 @@ fn carry_out(
             let listed = known.into_values().chain(joiners.into_values()).map(|listed| listed.name).collect();
             members::log(call, rest, (deed.0, &deed.1), move |call, later| {
                 drop(only_roster);
-                added.members.revocation = revocation.or(later);
+                added.members.revocation = revocation.or(later).max(added.members.revocation);
                 // All of them: an earlier attempt may have changed devices that are no longer listed.
                 let (partitions, rows) = (0..call.state().directory.partitions(), added.members.edges.ended);
                 rules::await_grants(call, changed, move |call| {

@@ -5,7 +5,7 @@ use std::sync::mpsc::{self, TryRecvError};
 use std::time::Duration;
 
 use postern_admin::{AuditEntry, Error, ErrorKind, NodeRequest, Reply, Response, Role};
-use postern_wire::{BootTime, COMMON, LinkId, MissionTag, Partition, RequestId, Time, TimeBounds, pb};
+use postern_wire::{BootTime, COMMON, Hash, LinkId, MissionTag, Partition, RequestId, Time, TimeBounds, pb};
 
 use crate::leader::diagnosis::View;
 use crate::leader::feeds::FOLLOW_WAIT;
@@ -134,7 +134,9 @@ pub(crate) struct SoFar {
     pub scarce_bytes: u64,
     pub is_resumption: bool,
     pub owes_plan: bool,
-    /// Only if it has asked for a plan.
+    /// The preview that it has been checked against.
+    pub shown: Option<Hash>,
+    /// Only if it has asked for a plan, or has had a preview.
     pub gist: Option<Gist>,
     pub lane: Option<Place>,
     pub reassurance: Reassurance,
@@ -151,6 +153,7 @@ impl SoFar {
             scarce_bytes: 0,
             is_resumption: false,
             owes_plan: false,
+            shown: None,
             gist: None,
             lane: None,
             reassurance: Reassurance::default(),
@@ -202,9 +205,10 @@ impl<'t> Call<'_, 't> {
 
     /// Call it before anything is logged: a repeat could not count what this attempt does.
     pub(crate) fn tell_plan(&mut self, plan: impl FnOnce() -> Response) {
-        if std::mem::take(&mut self.so_far.owes_plan) {
-            let plan = plan();
-            self.so_far.gist.iter().for_each(|it| self.reign.plans.note(*it, plan.clone(), self.turn.now));
+        let Some(gist) = self.so_far.gist else { return };
+        let (plan, now) = (plan(), self.issue().at);
+        self.reign.plans.note((self.turn, &mut self.reign.log), gist, plan.clone(), self.so_far.shown, now);
+        if self.so_far.owes_plan {
             self.send(&Reply::Part(plan));
         }
     }
@@ -279,13 +283,14 @@ impl<'t> Call<'_, 't> {
     /// revoked since it began, so this checks again.
     pub(crate) fn log(
         &mut self,
-        changes: Vec<Change>,
+        mut changes: Vec<Change>,
         then: impl FnOnce(&mut Call) -> Outcome + Send + 'static,
     ) -> Outcome {
         crate::leader::admin::authorize(self.turn, self.reign, self.operator, self.so_far.role)?;
         super::room::take_room(self, &changes)?;
         self.so_far.is_proven = true;
         self.so_far.is_unconfirmed = self.so_far.role != Role::Viewer;
+        crate::leader::admin::audit::note_missions(self.state(), &mut changes);
         let ticket = self.reign.log.propose(self.turn.now, changes);
         self.so_far.lane.iter().for_each(|place| self.reign.lanes.note_proposal(place, ticket));
         when(move |call| call.reign.log.is_applied(ticket), then)
@@ -319,6 +324,11 @@ impl<'t> Call<'_, 't> {
     pub(crate) fn wait_aside(&mut self) {
         self.so_far.lane.iter_mut().for_each(|place| self.reign.lanes.give_way(place));
         self.so_far.reassurance.give(self.turn, self.link);
+    }
+
+    /// See [`Lane::Ahead`].
+    pub(crate) fn is_ahead(&self) -> bool {
+        self.so_far.lane.as_ref().is_some_and(Place::is_ahead)
     }
 
     /// Of its place in the lanes. Nothing overtakes a request that has none.

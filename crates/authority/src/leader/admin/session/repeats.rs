@@ -1,12 +1,13 @@
 //! Gives a late repeat the answer of its first try, where that made no revocation to know it by.
 
 use postern_admin::limits::REASON_BYTES_MAX;
-use postern_admin::{Error, FirstAnswer, Request, Response};
-use postern_wire::{PublicKey, RequestId, pb};
+use postern_admin::{AuditEntry, Error, FirstAnswer, Request, Response};
+use postern_wire::{Hash, PublicKey, RequestId, pb};
 
 use super::call::{Call, Outcome, done};
 use super::check;
 use crate::leader::admin::restrict::revocations;
+use crate::leader::admin::restrict::selection::check_as_shown;
 use crate::proto::Proto;
 use crate::state::Change;
 
@@ -27,6 +28,7 @@ pub(crate) fn note(call: &mut Call, request: RequestId, answer: FirstAnswer) -> 
         FirstAnswer::DoneBy(number) => {
             dossier.done_by = revocations::find(call.state(), *number)?.request.to_bytes()
         }
+        FirstAnswer::Finished => dossier.is_finished = true,
         FirstAnswer::Refused(why) => {
             dossier.refusal = why[..why.floor_char_boundary(REASON_BYTES_MAX)].into()
         }
@@ -56,9 +58,49 @@ pub(crate) fn recall(call: &Call, request: &mut Request) -> Result<(), Error> {
     };
     match state.number_answered(key, id) {
         Some(number) => request.set_id(revocations::find(state, number)?.request),
+        None if noted.is_finished => {}
         None if noted.done_by.is_empty() => return Err(spent(&format!("was refused: {}", noted.refusal))),
         // That revocation was pending, and a restore has lost it. So the work is still to be done.
         None => {}
+    }
+    Ok(())
+}
+
+/// For a request that has found something to do.
+pub(crate) fn check_unfinished(call: &Call, request: RequestId) -> Result<(), Error> {
+    match call.state().noted_answer(callers_key(call), request) {
+        Some(noted) if noted.is_finished => Err(spent("has done all that there was to do then")),
+        _ => Ok(()),
+    }
+}
+
+/// As [`check_as_shown`], for a change in parts. Its own first parts change what is left to do, and that is still
+/// what was shown unless another command has come between.
+pub(crate) fn check_preview(
+    call: &mut Call,
+    action: &str,
+    shown: Option<Hash>,
+    present: Hash,
+) -> Result<(), Error> {
+    call.so_far.shown = shown;
+    let Err(refusal) = check_as_shown(shown, present) else { return Ok(()) };
+    let (state, now) = (call.state(), call.issue().at);
+    let begun = call
+        .so_far
+        .gist
+        .and_then(|gist| call.reign.plans.begun_at(state, gist, shown, now))
+        .ok_or(refusal)?;
+    let own = (state.operators.name(call.operator), action);
+    let mut since = state.audit.newest_first().map(|it| it.1).take_while(|it| it.at >= begun);
+    let comes_between = |it: &AuditEntry| {
+        (&*it.operator, &*it.action) != own
+            && !it.operator.starts_with('(')
+            && ["device ", "mission ", "grant ", "resume"].iter().any(|verb| it.action.starts_with(verb))
+    };
+    if since.any(comes_between) {
+        return Err(check::refused(
+            "an earlier try has done a part of this, and what is left may have changed since the preview; preview it again",
+        ));
     }
     Ok(())
 }

@@ -1,0 +1,15 @@
+# permit-332: `--issued-by` left a key's giving up of a held-up request
+
+**Found by** reading. Rank 2. Fixed in part.
+
+**How it showed.** An outage held a phone's revocation up, and a stolen admin's key gave that up. After `revoke --issued-by`, the phone went on collecting.
+
+**Fix.** To give a request up counts as resuming what it named. So the command suspends those phones and edges, unless a good key has resumed them since, and lists the request to be repeated.
+
+**Not chosen.** To close deliveries again: that stops a whole network for one phone, and a mark can only be set before a reign's first lease. To carry the request out: it may have been given up rightly.
+
+**What is left.** A mark keeps 200 characters of its request. Names beyond those, an operator's key and another `--issued-by` are only listed.
+
+**`confirm-time` cannot be undone.** The key does not choose the time: the command takes the authority nodes' own wall clocks. The network's time never goes back, so what a step has ended stays ended, and a time that was unknown has no earlier value. A wrong one is mended as any is, by setting the clocks right and confirming again.
+
+**Test.** `issued_by_suspends_what_the_key_has_spared_by_giving_up_a_request`.
