@@ -39,6 +39,10 @@ That replaced the suspensions by zone, their ending by a new zone, the sync's pa
 - That every return with a reservation has a good author. A thief's joining of a leaver was taken for one (seed 142).
 - That a suspension's note of who led stays true. A lead who was demoted while suspended went on giving orders (seed 109).
 
+## Checks
+
+The three kinds of dice for filled missions played 16,500 fresh seeds each (3,000 from 300,000, and 13,500 from 400,000), and all passed. The two older kinds played 4,700 each, from 300,000. Two of those showed permit-333, and one permit-334.
+
 ## Cost
 
 16 bytes in the list of revocations for each suspended act. A card for each lead or named member who leaves the roster, and for each joining of a listed member. A change of suspended acts looks at every device in every filled mission. None of this was timed.
