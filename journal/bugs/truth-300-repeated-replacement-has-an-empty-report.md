@@ -8,4 +8,4 @@
 
 **Open.** No fix was tried.
 
-**Tests.** The scene marked truth-300, which is expected to fail.
+**Tests.** The scene marked truth-300.

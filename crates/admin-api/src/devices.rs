@@ -167,7 +167,9 @@ fn replace(desk: &mut Desk, name: String, new: NewPhone) -> Result<Done<Replaced
     desk.note(id, FirstAnswer::DoneBy(earlier.revocation))?;
     let invite = desk.client.finish_replacement(&device, earlier)?;
     let Some(invite) = invite else {
-        desk.conclude(Some(earlier.revocation), false, ())?;
+        if !desk.client.is_held_up(earlier)? {
+            desk.conclude(Some(earlier.revocation), false, ())?;
+        }
         return Err(Failure::refused(replaced_already(&device, earlier, "set `again`")));
     };
     desk.conclude(Some(earlier.revocation), false, Replaced { invite: form.of(invite), quarantined: None })

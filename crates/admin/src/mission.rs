@@ -160,6 +160,9 @@ pub struct MembersChanged {
     pub leavers: usize,
     /// The first 1,000, departures first.
     pub changes: Vec<MemberChange>,
+    /// An import's leads that keep their parts, since those may have changed after the file was written.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub passed_over: Vec<String>,
     /// Missions that nobody is in yet. One may be a slip of the pen.
     pub new_missions: Vec<String>,
     #[serde(flatten)]

@@ -67,6 +67,12 @@ impl Client {
         self.intend(Some(&Request::ReplaceDevice { request, name, reason, shown: None, is_broken }));
     }
 
+    /// Whether its commit waits for a held-up request. That may be the caller's own, who must then hear how to make it.
+    pub fn is_held_up(&mut self, earlier: SlowReplacement) -> Result<bool, Error> {
+        let request = Request::RevocationStatus { number: earlier.revocation, wait_ms: 0 };
+        Ok(self.ask::<RevocationStatus>(request)?.awaits_repeat)
+    }
+
     /// The invite for what may be the repeat of a replacement that was left pending. `None` if the new phone has
     /// joined: it may be stolen in its turn, and then the repeat must not pass for done.
     pub fn finish_replacement(

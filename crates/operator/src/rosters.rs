@@ -86,19 +86,20 @@ impl Leads {
         let invited = BTreeSet::from_iter(added.invites.iter().map(|it| name_key(&it.name)));
         let is_new = |names: &&[String; 2]| dry_run || names.iter().any(|it| invited.contains(&name_key(it)));
         let appoint = |(mission, rows): (String, Vec<_>)| {
-            let names = Vec::from_iter(rows.iter().filter(is_new).map(|[_, name]| name.clone()));
+            let mut names = Vec::from_iter(rows.iter().filter(is_new).map(|[_, name]| name.clone()));
             if !dry_run && !names.is_empty() {
-                let (names, join) = (names.clone(), Some(mission.clone()));
                 let join = ChangeMembers {
-                    names,
-                    join,
+                    names: names.clone(),
+                    join: Some(mission.clone()),
                     leads: Some(true),
                     is_from_import: true,
                     ..Default::default()
                 };
                 let failure = "the devices are imported, but not all of their leads: repeat the import";
                 let explain = |error: Error| Error { message: format!("{failure}: {error}"), ..error };
-                admin.ask::<MembersChanged>(Request::ChangeMembers(join)).map_err(explain)?;
+                let changed: MembersChanged = admin.ask(Request::ChangeMembers(join)).map_err(explain)?;
+                let passed_over = BTreeSet::from_iter(changed.passed_over);
+                names.retain(|name| !passed_over.contains(name));
             }
             Ok(Appointed { mission, has_known: names.len() < rows.len(), names })
         };

@@ -16,7 +16,7 @@ from harness.command import need
 from harness.missions import order_gets_to
 
 
-@pytest.mark.open_bug("roster-203")
+@pytest.mark.bug("roster-203")
 def test_a_repeated_import_appoints_no_former_lead(net, control):
     rows = ("hq,ridge,yes", "ana,ridge,yes", "ben,ridge,")
     net.join(net.import_devices(*rows, head="device,mission,lead"))

@@ -7,7 +7,7 @@ from harness.command import need, wait_for
 from harness.outages import ORDERS, PENDING, ask, power_cut, relays_return, with_orders_for_ben
 
 
-@pytest.mark.open_bug("restore-300")
+@pytest.mark.bug("restore-300")
 def test_repeat_of_a_held_up_replacement_is_taken_for_an_older_one(deploy, control):
     """docs/authority.md: "Once the relays are heard, repeat the request". The control's backup is the newer."""
     net = deploy(partitions=8)
@@ -25,7 +25,7 @@ def test_repeat_of_a_held_up_replacement_is_taken_for_an_older_one(deploy, contr
     assert net.recv("stolen").texts == []
 
 
-@pytest.mark.open_bug("truth-300")
+@pytest.mark.bug("truth-300")
 def test_report_of_a_repeated_replacement_leaves_the_stolen_phone_out(deploy, control):
     """docs/commands.md: after exit code 3, a command is "safe to repeat". In the control the authority stays up."""
     net = with_orders_for_ben(deploy)
@@ -44,7 +44,7 @@ def test_report_of_a_repeated_replacement_leaves_the_stolen_phone_out(deploy, co
     assert any(device["bundles"] for device in report["devices"]), report["devices"]
 
 
-@pytest.mark.open_bug("restore-300")
+@pytest.mark.bug("restore-300")
 def test_replacement_just_after_a_restore_stops_all_deliveries(deploy, control):
     """Every relay is up, and the name's last invite is unused. The control's backup is the newer."""
     net = deploy(partitions=8)

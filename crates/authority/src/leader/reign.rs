@@ -32,6 +32,8 @@ pub(crate) struct Reign {
     pub(super) plans: Plans,
     /// The revocations of the replacements whose commit no operator has been told of.
     pub(super) unreported_replacements: BTreeSet<u64>,
+    /// The number of the last revocation that an earlier leader logged.
+    pub(super) revocations_inherited: u64,
     /// What each node last signed with, by its key.
     pub(super) floors: BTreeMap<Bytes, Floor>,
     timekeeping: Timekeeping,
@@ -54,6 +56,7 @@ impl Reign {
             lanes: Lanes::default(),
             plans: Plans::default(),
             unreported_replacements: BTreeSet::new(),
+            revocations_inherited: state.revocations.latest(),
             floors: BTreeMap::new(),
             timekeeping: Timekeeping::default(),
             opening: Opening::new(now),

@@ -167,7 +167,8 @@ impl State {
         }
     }
 
-    fn first_commit(&self, request: RequestId) -> Option<Time> {
+    /// In this log, or in one that a restore has lost.
+    pub(crate) fn first_commit(&self, request: RequestId) -> Option<Time> {
         let card = self.directory.keyless_card(commit_card_id(request))?;
         if let Some(Kind::CommittedAt(at)) = card.dossier.0.kind { Some(Time(at)) } else { None }
     }

@@ -150,7 +150,9 @@ fn finish(
 ) -> Result<()> {
     let note = replaced_already(&device, earlier, AGAIN);
     let Some(invite) = admin.finish_replacement(&device, earlier)? else {
-        revocation::require_committed(&revocation::follow_number(admin, earlier.revocation, context)?)?;
+        if !admin.is_held_up(earlier)? {
+            revocation::require_committed(&revocation::follow_number(admin, earlier.revocation, context)?)?;
+        }
         bail!("{note}");
     };
     context.out.note(format!("{note}."));

@@ -286,7 +286,8 @@ fn what_a_retired_key_committed_waits_for_the_relay_that_vouches_for_it() {
 fn a_committed_revocation_outlives_the_relay_that_vouches_for_its_retired_key() {
     let mut rig = lose_the_relay_that_vouches_for_a_retired_key(true);
     rig.run(seconds(15));
-    assert!(rig.write_off_as_root("r2").unwrap_err().message.contains("pending"), "the log lacks a key");
+    rig.write_off_as_root("r2").unwrap();
+    assert!(rig.has_problem("restoring"), "the log lacks a key");
     rig.follow_advice();
     assert_eq!(
         ["a", "b"].map(|name| rig.show(name).device.state),

@@ -51,17 +51,21 @@ fn slow_replacement(call: &Call, phone: DeviceIndex) -> Option<SlowReplacement> 
     }
     let latest =
         (1..=state.revocations.latest()).rev().filter_map(|it| Some((it, state.revocations.get(it)?)));
-    let mut recent = latest.take_while(|(_, it)| it.committed_at.is_none_or(|at| now - at <= REPEATS_WITHIN));
+    let mut recent = latest
+        .take_while(|(_, it)| state.first_commit(it.request).is_none_or(|at| now - at <= REPEATS_WITHIN));
     let (number, revocation) = recent.find(|(_, it)| new_phone(it.request) == device.id)?;
+    let committed_at = state.first_commit(revocation.request);
     // No answer comes sooner, so none can have said *pending* of a quicker commit.
-    let is_slow = revocation.committed_at.is_none_or(|at| at - revocation.issue.at >= REOPENING_GAP);
+    let is_slow = committed_at.is_none_or(|at| at - revocation.issue.at >= REOPENING_GAP);
+    // Whether an earlier leader got to answer shows only once the invite is used.
+    let is_own = revocation.issue.by == call.operator;
+    let may_be_unheard = is_own && number <= call.reign.revocations_inherited && device.keys.is_none();
     let is_unreported =
         |at| call.reign.unreported_replacements.contains(&number) && now - at <= UNFINISHED_WITHIN;
-    let is_unheard =
-        revocation.issue.by == call.operator && revocation.committed_at.is_none_or(is_unreported);
+    let is_unheard = is_own && committed_at.is_none_or(is_unreported);
     // After a quick commit the command may have timed out before its answer, or have printed the invite and died.
     let is_unfinished = is_slow && is_unheard;
-    (is_slow || is_unheard).then_some(SlowReplacement {
+    (is_slow || is_unheard || may_be_unheard).then_some(SlowReplacement {
         revocation: number,
         request: revocation.request,
         is_unfinished,

@@ -246,6 +246,14 @@ pub(crate) fn change(call: &mut Call, change: ChangeMembers) -> Outcome {
     Call::enter_lane(Lane::Roster, |call| change_members(call, change))
 }
 
+/// A file may be old, so it changes only a part that nothing has touched since the device was added.
+fn may_import_appoint(state: &State, device: DeviceIndex, mission: &str) -> bool {
+    let (missions, added) = (state.directory.missions(), state.directory.devices()[device].issue);
+    let membership =
+        missions.memberships(device).iter().find(|it| Some(it.mission) == missions.by_name(mission));
+    membership.is_some_and(|it| it.leads || it.issue == added)
+}
+
 fn change_members(call: &mut Call, change: ChangeMembers) -> Outcome {
     let ChangeMembers { names, join, leads, leave, reason, dry_run, shown, is_from_import, .. } = change;
     check::reason(&reason)?;
@@ -271,9 +279,16 @@ fn change_members(call: &mut Call, change: ChangeMembers) -> Outcome {
     let is_leaving = join.is_none();
     let (mut devices, mut regroupings, mut faults) = (BTreeSet::new(), Vec::new(), Faults::default());
     let (scope, origins) = (Scope::of(call), Origins::default());
+    let mut passed_over = Vec::new();
     for name in &names {
         let mut take = || {
             let device = check::device(state, name)?;
+            if is_from_import
+                && !join.as_ref().is_some_and(|mission| may_import_appoint(state, device, mission))
+            {
+                passed_over.push(name.clone());
+                return Ok(());
+            }
             let mut regrouping = Regrouping::of(state, device, wanted.clone())?;
             if let (mission, Wanted::Out) = &wanted[0]
                 && regrouping.parts.is_empty()
@@ -328,6 +343,7 @@ fn change_members(call: &mut Call, change: ChangeMembers) -> Outcome {
         regroupings,
         Counting::of_request(dry_run),
         move |call, regroupings, mut summary, Forecast { count, .. }| {
+            summary.passed_over = passed_over;
             if dry_run {
                 return done(Response::MembersChanged(summary));
             }
