@@ -71,6 +71,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The network's time never goes back](time-never-goes-back.md)
 - [A restriction that is held up: keep a brake, and no request](held-up-restrictions.md)
 - [Marks have owners, dates and one verdict](marks-with-owners.md)
+- [Marks travel freely, and cards settle them](marks-that-travel.md)
 - [After a blackout, wait for every relay](blackout.md)
 - [A restore goes on only without relays that it does not need](needed-relays.md)
 
@@ -93,6 +94,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A roster's meaning is declared](declared-rosters.md)
 - [One order reaches the whole fleet](whole-fleet.md)
 - [One kind of membership](filled-missions.md)
+- [Acts and grounds](acts-and-grounds.md)
 - [The authority at ten times the fleet, and 1,000 relays](national-fleet.md)
 - [Long jobs, and what waits for them](long-jobs.md)
 - [A release's preview counts what its time frees](what-a-release-frees.md)
@@ -154,6 +156,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The test of an empty reconnect did not wait for an empty mailbox](empty-reconnect-was-not-empty.md)
 - [A test's sender took one bundle's answer for the next one's](raw-sender-took-a-stale-answer.md)
 - [Budgets, keys and standbys in the simulator](applications-in-the-simulator.md)
+- [Room under the app's 1.5 MB](app-size.md)
 - [A release under a stale lease that was a late date](late-dates.md)
 
 ## Reviews
