@@ -76,9 +76,9 @@ async function send({ key, to, text }) {
   record({ key: `sent ${key}`, id });
 }
 
-// A refusal of one order is its end, and stops no other.
+// A refusal of one order is its end, and stops no other. A forgotten --tickets is no fault of the order's.
 function recordRefusal({ key }, error) {
-  if (![400, 409, 413].includes(error.cause?.status)) throw error;
+  if (![400, 409, 413].includes(error.cause?.status) || error.cause.code === "needs_ticket") throw error;
   console.error(`${key}: ${error.message}`);
   record({ key: `refused ${key}`, code: error.cause.code });
 }

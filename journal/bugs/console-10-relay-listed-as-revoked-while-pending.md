@@ -9,3 +9,5 @@
 **Fix.** Until the commit, its state is `revocation_pending`. The cost is that 0.5.0's command cannot read `status` meanwhile.
 
 **Test.** `test_no_relay_is_listed_as_revoked_before_the_commit`, in `regressions/tests/permission/test_pending_restriction_looks_done.py`.
+
+**Review.** Only read. No find.

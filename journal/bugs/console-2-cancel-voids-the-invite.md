@@ -11,3 +11,5 @@
 **Test.** `cancel_on_a_slow_new_invite_leaves_the_operator_one_that_works`.
 
 **Cost.** None.
+
+**Review.** Only read. No find.

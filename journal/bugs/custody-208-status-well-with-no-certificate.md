@@ -13,3 +13,5 @@
 **Considered and dropped.** Saving the last good pair would copy a private key to where its owner has not put it, and would hide the fault until that pair ends.
 
 **Cost.** Authority nodes only log such a fault. Phones need them only to join when no relay of the invite answers.
+
+**Review.** Only read. No find.

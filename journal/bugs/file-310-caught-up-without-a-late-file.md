@@ -9,3 +9,5 @@
 **Fix.** It waits for files once more after sending, and judges them last of all, when it is offline. That can take as long as the late file does, within the timeout.
 
 **Test.** `test_recv_says_caught_up_without_a_late_file.py`.
+
+**Review.** With `--follow --timeout` the same mistake was left: file-400.

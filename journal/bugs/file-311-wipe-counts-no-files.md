@@ -9,3 +9,5 @@
 **Fix.** It counts the files that relays lack a part of, and those that have come and are not removed.
 
 **Test.** `test_wipe_counts_no_files.py`.
+
+**Review.** Only read. No find.

@@ -13,3 +13,5 @@
 **Considered and dropped.** A longer limit. At one event in 10 s, a step takes about half an hour, so every limit is wrong for some reader.
 
 **Cost.** A caller with a token who stays connected and never reads keeps one page in memory. A dead one is noticed after the kernel's retries, about 15 minutes by default.
+
+**Review.** Only read. No find.

@@ -11,3 +11,5 @@
 **Test.** `test_event_stream_is_mute_behind_nginx.py`.
 
 **Cost.** None.
+
+**Review.** Only read. No find.

@@ -11,3 +11,5 @@
 **Test.** `test_refusal_of_a_large_upload_is_lost.py`, `test_gateway_and_admin_api_keep_an_expired_certificate.py`.
 
 **Cost.** A refused upload may cross the link whole. The refusal itself is sent at once.
+
+**Review.** Only read. No find.

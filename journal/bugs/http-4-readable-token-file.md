@@ -11,3 +11,5 @@
 **Test.** `it_refuses_a_token_file_that_every_user_can_read`.
 
 **Cost.** Whoever mounts the file as a secret must set its mode and owner. The changelog has that step.
+
+**Review.** Only read. A mounted secret that others can read, which 0.5.0 took, now needs an upgrade step.

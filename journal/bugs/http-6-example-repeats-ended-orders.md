@@ -11,3 +11,5 @@
 **Test.** `test_example_dispatcher_repeats_ended_orders.py`.
 
 **Cost.** A service that is killed between an answer and its record, and then stays down for 30 days, still repeats that one order: keys last no longer.
+
+**Review.** A start without `--tickets` ended orders for good: http-400.

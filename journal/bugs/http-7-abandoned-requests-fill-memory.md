@@ -13,3 +13,5 @@
 **Considered and dropped.** Running every handler to its end would let abandoned long polls use the turns up.
 
 **Cost.** During a stall, repeats get 429 once the abandoned ones have taken the memory.
+
+**Review.** Only read. No find.

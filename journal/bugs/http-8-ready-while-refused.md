@@ -11,3 +11,5 @@
 **Test.** `test_gateway_is_ready_while_nothing_is_accepted.py`.
 
 **Cost.** A gateway learns of full disks only once it has something to send.
+
+**Review.** With two of three relays killed and started again, the gateway became ready again. No find.

@@ -13,3 +13,5 @@
 **Considered and dropped.** Refusing every second addition would break the documented repeat after a lost answer.
 
 **Cost.** A program that adds people by name has to read `added`.
+
+**Review.** Read, and added one name twice from a script. No find.

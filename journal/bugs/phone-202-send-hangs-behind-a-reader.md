@@ -13,3 +13,5 @@
 **Considered and dropped.** Holding all read locks through the commit needs no copy, but a frozen writer would then stop every reader.
 
 **Cost.** One more write and two syncs, only in that case. If the disk has no room for the twin, or another writer holds the lock for 10 s without moving the log, the call says that the write may or may not last.
+
+**Review.** On real processes, a commit behind a reader outlasted a kill and a bad block of the log that a write mends. One that is bad for good lost it: phone-400. phone-154's scene is stricter than before.

@@ -11,3 +11,5 @@
 **Test.** Three scenes under this id.
 
 **Cost.** None.
+
+**Review.** Only read. No find.

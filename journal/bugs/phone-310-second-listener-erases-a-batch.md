@@ -9,3 +9,5 @@
 **Fix.** When a listener fails, the inbox is rewound, so the next reader begins with the first item that is not confirmed. Keeping the failed batch and giving it again was dropped: it would repeat what the listener had confirmed or removed before it raised. The cost is that items which were handled and not yet confirmed come again too, as after a start.
 
 **Test.** `test_second_listener_erases_what_the_first_did_not_handle.py`.
+
+**Review.** Confirming after a rewind works. Outcomes, files' ends and a revocation did not come again: phone-401.

@@ -9,3 +9,5 @@
 **Fix.** The binding rewinds the inbox, as for [phone-310](phone-310-second-listener-erases-a-batch.md), on any exception that is not the library's own. An application whose own loop is interrupted needs the same, so the call is public.
 
 **Test.** `test_signal_in_next_events_loses_a_batch.py`.
+
+**Review.** Only read. It shared phone-401.

@@ -13,3 +13,5 @@
 **Considered and dropped.** A `chown` at the end is missed in a crash, and follows links that the node's user can lay. Giving every secret to its folder's or its predecessor's owner would hand root's backups and invites to whoever made a file of that name in `/tmp`.
 
 **Cost.** The node's user must be able to reach its folder without a supplementary group.
+
+**Review.** Only read. No find.

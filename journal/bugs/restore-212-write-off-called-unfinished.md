@@ -11,3 +11,5 @@
 **Test.** `test_write_off_that_is_done_is_called_unfinished.py`.
 
 **Cost.** Another restore before deliveries start forgets such a write-off, and `status` then asks for it again.
+
+**Review.** Only read. No find.

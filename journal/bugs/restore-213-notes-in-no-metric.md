@@ -11,3 +11,5 @@
 **Test.** `test_notes_of_status_are_in_no_metric.py`.
 
 **Cost.** None.
+
+**Review.** Only read. No find.

@@ -11,3 +11,5 @@
 **Test.** `test_saving_the_nodes_under_sudo_ends_the_daily_backups.py`.
 
 **Cost.** None.
+
+**Review.** Only read. No find.

@@ -9,3 +9,5 @@
 **Fix.** A last day with an offset is a known stretch of time, so a rehire with a time follows it if it is at or after its end. Days alone are still compared as they are written.
 
 **Test.** `test_rehire_and_last_day_on_two_clocks.py`.
+
+**Review.** Only read. No find.

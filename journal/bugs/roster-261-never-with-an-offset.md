@@ -9,3 +9,5 @@
 **Fix.** They are looked for as the cell has them. So is the end of 1999, which had the same mistake.
 
 **Test.** `test_never_with_an_offset_makes_a_leaver.py`.
+
+**Review.** Only read. No find.

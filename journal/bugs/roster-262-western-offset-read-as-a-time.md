@@ -9,3 +9,5 @@
 **Fix.** A minus with a space before it and none after is an offset. A time behind a typographic minus sign is refused.
 
 **Test.** `test_western_offset_is_still_read_as_a_time.py`.
+
+**Review.** Only read. No find.

@@ -13,3 +13,5 @@
 **Considered and dropped.** Refusing at once whenever the turns are taken would put a healthy service's wakes off by a shift when several relays share a bridge. More callers alone do not do: 250 hung calls a second for 35 s are 8,750.
 
 **Cost.** Each call starts a thread, as a child of one whose descriptor table has no phone's socket. An own webhook that hangs for many tokens can still fill the 256.
+
+**Review.** Only read. No find.

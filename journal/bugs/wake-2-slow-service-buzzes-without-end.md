@@ -15,3 +15,5 @@
 **Considered and dropped.** The bridge could remember a late success and give it to the retry. But if the phone has collected meanwhile there is no retry, and the next mail's call would get that old answer and no push.
 
 **Cost.** A service that is slower than a shift can get one push from each custodian. A webhook that hangs is seen to fail after 35 s in place of 4. One that wakes the phone and never answers still does so three times in 15 minutes while the mail waits: a missed wake is the worse error.
+
+**Review.** Only read. No find.

@@ -13,3 +13,5 @@
 **Considered and dropped.** Taking turns only within the first address's family would never reach IPv4 where IPv6 connects and then says nothing.
 
 **Cost.** One socket for each look-up.
+
+**Review.** Only read. No find.

@@ -13,3 +13,5 @@
 **Considered and dropped.** Changing the manual would have been a weaker promise.
 
 **Cost.** A phone that stays away can get a push every 6 s, for as long as new urgent mail keeps coming.
+
+**Review.** A service that forbids every push went unreported: wake-400. The new count of wakes is still exact, and is the manual's.

@@ -416,9 +416,18 @@ impl Device {
         Ok(has_item || tx.events.count() > 0 || outbox.outcomes.has_unshown(tx)? || self.has_end_of_file()?)
     }
 
-    /// The inbox's unconfirmed items come again, as after a start.
+    /// All that is not confirmed comes again, as after a start. So does a revocation.
     pub fn rewind_inbox(&mut self) {
-        self.parts.inbox.rewind();
+        let Parts { tx, directory, inbox, outbox, .. } = &mut self.parts;
+        inbox.rewind();
+        inbox.files.rewind();
+        tx.events.withdraw_outcomes();
+        outbox.outcomes.rewind();
+        outbox.files.rewind();
+        if directory.is_revoked() {
+            tx.events.withdraw(&Event::Revoked);
+            tx.emit(Event::Revoked);
+        }
     }
 
     fn has_item(&mut self) -> Result<bool> {

@@ -68,6 +68,11 @@ impl Events {
         self.0.retain(|it| it.event != *event);
     }
 
+    /// Those that the store has too.
+    pub(crate) fn withdraw_outcomes(&mut self) {
+        self.0.retain(|it| it.outcome.is_none());
+    }
+
     pub(crate) fn count(&self) -> usize {
         self.0.len()
     }

@@ -107,7 +107,12 @@ impl Log {
     }
 
     /// Erases a log that the disk cannot read, unless an earlier release has left it. Returns whether it did.
-    pub(super) fn drop_if_unreadable(&self, store: &Path) -> io::Result<bool> {
+    /// What its twin has is kept.
+    pub(super) fn drop_if_unreadable(&self, store: &Path) -> Result<bool> {
+        log_twin::with_mended(&self.0, || Ok(self.drop_if_still_unreadable(store)?))
+    }
+
+    fn drop_if_still_unreadable(&self, store: &Path) -> io::Result<bool> {
         let mut version = [0; 4];
         File::open(store)?.read_exact_at(&mut version, VERSION_OFFSET)?;
         let log = OpenOptions::new().read(true).write(true).open(&self.0)?;
@@ -117,6 +122,7 @@ impl Log {
         if !is_unreadable || u32::from_be_bytes(version) < FIRST_VERSION_TO_EMPTY {
             return Ok(false);
         }
+        log_twin::replace(&self.0)?;
         fill_with_zeros(&log).ok();
         log.set_len(0).map(|()| true)
     }

@@ -47,30 +47,51 @@ pub(super) fn with_mended<T>(log: &Path, work: impl FnOnce() -> Result<T>) -> Re
     work()
 }
 
-/// Puts back the blocks that the log has lost. It leaves a later log alone, which has another salt.
+/// Puts back the blocks that the log has lost.
 fn mend(log: &Path) -> io::Result<()> {
-    let twin = fs::read(path_of(log))?;
-    let is_whole = |(sum, frames): &(&[u8], &[u8])| digest(&SHA256, frames).as_ref() == *sum;
-    let Some((_, frames)) = twin.split_at_checked(SHA256_OUTPUT_LEN).filter(is_whole) else { return Ok(()) };
+    let Some(frames) = read(log) else { return Ok(()) };
     let log = OpenOptions::new().read(true).write(true).open(log)?;
-    let has = |at: usize, expected: &[u8]| {
-        let mut found = vec![0; expected.len()];
-        log.read_exact_at(&mut found, at as u64).is_ok() && found == expected
-    };
-    let is_same_log = || {
-        let in_frames = (HEADER_BYTES + SALT_IN_FRAME..frames.len()).step_by(FRAME_BYTES);
-        let mut salts = in_frames.chain([SALT_IN_HEADER]);
-        salts.any(|at| frames.get(at..at + SALT_BYTES).is_some_and(|salt| has(at, salt)))
-    };
     for (at, block) in (0..).step_by(PAGE_BYTES).zip(frames.chunks(PAGE_BYTES)) {
-        if !has(at, block) {
-            if !is_same_log() {
+        if !has(&log, at, block) {
+            if !is_same_log(&log, &frames) {
                 break;
             }
             log.write_all_at(block, at as u64)?;
         }
     }
     Ok(())
+}
+
+/// For a log with a block that no write mends. If it has a twin, a new file takes its name.
+pub(super) fn replace(log: &Path) -> io::Result<()> {
+    let unreadable = File::open(log)?;
+    let Some(frames) = read(log).filter(|frames| is_same_log(&unreadable, frames)) else { return Ok(()) };
+    let draft = followed_by(log, ".draft");
+    let mut file =
+        OpenOptions::new().write(true).create(true).truncate(true).mode(OWNER_ONLY).open(&draft)?;
+    file.write_all(&frames)?;
+    file.sync_all()?;
+    fs::rename(draft, log)?;
+    File::open(folder(log))?.sync_all()
+}
+
+/// The twin's frames, if it is whole.
+fn read(log: &Path) -> Option<Vec<u8>> {
+    let twin = fs::read(path_of(log)).ok()?;
+    let (sum, frames) = twin.split_at_checked(SHA256_OUTPUT_LEN)?;
+    (digest(&SHA256, frames).as_ref() == sum).then(|| frames.to_vec())
+}
+
+/// A later log has another salt.
+fn is_same_log(log: &File, frames: &[u8]) -> bool {
+    let in_frames = (HEADER_BYTES + SALT_IN_FRAME..frames.len()).step_by(FRAME_BYTES);
+    let mut salts = in_frames.chain([SALT_IN_HEADER]);
+    salts.any(|at| frames.get(at..at + SALT_BYTES).is_some_and(|salt| has(log, at, salt)))
+}
+
+fn has(log: &File, at: usize, expected: &[u8]) -> bool {
+    let mut found = vec![0; expected.len()];
+    log.read_exact_at(&mut found, at as u64).is_ok() && found == expected
 }
 
 /// For whoever holds the write lock and finds the log empty.

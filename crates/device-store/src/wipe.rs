@@ -15,7 +15,7 @@ use super::side_files;
 use crate::Error;
 
 /// The files that can hold records, by what follows the store's name.
-const WITH_RECORDS: [&str; 4] = ["", "-wal.twin", "-wal", "-journal"];
+const WITH_RECORDS: [&str; 5] = ["", "-wal.twin", "-wal.draft", "-wal", "-journal"];
 /// Other processes may have the first of these mapped, so they are only removed.
 const WITHOUT_RECORDS: [&str; 2] = ["-shm", ".reserve"];
 /// A store starts with this until all behind it is erased. Zeros there would pass for a [lost page](super::first_page).

@@ -207,7 +207,7 @@ impl Device {
         self.call(|client| client.wait_for_event(timeout, || false))
     }
 
-    /// For when you have failed on events that you took. The unconfirmed bundles and notices come again, so that
+    /// For when you have failed on events that you took. All that is not confirmed comes again, so that
     /// confirming a later one erases none that was not handled.
     pub fn rewind_inbox(&self) -> Result<()> {
         self.call(device::Client::rewind_inbox)

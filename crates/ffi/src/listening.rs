@@ -17,7 +17,7 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 #[uniffi::export(with_foreign)]
 pub trait Listener: Send + Sync {
     /// An exception ends the listening. The next reader begins with the first bundle or notice that is not confirmed,
-    /// so no later confirmation erases what was not handled. Outcomes and files' ends come again after the next `load`.
+    /// so no later confirmation erases what was not handled. Outcomes and files' ends come again too.
     fn on_events(&self, events: Vec<Event>) -> Result<()>;
 
     /// The listening goes on after a temporary error, and has ended after a permanent one, such as `closed`.

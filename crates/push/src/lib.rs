@@ -5,12 +5,13 @@
 //! number of bridges can share one key.
 
 mod origin;
+mod standing;
 mod subscription;
 mod turns;
 mod vapid;
 
 use std::net::TcpListener;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -21,6 +22,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 
 pub use crate::origin::Origin;
+use crate::standing::Standing;
 pub use crate::subscription::Subscription;
 use crate::turns::Turns;
 pub use crate::vapid::{Contact, VapidKey};
@@ -34,15 +36,22 @@ const ANSWER_BYTES_MAX: u64 = 16 << 10;
 pub struct Bridge {
     key: VapidKey,
     contact: Contact,
-    allowed: Vec<(Origin, Turns)>,
+    allowed: Vec<Arc<Service>>,
     agent: ureq::Agent,
+}
+
+struct Service {
+    origin: Origin,
+    turns: Turns,
+    standing: Mutex<Standing>,
 }
 
 impl Bridge {
     /// Phones choose their endpoints, so it calls no origin but the `allowed`.
     pub fn new(key: VapidKey, contact: Contact, allowed: Vec<Origin>) -> Result<Self> {
         let roots = postern_http::root_certificates(allowed.iter().any(Origin::is_https))?;
-        let allowed = allowed.into_iter().map(|origin| (origin, Turns::new())).collect();
+        let service = |origin| Arc::new(Service { origin, turns: Turns::new(), standing: Mutex::default() });
+        let allowed = allowed.into_iter().map(service).collect();
         Ok(Self { key, contact, allowed, agent: postern_http::agent(roots, CALL_TIME_MAX) })
     }
 
@@ -54,7 +63,7 @@ impl Bridge {
         Ok(())
     }
 
-    fn push(&self, subscription: &Subscription, asked: &HeaderMap) -> Result<Response> {
+    fn push(&self, service: &Service, subscription: &Subscription, asked: &HeaderMap) -> Result<Response> {
         let mut request = self
             .agent
             .post(&subscription.endpoint)
@@ -67,7 +76,9 @@ impl Bridge {
         let mut answer = request.send(subscription.encrypt(MESSAGE)?)?;
         // Only a connection whose answer is read can be used again.
         answer.body_mut().with_config().limit(ANSWER_BYTES_MAX).read_to_vec().ok();
-        let status = status_for_relay(answer.status());
+        let mut standing = service.standing.lock().unwrap_or_else(PoisonError::into_inner);
+        standing.note(&subscription.endpoint.to_string(), answer.status());
+        let status = status_for_relay(answer.status(), &standing);
         if !status.is_success() {
             tracing::warn!(service = %subscription.origin, answer = %answer.status(), "a push was refused");
         }
@@ -81,11 +92,11 @@ async fn wake(State(bridge): State<Arc<Bridge>>, Path(token): Path<String>, requ
         return StatusCode::NOT_FOUND.into_response();
     };
     let service = subscription.origin.clone();
-    let Some((_, turns)) = bridge.allowed.iter().find(|(allowed, _)| allowed.covers(&service)) else {
+    let Some(allowed) = bridge.allowed.iter().find(|it| it.origin.covers(&service)).cloned() else {
         tracing::warn!(%service, "a phone's push service is not among those of --allow");
         return StatusCode::NOT_FOUND.into_response();
     };
-    let Some(turn) = turns.take().await else {
+    let Some(turn) = allowed.turns.take().await else {
         tracing::warn!(%service, "a push service is too slow to take more");
         return StatusCode::TOO_MANY_REQUESTS.into_response();
     };
@@ -94,7 +105,7 @@ async fn wake(State(bridge): State<Arc<Bridge>>, Path(token): Path<String>, requ
     let headers = request.into_parts().0.headers;
     let push = move || {
         let _turn = turn;
-        bridge.push(&subscription, &headers)
+        bridge.push(&allowed, &subscription, &headers)
     };
     let pushed = tokio::task::spawn_blocking(push).await.unwrap_or_else(|error| Err(error.into()));
     pushed.unwrap_or_else(|error| {
@@ -104,13 +115,14 @@ async fn wake(State(bridge): State<Arc<Bridge>>, Path(token): Path<String>, requ
     })
 }
 
-fn status_for_relay(answer: StatusCode) -> StatusCode {
+fn status_for_relay(answer: StatusCode, standing: &Standing) -> StatusCode {
     match answer {
         _ if answer.is_success() => StatusCode::CREATED,
         StatusCode::NOT_FOUND | StatusCode::GONE => answer,
         // These too speak of one subscription: it was made under another key (RFC 8292, 4.2), or ntfy has not seen its
         // phone lately. A relay reports trouble if it hears that of many in a row.
-        StatusCode::FORBIDDEN | StatusCode::INSUFFICIENT_STORAGE => StatusCode::NOT_FOUND,
+        StatusCode::FORBIDDEN if standing.is_good() => StatusCode::NOT_FOUND,
+        StatusCode::INSUFFICIENT_STORAGE => StatusCode::NOT_FOUND,
         // After a 503 a relay calls for no token, though the other services may be well.
         StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => StatusCode::TOO_MANY_REQUESTS,
         _ => StatusCode::BAD_GATEWAY,

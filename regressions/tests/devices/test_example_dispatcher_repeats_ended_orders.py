@@ -87,3 +87,16 @@ def test_the_service_runs_after_a_takeover(net, control):
     service.end_an_order(control)
     service.add("Stay put")
     assert any(service.run("standby", "sent Stay", 8) for _ in range(2)), "the service ends at each start"
+
+
+@pytest.mark.bug("http-400")
+def test_an_order_goes_once_a_forgotten_option_is_given(net, control):
+    """Without `--tickets` such a gateway refuses every order. Control: the first start has the option too."""
+    desk_with_standby(net, "ana")
+    service = Service(net, *["--tickets"] * control)
+    service.add("Cross the river")
+    service.run("desk", "sent Cross" if control else "Cross", 8)
+    service.options = ["--tickets"]
+    service.add("Stay put")
+    need(service.run("desk", "sent Stay"), "the new order was not sent")
+    assert net.recv("ana").texts == ["Cross the river", "Stay put"]

@@ -10,6 +10,8 @@ Cause: the batch counts as shown once it is taken (crates/ffi/src/listening.rs, 
 listener fails, and nothing refuses another reader or a later confirmation. Only a new `load` shows it again.
 """
 
+import contextlib
+
 import postern
 import pytest
 
@@ -51,3 +53,41 @@ def test_each_order_is_handled_or_comes_again(net, control):
     listening.cancel()
     ana.close()
     assert stored + net.recv("ana").texts == orders
+
+
+@pytest.mark.bug("phone-401")
+def test_outcomes_files_and_a_revocation_come_again_too(net, control):
+    """Control: the first listener fails on nothing."""
+    net.team("hq", "ana")
+    (net.root / "map.pdf").write_bytes(bytes(500_000))
+    net.send("ana", "hq", "A report")
+    net.recv("hq")
+    net.send("hq", "ana", "The map", "--attach", net.root / "map.pdf")
+    handled, errors = [], []
+
+    class Listener(postern.Listener):
+        def on_events(self, events):
+            if not errors and not control:
+                raise OSError("the database is busy")
+            handled.extend(events)
+
+        def on_error(self, error):
+            errors.append(error)
+
+    ana = load(net, "ana")
+    ana.sync(seconds(30))
+    net.op("revoke", "--device", "ana", "--yes")
+    with contextlib.suppress(postern.PosternError):
+        ana.sync(seconds(30))
+    listening = ana.listen(Listener())
+    if not control:
+        need(wait_for(lambda: errors, 30), "the listener did not fail")
+        listening = ana.listen(Listener())
+
+    def missing():
+        kinds = ["is_bundle", "is_state_changed", "is_file", "is_revoked"]
+        return [kind for kind in kinds if not any(getattr(event, kind)() for event in handled)]
+
+    wait_for(lambda: not missing(), 20)
+    listening.cancel()
+    assert not missing()

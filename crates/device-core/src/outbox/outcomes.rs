@@ -95,6 +95,10 @@ impl Outcomes {
         Ok(None)
     }
 
+    pub(crate) fn rewind(&mut self) {
+        self.unshown = std::iter::once(1..=self.count).collect();
+    }
+
     /// For one whose event was dropped unread. If it still stands, it comes from the store instead.
     pub(crate) fn show_later(&mut self, number: u64) {
         match self.unshown.back_mut() {

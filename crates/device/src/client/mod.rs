@@ -351,7 +351,7 @@ impl Client {
         Ok(self.watch(timeout, look)? == Some(true))
     }
 
-    /// For a reader that has failed on what it took. The unconfirmed bundles and notices come again, so that confirming
+    /// For a reader that has failed on what it took. All that is not confirmed comes again, so that confirming
     /// a later one erases none that was not handled.
     pub fn rewind_inbox(&self) -> Result<()> {
         self.change(|state| state.device.rewind_inbox())

@@ -98,7 +98,7 @@ fn collect(options: &Options, context: &Context) -> Result<()> {
             teller.await_files(deadline, context)?;
             teller.tell_late_mail()?;
             teller.tell_outcomes()?;
-            teller.check_files(teller.has_all_files()?)?;
+            teller.check_files()?;
             return out.result(&Line::CaughtUp, "Caught up.");
         }
         caught_up = events.iter().fold(caught_up, |caught_up, event| match event {
@@ -119,7 +119,7 @@ fn collect(options: &Options, context: &Context) -> Result<()> {
             (deadline, traffic) = (Instant::now() + context.timeout(), status.traffic_bytes);
         } else if caught_up {
             teller.tell_late_mail()?;
-            return teller.check_files(true);
+            return teller.check_files();
         } else {
             let delay = status.delay.unwrap_or(Delay::Collecting);
             let why = device.with_link_failure("not caught up: there may be more");
@@ -172,10 +172,10 @@ impl Teller<'_> {
     }
 
     /// For the end of a run that has all bundles.
-    fn check_files(&self, have_all_come: bool) -> Result<()> {
+    fn check_files(&self) -> Result<()> {
         let why = match &self.saver {
             Some(saver) if !saver.has_saved_all()? => FILES_UNSAVED,
-            _ if !have_all_come => FILES_TO_COME,
+            _ if !self.has_all_files()? => FILES_TO_COME,
             _ => return Ok(()),
         };
         self.out

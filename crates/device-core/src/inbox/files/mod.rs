@@ -247,6 +247,10 @@ impl ReceivedFiles {
         Ok(self.ends.peek(tx, records::ended_files)?.is_some())
     }
 
+    pub(crate) fn rewind(&mut self) {
+        self.ends = Ends::default();
+    }
+
     pub(crate) fn next_end(&mut self, tx: &mut Transaction) -> Result<Option<IncomingFile>> {
         let Some(number) = self.ends.next(tx, records::ended_files)? else { return Ok(None) };
         Self::find(tx, number)

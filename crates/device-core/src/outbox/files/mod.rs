@@ -122,6 +122,10 @@ impl SentFiles {
         Ok(self.outcomes.peek(tx, records::file_outcomes)?.is_some())
     }
 
+    pub(crate) fn rewind(&mut self) {
+        self.outcomes = Ends::default();
+    }
+
     pub(crate) fn next_outcome(&mut self, tx: &mut Transaction) -> Result<Option<FileDelivery>> {
         self.outcomes.next(tx, records::file_outcomes)?.map_or(Ok(None), |id| find_delivery(tx, id))
     }

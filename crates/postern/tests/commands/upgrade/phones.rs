@@ -258,7 +258,17 @@ fn an_encrypted_store_of_0_2_0_keeps_everything() {
 #[test]
 #[ignore = "needs release 0.4.0"]
 fn an_encrypted_store_of_0_4_0_keeps_everything() {
-    let site = Site::found_on(Release::Fourth, &[]);
+    an_encrypted_store_keeps_everything(Release::Fourth);
+}
+
+#[test]
+#[ignore = "needs the last release"]
+fn an_encrypted_store_of_the_last_release_keeps_everything() {
+    an_encrypted_store_keeps_everything(Release::Last);
+}
+
+fn an_encrypted_store_keeps_everything(release: Release) {
+    let site = Site::found_on(release, &[]);
     use_an_encrypted_store(&site);
     site.upgrade_live();
     assert_keeps_its_settings_its_keys_and_what_it_waits_to_hear(&site, ["cancelled", "expired", "withheld"]);
