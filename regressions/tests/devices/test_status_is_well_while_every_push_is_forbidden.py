@@ -1,6 +1,6 @@
 """A push service begins to refuse the bridge itself. No phone is woken, and `status` says that all is well.
 
-403 is the answer to any token of the bridge's that is not valid (RFC 8292, 4.2), as after a new key or on a wrong clock.
+403 answers any token of the bridge's that is not valid (RFC 8292, 4.2), as after a new key or on a wrong clock.
 
 Promise (docs/status.md): `wakes_failing` says that calls fail.
 

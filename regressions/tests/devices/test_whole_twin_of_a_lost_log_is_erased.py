@@ -39,6 +39,8 @@ def test_an_order_outlasts_a_block_of_the_log_that_is_bad_for_good(net, control)
         need(answer.result()[1]["state"] == "queued", answer.result())
         gateway.kill()
     need(store.with_name("device.db-wal.twin").exists(), "the log has no twin")
+    # The fault goes by the inode's number, which a later log must not be given.
+    net.cleanups.enter_context(log.open("rb"))
     machine.spoil_block(log, 4_096, for_good=not control)
     net.nodes.start(*net.nodes.relays)
     net.settle()

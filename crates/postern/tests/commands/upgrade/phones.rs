@@ -202,7 +202,9 @@ pub(super) fn use_an_encrypted_store(site: &Site) {
     desk.write("key", [7; 32]);
     hq(&format!("join {}", text(&desk.json("device add hq --mission red")["invite"])));
     desk.json("grant add --mission red --for 1d");
-    site.note("settings", &hq("settings --failover on --wake-token token"));
+    // Later releases take no keys with failover on.
+    let failover = if site.installed() <= Release::Fourth { "on" } else { "off" };
+    site.note("settings", &hq(&format!("settings --failover {failover} --wake-token token")));
     let send = |line: &str| hq(&format!("send {line}")).remove(0);
     let tomorrow = jiff::Timestamp::now() + Duration::from_secs(86_400);
     // Release 0.4.0 demands that with failover on.
