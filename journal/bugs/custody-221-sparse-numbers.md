@@ -16,4 +16,4 @@
 
 **What is left is custody-229.** The scene passed, but its bound of 5 s hid that other senders' orders still take 1.6 to 3.7 s, against 0.1 s in the control. On a busy machine they took up to 9.6 s. A profile shows no hot spot in the relay, so we suspect the recipient's rests, and have not traced it. The scene is now two, and the bound is in the one that is expected to fail. A second reader called that weaker, rightly: CI no longer holds the 5 s, only that every order comes.
 
-A later profile of all processes puts about 8 s of CPU in the devices' threads, twice as much as in the relays'. By reading, each such number opens a new scope, and `take_parcel` checks the header of every parcel that it drops, again after each Rewind. Only a gap's first parcels and marked ones need that.
+That is [mended](custody-229-dropped-parcels-were-checked.md), and CI holds the 5 s again.

@@ -84,7 +84,8 @@ def test_sparse_numbers_cost_no_relay_its_lease(net, control):
     assert max(waits) < 30, "an order has not come"
 
 
-@pytest.mark.open_bug("custody-229")
+@pytest.mark.bug("custody-229")
 def test_nor_do_they_hold_other_senders_orders_up(net, control):
-    """Orders take about 3 s in place of 0.1 s, and exceed this bound only on a busy machine."""
-    assert max(collect_sparse_numbers(net, control)[1]) < 5
+    _, waits = collect_sparse_numbers(net, control)
+    print("waits", waits)
+    assert max(waits) < 5

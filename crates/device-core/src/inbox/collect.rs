@@ -171,7 +171,9 @@ impl Collector {
                 self.downloading.insert(header.grant, parcel);
             }
             Handled::Gap(cause) => {
-                let sender = directory.sender_key(header.grant);
+                // A sender can make each check cost public-key work, and dropped parcels come again and again.
+                let matters = header.is_marked || !self.gaps.is_behind_gap(tx, inbox, &header)?;
+                let sender = directory.sender_key(header.grant).filter(|_| matters);
                 let is_true = sender.is_some_and(|sender| parcel.has_true_header(&mut tx.me, &sender));
                 self.gaps.note(tx, inbox, &parcel, cause, is_true)?;
                 if is_true && header.is_marked {

@@ -149,6 +149,15 @@ impl Gaps {
         self.open.values().any(|gap| gap.first.cause == cause)
     }
 
+    /// Whether a dropped parcel in that place is sure to be neither a gap's first, nor the first since its Rewind.
+    pub(super) fn is_behind_gap(&self, tx: &mut Transaction, inbox: &Inbox, header: &Header) -> Result<bool> {
+        let Header { grant, place, .. } = *header;
+        let Some(gap) = self.open.get(&(grant, run_key(place))) else { return Ok(false) };
+        Ok(gap.first.place < place
+            && gap.again.is_some_and(|again| again.place < place)
+            && inbox.through(tx, grant, place.run)? < gap.first.place.seq)
+    }
+
     pub(super) fn note(
         &mut self,
         tx: &mut Transaction,
