@@ -13,3 +13,5 @@
 **Left.** These still wait: a sender on 0.5.0; a file whose slip a plain `recv` left before the gateway started; and files for several gateways that leave each other no room.
 
 **Tests.** `test_large_file_never_reaches_a_gateway.py`, `a_file_that_relays_can_never_hold_is_given_up_and_its_recipient_is_told`.
+
+**Review.** Its second scene fails on the unfixed programs. Files near the limit showed [file-415](file-415-file-that-fits-is-refused.md). A sender on 0.5.0 still sends its texts behind such a file.

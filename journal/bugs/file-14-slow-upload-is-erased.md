@@ -11,3 +11,5 @@
 **Not chosen.** A write for each piece. A source below 1.7 kB/s would still have lost its file.
 
 **Tests.** `test_slow_upload_is_erased_as_it_is_written.py`, which is heavy and passed once, and `an_attachment_lasts_for_as_long_as_it_is_kept`.
+
+**Review.** Only read.

@@ -9,3 +9,5 @@
 **Fix.** A side file remembers a failed sync. Every later transaction that names it fails too, and new pieces go to another. Received pieces are parked by the same code.
 
 **Test.** `test_failed_sync_is_forgotten_for_a_second_upload.py`.
+
+**Review.** Only read.

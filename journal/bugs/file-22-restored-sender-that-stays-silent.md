@@ -15,3 +15,5 @@ It is what is left of [file-5](file-5-file-stays-coming.md).
 **Cost.** One request and one write a day, and up to about 25 in the first day of a copy. A call with under 16 KiB to spare leaves it to a later one.
 
 **Test.** `test_a_file_that_nobody_has_ends[False]`.
+
+**Review.** Standbys showed [file-411](file-411-lasting-link-searches-once.md) and [file-414](file-414-look-at-a-standby-ends-a-file.md). A large hub was not tried.

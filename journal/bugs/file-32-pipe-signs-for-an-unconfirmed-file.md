@@ -11,3 +11,5 @@
 **Left.** On a disk too full to number the line, `recv` still prints it without a number and signs.
 
 **Tests.** `test_pipe_signs_for_an_unconfirmed_file.py`, `a_file_that_has_become_an_item_is_signed_for_once_that_is_confirmed`.
+
+**Review.** Only read.

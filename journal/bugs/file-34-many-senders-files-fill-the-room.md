@@ -13,3 +13,5 @@ It is what is left of [file-7](file-7-files-use-up-the-share.md), and an indepen
 **Cost.** Files stop at three quarters of that room, and `status` then calls the disk crowded.
 
 **Tests.** `test_many_senders_files_stop_an_urgent_order.py`, `test_several_senders_files_keep_a_long_order_out.py`. The second's set-up no longer waits two minutes for each file that finds no room.
+
+**Review.** Unequal disks showed [file-412](file-412-one-small-disk-stops-all-files.md). `status` named the crowded relay and its largest sender.

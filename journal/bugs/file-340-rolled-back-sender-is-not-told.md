@@ -9,3 +9,5 @@
 **Fix.** It also names them at a link's first bundle on the edge.
 
 **Test.** `a_sender_hears_of_an_awaited_file_unless_its_last_piece_is_there`.
+
+**Review.** Only read.

@@ -7,3 +7,5 @@
 **Fix.** The index has the late bound for a piece. Nothing orders pieces by that time. Pieces that 0.5.0 has indexed may keep the early one.
 
 **Test.** `no_release_shows_a_slip_unless_it_frees_the_file`.
+
+**Review.** Only read.

@@ -7,3 +7,5 @@ It is what was left of [file-18](file-18-forgotten-cancellation.md), whose autho
 **Fix.** That of [file-41](file-41-cancelled-file-waits-for-a-relay.md): one request makes both.
 
 **Test.** `a_file_is_fenced_with_its_bundle_so_a_sender_that_forgets_the_request_hears_of_it`.
+
+**Review.** Only read.

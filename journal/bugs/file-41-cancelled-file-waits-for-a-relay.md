@@ -13,3 +13,5 @@ Found by the scene of custody-203, whose set-up no longer held once [file-2](fil
 **Cost.** 19 bytes for each file. A small budget names only those that it pays for.
 
 **Tests.** `test_the_relays_that_are_up_let_a_cancelled_file_go`, `a_suspended_sender_fences_no_file_by_repeating_a_cancellation`.
+
+**Review.** In 24 races of `cancel` and `recv --save`, both ends agreed. Eight had a recipient on 0.5.0, and eight more had two such relays too. In six races with a suspension, each barred cancellation left its file whole.

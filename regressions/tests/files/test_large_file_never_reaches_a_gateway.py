@@ -14,10 +14,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.command import MIB
+from harness.command import MIB, wait_for
 from harness.disks import small_relays
 from harness.files import attach, make_file
-from harness.servers import Server
+from harness.servers import Gateway, Server
 
 
 @pytest.mark.bug("file-13")
@@ -49,3 +49,22 @@ def test_files_that_leave_each_other_no_room_do_not_all_wait(deploy):
         sends = list(pool.map(lambda phone: attach(net, phone, "desk", film, "--timeout", "90s", must=False), phones))
     codes = [sent.code for sent in sends]
     assert (0 in codes, 3 in codes) == (True, False), [sent.errors for sent in sends]
+
+
+@pytest.mark.bug("file-415")
+def test_a_file_that_just_fits_waits_for_an_earlier_ones_room(deploy, control):
+    net = small_relays(deploy)
+    net.pair("ana", "desk")
+    desk = Gateway(net, "desk")
+    if not control:
+        attach(net, "ana", "desk", make_file(net, "earlier", 10 * MIB), "--timeout", "120s")
+    attach(net, "ana", "desk", make_file(net, "film", 27 * MIB + 100_000), "--timeout", "1s", must=False)
+    ends: list[str] = []
+
+    def has_ended():
+        net.dev("ana", "outbox", "--sync", "--timeout", "120s", must=False)
+        ends.extend(event["state"] for event in desk.consume(1) if event.get("name") == "film")
+        return ends
+
+    wait_for(has_ended, 120)
+    assert ends == ["delivered"]

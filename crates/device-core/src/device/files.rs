@@ -60,7 +60,8 @@ impl Device {
         files::unfinished(&mut self.parts.tx)
     }
 
-    /// Whether it has yet to ask relays about files that a restore may have taken from it half sent. A `sync` does that.
+    /// Whether it has yet to ask relays about files that a restore may have taken from it half sent. A link that collects
+    /// begins that, and a `sync` waits for its end.
     pub fn seeks_lost_files(&mut self) -> Result<bool> {
         files::Orphans::is_search_due(&mut self.parts.tx)
     }
@@ -88,13 +89,13 @@ impl Device {
 
     /// All that received bundles have listed and that are not removed, oldest first.
     pub fn files(&mut self) -> Result<Vec<IncomingFile>> {
-        self.parts.inbox.files.wishes.note_interest();
+        self.note_interest_in_files();
         ReceivedFiles::all(&mut self.parts.tx)
     }
 
     /// `None` once it is removed.
     pub fn file(&mut self, number: u64) -> Result<Option<IncomingFile>> {
-        self.parts.inbox.files.wishes.note_interest();
+        self.note_interest_in_files();
         ReceivedFiles::find(&mut self.parts.tx, number)
     }
 
@@ -120,7 +121,7 @@ impl Device {
     /// A piece of a delivered file, from 0. `None` past the last. If the disk has damaged a file that is not signed for,
     /// that file has another end to come.
     pub fn read_piece(&mut self, number: u64, index: u32) -> Result<Option<Bytes>> {
-        self.parts.inbox.files.wishes.note_interest();
+        self.note_interest_in_files();
         let piece = ReceivedFiles::read(&mut self.parts.tx, number, index);
         if matches!(piece, Err(Error::Damaged(_)))
             && self.change(|Parts { tx, inbox, .. }| inbox.note_lost_file(tx, number))?
@@ -135,6 +136,14 @@ impl Device {
     /// Erases a received file. One that is still coming is declined, and its sender is told so.
     pub fn remove_file(&mut self, number: u64) -> Result<()> {
         self.change(|Parts { tx, inbox, .. }| inbox.remove_file(tx, number))
+    }
+
+    /// The application's next process may sync before it asks. If the store cannot note that now, a later call does.
+    fn note_interest_in_files(&mut self) {
+        self.parts.inbox.files.wishes.note_interest();
+        if self.parts.tx.counters.files > 0 && !self.parts.inbox.files.are_handled() {
+            self.change(|Parts { tx, inbox, .. }| inbox.files.note_handled(tx)).ok();
+        }
     }
 
     pub(super) fn has_end_of_file(&mut self) -> Result<bool> {

@@ -143,6 +143,10 @@ impl Head {
 }
 
 impl Submitter {
+    pub(crate) fn has_submitted(&self) -> bool {
+        self.last_ticket > 0
+    }
+
     /// Sends what the window allows, and returns when a refused edge is to be tried again.
     pub(crate) fn pump(&mut self, s: &mut Sender, uplink: &mut Uplink) -> Result<Option<BootTime>> {
         self.follow_edges(s.edges.unaccepted());

@@ -192,7 +192,7 @@ tables! {
     file_turns = b"/w": Turns<FileCopyId>;
     fetch_round = b"/k": FetchRound;
     orphan_search = b"/R": OrphanSearch;
-    /// It is there once an application has removed a file.
+    /// It is there once an application has asked about its files, or removed one.
     handles_files = b"/H": ();
     /// By the file's number.
     unkept_slips = b"/L": (u64, UnkeptSlip);

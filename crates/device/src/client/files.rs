@@ -182,7 +182,8 @@ impl Client {
         self.write(Device::sent_files)
     }
 
-    /// Whether it has yet to ask relays about files that a restore may have taken from it half sent. A `sync` does that.
+    /// Whether it has yet to ask relays about files that a restore may have taken from it half sent. A link that collects
+    /// begins that, and a `sync` waits for its end.
     pub fn seeks_lost_files(&self) -> Result<bool> {
         self.write(Device::seeks_lost_files)
     }

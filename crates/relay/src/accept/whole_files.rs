@@ -31,30 +31,29 @@ impl Accepting<'_> {
             .chain([self.custody.mail().budget().disk])
             .filter(|it| *it > 0)
             .min()?;
-        let has_room = |on_lane: u64, in_all: u64| {
-            let (bytes, held) = (on_lane * PIECE_COST, in_all * PIECE_COST);
-            let claim = Claim {
-                lane: Lane::Files,
-                bytes: PIECE_COST,
-                is_small: false,
-                edge_bytes: bytes,
-                fills_gap: false,
-            };
-            Budget { disk, room: disk, held }.allow(Held { bytes, file_bytes: bytes }, claim).is_ok()
+        let has_room = |on_lane: u64, held: u64, bytes: u64| {
+            let claim =
+                Claim { lane: Lane::Files, bytes, is_small: false, edge_bytes: on_lane, fills_gap: false };
+            Budget { disk, room: disk, held }
+                .allow(Held { bytes: on_lane, file_bytes: on_lane }, claim)
+                .is_ok()
         };
-        let before_last = u64::from(own.pieces.saturating_sub(1));
-        if !has_room(before_last, before_last) {
+        // Rounded down. One that is only just too large goes on until its own pieces show that.
+        let before_last = u64::from(own.pieces.saturating_sub(1)) * PIECE_BYTES as u64;
+        if !has_room(before_last, before_last, 0) {
             return Some(true);
         }
         // A frame can have a piece for each of a thousand recipients. Those that are passed over come again.
         (!std::mem::replace(&mut self.accepts.has_weighed_files, true)).then_some(())?;
         let (mut lanes, mut is_largest) = (BTreeMap::<GrantId, u64>::from([(header.grant, 0)]), true);
         for (slip, lane, pieces) in self.custody.begun_whole_files(edge.terms.recipient, LOOKED_AT_MAX) {
-            *lanes.entry(lane).or_default() += pieces;
+            *lanes.entry(lane).or_default() += pieces * PIECE_COST;
             is_largest &= (slip.pieces, &slip.file) <= (own.pieces, &own.file);
         }
         let in_all = lanes.values().sum();
         let frees_room = edge.queue.as_ref()?.pieces_of(id) > 0;
-        Some(is_largest && frees_room && lanes.values().all(|on_lane| !has_room(*on_lane, in_all)))
+        Some(
+            is_largest && frees_room && lanes.values().all(|on_lane| !has_room(*on_lane, in_all, PIECE_COST)),
+        )
     }
 }

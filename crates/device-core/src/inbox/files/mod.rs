@@ -52,7 +52,7 @@ pub(crate) struct StoredFiles {
     unkept_slips: BTreeMap<u64, UnkeptSlip>,
     slip_search: Option<Bytes>,
     is_slip_withheld: bool,
-    /// An application has removed one. Until then, `delivered_bytes` is added up when it is first needed.
+    /// An application has asked about them, or removed one. Until then, `delivered_bytes` is added up on demand.
     are_handled: bool,
     delivered_bytes: Option<u64>,
 }
@@ -178,6 +178,15 @@ impl ReceivedFiles {
     /// For a delivered file: whether its sender has yet to be told, so that relays may still have it.
     fn is_unsigned(&self, tx: &Transaction, number: u64) -> bool {
         tx.signs_late() || self.stored.unsigned.contains_key(&number)
+    }
+
+    pub(crate) fn are_handled(&self) -> bool {
+        self.stored.are_handled
+    }
+
+    pub(crate) fn note_handled(&mut self, tx: &mut Transaction) -> Result<()> {
+        let was_noted = std::mem::replace(&mut self.stored.are_handled, true);
+        if was_noted { Ok(()) } else { tx.records.put(&records::handles_files(), &()) }
     }
 
     /// The size of the delivered files. `None` if the application has shown that it knows of files.
@@ -337,9 +346,7 @@ impl Inbox {
     pub(crate) fn remove_file(&mut self, tx: &mut Transaction, number: u64) -> Result<()> {
         self.end_file(tx, number, FileState::Declined)?;
         let Some(file) = tx.records.find(&records::received_files().number(number))? else { return Ok(()) };
-        if !std::mem::replace(&mut self.files.stored.are_handled, true) {
-            tx.records.put(&records::handles_files(), &())?;
-        }
+        self.files.note_handled(tx)?;
         if file.shown.state == FileState::Delivered && self.files.is_unsigned(tx, number) {
             if file.item > self.confirmed(tx)? {
                 tx.records.put(&records::unconfirmed_files().number(number), &file)?;

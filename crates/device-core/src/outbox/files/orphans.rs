@@ -42,6 +42,8 @@ pub(crate) struct Orphans {
     asked: BTreeMap<(GrantId, u64), Question>,
     requests: u32,
     search: Search,
+    /// Pauses must grow even if the disk is too full to note a search.
+    pause_min: Duration,
 }
 
 #[derive(Default)]
@@ -53,7 +55,10 @@ enum Search {
         until: BootTime,
     },
     Answered,
-    Over,
+    Paused {
+        until: BootTime,
+    },
+    Unaffordable,
 }
 
 #[derive(Default)]
@@ -82,43 +87,62 @@ impl Orphans {
     }
 
     pub(crate) fn is_search_due(tx: &mut Transaction) -> Result<bool> {
-        let OrphanSearch { identity, copied_at, at } = last_search(tx)?;
-        let pause = (at - copied_at).min(SEARCH_INTERVAL);
-        Ok(identity != tx.records.0.identity() || tx.clock.passed(tx.now).before(pause) >= at)
+        Ok(time_to_search(tx)?.is_zero())
     }
 
-    /// Returns when to be called again.
-    pub(crate) fn search(&mut self, s: &mut Sender, uplink: &mut Uplink) -> Result<Option<BootTime>> {
+    /// Returns when to be called again. A copy `is_in_use` once it collects or sends. One that is only looked at must not
+    /// end the files that its original can still finish.
+    pub(crate) fn search(
+        &mut self,
+        s: &mut Sender,
+        uplink: &mut Uplink,
+        is_in_use: bool,
+    ) -> Result<Option<BootTime>> {
         match self.search {
-            Search::Unconsidered if !s.directory.lags() => {
-                self.search = Search::Over;
-                let (is_due, at) = (Self::is_search_due(s.tx)?, last_search(s.tx)?.at);
-                if !is_due && at.before(SEARCH_INTERVAL) > s.passed() {
+            Search::Unconsidered if !is_in_use || s.directory.lags() => {}
+            Search::Unconsidered if Self::is_search_due(s.tx)? => self.begin_search(s, uplink),
+            Search::Unconsidered => {
+                if last_search(s.tx)?.at.before(SEARCH_INTERVAL) > s.passed() {
                     note_search(s)?;
-                } else if is_due && uplink.scheduler.share(Source::Files) >= SEARCH_BYTES_MIN {
-                    let receipts_max = uplink.has_budget().into();
-                    uplink.send(Kind::Watch(pb::Watch {
-                        request: ORPHAN_REQUEST,
-                        is_survey: true,
-                        seeks_orphans: true,
-                        receipts_max,
-                        ..Default::default()
-                    }));
-                    self.search = Search::Asked {
-                        answers: 0,
-                        until: s.tx.now + ASK_AGAIN_MIN + uplink.link_handshake(),
-                    };
                 }
+                self.pause_search(s)?;
             }
+            Search::Paused { until } if until <= s.tx.now => self.begin_search(s, uplink),
             Search::Asked { until, .. } if until <= s.tx.now => self.search = Search::Answered,
             _ => {}
         }
         // A process that ends sooner leaves it all to the next.
         if matches!(self.search, Search::Answered) && self.is_done(s.files) {
-            self.search = Search::Over;
             note_search(s)?;
+            self.pause_search(s)?;
         }
-        Ok(if let Search::Asked { until, .. } = self.search { Some(until) } else { None })
+        Ok(match self.search {
+            Search::Asked { until, .. } | Search::Paused { until } => Some(until),
+            _ => None,
+        })
+    }
+
+    fn begin_search(&mut self, s: &Sender, uplink: &mut Uplink) {
+        if uplink.scheduler.share(Source::Files) < SEARCH_BYTES_MIN {
+            self.search = Search::Unaffordable;
+            return;
+        }
+        let receipts_max = uplink.has_budget().into();
+        uplink.send(Kind::Watch(pb::Watch {
+            request: ORPHAN_REQUEST,
+            is_survey: true,
+            seeks_orphans: true,
+            receipts_max,
+            ..Default::default()
+        }));
+        self.search = Search::Asked { answers: 0, until: s.tx.now + ASK_AGAIN_MIN + uplink.link_handshake() };
+    }
+
+    fn pause_search(&mut self, s: &mut Sender) -> Result<()> {
+        self.pause_min = (2 * self.pause_min).clamp(ASK_AGAIN_MIN, SEARCH_INTERVAL);
+        let pause = time_to_search(s.tx)?.clamp(self.pause_min, SEARCH_INTERVAL);
+        self.search = Search::Paused { until: s.tx.now + pause };
+        Ok(())
     }
 
     /// Returns when to be called again.
@@ -201,6 +225,12 @@ impl Orphans {
 
 fn last_search(tx: &mut Transaction) -> Result<OrphanSearch> {
     Ok(tx.records.find(&records::orphan_search())?.unwrap_or_default())
+}
+
+fn time_to_search(tx: &mut Transaction) -> Result<Duration> {
+    let OrphanSearch { identity, copied_at, at } = last_search(tx)?;
+    let due_at = at + (at - copied_at).min(SEARCH_INTERVAL);
+    Ok(if identity == tx.records.0.identity() { due_at - tx.clock.passed(tx.now) } else { Duration::ZERO })
 }
 
 /// It must not fail a link on a full disk.

@@ -114,9 +114,10 @@ impl Budget {
         }
     }
 
-    /// For a claim that does not fit: whether it would, but for other files.
+    /// For a claim that does not fit: whether it would but for other programs' files, or is a piece where nobody's fits.
     pub(crate) fn is_squeezed(&self, sender: Held, claim: Claim) -> bool {
         Self { room: self.disk, ..*self }.allow(sender, claim).is_ok()
+            || claim.lane == Lane::Files && self.is_full_for_files()
     }
 
     /// Whether an operator should hear of it. A sliver of a large disk can still be ample.
