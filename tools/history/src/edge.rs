@@ -321,7 +321,7 @@ impl<'a> Parcel<'a> {
                 Word::InDoubt => parcel.doubted_at = parcel.doubted_at.min(answer.at),
                 Word::CancelAsked => parcel.cancel_asked_at = parcel.cancel_asked_at.min(answer.at),
                 Word::Repeated => parcel.repeated_at = parcel.repeated_at.min(answer.at),
-                Word::Addressed => {}
+                Word::Addressed | Word::MetStaleRelay => {}
                 word => parcel.told = Some(word),
             }
             if answer.word == Word::Cancelled {

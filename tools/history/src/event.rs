@@ -236,6 +236,9 @@ pub enum Event<S = String> {
         at: Micros,
         id: S,
         to: S,
+        /// When a relay last greeted the sender under a stale lease.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        stale_at: Option<Micros>,
     },
     /// Extra: the bundle was queued from its ticket later than its `sent` line says, as by a standby.
     Repeated {

@@ -154,7 +154,10 @@ impl<'a> Recorder<'a> {
             Event::Ordered { at, id, mission } => {
                 self.about(*at, mission, |mission| Fact::ForMission { bundle: Id::of(id.as_ref()), mission });
             }
-            Event::Addressed { at, id, to } => self.answer(*at, id, to, Word::Addressed),
+            Event::Addressed { at, id, to, stale_at } => {
+                stale_at.iter().for_each(|at| self.answer(*at, id, to, Word::MetStaleRelay));
+                self.answer(*at, id, to, Word::Addressed)
+            }
             Event::Repeated { at, id, to } => self.answer(*at, id, to, Word::Repeated),
             Event::LeaveAsked { at, device, mission } => {
                 self.moved(*at, device, mission, Order::SuspendAsked)

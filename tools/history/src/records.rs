@@ -37,6 +37,8 @@ pub(crate) enum Word {
     CancelAsked,
     /// Also said by the sender: an order is for this late joiner too.
     Addressed,
+    /// For the last time before it was addressed.
+    MetStaleRelay,
     Repeated,
     Cancelled,
     /// An order has ended, since one end had left its mission.

@@ -595,9 +595,16 @@ fn a_send_is_in_doubt_only_near_a_revocation_that_its_sender_had_missed() {
     let regranted = || Story::new().revoke(9.0, json!({"edges": [["a", "b"]]})).grant(11.0, FAR);
     doubted(Story::new()).breaks(&["progress"]);
     doubted(regranted()).passes();
-    let for_joiner = || doubted(Story::new()).line("addressed", 40.9, json!({"id": "x", "to": "b"}));
-    for_joiner().breaks(&["progress"]);
-    for_joiner().sent(40.2, "later", FAR).got(42.0, "later").passes();
+    let addressed = |story: Story, id: &str, stale_at: Option<f64>| {
+        story.line("addressed", 40.9, json!({"id": id, "to": "b", "stale_at": stale_at.map(micros)}))
+    };
+    let for_joiner = |stale_at| addressed(doubted(Story::new()), "x", stale_at);
+    let overtaken = |stale_at| for_joiner(stale_at).sent(40.2, "later", FAR).got(42.0, "later");
+    overtaken(Some(40.1)).passes();
+    for_joiner(Some(40.1)).breaks(&["progress"]);
+    overtaken(None).breaks(&["progress"]);
+    overtaken(Some(39.0)).breaks(&["progress"]);
+    addressed(overtaken(Some(40.1)), "later", None).breaks(&["progress"]);
     let verdict = json!({"device": "a", "asked_at": micros(29.0)});
     doubted(regranted().line("caught_up", 30.0, verdict)).breaks(&["progress"]);
 }

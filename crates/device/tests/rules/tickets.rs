@@ -136,6 +136,8 @@ fn members_are_known_only_from_a_whole_answer_to_a_later_greeting() {
         alice.hear(Down::Welcome(authority.stale_welcome("north", signed_at, alice.time())));
         alice.hear_directory(&authority);
         assert!(alice.device.knows_members(since));
+        let ticket = alice.device.prepare(alice.now, Recipients::Mission("ridge"), b"", EPOCH + HOUR);
+        assert_eq!(ticket.unwrap().is_open(), !is_fresh);
     }
 }
 

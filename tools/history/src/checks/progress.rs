@@ -2,11 +2,11 @@
 //! commit, every outbox be answered and every device catch up.
 
 use super::Check;
-use crate::Finding;
 use crate::context::Context;
 use crate::edge::{Edge, Parcel};
 use crate::records::Word;
 use crate::timeline::{NEVER, Orders};
+use crate::{Finding, Micros};
 
 pub(super) const CHECK: Check = Check { name: "progress", unit: "sends and devices", each_edge, overall };
 
@@ -56,14 +56,19 @@ fn may_doubt(edge: &Edge, parcel: &Parcel) -> bool {
     revocations.any(|it| it.asked <= by && !edge.sender_knew(it, parcel.sent.at))
 }
 
-/// Whether it is an order whose sender learnt of this member only after it had queued a later bundle for her.
+/// Whether it is an order that met a stale relay before its sender learnt of this member, and a later bundle can have left
+/// for her meanwhile.
 fn may_be_overtaken(edge: &Edge, parcel: &Parcel) -> bool {
-    let mut addressed = parcel.answers.iter().filter(|it| it.word == Word::Addressed);
-    addressed.any(|it| {
-        edge.parcels
-            .iter()
-            .any(|other| other.sent.id != parcel.sent.id && (parcel.sent.at..it.at).contains(&other.sent.at))
-    })
+    let Some(addressed) = times(parcel, Word::Addressed).last() else { return false };
+    let open = parcel.sent.at..addressed;
+    let was_for_her = |other: &Parcel| times(other, Word::Addressed).next().is_none_or(|at| at < addressed);
+    let mut others = edge.parcels.iter().filter(|other| other.sent.id != parcel.sent.id);
+    times(parcel, Word::MetStaleRelay).any(|at| open.contains(&at))
+        && others.any(|other| open.contains(&other.sent.at) && was_for_her(other))
+}
+
+fn times(parcel: &Parcel, word: Word) -> impl Iterator<Item = Micros> {
+    parcel.answers.iter().filter(move |it| it.word == word).map(|it| it.at)
 }
 
 fn overall(context: &Context, finding: &mut Finding) {

@@ -3,11 +3,11 @@
 
 use postern_device::State;
 use postern_history::Event;
-use postern_wire::limits::CHECKPOINT_WIDTH_MAX;
+use postern_wire::limits::{CHECKPOINT_WIDTH_MAX, LEASE_FENCE_AGE};
 use postern_wire::pb::to_device::Kind;
-use postern_wire::{BootId, BundleId, Header, IdMap, Message, Service, Time, TimeBounds, pb};
+use postern_wire::{BootId, BundleId, Header, IdMap, Message, Service, Signable, Time, TimeBounds, pb};
 
-use crate::clock::{MS, Micros, SECOND, true_time};
+use crate::clock::{MS, Micros, SECOND, true_time, unix};
 use crate::trace;
 use crate::world::World;
 use crate::world::hosts::HostId;
@@ -18,6 +18,8 @@ pub(crate) struct Undated {
     checkpoints_seen: usize,
     /// For each phone, how far behind and ahead of true time the early bounds that it was told have been at most.
     told_errors_ms: IdMap<HostId, (u64, u64)>,
+    /// For each phone, when the last Welcome with a stale lease left a relay, in the history's time.
+    pub stale_at: IdMap<HostId, Micros>,
 }
 
 struct Late {
@@ -137,6 +139,10 @@ impl World {
                 let (behind, ahead) = self.undated.told_errors_ms.entry(reply.to).or_default();
                 *behind = now.saturating_sub(welcome.time_early).max(*behind);
                 *ahead = welcome.time_early.saturating_sub(now).max(*ahead);
+                let signed = welcome.lease.and_then(|it| pb::Checkpoint::unverified(&it.checkpoint?).ok());
+                if signed.is_some_and(|it| Time(welcome.time_late) - it.time().late > LEASE_FENCE_AGE) {
+                    self.undated.stale_at.insert(reply.to, unix(self.now()));
+                }
             }
         }
     }

@@ -313,8 +313,8 @@ impl World {
                 {
                     trace::count("order addressed to a late joiner");
                     to.push(copy.to.clone());
-                    let at = self.phone_time();
-                    self.observer.record(Event::Addressed { at, id: id.to_string(), to: copy.to });
+                    let (at, stale_at) = (self.phone_time(), self.undated.stale_at.get(&host).copied());
+                    self.observer.record(Event::Addressed { at, id: id.to_string(), to: copy.to, stale_at });
                 }
             }
         }
