@@ -11,3 +11,5 @@
 **Tests.** `test_file_is_not_accepted_in_an_authority_outage.py`, and `a_file_is_accepted_once_by_stale_relays_and_again_by_a_fresh_one`.
 
 **Cost.** After the outage, a question for each piece.
+
+**Review.** On real programs, 150 MB that had left in an outage arrived whole with its sender offline. So did a second file whose upload was cut short, resumed in the outage and confirmed after it with a relay dead.

@@ -11,3 +11,5 @@
 **Test.** `test_updating_a_phone_drops_its_bundle_for_a_replaced_phone.py`.
 
 **Cost.** None. If the phone also reboots, the bundle is `in_doubt`, as after any blackout that it may have missed.
+
+**Review.** Only read.

@@ -11,3 +11,5 @@
 **Tests.** `test_rebooted_phone_gets_nothing_from_a_slow_authority.py`, and `the_second_relay_that_is_doubted_gets_as_long_as_a_slow_authority_takes`.
 
 **Cost.** Two relays that both cannot prove their time hold such a phone up for that much longer.
+
+**Review.** Only read.

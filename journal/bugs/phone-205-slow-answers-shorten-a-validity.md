@@ -14,3 +14,5 @@
 
 **Still open.** If every answer is slow, nothing tells a slow way there from a slow way back, and the later date would break P3 in the first case. `slow_answers_shorten_no_validity` is expected to fail.
 A server with failover still dates at once, since a bundle without a close time makes it give up tickets from that span.
+
+**Review.** Read, and its slow answers were among the random courses of [phone-360](phone-360-pause-after-a-fast-boot.md), where they revived nothing.

@@ -18,3 +18,5 @@ To keep a position free for the order would make every such bundle wait for the 
 **What failed.** A flag at a ticket's end let a ticket that was cut short pass for whole, so open ones begin with `ticket2`. And the header of a later bundle that had expired counted as overtaking, with no outage. Seed 3600001941 showed that.
 
 **Cost.** In an outage, a link's first order waits about a second. Release 0.5.0 refuses an open ticket. A standby that repeats one gives it to whoever has joined by then.
+
+**Review.** On real programs, an order that `recv` alone handed in during an outage arrived. A takeover showed [phone-430](phone-430-open-ticket-reaches-later-joiners.md), and a leaving [phone-431](phone-431-order-for-a-leaver-stops-his-mail.md). Stale relays block no cancelled bundle, by name or to a mission, and the answer rightly stays `pending`. The checker now allows a joiner's `in_doubt` only if a stale relay greeted the sender after the order, and the later bundle was for her before the order was.

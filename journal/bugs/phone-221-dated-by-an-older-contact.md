@@ -11,3 +11,5 @@
 **Tests.** `test_order_loses_its_mission_after_two_reboots.py`, and `after_two_reboots_a_validity_counts_from_the_last_contact`.
 
 **Cost.** One write to the phone's store at each reconnect. It was not timed.
+
+**Review.** By `strace`, a `recv` with no mail, 2.5 s after the last, makes 5 syncs and 12 writes, where it made none and one. On a disk that was filled before each of eight such calls, the programs with and without the fix answered alike. The mission needs only the write at news of the directory. The others keep up to ten minutes of a validity after two reboots.

@@ -15,3 +15,5 @@
 **Cost.** A network that was founded ahead, and is corrected only after a blackout, ends everything early by up to its error.
 
 **Still open: restore-360.** A time that is 500 s ahead and a cut of 600 s leave the same clocks and logs as a right time and a cut of 100 s. So no rule can count the first without ending mail early in the second. For the same reason, a network that was founded ahead counts at most half of its error.
+
+**Review.** Only read.

@@ -15,3 +15,5 @@
 **Cost.** After a correction, such a sender gives up what it had queued within that step's length after a revocation that it has missed.
 
 **Still open: restore-361.** A sender on 0.4.0 that connects before the time is corrected, or after a second blackout has corrected it. The authority then sees just what it sees after a short cut with right clocks. It could only bar all such senders' mail after any blackout, which the control of phone-201 forbids. Updating the phone ends it.
+
+**Review.** Only read.

@@ -9,3 +9,5 @@
 **Fix.** A keyed bundle keeps the deadline as it was asked for, in UTC. One that 0.5.0 has queued has none, and is compared as before.
 
 **Tests.** `test_repeat_after_a_correction_of_the_time_is_refused.py`, and `a_keyed_repeat_finds_its_bundle_after_a_correction`.
+
+**Review.** Only read.

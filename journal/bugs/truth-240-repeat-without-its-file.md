@@ -11,3 +11,5 @@
 **Test.** `test_repeat_fails_once_its_file_is_gone.py`.
 
 **Wrong guess.** We mended only the library at first, and the scene still failed.
+
+**Review.** A missing file under a new key showed [truth-430](truth-430-missing-file-exit-code.md).

@@ -25,3 +25,12 @@ def test_a_repeat_finds_its_bundle(net, control):
 
     repeat = attach(net, "hq", "ana", file, *key, must=False)
     assert first in repeat.text, f"the order was delivered, and its repeat says: {repeat}"
+
+
+@pytest.mark.bug("truth-430")
+def test_a_missing_file_is_bad_input_under_a_new_key_too(net, control):
+    """Control: there is no key."""
+    net.team("hq", "ana")
+    key = () if control else ("--idempotency-key", "order-17")
+    answer = attach(net, "hq", "ana", net.root / "missing", *key, must=False)
+    assert answer.code == 2, answer

@@ -1,7 +1,9 @@
 //! Relays go on accepting orders and files while the authority is out.
 
+use std::time::Duration;
+
 use postern_device::{Draft, Expiry, FileState, Mode, Recipients, State};
-use postern_wire::GrantId;
+use postern_wire::{GrantId, Time};
 
 use crate::file_budgets::{attach, file_states, send_files};
 use crate::orders::{members, order, states};
@@ -161,4 +163,55 @@ fn a_standby_that_cancels_an_open_ticket_takes_it_back_from_joiners_too() {
     alice.connect(&authority, Mode::SendOnly);
     let is_for_carol = |it: &Up| matches!(it, Up::Cancel(it) if it.take_back && it.grant == to_carol.0[..]);
     assert!(alice.drain().iter().any(is_for_carol));
+}
+
+fn later_bundle_for_a_leaver(follows_order: bool) -> State {
+    let (mut authority, mut alice, _, to_bob) = members();
+    if follows_order {
+        order(&mut alice, b"order");
+    }
+    let later = alice.send("later");
+    authority.name_missions(to_bob, &[]);
+    post_in_outage(&mut alice, &authority);
+    alice.state(later)
+}
+
+#[test]
+#[should_panic(expected = "phone-431")]
+fn an_order_for_one_who_has_left_stops_no_other_mail_for_him() {
+    assert_eq!(later_bundle_for_a_leaver(false), State::Accepted);
+    assert_eq!(later_bundle_for_a_leaver(true), State::Accepted, "phone-431");
+}
+
+/// A standby sends a ticket from an outage ten minutes on. Carol has joined by then, under a grant from that time.
+fn states_after_a_takeover(granted_at: Time, stepped: Duration) -> Vec<String> {
+    let (mut authority, mut alice, _, _) = members();
+    let carol = Phone::join(&mut authority, "carol");
+    alice.device.set_failover(true).unwrap();
+    let standby = alice.store.snapshot();
+    connect_in_outage(&mut alice, &authority);
+    let ticket = alice.device.prepare(alice.now, Recipients::Mission("ridge"), b"go", EPOCH + HOUR).unwrap();
+    alice.set_mode(Mode::Offline);
+    alice.wait(HOUR / 6);
+    let to_carol = authority.grant(alice.device.id(), carol.device.id(), granted_at);
+    authority.name_missions(to_carol, &["ridge"]);
+    authority.stepped = stepped;
+    alice.restore(standby);
+    let sent = alice.device.send_prepared(alice.now, &ticket, b"go").unwrap();
+    alice.post(&authority);
+    states(&mut alice, sent)
+}
+
+#[test]
+fn an_open_ticket_reaches_nobody_whose_edge_is_surely_newer() {
+    let (later, both) = (EPOCH + HOUR / 12, ["bob accepted", "carol accepted"]);
+    assert_eq!(states_after_a_takeover(EPOCH + HOUR / 120, Duration::ZERO), both);
+    assert_eq!(states_after_a_takeover(later, HOUR / 12), both);
+    assert_eq!(states_after_a_takeover(later, Duration::ZERO), ["bob accepted"]);
+}
+
+#[test]
+#[should_panic(expected = "phone-432")]
+fn nor_one_who_joins_later_on_an_older_edge() {
+    assert_eq!(states_after_a_takeover(EPOCH, Duration::ZERO), ["bob accepted"], "phone-432");
 }

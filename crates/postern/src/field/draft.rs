@@ -89,8 +89,8 @@ impl Draft {
     pub(super) fn open(self, context: &Context, may_be_repeat: bool) -> Result<Ready> {
         let Self { mut words, mission, valid_for, valid_until, file, urgent, marks } = self;
         let paths = words.take_paths(file.is_some())?;
-        if let Some(path) = paths.iter().find(|path| !may_be_repeat && !Path::new(path).is_file()) {
-            bail!(bad_input(format!("{path:?} is no file")));
+        if !may_be_repeat {
+            check_files(&paths)?;
         }
         let (names, text) = words.read(file.is_some(), marks.ack.is_none() && paths.is_empty())?;
         let to: Vec<_> = names.iter().map(|name| normal_name(name)).collect();
@@ -113,6 +113,11 @@ impl Draft {
         deadline.map(|_| learn_time(&device, context.timeout())).transpose()?;
         Ok(Ready { device, to, mission, payload, paths, valid_for, deadline, urgent, has_earlier })
     }
+}
+
+pub(super) fn check_files(paths: &[String]) -> Result<()> {
+    let missing = paths.iter().find(|path| !Path::new(path).is_file());
+    missing.map_or(Ok(()), |path| Err(bad_input(format!("{path:?} is no file"))))
 }
 
 /// A deadline goes by authority time, since this machine's clock may be wrong.

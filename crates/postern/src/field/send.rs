@@ -5,7 +5,7 @@ use postern_device::{Client, Delivery, Expiry, Pending, Recipients, State, SyncL
 use postern_wire::limits::PAYLOAD_BYTES_MAX;
 use serde_json::json;
 
-use super::draft::{Draft, Ready, learn_time, refusal};
+use super::draft::{Draft, Ready, check_files, learn_time, refusal};
 use super::{contacts, failure, sent_files};
 use crate::context::Context;
 use crate::exit::unfinished;
@@ -64,7 +64,11 @@ pub(crate) fn run(Options { draft, idempotency_key, ticket }: Options, context: 
         }
         let _sealing = (!paths.is_empty()).then(|| progress("Sealing", None));
         let draft = postern_device::Draft { idempotency_key, urgent, ..plain };
-        device.send_with_files(draft, &paths).map_err(|error| refusal(error, deadline))?
+        let sent = device.send_with_files(draft, &paths);
+        if matches!(sent, Err(postern_device::Error::Io(_))) {
+            check_files(&paths)?;
+        }
+        sent.map_err(|error| refusal(error, deadline))?
     };
     let began = Instant::now();
     let deliveries = device.wait_accepted(sent.id, timeout)?;

@@ -147,6 +147,16 @@ fn is_overtaken(s: &mut Sender, sent: &SentBundle, grant: GrantId) -> Result<boo
     Ok(s.tx.records.find(&records::placed_in_outage().id(&grant.0))? > Some(sent.number))
 }
 
+/// Whether the edge surely began after the ticket was made, so that no relay's staleness has hidden it. A standby may
+/// send the ticket hours later.
+fn follows_ticket(s: &Sender, SentBundle { dates, .. }: &SentBundle, grant: GrantId) -> bool {
+    let edge = s.directory.edge(grant);
+    dates.basis == Basis::Ticket
+        && dates.era == Some(s.tx.clock.era())
+        && edge.follows.is_none()
+        && dates.queued_by < edge.not_before
+}
+
 fn add_joiners(s: &mut Sender, bundle: BundleId) -> Result<()> {
     let mut sent = sent_bundle(s.tx, bundle)?;
     // The primary may have given them theirs, which a standby has to take back too.
@@ -161,7 +171,8 @@ fn add_joiners(s: &mut Sender, bundle: BundleId) -> Result<()> {
     }
     let known =
         BTreeSet::from_iter(known.iter().filter_map(|copy| s.edges.grant_to(s.directory, &copy.name)));
-    let joiners = members.into_iter().filter(|(_, grant)| !known.contains(grant));
+    let is_missed = |grant: GrantId| !known.contains(&grant) && !follows_ticket(s, &sent, grant);
+    let joiners = Vec::from_iter(members.into_iter().filter(|(_, grant)| is_missed(*grant)));
     for (index, (name, grant)) in (sent.recipients..u32::MAX).zip(joiners) {
         (sent.recipients, sent.queued, sent.unsettled) = (index + 1, sent.queued + 1, sent.unsettled + 1);
         let stage = if sent.dates.basis != Basis::Ticket && is_overtaken(s, &sent, grant)? {
