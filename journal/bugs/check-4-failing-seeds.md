@@ -28,3 +28,5 @@ The seeds of 0.5.0 take other courses now, so these follow the tester's traces a
 | 9100000959 | An unasked Welcome after a change of custodians passes a tiny budget's allowance by 173 bytes (phone-208). Open |
 | 7730134 | A sender that is rolled back with its memory keeps a file *accepted* of which its recipient knows nothing. It passes at `81c027ef`. 9342000715 later ended alike: the *recipient* was rolled back 50 ms after it had read the text, and did not hear of the file again. The cause is not found |
 | 6316182 | A phone with a gap and a budget of 3 KB never ends a `sync`. Probably phone-208, and not traced |
+
+**Review.** A second reader only read the changes to `delays.rs`, `reports.rs` and `aftermath.rs`. The report's excuse is wider than its reason: any earlier stop of a relay counts, also one before the lie or one that lost no data. It still needs a lying thief and a report that says *at least*. Progress is told by whole frames, so the same mail in another packing counts as new.

@@ -11,3 +11,5 @@
 **Also weighed.** Letting `list --save` follow a replaced leader, or the command go by the root key's card. But rolled-back nodes follow a seized node just the same, and can show an older card that vouches for it. The file does not say when a node was replaced.
 
 **Tests.** The scene marked restore-210.
+
+**Review.** A second reader only read the change, and found nothing.

@@ -9,3 +9,5 @@
 **Fix.** `read_or_damaged` alone judges a failed read. Damage is a missing file, bytes that fail their checks, or `EIO` three times, a second apart. The log is then kept in `set-aside/`. At any other error the node exits, and changes nothing.
 
 **Tests.** The scene marked restore-220, and `only_what_lasts_and_is_of_the_file_counts_as_damage`.
+
+**Review.** A second reader damaged a follower's log, snapshot or `held-up` in eight ways. It exited at none.

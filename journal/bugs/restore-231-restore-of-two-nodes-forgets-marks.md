@@ -11,3 +11,5 @@
 **Cost.** One more call to each node when a node rejoins.
 
 **Tests.** The scenes marked restore-231.
+
+**Review.** A second reader wiped the leader under a mark, and had it rejoin with its own disk full, and with both others' full. The mark held.

@@ -9,3 +9,5 @@
 **Fix.** The copy is drafted before Raft is told, and the installation only renames it. If the draft fails, the leader tries again.
 
 **Tests.** The scene marked restore-234.
+
+**Review.** A second reader only read the change, and found nothing.

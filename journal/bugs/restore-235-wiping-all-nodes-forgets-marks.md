@@ -11,3 +11,5 @@
 **What is left.** If no relay was in reach between the request and the wipe, no disk has anything of it. The result is the very state that a wipe without the request leaves, so only waiting for an operator after every such restore could cover it. The answer says so.
 
 **Tests.** The scene marked restore-235, the wipes in `restore::brake_model`, and `a_relay_keeps_the_leaders_last_deposit_across_restarts_until_its_next_lease`.
+
+**Review.** A second reader wiped all nodes a second after the request, just after a repeat, with no backup, with the copy on one relay alone, and with a relay put back to a settled copy. They also tried relays on 0.5.0, and a mark of 0.5.0 across the upgrade and a wipe. Each ran once, and none failed.

@@ -11,3 +11,5 @@
 **What is left.** A mark that was lost, and so never settled, is still told by its date if a backup brings it back. That takes what is left of restore-235 first.
 
 **Tests.** The scene marked restore-237, `a_settled_mark_that_comes_back_with_an_old_log_closes_nothing`, and `restore::brake_model`.
+
+**Review.** A second reader restored all nodes beside a relay that was put back to a settled mark. Nothing was closed. Wrong clocks were not tried again.

@@ -11,3 +11,5 @@
 **Cost.** On the last 2 MiB a restriction of thousands is refused, and must be split. One that goes in parts can stop halfway, and says so.
 
 **Tests.** The scene marked restore-239, which is heavy, and `large_restrictions_leave_a_full_disk_enough_for_one_phone`.
+
+**Review.** A second reader only read the change, and found nothing.

@@ -9,3 +9,5 @@
 **Fix.** A leader that has given no lease yet tells the caller as soon as such a request is logged. A command that then runs out of time says that deliveries stay closed until it is logged.
 
 **Tests.** The scene marked restore-240.
+
+**Review.** A second reader only read the change, and found nothing.

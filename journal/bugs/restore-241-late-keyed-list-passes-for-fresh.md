@@ -13,3 +13,5 @@
 **Cost.** One more card for each such keyed list.
 
 **Tests.** The scene marked restore-241, and `a_late_list_is_known_by_its_alias_and_lifts_its_own_mark`.
+
+**Review.** A second reader only read the change, and found nothing.

@@ -9,3 +9,5 @@
 **Fix.** Log entries, snapshots and backups have version 6. A node on 0.5.0 exits at the first that it is sent, and catches up once it is upgraded. Version 5 opens and replays as it did.
 
 **Tests.** `test_node_that_missed_the_upgrade_splits_the_authority.py`, which is heavy, and now upgrades the node once it has exited. `nothing_is_written_in_a_version_that_release_0_5_reads`.
+
+**Review.** A second reader only upgraded all nodes at once, under a held-up request, and restored a backup of 0.5.0. Both worked.

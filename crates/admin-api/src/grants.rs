@@ -126,6 +126,9 @@ pub(crate) async fn import_grants(caller: Caller, Json(import): Json<GrantImport
         .run(move |desk| {
             let sheet =
                 read_grants(import.csv.as_bytes(), &mapping(import.mapping)?, jiff::Timestamp::now())?;
+            if sync {
+                desk.client.intend_grant_sync(!dry_run);
+            }
             let rows = desk.client.check_open_end(sheet.open_end, |_| false)?.into_result(sheet.rows)?;
             if sync && rows.is_empty() {
                 return Err(Failure::invalid(EMPTY_SYNC));

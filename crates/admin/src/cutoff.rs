@@ -59,7 +59,7 @@ impl Request {
         }
     }
 
-    /// Whether it is a whole list, which overtakes any earlier one. All such lists of a kind have the same [`Cutoff`].
+    /// Whether it is a whole list, which overtakes its key's earlier ones. All such lists of a kind have the same [`Cutoff`].
     pub fn is_sync(&self) -> bool {
         matches!(self, Self::SyncRoster(_) | Self::AddGrants(AddGrants { sync: Some(_), .. }))
     }
@@ -106,12 +106,19 @@ impl Request {
                 Cutoff::new("revoke", &[format!("relay {name}")], FOR_GOOD, Some(Concerns::default()))
             }
             Self::SyncRoster(_) => Cutoff::new("sync", &["the devices".into()], FOR_GOOD, None),
-            Self::AddGrants(_) => Cutoff::new("sync", &["the grants".into()], FOR_GOOD, None),
+            Self::AddGrants(_) => {
+                Cutoff::new("sync", &["the grants".into()], FOR_GOOD, Some(Concerns::default()))
+            }
             Self::SetMissions(set) => {
                 let to = narrowings(set).join(" and ");
                 let subjects =
                     Vec::from_iter(set.missions.iter().map(|name| format!("mission {name} to {to}")));
-                Cutoff::new("set", &subjects, FOR_GOOD, Concerns::of([], &set.missions))
+                let mut cutoff = Cutoff::new("set", &subjects, FOR_GOOD, Concerns::of([], &set.missions));
+                if let Some(until) = set.until {
+                    cutoff.set_start(until);
+                    cutoff.words += &format!(" at {}", utc_date(until));
+                }
+                cutoff
             }
             _ => return None,
         };
@@ -148,12 +155,17 @@ impl Cutoff {
         let mut cutoff =
             Self::new(verb, &Vec::from_iter(issued.chain(named)), reach, Concerns::of(devices, missions));
         if let Some(since) = selection.since {
-            let second = u32::try_from(since.0 / 1_000).unwrap_or(u32::MAX);
-            cutoff.id.0[1..5].copy_from_slice(&second.to_be_bytes());
+            cutoff.set_start(since);
             let invites = if selection.open_invites { ", with open invites" } else { "" };
             cutoff.words += &format!(" since {}{invites}", utc_date(since));
         }
         cutoff
+    }
+
+    /// What cuts off from a later time on is then no repeat.
+    fn set_start(&mut self, start: Time) {
+        let second = u32::try_from(start.0 / 1_000).unwrap_or(u32::MAX);
+        self.id.0[1..5].copy_from_slice(&second.to_be_bytes());
     }
 
     fn of_leaving(ChangeMembers { names, join, leave, .. }: &ChangeMembers) -> Self {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use postern_admin::limits::{FRAME_ROWS_MAX, NAME_BYTES_MAX, SLIPS_MAX};
-use postern_admin::{DeviceInfo, DeviceQuery, Error, KnownNames, Paging, Request, Target};
+use postern_admin::{AddGrants, DeviceInfo, DeviceQuery, Error, KnownNames, Paging, Request, Target};
 use postern_names::{completions, is_same_name};
 
 use crate::Client;
@@ -19,6 +19,12 @@ pub struct Settled {
 }
 
 impl Client {
+    /// For one that begins with [`Self::check_open_end`].
+    pub fn intend_grant_sync(&mut self, is_confirmed: bool) {
+        let sync = AddGrants { sync: Some(Default::default()), dry_run: !is_confirmed, ..Default::default() };
+        self.intend(Some(&Request::AddGrants(sync)));
+    }
+
     /// Refuses a title that is a name or nearly one. Passing it over would leave a stolen phone unrevoked.
     pub fn settle(
         &mut self,

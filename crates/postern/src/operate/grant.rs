@@ -172,11 +172,14 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
             apply(&mut admin, request, context)
         }
         Command::Sync { import, max_ended, yes } => {
+            admin.intend_grant_sync(yes && !import.manner.dry_run);
             let request = AddGrants {
                 sync: Some(new_request_id()),
                 ended_max: max_ended,
                 ..import.request(&mut admin, context)?
             };
+            // The sync speaks for itself from here on, also if it is only now confirmed.
+            admin.intend(None);
             ensure!(!request.rows.is_empty(), bad_input(postern_operator::EMPTY_SYNC));
             if yes || request.dry_run {
                 return apply(&mut admin, request, context);

@@ -1,7 +1,7 @@
 //! Syncs, rules and lists that are held up.
 
 use postern_admin::*;
-use postern_wire::RequestId;
+use postern_wire::{RequestId, Time};
 
 use super::brake::{assert_closed, end_wait, network, old_backup, restore, revocations_in_first_lease};
 use super::brake_model::ask_briefly;
@@ -93,4 +93,48 @@ fn a_late_list_is_known_by_its_alias_and_lifts_its_own_mark() {
     assert!(!rig.status().problems[0].message.contains("repeat that now"));
     ask_briefly(&mut rig, admin, &last_step, seconds(1));
     assert_eq!(revocations_in_first_lease(&mut rig), 1);
+}
+
+#[test]
+fn another_admins_sync_is_no_repeat() {
+    let mut rig = network();
+    let (key, name, missions) = (rig.new_key(), "job".into(), Vec::new());
+    rig.ask(Request::AddOperator(AddOperator { name, key, role: Role::Admin, valid_ms: DAY_MS, missions }))
+        .unwrap();
+    rig.ask(roster(crowd(2), "crowd")).unwrap();
+    hold_up(&mut rig, &roster(crowd(1), "crowd"));
+    ask_briefly(&mut rig, key, &[roster(crowd(3), "crowd")], seconds(1));
+    rig.show("phone-2");
+    assert_closed(&mut rig);
+}
+
+#[test]
+fn a_later_end_of_a_mission_is_no_repeat() {
+    let mut rig = network();
+    let (admin, now) = (rig.operator, rig.relays[0].checkpoint().time_late);
+    let ending = |days| {
+        let until = Some(Time(now + days * DAY_MS));
+        Request::SetMissions(SetMissions { missions: vec!["m".into()], until, ..Default::default() })
+    };
+    hold_up(&mut rig, &ending(2));
+    assert!(ask_briefly(&mut rig, admin, &[ending(3)], seconds(1)).outcome.is_none_or(|it| it.is_ok()));
+    assert_closed(&mut rig);
+    ask_briefly(&mut rig, admin, &[ending(1)], seconds(1));
+    rig.await_ready();
+}
+
+#[test]
+fn a_key_for_one_mission_closes_nothing_by_a_sync_of_all_grants() {
+    let mut rig = network();
+    let (key, name, missions) = (rig.new_key(), "rita".into(), vec!["m".into()]);
+    rig.ask(Request::AddOperator(AddOperator { name, key, role: Role::Admin, valid_ms: DAY_MS, missions }))
+        .unwrap();
+    let backup = old_backup(&mut rig);
+    restore(&mut rig, &backup, &[1, 2]);
+    let sync = AddGrants { sync: Some(RequestId([1; 16])), ..grant_rows(&[("ana", "ben")]) };
+    let intent = Request::Intend(Request::AddGrants(sync.clone()).cutoff().unwrap());
+    ask_briefly(&mut rig, key, &[intent, Request::AddGrants(sync)], seconds(1));
+    assert!(rig.has_problem("restriction_held_up"));
+    end_wait(&mut rig);
+    rig.await_ready();
 }

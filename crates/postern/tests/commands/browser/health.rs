@@ -123,6 +123,32 @@ fn a_closed_authority_is_shown_first_on_every_page_with_the_command_that_opens_i
 
 #[test]
 #[ignore = "needs chromium and chromedriver on PATH"]
+fn a_console_that_is_opened_after_a_blackout_can_keep_deliveries_closed() {
+    let desk = Desk::with_devices(&["a"]);
+    let nodes = ["authority-north", "authority-south", "authority-west", "relay-north-0", "relay-south-0"];
+    nodes.iter().chain(&["relay-west-0"]).for_each(|node| desk.cluster().kill(node).unwrap());
+    nodes.iter().for_each(|node| desk.cluster().start(node).unwrap());
+    let (mut console, browser) = (Running::start(desk.command("console --json")), Browser::start());
+    browser.visit(&console.next_object()["url"]);
+    browser.shows(".verdict.bad", "west-0");
+    browser.go("revocations");
+    browser.shows("button.revoke", "Revoke…");
+    browser.click("button.revoke");
+    browser.type_in("textarea[name=names]", "a");
+    browser.click("button.proceed");
+    browser.shows("button.proceed", "Revoke without a preview");
+    browser.click("button.proceed");
+    browser.shows(".outcome", "deliveries stay closed");
+
+    desk.cluster().start("relay-west-0").unwrap();
+    browser.shows("#closure", "repeat that now");
+    browser.click("button.proceed");
+    browser.shows("h1 .badge", "committed");
+    browser.sees("#closure", &[""]);
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver on PATH"]
 fn with_two_relays_down_phones_are_caught_up_and_no_revocation_waits_them_out() {
     let desk = Desk::with_devices(&["a", "b"]);
     let (browser, _console) = Browser::at(&desk);

@@ -144,12 +144,12 @@ impl Hold {
         let is_accused = state.operators.by_key(self.key).is_some_and(|it| is_accused(state, it));
         let repeats =
             |cutoff: &Option<Cutoff>, mark: &Mark| cutoff.iter().any(|it| it.repeats(&mark.cutoff()));
-        // Only the caller's word ties an intent to what was logged, or one list to another.
+        // Only the caller's word ties an intent to what was logged.
         let is_believed =
             |mark: &Mark| state.operators.by_key(self.key).is_some_and(|it| may_give_up(state, it)(mark));
         reign.lift_brake(turn, |mark| {
-            repeats(&self.own, mark)
-                && (mark.key == self.key || !is_accused && (!self.is_sync || is_believed(mark)))
+            // Another key's list may be the older one, such as that of a job which has tried again all night.
+            repeats(&self.own, mark) && (mark.key == self.key || !is_accused && !self.is_sync)
                 || repeats(&self.intent, mark) && mark.key == self.key && is_believed(mark)
         });
         !reign.is_brake_settled()
