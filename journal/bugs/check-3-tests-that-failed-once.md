@@ -8,4 +8,4 @@
 
 **Test.** None, since nothing has made one of them fail again.
 
-**One more.** At a load of over 100, `test_status_counts_on_no_hung_disk_for_delivery` once failed in its set-up, since no read hung. That is not traced.
+**One more.** At a load of over 100, `test_status_counts_on_no_hung_disk_for_delivery` failed twice in its set-up, since no read hung. We guessed at the page cache, but it passes with the files read beforehand. The set-up assumed that north had all the mail, which acceptance in two zones does not mean, and that one call of 5 s reached it. It now waits for both. Which of them failed is not known.

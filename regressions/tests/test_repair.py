@@ -221,10 +221,12 @@ def test_status_counts_on_no_hung_disk_for_delivery(deploy, control, hanging, ot
     machine = give_own_machine(net, "north-0")
     net.pair("hq", "ana", zone="north")
     net.send("hq", "ana", "order")
+    need(wait_for(lambda: net.relay("north-0")["bundles"] == 1, 60), "north lacks the order")
     # Other traffic, so that the order is no longer in the relay's memory.
     net.pair("cy", "di")
     for _ in range(3):
         net.send_bytes("cy", "di", 12_000_000)
+    need(wait_for(lambda: net.relay("north-0")["bundles"] == 4, 60), "north lacks the other traffic")
     time.sleep(3)
     net.nodes.kill(*["south-0", "west-0"][:others_down])
     paths = Paths(net)
@@ -237,9 +239,14 @@ def test_status_counts_on_no_hung_disk_for_delivery(deploy, control, hanging, ot
         # If west won the race for her, nobody would ask north for the order.
         to_west = paths[net.nodes["west-0"].address]
         to_west.cut()
-        ana.sync(seconds(5))
+
+        def is_stuck():
+            ana.sync(seconds(5))
+            return wait_for(lambda: "disk_stuck" in net.problems(), 15)
+
+        if not wait_for(is_stuck, 60):
+            need(False, f"the disk does not hang, and she has {bundles(ana)}")
         to_west.mend()
-        need(wait_for(lambda: "disk_stuck" in net.problems(), 40), "the disk does not hang")
     time.sleep(10)
     said = net.status()["diagnosis"]["delivering"]
     is_done = ana.sync(seconds(20)).is_done()
