@@ -23,6 +23,9 @@ const FRAME_BYTES_FILLING: usize = 32 << 20;
 const FRAME_BYTES_MAX: usize = 48 << 20;
 /// The KiB of small frames that each sender may send past the lines. More is a backlog.
 const PROMPT_KIB: Pace = Pace { interval: Duration::from_millis(30), burst: 256 };
+/// So much may be on its way while small frames wait, whatever the window. A route that has become longer passes for a
+/// queue, and a busy sender's live traffic would fall behind at one chunk a round trip.
+const BACKLOG_WINDOW_BYTES: usize = 256 << 10;
 /// Frames are marked for the window once they add up to this.
 const MARK_BYTES: usize = 4 << 10;
 const READ_AHEAD_BYTES: usize = 1 << 20;
@@ -387,7 +390,9 @@ impl Bulk {
         let mut due = Vec::new();
         loop {
             self.take_what_is_read(now, &mut due);
-            if self.reading.bytes() >= self.window.room(now).min(READ_AHEAD_BYTES) {
+            let least = if self.backlogs.is_empty() { 0 } else { BACKLOG_WINDOW_BYTES };
+            let room = self.window.room(now).max(least.saturating_sub(self.window.unanswered_bytes()));
+            if self.reading.bytes() >= room.min(READ_AHEAD_BYTES) {
                 return due;
             }
             match self.lines.take_turn(now, |key| self.bodies.get(key).is_some_and(|it| it.next + 1 < it.end))

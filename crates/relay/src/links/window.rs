@@ -99,6 +99,10 @@ impl Window {
         self.bytes.saturating_sub(self.unanswered_bytes)
     }
 
+    pub(super) fn unanswered_bytes(&self) -> usize {
+        self.unanswered_bytes
+    }
+
     pub(crate) fn note_sent(&mut self, now: BootTime, bytes: usize) {
         if !self.is_strained(now) {
             self.strain = None;
