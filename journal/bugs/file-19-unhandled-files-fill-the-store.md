@@ -4,9 +4,9 @@
 
 **How it showed.** An application that was written for 0.4.0 fetched every file and removed none. Apart from that, an order with files got a copy of them for each joiner, past the limit of 1,000.
 
-**Fix.** Until an application has asked about files, or has removed one, no further file is fetched once 32 MiB are delivered. The others wait at the relays as `no_room`. Joiners past the limit get the order, and its files end as `over_limit` at both ends.
+**Fix.** Until an application has asked about files, or has removed one, its files may take up to half of the free disk. A fixed bound of 32 MiB came first, and broke programs that follow 0.5.0. The others wait at the relays as `no_room`. Joiners past the limit get the order, and its files end as `over_limit` at both ends.
 
-**Left, as file-393.** It keeps those 32 MiB, and the file that passed them. No library can keep none and serve both releases' programs: one that follows 0.5.0 may sync, confirm, close, and save its files later with no link. Up to the close, its calls are those of one that follows 0.4.0.
+**Left, as file-393.** It keeps that much. No library can keep none and serve both releases' programs: one that follows 0.5.0 may sync, confirm, close, and save its files later with no link. Up to the close, its calls are those of one that follows 0.4.0.
 
 **Tests.** `test_unhandled_files_fill_an_old_applications_store.py`, whose first scene is file-393's, and `joiners_beyond_the_limit_get_an_order_without_its_files`.
 

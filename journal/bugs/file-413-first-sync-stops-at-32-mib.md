@@ -6,6 +6,6 @@
 
 **Cause.** [file-19](file-19-unhandled-files-fill-the-store.md)'s bound. Its proof holds for any bound: until it asks, this program's calls are those of one that follows 0.4.0.
 
-**Open,** by that proof. A program avoids it by calling `put_files_off(false)` first. A bound that grows with the free disk would make it rarer, and file-393 larger. Not tried.
+**Fix.** The bound follows the disk: such files must leave as much room as they take. The proof still holds, but a program that follows 0.5.0 now meets the bound only if nearly half of its free disk comes in files before it first asks.
 
 **Test.** `test_its_first_sync_brings_all_files`.

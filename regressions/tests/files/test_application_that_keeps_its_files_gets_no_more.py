@@ -34,7 +34,7 @@ def test_the_next_file_comes(net, control):
     assert wake(net)["photo"] == "DELIVERED"
 
 
-@pytest.mark.open_bug("file-413")
+@pytest.mark.bug("file-413")
 def test_its_first_sync_brings_all_files(net, control):
     net.team("hq", "ana")
     attach(net, "hq", "ana", make_file(net, "map", MIB if control else 33 * MIB), "--timeout", "120s")

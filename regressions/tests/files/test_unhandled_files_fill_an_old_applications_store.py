@@ -38,6 +38,7 @@ def test_an_application_that_confirms_all_its_mail_keeps_a_small_store(net, cont
 
 @pytest.mark.bug("file-19")
 def test_its_store_stops_growing_and_an_application_that_asks_gets_the_rest(net):
+    net.mount(net.home("ana"), 150)
     net.team("hq", "ana")
     for _ in range(5):
         attach(net, "hq", "ana", make_file(net, size=17 * MIB), "--timeout", "120s")
@@ -45,7 +46,7 @@ def test_its_store_stops_growing_and_an_application_that_asks_gets_the_rest(net)
     need(wait_for(lambda: ana.sync(seconds(60)).is_done(), 180), "the mail was not collected")
     ana.confirm(bundles(ana)[-1].number)
     ana.close()
-    assert sum(file.stat().st_size for file in net.home("ana").rglob("*")) < 45 * MIB
+    assert sum(file.stat().st_size for file in net.home("ana").rglob("*")) < 150 * MIB / 2
 
     ana = load(net, "ana")
     need(len(ana.files()) == 5, "a file is not listed")

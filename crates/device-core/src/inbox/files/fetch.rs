@@ -21,8 +21,6 @@ use crate::{Event, FileState, IncomingFile, Result};
 
 /// What files leave of the disk, for bundles.
 const SPARE_BYTES: u64 = 8 << 20;
-/// An application that knows nothing of files never removes one. So it gets no further one once it has this much.
-const UNHANDLED_BYTES_MAX: u64 = 32 << 20;
 const LOOK_AGAIN: Duration = Duration::from_secs(2);
 /// A link that has gone on from an earlier one's files, and lasts, then asks for those too.
 const ROUND_TIME_MAX: Duration = Duration::from_secs(30);
@@ -232,7 +230,7 @@ impl Fetcher {
         while wanted.len() < count_max {
             let Some(number) = files.wanted_after(self.looked_through).next() else { break };
             self.looked_through = number;
-            let unhandled = files.unhandled_bytes(tx)?;
+            let spare = SPARE_BYTES + files.unhandled_bytes(tx)?;
             let file @ &ReceivedFile { lane, mission, shown: IncomingFile { id, .. }, .. } =
                 &files.stored.coming[&number];
             let Some(from) = files.next_piece(number).filter(|_| !self.asked.contains_key(&(lane, id)))
@@ -240,10 +238,7 @@ impl Fetcher {
                 continue;
             };
             let (promised, rest) = (promised.get_or_insert_with(|| self.promised(files)), files.rest(number));
-            let mut fits_beside = |others: u64| match unhandled {
-                Some(bytes) if bytes + others >= UNHANDLED_BYTES_MAX => Ok(false),
-                _ => tx.records.0.has_room_for(others + rest + SPARE_BYTES),
-            };
+            let mut fits_beside = |others: u64| tx.records.0.has_room_for(others + rest + spare);
             let fits = fits_beside(*promised)?;
             let is_deferred = !fits && *promised > 0 && fits_beside(0)?;
             let on_lane = self.asked.range((lane, BundleId([0; _]))..=(lane, BundleId([u8::MAX; _])));
@@ -316,14 +311,10 @@ impl Fetcher {
         self.downloading.remove(&header.grant);
         let Some(number) = self.awaited(inbox, &header) else { return Ok(true) };
         let Some(sender) = directory.sender_key(header.grant.other_lane()) else { return Ok(false) };
-        if parcel.envelope.wrapped_key().is_some()
-            && !self.reserved.contains(&number)
-            && (inbox.files.unhandled_bytes(tx)? >= Some(UNHANDLED_BYTES_MAX)
-                || !tx
-                    .records
-                    .0
-                    .has_room_for(self.promised(&inbox.files) + inbox.files.rest(number) + SPARE_BYTES)?)
-        {
+        if parcel.envelope.wrapped_key().is_some() && !self.reserved.contains(&number) && {
+            let spare = SPARE_BYTES + inbox.files.unhandled_bytes(tx)?;
+            !tx.records.0.has_room_for(self.promised(&inbox.files) + inbox.files.rest(number) + spare)?
+        } {
             self.asked.retain(|_, it| *it != number);
             self.ask_afresh_at = Some(tx.now);
             return Ok(true);

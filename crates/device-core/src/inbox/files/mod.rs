@@ -189,15 +189,16 @@ impl ReceivedFiles {
         if was_noted { Ok(()) } else { tx.records.put(&records::handles_files(), &()) }
     }
 
-    /// The size of the delivered files. `None` if the application has shown that it knows of files.
-    fn unhandled_bytes(&mut self, tx: &mut Transaction) -> Result<Option<u64>> {
+    /// The size of the delivered files, unless the application has shown that it knows of files. One that does not never
+    /// removes any, so further files must leave that much more room.
+    fn unhandled_bytes(&mut self, tx: &mut Transaction) -> Result<u64> {
         if self.wishes.edition > 0 || tx.signs_once_confirmed || self.stored.are_handled {
-            return Ok(None);
+            return Ok(0);
         } else if self.stored.delivered_bytes.is_none() {
             let delivered = Self::all(tx)?.into_iter().filter(|it| it.state == FileState::Delivered);
             self.stored.delivered_bytes = Some(delivered.map(|it| it.info.bytes).sum());
         }
-        Ok(self.stored.delivered_bytes)
+        Ok(self.stored.delivered_bytes.unwrap_or_default())
     }
 
     /// For a state that is no end.
