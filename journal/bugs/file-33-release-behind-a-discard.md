@@ -13,3 +13,5 @@ Rank 2. **Found by** an independent reviewer of [file-3](file-3-discard-destroys
 **Test.** `test_release_behind_a_discard_says_committed.py`.
 
 **Cost.** A discard waits for a job that changes members.
+
+**Review.** A reviewer read the fix, and tried nothing new.

@@ -12,3 +12,5 @@ They say nothing false meanwhile, and do not time out. `mission leave`, `revoke`
 **Tests.** `a_sync_of_grants_overtakes_a_change_of_members` and `a_roster_takes_away_ahead_of_a_change_of_members_and_has_the_last_word`, in `permissions::overtaken`.
 
 **Cost and limits.** It plans twice, and answers only after the job. A mover's edges can be held in between. A `mission move` of a device that the job changes still waits, since what it means depends on the job. Syncs also still wait for a long `--issued-by`.
+
+**Review.** A reviewer read the fix, and tried nothing new.

@@ -15,3 +15,5 @@ We had hoped that [the notes of keyed requests](../keys-and-repeats.md) would en
 **Under a new leader.** At first the plans were only in the leader's memory, to save each change an entry. Now one that needs a commit, or has had a preview, is also on one of 256 cards, and a second entry clears that once the operator has heard. It lasts while its revocation is pending, and for an hour more. `test_a_leavings_counts_outlast_the_leader` shows it.
 
 **Cost and limits.** The leader hashes each frame of rows. Such a change costs two more entries, for which nobody waits; that was not timed. Under a new leader the lists have only their first 32 lines, and a change that only adds counts what was left. Two pending plans share a card once in 256 times. An hour after the commit, the same command is a new one: nothing else tells it from the next sync of the same file.
+
+**Review.** A reviewer read the fix, and tried nothing new.

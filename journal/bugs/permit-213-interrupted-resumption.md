@@ -9,3 +9,5 @@
 **Fix.** It remembers both. Entries of 0.5.0 replay as they did.
 
 **Test.** `test_interrupted_resumption_leaves_edges_held.py`.
+
+**Review.** A reviewer read the fix, and tried nothing new.

@@ -11,3 +11,5 @@
 **Test.** `test_thiefs_rule_from_0_4_outlasts_issued_by.py`.
 
 **Cost.** The audit reads the same for a later end and for the same `--talk` again. So the thief's rule is closed even if a good key restated it before 0.6.0.
+
+**Review.** A reviewer read the fix, and tried nothing new.

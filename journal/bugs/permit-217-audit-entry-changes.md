@@ -13,3 +13,5 @@
 **Test.** `test_audit_entry_changes_when_its_devices_move.py`.
 
 **Cost and limits.** Entries from before 0.6.0 still show today's missions: we first showed none, and the upgrade tests refused that. Those whose edges are only worked out in the log show none. An entry keeps eight. `revocation list` still shows today's.
+
+**Review.** A reviewer read the fix, and tried nothing new.

@@ -11,3 +11,5 @@
 **Test.** `test_a_replacement_that_found_no_revoked_phone_is_not_done_by_its_late_repeat`, in `regressions/tests/permission/test_keys_are_done_once.py`.
 
 **Cost.** One card for such a request.
+
+**Review.** A reviewer read the fix, and tried nothing new.

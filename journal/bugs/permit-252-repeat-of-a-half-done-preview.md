@@ -12,4 +12,4 @@
 
 **Test.** `a_repeat_finishes_a_previewed_roster_that_is_half_done`, in `crates/authority/tests/logic/missions.rs`.
 
-**Limit.** The same operator's sync of another file in between is taken for a part of this one.
+**Review.** Another sync by the same key in between, in the logic rig, showed [permit-461](permit-461-repeat-undoes-a-later-roster.md).

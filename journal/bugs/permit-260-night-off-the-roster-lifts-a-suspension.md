@@ -9,3 +9,5 @@
 **Fix.** The command suspends the key's acts too, and no roster ends that. See [acts and grounds](../acts-and-grounds.md), also for the cost.
 
 **Tests.** `test_night_off_the_roster_lifts_a_suspension.py` and `model::filled`, both seen to fail without the fix.
+
+**Review.** On real processes, a joining, a zone and a lifted exception each stayed suspended with 0.5.0 relays and phones, with a new phone, and across a restore before or during the night off. So did two keys' acts, with one resumed. A night off during the upgrade showed [permit-460](permit-460-upgrade-forgets-a-leavers-suspension.md).

@@ -9,3 +9,5 @@
 **Fix.** Who named a member and who made it a lead are kept apart, and a joining by name sets both anew. See [acts and grounds](../acts-and-grounds.md).
 
 **Tests.** `test_thiefs_lead_hides_behind_a_good_joining.py` and `model::filled`.
+
+**Review.** A reviewer read the fix, and tried nothing new.

@@ -9,3 +9,5 @@
 **Fix.** A sync passes over nothing. It can, because the suspension now stays with the key's act. See [acts and grounds](../acts-and-grounds.md).
 
 **Tests.** `test_resume_brings_back_a_dropped_lead.py` and `model::filled`.
+
+**Review.** A reviewer read the fix, and tried nothing new.

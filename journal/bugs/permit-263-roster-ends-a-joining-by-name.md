@@ -11,3 +11,5 @@
 **Tests.** `test_roster_ends_a_joining_by_name.py` and `model::filled`.
 
 **Cost.** `--issued-by` now also hits a membership that the key has only joined again.
+
+**Review.** A reviewer read the fix, and tried nothing new.

@@ -11,3 +11,5 @@
 **Test.** `test_leaver_from_0_5_gets_her_old_place_for_good.py`.
 
 **Cost and limits.** A sync reads the audit once for each such place. An old joining still counts if a roster had ended it before the mission was filled, and a later roster gave the place again.
+
+**Review.** A reviewer read the fix, and tried nothing new.

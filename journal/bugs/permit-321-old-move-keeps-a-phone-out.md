@@ -13,3 +13,5 @@
 **Test.** `test_rosters_move_under_0_5_keeps_a_phone_out_of_a_fill.py`.
 
 **Cost.** Under 0.5.0, `mission leave` of someone who was out already logged nothing, so it keeps her out of no fill. Run it again.
+
+**Review.** A reviewer read the fix, and tried nothing new.

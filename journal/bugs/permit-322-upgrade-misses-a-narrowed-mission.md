@@ -1,11 +1,15 @@
-# permit-322: the upgrade misses a mission that is no longer filled (open)
+# permit-322: the upgrade missed a mission that is no longer filled
 
 **Found by** an independent tester of the upgrade. Rank 2.
 
-**How it shows.** Under 0.5.0, `--members named` puts someone out of a filled mission while its order waits for her. After the upgrade, the lead's phone is replaced with `--broken`. She collects the order, even if `mission set` was repeated.
+**How it showed.** Under 0.5.0, `--members named` put someone out of a filled mission while its order waited for her. After the upgrade, the lead's phone was replaced with `--broken`. She collected the order, even if `mission set` was repeated.
 
-**Cause.** [permit-200](permit-200-dropouts-collect-orders.md)'s fix names an earlier release's dropouts only for missions that are still filled. Nothing but a leaving stops a replaced sender's order.
+**Cause.** [permit-200](permit-200-dropouts-collect-orders.md)'s fix named an earlier release's dropouts only for missions that are still filled. Nothing but a leaving stops a replaced sender's order.
 
-**Why it is open.** No fix has been tried. It ends as the orders from before the upgrade expire.
+**Fix.** The audit trail tells which missions were once filled. For each, the upgrade's revocation names every phone that is no member, is older than the mission's rule, and has a grant from a present or former member.
 
-**Test.** `test_upgrade_misses_a_mission_that_is_no_longer_filled.py`, which is expected to fail.
+**Not chosen.** To go by zones, since 0.5.0 kept only a device's present one. To pass over missions that were narrowed long ago, since the rule's date moves with any later `mission set`.
+
+**Cost.** Those phones can no longer give that mission orders from outside, as after a narrowing under 0.6.0. That includes one that was never in the mission's zone.
+
+**Test.** `test_upgrade_misses_a_mission_that_is_no_longer_filled.py`.

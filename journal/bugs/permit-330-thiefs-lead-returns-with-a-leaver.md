@@ -9,3 +9,5 @@
 **Fix.** See [acts and grounds](../acts-and-grounds.md).
 
 **Test.** `a_leaver_does_not_come_back_as_a_lead_of_the_thiefs_making`, whose seeds were seen to fail without the fix.
+
+**Review.** A reviewer read the fix, and tried nothing new.

@@ -9,3 +9,5 @@
 **Fix.** A leaving that has been confirmed gives no part back.
 
 **Test.** `a_leaver_who_is_taken_out_by_name_does_not_come_back_as_a_lead`, seen to fail without the fix.
+
+**Review.** A reviewer read the fix, and tried nothing new.

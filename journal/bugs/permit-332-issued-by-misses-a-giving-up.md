@@ -13,3 +13,5 @@
 **`confirm-time` cannot be undone.** The key does not choose the time: the command takes the authority nodes' own wall clocks. The network's time never goes back, so what a step has ended stays ended, and a time that was unknown has no earlier value. A wrong one is mended as any is, by setting the clocks right and confirming again.
 
 **Test.** `issued_by_suspends_what_the_key_has_spared_by_giving_up_a_request`.
+
+**Review.** A reviewer read the fix, and tried nothing new.

@@ -9,3 +9,5 @@
 **Fix.** Such measures are passed over.
 
 **Test.** `a_resumption_that_lifted_nothing_is_no_suspension_of_its_mission`, whose seeds were seen to fail without the fix.
+
+**Review.** A reviewer read the fix, and tried nothing new.

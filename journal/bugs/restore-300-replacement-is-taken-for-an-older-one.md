@@ -6,6 +6,8 @@
 
 **Cause.** An adopted revocation has no `committed_at` until this log commits it, so `slow_replacement` takes it for unfinished, however old it is. The command then waits for that commit, which its own mark prevents. Once it is committed anew, it counts as slow and recent, so for a day the command exits with 1 and asks for `--again`.
 
-**Open.** No fix was tried.
+**Fix.** `slow_replacement` goes by a revocation's first commit, which a card keeps across a restore. The command does not wait for a commit that a held-up request prevents.
 
-**Tests.** The scenes marked restore-300, which are expected to fail.
+**Tests.** The scenes marked restore-300.
+
+**Review.** A reviewer read the fix, and tried nothing new.

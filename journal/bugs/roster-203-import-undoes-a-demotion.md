@@ -13,3 +13,5 @@
 **Considered and dropped.** Appointing only the devices that this very run has added would leave a half-done import without its leads.
 
 **Cost.** The repeat of a half-done import passes over a lead who has been invited anew meanwhile.
+
+**Review.** A reviewer read the fix, and tried nothing new.

@@ -6,6 +6,8 @@
 
 **Cause.** `slow_replacement` knows of a quick, unanswered replacement only by `unreported_replacements`, which is in the leader's memory.
 
-**Open.** No fix was tried.
+**Fix.** A replacement that the same key made under an earlier leader counts as perhaps unheard, until its invite is used.
 
 **Tests.** The scene marked truth-300.
+
+**Review.** A reviewer read the fix, and tried nothing new.

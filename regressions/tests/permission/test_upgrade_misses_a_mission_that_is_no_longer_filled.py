@@ -17,7 +17,7 @@ from harness.missions import fleet, members
 NARROW = ("mission", "set", "everyone", "--members", "named", "--talk", "announce", "--timeout", "60s")
 
 
-@pytest.mark.open_bug("permit-322")
+@pytest.mark.bug("permit-322")
 def test_one_who_was_put_out_before_the_upgrade_gets_no_order(deploy, control):
     """Control: the mission is narrowed only after the upgrade."""
     net = deploy(released("0.5.0"), partitions=8)

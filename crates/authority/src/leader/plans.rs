@@ -30,7 +30,7 @@ struct Unheard {
     plan: Plan,
     asked_at: Time,
     shown: Option<Hash>,
-    is_logged: bool,
+    logged: Option<pb::PlanDossier>,
     /// Once it is answered, the revocation that its operator has yet to see committed.
     awaits: Option<u64>,
 }
@@ -45,8 +45,12 @@ impl Unheard {
         let shown = Hash::parse(&noted.shown).ok();
         Some((
             (by, Hash::parse(&noted.gist).ok()?),
-            Self { plan, asked_at: Time(issue.at), shown, is_logged: true, awaits },
+            Self { plan, asked_at: Time(issue.at), shown, logged: Some(noted.clone()), awaits },
         ))
+    }
+
+    fn is_overtaken(&self) -> bool {
+        self.logged.as_ref().is_some_and(|it| it.is_overtaken)
     }
 
     /// For as long as it is pending, and for a while after that.
@@ -79,32 +83,49 @@ impl Plans {
         }
         let unheard = all.entry(gist).or_default();
         unheard.plan.hear(plan);
-        let is_news = (shown.is_some() && shown != unheard.shown)
-            || (unheard.plan.needs_commit() && !unheard.is_logged);
+        let is_news = (shown.is_some() && (shown != unheard.shown || unheard.is_overtaken()))
+            || (unheard.plan.needs_commit() && unheard.logged.is_none());
         (unheard.asked_at, unheard.shown) = (now, shown.or(unheard.shown));
         if is_news {
-            unheard.is_logged = true;
             let noted = pb::PlanDossier {
                 gist: gist.1.to_bytes(),
                 issue: Some(pb::Issue { issuer: state.operators.id(gist.0).to_bytes(), at: now.0 }),
                 shown: unheard.shown.map(|it| it.to_bytes()).unwrap_or_default(),
                 next_revocation: state.revocations.latest() + 1,
                 answer: unheard.plan.to_brief_json(),
+                is_overtaken: false,
             };
+            unheard.logged = Some(noted.clone());
             log.propose(turn.now, vec![Change::NotePlan(Proto(noted))]);
         }
     }
 
-    /// When the request last set out with that preview.
+    /// The audit trail cannot tell one operator's syncs apart, so her previewed plans must know of her later changes.
+    pub(super) fn overtake(
+        &mut self,
+        (turn, log): (&Turn, &mut Proposer),
+        by: OperatorIndex,
+        own: Option<Gist>,
+    ) {
+        let others = self.all(turn.state).iter_mut().filter(|(gist, _)| gist.0 == by && Some(**gist) != own);
+        let logged = others.filter_map(|(_, it)| it.logged.as_mut());
+        for noted in logged.filter(|it| !it.shown.is_empty() && !it.is_overtaken) {
+            noted.is_overtaken = true;
+            log.propose(turn.now, vec![Change::NotePlan(Proto(noted.clone()))]);
+        }
+    }
+
+    /// When the request last set out with that preview, and whether it has been overtaken since.
     pub(super) fn begun_at(
         &mut self,
         state: &State,
         gist: Gist,
         shown: Option<Hash>,
         now: Time,
-    ) -> Option<Time> {
+    ) -> Option<(Time, bool)> {
         let unheard = self.all(state).get(&gist)?;
-        (unheard.shown == shown && unheard.may_be_repeated(state, now)).then_some(unheard.asked_at)
+        (unheard.shown == shown && unheard.may_be_repeated(state, now))
+            .then_some((unheard.asked_at, unheard.is_overtaken()))
     }
 
     /// Gives an answer the counts of all its runs.
@@ -143,7 +164,7 @@ impl Plans {
     }
 
     pub(super) fn forget(&mut self, (turn, log): (&Turn, &mut Proposer), gist: Gist) {
-        if self.all(turn.state).remove(&gist).is_some_and(|it| it.is_logged) {
+        if self.all(turn.state).remove(&gist).is_some_and(|it| it.logged.is_some()) {
             let heard = pb::PlanDossier { gist: gist.1.to_bytes(), ..Default::default() };
             log.propose(turn.now, vec![Change::NotePlan(Proto(heard))]);
         }

@@ -8,11 +8,12 @@ use std::time::Duration;
 use postern_wire::pb::MeasureKind;
 use postern_wire::{BootTime, GrantId, RequestId, Time, TimeBounds};
 
+use super::admin::roster::origins::earlier_grounds;
 use super::proposer::{Proposer, Ticket};
 use super::sweep::Sweep;
 use super::turn::{Turn, audit};
 use crate::state::{
-    Change, DeviceIndex, GrantIndex, Issue, Order, Rearrangement, State, UNKNOWN_OPERATOR, subjects,
+    ActId, Change, DeviceIndex, GrantIndex, Issue, Order, Rearrangement, State, UNKNOWN_OPERATOR, subjects,
 };
 
 /// The author and the reason of the revocations that no operator has asked for, as at a mission's end.
@@ -77,6 +78,13 @@ impl Work {
         let Rearrangement { reviewed, moves, filling, .. } = &self.rearrangement;
         !(reviewed.is_empty() && moves.is_empty() && filling.inherited.is_empty() && filling.acts.is_empty())
     }
+}
+
+/// Release 0.5.0 forgot that a membership was suspended once a roster left the name out.
+fn leavers_acts_left_unsuspended(state: &State) -> impl Iterator<Item = ActId> {
+    let places = state.directory.leavings().reserved_while_suspended();
+    let issues = places.flat_map(|(device, mission)| earlier_grounds(state, device, mission).issues());
+    issues.map(|it| state.act(it).id()).filter(|it| !state.directory.holds().acts.was_ever_suspended(it))
 }
 
 impl Tending {
@@ -147,10 +155,9 @@ impl Tending {
         // First of all, or a rule would reopen the edges of a name that has left.
         if !std::mem::replace(&mut self.has_checked_leavings, true) {
             work.rearrangement.moves = state.directory.leavings().unfinished();
-            let filled = state.directory.missions().filled();
-            work.rearrangement.filling.inherited =
-                filled.filter(|it| state.author_of_fill(*it).is_none()).collect();
-            work.rearrangement.filling.acts = state.acts_left_unsuspended().map(|it| (it, true)).collect();
+            work.rearrangement.filling.inherited = state.inherited_fills().collect();
+            let acts = state.acts_left_unsuspended().chain(leavers_acts_left_unsuspended(state));
+            work.rearrangement.filling.acts = acts.map(|it| (it, true)).collect();
             if work.rearranges() {
                 return self.propose(turn, log, time, work);
             }

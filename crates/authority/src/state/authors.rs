@@ -2,6 +2,7 @@
 //!
 //! It is stored only on keyless cards, so it outlasts a restore.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use postern_wire::pb::author_dossier::Of;
@@ -19,6 +20,25 @@ impl State {
 
     pub(crate) fn author_of_fill(&self, mission: MissionIndex) -> Option<Issue> {
         self.author(&Of::Fill(self.directory.missions()[mission].name.to_string()))
+    }
+
+    /// The missions that an earlier release has filled, whether or not they still are.
+    pub(crate) fn inherited_fills(&self) -> impl Iterator<Item = MissionIndex> {
+        let all = BTreeSet::from_iter(self.directory.missions().filled().chain(self.once_filled()));
+        all.into_iter().filter(|it| self.author_of_fill(*it).is_none())
+    }
+
+    /// Only the audit trail tells. A restore may bring an entry back ahead of its rule, and then it does not count.
+    fn once_filled(&self) -> impl Iterator<Item = MissionIndex> {
+        let (missions, dates) = (self.directory.missions(), self.directory.dates());
+        let settings = self.audit.newest_first().map(|it| it.1).filter(|it| it.action == "mission set");
+        settings.flat_map(move |entry| {
+            entry.subject.split(" minutes, ").filter_map(move |deed| {
+                let (name, _) = deed.rsplit_once(": members ").filter(|it| !it.1.starts_with("named,"))?;
+                let mission = missions.by_name(name)?;
+                (dates.moment(entry.at) <= dates.moment(missions[mission].rule?.issue.at)).then_some(mission)
+            })
+        })
     }
 
     fn author(&self, of: &Of) -> Option<Issue> {

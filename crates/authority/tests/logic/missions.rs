@@ -230,13 +230,14 @@ fn edges(rig: &mut Rig, state: GrantState) -> BTreeMap<(String, String), GrantId
     all
 }
 
-#[test]
-fn a_repeat_finishes_a_previewed_roster_that_is_half_done() {
+/// A new leader, and the previewed sync of which the last one has logged a part.
+fn half_done_previewed_roster() -> (Rig, Request) {
     let mut rig = Rig::new(1);
     ask!(rig, eight_missions(false) => DevicesAdded);
     let missions = Vec::from_iter((0..8).map(|at| format!("m{at}")));
     ask!(rig, Request::SetMissions(SetMissions { missions, ..rule("", Talk::All) }) => MissionsSet);
-    let Request::SyncRoster(sync) = eight_missions(true) else { unreachable!() };
+    let Request::SyncRoster(mut sync) = eight_missions(true) else { unreachable!() };
+    sync.rows[0].device.is_vouched_for = true;
     let preview =
         ask!(rig, Request::SyncRoster(SyncRoster { dry_run: true, ..sync.clone() }) => DevicesAdded);
     let sync = Request::SyncRoster(SyncRoster { shown: Some(preview.members.fingerprint), ..sync });
@@ -248,9 +249,34 @@ fn a_repeat_finishes_a_previewed_roster_that_is_half_done() {
     let log = rig.backup();
     rig.take_over(Some(&log));
     rig.await_ready();
+    (rig, sync)
+}
+
+#[test]
+fn a_repeat_finishes_a_previewed_roster_that_is_half_done() {
+    let (mut rig, sync) = half_done_previewed_roster();
     let repeat = rig.send(rig.operator, sync);
     let Some(Step::Finished(answer)) = rig.answer(repeat, seconds(120)) else { panic!("no answer") };
     answer.expect("permit-252");
+}
+
+#[test]
+fn a_repeat_of_a_previewed_roster_brings_back_no_leaver_of_its_operators_next_one() {
+    for has_new_leader in [false, true] {
+        let (mut rig, sync) = half_done_previewed_roster();
+        let Request::SyncRoster(mut next) = eight_missions(true) else { unreachable!() };
+        next.rows.remove(0);
+        ask!(rig, Request::SyncRoster(next) => DevicesAdded);
+        if has_new_leader {
+            let log = rig.backup();
+            rig.take_over(Some(&log));
+            rig.await_ready();
+        }
+        let repeat = rig.send(rig.operator, sync);
+        let Some(Step::Finished(answer)) = rig.answer(repeat, seconds(120)) else { panic!("no answer") };
+        let refusal = answer.expect_err("permit-461");
+        assert!(refusal.message.contains("has done a part"), "{has_new_leader}: {refusal}");
+    }
 }
 
 #[test]

@@ -13,7 +13,7 @@ mod quarantine;
 mod relays;
 mod report;
 mod restrict;
-mod roster;
+pub(super) mod roster;
 mod session;
 mod status;
 mod upkeep;

@@ -4,7 +4,7 @@
 //! has lifted, would take the device in again. So the acts themselves are suspended too, and only a resumption ends
 //! that. Whatever comes to rest on such an act is suspended by the change that brings it about.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use postern_wire::pb::author_dossier::Of;
 use postern_wire::pb::dossier::Kind;
@@ -32,21 +32,24 @@ impl Act {
 /// It follows from the list of revocations.
 #[derive(Default)]
 pub(crate) struct Acts {
-    suspended: BTreeSet<ActId>,
+    /// All that have ever been suspended, each with whether it still is.
+    suspended: BTreeMap<ActId, bool>,
     /// What has lifted each exception that nobody has made again.
     pub(super) liftings: BTreeMap<(DeviceId, MissionTag), Act>,
 }
 
 impl Acts {
     pub(crate) fn is_suspended(&self, act: Act) -> bool {
-        !self.suspended.is_empty() && self.suspended.contains(&act.id())
+        !self.suspended.is_empty() && self.suspended.get(&act.id()) == Some(&true)
+    }
+
+    pub(crate) fn was_ever_suspended(&self, act: &ActId) -> bool {
+        self.suspended.contains_key(act)
     }
 
     pub(super) fn take(&mut self, measure: &pb::Measure) {
-        match measure.kind() {
-            MeasureKind::LeaveMission => self.suspended.extend(subjects(measure)),
-            _ => subjects(measure).for_each(|it| _ = self.suspended.remove(&it)),
-        }
+        let suspends = measure.kind() == MeasureKind::LeaveMission;
+        self.suspended.extend(subjects(measure).map(|it| (it, suspends)));
     }
 
     /// No phone has an act's id and no order has this tag, so relays of every release make nothing of these.

@@ -53,7 +53,8 @@ pub(super) struct Dropouts {
 
 impl Dropouts {
     pub(super) fn begin(directory: &Directory, change: &Rearrangement, after: &Outlook) -> Self {
-        let missions = BTreeSet::from_iter(directory.missions().filled().chain(after.fills.keys().copied()));
+        let refilled = after.fills.keys().chain(&change.filling.inherited).copied();
+        let missions = BTreeSet::from_iter(directory.missions().filled().chain(refilled));
         let mut this = Self { inherited: change.filling.inherited.clone(), ..Self::default() };
         if change.ignores_fills || missions.is_empty() {
             return this;
@@ -103,9 +104,7 @@ impl Dropouts {
         let loses_suspended_record =
             leavings.is_suspended(footing) && after.ends_record(directory, device, mission);
         let may_have_been_in = || {
-            self.inherited.contains(&mission)
-                && !is_barred
-                && directory.announcements_to(device).next().is_some()
+            self.inherited.contains(&mission) && !is_barred && directory.may_have_had_orders(device, mission)
         };
         let turns = [
             (Turn::Returns, is_in && is_barred),

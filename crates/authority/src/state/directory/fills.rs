@@ -74,6 +74,14 @@ impl Leavings<'_> {
         filled.filter(move |it| self.was_reserved_by_release(it.0, it.1))
     }
 
+    /// Those of them whose names were suspended there when they left the roster, and have yet to return.
+    pub(crate) fn reserved_while_suspended(self) -> impl Iterator<Item = (DeviceIndex, MissionIndex)> {
+        self.reserved_by_release().filter(move |&(device, mission)| {
+            let standing = self.standing(device, self.missions.tag(mission));
+            self.is_leaver(device) && standing.is_some_and(|it| it.ends_suspension)
+        })
+    }
+
     /// Of the phone's name, whether or not a membership is on record.
     pub(super) fn part(self, device: DeviceIndex, mission: MissionIndex) -> Part {
         let membership = Outlook::PRESENT.membership(self.directory, self.devices.holder(device), mission);
@@ -188,6 +196,17 @@ impl Directory {
     /// The grants to the phone that may name a filled mission, or have done so.
     pub(crate) fn announcements_to(&self, device: DeviceIndex) -> impl Iterator<Item = GrantIndex> {
         self.grants.to(device).filter(|it| self.may_have_announced(self.grants[*it].sender))
+    }
+
+    /// Of a mission that is or was filled. One that is no longer stopped with its present rule at the latest.
+    pub(super) fn may_have_had_orders(&self, device: DeviceIndex, mission: MissionIndex) -> bool {
+        if self.missions.is_filled(mission) {
+            return self.announcements_to(device).next().is_some();
+        }
+        let was_named = |sender| !self.leavings().was_never_in(sender, mission);
+        let added = self.dates.moment(self.devices[device].issue.at);
+        self.missions[mission].rule.is_some_and(|it| added <= self.dates.moment(it.issue.at))
+            && self.grants.to(device).any(|it| was_named(self.grants[it].sender))
     }
 
     pub(in crate::state) fn publish_announcements_to(&mut self, device: DeviceIndex) {

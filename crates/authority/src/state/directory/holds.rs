@@ -47,6 +47,8 @@ pub(crate) struct Leaving {
     pub is_reservation: bool,
     /// An operator has since taken the name out once more, so it has no part to come back to.
     pub is_confirmed: bool,
+    /// The membership was suspended until then.
+    pub ends_suspension: bool,
 }
 
 /// What relays were last told of a phone that a filled mission had taken in.
@@ -227,6 +229,7 @@ impl Holds {
                     is_confirmed: is_exception
                         && self.leavings.contains_key(&membership)
                         && !self.suspensions.contains(&membership),
+                    ends_suspension: self.suspensions.contains(&membership),
                     is_reservation: kind == LeavingKind::Reservation || (is_exception && is_with_roster),
                 };
                 self.last_moves.insert(membership.0, at);

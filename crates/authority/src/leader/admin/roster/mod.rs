@@ -6,7 +6,7 @@ pub(super) mod leaver_notes;
 pub(super) mod listed;
 pub(super) mod newcomers;
 pub(super) mod open_end;
-pub(super) mod origins;
+pub(crate) mod origins;
 pub(super) mod people;
 pub(super) mod roster_sync;
 pub(super) mod slips;

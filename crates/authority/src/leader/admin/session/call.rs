@@ -205,6 +205,7 @@ impl<'t> Call<'_, 't> {
 
     /// Call it before anything is logged: a repeat could not count what this attempt does.
     pub(crate) fn tell_plan(&mut self, plan: impl FnOnce() -> Response) {
+        self.reign.plans.overtake((self.turn, &mut self.reign.log), self.operator, self.so_far.gist);
         let Some(gist) = self.so_far.gist else { return };
         let (plan, now) = (plan(), self.issue().at);
         self.reign.plans.note((self.turn, &mut self.reign.log), gist, plan.clone(), self.so_far.shown, now);

@@ -85,7 +85,7 @@ pub(crate) fn check_preview(
     call.so_far.shown = shown;
     let Err(refusal) = check_as_shown(shown, present) else { return Ok(()) };
     let (state, now) = (call.state(), call.issue().at);
-    let begun = call
+    let (begun, is_overtaken) = call
         .so_far
         .gist
         .and_then(|gist| call.reign.plans.begun_at(state, gist, shown, now))
@@ -97,7 +97,7 @@ pub(crate) fn check_preview(
             && !it.operator.starts_with('(')
             && ["device ", "mission ", "grant ", "resume"].iter().any(|verb| it.action.starts_with(verb))
     };
-    if since.any(comes_between) {
+    if is_overtaken || since.any(comes_between) {
         return Err(check::refused(
             "an earlier try has done a part of this, and what is left may have changed since the preview; preview it again",
         ));
