@@ -13,3 +13,5 @@
 **Cost.** By the formats, 26 bytes for each 2 KiB that goes to a browser. Relays on 0.5.0 behave as before.
 
 **Tests.** `test_app_takes_a_slow_link_for_a_silent_one.py`, and `a_browser_gets_some_of_a_long_record_with_every_few_kilobytes`.
+
+**Review.** The scene and its control pass, in 185 s and 183 s. Chromium fetched four files of 9.9 MB, and the one that was saved was right. The 7 default fence tests passed once on a build that cut every wss message to 2 KiB.

@@ -9,3 +9,5 @@
 **Fix.** It looks `index.html` up under that address.
 
 **Test.** `test_app_at_index_html_does_not_start_offline.py`.
+
+**Review.** Read, and its scene played.

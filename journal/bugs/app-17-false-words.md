@@ -18,3 +18,5 @@
 **Not reproduced.** Mail behind a lapsed grant was shown as held before any change, both seconds and two days after the lapse.
 
 **Tests.** `test_listener_is_told_that_she_has_no_contacts.py`, `test_lost_orders_notice_is_not_in_its_mission.py`, and the tests of invites in `app/tests/joining.js`.
+
+**Review.** Only read.

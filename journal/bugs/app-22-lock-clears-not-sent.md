@@ -11,3 +11,5 @@
 **Left.** On a disk that takes no write, the refusal cannot be stored either.
 
 **Tests.** `test_lock_clears_the_sign_of_a_failed_send.py` has both cases.
+
+**Review.** Read, and its scenes played.

@@ -11,3 +11,5 @@
 **Fix.** For 15 s after a failure of the store, the app gives that as the reason for being unreachable, unless it has caught up meanwhile.
 
 **Test.** `test_a_full_disk_is_not_called_a_missing_connection`.
+
+**Review.** Read, and its scene played.

@@ -11,3 +11,5 @@
 **Left.** A recipient that is connected at the resumption can collect the message before the stop is made again. She then reads "Delivered".
 
 **Tests.** `test_message_that_is_called_stopped_still_arrives.py`, offline and suspended. A test in `app/tests/files.js` had demanded "Stopped" while offline, and now demands the new words.
+
+**Review.** In Chromium, stopped a file whose text had arrived, with signal and without. The words were true, and the file never came.

@@ -9,3 +9,5 @@
 **Fix.** An acknowledgement that ends without being delivered puts its order back among the open ones. A late receipt takes it off again.
 
 **Test.** `test_failed_acknowledgement_leaves_no_sign.py`.
+
+**Review.** In Chromium, an acknowledgement for a phone that was replaced meanwhile called her again.

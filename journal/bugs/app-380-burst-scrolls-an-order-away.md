@@ -11,3 +11,5 @@
 **Not built.** A least time on the screen would only have needed a slower burst.
 
 **Test.** `test_burst_scrolls_an_announced_order_away.py`.
+
+**Review.** Read, and its scene played.

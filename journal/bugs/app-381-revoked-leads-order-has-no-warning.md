@@ -11,3 +11,5 @@
 **Cost.** A phone that was merely broken gets the same warning, as it gets the same notice.
 
 **Test.** `test_revoked_leads_order_has_no_warning.py`.
+
+**Review.** Tried in Chromium: a replacement while she is offline or locked, and a revocation after a suspension or a leaving. After an edge's revocation there is no warning: [app-455](app-455-no-warning-after-an-edge-was-revoked.md).

@@ -13,3 +13,5 @@
 **Left.** Entries that came before the update keep their time. By the code, a bundle that a paused virtual machine has queued is also dated early, and has no such mark.
 
 **Tests.** `test_message_is_dated_at_her_last_connection.py`, and `the_earliest_time_that_a_bundle_can_have_is_not_given_out_as_its_time`.
+
+**Review.** A store of the app from before the fix, in 0.5.0's formats, opened whole in Chromium, with its orders, files, waiting messages and draft. Its undated message came with `sent_after`.

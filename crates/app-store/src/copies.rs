@@ -1,5 +1,6 @@
 //! Keeps the two files alike. At every moment one of them holds the whole log, and shows where that ends.
 
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 
@@ -22,13 +23,13 @@ pub(crate) struct Copies {
     files: Files,
     /// What each file has yet to get from the other.
     lacks: [Vec<Range<u64>>; 2],
-    /// Since it was last emptied.
-    has_bad_block: [bool; 2],
+    /// The numbers of those whose read has failed, until they are written anew.
+    bad_blocks: [BTreeSet<u64>; 2],
 }
 
 impl Copies {
     pub(crate) fn new(files: Files) -> Self {
-        Self { files, lacks: Default::default(), has_bad_block: [false; 2] }
+        Self { files, lacks: Default::default(), bad_blocks: Default::default() }
     }
 
     /// `None` if no store was ever finished here. It finishes an erasing that was cut short.
@@ -59,7 +60,7 @@ impl Copies {
 
     /// Such a file must be written anew, since a disk refuses a write to a part of the block.
     pub(crate) fn has_bad_block(&self) -> bool {
-        self.has_bad_block.contains(&true)
+        self.bad_blocks.iter().any(|blocks| !blocks.is_empty())
     }
 
     /// `None` if the file ends before the range does. A block that fails in this file alone reads as zeros, and so as damage.
@@ -68,14 +69,14 @@ impl Copies {
             return Ok(bytes);
         }
         let mut bytes = Vec::new();
-        for block in range.start / BLOCK_BYTES..range.end.div_ceil(BLOCK_BYTES) {
+        for block in blocks_of(&range) {
             let part = range.start.max(block * BLOCK_BYTES)..range.end.min((block + 1) * BLOCK_BYTES);
             match self.read_exactly(file, part.clone()) {
                 Ok(Some(read)) => bytes.extend(read),
                 Ok(None) => return Ok(None),
                 Err(_) => {
                     self.read_exactly(1 - file, part.clone())?;
-                    self.has_bad_block[file] = true;
+                    self.bad_blocks[file].insert(block);
                     bytes.resize((part.end - range.start) as usize, 0);
                 }
             }
@@ -144,12 +145,29 @@ impl Copies {
         }
         for file in BOTH {
             while let Some(range) = self.lacks[file].first().cloned() {
+                while let Some(&block) = self.bad_blocks[file].range(blocks_of(&range)).next() {
+                    self.renew_block(file, block, end)?;
+                }
                 self.copy(range.clone(), file, range.start)?;
                 self.sync(file)?;
                 self.lacks[file].remove(0);
             }
         }
         Ok(())
+    }
+
+    /// In one write, since a disk refuses one to a part of a bad block.
+    fn renew_block(&mut self, file: usize, block: u64, end: u64) -> Result<()> {
+        let start = block * BLOCK_BYTES;
+        let mut bytes = self.read_whole(1 - file, start..end.min(start + BLOCK_BYTES))?;
+        bytes.resize(BLOCK_BYTES as usize, 0);
+        self.write(file, start, &bytes)?;
+        self.bad_blocks[file].remove(&block);
+        if start + BLOCK_BYTES > end { self.cut(file, end) } else { Ok(()) }
+    }
+
+    fn read_whole(&mut self, file: usize, range: Range<u64>) -> Result<Vec<u8>> {
+        self.read_exactly(file, range)?.ok_or_else(|| Error::damaged("a file has lost its end"))
     }
 
     /// If it fails, the caller must [`mend`](Self::mend).
@@ -174,7 +192,7 @@ impl Copies {
     pub(crate) fn vacate(&mut self, end: u64) -> Result<usize> {
         let sizes = self.sizes()?;
         let whole = BOTH.into_iter().filter(|file| self.lacks[*file].is_empty() && sizes[*file] == end);
-        let kept = whole.min_by_key(|file| self.has_bad_block[*file]);
+        let kept = whole.min_by_key(|file| self.bad_blocks[*file].len());
         let vacated = 1 - kept.map_or_else(|| self.mend(end).map(|()| 0), Ok)?;
         self.replace(vacated, end)?;
         Ok(vacated)
@@ -184,14 +202,13 @@ impl Copies {
     pub(crate) fn replace(&mut self, file: usize, end: u64) -> Result<()> {
         self.lacks[file] = vec![HEADER_BYTES..end, HEADER];
         self.lacks[1 - file].clear();
-        self.cut(file, 0).map(|()| self.has_bad_block[file] = false)
+        self.cut(file, 0).map(|()| self.bad_blocks[file].clear())
     }
 
     /// From the other file.
     pub(crate) fn copy(&mut self, range: Range<u64>, file: usize, to: u64) -> Result<()> {
         for start in range.clone().step_by(COPY_STEP_BYTES as usize) {
-            let bytes = self.read_exactly(1 - file, start..range.end.min(start + COPY_STEP_BYTES))?;
-            let bytes = bytes.ok_or_else(|| Error::damaged("a file has lost its end"))?;
+            let bytes = self.read_whole(1 - file, start..range.end.min(start + COPY_STEP_BYTES))?;
             self.write(file, to + start - range.start, &bytes)?;
         }
         Ok(())
@@ -275,6 +292,10 @@ impl ReadAhead {
         }
         Ok(self.bytes.get((range.start - self.start) as usize..(range.end - self.start) as usize))
     }
+}
+
+fn blocks_of(range: &Range<u64>) -> Range<u64> {
+    range.start / BLOCK_BYTES..range.end.div_ceil(BLOCK_BYTES)
 }
 
 fn failure(error: io::Error) -> Error {

@@ -254,6 +254,27 @@ fn a_bad_block_in_one_file_is_left_behind_and_in_both_costs_nothing_once_it_read
 }
 
 #[test]
+fn each_file_makes_up_for_a_bad_block_in_the_other() {
+    let (sound, vault) = Disk::with_vault();
+    for key in 0..200 {
+        transact(&mut vault.shelf(0), |store| store.put(&[key], vec![key; 100])).unwrap();
+    }
+    let (rows, size) = (all(&mut vault.shelf(0)), sound.used() / 2);
+    for first in (0..size).step_by(BLOCK) {
+        // One frame may lie in two neighbours.
+        for second in (0..size).step_by(BLOCK).filter(|it| it.abs_diff(first) > BLOCK) {
+            let disk = sound.copy();
+            disk.platters().bad_block = [Some(first), Some(second)];
+            let vault = disk.open().unwrap_or_else(|error| panic!("bytes {first} and {second}: {error}"));
+            assert!(all(&mut vault.shelf(0)) == rows, "bytes {first} and {second}");
+            let written = transact(&mut vault.shelf(1), |store| store.put(b"a", Vec::new()));
+            assert_eq!(written.and_then(|()| vault.compact()), Ok(()), "bytes {first} and {second}");
+            assert!(all(&mut disk.open().unwrap().shelf(0)) == rows, "bytes {first} and {second}");
+        }
+    }
+}
+
+#[test]
 fn a_disk_with_no_byte_free_still_deletes_and_so_makes_room() {
     let (disk, vault) = Disk::with_vault();
     let mut store = vault.shelf(0);

@@ -1,10 +1,11 @@
 //! Follows what she has sent or stopped, so that no failure passes without a call.
 
-use postern_device_core::{Cancelled, Delivery, Device, Result, State};
+use postern_device_core::{Cancelled, Delivery, Device, FileDelivery, FileState, Result, State};
 use postern_wire::{BundleId, Time};
 
-use crate::history::{Entry, History, Mark};
+use crate::history::{Entry, History, Mark, Place, Recipient};
 use crate::sending::{drop_set_aside, note_recipients};
+use crate::view::is_missed;
 
 /// Whether the copy has ended, and is not known to have arrived.
 fn is_miss(state: State) -> bool {
@@ -42,13 +43,58 @@ pub(crate) fn follow_deliveries(
         Some((place, Entry { from: Some(asker), .. })) => {
             history.transact(|history| history.set_older_ask(place, mark.and(Some(asker))))
         }
-        Some((place, _)) => match history.mark(place)? {
-            Some(Mark::Stopped) => Ok(()),
-            Some(Mark::Unsent | Mark::Undelivered) | None if mark.is_none() => Ok(()),
-            // A late receipt ends a doubt.
-            _ => history.transact(|history| history.set_mark(place, mark)),
-        },
+        Some((place, _)) => update_mark(device, history, (id, place), mark),
     }
+}
+
+/// A file can fail after its message has arrived.
+pub(crate) fn follow_file_end(device: &mut Device, history: &mut History, end: &FileDelivery) -> Result<()> {
+    history.transact(|history| history.note_file_end(end))?;
+    let Some(place) = history.place_of(end.bundle)? else { return Ok(()) };
+    let is_failure = is_file_failure(end.state.code());
+    let mark = if is_failure { mark_for_files(&history.copies(place.0, end.bundle)?) } else { None };
+    update_mark(device, history, (end.bundle, place), mark)
+}
+
+/// Only news begins a call, so that one that she has left stays away. It lasts while any copy gives cause.
+fn update_mark(
+    device: &mut Device,
+    history: &mut History,
+    (id, place): (BundleId, Place),
+    news: Option<Mark>,
+) -> Result<()> {
+    let former = history.mark(place)?;
+    let mark = match former {
+        Some(Mark::Stopped) => former,
+        None => news,
+        Some(_) => match device.deliveries(id)? {
+            // The device has forgotten it.
+            copies if copies.is_empty() => news.or(former),
+            copies => {
+                let recipients = history.copies(place.0, id)?;
+                let mut owed = copies.clone();
+                for done in recipients.iter().filter(|it| it.is_sent_again) {
+                    owed.retain(|it| it.to != done.to);
+                }
+                mark_for(&owed, &copies).or_else(|| mark_for_files(&recipients))
+            }
+        },
+    };
+    if mark == former { Ok(()) } else { history.transact(|history| history.set_mark(place, mark)) }
+}
+
+/// One that is unsent has failed with its message, which says why.
+fn is_file_failure(code: &str) -> bool {
+    use FileState::{Cancelled, Declined, Delivered, Unsent};
+    [Delivered, Declined, Cancelled, Unsent].iter().all(|state| state.code() != code)
+}
+
+/// If nobody has all of its files.
+fn mark_for_files(recipients: &[Recipient]) -> Option<Mark> {
+    let has = |copy: &Recipient, test: fn(&str) -> bool| copy.file_ends.iter().flatten().any(|it| test(it));
+    let is_unsure = recipients.iter().any(|it| has(it, |code| code == FileState::Unknown.code()));
+    let mark = if is_unsure { Mark::Unsure } else { Mark::Undelivered };
+    recipients.iter().all(|it| is_missed(it) || has(it, is_file_failure)).then_some(mark)
 }
 
 /// In a large mission somebody misses every message. So that calls her only if nobody has it, or if sending it again helps.

@@ -73,6 +73,7 @@ pub(crate) struct Entry {
     /// The bundle with which this device has acknowledged it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub own_ack: Option<BundleId>,
+    /// To all its recipients.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_sent_again: bool,
     /// It repeats a mission's message for the members who had missed that.
@@ -140,6 +141,8 @@ pub(crate) struct Recipient {
     pub to: String,
     pub state: String,
     pub acknowledged: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_sent_again: bool,
     /// How each of its files has ended, where that is known.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub file_ends: Vec<Option<String>>,
@@ -434,17 +437,12 @@ impl History {
         self.file_under(id, place)
     }
 
-    pub(crate) fn note_sent_again(
-        &mut self,
-        conversation: &Conversation,
-        number: u64,
-        entry: Entry,
-    ) -> Result<()> {
-        self.set_mark((conversation.id, number), None)?;
-        self.put(
-            &numbered(Table::Entries, (conversation.id, number)),
-            &Entry { is_sent_again: true, ..entry },
-        )
+    pub(crate) fn note_sent_again(&mut self, place: Place, entry: &Entry, names: &[String]) -> Result<()> {
+        if let Some(id) = entry.id {
+            names.iter().try_for_each(|to| self.change_copy(id, to, &|copy| copy.is_sent_again = true))?;
+        }
+        self.set_mark(place, None)?;
+        self.put(&numbered(Table::Entries, place), entry)
     }
 
     pub(crate) fn mark_read(&mut self, mut conversation: Conversation, numbers: &[u64]) -> Result<()> {

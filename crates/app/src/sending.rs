@@ -40,18 +40,24 @@ impl Session {
             return Ok(());
         };
         let id = entry.id.filter(|_| entry.from.is_none()).ok_or(Refusal::Failed)?;
-        let (missed, others): (Vec<_>, Vec<_>) =
-            self.history.copies(conversation.id, id)?.into_iter().partition(is_missed);
-        let is_for_some = entry.is_for_some || !others.is_empty() && !self.device.set_aside()?.contains(&id);
+        let copies = self.history.copies(conversation.id, id)?;
+        let missed = copies.iter().filter(|it| is_missed(it) && !it.is_sent_again);
+        let missed = Vec::from_iter(missed.map(|it| it.to.clone()));
+        let is_for_some =
+            entry.is_for_some || missed.len() < copies.len() && !self.device.set_aside()?.contains(&id);
         let mut names = self.reach(chat)?;
-        names.retain(|name| missed.iter().any(|copy| copy.to == *name));
+        names.retain(|name| missed.contains(name));
         if is_for_some && names.is_empty() {
-            return Err(Refusal::NobodyThere);
+            return if missed.is_empty() { Ok(()) } else { Err(Refusal::NobodyThere) };
         }
         let only = is_for_some.then_some(&names[..]);
         self.queue(chat, only, entry.message.clone(), !entry.files.is_empty(), |device, history| {
             let Some(stored) = device.take_set_aside(id)? else {
-                history.transact(|history| history.note_sent_again(&conversation, number, entry))?;
+                // Another recipient may yet miss it.
+                let entry = Entry { is_sent_again: copies.iter().all(is_missed), ..entry };
+                history.transact(|history| {
+                    history.note_sent_again((conversation.id, number), &entry, &missed)
+                })?;
                 return Ok(Attached::default());
             };
             let mut named = Vec::new();
@@ -101,7 +107,11 @@ impl Session {
         Ok(self.change(|device, history| {
             let Attached { stored, named } = take(device, history)?;
             let draft = Draft { urgent: message.ask_ack, files: &stored, ..draft_to(chat, &payload) };
-            let id = device.send(now, Draft { to: only.map_or(draft.to, Recipients::Names), ..draft })?.id;
+            let to = match (draft.to, only) {
+                (Recipients::Mission(mission), Some(names)) => Recipients::Members(mission, names),
+                (to, _) => to,
+            };
+            let id = device.send(now, Draft { to, ..draft })?.id;
             let (urgent, is_for_some) = (message.ask_ack, only.is_some());
             let entry = Entry { at: time, id: Some(id), message, urgent, is_for_some, ..Entry::default() };
             history.transact(|history| history.add_sent(chat, entry, named))?;

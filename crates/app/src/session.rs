@@ -13,7 +13,7 @@ use postern_wire::{BootId, BootTime, Entropy, Time, pb};
 
 use crate::conversation::Conversation;
 use crate::files::Drafts;
-use crate::following::{follow_deliveries, repeat_barred_stops};
+use crate::following::{follow_deliveries, follow_file_end, repeat_barred_stops};
 use crate::history::{Chat, History};
 use crate::lookout::Lookout;
 use crate::protocol::{Answer, Refusal};
@@ -240,7 +240,7 @@ impl Session {
                         history.transact(|history| history.want_file(file.number, false))?
                     }
                     Event::FileDelivery(end) if end.outcome.is_some() => {
-                        history.transact(|history| history.note_file_end(&end))?;
+                        follow_file_end(device, history, &end)?;
                         file_outcomes.extend(end.outcome);
                     }
                     _ => {}

@@ -109,6 +109,8 @@ pub enum Recipients<'a> {
     Names(&'a [String]),
     /// It is an [order](ToMission).
     Mission(&'a str),
+    /// An order for those of the mission's members who have these names. It takes no idempotency key and no ticket.
+    Members(&'a str, &'a [String]),
 }
 
 /// A device that this one has a grant to.

@@ -22,3 +22,16 @@ def test_the_order_has_one_and_the_new_phones_has_none(deploy, control):
     net.order("hq" if control else "new-hq", "ridge", "Stay where you are")
     ana.expect("Stay where you are")
     assert ana.text("article").count(WARNING) == (not control)
+
+
+@pytest.mark.open_bug("app-455")
+def test_the_order_has_one_if_its_edge_was_revoked_first(deploy, control):
+    net, ana = team(deploy)
+    net.order("hq", "ridge", "Come to the bridge", "--urgent")
+    ana.expect("Come to the bridge")
+    if not control:
+        net.op("revoke", "--edge", "hq:ana", "--yes")
+        ana.expect("stopped messages from hq")
+    ana.open("ridge")
+    net.replace_phone("hq", "new-hq")
+    assert ana.shows(WARNING, 20 if control else 10, where="article"), ana.text()

@@ -34,7 +34,9 @@ pub(super) fn describe(
 ) -> (Vec<Hash>, Intent) {
     let keys = match to {
         Recipients::Names(_) => vec![key.to_owned()],
-        Recipients::Mission(name) => vec![format!("mission\0{}\0{key}", name_key(name)), key.to_owned()],
+        Recipients::Mission(name) | Recipients::Members(name, _) => {
+            vec![format!("mission\0{}\0{key}", name_key(name)), key.to_owned()]
+        }
     };
     let salt = Hash::of(&[b"postern/1/intent\0", keys[0].as_bytes()]);
     let with_file = |hash: Hash, file: &Attachment| Hash::of(&[&hash.0, &records::encode(&file.listed.info)]);
@@ -77,7 +79,7 @@ pub(super) fn find_first(
             BTreeSet::from_iter(names.iter().map(|it| name_key(it)))
                 == copies.iter().map(|it| name_key(&it.name)).collect()
         }
-        Recipients::Mission(_) => true,
+        Recipients::Mission(_) | Recipients::Members(..) => true,
     };
     let is_same =
         sent.keys.first() == keys.first() && has_same_intent && has_same_names && sent.is_urgent == is_urgent;

@@ -36,6 +36,8 @@ use crate::{Attachment, Draft, Error, Expiry, Reason, Recipients, Result, Sent};
 
 /// The records that each recipient's copy takes.
 const COPY_BYTES: usize = 1_024;
+const NO_REPEATS_FOR_SOME: Error =
+    Error::BadInput("an order for some members takes no idempotency key and no ticket");
 
 pub(crate) fn queue(
     s: &mut Sender,
@@ -49,6 +51,9 @@ pub(crate) fn queue(
         }
     };
     key.map_or(Ok(()), keys::check)?;
+    if key.is_some() && matches!(to, Recipients::Members(..)) {
+        return Err(NO_REPEATS_FOR_SOME);
+    }
     // A refusal says that nothing is queued, so no other check may come before the look for a first bundle.
     let (keys, intent) = key.map(|key| keys::describe(s.tx, key, to, (payload, files), valid_for)).unzip();
     if let Some((keys, intent)) = keys.as_ref().zip(intent.as_ref())
@@ -80,6 +85,10 @@ pub(crate) fn queue(
     if !files.is_empty() {
         (sent.files, sent.lists_files) = (files.len() as u16, lists_files);
         staging::give_to(s.tx, sent.id(), files)?;
+        save(s.tx, &sent)?;
+    }
+    if matches!(to, Recipients::Members(..)) {
+        sent.joiners = Joiners::None;
         save(s.tx, &sent)?;
     }
     if deadline.is_some() && sent.intent.is_some() {
@@ -131,6 +140,12 @@ fn recipients<'a>(s: &mut Sender, to: Recipients<'a>) -> Result<(Option<MissionT
             let (mission, members) = orders::audience_of(s, name)?;
             (Some(mission), Vec::from_iter(members.into_iter().map(Cow::from)))
         }
+        Recipients::Members(name, names) => {
+            let (mission, members) = orders::audience_of(s, name)?;
+            let wanted = BTreeSet::from_iter(names.iter().map(|it| name_key(it)));
+            let chosen = members.into_iter().filter(|it| wanted.contains(&*name_key(it)));
+            (Some(mission), chosen.map(Cow::from).collect())
+        }
         Recipients::Names(names) => {
             let is_first = |name: &&'a String| {
                 seen.insert(s.directory.grants_to(name).first().ok_or_else(|| name_key(name)))
@@ -140,6 +155,8 @@ fn recipients<'a>(s: &mut Sender, to: Recipients<'a>) -> Result<(Option<MissionT
     };
     if names.len() > RECIPIENTS_MAX {
         Err(Error::Limit(Reason::TooManyRecipients))
+    } else if names.is_empty() {
+        Err(Error::BadInput("this device knows of no such member of that mission"))
     } else {
         Ok((mission, names))
     }

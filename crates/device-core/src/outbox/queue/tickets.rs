@@ -124,6 +124,8 @@ impl Terms {
 pub(crate) fn prepare(s: &mut Sender, to: Recipients, payload: &[u8], deadline: Time) -> Result<Ticket> {
     if !s.tx.settings.failover {
         return Err(NEEDS_FAILOVER);
+    } else if matches!(to, Recipients::Members(..)) {
+        return Err(super::NO_REPEATS_FOR_SOME);
     }
     let valid_for = time_left(s.tx, deadline)?;
     check(s, to, payload, valid_for)?;

@@ -1,0 +1,13 @@
+# app-451: a delivered message was called "Not delivered"
+
+**Found by** a reviewer of the fix for app-310. Rank 3.
+
+**How it showed.** The browser lost the writes that followed her tap, and she was away for ten days. The message read "Delivered", while every screen said "Not delivered".
+
+**Cause.** The device took it for one that never left, and called it `expired` until the receipt came. A late receipt ended only the call of an `unknown`.
+
+**Fix.** While a message calls her, each event weighs all its copies anew.
+
+**Left.** Until the receipt comes, it reads "Not delivered in time". That took a moment. The receipt also came after 60 days away.
+
+**Test.** `test_delivered_message_is_called_not_delivered.py`.
