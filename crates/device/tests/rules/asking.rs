@@ -73,3 +73,27 @@ fn an_ended_edges_receipts_are_asked_for_though_the_others_take_every_budget() {
     alice.answer_watches();
     assert_eq!(alice.state(sent), State::Withheld);
 }
+
+/// After one reboot the backlog goes to the new phone, and after two it is in doubt.
+#[test]
+fn the_smallest_budgets_decide_a_rebooted_phones_backlog_though_each_has_its_own_process() {
+    for (reboots, state) in [(1, State::Accepted), (2, State::InDoubt)] {
+        let (mut authority, mut alice, _, grant) = pair();
+        alice.post(&authority);
+        let new_bob = Phone::join(&mut authority, "bob");
+        authority.replace(grant, new_bob.device.id(), EPOCH + HOUR);
+        crate::bad_days::power_on(&mut alice, 2 * HOUR, EPOCH + 2 * HOUR, 2);
+        let backlog = Vec::from_iter((0..40).map(|_| alice.send_for(&["bob"], b"go", 24 * HOUR)));
+        if reboots == 2 {
+            crate::bad_days::power_on(&mut alice, 3 * HOUR, EPOCH + 3 * HOUR, 3);
+        }
+        for _ in 0..100 {
+            let (now, wall, boot) = (alice.now, alice.time(), Some(postern_wire::BootId([1 + reboots; 16])));
+            alice.restart_on(alice.store.clone(), postern_device::Clocks { now, wall, boot });
+            alice.device.set_budget(Some(1));
+            alice.post(&authority);
+            alice.wait(millis(1_000));
+        }
+        assert_eq!(Vec::from_iter(backlog.into_iter().map(|it| alice.state(it))), [state; 40]);
+    }
+}

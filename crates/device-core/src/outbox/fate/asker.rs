@@ -14,7 +14,7 @@ use postern_wire::{BootTime, GrantId, Time, pb};
 use super::{cancel, marks, vouching};
 use crate::Result;
 use crate::outbox::{Outbox, Sender, place_waiting};
-use crate::records::{Subject, Topic};
+use crate::records::{CopyId, Subject, Topic};
 use crate::scheduler::{Demand, Source};
 use crate::timing::{backoff, earliest, is_in_a_row};
 use crate::transaction::Transaction;
@@ -72,8 +72,11 @@ impl Topic {
     }
 }
 
-/// The order of the line: how often it was asked in vain, whether it can wait, and when an earlier link had no answer.
-type Rank = (u32, bool, Option<Time>, Subject);
+/// The order of the line: how often it was asked in vain, whether it can wait, when an earlier link had no answer, and
+/// its copy's turn if the answer is not stored.
+///
+/// Such answers end with the process, so a small budget must get all of one copy's before it asks about the next.
+type Rank = (u32, bool, Option<Time>, Option<(u64, CopyId)>, Subject);
 
 #[derive(Default)]
 struct Attempt {
@@ -328,7 +331,8 @@ impl Asker {
         let attempt = self.attempts.entry(subject).or_default();
         let silences =
             attempt.silences + if subject.topic == Topic::Unanswered { SILENCES_AWAITED } else { 0 };
-        let rank = (silences, !subject.topic.is_urgent(), s.questions.silent_at(subject), subject);
+        let turn = marks::is_for_memo(subject.topic).then_some((subject.number, subject.copy));
+        let rank = (silences, !subject.topic.is_urgent(), s.questions.silent_at(subject), turn, subject);
         self.line.insert(*attempt.rank.insert(rank));
     }
 
@@ -393,8 +397,8 @@ impl Asker {
                 }
         };
         let line = self.line.iter().take_while(|(silences, ..)| *silences < SILENCES_AWAITED);
-        let mut line = line.filter(|(_, _, silent_at, _)| !(is_spent && is_in_a_row(tx, *silent_at)));
-        questions.has_news() || self.flights.keys().any(is_awaited) || line.any(|it| is_awaited(&it.3))
+        let mut line = line.filter(|(_, _, silent_at, ..)| !(is_spent && is_in_a_row(tx, *silent_at)));
+        questions.has_news() || self.flights.keys().any(is_awaited) || line.any(|it| is_awaited(&it.4))
     }
 
     /// A reason to try another custodian.

@@ -92,10 +92,15 @@ fn is_search(topic: Topic) -> bool {
     matches!(topic, Topic::Seek | Topic::SeekJoiners | Topic::SeekCarried | Topic::SeekCarriedBacklog)
 }
 
+/// Whether the answer is kept only in memory, until its copy is decided.
+pub(super) fn is_for_memo(topic: Topic) -> bool {
+    is_search(topic) || topic == Topic::MarkCarried
+}
+
 pub(super) fn word(s: &mut Sender, subject @ Subject { topic, copy: id, .. }: Subject) -> Result<Wording> {
     let Some(copy) = copies::find(s, id)? else { return Ok(Wording::Moot) };
     let grant = s.questions.memo(subject).map(|memo| memo.grant);
-    if grant.is_none() && (is_search(topic) || topic == Topic::MarkCarried) {
+    if grant.is_none() && is_for_memo(topic) {
         return Ok(Wording::Moot);
     }
     let until = if is_search(topic) {
@@ -125,7 +130,7 @@ pub(super) fn take_answer(
     let Some(copy) = copies::find(s, id)? else { return s.questions.erase(s.tx, subject).map(|()| true) };
     let sent = sent_bundle(s.tx, id.bundle)?;
     match (subject.topic, copy.stage) {
-        (topic, _) if is_search(topic) || topic == Topic::MarkCarried => {
+        (topic, _) if is_for_memo(topic) => {
             s.questions.note_answer(subject, is_kept);
             s.lines.look_at_copy(&copy.name, number);
         }

@@ -267,11 +267,12 @@ pub(crate) fn last_word(
     let word = match sent.dates.basis {
         _ if !is_in_doubt => word,
         Basis::Ticket => State::Unknown,
-        _ => match live.map_or(Some(false), |edge| was_carried(s, sent, id, edge.grant)) {
-            Some(false) => State::InDoubt,
-            None if !directory.is_revoked() => return Ok(None),
-            _ => State::Unknown,
-        },
+        _ => State::InDoubt,
+    };
+    // This comes last, since all searches go ahead of all vouching, and a backlog's would take every small budget.
+    let unless_carried = |s: &mut Sender| match live.filter(|_| is_in_doubt) {
+        Some(edge) => was_carried(s, sent, id, edge.grant).map(|was| if was { State::Unknown } else { word }),
+        None => Some(word),
     };
     // A revoked device can ask nobody, and is not even told of the grants that came after its backup.
     if word == State::Unknown || directory.is_revoked() {
@@ -284,7 +285,7 @@ pub(crate) fn last_word(
         _ if word == State::Expired && !waiting.was_submitted && live.is_some_and(is_unjoined) => {
             return Ok(Some(word));
         }
-        [] => return Ok(Some(word)),
+        [] => return Ok(unless_carried(s)),
         [grant] => grant,
         _ => return Ok(Some(State::Unknown)),
     };
@@ -302,7 +303,8 @@ pub(crate) fn last_word(
     }
     // That word speaks only for this store, so it needs no proof that no backup's original has sent the copy.
     let is_unsent = is_in_doubt && !waiting.was_submitted && s.questions.has_left_no_trace(subject);
-    Ok(answer.map(|never_handed| if never_handed || is_unsent { word } else { State::Unknown }))
+    let Some(never_handed) = answer else { return Ok(None) };
+    Ok(if never_handed || is_unsent { unless_carried(s) } else { Some(State::Unknown) })
 }
 
 /// For each device that a backup's original may have sent the copy to, the newest edge that it may have used.
