@@ -14,3 +14,5 @@ A header names only its run and that run's parent. Where older runs are missing 
 **Tests.** `test_a_report_names_or_counts_a_read_bundle_though_its_sender_was_restored`, `a_header_stands_for_its_ancestors_though_another_branch_has_their_numbers`, and `a_receipt_says_nothing_of_what_a_header_stands_for_on_another_branch`.
 
 **Cost.** A map of the edge's runs while it is counted. An authority on 0.5.0 can count a folded bundle twice that a newer relay has handed over.
+
+**Review.** Read, and its scene played again. Nothing else was tried.

@@ -13,3 +13,5 @@
 **Tests.** `test_a_report_names_what_was_read_after_a_restore`, and `a_restored_authority_gets_an_old_testimony_back_from_a_relay_that_has_restarted`.
 
 **Cost.** Up to 32 MiB of a relay's disk and memory, a new kind of record, and a new frame. Testimony from before the upgrade is not kept, nor does it follow a partition to another relay.
+
+**Review.** A report still named the three read bundles after a restore with all relays restarted, and with two of them on old disks. Three tries at a fork on real processes gave no report to check: the authority waited for the missing relays, or the revocation stayed pending. So the check of the revocation's hash was only read.

@@ -11,3 +11,5 @@
 **What is left.** Custodians read ids only of what was handed over, or waits under a clearance. A bundle of which no copy can have left may count twice as *never handed*, and one beyond the list's 1,000 twice as collected. To read every waiting bundle's id would cost a disk read each, and a collected one's is gone.
 
 **Tests.** `test_a_report_counts_a_repeated_order_once`, and `a_read_order_counts_once_whatever_became_of_its_repeat`.
+
+**Review.** The simulator's check went from places to ids after two seeds had failed. Both were traced on `6e58be6c`, and both reports are right. In 3712392 a rolled-back sender gave two of five bundles a second place, and in 3724643 one of three had two. Each report names every id that was handed over. On real processes, a restored sender without failover repeated two of four bundles. The report counted four, whether none, the first copies or all were collected, or a thief read them without signing.

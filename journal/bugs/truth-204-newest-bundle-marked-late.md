@@ -12,3 +12,5 @@ That argument fails for a recipient that may have forgotten the bundle, and for 
 **Tests.** `test_what_is_queued_after_a_restore_is_not_late`, and `a_restored_phones_undated_bundle_is_late_only_if_it_reached_the_relays_before_the_other_branch`.
 
 **Cost.** Such parcels are not packed.
+
+**Review.** Read, and its scene played again. Nothing else was tried.

@@ -9,3 +9,5 @@
 **Test.** `test_a_sender_is_told_what_a_replaced_phone_never_got`.
 
 **Cost.** That second, while a custodian is away.
+
+**Review.** Only read.

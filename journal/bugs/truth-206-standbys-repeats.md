@@ -21,3 +21,6 @@ To submit the header only after the fence would end the second case. But at an e
 
 **A standby that is copied before it has collected is called a clone.** Its store equals that of a second copy of the old standby, which is what the alarm is for. Each says that it is the first to take over.
 To allow one such repeat would hide a thief's copy from a server of one-shot commands, which tells of no second lapse within a day.
+`test_a_standby_that_is_copied_early_is_no_clone` is expected to fail. The two cases of a cancelled order have no such test.
+
+**Review.** The two fixes were only read.

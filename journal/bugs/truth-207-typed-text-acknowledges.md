@@ -9,3 +9,5 @@
 **Test.** `test_a_typed_text_stays_a_text`.
 
 **Cost.** A script that wrote the message format by hand must use `--ack`, `--ask-ack`, `--reply-to` or `--file`.
+
+**Review.** Only read.

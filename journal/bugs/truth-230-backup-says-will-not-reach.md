@@ -22,3 +22,5 @@ These were weighed on paper only:
 | Ask the new edge's custodians | On a live edge they answer only by blocking the bundle, which would destroy the original's accepted copy |
 | Leave a mark for each bundle that is carried over | A device has 4,000 marks, which cancellations need too |
 | Leave one mark for each such edge | With no restore, a bundle that goes could make an unsent one `unknown` |
+
+**Review.** The marks of truth-231 stopped a backlog on small budgets: [phone-440](phone-440-small-budgets-never-move-a-backlog.md).
