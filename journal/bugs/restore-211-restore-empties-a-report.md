@@ -14,4 +14,4 @@
 
 **Cost.** Up to 32 MiB of a relay's disk and memory, a new kind of record, and a new frame. Testimony from before the upgrade is not kept, nor does it follow a partition to another relay.
 
-**Review.** A report still named the three read bundles after a restore with all relays restarted, and with two of them on old disks. Three tries at a fork on real processes gave no report to check: the authority waited for the missing relays, or the revocation stayed pending. So the check of the revocation's hash was only read.
+**Review.** A report still named the three read bundles after a restore with all relays restarted, and with two of them on old disks. Three tries at a fork on real processes gave no report to check: the authority waited for the missing relays, or the revocation stayed pending. In the relay's logic tests, a fork's old testimony is not given for its number's new revocation. They also showed [restore-440](restore-440-renumbered-revocation-is-vouched-after-the-purge.md).

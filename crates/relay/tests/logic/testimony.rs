@@ -451,3 +451,41 @@ fn a_restored_authority_gets_an_old_testimony_back_from_a_relay_that_has_restart
     rig.run(50);
     assert_eq!(rig.members[0].testimony.clone().unwrap().evidence, Some(first));
 }
+
+/// A restored authority gives number 1 to a suspension, and number 2 to the revocation of an edge on which a bundle waits.
+fn revoked_as_number_two(was_number_one: bool) -> Rig {
+    let mut rig = Rig::new();
+    let order = queued_now(&rig, 1);
+    submit(&mut rig, 0, order);
+    rig.run(50);
+    if was_number_one {
+        revoke(&mut rig);
+    }
+    rig.run(10 * STEPS_A_SECOND);
+    rig.authority.revocations.clear();
+    rig.authority.order(pb::MeasureKind::SuspendDevice, RECIPIENTS[1]);
+    rig.authority.revoke_edge(EDGE);
+    rig.run(5 * STEPS_A_SECOND);
+    rig
+}
+
+#[test]
+fn after_a_fork_an_archived_testimony_is_not_given_for_another_revocation() {
+    let mut rig = revoked_as_number_two(true);
+    restart_each(&mut rig);
+    rig.tell_feed(0, pb::feed_reply::Kind::WantedTestimony(pb::WantedTestimony { revocations: vec![1] }));
+    rig.run(50);
+    assert_eq!(rig.members[0].testimony.as_ref().unwrap().revocation, 2);
+}
+
+#[test]
+#[should_panic(expected = "restore-440")]
+fn testimony_on_a_renumbered_revocation_counts_what_waited_or_admits_the_purge() {
+    let is_true = |rig: Rig| {
+        let evidence = rig.members[0].testimony.clone().unwrap().evidence.unwrap();
+        evidence.seats.iter().all(|it| it.after_purge && !it.is_intact)
+            || !evidence.mailboxes.is_empty() && waiting(&evidence) == (0, 1)
+    };
+    assert!(is_true(revoked_as_number_two(false)));
+    assert!(is_true(revoked_as_number_two(true)), "restore-440: it vouches for an edge that it has purged");
+}
