@@ -14,3 +14,5 @@ With no spare, a relay goes on only if the full disk is its data's own. It then 
 **Tests.** `test_relays_with_unwritable_folders_accept_mail_that_vanishes.py`. The swap has a unit test, and has not been tried on a really full disk.
 
 **Cost.** A relay whose folder turns read-only stays down after its next restart. Two more files in the folder.
+
+**Review.** Relays with a full tmpfs, for the folder alone or with `data`, restarted, released and revoked. An upgrade with a full folder fails: [custody-471](custody-471-upgrade-with-a-full-system-disk.md).

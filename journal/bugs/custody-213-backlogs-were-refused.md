@@ -15,3 +15,5 @@ A first form of that test also wanted all stored once the link became endlessly 
 **Cost.** A slowed phone's receipts and pings wait too. A link can take 16 MiB more memory.
 
 **Left.** A custodian cannot slow a forwarder's link for one sender, so several forwarded backlogs of over 48 MiB in all are still refused as *busy*. A chunk that a custodian itself turns down, as with a disk that is far behind, is still told of only with its envelope.
+
+**Review.** The relay also pauses a phone that has no part in the backlog. Beside forwarded backlogs in every zone, its short urgent orders took 0.3 s, against 0.1 s before the fix. It was never stopped.

@@ -16,3 +16,5 @@ While small frames wait, 256 KiB may now be on their way whatever the window. Th
 **Test.** `test_backlogs_of_small_bundles_hold_up_urgent_orders.py`.
 
 **Cost.** A sender of over 33 bundles a second is now subject to the link's window. Its throughput has not been measured.
+
+**Review.** Bursts of 500 to 5,000 small bundles, with 0 and 80 ms round trips between zones, were each accepted in under a second. The load of the machine varied too much to compare that with the unfixed programs.

@@ -14,3 +14,5 @@ Those that were let in together and no longer fit stay strangers, who make way.
 **Test.** `test_phones_at_the_limit_of_open_files_shut_peers_out.py`.
 
 **Cost.** Up to 256 fewer phones for a given limit. `status` does not name the limit.
+
+**Review.** Only read.

@@ -12,3 +12,5 @@ if their other two custodians are whole. For 15 minutes balancing brings none ba
 **Tests.** `test_relay_whose_syncs_fail_is_never_replaced.py`, and `only_a_minute_of_short_boots_is_a_loop`.
 
 **Cost.** An operator's own restarts count too, outside maintenance. A new leader counts anew.
+
+**Review.** One, two, three and all six relays were killed every 6 s for 100 s, once with another zone wiped. All mail came, in order.

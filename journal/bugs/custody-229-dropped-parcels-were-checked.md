@@ -13,3 +13,5 @@
 **Test.** `test_nor_do_they_hold_other_senders_orders_up`. Without the fix it exceeds its 5 s only on a busy machine.
 
 **Left.** A faulty sender that also marks every bundle, or gives each a run of its own, still costs a check for each.
+
+**Review.** Only read.
