@@ -124,18 +124,19 @@ pub(crate) async fn import_grants(caller: Caller, Json(import): Json<GrantImport
     let GrantImport { sync, regrant, dry_run, .. } = import;
     caller
         .run(move |desk| {
-            let sheet =
-                read_grants(import.csv.as_bytes(), &mapping(import.mapping)?, jiff::Timestamp::now())?;
-            if sync {
-                desk.client.intend_grant_sync(!dry_run);
-            }
+            let (csv, mapping) = (import.csv.as_bytes(), mapping(import.mapping)?);
+            let sheet = read_grants(csv, &mapping, jiff::Timestamp::now())?;
+            let list = sync.then(|| desk.client.intend_grant_sync(csv, &mapping, !dry_run)).flatten();
             let rows = desk.client.check_open_end(sheet.open_end, |_| false)?.into_result(sheet.rows)?;
             if sync && rows.is_empty() {
                 return Err(Failure::invalid(EMPTY_SYNC));
             }
             let (ended_max, shown) = (import.max_ended.map(|it| it.0 as usize), import.shown.map(|it| it.0));
             let sync = sync.then(Default::default);
-            apply(desk, AddGrants { rows, sync, ended_max, shown, regrant, dry_run, ..Default::default() })
+            apply(
+                desk,
+                AddGrants { rows, sync, list, ended_max, shown, regrant, dry_run, ..Default::default() },
+            )
         })
         .await
 }

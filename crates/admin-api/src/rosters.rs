@@ -79,11 +79,13 @@ pub(crate) struct RosterSync {
 pub(crate) async fn sync_roster(caller: Caller, Json(sync): Json<RosterSync>) -> Response {
     caller
         .run(move |desk| {
-            desk.client.intend_sync(!sync.dry_run);
+            let (csv, mapping) = (sync.csv.as_bytes(), mapping(sync.mapping)?);
+            let list = desk.client.intend_sync(csv, &mapping, !sync.dry_run);
             let Roster { rows, ends_abruptly, .. } =
-                desk.client.read_roster(sync.csv.as_bytes(), mapping(sync.mapping)?, sync.same_people)??;
+                desk.client.read_roster(csv, mapping, sync.same_people)??;
             let synced: DevicesAdded = desk.ask(Request::SyncRoster(SyncRoster {
                 rows,
+                list,
                 invite_valid_ms: number(sync.invite_for_ms),
                 leavers_max: sync.max_leavers.map(|it| it.0 as usize),
                 ended_max: sync.max_ended.map(|it| it.0 as usize),

@@ -7,7 +7,9 @@ use postern_wire::{Hash, RequestId, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::NAME_BYTES_MAX;
-use crate::{Action, AddGrants, ChangeMembers, Fill, Request, Restrict, SetMissions, Talk, Target};
+use crate::{
+    Action, AddGrants, ChangeMembers, Fill, Request, Restrict, SetMissions, SyncRoster, Talk, Target,
+};
 
 /// For a request that [may take permission away](Request::may_take_away), was not served, and has no [`Cutoff`].
 pub const NOTHING_IS_CLOSED: &str = "NOTHING is closed for this, and deliveries start by themselves once the authority \
@@ -23,6 +25,9 @@ const CONCERNS_MAX: usize = 64;
 const FOR_GOOD: u8 = 1;
 const BY_ANY_CLOCK: u8 = 2;
 const OPEN_INVITES: u8 = 4;
+/// It is a sync of this kind.
+const WHOLE_ROSTER: u8 = 8;
+const WHOLE_GRANTS: u8 = 16;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Cutoff {
@@ -44,7 +49,34 @@ pub struct Concerns {
     pub missions: Vec<String>,
 }
 
+/// Tells one sync's list from another, even before the authority has helped to read it.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct ListSummary {
+    pub digest: Hash,
+    pub lines: usize,
+}
+
+impl ListSummary {
+    fn of_rows(rows: &[impl Serialize], earlier_rows: Hash) -> Self {
+        let encoded = serde_json::to_vec(rows).expect("rows have only text keys");
+        Self { digest: Hash::of(&[&earlier_rows.0, &encoded]), lines: rows.len() }
+    }
+}
+
 impl Request {
+    /// For a sync that does not say which list it has. `earlier_rows` is of the frames that went ahead of it, if any.
+    pub fn summarize_list(&mut self, earlier_rows: Hash) {
+        match self {
+            Self::SyncRoster(SyncRoster { rows, list: list @ None, .. }) => {
+                *list = Some(ListSummary::of_rows(rows, earlier_rows));
+            }
+            Self::AddGrants(AddGrants { rows, list: list @ None, sync: Some(_), .. }) => {
+                *list = Some(ListSummary::of_rows(rows, earlier_rows));
+            }
+            _ => {}
+        }
+    }
+
     /// Whether it takes permission from what it names, or from what a whole list lacks. A leader that must turn that away
     /// keeps deliveries closed until it is repeated.
     pub fn cuts_off(&self) -> bool {
@@ -59,7 +91,7 @@ impl Request {
         }
     }
 
-    /// Whether it is a whole list, which overtakes its key's earlier ones. All such lists of a kind have the same [`Cutoff`].
+    /// Whether it is a whole list, which takes away what it lacks.
     pub fn is_sync(&self) -> bool {
         matches!(self, Self::SyncRoster(_) | Self::AddGrants(AddGrants { sync: Some(_), .. }))
     }
@@ -105,9 +137,11 @@ impl Request {
             Self::RevokeRelay { name, .. } => {
                 Cutoff::new("revoke", &[format!("relay {name}")], FOR_GOOD, Some(Concerns::default()))
             }
-            Self::SyncRoster(_) => Cutoff::new("sync", &["the devices".into()], FOR_GOOD, None),
-            Self::AddGrants(_) => {
-                Cutoff::new("sync", &["the grants".into()], FOR_GOOD, Some(Concerns::default()))
+            Self::SyncRoster(SyncRoster { list, rows, .. }) => {
+                Cutoff::of_sync("devices", WHOLE_ROSTER, list.as_ref(), rows, None)
+            }
+            Self::AddGrants(AddGrants { list, rows, .. }) => {
+                Cutoff::of_sync("grants", WHOLE_GRANTS, list.as_ref(), rows, Some(Concerns::default()))
             }
             Self::SetMissions(set) => {
                 let to = narrowings(set).join(" and ");
@@ -130,6 +164,20 @@ impl Request {
 impl Cutoff {
     pub fn of_operator(name: &str) -> Self {
         Self::new("revoke", &[format!("operator {name}")], FOR_GOOD, Some(Concerns::default()))
+    }
+
+    fn of_sync(
+        what: &str,
+        kind: u8,
+        list: Option<&ListSummary>,
+        rows: &[impl Serialize],
+        concerns: Option<Concerns>,
+    ) -> Self {
+        let ListSummary { digest, lines } =
+            list.cloned().unwrap_or_else(|| ListSummary::of_rows(rows, Hash::default()));
+        let digest = digest.to_string();
+        let words = format!("sync the {what} with list {digest:.8} of {lines} lines");
+        Self { words, ..Self::new("sync", &[digest], FOR_GOOD | kind, concerns) }
     }
 
     fn of_restriction(Restrict { action, selection, .. }: &Restrict) -> Self {
@@ -213,6 +261,11 @@ impl Cutoff {
     pub fn within_limits(self) -> Self {
         let concerns = self.concerns.and_then(|it| Concerns::of(&it.devices, &it.missions));
         Self { words: cut_short(self.words, WORDS_CHARS_MAX + SINCE_CHARS_MAX), concerns, ..self }
+    }
+
+    /// Whether both are syncs of one kind with different lists, so that the later can undo the earlier.
+    pub fn rivals(&self, other: &Self) -> bool {
+        self.id.0[0] & other.id.0[0] & (WHOLE_ROSTER | WHOLE_GRANTS) != 0 && self.id != other.id
     }
 
     /// Whether it names the same, and goes at least as far.

@@ -124,6 +124,9 @@ pub struct ChangeMembers {
 pub struct SyncRoster {
     /// One for each membership.
     pub rows: Vec<RosterRow>,
+    /// As [`crate::AddGrants::list`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub list: Option<crate::ListSummary>,
     pub invite_valid_ms: Option<u64>,
     /// How many devices may lose a mission without gaining one. If absent, as many as on an ordinary day.
     pub leavers_max: Option<usize>,

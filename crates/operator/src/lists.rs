@@ -3,11 +3,13 @@
 use std::collections::BTreeSet;
 
 use postern_admin::limits::{FRAME_ROWS_MAX, NAME_BYTES_MAX, SLIPS_MAX};
-use postern_admin::{AddGrants, DeviceInfo, DeviceQuery, Error, KnownNames, Paging, Request, Target};
+use postern_admin::{
+    AddGrants, DeviceInfo, DeviceQuery, Error, KnownNames, ListSummary, Paging, Request, Target,
+};
 use postern_names::{completions, is_same_name};
 
 use crate::Client;
-use crate::sheet::{List, OpenEnd, PassedOver, Problems};
+use crate::sheet::{List, Mapping, OpenEnd, PassedOver, Problems, summarize};
 
 #[derive(Default)]
 pub struct Settled {
@@ -19,10 +21,17 @@ pub struct Settled {
 }
 
 impl Client {
-    /// For one that begins with [`Self::check_open_end`].
-    pub fn intend_grant_sync(&mut self, is_confirmed: bool) {
-        let sync = AddGrants { sync: Some(Default::default()), dry_run: !is_confirmed, ..Default::default() };
+    /// For one that begins with [`Self::check_open_end`]. Returns the [`AddGrants::list`].
+    pub fn intend_grant_sync(
+        &mut self,
+        bytes: &[u8],
+        mapping: &Mapping,
+        is_confirmed: bool,
+    ) -> Option<ListSummary> {
+        let (sync, list) = (Some(Default::default()), Some(summarize(bytes, mapping)));
+        let sync = AddGrants { sync, list: list.clone(), dry_run: !is_confirmed, ..Default::default() };
         self.intend(Some(&Request::AddGrants(sync)));
+        list
     }
 
     /// Refuses a title that is a name or nearly one. Passing it over would leave a stolen phone unrevoked.

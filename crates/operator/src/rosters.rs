@@ -11,8 +11,17 @@ use crate::sheet::{self, Mapping, Problems, Reading, Roster};
 
 impl Client {
     /// For one that begins with [`Self::read_roster`].
-    pub fn intend_sync(&mut self, is_confirmed: bool) {
-        self.intend(Some(&Request::SyncRoster(SyncRoster { dry_run: !is_confirmed, ..Default::default() })));
+    /// Returns the [`SyncRoster::list`].
+    pub fn intend_sync(
+        &mut self,
+        bytes: &[u8],
+        mapping: &Mapping,
+        is_confirmed: bool,
+    ) -> Option<ListSummary> {
+        let list = Some(sheet::summarize(bytes, mapping));
+        let sync = SyncRoster { list: list.clone(), dry_run: !is_confirmed, ..Default::default() };
+        self.intend(Some(&Request::SyncRoster(sync)));
+        list
     }
 
     /// By the authority's time and its missions' names.

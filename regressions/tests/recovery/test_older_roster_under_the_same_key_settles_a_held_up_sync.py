@@ -9,7 +9,7 @@ from harness.outages import ORDERS, PENDING, power_cut, relays_return
 
 
 @pytest.mark.heavy
-@pytest.mark.open_bug("restore-425")
+@pytest.mark.bug("restore-425")
 def test_older_roster_under_the_same_key_settles_a_held_up_sync(deploy, control):
     """Control: the job does not try again."""
     net, newer = deploy(partitions=8), ["device,mission", "ana,ridge", *(f"d{n},harbour" for n in range(60))]
@@ -26,3 +26,6 @@ def test_older_roster_under_the_same_key_settles_a_held_up_sync(deploy, control)
     if not control:
         net.sync(*older, options=("--timeout", "15s"), must=False)
     assert net.recv("ben", "8s").texts == []
+    if not control:
+        assert net.sync(*newer, options=("--timeout", "60s"), must=False).code == 0, net.advice()
+        assert net.recv("ben", "3s").texts == []

@@ -51,12 +51,19 @@ struct Notes {
     request: Option<RequestId>,
     /// Of the askings that it stands for.
     stamps: Vec<Stamp>,
+    first_asked_at: Time,
 }
 
 impl Mark {
     pub(crate) fn new(cutoff: Cutoff, key: PublicKey, asked_at: Time, operators: &Operators) -> Self {
         let concerns = cutoff.concerns.clone().map(|it| (it.devices, it.missions));
-        let notes = Notes { asked_at: Some(asked_at), concerns, request: cutoff.request, ..Notes::default() };
+        let notes = Notes {
+            asked_at: Some(asked_at),
+            concerns,
+            request: cutoff.request,
+            first_asked_at: asked_at,
+            ..Notes::default()
+        };
         Self::with_notes(cutoff, key, operators.by_key(key).is_none(), &notes)
     }
 
@@ -106,6 +113,11 @@ impl Mark {
 
     pub(crate) fn request(&self) -> Option<RequestId> {
         self.notes().request
+    }
+
+    /// Whether it is a list that was held up before the `other`, and would undo that by being repeated after it.
+    pub(crate) fn is_rival_before(&self, other: &Self) -> bool {
+        self.cutoff().rivals(&other.cutoff()) && self.notes().first_asked_at < other.notes().first_asked_at
     }
 
     pub(crate) fn is_upheld(&self) -> bool {
@@ -158,8 +170,9 @@ impl Brake {
         let mut stamps = old.stamps();
         stamps.extend(Vec::from_iter(new.stamps().into_iter().filter(|it| !stamps.contains(it))));
         stamps.drain(..stamps.len().saturating_sub(STAMPS_MAX));
-        let notes =
-            Notes { request: old.request().filter(|id| new.request() == Some(*id)), stamps, ..later.notes() };
+        let request = old.request().filter(|id| new.request() == Some(*id));
+        let first_asked_at = old.notes().first_asked_at.min(new.notes().first_asked_at);
+        let notes = Notes { request, stamps, first_asked_at, ..later.notes() };
         let later = Mark::with_notes(later.cutoff(), later.key, old.is_strangers && new.is_strangers, &notes);
         if old.is_upheld() || new.is_upheld() { later.upheld() } else { later }
     }

@@ -171,6 +171,12 @@ struct Saved {
 }
 
 impl Mapping {
+    /// What can change a file's meaning. The other settings only let a file pass that would be refused.
+    pub(super) fn gist(&self) -> String {
+        let Self { columns, words, dates, passed_over, loose_words, date_order, has_row_per_post, .. } = self;
+        format!("{:?}", (columns, words, dates, passed_over, loose_words, date_order, has_row_per_post))
+    }
+
     /// Reads a saved one.
     pub fn parse(bytes: &[u8]) -> Result<Self, Problems> {
         let text = encoding_rs::UTF_8.decode(bytes).0;

@@ -16,6 +16,7 @@ use std::borrow::Cow;
 use std::collections::HashMap;
 use std::hash::Hash;
 
+use postern_admin::ListSummary;
 pub use postern_admin::{DeviceRow, GrantRow, RosterRow, Target, Validity};
 
 pub use self::documented::Kind;
@@ -32,6 +33,12 @@ use crate::normal_name;
 pub struct OpenEnd {
     pub line: u64,
     pub name: String,
+}
+
+/// Another mapping can find other leavers in the same file.
+pub fn summarize(bytes: &[u8], mapping: &Mapping) -> ListSummary {
+    let digest = postern_wire::Hash::of(&[&postern_wire::Hash::of(&[bytes]).0, mapping.gist().as_bytes()]);
+    ListSummary { digest, lines: bytes.split_inclusive(|byte| *byte == b'\n').count() }
 }
 
 /// A cell that a spreadsheet shows as text and never runs as a formula. The readers here undo it.

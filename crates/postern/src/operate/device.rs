@@ -137,7 +137,7 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
 
 fn import(Import { roster, dry_run }: Import, context: &Context) -> Result<()> {
     let (leads, rows) =
-        roster.read(context, |_| {}, |roster| Ok((Leads::of(&roster), roster.into_devices()?)))?;
+        roster.read(context, |_, _, _| {}, |roster| Ok((Leads::of(&roster), roster.into_devices()?)))?;
     let invites_file = roster.invites_file()?;
     let size = rows.len();
     let add = AddDevices { rows, invite_valid_ms: roster.life.invite_for, dry_run, ..Default::default() };

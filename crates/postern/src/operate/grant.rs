@@ -135,9 +135,18 @@ impl Manner {
 }
 
 impl Import {
-    fn request(self, admin: &mut Client, context: &Context) -> Result<AddGrants> {
+    /// `intend` says what the reading leads up to.
+    fn request(
+        self,
+        admin: &mut Client,
+        intend: impl FnOnce(&mut Client, &[u8], &sheet::Mapping),
+        context: &Context,
+    ) -> Result<AddGrants> {
         let mapping = self.meaning.read()?;
-        let read = |bytes: &[u8]| sheet::read_grants(bytes, &mapping, jiff::Timestamp::now());
+        let read = |bytes: &[u8]| {
+            intend(admin, bytes, &mapping);
+            sheet::read_grants(bytes, &mapping, jiff::Timestamp::now())
+        };
         let sheet::Grants { rows, ended, open_end } = self.code_page.read_sheet(&self.file, read)?;
         if ended > 0 {
             context.out.hint(format!("Not in force, says the file: {}.", count(ended, "edge")));
@@ -168,16 +177,17 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
         Command::Mapping(_) => unreachable!("it needs no network, and is done above"),
         Command::Add(add) => apply(&mut admin, add.request(), context),
         Command::Import(import) => {
-            let request = import.request(&mut admin, context)?;
+            let request = import.request(&mut admin, |_, _, _| {}, context)?;
             apply(&mut admin, request, context)
         }
         Command::Sync { import, max_ended, yes } => {
-            admin.intend_grant_sync(yes && !import.manner.dry_run);
-            let request = AddGrants {
-                sync: Some(new_request_id()),
-                ended_max: max_ended,
-                ..import.request(&mut admin, context)?
-            };
+            let (is_confirmed, mut list) = (yes && !import.manner.dry_run, None);
+            let rows = import.request(
+                &mut admin,
+                |admin, bytes, mapping| list = admin.intend_grant_sync(bytes, mapping, is_confirmed),
+                context,
+            )?;
+            let request = AddGrants { sync: Some(new_request_id()), list, ended_max: max_ended, ..rows };
             // The sync speaks for itself from here on, also if it is only now confirmed.
             admin.intend(None);
             ensure!(!request.rows.is_empty(), bad_input(postern_operator::EMPTY_SYNC));

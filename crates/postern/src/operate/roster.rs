@@ -28,12 +28,17 @@ pub(crate) struct Options {
 pub(super) fn run(options: Options, context: &Context) -> Result<()> {
     let Options { roster, max_leavers, max_ended, caution } = options;
     let is_confirmed = caution.consent.yes && !caution.dry_run;
-    let Roster { rows, ends_abruptly, .. } =
-        roster.read(context, |admin| admin.intend_sync(is_confirmed), Ok)?;
+    let mut list = None;
+    let Roster { rows, ends_abruptly, .. } = roster.read(
+        context,
+        |admin, bytes, mapping| list = admin.intend_sync(bytes, mapping, is_confirmed),
+        Ok,
+    )?;
     let (mut admin, invites_file, size) = (context.admin()?, roster.invites_file()?, rows.len());
     let sync = SyncRoster {
         wants_plan: true,
         rows,
+        list,
         invite_valid_ms: roster.life.invite_for,
         leavers_max: max_leavers,
         ended_max: max_ended,

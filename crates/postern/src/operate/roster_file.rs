@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use postern_admin::{DevicesAdded, PeopleMatched};
-use postern_operator::sheet::{Problems, Roster};
+use postern_operator::sheet::{Mapping, Problems, Roster};
 use serde_json::{Value, json};
 
 use super::invites::{self, Life};
@@ -38,7 +38,7 @@ impl RosterFile {
     pub(super) fn read<T>(
         &self,
         context: &Context,
-        intend: impl FnOnce(&mut postern_operator::Client),
+        intend: impl FnOnce(&mut postern_operator::Client, &[u8], &Mapping),
         take: impl FnOnce(Roster) -> Result<T, Problems>,
     ) -> Result<T> {
         let mut mapping = self.meaning.read()?;
@@ -46,7 +46,7 @@ impl RosterFile {
         let bytes = self.code_page.read_text(&self.file)?;
         let bad = |problems| bad_sheet(&self.file, problems);
         let mut admin = context.admin()?;
-        intend(&mut admin);
+        intend(&mut admin, &bytes, &mapping);
         let roster = admin.read_roster(&bytes, mapping, self.same_people)?.map_err(bad)?;
         let columns = roster.columns.iter().map(|(field, heading)| format!("{heading:?} as {field}"));
         if !roster.columns.is_empty() {

@@ -215,7 +215,7 @@ impl Session {
             Phase::Idle if !self.can_start(turn, link) => return,
             Phase::Idle => {
                 let Some(frame) = self.frames.pop() else { return };
-                let request = match Request::decode(&frame) {
+                let mut request = match Request::decode(&frame) {
                     Ok(request) => request,
                     // It may have held rows, so nothing that follows it can be trusted to be whole.
                     Err(error) => return fail(turn, link, error),
@@ -225,7 +225,10 @@ impl Session {
                 }
                 let intent = if request.is_rows() { self.intent.clone() } else { self.intent.take() };
                 self.alias = brake::alias(&request, intent.as_ref());
-                self.hold = Hold::of(reign, self.key, &request, intent);
+                if !reign.opening().is_open() {
+                    request.summarize_list(self.rows_hash);
+                }
+                self.hold = Hold::of(turn.state, reign, self.key, &request, intent);
                 if let Request::Intend(intent) = &request {
                     self.intent = Some(intent.clone());
                 }
@@ -325,6 +328,10 @@ impl Session {
         outcome: Outcome,
     ) {
         let is_done = matches!(outcome, Ok(Step::Done(_)));
+        if let Some(error) = is_done.then(|| self.hold.unsettled_sync(turn.state, reign)).flatten() {
+            (self.hold, self.so_far.is_proven) = (Hold::default(), false);
+            return self.answer(turn, reign, link, Reply::Failed(error).encode());
+        }
         // Nobody repeats a request that is answered, so the answer waits for the log.
         if (is_done || self.so_far.has_logged_all)
             && std::mem::take(&mut self.hold).finish(turn, reign, link, !is_done)

@@ -138,3 +138,77 @@ fn a_key_for_one_mission_closes_nothing_by_a_sync_of_all_grants() {
     end_wait(&mut rig);
     rig.await_ready();
 }
+
+/// Both are held up under one key, in this order. The newer has a leaver.
+fn older_and_newer(size: usize) -> (Rig, [[Request; 2]; 2]) {
+    let mut rig = network();
+    let lists = [roster(crowd(size), "crowd"), roster(crowd(size).skip(1), "crowd")];
+    rig.ask(lists[0].clone()).unwrap();
+    let (backup, admin) = (old_backup(&mut rig), rig.operator);
+    restore(&mut rig, &backup, &[1, 2]);
+    let steps = lists.map(|list| [Request::Intend(list.cutoff().unwrap()), list]);
+    for list in [0, 1, 0] {
+        assert!(ask_briefly(&mut rig, admin, &steps[list], seconds(1)).stays_closed);
+        rig.elect();
+        rig.run(seconds(5));
+    }
+    end_wait(&mut rig);
+    assert_closed(&mut rig);
+    (rig, steps)
+}
+
+#[test]
+fn another_list_under_the_same_key_is_no_repeat() {
+    for size in [3, 2 * limits::FRAME_ROWS_MAX] {
+        let (mut rig, [older, newer]) = older_and_newer(size);
+        let admin = rig.operator;
+        ask_briefly(&mut rig, admin, &older, seconds(5));
+        assert_closed(&mut rig);
+        ask_briefly(&mut rig, admin, &newer, seconds(5));
+        rig.await_ready();
+    }
+}
+
+#[test]
+fn an_older_list_does_not_get_the_last_word_by_being_repeated_last() {
+    let (mut rig, [older, newer]) = older_and_newer(3);
+    let admin = rig.operator;
+    for list in [&newer, &newer, &older] {
+        let outcome = ask_briefly(&mut rig, admin, list, seconds(1)).outcome;
+        assert!(list == &older || outcome.is_none_or(|it| it.unwrap_err().exit_code() == 3));
+        assert_closed(&mut rig);
+    }
+    ask_briefly(&mut rig, admin, &newer, seconds(1));
+    rig.await_ready();
+}
+
+#[test]
+fn a_sync_that_is_only_answered_again_does_not_get_the_last_word() {
+    let mut rig = network();
+    let (admin, edges) = (rig.operator, [("ana", "ben"), ("ben", "ana")]);
+    let sync = |id, count| {
+        let sync = Some(RequestId([id; 16]));
+        [Request::AddGrants(AddGrants {
+            sync,
+            ended_max: Some(9),
+            regrant: true,
+            ..grant_rows(&edges[..count])
+        })]
+    };
+    rig.ask(Request::AddGrants(grant_rows(&edges))).unwrap();
+    let backup = old_backup(&mut rig);
+    restore(&mut rig, &backup, &[1, 2]);
+    let (older, newer) = (sync(1, 2), sync(2, 1));
+    for list in [&older, &newer] {
+        assert!(ask_briefly(&mut rig, admin, list, seconds(1)).stays_closed);
+        rig.run(seconds(1));
+    }
+    end_wait(&mut rig);
+    assert_closed(&mut rig);
+    for list in [&newer, &older, &newer] {
+        ask_briefly(&mut rig, admin, list, seconds(1));
+        assert_closed(&mut rig);
+    }
+    ask_briefly(&mut rig, admin, &sync(3, 1), seconds(1));
+    rig.await_ready();
+}

@@ -9,10 +9,12 @@ use postern_wire::{BootTime, Entropy, Node, PublicKey, RequestId};
 
 use super::confirmed::silence;
 use crate::operators::add_operator;
-use crate::requests::{DAY_MS, device};
+use crate::requests::{DAY_MS, device, grant_rows};
 use crate::rig::{Rig, seconds};
 
 const STEPS: usize = 24;
+/// What is owed for a sync has a name that starts so.
+const LIST: &str = "sync ";
 
 /// What a caller has heard by the time that it hangs up.
 #[derive(Default)]
@@ -88,11 +90,13 @@ struct Model {
 }
 
 impl Model {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, has_lists: bool) -> Self {
         let mut rig = Rig::new(1);
         let phones = Vec::from_iter((0..STEPS).map(|step| format!("p{step}")));
         rig.add_devices("m", &Vec::from_iter(phones.iter().map(String::as_str).chain(["good"])));
         rig.add_devices("other", &["hal"]);
+        let listed = Vec::from_iter((0..STEPS).filter(|_| has_lists).map(|step| format!("q{step}")));
+        listed.iter().for_each(|name| _ = rig.add_devices("listed", &[name]));
         let [kim, gone] = ["kim", "gone"].map(|name| add_operator(&mut rig, name, Role::Revoker, DAY_MS));
         let (old, rita) = (add_operator(&mut rig, "old", Role::Revoker, 1_000), rig.new_key());
         let (name, role, missions) = ("rita".into(), Role::Revoker, vec!["other".into()]);
@@ -220,7 +224,8 @@ impl Model {
                 self.ask(key, Request::Restrict(request));
             }
             12 => {
-                if let Some((name, (_, request))) = self.owed.clone().pop_first() {
+                let first = self.owed.clone().pop_first().filter(|(name, _)| !name.starts_with(LIST));
+                if let Some((name, (_, request))) = first {
                     let id =
                         request.cutoff().filter(|_| matches!(request, Request::Restrict(_))).map(|it| it.id);
                     self.repeated.extend(id.map(|id| (name.clone(), id)));
@@ -252,6 +257,25 @@ impl Model {
         self.check();
     }
 
+    /// Each step has a list of its own, and all come under two keys. A list is owed until that very list is repeated.
+    fn sync(&mut self, step: usize) {
+        let key = self.pick(&[self.rig.operator, self.ada]);
+        let owed = Vec::from_iter(self.owed.keys().filter(|name| name.starts_with(LIST)).cloned());
+        if !owed.is_empty() && self.dice.below(3) == 0 {
+            let name = self.pick(&owed);
+            let (key, request) = self.owed[&name].clone();
+            // An earlier list may yet be repeated, and would undo this one.
+            return self.settle(key, request, |it, _| it == name && name == owed[0]);
+        }
+        let rows = grant_rows(&[("good", &format!("q{step}"))]);
+        let sync = Some(RequestId(self.dice.bytes()));
+        let request = Request::AddGrants(AddGrants { sync, ended_max: Some(usize::MAX), ..rows });
+        if self.ask(key, request.clone()).stays_closed {
+            self.check();
+            self.owed.insert(format!("{LIST}{step:02}"), (key, request));
+        }
+    }
+
     /// One relay has been in reach for a moment. Then all machines lose power, and the nodes their data.
     fn wipe_nodes(&mut self) {
         let away = self.pick(&[[0, 1], [1, 2], [0, 2]]);
@@ -281,7 +305,7 @@ impl Model {
         self.check();
         let held_up = self.held_up();
         assert!(held_up.iter().all(|it| !it.what.contains("good")), "{held_up:?}: {:#?}", self.story);
-        for name in self.owed.keys().map(String::as_str).chain(["good"]) {
+        for name in self.owed.keys().map(String::as_str).filter(|it| !it.starts_with(LIST)).chain(["good"]) {
             let state = self.rig.show(name).device.state;
             assert_eq!(state, DeviceState::Invited, "a mark has acted: {:#?}", self.story);
         }
@@ -302,12 +326,30 @@ impl Model {
     }
 }
 
+fn seeds() -> std::ops::Range<u64> {
+    0..std::env::var("BRAKE_SEEDS").map_or(40, |count| count.parse().unwrap())
+}
+
 #[test]
 fn no_lease_follows_the_word_that_deliveries_stay_closed_and_the_root_key_always_reopens() {
-    let count = std::env::var("BRAKE_SEEDS").map_or(40, |count| count.parse().unwrap());
-    for seed in 0..count {
-        let mut model = Model::new(seed);
+    for seed in seeds() {
+        let mut model = Model::new(seed, false);
         (0..STEPS).for_each(|step| model.step(step));
+        model.reopen();
+    }
+}
+
+#[test]
+fn no_other_list_settles_a_sync() {
+    for seed in seeds() {
+        let mut model = Model::new(seed, true);
+        for step in 0..STEPS {
+            model.step(step);
+            if model.dice.below(2) == 0 {
+                model.sync(step);
+                model.check();
+            }
+        }
         model.reopen();
     }
 }

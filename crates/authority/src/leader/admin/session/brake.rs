@@ -19,6 +19,11 @@ const NOT_SET: &str =
     "NOTHING of this is done, and too many requests are held up for it to keep deliveries closed";
 const STILL_ON: &str = "deliveries stay closed for this request, so cut off what must not collect, and then run \
     `postern authority resume-deliveries`";
+const NOT_LAST: &str = "this list is logged, but deliveries stay closed for it, since a list that was held up \
+    before it can undo it; repeat the lists in `postern status`, this one last, or run `postern authority \
+    resume-deliveries` to go on with what is logged";
+const MAY_BE_UNDONE: &str = "this list was logged before, but deliveries stay closed for it, since a later change \
+    may have undone it; repeat it as a new request";
 const WAITS: &str = "the authority still waits for relays, which `postern status` names";
 
 /// What one request has to do with the brake. That is nothing once leases are given.
@@ -36,6 +41,8 @@ pub(crate) struct Hold {
     /// What the caller knew that request by, before it could work out its id.
     alias: Option<RequestId>,
     is_sync: bool,
+    /// It was logged before, and is only answered again.
+    is_replay: bool,
     /// Rows get no answer.
     is_rows: bool,
     is_told: bool,
@@ -49,7 +56,13 @@ pub(crate) fn alias(request: &Request, intent: Option<&Cutoff>) -> Option<Reques
 }
 
 impl Hold {
-    pub(crate) fn of(reign: &Reign, key: PublicKey, request: &Request, intent: Option<Cutoff>) -> Self {
+    pub(crate) fn of(
+        state: &State,
+        reign: &Reign,
+        key: PublicKey,
+        request: &Request,
+        intent: Option<Cutoff>,
+    ) -> Self {
         if reign.opening().is_open() {
             return Self::default();
         }
@@ -58,6 +71,7 @@ impl Hold {
             key,
             alias,
             is_sync: request.is_sync(),
+            is_replay: request.id().is_some_and(|id| state.number_answered(key, id).is_some()),
             is_rows: request.is_rows(),
             own: request.cutoff().map(|own| Cutoff { request: alias.or(own.request), ..own }),
             intent: intent.map(Cutoff::within_limits),
@@ -117,6 +131,22 @@ impl Hold {
         }
     }
 
+    /// For a sync that is logged. Lists take effect in the order in which they were first held up, as they would have
+    /// without the outage. So its mark stays, and its caller must come again, unless it has the last word.
+    pub(crate) fn unsettled_sync(&self, state: &State, reign: &Reign) -> Option<Error> {
+        let brake = self.is_sync.then(|| reign.brake(state))?;
+        let is_repeated = |mark: &Mark| self.own.iter().chain(&self.intent).any(|it| it.id == mark.id);
+        let (own, others): (Vec<_>, Vec<_>) = brake.marks().partition(|mark| is_repeated(mark));
+        let own = own.into_iter().find(|mark| mark.key == self.key)?;
+        let is_followed = |number| number > last_committed(state) && number < state.revocations.latest();
+        let message = if others.iter().any(|other| other.is_rival_before(own)) {
+            NOT_LAST
+        } else {
+            (self.is_replay && self.number(state).is_some_and(is_followed)).then_some(MAY_BE_UNDONE)?
+        };
+        Some(Error::new(ErrorKind::Unavailable, message).because(Cause::HeldUp))
+    }
+
     /// For a request that has nothing more to log. Returns whether its marks are yet to leave the log.
     pub(crate) fn finish(
         self,
@@ -132,9 +162,11 @@ impl Hold {
             // Another mark may outlast the caller's patience. It must know that no delivery comes before this request.
             turn.net.send(link, &Reply::Part(Response::HeldUp(Vec::new())).encode());
         }
+        if self.unsettled_sync(state, reign).is_some() {
+            return false;
+        }
         // Nothing commits under the brake. So that is a late repeat, and other requests' marks are for the name's next phone.
-        let committed = state.revocations.committed().max(state.last_commit().unwrap_or_default().0);
-        if self.number(state).is_some_and(|it| it <= committed) {
+        if self.number(state).is_some_and(|it| it <= last_committed(state)) {
             reign.lift_brake(turn, |mark| {
                 mark.key == self.key && [self.id, self.alias.or(self.id)].contains(&mark.request())
             });
@@ -148,7 +180,7 @@ impl Hold {
         let is_believed =
             |mark: &Mark| state.operators.by_key(self.key).is_some_and(|it| may_give_up(state, it)(mark));
         reign.lift_brake(turn, |mark| {
-            // Another key's list may be the older one, such as that of a job which has tried again all night.
+            // The same list does less under a key for fewer missions.
             repeats(&self.own, mark) && (mark.key == self.key || !is_accused && !self.is_sync)
                 || repeats(&self.intent, mark) && mark.key == self.key && is_believed(mark)
         });
@@ -169,6 +201,10 @@ pub(crate) fn hold_up_in_doubt(
         request => request.cutoff()?,
     };
     reign.set_brake_in_doubt(turn, &new_mark(turn, cutoff, key))
+}
+
+fn last_committed(state: &State) -> u64 {
+    state.revocations.committed().max(state.last_commit().unwrap_or_default().0)
 }
 
 fn new_mark(turn: &Turn, cutoff: Cutoff, key: PublicKey) -> Mark {
