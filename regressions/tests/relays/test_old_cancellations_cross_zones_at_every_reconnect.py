@@ -19,7 +19,7 @@ from harness.links import route
 from harness.network import side_by_side
 
 
-@pytest.mark.open_bug("custody-226")
+@pytest.mark.bug("custody-226")
 def test_old_cancellations_cross_zones_at_every_reconnect(net, control):
     relays = net.nodes.relays
     paths = [path for relay in relays for path in route(net, relay, [it for it in relays if it != relay])]

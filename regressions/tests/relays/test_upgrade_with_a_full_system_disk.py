@@ -16,8 +16,7 @@ from harness.command import CURRENT, released
 from harness.disks import fill_phone
 
 
-@pytest.mark.heavy
-@pytest.mark.open_bug("custody-471")
+@pytest.mark.bug("custody-471")
 def test_the_relay_goes_on_releasing(deploy, control):
     """Control: the disk has room."""
     net = deploy(program=released("0.5.0"), partitions=8, start=False)

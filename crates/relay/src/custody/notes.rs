@@ -2,6 +2,7 @@
 //! which files it waits for, and how and when its device is woken.
 //! Of two notes on one subject, the one that lasts longer wins.
 
+mod comparing;
 mod slips;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -304,17 +305,6 @@ impl Notes {
         self.mailboxes.keys().copied()
     }
 
-    /// A device waits for this, so it leaves out what has no bearing on releases.
-    pub(crate) fn cancellations_for(&self, device: DeviceId) -> Vec<pb::Note> {
-        let all = self.mailboxes.get(&device).into_iter().flat_map(|mailbox| mailbox.to_wire(device));
-        all.filter(|note| !note.grant.is_empty() && note.grant != NO_GRANT.0[..]).collect()
-    }
-
-    pub(crate) fn of_partition(&self, partition: Partition) -> Vec<pb::Note> {
-        let own = self.mailboxes.iter().filter(|(_, mailbox)| mailbox.partition == partition);
-        own.flat_map(|(device, mailbox)| mailbox.to_wire(*device)).collect()
-    }
-
     /// Writes the record again if it is still needed.
     pub(super) fn sweep(&mut self, store: &mut Store, at: Location, record: &[u8]) -> Option<()> {
         let (device, subject) = parse(&pb::Note::decode(record).ok()?).ok()?;
@@ -377,9 +367,5 @@ impl Mailbox {
             self.slips -= usize::from(subject.is_slip());
             note.free(store, subject);
         }
-    }
-
-    fn to_wire(&self, device: DeviceId) -> impl Iterator<Item = pb::Note> {
-        counted(self.notes.iter()).map(move |(subject, note)| note.to_wire(device, self.partition, *subject))
     }
 }

@@ -43,7 +43,7 @@ pub(super) enum Purpose {
     Mailbox(MailboxCheck),
     /// A full disk can take no bundle, but a receipt that it has missed would free some.
     Receipts,
-    /// For the bundles that this relay holds, but cannot read.
+    /// For what this relay holds, but cannot read.
     Renewal,
 }
 
@@ -232,6 +232,7 @@ impl Repairing<'_> {
             if let Some(mut edge) = edge.summary(wants_no_bundles, listed, is_whole).or_else(blank) {
                 if let Some(queue) = renewed {
                     edge.held = self.custody.mail().readable_in(self.custody.store(), queue);
+                    edge.unreadable_receipts = queue.receipts.list_unreadable(self.custody.store());
                 }
                 edge.unwanted_receipts.extend(forged.into_iter().flatten().flat_map(|(run, seq)| [run, seq]));
                 if in_parts.is_some() {
@@ -242,11 +243,11 @@ impl Repairing<'_> {
             }
         }
         let mailbox = match purpose {
-            Purpose::Mailbox(asker) => asker.device.to_bytes(),
-            Purpose::Partition { .. } | Purpose::Receipts | Purpose::Renewal => Default::default(),
+            Purpose::Mailbox(asker) => Some(asker.device),
+            Purpose::Partition { .. } | Purpose::Receipts | Purpose::Renewal => None,
         };
         let more = !unsent.grants.is_over() || unsent.resumed.is_some();
-        let has_logbooks = !more && mailbox.is_empty();
+        let has_logbooks = !more && mailbox.is_none();
         let logbooks = if has_logbooks { self.custody.logbooks().summary(partition) } else { Vec::new() };
         // The peer sends all pages of a logbook that is left out, which does no harm.
         let logbooks = FrameBudget::split(NODE_FRAME_BYTES_MAX / 4, logbooks).next().unwrap_or_default();
@@ -254,10 +255,13 @@ impl Repairing<'_> {
         let mut held_bodies = if is_filling { self.merges.bodies.names(self.custody) } else { Vec::new() };
         held_bodies.extend(unsent.arriving.iter().copied().take_while(|_| !more).map(name_of));
         let Unsent { merge, epoch, .. } = unsent;
+        let unended = self.merges.asked.iter().take_while(|_| is_filling).filter(|(_, it)| it.peer == peer);
         let summary = pb::Summary {
             merge,
             partition,
-            mailbox,
+            mailbox: mailbox.map(|device| device.to_bytes()).unwrap_or_default(),
+            unended: unended.map(|(id, _)| *id).collect(),
+            note_digests: if more { Vec::new() } else { self.custody.notes().digests(partition, mailbox) },
             edges,
             more,
             epoch,

@@ -1,4 +1,4 @@
-//! Asks peers for the bundles in files that stay unreadable. These merges count for nothing else, so one that no peer
+//! Asks peers for the bundles and receipts in files that stay unreadable. These merges count for nothing else, so one that no peer
 //! can answer holds no repair up.
 
 use std::time::Duration;

@@ -82,6 +82,8 @@ pub(super) struct Serving {
     first_at_window: usize,
     /// For the partitions whose last answers said that there is more.
     sent_bodies: IdMap<Partition, BTreeSet<BodyKey>>,
+    /// The long bodies of answers that have ended here, but may not have reached the asker.
+    on_the_way: BTreeMap<u64, BTreeSet<BodyKey>>,
     /// Absent if the asker answers no marks.
     pub(super) window: Option<Window>,
     /// A slice ended while the link had room for more, and the next turn goes on.
@@ -175,6 +177,9 @@ impl Repairing<'_> {
         }
         let sent = summary.mailbox.is_empty().then(|| serving.sent_bodies.remove(&summary.partition));
         let sent_bodies = sent.filter(|_| summary.keeps_bodies).map(Option::unwrap_or_default);
+        if summary.keeps_bodies {
+            serving.on_the_way.retain(|merge, _| summary.unended.contains(merge));
+        }
         // Both must mean the same custodians. From here on this relay refuses those that were replaced.
         if summary.epoch != self.view.layout.version(summary.partition) {
             send_part(net, link, summary.merge, Part::End(pb::MergeEnd::default()));
@@ -256,7 +261,8 @@ impl Repairing<'_> {
             let lines = if is_long { &mut serving.long } else { &mut serving.short };
             let line = &mut lines[usize::from(is_for_partition)];
             if answer.sent_bodies.is_some() {
-                answer.leave_bodies_to(line);
+                let ahead = line.iter().map(|it| &it.carried).chain(serving.on_the_way.values());
+                answer.leave_bodies_to(ahead);
             }
             line.push_back(answer);
             self.serve_merges(net, link);
@@ -285,10 +291,8 @@ impl Repairing<'_> {
             );
         }
         // Ahead of the bundles that they may fence.
-        let notes = match DeviceId::parse(&summary.mailbox) {
-            Ok(device) => self.custody.notes().cancellations_for(device),
-            Err(_) => self.custody.notes().of_partition(partition),
-        };
+        let mailbox = DeviceId::parse(&summary.mailbox).ok();
+        let notes = self.custody.notes().missing_from(partition, mailbox, &summary.note_digests);
         for part in notes.chunks(NOTES_A_FRAME) {
             send_part(net, link, summary.merge, Part::Notes(pb::Notes { notes: part.to_vec() }));
         }
@@ -393,16 +397,18 @@ impl Repairing<'_> {
             serve(&mut serving.long[line], serving.window.as_mut());
         }
         serving.is_cut_short = slice.is_over();
+        let carriers = finished.iter_mut().filter(|answer| !(answer.has_failed || answer.carried.is_empty()));
+        serving.on_the_way.extend(carriers.map(|answer| (answer.merge, std::mem::take(&mut answer.carried))));
         finished.iter_mut().for_each(|answer| self.end_answer(net, link, answer));
     }
 }
 
 impl Answer {
     /// Many partitions are merged at once, and a summary can name only the bodies that have come.
-    fn leave_bodies_to(&mut self, ahead: &VecDeque<Self>) {
+    fn leave_bodies_to<'a>(&mut self, ahead: impl Iterator<Item = &'a BTreeSet<BodyKey>> + Clone) {
         self.items.retain(|item| {
             let Item::Chunk(key, index) = item else { return true };
-            if *index == 0 && !work::counted(ahead.iter()).any(|answer| answer.carried.contains(key)) {
+            if *index == 0 && !work::counted(ahead.clone()).any(|carried| carried.contains(key)) {
                 self.carried.insert(*key);
             }
             self.carried.contains(key)
@@ -545,14 +551,18 @@ impl Plan {
     ) -> bool {
         let Some(queue) = &edge.queue else { return true };
         let (count, grant) = (self.items.len(), edge.id());
-        let is_unknown = theirs.summary.grant.is_empty() && !theirs.is_partly_compared();
+        let is_first_part = !theirs.is_partly_compared();
+        let is_unknown = theirs.summary.grant.is_empty() && is_first_part;
         let Comparison::Missing(runs) = queue.receipts.compare(theirs) else {
             self.more |= self.unsure.len() >= UNSURE_MAX;
             self.unsure.extend((self.unsure.len() < UNSURE_MAX).then(|| grant.to_bytes()));
             return true;
         };
         self.add_receipts(grant, runs);
-        if !theirs.is_partly_compared() {
+        // Not with the last part: a receipt that came in between might be missed, and its bundles be gone.
+        if is_first_part {
+            let unreadable = theirs.summary.unreadable_receipts.as_chunks().0.iter();
+            self.add_receipts(grant, unreadable.map(|&[first, run]| (first, run)).collect());
             theirs.recall(queue.span_ends().map(|(first, _)| first.run));
             if !has_ended {
                 self.add_bundles(custody, (grant, queue), &theirs.summary, copies);
@@ -638,4 +648,39 @@ impl Plan {
         self.room = self.room.saturating_sub(grant.payload.len());
         self.directory.grants.push(grant);
     }
+}
+
+#[test]
+fn a_receipt_that_comes_between_the_parts_of_a_comparison_is_not_missed() {
+    use postern_store::{Config, MemoryDisk};
+    use postern_wire::{Envelope, Header, Receipt};
+
+    use crate::custody::{Arrival, SIFTED_AT_ONCE};
+
+    let mut custody =
+        Custody::open(Box::new(MemoryDisk::new(0)), Config::default(), BootTime::default()).unwrap().custody;
+    let (grant, id) = (GrantId([1; 16]), Bytes::from_static(&[1; 16]));
+    let terms = pb::Grant { sender: id.clone(), grant: id.clone(), recipient: id, ..Default::default() };
+    let signed = pb::Signed { payload: terms.encode_to_vec().into(), ..Default::default() };
+    custody.mail_mut().adopt(&pb::Directory { grants: vec![signed], ..Default::default() }).unwrap();
+    let run = |seq| Place { first: seq, run: seq, seq, parent: seq - 1 };
+    let sign_for = |custody: &mut Custody, seq| {
+        let receipt = Receipt { grant, place: run(seq), serial: seq, ..Receipt::default() };
+        custody.mail_mut().acknowledge(&receipt, &[0], |_| true).unwrap();
+        custody.mail_mut().go_on_freeing(None);
+    };
+    let header = Header { suite: 1, grant, place: run(1), body_bytes: 1, ..Header::default() };
+    let envelope = Envelope::new(header, &[0; _], &[0; _], |_| [0; _]);
+    let copy = pb::Copy { body: Bytes::from_static(b"x"), ..Default::default() };
+    let kept =
+        custody.mail_mut().keep_merged(BootTime::default(), &envelope, &Arrival::of_copy(&copy), false);
+    assert!(kept.is_ok());
+    (3..2 * SIFTED_AT_ONCE as u64).for_each(|seq| sign_for(&mut custody, seq));
+
+    let (mut plan, mut theirs) = (Plan { room: usize::MAX, ..Plan::default() }, TheirEdge::default());
+    assert!(!plan.add(&custody, &custody.directory()[grant], &mut theirs, false, None));
+    sign_for(&mut custody, 1);
+    assert!(plan.add(&custody, &custody.directory()[grant], &mut theirs, false, None));
+    // A listed bundle that is gone is answered with its receipt.
+    assert!(plan.items.iter().any(|item| matches!(item, Item::Bundle(_, place) if *place == run(1))));
 }

@@ -103,35 +103,34 @@ fn it_is_refused_if_both_links_end_before_its_turn() {
     assert_eq!(answered(&mut rig, sender), (vec![], vec![1]));
 }
 
-/// What it takes to refill a wiped relay with one body that these edges share, each in a partition of its own.
-fn merge_bytes(edges: std::ops::Range<u8>) -> usize {
+/// The chunks that refill a wiped relay with one body. Its edges lie in every so many partitions, and the frames between
+/// the relays take up to `lag` steps.
+fn merged_chunk_bytes(edges: u8, spacing: u32, lag: u64) -> usize {
     let (mut rig, body) = (Rig::cold(MemoryDisk::new(0), Config::default()), vec![1; BYTES]);
-    rig.authority.further_partitions = edges.len() - 1;
-    for (partition, edge) in (0..).zip(edges.clone()) {
+    rig.authority.further_partitions = usize::from(edges) * spacing as usize - 1;
+    for (index, edge) in (0..).zip(60..60 + edges) {
         let grant = grant(edge, (SENDER, edge), edge.into(), u64::MAX);
-        rig.directory.grants.push(reissued(&grant, |grant| grant.recipient_partition = partition));
+        rig.directory.grants.push(reissued(&grant, |grant| grant.recipient_partition = index * spacing));
     }
-    rig.run(100);
+    rig.run(400);
     let sender = rig.connect(0, SENDER);
-    let envelopes = Vec::from_iter(edges.map(|edge| envelope(edge, place(1), &body, NEXT_DAY)));
+    let envelopes = Vec::from_iter((60..60 + edges).map(|edge| envelope(edge, place(1), &body, NEXT_DAY)));
     upload(&mut rig, sender, &envelopes, &body);
     rig.run(100);
     rig.wipe(2);
-    rig.run(200);
+    for step in 0..600 {
+        rig.apart = if step % lag == 0 { Vec::new() } else { vec![(0, 2), (1, 2)] };
+        rig.run(1);
+    }
     assert_eq!(rig.report(2).bundles, envelopes.len() as u64);
     assert!(rig.report(2).partitions.iter().all(|partition| partition.whole));
-    rig.merge_bytes
+    rig.merged_chunk_bytes
 }
 
 #[test]
 fn merges_that_run_at_once_bring_it_once_from_each_peer() {
-    let bytes = merge_bytes(100..112);
-    assert!(bytes < BYTES * 22 / 10, "{bytes} bytes");
-}
-
-#[test]
-#[should_panic(expected = "custody-211")]
-fn so_do_as_many_merges_as_a_restarted_relay_runs() {
-    let bytes = [100..113, 60..252].map(merge_bytes);
-    assert!(bytes.iter().all(|it| *it < BYTES * 22 / 10), "custody-211: {bytes:?} bytes");
+    for (edges, spacing, lag) in [(12, 1, 1), (13, 1, 1), (192, 1, 1), (13, 3, 1), (13, 5, 3), (40, 3, 5)] {
+        let bytes = merged_chunk_bytes(edges, spacing, lag);
+        assert!(bytes <= 2 * BYTES, "{bytes} bytes for {edges} edges, {spacing} partitions apart");
+    }
 }

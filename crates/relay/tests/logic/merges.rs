@@ -328,3 +328,40 @@ fn and_make_a_restarted_relay_whole_in_few_round_trips_however_busy_it_is() {
     rig.run(50);
     assert_eq!(whole(&rig), 256);
 }
+
+fn fence(bundle: u128) -> pb::Note {
+    pb::Note {
+        device: vec![EDGE; 16].into(),
+        grant: GrantId([EDGE; 16]).to_bytes(),
+        bundle: bundle.to_be_bytes().to_vec().into(),
+        until: NEXT_DAY.0,
+        ..Default::default()
+    }
+}
+
+#[test]
+fn and_bring_few_of_the_notes_that_the_asker_has() {
+    const NOTES: u128 = 2_000;
+    let mut rig = Rig::cold(postern_store::MemoryDisk::new(0), Default::default());
+    rig.run(100);
+    let order = envelope(EDGE, place(1), b"order", NEXT_DAY);
+    let sender = rig.connect(0, SENDER);
+    rig.submit(sender, std::slice::from_ref(&order), b"order");
+    let tell = |rig: &mut Rig, relay: usize, notes: Vec<pb::Note>| {
+        rig.ask_as_peer((relay + 1) % 3, relay, pb::peer_request::Kind::Notes(pb::Notes { notes }));
+        rig.run(50);
+    };
+    (0..3).for_each(|relay| tell(&mut rig, relay, (1..=NOTES).map(fence).collect()));
+    let cancellation = pb::Note { bundle: order.header().bundle().to_bytes(), ..fence(0) };
+    (1..3).for_each(|relay| tell(&mut rig, relay, vec![cancellation.clone()]));
+    rig.merge_bytes = 0;
+    rig.restart(0);
+    rig.run(300);
+    let phone = rig.connect(0, EDGE);
+    rig.send(phone, collect(1));
+    rig.run(200);
+    let told = rig.told(phone);
+    assert!(is_caught_up(&told, 1));
+    assert!(told.iter().any(|it| matches!(it, ToDevice::Parcel(parcel) if parcel.cancelled)));
+    assert!(rig.merge_bytes < 10 * NOTES as usize, "{} bytes", rig.merge_bytes);
+}

@@ -1,9 +1,11 @@
 //! A relay that cannot read keeps its mail, says so, and sends phones elsewhere.
 
+use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::to_device::Kind as ToDevice;
+use postern_wire::{GrantId, Place, pb};
 
 use crate::authority::{RECIPIENTS, SENDER};
-use crate::rig::{NEXT_DAY, Rig, collect, envelope, is_caught_up, place};
+use crate::rig::{NEXT_DAY, Rig, collect, envelope, is_caught_up, place, receipt};
 
 const EDGE: u8 = RECIPIENTS[0];
 const BUNDLES: u64 = 20;
@@ -42,6 +44,39 @@ fn errors_on_one_relay_or_on_all_cost_only_time() {
             assert_eq!((collected(rig, relay), rig.report(relay).read_fault), (Some(BUNDLES), None));
         }
     }
+}
+
+#[test]
+fn receipts_that_stay_unreadable_are_fetched_from_a_peer() {
+    let rig = &mut Rig::new();
+    let run = |seq| Place { first: seq, run: seq, seq, parent: seq - 1 };
+    let receipts = Vec::from_iter((1..=BUNDLES).map(|seq| receipt(EDGE, run(seq))));
+    let copies = pb::ReceiptCopies { receipts: receipts.clone(), ..Default::default() };
+    for relay in 0..3 {
+        rig.ask_as_peer((relay + 1) % 3, relay, pb::peer_request::Kind::Receipts(copies.clone()));
+    }
+    rig.run(100);
+    rig.restart(0);
+    rig.run(300);
+    rig.disk(0).fail_reads(Some(EACCES));
+    let watched = |rig: &mut Rig| {
+        let (sender, grants) = (rig.connect(0, SENDER), vec![GrantId([EDGE; 16]).to_bytes()]);
+        rig.send(sender, FromDevice::Watch(pb::Watch { grants, after: vec![0], ..Default::default() }));
+        rig.run(150);
+        let lists = rig.told(sender).into_iter().filter_map(|frame| match frame {
+            ToDevice::Receipts(list) => Some(list.receipts),
+            _ => None,
+        });
+        Vec::from_iter(lists.flatten())
+    };
+    assert_ne!(watched(rig), receipts);
+    let before = rig.merge_bytes;
+    rig.run(5_000);
+    let bytes: usize = receipts.iter().map(|it| it.len()).sum();
+    assert!(rig.merge_bytes - before > bytes, "{} of {bytes} bytes", rig.merge_bytes - before);
+    rig.disk(0).fail_reads(None);
+    rig.run(200);
+    assert_eq!(watched(rig), receipts);
 }
 
 #[test]

@@ -239,6 +239,8 @@ pub(crate) struct Rig {
     pub summaries: usize,
     /// The bytes of those, and of their answers.
     pub merge_bytes: usize,
+    /// The part that is data of long bodies.
+    pub merged_chunk_bytes: usize,
     /// What its peers send this relay stays on the way.
     pub unreached: Option<u8>,
     /// This relay's summaries are lost.
@@ -284,6 +286,7 @@ impl Rig {
             start: START,
             summaries: 0,
             merge_bytes: 0,
+            merged_chunk_bytes: 0,
             unreached: None,
             leaseless: Vec::new(),
             unanswered: None,
@@ -624,6 +627,11 @@ impl Rig {
                 self.summaries += usize::from(is_summary);
                 if is_summary || matches!(reply, Some(pb::peer_reply::Kind::Merged(_))) {
                     self.merge_bytes += frame.len();
+                }
+                if let Some(pb::peer_reply::Kind::Merged(merged)) = reply
+                    && let Some(pb::merged::Kind::Chunk(chunk)) = merged.kind
+                {
+                    self.merged_chunk_bytes += chunk.data.len();
                 }
                 self.count_steps(to.into(), |member, now| {
                     member.relay.frame(&mut member.links, now, link, frame)

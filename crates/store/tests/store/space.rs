@@ -214,3 +214,15 @@ fn files_that_empty_at_once_are_wiped_one_by_one() {
     owner.pass(Config::tiny().clean_patience);
     assert!(disk.used_bytes() < before / 10);
 }
+
+#[test]
+#[should_panic(expected = "custody-580")]
+fn the_space_of_a_scattered_fifth_that_was_collected_comes_back_in_ten_minutes() {
+    let config = Config { clean_patience: Config::default().clean_patience, ..Config::tiny() };
+    let (disk, mut owner) = loaded(&config, 3000);
+    let before = disk.used_bytes() - IDLE_BYTES;
+    owner.free_where(|key| key % 5 == 0);
+    owner.pass(Duration::from_secs(600));
+    let left = disk.used_bytes() - IDLE_BYTES;
+    assert!(left <= before * 81 / 100, "custody-580: {left} of {before} bytes");
+}

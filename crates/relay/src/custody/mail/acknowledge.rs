@@ -52,8 +52,8 @@ impl MailWriter<'_> {
         self.open_lane(receipt.grant);
         let directory = &self.mail.directory;
         let edge = directory.edge(receipt.grant).ok_or(Unkept::UnknownGrant)?;
-        if !is_own(edge.partition) || edge.queue.as_ref().is_some_and(|it| it.is_acknowledged(&receipt.place))
-        {
+        let is_wanted = edge.queue.as_ref().is_none_or(|it| it.wants_receipt(self.store, &receipt.place));
+        if !(is_own(edge.partition) && is_wanted) {
             return Err(Unkept::NotNeeded);
         }
         let recipient = edge.terms.recipient;

@@ -35,7 +35,7 @@ impl OpenEdge<'_> {
         write: impl FnOnce(&mut Store) -> Location,
     ) -> Option<SmallVec<[Place; 1]>> {
         let queue = self.edge.queue.get_or_insert_default();
-        if queue.is_acknowledged(&receipt.place) {
+        if !queue.wants_receipt(self.store, &receipt.place) {
             return None;
         }
         queue.receipts.are_for_files = self.edge.lane == Lane::Files;

@@ -6,7 +6,7 @@ use std::ops::{Bound, Deref, DerefMut};
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use postern_store::Location;
+use postern_store::{Location, Store};
 use postern_wire::{Hash, Place, Receipt, Skip, SkipReason, Time, pb};
 use smallvec::SmallVec;
 
@@ -242,7 +242,7 @@ impl Receipts {
         earlier.find(|(key, _)| key.1 == run).map(|(_, held)| held)
     }
 
-    /// The receipt must be news. Returns the record that it replaces.
+    /// The receipt must be news, or one that cannot be read. Returns the record that it replaces.
     pub(super) fn insert(&mut self, receipt: &Receipt, bytes: &[u8], at: Location) -> Option<Location> {
         let Receipt { place, serial, .. } = *receipt;
         let key = run_key(&place);
@@ -387,6 +387,12 @@ impl Receipts {
         (pairs, runs.next().map(|(key, _)| key))
     }
 
+    /// As a summary's `unreadable_receipts`. Any beyond one part are left to the next time.
+    pub(crate) fn list_unreadable(&self, store: &Store) -> Vec<u64> {
+        let unreadable = self.iter().filter(|(_, held)| store.is_unreadable(held.at));
+        unreadable.take(SIFTED_AT_ONCE).flat_map(|((first, run), _)| [first, run]).collect()
+    }
+
     /// Call it again while `theirs` is [partly compared](TheirEdge::is_partly_compared).
     pub(crate) fn compare(&self, theirs: &mut TheirEdge) -> Comparison {
         let TheirEdge { summary, earlier, next } = theirs;
@@ -423,7 +429,7 @@ fn term((first, run): RunKey, seq: u64) -> u128 {
 
 #[test]
 fn a_comparison_of_many_receipts_goes_in_parts_that_each_fit_one_slice() {
-    use postern_store::{Config, MemoryDisk, Store};
+    use postern_store::{Config, MemoryDisk};
 
     fn in_one_slice<T>(work: impl FnOnce() -> T) -> T {
         let (slice, outcome) = (crate::work::Slice::begin(), work());

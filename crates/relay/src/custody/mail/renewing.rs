@@ -2,10 +2,10 @@
 //! pass, and may have struck every custodian.
 
 use postern_store::Store;
-use postern_wire::Envelope;
+use postern_wire::{Envelope, Place};
 
 use super::record::{self, BodyKey, Form};
-use super::{Arrival, Entry, Mail, MailWriter, Queue};
+use super::{Arrival, Entry, Mail, MailWriter, Queue, run_key};
 
 impl Mail {
     /// As a summary's `held`, but without the bundles of which any record is unreadable.
@@ -62,5 +62,13 @@ impl MailWriter<'_> {
         );
         self.replace(header.grant, header.place, held);
         Some(())
+    }
+}
+
+impl Queue {
+    /// Whether a receipt for that place is news, or can replace one that cannot be read.
+    pub(super) fn wants_receipt(&self, store: &Store, place: &Place) -> bool {
+        let held = self.receipts.get(run_key(place)).filter(|held| held.seq == place.seq);
+        !self.is_acknowledged(place) || held.is_some_and(|held| store.is_unreadable(held.at))
     }
 }
