@@ -12,6 +12,6 @@
 
 **Tests.** `test_the_mail_is_fetched_from_the_relay_that_can_read_it`, and `mail_that_stays_unreadable_is_fetched…` in the relay. Neither has a body of several chunks.
 
-**Cost.** Each round walks the index, at pauses that grow from 15 s to 5 minutes. Receipts in such a file are not fetched. `status` may say `disk_unreadable` until the file is removed.
+**Cost.** Each round walks the index, at pauses that grow from 15 s to 5 minutes. Receipts followed with [custody-581](custody-581-unreadable-receipts.md). `status` may say `disk_unreadable` until the file is removed.
 
 **Review.** All mail came, also with bodies of several chunks or recipients, and when the error passed and the relays then crashed. `status` says `erasure_late` while the file cannot be written either.
