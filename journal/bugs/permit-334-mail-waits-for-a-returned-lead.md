@@ -1,9 +1,11 @@
-# permit-334: the model and the gate disagree about a returned lead's mail (open)
+# permit-334: the model and the gate disagreed about a returned lead's mail
 
-**Found by** a fresh seed of the operators' model. It errs on the safe side.
+**Found by** a fresh seed of the operators' model, 304099. The fault was the model's.
 
-**How it shows.** A key makes ben a lead and takes him off the roster, and `suspend --issued-by` follows. A good roster lists him again. A bundle to him from a broken phone then waits as suspended, where the model has him collect it.
+**How it showed.** A key makes ben a lead and takes him off the roster, and `suspend --issued-by` follows. A good roster lists him again, and says nothing of leads. An order to him then waited as suspended, where the model had him collect it.
 
-**Cause.** Not found. It may be the model's, whose part for [suspended returns](../acts-and-grounds.md) is new.
+**Cause.** The model suspended the membership of a leaver, who has none. That overwrote the step at which he had left, so it forgot that he had led until then, and brought him back as a plain member. The authority brings him back as a lead by the suspended appointment, as [acts and grounds](../acts-and-grounds.md) wants and permit-330 tests.
 
-**Test.** `a_returned_leads_mail_fares_as_the_model_says`, which is expected to fail.
+**Fix.** For a leaver, the model suspends only the appointment. It now demands the closed outcome, where it had demanded the open one.
+
+**Test.** `a_returned_leads_mail_fares_as_the_model_says`.

@@ -388,6 +388,8 @@ impl Missions {
                 ),
                 Action::Revoke if self.leave(name, mission, step) => {}
                 Action::Revoke => _ = (self.led.remove(&it), self.left.insert(it, step)),
+                // A leaver has no membership to suspend. The appointment is, and that counts at her return.
+                Action::Suspend if name != RULE && !self.members.contains_key(&it) => {}
                 Action::Suspend => self.suspend(it, step),
                 Action::Resume => {
                     _ = (self.suspended.remove(&it), self.left.remove(&it), self.resumed.insert(it, issue))

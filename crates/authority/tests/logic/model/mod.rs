@@ -251,7 +251,6 @@ fn a_resumption_that_lifted_nothing_is_no_suspension_of_its_mission() {
 
 /// permit-334
 #[test]
-#[should_panic(expected = "gets Wait(Suspended)")]
 fn a_returned_leads_mail_fares_as_the_model_says() {
     play(Dice::new(304_099), 304_099, &mut String::new());
 }
