@@ -41,7 +41,7 @@ The first plan was to add today's offset. That is restore-130 again: a time that
 But that rule alone leaves restore-82 open, and brings restore-34 back for every date. What separates the cases is whether the network has ever shown that time. One that lies before its founding, or inside a step forward, can only be a true time.
 `now` is never in doubt, so the command vouches for it.
 
-What is left: a network that is founded ahead and then set back too far takes a true time from before its founding for later than it was, until it is corrected again. A confirmed time is taken on trust.
+A network that is founded ahead and then set back too far took a true time from before its founding for later than it was ([permit-216](bugs/permit-216-release-after-an-overcorrection.md)). A confirmed time is taken on trust.
 
 A gap is an outage nearly always, so holding good mail after each is the cost of permit-47's fix. `--clocks-were-right` waives gaps, and never a step that a running clock has measured.
 Which phone of a name is meant still goes by the time as given. By the earliest one, a night's outage could pick a phone that was stolen before.

@@ -21,7 +21,7 @@ from harness.machines import Machines
 RELAYS, TOO_FAR = ["north-0", "south-0", "west-0"], 20
 
 
-@pytest.mark.open_bug("permit-216")
+@pytest.mark.bug("permit-216")
 def test_a_release_frees_nothing_from_after_the_loss(deploy, control):
     net = deploy(partitions=8, start=False)
     machines = Machines(net, *net.nodes, *RELAYS, "operator")

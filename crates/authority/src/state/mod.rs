@@ -54,7 +54,7 @@ pub(crate) use restrict::closes;
 pub(crate) use revocations::{Order, Revocation};
 use revocations::{RevocationRecords, Revocations};
 pub(crate) use roster::{Duty, Relay, Roster, relay_id};
-pub(crate) use steps::{Lag, Steps};
+pub(crate) use steps::{GivenTime, Lag, Steps};
 use table::Table;
 pub(crate) use touched::Issued;
 use touched::Touched;

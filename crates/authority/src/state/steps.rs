@@ -67,6 +67,16 @@ impl Step {
     }
 }
 
+/// The time of a loss, as an operator gives it.
+#[derive(Clone, Copy)]
+pub(crate) struct GivenTime {
+    /// With today's offset in it.
+    pub at: Time,
+    pub clocks_were_right: bool,
+    /// When the phone or the key was cut off. The loss came before that, whatever the clocks say.
+    pub cut_off_at: Option<Time>,
+}
+
 /// From the earliest.
 #[derive(Clone, Default)]
 pub(crate) struct Steps(Vec<Step>);
@@ -145,21 +155,30 @@ impl Steps {
         (!at_most.is_zero()).then(|| Lag { checkpoint: newest.number, until: newest.time().early, at_most })
     }
 
-    /// The earliest stamp that the moment which an operator names may bear. `time` has today's offset in it.
+    /// The earliest stamp that the moment which an operator names may bear.
     ///
     /// Nobody knows when a lag began, nor whether a gap was one. And a date that the network had shown before it was
     /// corrected may have been read off it then. `clocks_were_right` is the operator's word against the last two, but
     /// for as much of a gap as a later correction has shown to be wrong.
-    pub(crate) fn earliest_stamp(&self, time: Time, clocks_were_right: bool) -> Time {
+    ///
+    /// A time from before the founding shows that no clock was right until the correction, which may have gone too far.
+    /// Nothing then places a loss among the stamps from before that.
+    pub(crate) fn earliest_stamp(
+        &self,
+        GivenTime { at: time, clocks_were_right, cut_off_at }: GivenTime,
+    ) -> Time {
         let as_shown_before = |(index, step): (usize, &Step)| {
             let Cause::Ahead { founded_at } = step.cause else { return None };
             let grown: Duration =
                 self.0[index..].iter().filter(|it| !it.is_forward()).map(|it| it.length).sum();
             let shown = time.before(grown);
-            (founded_at..step.at).contains(&shown).then(|| shown + self.skipped(index, shown).min(grown))
+            if shown < founded_at {
+                return (cut_off_at.map_or(time, |it| it.min(time)) < step.at).then_some(founded_at);
+            }
+            (shown < step.at).then(|| shown + self.skipped(index, shown).min(grown))
         };
         let first_shown = self.0.iter().enumerate().filter_map(as_shown_before).min();
-        let mut stamp = first_shown.filter(|_| !clocks_were_right).unwrap_or(time);
+        let mut stamp = first_shown.filter(|_| !clocks_were_right).map_or(time, |it| it.min(time));
         let mut corrected = Duration::ZERO;
         for step in self.0.iter().rev() {
             if !step.is_forward() {
@@ -180,8 +199,9 @@ impl Steps {
     }
 
     /// How much earlier the earliest is for want of the operator's word.
-    pub(crate) fn doubt_ms(&self, time: Time, clocks_were_right: bool) -> u64 {
-        self.earliest_stamp(time, true).0.saturating_sub(self.earliest_stamp(time, clocks_were_right).0)
+    pub(crate) fn doubt_ms(&self, given: GivenTime) -> u64 {
+        let vouched = GivenTime { clocks_were_right: true, ..given };
+        self.earliest_stamp(vouched).0.saturating_sub(self.earliest_stamp(given).0)
     }
 
     /// The length of that one of the first `count` steps which went past the time, so that it was never shown.

@@ -95,6 +95,15 @@ impl Rig {
         rig
     }
 
+    pub(crate) fn with_clocks_off_by(wall_skew_ms: i64) -> Self {
+        let mut rig = Self::without_relays(64);
+        rig.shift_clocks(wall_skew_ms);
+        rig.add_relays(1);
+        rig.shift_clocks(wall_skew_ms);
+        rig.await_ready();
+        rig
+    }
+
     pub(crate) fn without_relays(partitions: u32) -> Self {
         let mut entropy = Entropy::from_seed(7);
         let [root, operator] = [(); 2].map(|()| SigningKey::generate(&mut entropy));

@@ -476,6 +476,55 @@ fn a_device_that_only_a_corrected_gap_puts_after_the_loss_is_not_revoked() {
     assert_eq!(rig.show("cy").device.state, DeviceState::Suspended);
 }
 
+/// No clock of this network has ever been right.
+fn founded_ahead() -> Rig {
+    let mut rig = Rig::with_clocks_off_by(HOUR_MS);
+    rig.add_devices("ridge", &["hq", "ana", "ben"]);
+    rig
+}
+
+#[test]
+fn a_correction_that_goes_too_far_frees_nothing_from_after_a_loss() {
+    // After the longer wait, the loss reads as before the correction, however late the phone is revoked.
+    for (wait, is_revoked_first) in [(1, true), (60, true), (60, false)] {
+        let mut rig = founded_ahead();
+        rig.grant(&[("ana", "hq")]);
+        let report = rig.mail_by_network_time("ana", "hq");
+        rig.run(seconds(30));
+        let lost = rig.true_time();
+        rig.run(seconds(3));
+        let forgery = rig.mail_by_network_time("ana", "hq");
+        if is_revoked_first {
+            rig.revoke(device("ana"));
+        }
+        rig.run(seconds(wait));
+        rig.step_time(-20_000);
+        rig.revoke(device("ana"));
+        rig.run(seconds(20));
+        let moved_back_ms = rig.release_before("ana", lost, false);
+        assert!(!rig.hands_over(forgery) && moved_back_ms > 0, "permit-216: {wait}, {is_revoked_first}");
+        rig.release_before("ana", lost.before(seconds(20)), true);
+        assert_eq!([report, forgery].map(|it| rig.hands_over(it)), [true, false]);
+    }
+}
+
+#[test]
+fn nor_does_it_hide_an_act_from_since() {
+    let mut rig = founded_ahead();
+    let key = rig.lose_key();
+    rig.run(seconds(5));
+    let since = Some(rig.true_time());
+    rig.obey_thief(key, Request::AddDevices(device_rows("ridge", &["thief"])));
+    rig.obey(Request::RevokeOperator { name: "kim".into(), reason: String::new() });
+    rig.step_time(-20_000);
+    rig.run(seconds(20));
+    let mut restrict = rig.restriction(Action::Revoke, Vec::new());
+    restrict.selection = Selection { issued_by: Some("kim".into()), since, ..restrict.selection };
+    _ = rig.ask(Request::Restrict(restrict));
+    rig.run(seconds(2));
+    assert_eq!(rig.show("thief").device.state, DeviceState::Suspended, "permit-216");
+}
+
 #[test]
 fn a_restore_does_not_lower_the_sum_of_steps() {
     for has_lost_card in [false, true] {

@@ -10,9 +10,10 @@ use postern_names::is_same_name;
 use postern_wire::pb;
 
 use super::restrict::names::{self, NAMES_IN_A_ROW};
+use super::restrict::selection::key_revoked_at;
 use super::session::call::{Call, Outcome, Step, done};
 use super::session::check;
-use crate::state::{Change, DeviceIndex, Issued, State};
+use crate::state::{Change, DeviceIndex, GivenTime, Issued, State};
 use finder::Finder;
 use search::Search;
 
@@ -56,7 +57,9 @@ fn read(state: &State, index: u32) -> (AuditEntry, Option<&str>) {
 pub(super) fn list(call: &mut Call, query: AuditQuery) -> Outcome {
     let (state, search) = (call.state(), Search::new(query.search.as_deref())?);
     let AuditQuery { operator, since, after, paging, .. } = query;
-    let since = since.map(|since| state.steps.earliest_stamp(since, false));
+    let cut_off_at = operator.as_ref().and_then(|name| key_revoked_at(state, name));
+    let since =
+        since.map(|at| state.steps.earliest_stamp(GivenTime { at, clocks_were_right: false, cut_off_at }));
     let is_own = |entry: &AuditEntry| operator.as_ref().is_none_or(|it| is_same_name(&entry.operator, it));
     if let Some(name) = &operator
         && state.operators.named(name).is_empty()

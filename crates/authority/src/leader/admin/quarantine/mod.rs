@@ -21,7 +21,7 @@ use super::session::check::{self, Faults};
 use super::session::custodians::{
     Mail, Question, await_answers, earlier_on, partition_of, total, waiting_on,
 };
-use crate::state::{Change, DeviceIndex, GrantIndex, Outlook, State, measure, relay_id, subjects};
+use crate::state::{Change, DeviceIndex, GivenTime, GrantIndex, Outlook, State, measure, relay_id, subjects};
 
 /// A grant that lasts longer gets its renewal in good time.
 const LAPSE_MARGIN: Duration = Duration::from_secs(60);
@@ -126,10 +126,12 @@ pub(super) fn release(call: &mut Call, release: ReleaseQuarantine) -> Outcome {
     let phones = devices.iter().map(phone).collect::<Result<Vec<_>, Error>>()?;
     let dates_a_loss = phones.iter().any(|phone| cut_off_at(state, *phone) >= Some(before))
         || (is_list && has_loss_since(state, before));
-    let (lost, before) = (before, state.steps.earliest_stamp(before, clocks_were_right));
+    let spared = |phone| if dates_a_loss { check_not_lost_earlier(state, phone, before) } else { Ok(()) };
+    let cut_offs = phones.iter().filter(|it| spared(**it).is_ok()).filter_map(|it| cut_off_at(state, *it));
+    let lost = GivenTime { at: before, clocks_were_right, cut_off_at: cut_offs.min() };
+    let before = state.steps.earliest_stamp(lost);
     for phone in phones {
-        let spared = if dates_a_loss { check_not_lost_earlier(state, phone, lost) } else { Ok(()) };
-        match spared.and_then(|()| releasable(state, phone, grant, before)) {
+        match spared(phone).and_then(|()| releasable(state, phone, grant, before)) {
             Ok(edges) => grants.extend(edges),
             Err(error) => idle.add(0, error),
         }
@@ -149,7 +151,7 @@ pub(super) fn release(call: &mut Call, release: ReleaseQuarantine) -> Outcome {
         still_closed: still_closed.len(),
         still_closed_names: still_closed.into_iter().take(LISTED_MAX).collect(),
         already: grants.iter().filter(|grant| released_before(state, **grant) >= Some(before)).count(),
-        moved_back_ms: state.steps.doubt_ms(lost, clocks_were_right),
+        moved_back_ms: state.steps.doubt_ms(lost),
         cut_off_at: grants
             .iter()
             .filter(|grant| is_quarantined(state, **grant))
@@ -356,6 +358,6 @@ fn senders(state: &State, holder: DeviceIndex) -> impl Iterator<Item = DeviceInd
     state.directory.edges().grants_from_name(holder).map(|grant| state.directory.grants()[grant].sender)
 }
 
-fn revoked_at(state: &State, number: u64) -> Option<Time> {
+pub(super) fn revoked_at(state: &State, number: u64) -> Option<Time> {
     state.revocations.get(number).map(|revocation| state.directory.dates().moment(revocation.issue.at).at)
 }

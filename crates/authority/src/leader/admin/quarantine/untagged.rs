@@ -16,7 +16,7 @@ use crate::leader::admin::restrict::selection::{Selected, check_subject_count};
 use crate::leader::admin::session::call::{Call, Outcome};
 use crate::leader::admin::session::check;
 use crate::leader::admin::session::custodians::{Question, await_answers, most_on};
-use crate::state::{GrantIndex, State, measure};
+use crate::state::{GivenTime, GrantIndex, State, measure};
 
 /// Whether a leaving may hold such bundles on the edge.
 pub(crate) fn may_be_held(state: &State, index: GrantIndex) -> bool {
@@ -30,8 +30,8 @@ pub(crate) fn may_be_held(state: &State, index: GrantIndex) -> bool {
 pub(crate) fn release(call: &mut Call, release: ReleaseQuarantine) -> Outcome {
     let ReleaseQuarantine { request, devices, untagged_to, before, reason, preview, shown, .. } = release;
     let (state, mut grants) = (call.state(), BTreeSet::new());
-    let moved_back_ms = state.steps.doubt_ms(before, release.clocks_were_right);
-    let before = state.steps.earliest_stamp(before, release.clocks_were_right);
+    let given = GivenTime { at: before, clocks_were_right: release.clocks_were_right, cut_off_at: None };
+    let (moved_back_ms, before) = (state.steps.doubt_ms(given), state.steps.earliest_stamp(given));
     let recipients =
         untagged_to.iter().map(|name| check::device(state, name)).collect::<Result<Vec<_>, _>>()?;
     for name in &devices {

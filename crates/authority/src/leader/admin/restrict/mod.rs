@@ -21,7 +21,9 @@ use super::session::custodians::count_waiting;
 use super::session::job::Job;
 use crate::state::{Batch, GrantIndex, Rows, State, measure};
 use revocations::{describe, describe_request};
-use selection::{Selected, Subject, check_as_shown, check_none_revoked, check_subject_count, was_issued};
+use selection::{
+    Selected, Subject, check_as_shown, check_none_revoked, check_subject_count, given_since, was_issued,
+};
 
 /// Counting more could hold the preview of a revocation up for over a second.
 const COUNTED_EDGES_MAX: usize = 75_000;
@@ -150,7 +152,7 @@ fn select_and_log(call: &mut Call, mut restrict: Restrict, mut edges: TouchedEdg
             .take(LISTED_MAX)
             .collect(),
         undone: undone.len(),
-        moved_back_ms: selection.since.map_or(0, |it| state.steps.doubt_ms(it, selection.clocks_were_right)),
+        moved_back_ms: given_since(state, selection).map_or(0, |it| state.steps.doubt_ms(it)),
         undone_names: undone.iter().take(LISTED_MAX).cloned().collect(),
         withdrawn: of_key.withdrawn,
         held: of_key.held,

@@ -9,9 +9,11 @@ use postern_wire::{Partition, Time, pb};
 
 use crate::leader::admin::devices::lost;
 use crate::leader::admin::pending::is_pending;
+use crate::leader::admin::quarantine::revoked_at;
 use crate::leader::admin::session::check::{self, Faults};
 use crate::state::{
-    Device, DeviceIndex, Footing, GrantIndex, Issue, MissionIndex, Restriction, State, UNKNOWN_OPERATOR,
+    Device, DeviceIndex, Footing, GivenTime, GrantIndex, Issue, MissionIndex, Restriction, State,
+    UNKNOWN_OPERATOR,
 };
 
 /// A device's or a grant's id, and what holds for it now.
@@ -278,8 +280,7 @@ impl Selected {
             return Err(check::not_found("operator", name));
         }
         let is_hit = was_issued(state, selection);
-        let since =
-            selection.since.map(|since| state.steps.earliest_stamp(since, selection.clocks_were_right));
+        let since = given_since(state, selection).map(|it| state.steps.earliest_stamp(it));
         let had_open_invite = |device: &Device| {
             let was_open =
                 |since| device.invite_expiry > since && device.joined_at.is_none_or(|at| at >= since);
@@ -326,9 +327,18 @@ pub(crate) fn is_entry_hit(state: &State, is_hit: impl Fn(&Issue) -> bool, entry
 
 /// That an act from after `since` can bear.
 pub(crate) fn earliest_date(state: &State, selection: &Selection) -> Option<Time> {
-    selection.since.map(|since| {
-        state.audit.earliest_date_since(state.steps.earliest_stamp(since, selection.clocks_were_right))
-    })
+    given_since(state, selection).map(|it| state.audit.earliest_date_since(state.steps.earliest_stamp(it)))
+}
+
+pub(crate) fn given_since(state: &State, selection: &Selection) -> Option<GivenTime> {
+    let cut_off_at = selection.issued_by.as_ref().and_then(|name| key_revoked_at(state, name));
+    Some(GivenTime { at: selection.since?, clocks_were_right: selection.clocks_were_right, cut_off_at })
+}
+
+/// When the last of the operator's keys was revoked, if all are.
+pub(crate) fn key_revoked_at(state: &State, operator: &str) -> Option<Time> {
+    let numbers = state.operators.named(operator).into_iter().map(|it| state.operators.all[it].revoked);
+    revoked_at(state, numbers.collect::<Option<Vec<_>>>()?.into_iter().max()?)
 }
 
 /// Tells the acts of other keys that are revoked. Two stolen keys would else each keep the other's act in force.
