@@ -54,7 +54,9 @@ Each has a test in `permissions::overtaken`, which failed before its fix.
 
 A move now overtakes a change of members too, unless that changes the same device: the two then commute.
 
-## What is left
+## What was left in 0.5.0
+
+[Rounds](bugs/permit-140-syncs-wait-for-a-change-of-members.md) have ended this.
 
 - A roster and a sync of grants can take away too, but wait for a whole job that changes members (permit-140). We worked both out on paper.
   A roster speaks of every device, so it could only end the job, and would have to do so before it knows whether it is refused itself.

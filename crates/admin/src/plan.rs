@@ -122,6 +122,28 @@ fn members(plan: MembersChanged, last: &MembersChanged) -> MembersChanged {
 }
 
 impl EdgesChanged {
+    /// For a request whose `earlier` round has only taken away.
+    pub fn after(self, earlier: Self) -> Self {
+        // A round that has no such edges asks for no count.
+        let sum = |count: fn(&Self) -> Option<u64>, edges: fn(&Self) -> usize| {
+            let counts = [&self, &earlier].into_iter().filter(|it| edges(it) > 0).map(count);
+            counts.reduce(|one, other| Some(one? + other?)).unwrap_or(count(&self))
+        };
+        Self {
+            ended: self.ended + earlier.ended,
+            waiting: sum(|it| it.waiting, |it| it.ended),
+            waiting_files: sum(|it| it.waiting_files, |it| it.ended),
+            left_open: self.left_open + earlier.left_open,
+            waiting_on_open: sum(|it| it.waiting_on_open, |it| it.left_open),
+            waiting_files_on_open: sum(|it| it.waiting_files_on_open, |it| it.left_open),
+            untagged: sum(|it| it.untagged, |it| it.left_open),
+            holds_untagged: self.holds_untagged || earlier.holds_untagged,
+            ending_later: self.ending_later + earlier.ending_later,
+            untagged_edges: [earlier.untagged_edges, self.untagged_edges].concat(),
+            ..self
+        }
+    }
+
     /// For a forecast, once it is known how many edges explicit grants have kept open.
     pub fn with_kept(self, kept: usize) -> Self {
         Self { ended: self.ended.saturating_sub(kept.saturating_sub(self.kept)), kept, ..self }

@@ -24,9 +24,10 @@ pub(super) enum Lane {
     Roster,
     /// Stands in for [`Self::Missions`] while a long request gives way.
     Paused,
-    /// The same, once a change of members has logged a part. Tending then knows which devices it is yet to change.
+    /// The same, once a change of members or an `--issued-by` has logged a part. Tending then knows which devices it is
+    /// yet to change.
     Regrouping,
-    /// A sync that has overtaken that, and for which it waits. The sync only takes away, and then enters its own lane.
+    /// A sync or a move that has overtaken that, and for which it waits. This only takes away, and then enters its own lane.
     Ahead,
     /// [`Self::Missions`] and [`Self::Grants`] at once, for grants between a mission's members.
     MissionGrants,
@@ -113,7 +114,7 @@ impl Place {
 }
 
 impl Lanes {
-    /// For a request that has just come.
+    /// For a request that has just come, or has something to take away.
     pub(super) fn admit(&mut self, lane: Lane, state: &State, log: &Proposer) -> Option<Place> {
         let ahead = match lane {
             _ if self.is_clear(Lane::Regrouping, log) || self.jobs().next().is_none() => None,
@@ -174,6 +175,13 @@ impl Lanes {
         }
     }
 
+    /// For a request that has no plan yet, which nothing can outdate.
+    pub(super) fn wait_aside(&mut self, place: &mut Place) {
+        if place.tokens[Lane::Missions as usize].take().is_some() {
+            self.take(Lane::Regrouping, place);
+        }
+    }
+
     /// Returns whether the place has all that it had before it gave way.
     pub(super) fn go_on(&mut self, place: &mut Place, log: &Proposer) -> bool {
         let is_overtaken = place.is_regrouping && !place.is_ahead() && !self.is_clear(Lane::Ahead, log);
@@ -188,7 +196,7 @@ impl Lanes {
         true
     }
 
-    /// Once that is so, it stays so for as long as [`Lane::Missions`] or [`Lane::Paused`] is held.
+    /// Once that is so, nothing is granted until the caller leaves its lane.
     pub(super) fn are_grants_settled(&self, log: &Proposer) -> bool {
         self.is_clear(Lane::Grants, log) && self.is_clear(Lane::GrantSync, log)
     }

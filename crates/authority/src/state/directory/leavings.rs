@@ -70,6 +70,16 @@ impl Leavings<'_> {
             && self.of(device).into_values().max_by_key(|it| it.number).is_some_and(|it| it.is_half_of_move)
     }
 
+    /// Whether its leaving of the mission was the first half of a move, and it has been given no part since.
+    pub(crate) fn is_on_its_way_from(self, device: DeviceIndex, mission: MissionTag) -> bool {
+        let memberships = self.missions.memberships(self.devices.holder(device));
+        self.standing(device, mission).is_some_and(|leaving| {
+            let is_older =
+                |it: &Membership| self.dates.moment(it.issue.at) <= self.dates.moment(leaving.since);
+            leaving.is_half_of_move && memberships.iter().all(is_older)
+        })
+    }
+
     pub(crate) fn has_left(self, device: DeviceIndex, mission: MissionTag) -> bool {
         self.number_of(device, mission).is_some()
     }

@@ -134,6 +134,140 @@ fn a_suspension_closes_the_edges_of_a_phone_that_is_replaced_between_its_parts()
 }
 
 #[test]
+fn a_move_or_a_demotion_takes_away_ahead_of_a_job_that_changes_its_device() {
+    let demotion = regroup("d229", None, Some(("ridge", false)));
+    for (request, due) in [
+        (regroup("d229", Some("ridge"), Some(("cave", false))), ["cave", "dam"]),
+        (demotion, ["dam", "ridge"]),
+    ] {
+        let mut rig = huge_mission();
+        rig.set(rule("ridge", Talk::Leads));
+        rig.obey(regroup("d229", None, Some(("ridge", true))));
+        let long = begin(&mut rig, everyone(Some("huge"), Some(("dam", false))));
+        let short = rig.send(rig.operator, request);
+        let (closed_by, last) = (number_that_closes(&mut rig, "d229", "ana"), finish(&mut rig, long));
+        assert!(closed_by < last, "permit-140");
+        let Some(Step::Finished(Ok(Response::MembersChanged(done)))) = rig.answer(short, seconds(60)) else {
+            panic!()
+        };
+        assert_eq!((done.left + done.recast, done.edges.ended), (1, 6));
+        assert_eq!(done.changes.len(), 1 + done.joined);
+        assert!(done.revocation >= Some(closed_by));
+        assert_eq!(missions_of(&mut rig, "d229"), due);
+    }
+}
+
+fn missions_of(rig: &mut Rig, name: &str) -> Vec<String> {
+    let mut all = Vec::from_iter(rig.show(name).device.missions.into_iter().map(|it| it.mission));
+    all.sort();
+    all
+}
+
+fn await_leaving(rig: &mut Rig, name: &str, mission: &str) {
+    let (id, tag, deadline) = (rig.show(name).device.id, rig.tag_of(mission), rig.now + seconds(60));
+    while !rig.relays[0].gate().revocations.has_left(id, tag) {
+        assert!(rig.now < deadline, "{name} stays in {mission}");
+        rig.step();
+    }
+}
+
+#[test]
+fn a_move_takes_away_what_a_job_gives_without_waiting_for_its_end() {
+    let mut rig = huge_mission();
+    rig.obey(regroup("ana", None, Some(("dam", false))));
+    let (id, tag) = (rig.show("d100").device.id, rig.tag_of("dam"));
+    let long = begin(&mut rig, everyone(Some("huge"), Some(("dam", false))));
+    let short = rig.send(rig.operator, regroup("d100", Some("dam"), Some(("cave", false))));
+    let last = finish(&mut rig, long);
+    assert!(matches!(rig.answer(short, seconds(60)), Some(Step::Finished(Ok(_)))));
+    let leaves = |it: &postern_wire::pb::Measure| it.mission == tag.to_bytes() && it.subjects == id.0[..];
+    assert!((1..last as usize).any(|it| rig.relays[0].revocation(it).measures.iter().any(leaves)));
+    assert_eq!(missions_of(&mut rig, "d100"), ["cave"]);
+}
+
+#[test]
+fn a_move_that_has_only_taken_away_keeps_the_fleets_orders_and_its_repeat_finishes_it() {
+    let mut rig = huge_mission();
+    rig.set(SetMissions { members: Some(Fill::All), ..rule("alerts", Talk::Announce) });
+    rig.obey(regroup("hq", None, Some(("alerts", true))));
+    rig.set(rule("huge", Talk::Leads));
+    rig.obey(everyone(None, Some(("huge", true))));
+    let (order, request) =
+        (rig.admitted_order("hq", "d229", "alerts"), regroup("d229", Some("huge"), Some(("cave", false))));
+    begin(&mut rig, everyone(None, Some(("huge", false))));
+    rig.send(rig.operator, request.clone());
+    await_leaving(&mut rig, "d229", "huge");
+    rig.elect();
+    rig.run(seconds(5));
+    assert_eq!(rig.verdicts(order, |it| matches!(it, Verdict::Notice(_))), [false; 3]);
+    rig.obey(request);
+    assert_eq!(missions_of(&mut rig, "d229"), ["alerts", "cave"]);
+    assert!(rig.hands_over(order));
+    let slip = rig.ask(regroup("d229", Some("huge"), Some(("dam", false))));
+    assert_eq!(slip.unwrap_err().kind, ErrorKind::Refused);
+}
+
+#[test]
+fn a_move_is_refused_if_the_job_has_moved_its_device_elsewhere() {
+    let mut rig = huge_mission();
+    let long = begin(&mut rig, everyone(Some("huge"), Some(("dam", false))));
+    let short = rig.send(rig.operator, regroup("d229", Some("huge"), Some(("cave", false))));
+    finish(&mut rig, long);
+    assert!(matches!(rig.answer(short, seconds(60)), Some(Step::Finished(Err(_)))));
+    assert_eq!(missions_of(&mut rig, "d229"), ["dam"]);
+}
+
+#[test]
+fn syncs_and_moves_take_away_ahead_of_a_long_issued_by() {
+    let names = Vec::from_iter((0..MEMBERS).map(|it| format!("d{it}")));
+    let rows = names.iter().map(|it| (&**it, "dam", false));
+    let others = [("hq", "ridge", false), ("ben", "ridge", false), ("ana", "cave", false)];
+    let without_ana = roster(&Vec::from_iter(rows.chain(others)));
+    for (action, way) in [Action::Revoke, Action::Suspend, Action::Resume]
+        .into_iter()
+        .flat_map(|it| [0, 1, 2].map(|way| (it, way)))
+    {
+        let mut rig = opened_by_key("members");
+        match way {
+            0 => _ = rig.grant(&[("hq", "ana"), ("hq", "ben")]),
+            _ => rig.set(rule("ridge", Talk::All)),
+        }
+        if action == Action::Resume {
+            let suspension = by_key(&mut rig, Action::Suspend);
+            let link = rig.send(rig.operator, suspension);
+            finish(&mut rig, link);
+        }
+        let request = match way {
+            0 => rig.sync_of(grant_rows(&[("hq", "ben")])),
+            1 => without_ana.clone(),
+            _ => regroup("ana", Some("ridge"), Some(("cave", false))),
+        };
+        let job = by_key(&mut rig, action);
+        let long = begin(&mut rig, job);
+        let short = rig.send(rig.operator, request);
+        let (closed_by, last) = (number_that_closes(&mut rig, "hq", "ana"), finish(&mut rig, long));
+        assert!(closed_by < last, "permit-140: {action:?}, {way}");
+        assert!(matches!(rig.answer(short, seconds(60)), Some(Step::Finished(Ok(_)))), "{action:?}, {way}");
+        assert!(!rig.is_open("hq", "ana") && rig.is_open("hq", "ben"), "{action:?}, {way}");
+        assert_eq!(rig.is_open("d228", "d229"), action == Action::Resume && way != 1, "{action:?}, {way}");
+    }
+}
+
+/// In either order the membership is the good operator's, and no resumption of the key would find it.
+#[test]
+fn a_suspension_by_issuer_passes_over_a_membership_that_is_set_anew_between_its_parts() {
+    let mut rig = huge_mission();
+    let key = rig.lose_key();
+    rig.obey_thief(key, everyone(None, Some(("huge", true))));
+    let job = by_key(&mut rig, Action::Suspend);
+    let long = begin(&mut rig, job);
+    let short = rig.send(rig.operator, regroup("d229", None, Some(("huge", false))));
+    finish(&mut rig, long);
+    assert!(matches!(rig.answer(short, seconds(60)), Some(Step::Finished(Ok(_)))));
+    assert_eq!(["d228", "d229"].map(|it| rig.show(it).device.missions[0].suspended), [true, false]);
+}
+
+#[test]
 fn a_move_waits_for_a_change_of_members_only_if_that_changes_its_device() {
     for (name, from, overtakes) in [("ana", "ridge", true), ("d229", "dam", false)] {
         let mut rig = huge_mission();

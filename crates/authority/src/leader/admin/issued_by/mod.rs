@@ -171,6 +171,7 @@ impl Job for Restricting {
                 "another `--issued-by` has overtaken this, so at most a part is resumed",
             ));
         }
+        call.so_far.lane.iter_mut().for_each(|place| place.is_regrouping = true);
         let (edges, missions) = (
             self.edges.split_off(self.edges.len().saturating_sub(COST_A_PART)),
             self.missions.next_part(call),

@@ -9,6 +9,7 @@ use postern_admin::{
 };
 use postern_wire::Hash;
 
+use super::ahead::{Ahead, is_in_other_hands};
 use super::parts::Parts;
 use super::rearrange::{self, Counting, Forecast};
 use super::rules;
@@ -18,8 +19,6 @@ use crate::leader::admin::session::call::{Call, Outcome, done, in_steps};
 use crate::leader::admin::session::check::{self, Faults};
 use crate::leader::admin::session::repeats::check_preview;
 use crate::leader::admin::session::scope::Scope;
-use crate::leader::lanes::Lane;
-use crate::leader::reign::Reign;
 use crate::state::{
     DeviceIndex, Filling, Footing, GrantIndex, Grounds, Issue, MissionIndex, Move, Part, Rearrangement, State,
 };
@@ -172,7 +171,7 @@ impl Regrouping {
         })
     }
 
-    fn count(&self, kind: MemberChangeKind) -> usize {
+    pub(super) fn count(&self, kind: MemberChangeKind) -> usize {
         self.changes().filter(|(_, change)| *change == kind).count()
     }
 
@@ -231,19 +230,12 @@ pub(crate) fn check_memberships(name: &str, missions: usize) -> Result<(), Error
 }
 
 pub(crate) fn change(call: &mut Call, change: ChangeMembers) -> Outcome {
-    let devices = call.state().directory.devices();
     let mut named = change.names.iter().filter_map(|name| check::device(call.state(), name).ok());
-    let Reign { lanes, log, tending, .. } = &*call.reign;
-    let is_in_other_hands = |device| {
-        lanes.is_being_added(devices[device].line, log)
-            || (!lanes.is_clear(Lane::Regrouping, log) && tending.is_changing(call.state(), device))
-    };
-    // A leaving waits for neither: they pass over the missions which their devices have left meanwhile.
-    if change.dry_run || change.join.is_none() || !named.any(is_in_other_hands) {
-        return change_members(call, change);
+    // A leaving waits for nothing: jobs pass over the missions which their devices have left meanwhile.
+    if change.dry_run || change.join.is_none() || !named.any(|it| is_in_other_hands(call, it)) {
+        return change_members(call, change, Ahead::default());
     }
-    call.leave_lane();
-    Call::enter_lane(Lane::Roster, |call| change_members(call, change))
+    Ahead::default().await_turn(call, change)
 }
 
 /// A file may be old, so it changes only a part that nothing has touched since the device was added.
@@ -254,7 +246,8 @@ fn may_import_appoint(state: &State, device: DeviceIndex, mission: &str) -> bool
     membership.is_some_and(|it| it.leads || it.issue == added)
 }
 
-fn change_members(call: &mut Call, change: ChangeMembers) -> Outcome {
+pub(super) fn change_members(call: &mut Call, change: ChangeMembers, ahead: Ahead) -> Outcome {
+    let again = call.is_ahead().then(|| change.clone());
     let ChangeMembers { names, join, leads, leave, reason, dry_run, shown, is_from_import, .. } = change;
     check::reason(&reason)?;
     let (state, mut wanted) = (call.state(), Vec::new());
@@ -328,7 +321,11 @@ fn change_members(call: &mut Call, change: ChangeMembers) -> Outcome {
                 && !regrouping.parts.is_empty()
                 && regrouping.kept_out_of.is_none()
                 && regrouping.count(MemberChangeKind::Leaves) == 0
+                && !ahead.has_half_moved(state, device, &wanted[0].0)
             {
+                if again.is_some() && is_in_other_hands(call, device) {
+                    return Ok(());
+                }
                 return Err(check::refused(format!("device {name:?} is not in mission {:?}", wanted[0].0)));
             }
             regroupings.push(regrouping);
@@ -336,20 +333,24 @@ fn change_members(call: &mut Call, change: ChangeMembers) -> Outcome {
         };
         take().unwrap_or_else(|error| faults.add(0, error));
     }
-    faults.into_result()?;
-    rules::check_sizes(state, sizes(&regroupings))?;
+    faults.into_result().map_err(|error| ahead.qualify(error))?;
+    rules::check_sizes(state, sizes(&regroupings)).map_err(|error| ahead.qualify(error))?;
     summarize(
         call,
         regroupings,
         Counting::of_request(dry_run),
-        move |call, regroupings, mut summary, Forecast { count, .. }| {
+        move |call, regroupings, mut summary, forecast| {
             summary.passed_over = passed_over;
             if dry_run {
                 return done(Response::MembersChanged(summary));
             }
             // A repeat finds nothing left to do, so it does nothing unseen.
-            check_preview(call, action, shown.filter(|_| !regroupings.is_empty()), summary.fingerprint)?;
-            call.tell_plan(|| Response::MembersChanged(summary.clone()));
+            let shown = shown.filter(|_| !regroupings.is_empty() && !ahead.has_begun());
+            check_preview(call, action, shown, summary.fingerprint)?;
+            call.tell_plan(|| Response::MembersChanged(ahead.complete(summary.clone())));
+            if let Some(change) = again {
+                return ahead.take_away(call, (change, action), regroupings, (summary, forecast));
+            }
             let left = leave.map(|name| call.state().directory.missions().tag_of_name(&name));
             call.keep_out(devices.iter().filter_map(|device| Some((*device, left?))));
             // Those have cards in partitions of their own.
@@ -365,14 +366,11 @@ fn change_members(call: &mut Call, change: ChangeMembers) -> Outcome {
                 let devices = Vec::from_iter(devices);
                 rearrange::count_kept(call, devices.clone(), move |call, kept| {
                     let answer = move |edges: EdgesChanged| {
-                        done(Response::MembersChanged(MembersChanged {
-                            edges: edges.with_kept(kept),
-                            revocation,
-                            ..summary
-                        }))
+                        let round = MembersChanged { edges: edges.with_kept(kept), revocation, ..summary };
+                        done(Response::MembersChanged(ahead.complete(round)))
                     };
                     let rows = foreseen.ended;
-                    let finish = |call: &mut Call| match count {
+                    let finish = |call: &mut Call| match forecast.count {
                         Some(count) => count.finish(call, move |_, edges| answer(edges)),
                         None => answer(foreseen),
                     };

@@ -1,5 +1,6 @@
 //! The list of missions, and their rules.
 
+mod ahead;
 pub(super) mod at_stake;
 pub(super) mod members;
 pub(super) mod movers;

@@ -60,7 +60,7 @@ impl Parts {
         Self { takes_away_first: true, ..Self::new(regroupings, action, reason) }
     }
 
-    /// For a roster that has overtaken a job. That job then undoes none of it.
+    /// For a request that has overtaken a job. That job then undoes none of it.
     pub(crate) fn of_losses(
         call: &mut Call,
         regroupings: Vec<Regrouping>,

@@ -16,7 +16,9 @@ use crate::leader::admin::session::call::Call;
 use crate::leader::admin::session::check;
 use crate::leader::admin::session::job::Job;
 use crate::leader::lanes::Lane;
-use crate::state::{Change, DeviceIndex, Filling, Footing, MissionIndex, Part, Rearrangement, Rule, State};
+use crate::state::{
+    Change, DeviceIndex, Filling, Footing, Issue, MissionIndex, Part, Rearrangement, Rule, State,
+};
 
 pub(crate) struct RuleParts {
     /// What no part has had yet. Its moves must only take away.
@@ -25,6 +27,13 @@ pub(crate) struct RuleParts {
     members: Vec<DeviceIndex>,
     /// Once there is a second part. Tending passes over these for as long as this is kept.
     lines: Option<Arc<BTreeSet<DeviceIndex>>>,
+    /// What had made each membership that is to be suspended or resumed.
+    issues: BTreeMap<Footing, Option<Issue>>,
+}
+
+fn issue_of(state: &State, footing: Footing) -> Option<Issue> {
+    let Footing::Membership(device, mission) = footing else { return None };
+    Some(state.directory.missions().membership(state.directory.devices().holder(device), mission)?.issue)
 }
 
 impl RuleParts {
@@ -44,7 +53,8 @@ impl RuleParts {
         rest.anew.extend(ruled.chain(resumed).cloned());
         let members = rest.devices(directory).into_iter().rev().collect();
         rest.reviewed.clear();
-        Self { rest, members, lines: None }
+        let issues = rest.suspensions.iter().map(|(it, _)| (*it, issue_of(call.state(), *it))).collect();
+        Self { rest, members, lines: None, issues }
     }
 
     pub(crate) fn left(&self) -> usize {
@@ -52,7 +62,7 @@ impl RuleParts {
     }
 
     pub(crate) fn next_part(&mut self, call: &mut Call) -> Rearrangement {
-        let (directory, mut only, mut cost) = (&call.state().directory, Vec::new(), 0);
+        let (state, directory, mut only, mut cost) = (call.state(), &call.state().directory, Vec::new(), 0);
         while cost < COST_A_PART
             && let Some(member) = self.members.pop()
         {
@@ -67,6 +77,8 @@ impl RuleParts {
             Footing::Membership(device, _) => is_due(device),
         });
         let as_it_is_now = |(footing, suspends)| match footing {
+            // Whoever has set it anew has judged what it rests on, by the acts that the first part has turned.
+            _ if issue_of(state, footing) != self.issues[&footing] => None,
             // To suspend a membership that has ended meanwhile would let a resumption undo that leaving.
             Footing::Membership(device, mission) => (directory.part(device, mission) != Part::Outsider)
                 .then(|| (Footing::Membership(directory.devices().holder(device), mission), suspends)),

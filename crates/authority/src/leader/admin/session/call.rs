@@ -307,8 +307,17 @@ impl<'t> Call<'_, 't> {
 
     /// Returns whether it is in a lane.
     pub(crate) fn try_lane(&mut self, lane: Lane) -> bool {
-        let (state, Reign { lanes, log, .. }) = (self.state(), &mut *self.reign);
-        self.so_far.lane = self.so_far.lane.take().or_else(|| lanes.enter(lane, state, log));
+        self.try_place(|reign, state| reign.lanes.enter(lane, state, &reign.log))
+    }
+
+    /// The same, where [`Lane::Ahead`] will do.
+    pub(crate) fn try_lane_or_ahead(&mut self, lane: Lane) -> bool {
+        self.try_place(|reign, state| reign.lanes.admit(lane, state, &reign.log))
+    }
+
+    fn try_place(&mut self, enter: impl FnOnce(&mut Reign, &State) -> Option<Place>) -> bool {
+        let state = self.state();
+        self.so_far.lane = self.so_far.lane.take().or_else(|| enter(self.reign, state));
         if self.so_far.lane.is_none() {
             self.so_far.reassurance.give(self.turn, self.link);
         }
@@ -321,9 +330,9 @@ impl<'t> Call<'_, 't> {
         self.go_on();
     }
 
-    /// The same, for as long as another request's work takes.
+    /// The same, for as long as another request's work takes. It must have planned nothing yet.
     pub(crate) fn wait_aside(&mut self) {
-        self.so_far.lane.iter_mut().for_each(|place| self.reign.lanes.give_way(place));
+        self.so_far.lane.iter_mut().for_each(|place| self.reign.lanes.wait_aside(place));
         self.so_far.reassurance.give(self.turn, self.link);
     }
 
