@@ -1,0 +1,9 @@
+# permit-500: the operator's clock decides whether a grant has begun
+
+**Found by** an independent tester of clocks. It is open.
+
+**How it shows.** With the operator's clock 9 hours ahead, `grant import` opens an edge whose `valid_from` is 8 hours away, and mail passes. With the clock behind, a row that has begun is refused, and its whole file with it.
+
+**Cause.** `operate/grant.rs` gives `read_grants` the machine's own time. By reading, so does the admin API. Rosters take the authority's.
+
+**Test.** `test_operators_clock_decides_when_a_grant_begins.py`.
