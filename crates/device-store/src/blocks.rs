@@ -18,7 +18,7 @@ use crate::Result;
 
 /// A block's row is keyed by this and the end of its range. A value's own row has the record's key, which comes later.
 const BLOCKS: &[u8] = b"\x02";
-const BLOCKS_END: &[u8] = b"\x03";
+pub(super) const BLOCKS_END: &[u8] = b"\x03";
 /// Every record's key comes before it.
 const KEYS_END: &[u8] = b"\xff";
 /// Of those that are only read.
@@ -68,6 +68,23 @@ impl Blocks {
             next = self.find_next(table, index, to)?;
         }
         Ok(())
+    }
+
+    /// The first `count` keys in `from..to`.
+    pub(super) fn keys(
+        &mut self,
+        table: &Table,
+        from: &[u8],
+        to: &[u8],
+        count: usize,
+    ) -> Result<Vec<KeyBytes>> {
+        let (mut next, mut keys) = (Some(self.find(table, from)?), Vec::new());
+        while let Some(index) = next.filter(|_| keys.len() < count) {
+            let found = self.all[index].records_from(from).map(|it| it.0).take_while(|key| *key < to);
+            keys.extend(found.take(count - keys.len()).map(KeyBytes::from));
+            next = self.find_next(table, index, to)?;
+        }
+        Ok(keys)
     }
 
     pub(super) fn put(&mut self, table: &Table, record @ (key, value): Record) -> Result<()> {
@@ -250,6 +267,6 @@ fn row_key(end: &[u8]) -> Vec<u8> {
 }
 
 /// The next possible key.
-fn after(key: &[u8]) -> Vec<u8> {
+pub(super) fn after(key: &[u8]) -> Vec<u8> {
     [key, &[0]].concat()
 }

@@ -110,14 +110,22 @@ impl Disk {
         let free =
             || rustix::fs::statvfs(&self.store).map(|disk| disk.f_bavail.saturating_mul(disk.f_frsize));
         match free()? {
-            ..MARGIN_BYTES if fs::remove_file(&self.reserve).is_ok() => Ok(free()?),
+            ..MARGIN_BYTES if self.give_up_reserve() => Ok(free()?),
             bytes => Ok(bytes),
         }
     }
 
+    /// Returns whether there was one.
+    pub(super) fn give_up_reserve(&self) -> bool {
+        fs::remove_file(&self.reserve).is_ok()
+    }
+
+    pub(super) fn reserved_bytes(&self) -> u64 {
+        self.reserve.metadata().map_or(0, |file| file.len())
+    }
+
     pub(super) fn renew_reserve(&self) -> io::Result<()> {
-        let is_whole = self.reserve.metadata().is_ok_and(|file| file.len() >= RESERVE_BYTES);
-        if is_whole || self.free_bytes()? < 4 * RESERVE_BYTES {
+        if self.reserved_bytes() >= RESERVE_BYTES || self.free_bytes()? < 4 * RESERVE_BYTES {
             return Ok(());
         }
         self.open_reserve()?.write_all(&vec![0; RESERVE_BYTES as usize])
@@ -135,7 +143,7 @@ impl Disk {
 
     /// Gives back what the reserve was extended by.
     pub(super) fn trim_reserve(&self) -> io::Result<()> {
-        if self.reserve.metadata().is_ok_and(|file| file.len() > RESERVE_BYTES) {
+        if self.reserved_bytes() > RESERVE_BYTES {
             self.open_reserve()?.set_len(RESERVE_BYTES)?;
         }
         Ok(())

@@ -46,6 +46,20 @@ pub(super) fn delete(connection: &Connection, from: &[u8], to: &[u8]) -> Result<
     Ok(())
 }
 
+/// The ids and keys of the first spares after `id` that have a short value, and whose keys are not below `least_key`.
+pub(super) fn short_ones(
+    connection: &Connection,
+    id: i64,
+    least_key: &[u8],
+    count: u32,
+) -> Result<Vec<(i64, Vec<u8>)>> {
+    let select =
+        "SELECT id, key FROM spares WHERE id > ? AND key >= ? AND length(value) <= ? ORDER BY id LIMIT ?";
+    let mut select = connection.prepare_cached(select).map_err(failure)?;
+    let values = (id, least_key, SPARED_PAYLOAD_BYTES_MAX as u32, count);
+    select.query_map(values, |row| row.try_into()).and_then(Iterator::collect).map_err(failure)
+}
+
 pub(super) fn get(connection: &Connection, key: &[u8]) -> Result<Option<Vec<u8>>> {
     whole(connection, key, "WHERE id = (SELECT rowid FROM records WHERE key = ?)", [key])
 }

@@ -14,7 +14,7 @@ use postern_device_core::store::{NOT_PARKED_HERE, Parked};
 use serde::{Deserialize, Serialize};
 
 use super::block::{STORED_BYTES_MAX, Whole, append};
-use super::blocks::{Blocks, list_earlier_rows};
+use super::blocks::{BLOCKS_END, Blocks, after, list_earlier_rows};
 use super::table::Table;
 use crate::{Error, Result, Store, is_payload};
 
@@ -193,6 +193,7 @@ impl SqliteStore {
 
 /// One step, in a transaction of its own, for a store that is new or an earlier release's.
 fn make_blocks(table: &mut Table) -> Result<()> {
+    table.make_room_to_convert(BLOCKS_END);
     table.begin()?;
     // Another process may have finished meanwhile.
     if table.get(BATCH_COUNT)?.is_none() && list_earlier_rows(table)? {
@@ -290,6 +291,16 @@ impl Store for SqliteStore {
                 deleted.and_then(|_| self.merge_if_due(false))
             }
         }
+    }
+
+    fn delete_first(&mut self, from: &[u8], to: &[u8], count: usize) -> Result<usize> {
+        let keys = self.blocks.keys(&self.table, from, to, count)?;
+        keys.last().map_or(Ok(()), |last| self.delete(from, &after(last)))?;
+        Ok(count - keys.len())
+    }
+
+    fn make_room_to_convert(&mut self) {
+        self.table.make_room_to_convert(BLOCKS_END);
     }
 
     fn identity(&self) -> u64 {

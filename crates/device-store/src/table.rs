@@ -61,6 +61,14 @@ const IN_USE: &str = "a process of an earlier release has the device's folder op
 const MALFORMED: &str = "a page of it is malformed";
 /// How much of an earlier release's rows one transaction gives their guards.
 const GUARDING_BYTES: u64 = 4 << 20;
+/// The first format whose records need no conversion.
+const CONVERTED_VERSION: i64 = 5;
+/// What a step of the conversion is to find free, so that it need not be tiny.
+const CONVERTING_BYTES: u64 = 2 * MARGIN_BYTES;
+/// The most that the conversion adds for a row which has no spare to give up.
+const CONVERTED_ROW_BYTES: u64 = 200;
+/// How many rows give up their spares in one transaction, whose log then fits the margin.
+const UNGUARDED_AT_ONCE: u32 = 128;
 /// A start looks over only a part of a larger file.
 const SURVEYED_BYTES_MAX: u64 = 2 << 20;
 
@@ -98,6 +106,8 @@ pub(super) struct Table {
     health: Health,
     /// A row is missing or wrong, and the index may be to blame.
     is_suspect: Cell<bool>,
+    /// The last row that was asked for its spare.
+    unguarded_through: i64,
 }
 
 impl Table {
@@ -174,11 +184,12 @@ impl Table {
             has_met_bad_page: Cell::new(false),
             health: Health::Unknown,
             is_suspect: Cell::new(false),
+            unguarded_through: i64::MIN,
         };
         match version {
             0 => store.prepare()?,
             VERSION => {}
-            _ => store.prepare_alone()?,
+            _ => store.check_room_to_convert(version).and_then(|()| store.prepare_alone())?,
         }
         store.may_mend = store.total_bytes()? > SURVEYED_BYTES_MAX
             && !store.has_new_first_page()?
@@ -310,6 +321,47 @@ impl Table {
             }
             self.commit()?;
         }
+    }
+
+    /// For while the earlier release can still open the store. Without that room neither would.
+    fn check_room_to_convert(&self, version: i64) -> Result<()> {
+        let unguarded_rows = match version {
+            CONVERTED_VERSION.. => return Ok(()),
+            GUARDED_VERSION => self.number("SELECT count(*) FROM records WHERE guard IS NULL")?,
+            _ => self.number("SELECT count(*) FROM records")?,
+        };
+        let room = self.disk.free_bytes()? + self.disk.reserved_bytes();
+        let growth = (unguarded_rows * CONVERTED_ROW_BYTES).saturating_sub(self.unused_bytes()?);
+        if room >= MARGIN_BYTES + growth { Ok(()) } else { Err(Error::DiskFull) }
+    }
+
+    /// The converted records take less room than the rows, but both are there for a while. So a full disk gives up the
+    /// reserve, and then as many of those rows' spares as it must. A row that stays gets its own again once there is room.
+    pub(super) fn make_room_to_convert(&mut self, least_key: &[u8]) {
+        while self.disk.free_bytes().is_ok_and(|bytes| bytes < CONVERTING_BYTES) {
+            if !self.disk.give_up_reserve() && self.unguard_rows(least_key) != Ok(true) {
+                // The step that lacks the room says so.
+                return self.roll_back();
+            }
+        }
+    }
+
+    /// Returns whether there were any.
+    fn unguard_rows(&mut self, least_key: &[u8]) -> Result<bool> {
+        self.begin()?;
+        let rows =
+            spares::short_ones(&self.connection, self.unguarded_through, least_key, UNGUARDED_AT_ONCE)?;
+        for (id, key) in &rows {
+            let select = "SELECT value, guard FROM records WHERE rowid = ? AND side_file IS NULL";
+            let mut select = self.connection.prepare_cached(select).map_err(failure)?;
+            // A damaged row needs both its guard and its spare.
+            if select.query_row([id], |row| Ok(guarded_value(key, row))).is_ok_and(|it| it.is_ok()) {
+                self.run("UPDATE records SET guard = NULL WHERE rowid = ?", [id])?;
+                self.run("DELETE FROM spares WHERE id = ?", [id])?;
+            }
+            (self.unguarded_through, self.has_deleted) = (*id, true);
+        }
+        self.commit().map(|()| !rows.is_empty())
     }
 
     /// An earlier release reads the format only as it opens. It would misread the new records, and add old ones.

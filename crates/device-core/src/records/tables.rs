@@ -354,6 +354,12 @@ impl Records {
         self.delete_between(prefix, prefix)
     }
 
+    /// See [`Store::delete_first`].
+    pub(crate) fn delete_first<T>(&mut self, prefix: &Key<T>, count: usize) -> Result<usize> {
+        let (from, to) = self.bounds(prefix, prefix)?;
+        self.0.delete_first(&from, &to, count)
+    }
+
     pub(crate) fn delete_between<T>(&mut self, first: &Key<T>, last: &Key<T>) -> Result<()> {
         let (from, to) = self.bounds(first, last)?;
         self.0.delete(&from, &to)

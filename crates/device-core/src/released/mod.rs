@@ -15,6 +15,9 @@ const STEP_COPIES_MAX: usize = 4_096;
 pub(crate) fn migrate(parts: &mut Parts) -> Result<()> {
     let (mut gathering, mut copies) = (Gathering::default(), STEP_COPIES_MAX);
     loop {
+        if parts.tx.records.find(&records::format()).is_ok_and(|format| format < Some(5)) {
+            parts.tx.records.0.make_room_to_convert();
+        }
         match parts.transact(parts.tx.now, |parts| step(parts, &mut gathering, copies)) {
             Ok(true) => return Ok(()),
             Ok(false) => copies = STEP_COPIES_MAX.min(copies + copies.div_ceil(16)),

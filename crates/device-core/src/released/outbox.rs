@@ -1,6 +1,7 @@
 //! Formats 1 to 4 spread a sent bundle and its copies over many tables. This gathers them, once.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use postern_names::name_key;
@@ -17,8 +18,10 @@ use crate::records::{
 };
 use crate::{Cancelled, Error, Result, State};
 
-/// The letters of all that is read here, and of what no format after 4 has.
-const RETIRED_TABLES: &[u8] = b"wW19juEqYJ*lCR&),-[](Q5|^%?_+>G=!";
+/// The letters of all that is read here, and of what no format after 4 has, but for [`progress`].
+const RETIRED_TABLES: &[u8] = b"wW19juEqYJ*lCR&),-[](Q5|^%?+>G=!";
+/// Those of them that are keyed by bundle.
+const BUNDLES_TABLES: &[u8] = b"WqEu9,1j[";
 const CLOCKS_APART_MAX: Duration = Duration::from_secs(10);
 
 #[derive(Deserialize)]
@@ -65,9 +68,18 @@ impl Source {
     }
 }
 
-/// It goes with the retired tables.
+/// The retired table that goes last, since it says how far the conversion has come.
+fn progress<T>() -> Key<T> {
+    Key::of(b"_")
+}
+
 fn last_converted() -> Key<Source> {
-    Key::of(b"_").id(b"converted")
+    progress().id(b"converted")
+}
+
+/// How many of the next bundle's copies are converted.
+fn converted_copies() -> Key<u32> {
+    progress().id(b"copies")
 }
 
 /// What the tables said that were not kept by bundle.
@@ -86,23 +98,41 @@ struct Lists {
 pub(super) struct Gathering(Option<(Lists, Vec<Source>)>);
 
 impl Gathering {
-    /// Converts the next bundles, with about that many copies. Returns whether they were the last.
+    /// Converts that many copies, or deletes that many retired records. Returns whether nothing is left to do.
     pub(super) fn go_on(&mut self, s: &mut Sender, mut copies: usize) -> Result<bool> {
         let last = s.tx.records.find(&last_converted())?;
         let (lists, sources) = match &mut self.0 {
             Some(read) => read,
             unread => unread.insert((read_lists(s)?, read_sources(s, last)?)),
         };
-        for source in &sources[sources.partition_point(|it| Some(*it) <= last)..] {
-            let Some(old) = readable(s.tx.records.find(&source.key()))? else { continue };
-            copies = copies.saturating_sub(old.recipients as usize);
-            convert(s, lists, old)?;
+        let mut first = s.tx.records.find(&converted_copies())?.unwrap_or(0);
+        let (left, mut done) = (&sources[sources.partition_point(|it| Some(*it) <= last)..], None);
+        for source in left {
+            if let Some(old) = readable(s.tx.records.find(&source.key()))? {
+                let end = old.recipients.min(first + copies as u32);
+                convert(s, lists, &old, first..end)?;
+                copies = copies.saturating_sub(end.saturating_sub(first).max(1) as usize);
+                if end < old.recipients {
+                    first = end;
+                    break;
+                }
+            }
+            (first, done) = (0, Some(source));
             if copies == 0 {
-                return s.tx.records.put(&last_converted(), source).map(|()| false);
+                break;
             }
         }
-        RETIRED_TABLES.iter().try_for_each(|letter| s.tx.records.delete(&Key::<()>::of(&[*letter])))?;
-        Ok(true)
+        if !left.is_empty() {
+            done.map_or(Ok(()), |source| s.tx.records.put(&last_converted(), source))?;
+            return s.tx.records.put(&converted_copies(), &first).map(|()| false);
+        }
+        for letter in RETIRED_TABLES {
+            copies = s.tx.records.delete_first(&Key::<()>::of(&[*letter]), copies)?;
+            if copies == 0 {
+                return Ok(false);
+            }
+        }
+        s.tx.records.delete(&progress::<()>()).map(|()| true)
     }
 }
 
@@ -136,8 +166,9 @@ fn take<T: DeserializeOwned>(s: &mut Sender, key: Key<T>) -> Result<Option<T>> {
     found.map(|it| s.tx.records.delete(&key).map(|()| it)).transpose()
 }
 
+/// Each step that converts some of its copies needs it.
 fn of_bundle<T: DeserializeOwned>(s: &mut Sender, letter: &[u8], id: BundleId) -> Result<Option<T>> {
-    take(s, Key::of(letter).id(&id.0))
+    readable(s.tx.records.find(&Key::of(letter).id(&id.0)))
 }
 
 fn of_copy<T: DeserializeOwned>(s: &mut Sender, letter: &[u8], id: CopyId) -> Result<Option<T>> {
@@ -177,7 +208,8 @@ fn read_lists(s: &mut Sender) -> Result<Lists> {
     })
 }
 
-fn convert(s: &mut Sender, lists: &Lists, old: Bundle) -> Result<()> {
+/// The bundle's own record is converted with its last copy.
+fn convert(s: &mut Sender, lists: &Lists, old: &Bundle, copies: Range<u32>) -> Result<()> {
     let id = BundleId(old.body_hash.first_half());
     let mission = of_bundle::<MissionTag>(s, b"W", id)?;
     let mut sent = SentBundle {
@@ -227,8 +259,7 @@ fn convert(s: &mut Sender, lists: &Lists, old: Bundle) -> Result<()> {
         let first = old.queued_after.min(old.expires_at.before(VALIDITY_MAX + CLOCKS_APART_MAX));
         (sent.dates.queued_after, sent.dates.signed_at, sent.dates.is_repeat) = (first, first, true);
     }
-    let mut names = BTreeSet::new();
-    for id in (0..old.recipients).map(|index| CopyId { bundle: id, index }) {
+    for id in copies.clone().map(|index| CopyId { bundle: id, index }) {
         let Some((name, state)) = of_copy::<(String, State)>(s, b"a", id)? else { continue };
         let mut copy = SentCopy::new(&name, state, lists.stages.get(&id).copied().unwrap_or(Stage::Settled));
         let refusal = of_copy::<Cancelled>(s, b"R", id)?.map_or(TakeBack::No, TakeBack::Refused);
@@ -246,11 +277,14 @@ fn convert(s: &mut Sender, lists: &Lists, old: Bundle) -> Result<()> {
             s.tx.records.delete(&line.number(old.number).number(id.index))?;
         }
         add_copy(s, &sent, id, &copy)?;
-        names.insert(name_key(&name).into_owned());
+    }
+    if copies.end < old.recipients {
+        return Ok(());
     }
     if let Some(filter) = of_bundle::<Vec<u8>>(s, b"[", id)? {
-        add_absentees(s, &mut sent, names, &filter)?;
+        add_absentees(s, &mut sent, &filter)?;
     }
+    BUNDLES_TABLES.iter().try_for_each(|letter| s.tx.records.delete(&Key::<()>::of(&[*letter]).id(&id.0)))?;
     s.tx.records.put(&records::sent_bundles().id(&id.0), &sent)?;
     if sent.joiners == Joiners::Marking {
         set_joiners(s, sent, Joiners::Marking)?;
@@ -260,13 +294,12 @@ fn convert(s: &mut Sender, lists: &Lists, old: Bundle) -> Result<()> {
 
 /// A repeated order kept a Bloom filter of the first attempt's recipients. Each who passes it gets a copy, which is there
 /// only to be cancelled.
-fn add_absentees(
-    s: &mut Sender,
-    sent: &mut SentBundle,
-    mut known: BTreeSet<String>,
-    filter: &[u8],
-) -> Result<()> {
-    let (directory, bundle) = (s.directory, sent.id());
+fn add_absentees(s: &mut Sender, sent: &mut SentBundle, filter: &[u8]) -> Result<()> {
+    let (directory, bundle, mut known) = (s.directory, sent.id(), BTreeSet::new());
+    for index in 0..sent.recipients {
+        let copy = readable(s.tx.records.find(&CopyId { bundle, index }.key()))?;
+        known.extend(copy.map(|it| name_key(&it.name).into_owned()));
+    }
     for name in directory.edges().filter_map(|edge| directory.recipient_of(edge.grant)) {
         let hash = s.tx.me.blind(&format!("recipient\0{bundle}\0{}", name_key(name))).0;
         let mut bits = hash[8..16].chunks(2).map(|it| usize::from(u16::from_be_bytes([it[0], it[1]])));

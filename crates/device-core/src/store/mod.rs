@@ -63,6 +63,14 @@ pub trait Store: Send {
     /// Deletes the keys in `from..to`.
     fn delete(&mut self, from: &[u8], to: &[u8]) -> Result<()>;
 
+    /// Deletes the first `count` keys in `from..to`, or more. Returns what is left of `count`, which is 0 if any key is.
+    fn delete_first(&mut self, from: &[u8], to: &[u8], count: usize) -> Result<usize> {
+        self.delete(from, to).map(|()| count)
+    }
+
+    /// For between the transactions that convert an earlier release's records, which need room before they free some.
+    fn make_room_to_convert(&mut self) {}
+
     /// How many bytes of values the open transaction can still add, and leave room to delete them again.
     fn room(&mut self) -> Result<u64> {
         Ok(u64::MAX)

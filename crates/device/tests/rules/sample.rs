@@ -221,7 +221,7 @@ impl Store for Cramped {
     fn commit(&mut self) -> Result<()> {
         match self.writes {
             0 => self.store.commit(),
-            10.. => Err(Error::DiskFull),
+            7.. => Err(Error::DiskFull),
             _ if std::mem::replace(&mut self.has_committed, true) => Err(Error::Closed),
             _ => self.store.commit(),
         }
@@ -246,6 +246,10 @@ impl Store for Cramped {
 
     fn delete(&mut self, from: &[u8], to: &[u8]) -> Result<()> {
         self.store.delete(from, to)
+    }
+
+    fn delete_first(&mut self, from: &[u8], to: &[u8], count: usize) -> Result<usize> {
+        self.store.delete_first(from, to, count).inspect(|left| self.writes += count - left)
     }
 }
 
