@@ -10,4 +10,4 @@
 
 **Test.** `test_whole_twin_of_a_lost_log_is_erased.py`.
 
-**Cost.** None measured. By the code, a log with no readable salt left, or one that was deleted, is still not restored: nothing then tells its twin from a stale one.
+**Cost.** None measured. A log with no readable salt left, or one that was deleted, was not restored until [phone-190](phone-190-kill-and-a-damaged-log.md).

@@ -6,6 +6,7 @@ mod disk;
 mod first_page;
 mod guard;
 mod log;
+mod log_format;
 mod log_twin;
 mod salvage;
 mod side_files;

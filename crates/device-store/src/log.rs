@@ -1,9 +1,11 @@
 //! SQLite's log, which holds a write only while that is being committed.
 //!
-//! SQLite takes a damaged frame for the log's end, and drops all later commits with their spares. So a commit
-//! returns once it is in the store's file, or else in a [twin](super::log_twin), and none
-//! begins before the log is erased.
+//! SQLite takes a damaged frame for the log's end, and drops all later commits with their spares. So the log gets a
+//! [twin](super::log_twin) before it is copied. A commit returns once it is in the store's file, or else in that twin,
+//! and none begins before the log is erased.
 
+use std::cell::OnceCell;
+use std::cmp::Ordering;
 use std::fs::{File, OpenOptions};
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -14,22 +16,37 @@ use postern_device_core::store::BUSY_TIME_MAX;
 use rusqlite::Connection;
 
 use super::disk::{followed_by, is_lost_block};
-use super::log_twin;
+use super::log_format::{self, Sound};
+use super::log_twin::{self, Twin};
 use super::wipe::fill_with_zeros;
 use crate::{Error, Result, failure};
 
 const BUSY_PAUSE: Duration = Duration::from_millis(1);
-/// For a reader that came during a commit, before the log gets a twin.
+/// For a reader that came during a commit, before the twin has to do.
 const READER_WAIT: Duration = Duration::from_secs(1);
 /// From this format on, nothing that is only in the log has been confirmed.
 const FIRST_VERSION_TO_EMPTY: u32 = 5;
 /// Of `user_version`, in the file's header.
 const VERSION_OFFSET: u64 = 60;
 
-pub(super) struct Log(PathBuf);
+/// In the header of the log's index: its count of frames, and the header's second copy.
+/// See <https://sqlite.org/walformat.html#the_wal_index_header>.
+const INDEXED_FRAMES_OFFSET: u64 = 16;
+const SECOND_HEADER: std::ops::Range<usize> = 48..96;
 
-#[derive(Clone, Copy, PartialEq)]
+pub(super) struct Log {
+    path: PathBuf,
+    store_path: PathBuf,
+    /// These stay open, since closing a file ends the locks that another SQLite in this process has on it.
+    store: OnceCell<File>,
+    index: OnceCell<File>,
+}
+
+/// How far a log's commits have got.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum Moved {
+    Nowhere,
+    Twinned,
     /// The store's file has all its frames.
     Copied,
     Erased,
@@ -37,30 +54,32 @@ enum Moved {
 
 impl Log {
     pub(super) fn beside(store: &Path) -> io::Result<Self> {
-        Ok(Self(followed_by(&store.canonicalize()?, "-wal")))
+        let (store_path, (store, index)) = (store.canonicalize()?, Default::default());
+        Ok(Self { path: followed_by(&store_path, "-wal"), store_path, store, index })
     }
 
     pub(super) fn exists(&self) -> bool {
-        self.0.exists()
+        self.path.exists()
     }
 
     fn has_frames(&self) -> bool {
-        self.0.metadata().is_ok_and(|log| log.len() > 0)
+        self.path.metadata().is_ok_and(|log| log.len() > 0)
     }
 
     /// Starts a transaction that writes. One that a kill has cut short is finished or dropped first.
     pub(super) fn begin(&self, connection: &mut Connection, patience: Duration) -> Result<()> {
         while_busy(connection, patience, |connection| {
             let run = |statement| connection.prepare_cached(statement)?.execute([]).map(drop);
+            if log_twin::is_in_force(&self.path) {
+                self.reach(Moved::Copied, connection)?;
+            }
             loop {
                 run("BEGIN IMMEDIATE").map_err(failure)?;
                 if !self.has_frames() {
-                    // It does no harm to the next log, and the next transaction tries again.
-                    log_twin::erase(&self.0).ok();
                     return Ok(());
                 }
                 run("ROLLBACK").map_err(failure)?;
-                self.move_into_file(connection, Moved::Erased)?;
+                self.reach(Moved::Erased, connection)?;
             }
         })
     }
@@ -70,62 +89,123 @@ impl Log {
     pub(super) fn end(&self, connection: &mut Connection) -> Result<()> {
         let start = Instant::now();
         while_busy(connection, BUSY_TIME_MAX, |connection| {
-            match self.move_into_file(connection, Moved::Copied) {
-                Err(Error::Busy) if start.elapsed() >= READER_WAIT => self.make_twin(connection),
-                moved => moved,
-            }
+            self.reach(if start.elapsed() < READER_WAIT { Moved::Copied } else { Moved::Twinned }, connection)
         })
     }
 
-    fn make_twin(&self, connection: &Connection) -> Result<()> {
-        connection.execute_batch("BEGIN IMMEDIATE").map_err(failure)?;
-        let made = log_twin::make(&self.0);
-        connection.execute_batch("ROLLBACK").map_err(failure)?;
-        Ok(made?)
-    }
-
-    pub(super) fn empty(&self, connection: &mut Connection, patience: Duration) -> Result<()> {
-        self.move_until(Moved::Erased, connection, patience)
-    }
-
     /// Whoever begins to write next does the same, so a busy log may be empty already.
-    fn move_until(&self, goal: Moved, connection: &mut Connection, patience: Duration) -> Result<()> {
-        while_busy(connection, patience, |connection| self.move_into_file(connection, goal))
+    pub(super) fn empty(&self, connection: &mut Connection, patience: Duration) -> Result<()> {
+        while_busy(connection, patience, |connection| self.reach(Moved::Erased, connection))
     }
 
-    fn move_into_file(&self, connection: &Connection, goal: Moved) -> Result<()> {
-        if self.has_frames() {
-            log_twin::with_mended(&self.0, || checkpoint(connection, goal))
-        } else {
-            Ok(())
+    /// For after [`Self::empty`]. The zeros of a void twin may not be on the disk yet.
+    pub(super) fn erase_twin(&self) -> Result<()> {
+        if log_twin::exists(&self.path)
+            && let Some(twin) = self.twin()?
+        {
+            if log_twin::is_in_force(&self.path) {
+                return Err(Error::Busy);
+            }
+            twin.erase()?;
         }
+        Ok(())
+    }
+
+    fn reach(&self, goal: Moved, connection: &Connection) -> Result<()> {
+        if self.move_into_file(connection)? >= goal { Ok(()) } else { Err(Error::Busy) }
+    }
+
+    /// Goes as far as it can.
+    fn move_into_file(&self, connection: &Connection) -> Result<Moved> {
+        if !self.has_frames() && !log_twin::is_in_force(&self.path) {
+            return Ok(Moved::Erased);
+        }
+        let Some(twin) = self.twin()? else { return checkpoint(connection) };
+        let is_twinned = self.bring_up(&twin, connection)?;
+        let moved = match checkpoint(connection) {
+            Err(Error::DiskFull) if is_twinned && twin.erase().is_ok() => checkpoint(connection)?,
+            Ok(Moved::Nowhere) if is_twinned => Moved::Twinned,
+            moved => moved?,
+        };
+        if moved >= Moved::Copied {
+            // It does no harm to the next log, and the next transaction tries again.
+            twin.make_void().ok();
+        }
+        Ok(moved)
+    }
+
+    /// Makes the log, its index and its twin agree. Returns whether the twin has every commit.
+    fn bring_up(&self, twin: &Twin, connection: &Connection) -> Result<bool> {
+        let twinned_bytes = twin.mend()?;
+        // In this order, since a commit is in the log before it is in the index.
+        let (indexed, sound) = (self.indexed_frames()?, Sound::of_file(&self.path));
+        let Some(pages) = sound.committed_pages.get(..indexed) else {
+            return self.drop_index(connection).and(Err(Error::Busy));
+        };
+        Ok(match twinned_bytes.cmp(&log_format::bytes_of(indexed)) {
+            Ordering::Greater => return self.drop_index(connection).and(Err(Error::Busy)),
+            Ordering::Equal => true,
+            Ordering::Less if pages.is_empty() => false,
+            // Writes that free room must go on without one.
+            Ordering::Less => twin.make(pages).inspect_err(|_| _ = twin.erase()).is_ok(),
+        })
+    }
+
+    fn twin(&self) -> Result<Option<Twin<'_>>> {
+        Twin::take(&self.path, kept_open(&self.store, || File::open(&self.store_path))?)
+    }
+
+    fn index(&self) -> io::Result<&File> {
+        let path = followed_by(&self.store_path, "-shm");
+        kept_open(&self.index, || OpenOptions::new().read(true).write(true).open(path))
+    }
+
+    fn indexed_frames(&self) -> io::Result<usize> {
+        let mut count = [0; 4];
+        self.index()?.read_exact_at(&mut count, INDEXED_FRAMES_OFFSET)?;
+        Ok(u32::from_ne_bytes(count) as usize)
+    }
+
+    /// While any process has the store open, SQLite believes the index and checks no frame. It reads the log anew once
+    /// the two copies of the index's header differ.
+    fn drop_index(&self, connection: &Connection) -> Result<()> {
+        connection.execute_batch("BEGIN IMMEDIATE").map_err(failure)?;
+        let zeros = vec![0; SECOND_HEADER.len()];
+        let dropped = self.index().and_then(|index| index.write_all_at(&zeros, SECOND_HEADER.start as u64));
+        connection.execute_batch("ROLLBACK; PRAGMA user_version").map_err(failure)?;
+        Ok(dropped?)
     }
 
     /// For before SQLite reads it at a start. If another process is at the same work, that does.
     pub(super) fn mend(&self) {
-        log_twin::with_mended(&self.0, || Ok(())).ok();
+        if log_twin::is_in_force(&self.path)
+            && let Ok(Some(twin)) = self.twin()
+        {
+            twin.mend().ok();
+        }
     }
 
     /// Erases a log that the disk cannot read, unless an earlier release has left it. Returns whether it did.
     /// What its twin has is kept.
-    pub(super) fn drop_if_unreadable(&self, store: &Path) -> Result<bool> {
-        log_twin::with_mended(&self.0, || Ok(self.drop_if_still_unreadable(store)?))
-    }
-
-    fn drop_if_still_unreadable(&self, store: &Path) -> io::Result<bool> {
+    pub(super) fn drop_if_unreadable(&self) -> Result<bool> {
+        let twin = if log_twin::exists(&self.path) { self.twin()? } else { None };
         let mut version = [0; 4];
-        File::open(store)?.read_exact_at(&mut version, VERSION_OFFSET)?;
-        let log = OpenOptions::new().read(true).write(true).open(&self.0)?;
+        File::open(&self.store_path)?.read_exact_at(&mut version, VERSION_OFFSET)?;
+        let log = OpenOptions::new().read(true).write(true).open(&self.path)?;
         let mut pages = (0..log.metadata()?.len()).step_by(super::disk::PAGE_BYTES);
         let is_unreadable =
             pages.any(|at| log.read_at(&mut [0], at).is_err_and(|error| is_lost_block(&error)));
         if !is_unreadable || u32::from_be_bytes(version) < FIRST_VERSION_TO_EMPTY {
             return Ok(false);
         }
-        log_twin::replace(&self.0)?;
+        twin.as_ref().map_or(Ok(()), Twin::replace_log)?;
         fill_with_zeros(&log).ok();
-        log.set_len(0).map(|()| true)
+        Ok(log.set_len(0).map(|()| true)?)
     }
+}
+
+fn kept_open(file: &OnceCell<File>, open: impl FnOnce() -> io::Result<File>) -> io::Result<&File> {
+    file.get().map_or_else(|| open().map(|opened| file.get_or_init(|| opened)), Ok)
 }
 
 /// For before a commit, which could not leave the log while another connection reads what it replaces.
@@ -135,17 +215,16 @@ pub(super) fn await_readers(connection: &mut Connection, patience: Duration) -> 
     })
 }
 
-/// Goes as far as it can, and is busy if that is short of the goal.
-fn checkpoint(connection: &Connection, goal: Moved) -> Result<()> {
+fn checkpoint(connection: &Connection) -> Result<Moved> {
     let mut checkpoint = connection.prepare_cached("PRAGMA wal_checkpoint(TRUNCATE)").map_err(failure)?;
     // Both counts are -1 while another connection is at the same work.
     let (is_busy, frames, copied): (bool, i64, i64) =
         checkpoint.query_row([], |row| row.try_into()).map_err(failure)?;
-    if !is_busy || goal == Moved::Copied && frames >= 0 && copied == frames {
-        Ok(())
-    } else {
-        Err(Error::Busy)
-    }
+    Ok(match is_busy {
+        false => Moved::Erased,
+        true if frames >= 0 && copied == frames => Moved::Copied,
+        true => Moved::Nowhere,
+    })
 }
 
 /// SQLite's own handler sleeps for up to 100 ms, and so starves behind a process that writes often.
@@ -190,7 +269,7 @@ mod tests {
         writer.execute_batch("INSERT INTO orders VALUES (randomblob(20000)); COMMIT").unwrap();
         log.end(&mut writer).unwrap();
 
-        let frames = fs::read(&log.0).unwrap();
+        let frames = fs::read(&log.path).unwrap();
         assert!(!frames.is_empty());
         for lost in 0..frames.len().div_ceil(4_096) {
             let (killed, mut damaged) = (tempfile::tempdir().unwrap(), frames.clone());
@@ -207,12 +286,12 @@ mod tests {
         let twin = fs::read(folder.path().join("db-wal.twin")).unwrap();
         drop(reader);
         log.begin(&mut writer, BUSY_TIME_MAX).unwrap();
-        assert!(!folder.path().join("db-wal.twin").exists());
+        assert!(!log_twin::is_in_force(&log.path));
         writer.execute_batch("INSERT INTO orders VALUES (randomblob(20000)); COMMIT").unwrap();
         // As a power cut may bring it back.
         fs::write(folder.path().join("db-wal.twin"), twin).unwrap();
-        let later = fs::read(&log.0).unwrap();
+        let later = fs::read(&log.path).unwrap();
         log.mend();
-        assert!(fs::read(&log.0).unwrap() == later);
+        assert!(fs::read(&log.path).unwrap() == later);
     }
 }

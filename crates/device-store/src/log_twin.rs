@@ -1,102 +1,201 @@
-//! A second copy of SQLite's log, for a commit that a reader keeps out of the store's file.
+//! A second copy of SQLite's log, from before its first page is copied to the store's file until after its last.
 //!
-//! Such a commit cannot be taken back. With a twin it outlasts damage to the log, so its call can return.
+//! Only the log can finish that copying, and a commit cannot be taken back. With a twin it outlasts the loss of the log.
+//! A twin also says what those pages held before, and so is applied to no other file, such as a restored backup.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, OpenOptions};
-use std::io::{self, Write};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use aws_lc_rs::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
+use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi};
 use rustix::fs::{FlockOperation, flock};
 
 use super::disk::{OWNER_ONLY, PAGE_BYTES, folder, followed_by, remove};
-use super::wipe::fill_with_zeros;
+use super::log_format::{self, Sound};
+use super::wipe::{fill_with_zeros, fill_with_zeros_unsynced};
 use crate::{Error, Result};
 
-/// See <https://sqlite.org/fileformat2.html#wal_file_format>.
-const HEADER_BYTES: usize = 32;
-const FRAME_BYTES: usize = 24 + PAGE_BYTES;
-const SALT_IN_HEADER: usize = 16;
-const SALT_IN_FRAME: usize = 8;
-const SALT_BYTES: usize = 8;
+/// The checksum of the rest, the length of the log, and that of the [`Before`] behind it. Zeros in a twin that is void.
+type Head = [[u8; 8]; 3];
+const HEAD_BYTES: usize = size_of::<Head>();
+/// A power cut can tear a page between two of these.
+const SECTOR_BYTES: usize = 512;
+/// A void twin up to this size stays until the next scrub, which spares each commit two syncs.
+const REUSED_BYTES_MAX: u64 = 128 << 10;
+const COPIED_BYTES: usize = 256 << 10;
+
+type SectorSums = [u32; PAGE_BYTES / SECTOR_BYTES];
+/// What the store's file had in its first page and in the log's, by their numbers.
+type Before = BTreeMap<u32, SectorSums>;
+
+/// Whoever has this is the only one to mend, copy or erase the log.
+pub(super) struct Twin<'a> {
+    file: File,
+    log: &'a Path,
+    store: &'a File,
+}
+
+/// What a twin has that is whole, and is of the store's file.
+struct Kept {
+    log: Vec<u8>,
+    /// The file has all of it.
+    is_copied: bool,
+}
 
 fn path_of(log: &Path) -> PathBuf {
     followed_by(log, ".twin")
 }
 
-/// For whoever holds the write lock, so that the log stays as it is.
-pub(super) fn make(log: &Path) -> io::Result<()> {
-    let frames = fs::read(log)?;
-    let mut twin =
-        OpenOptions::new().write(true).create(true).truncate(false).mode(OWNER_ONLY).open(path_of(log))?;
-    twin.write_all(digest(&SHA256, &frames).as_ref())?;
-    twin.write_all(&frames)?;
-    twin.set_len((SHA256_OUTPUT_LEN + frames.len()) as u64)?;
-    twin.sync_all()?;
-    File::open(folder(log))?.sync_all()
+pub(super) fn exists(log: &Path) -> bool {
+    path_of(log).exists()
 }
 
-/// For work that reads or erases the log. It is mended first, if it has a twin.
-pub(super) fn with_mended<T>(log: &Path, work: impl FnOnce() -> Result<T>) -> Result<T> {
-    let Ok(turn) = File::open(path_of(log)) else { return work() };
-    // The zeros of another process's erasure would pass for damage.
-    flock(&turn, FlockOperation::NonBlockingLockExclusive).map_err(|_| Error::Busy)?;
-    // It may be the twin that the disk has lost.
-    mend(log).ok();
-    work()
+/// Whether there is one that is not void.
+pub(super) fn is_in_force(log: &Path) -> bool {
+    File::open(path_of(log)).is_ok_and(|twin| head(&twin).is_some())
 }
 
-/// Puts back the blocks that the log has lost.
-fn mend(log: &Path) -> io::Result<()> {
-    let Some(frames) = read(log) else { return Ok(()) };
-    let log = OpenOptions::new().read(true).write(true).open(log)?;
-    for (at, block) in (0..).step_by(PAGE_BYTES).zip(frames.chunks(PAGE_BYTES)) {
-        if !has(&log, at, block) {
-            if !is_same_log(&log, &frames) {
-                break;
-            }
-            log.write_all_at(block, at as u64)?;
-        }
+fn head(twin: &File) -> Option<[u64; 3]> {
+    let mut head = Head::default();
+    twin.read_exact_at(head.as_flattened_mut(), 0).ok()?;
+    (head != Head::default()).then(|| head.map(u64::from_le_bytes))
+}
+
+impl<'a> Twin<'a> {
+    /// `None` if there can be none, as on a full disk.
+    pub(super) fn take(log: &'a Path, store: &'a File) -> Result<Option<Self>> {
+        let mut options = OpenOptions::new();
+        options.read(true).write(true).create(true).truncate(false).mode(OWNER_ONLY);
+        options.custom_flags(rustix::fs::OFlags::NOFOLLOW.bits().cast_signed());
+        let Ok(file) = options.open(path_of(log)) else { return Ok(None) };
+        flock(&file, FlockOperation::NonBlockingLockExclusive).map_err(|_| Error::Busy)?;
+        let twin = Self { file, log, store };
+        // Its last holder may have removed it.
+        if twin.file.metadata()?.nlink() == 0 { Err(Error::Busy) } else { Ok(Some(twin)) }
     }
-    Ok(())
+
+    /// Puts back what the log has lost. Returns how many bytes of the log the twin has.
+    pub(super) fn mend(&self) -> io::Result<usize> {
+        let Some(frames) = self.of_this_log() else { return Ok(0) };
+        let mut options = OpenOptions::new();
+        let log =
+            options.read(true).write(true).create(true).truncate(false).mode(OWNER_ONLY).open(self.log)?;
+        for (at, block) in (0..).step_by(PAGE_BYTES).zip(frames.chunks(PAGE_BYTES)) {
+            if !has(&log, at, block) {
+                log.write_all_at(block, at as u64)?;
+            }
+        }
+        Ok(frames.len())
+    }
+
+    /// For a log with a block that no write mends. A new file takes its name.
+    pub(super) fn replace_log(&self) -> io::Result<()> {
+        let Some(frames) = self.of_this_log() else { return Ok(()) };
+        let draft = followed_by(self.log, ".draft");
+        let mut file =
+            OpenOptions::new().write(true).create(true).truncate(true).mode(OWNER_ONLY).open(&draft)?;
+        file.write_all(&frames)?;
+        file.sync_all()?;
+        fs::rename(draft, self.log)?;
+        File::open(folder(self.log))?.sync_all()
+    }
+
+    /// Copies the log's first frames, which have these pages.
+    pub(super) fn make(&self, pages: &[u32]) -> io::Result<()> {
+        let (is_new, log_bytes) = (self.file.metadata()?.len() == 0, log_format::bytes_of(pages.len()));
+        let numbers = BTreeSet::from_iter(pages.iter().copied().chain([1])).into_iter();
+        let before =
+            Before::from_iter(numbers.map(|page| (page, self.sums_in_store(page).unwrap_or_default())));
+        let before = postcard::to_stdvec(&before).expect("a map has a known length");
+        let mut body = File::open(self.log)?.take(log_bytes as u64).chain(&before[..]);
+        let (mut digest, mut at) = (Digest::new(CrcAlgorithm::Crc64Nvme), HEAD_BYTES as u64);
+        let mut part = vec![0; COPIED_BYTES.min(log_bytes)];
+        while let bytes @ 1.. = body.read(&mut part)? {
+            digest.update(&part[..bytes]);
+            self.file.write_all_at(&part[..bytes], at)?;
+            at += bytes as u64;
+        }
+        let head: Head = [digest.finalize(), log_bytes as u64, before.len() as u64].map(u64::to_le_bytes);
+        self.file.write_all_at(head.as_flattened(), 0)?;
+        self.file.sync_data()?;
+        if is_new { File::open(folder(self.log))?.sync_all() } else { Ok(()) }
+    }
+
+    /// For once the store's file has all of the log. If a power cut brings the twin back, that does no harm.
+    pub(super) fn make_void(self) -> io::Result<()> {
+        let is_reused = (1..=REUSED_BYTES_MAX).contains(&self.file.metadata()?.len());
+        if is_reused && fill_with_zeros_unsynced(&self.file).is_ok() { Ok(()) } else { self.erase() }
+    }
+
+    pub(super) fn erase(&self) -> io::Result<()> {
+        let metadata = self.file.metadata()?;
+        if metadata.len() > 0 {
+            fill_with_zeros(&self.file).ok();
+            // Its room comes back though it stays open.
+            self.file.set_len(0).ok();
+        }
+        if metadata.nlink() > 0 { remove(&path_of(self.log)) } else { Ok(()) }
+    }
+
+    /// Unless another log has taken that one's place, or it was erased since its work is done.
+    fn of_this_log(&self) -> Option<Vec<u8>> {
+        let Kept { log: frames, is_copied } = self.read()?;
+        let has_its_salt = File::open(self.log)
+            .is_ok_and(|log| log_format::salts(frames.len()).any(|at| has(&log, at.start, &frames[at])));
+        ((has_its_salt || !is_copied) && Sound::of_file(self.log).begins(&frames)).then_some(frames)
+    }
+
+    fn read(&self) -> Option<Kept> {
+        let [checksum, log_bytes, before_bytes] = head(&self.file)?;
+        let length = self.file.metadata().ok()?.len();
+        let mut log = vec![0; log_bytes.checked_add(before_bytes).filter(|bytes| *bytes < length)? as usize];
+        self.file.read_exact_at(&mut log, HEAD_BYTES as u64).ok()?;
+        if crc_fast::crc64_nvme(&log) != checksum || log_bytes < log_format::bytes_of(1) as u64 {
+            return None;
+        }
+        let before: Before = postcard::from_bytes(&log.split_off(log_bytes as usize)).ok()?;
+        let mut versions = BTreeMap::from([(1, Vec::new())]);
+        for (number, page) in log_format::pages(&log) {
+            // Another program's SQLite would copy it as it is.
+            let cleaned = postern_sys::without_leftovers(page);
+            versions.entry(number).or_default().extend([page, cleaned.as_deref().unwrap_or(page)].map(sums));
+        }
+        let mut is_copied = true;
+        for (number, versions) in versions {
+            let (before, now) = (before.get(&number)?, self.sums_in_store(number));
+            let is_known =
+                |(at, sum): (usize, &u32)| versions.iter().chain([before]).any(|it| it[at] == *sum);
+            if now.is_some_and(|now| !now.iter().enumerate().all(is_known)) {
+                return None;
+            }
+            is_copied &=
+                versions.last_chunk::<2>().is_none_or(|last| now.is_some_and(|it| last.contains(&it)));
+        }
+        Some(Kept { log, is_copied })
+    }
+
+    /// What is beyond the file's end counts as zeros. `None` if the disk cannot read it.
+    fn sums_in_store(&self, number: u32) -> Option<SectorSums> {
+        let mut page = [0; PAGE_BYTES];
+        self.store.read_at(&mut page, u64::from(number.checked_sub(1)?) * PAGE_BYTES as u64).ok()?;
+        Some(sums(&page))
+    }
 }
 
-/// For a log with a block that no write mends. If it has a twin, a new file takes its name.
-pub(super) fn replace(log: &Path) -> io::Result<()> {
-    let unreadable = File::open(log)?;
-    let Some(frames) = read(log).filter(|frames| is_same_log(&unreadable, frames)) else { return Ok(()) };
-    let draft = followed_by(log, ".draft");
-    let mut file =
-        OpenOptions::new().write(true).create(true).truncate(true).mode(OWNER_ONLY).open(&draft)?;
-    file.write_all(&frames)?;
-    file.sync_all()?;
-    fs::rename(draft, log)?;
-    File::open(folder(log))?.sync_all()
+/// A child that was forked meanwhile would otherwise keep the lock.
+impl Drop for Twin<'_> {
+    fn drop(&mut self) {
+        flock(&self.file, FlockOperation::Unlock).ok();
+    }
 }
 
-/// The twin's frames, if it is whole.
-fn read(log: &Path) -> Option<Vec<u8>> {
-    let twin = fs::read(path_of(log)).ok()?;
-    let (sum, frames) = twin.split_at_checked(SHA256_OUTPUT_LEN)?;
-    (digest(&SHA256, frames).as_ref() == sum).then(|| frames.to_vec())
-}
-
-/// A later log has another salt.
-fn is_same_log(log: &File, frames: &[u8]) -> bool {
-    let in_frames = (HEADER_BYTES + SALT_IN_FRAME..frames.len()).step_by(FRAME_BYTES);
-    let mut salts = in_frames.chain([SALT_IN_HEADER]);
-    salts.any(|at| frames.get(at..at + SALT_BYTES).is_some_and(|salt| has(log, at, salt)))
+fn sums(page: &[u8]) -> SectorSums {
+    std::array::from_fn(|sector| crc32_iscsi(&page[sector * SECTOR_BYTES..][..SECTOR_BYTES]))
 }
 
 fn has(log: &File, at: usize, expected: &[u8]) -> bool {
     let mut found = vec![0; expected.len()];
     log.read_exact_at(&mut found, at as u64).is_ok() && found == expected
-}
-
-/// For whoever holds the write lock and finds the log empty.
-pub(super) fn erase(log: &Path) -> io::Result<()> {
-    let Ok(twin) = OpenOptions::new().write(true).open(path_of(log)) else { return Ok(()) };
-    fill_with_zeros(&twin).ok();
-    remove(&path_of(log))
 }

@@ -136,7 +136,7 @@ impl Table {
         let log = Log::beside(path)?;
         log.mend();
         let mut connection = match connect(path, &disk) {
-            Err(Error::Io(_)) if log.drop_if_unreadable(path).unwrap_or(false) => connect(path, &disk),
+            Err(Error::Io(_)) if log.drop_if_unreadable().unwrap_or(false) => connect(path, &disk),
             Err(Error::Damaged(_)) if replace_first_page(path, &disk, cipher.as_ref())? => {
                 connect(path, &disk)
             }
@@ -159,8 +159,8 @@ impl Table {
             .map_err(failure)?;
         // A process that died before its sync leaves a commit that SQLite recovers but does not sync. A receipt
         // must not rest on it, and a checkpoint syncs the log first.
-        match connection.execute_batch("PRAGMA wal_checkpoint(PASSIVE)").map_err(failure) {
-            Ok(()) | Err(Error::DiskFull) => {}
+        match log.empty(&mut connection, Duration::ZERO) {
+            Ok(()) | Err(Error::DiskFull | Error::Busy) => {}
             Err(error) => return Err(error),
         }
         connection.query_row("PRAGMA user_version", [], |_| Ok(())).map_err(failure)?;
@@ -901,7 +901,7 @@ impl Table {
             && self.disk.free_bytes().is_ok_and(|bytes| bytes >= AMPLE_BYTES);
         let is_clean = (!self.owes_shrinking && self.shrink().is_ok())
             & (self.empty_log().is_ok() && self.remove_unused_side_files().is_ok());
-        is_clean && self.disk.renew_reserve().is_ok()
+        is_clean & self.log.erase_twin().is_ok() && self.disk.renew_reserve().is_ok()
     }
 }
 
@@ -916,6 +916,7 @@ impl Drop for Table {
             return;
         }
         if !self.is_prepared {
+            self.log.erase_twin().ok();
             return;
         }
         // Those of other processes too, as one that was killed cannot take in its own.
@@ -931,6 +932,7 @@ impl Drop for Table {
             self.bytes_since_scrub = 0;
             self.scrub();
         }
+        self.log.erase_twin().ok();
     }
 }
 

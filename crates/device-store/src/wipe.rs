@@ -111,7 +111,11 @@ fn write_to(path: &Path, work: impl FnOnce(&File) -> io::Result<()>) -> io::Resu
 }
 
 pub(super) fn fill_with_zeros(file: &File) -> io::Result<()> {
-    write_pages(file, &ZEROS, 0..u64::MAX).and(file.sync_data())
+    fill_with_zeros_unsynced(file).and(file.sync_data())
+}
+
+pub(super) fn fill_with_zeros_unsynced(file: &File) -> io::Result<()> {
+    write_pages(file, &ZEROS, 0..u64::MAX)
 }
 
 /// Writes `page` over each of the file's pages in `range`, also behind one that fails.

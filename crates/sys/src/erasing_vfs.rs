@@ -191,9 +191,11 @@ unsafe extern "C" fn write_page(
     }
 }
 
-/// `None` unless it is a table's leaf with leftovers. No other page of a file under 800 GB starts as those do:
+/// A page as the database gets it. `None` unless it is a table's leaf with leftovers.
+///
+/// No other page of a file under 800 GB starts as those do:
 /// see <https://sqlite.org/fileformat2.html#b_tree_pages>.
-fn without_leftovers(page: &[u8]) -> Option<Vec<u8>> {
+pub fn without_leftovers(page: &[u8]) -> Option<Vec<u8>> {
     const TABLE_LEAF: u8 = 13;
     let header @ &[TABLE_LEAF, ..] = page.first_chunk::<8>()? else { return None };
     let number = |at: usize| usize::from(u16::from_be_bytes([header[at], header[at + 1]]));

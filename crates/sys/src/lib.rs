@@ -29,7 +29,9 @@ mod writeback;
 
 pub use boot::boot_id;
 #[cfg(feature = "sqlite")]
-pub use erasing_vfs::{REQUIRE_NO_READERS, erasing_vfs, sqlite_syncs, with_unreadable_pages_as_zeros};
+pub use erasing_vfs::{
+    REQUIRE_NO_READERS, erasing_vfs, sqlite_syncs, with_unreadable_pages_as_zeros, without_leftovers,
+};
 pub use folder::create_folder;
 #[cfg(target_os = "linux")]
 pub use kill_timer::KillTimer;

@@ -186,25 +186,126 @@ fn a_commit_is_in_the_file_when_it_returns() {
     }
 }
 
-/// A kill comes while the log's pages are being copied to the file, and the disk then loses the log.
+const WRITTEN_KEYS: [&[u8]; 6] = [b"a", b"b", b"c", b"d", b"e", b"f"];
+
+fn write_all_keys(store: &mut Box<dyn Store>, value: u8) {
+    store.begin().unwrap();
+    WRITTEN_KEYS.iter().for_each(|key| store.put(key, vec![value; 3_000]).unwrap());
+    store.commit().unwrap();
+}
+
+/// The one value that all keys have.
+fn written_value(store: &mut Box<dyn Store>) -> u8 {
+    store.begin().unwrap();
+    let values = WRITTEN_KEYS.map(|key| store.get(key).unwrap().unwrap());
+    store.roll_back();
+    let first = values[0][0];
+    assert!(values.iter().all(|it| it[..] == [first; 3_000]), "a part of the write has stayed");
+    first
+}
+
+/// Keeps every process from copying the log, with the lock that SQLite takes for that.
+fn hold_up_copying(folder: &Path) -> postern_sys::LockFile {
+    let mut options = std::fs::OpenOptions::new();
+    let index = postern_sys::LockFile::open(options.read(true).write(true), &folder.join("db-shm")).unwrap();
+    assert!(index.try_set(121..122, postern_sys::Lock::Exclusive).unwrap());
+    index
+}
+
+/// The folder as a kill leaves it just before a write of 2 is copied from the log, and the file once that is done.
+fn killed_before_copying() -> (tempfile::TempDir, Vec<u8>) {
+    let folder = tempfile::tempdir().unwrap();
+    let mut store = open(folder.path(), None).unwrap();
+    write_all_keys(&mut store, 1);
+    let held = hold_up_copying(folder.path());
+    write_all_keys(&mut store, 2);
+    let before = killed(folder.path());
+    drop((held, store));
+    (before, std::fs::read(folder.path().join("db")).unwrap())
+}
+
+/// phone-190. A kill comes while the log's pages are being copied to the file, and the disk then loses the log.
 #[test]
-#[should_panic(expected = "a part of the write has stayed")]
 fn a_write_is_whole_or_gone_after_a_kill_and_the_loss_of_the_log() {
-    let (folder, keys) = (tempfile::tempdir().unwrap(), [b"a", b"b", b"c", b"d", b"e", b"f"]);
+    let (folder, after) = killed_before_copying();
+    let before = std::fs::read(folder.path().join("db")).unwrap();
+    for copied in (0..before.len().min(after.len())).step_by(PAGE_BYTES + 512) {
+        for mishap in MISHAPS {
+            let killed = killed(folder.path());
+            std::fs::write(killed.path().join("db"), [&after[..copied], &before[copied..]].concat()).unwrap();
+            mishap(&killed.path().join("db-wal"));
+            assert_eq!(written_value(&mut open(killed.path(), None).unwrap()), 2);
+        }
+    }
+}
+
+/// A folder of that name stands for a disk that has room for the write, and none for the twin.
+#[test]
+#[should_panic(expected = "phone-560")]
+fn a_write_is_whole_or_gone_also_where_its_log_can_have_no_twin() {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::create_dir(folder.path().join("db-wal.twin")).unwrap();
     let [before, after] = [1, 2].map(|value| {
-        let mut store = open(folder.path(), None).unwrap();
-        store.begin().unwrap();
-        keys.iter().for_each(|key| store.put(*key, vec![value; 3_000]).unwrap());
-        store.commit().unwrap();
+        write_all_keys(&mut open(folder.path(), None).unwrap(), value);
         std::fs::read(folder.path().join("db")).unwrap()
     });
-    for copied in (0..before.len().min(after.len())).step_by(4_096) {
+    for copied in (0..before.len().min(after.len())).step_by(PAGE_BYTES) {
         let killed = tempfile::tempdir().unwrap();
         std::fs::write(killed.path().join("db"), [&after[..copied], &before[copied..]].concat()).unwrap();
         let Ok(mut store) = open(killed.path(), None) else { continue };
-        let values = Vec::from_iter(keys.iter().filter_map(|key| store.get(*key).ok()));
-        assert!(values.iter().all(|it| *it == values[0]), "a part of the write has stayed");
+        let values = Vec::from_iter(WRITTEN_KEYS.iter().filter_map(|key| store.get(key).ok()));
+        assert!(values.iter().all(|it| *it == values[0]), "phone-560");
     }
+}
+
+#[test]
+fn a_log_has_its_twin_before_any_of_it_is_copied() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut store = open(folder.path(), None).unwrap();
+    store.scrub();
+    assert!(!folder.path().join("db-wal.twin").exists());
+    write_all_keys(&mut store, 1);
+    let twin = std::fs::read(folder.path().join("db-wal.twin")).unwrap();
+    assert!(twin.len() > WRITTEN_KEYS.len() * 3_000 && twin.iter().all(|byte| *byte == 0));
+    drop(store);
+    assert!(!folder.path().join("db-wal.twin").exists());
+}
+
+#[test]
+fn a_process_that_stays_open_copies_no_damaged_log() {
+    for (has_twin, value) in [(true, 2), (false, 1)] {
+        let folder = tempfile::tempdir().unwrap();
+        let [mut writer, mut other] = [(); 2].map(|()| open(folder.path(), None).unwrap());
+        write_all_keys(&mut writer, 1);
+        let held = hold_up_copying(folder.path());
+        write_all_keys(&mut writer, 2);
+        if !has_twin {
+            std::fs::remove_file(folder.path().join("db-wal.twin")).unwrap();
+        }
+        let log = std::fs::OpenOptions::new().write(true).open(folder.path().join("db-wal")).unwrap();
+        std::os::unix::fs::FileExt::write_all_at(&log, &[7; 5 * PAGE_BYTES], 2 * PAGE_BYTES as u64).unwrap();
+        drop(held);
+        assert_eq!(written_value(&mut other), value);
+    }
+}
+
+#[test]
+fn a_twin_is_applied_to_no_other_file_and_to_no_other_log() {
+    let (folder, _) = killed_before_copying();
+    let (restored, backup) = (killed(folder.path()), tempfile::tempdir().unwrap());
+    write_all_keys(&mut open(backup.path(), None).unwrap(), 3);
+    std::fs::copy(backup.path().join("db"), restored.path().join("db")).unwrap();
+    std::fs::remove_file(restored.path().join("db-wal")).unwrap();
+    assert_eq!(written_value(&mut open(restored.path(), None).unwrap()), 3);
+
+    // Another program's SQLite drops the damaged commit, and writes its own over it, with the same salt.
+    let log = std::fs::OpenOptions::new().write(true).open(folder.path().join("db-wal")).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&log, &[7; 100], 100).unwrap();
+    let foreign = rusqlite::Connection::open(folder.path().join("db")).unwrap();
+    foreign.execute_batch("PRAGMA application_id = 9").unwrap();
+    let killed = killed(folder.path());
+    let mut store = open(killed.path(), None).unwrap();
+    assert_eq!((written_value(&mut store), store.mark()), (1, Ok(9)));
 }
 
 #[test]

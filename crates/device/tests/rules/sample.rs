@@ -221,7 +221,7 @@ impl Store for Cramped {
     fn commit(&mut self) -> Result<()> {
         match self.writes {
             0 => self.store.commit(),
-            7.. => Err(Error::DiskFull),
+            10.. => Err(Error::DiskFull),
             _ if std::mem::replace(&mut self.has_committed, true) => Err(Error::Closed),
             _ => self.store.commit(),
         }
