@@ -19,6 +19,6 @@ The second bundle comes once its sender has vouched for the gap, as before.
 
 **Cost.** If all three custodians find unrelated damage while a gap is open, its recipient is delayed until that closes or expires. Mail still comes.
 
-**What is left.** A custodian that never had the first bundle and has had no damage knows of no loss. Phones on 0.5.0 ignore the time.
+**What is left.** A custodian that never had the first bundle knew of no loss, which was [truth-562](truth-562-caught-up-at-the-relay-that-never-had-it.md). Phones on 0.5.0 ignore the time.
 
 **Review.** Another phone's bundle was damaged while a never-accepted gap was open. With one or two custodians damaged, `recv` was caught up at once, but on the smallest budget about every second `sync` ended as `not_whole`. With all three, mail came, but the phone was not caught up until the gap expired, and `status` named no problem. Before the fix it was caught up in all these cases.

@@ -6,7 +6,7 @@
 
 use postern_store::{Location, SegmentId};
 use postern_wire::limits::VALIDITY_MAX;
-use postern_wire::{IdSet, Time, pb};
+use postern_wire::{IdSet, Time, TimeBounds, pb};
 
 use super::mail::{Losses, Search};
 use super::rewriting::Rewriting;
@@ -40,8 +40,9 @@ pub(crate) struct Damage {
 
 impl Custody {
     /// A time by which the disk last lost records, if a bundle among them could still be valid.
-    pub(crate) fn damaged_by(&self, passed: Time) -> Option<Time> {
-        let note = self.signed_records().newest(SignedKind::Damage)?;
+    pub(crate) fn damaged_by(&self, now: Option<TimeBounds>) -> Option<Time> {
+        let (note, passed) =
+            (self.signed_records().newest(SignedKind::Damage)?, now.map_or(Time(0), |it| it.early));
         Some(Time(number_in(&note))).filter(|at| *at + VALIDITY_MAX > passed)
     }
 }

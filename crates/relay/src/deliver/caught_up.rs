@@ -15,9 +15,7 @@ use postern_wire::FrameBudget;
 use postern_wire::limits::PARTIALS_MAX;
 use postern_wire::pb::to_device::Kind as ToDevice;
 use postern_wire::pb::{self, Reason};
-use postern_wire::{
-    BootTime, BundleId, DeviceId, GrantId, IdSet, LinkId, Partition, RelayId, Time, WireError,
-};
+use postern_wire::{BootTime, BundleId, DeviceId, GrantId, IdSet, LinkId, Partition, RelayId, WireError};
 
 use super::Delivering;
 use super::comparing::{Finding, Round};
@@ -251,8 +249,12 @@ impl Delivering<'_> {
             let may_be_purged = self.replicas.get(partition).is_some_and(|replica| {
                 self.view.co_custodians(partition).any(|peer| replica.revocation_at(peer) > revocation)
             });
-            let passed = self.view.gate.time(self.view.now).map_or(Time(0), |time| time.early);
-            let damaged_by = self.custody.damaged_by(passed).unwrap_or_default().0;
+            let own = self.custody.damaged_by(self.view.gate.time(self.view.now));
+            let peers = self
+                .replicas
+                .get(partition)
+                .and_then(|it| it.all_damaged_by(self.view.co_custodians(partition)));
+            let damaged_by = own.max(peers).unwrap_or_default().0;
             let verdict =
                 pb::Verdict { request: request.id, delayed: reason.into(), held, may_be_purged, damaged_by };
             self.fence.tell(net, link, ToDevice::Verdict(verdict));

@@ -10,7 +10,8 @@ use postern_wire::limits::NODE_FRAME_BYTES_MAX;
 use postern_wire::pb::merged::Kind as Part;
 use postern_wire::pb::peer_request::Kind as Request;
 use postern_wire::{
-    BootTime, DeviceId, Envelope, GrantId, Header, IdMap, Message, Partition, Receipt, RelayId, WireError, pb,
+    BootTime, DeviceId, Envelope, GrantId, Header, IdMap, Message, Partition, Receipt, RelayId, Time,
+    WireError, pb,
 };
 
 use super::Repairing;
@@ -522,6 +523,7 @@ impl Repairing<'_> {
     fn end_merge(&mut self, net: &mut Sockets, mut merge: Merge, end: pb::MergeEnd) {
         if let Some(replica) = self.replicas.get_mut(merge.partition) {
             replica.note_peers_revocation(merge.peer, end.revocation);
+            replica.note_peers_damage(merge.peer, Time(end.damaged_by));
         }
         let has_more = end.more && !merge.is_spoiled;
         let outcome = (end.complete && !merge.is_spoiled).then(|| Coverage::read(&end));

@@ -340,11 +340,12 @@ impl Repairing<'_> {
         let complete = !answer.more && !answer.has_failed && coverage.whole == was_whole;
         let (more, revocation) = (answer.more, self.view.gate.revocations.number());
         let unsure = std::mem::take(&mut answer.unsure);
+        let damaged_by = self.custody.damaged_by(self.view.gate.time(self.view.now)).unwrap_or_default().0;
         send_part(
             net,
             link,
             answer.merge,
-            Part::End(pb::MergeEnd { complete, more, revocation, unsure, ..coverage.write() }),
+            Part::End(pb::MergeEnd { complete, more, revocation, unsure, damaged_by, ..coverage.write() }),
         );
     }
 

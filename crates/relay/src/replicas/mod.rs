@@ -72,6 +72,8 @@ pub(crate) struct Replica {
     purged_through: u64,
     /// The latest revocation that each peer had applied, by its last word.
     peers_revocations: BTreeMap<RelayId, u64>,
+    /// By when each peer's disk last lost records.
+    peers_damage: BTreeMap<RelayId, Time>,
     was_whole: bool,
     pub(crate) openings: Openings,
 }
@@ -175,6 +177,17 @@ impl Replica {
 
     pub(crate) fn revocation_at(&self, peer: RelayId) -> u64 {
         self.peers_revocations.get(&peer).copied().unwrap_or(0)
+    }
+
+    /// By when all of these had lost records. They may have had the only copies of an accepted bundle.
+    pub(crate) fn all_damaged_by(&self, peers: impl Iterator<Item = RelayId>) -> Option<Time> {
+        peers.map(|peer| self.peers_damage.get(&peer).copied()).min().flatten()
+    }
+
+    pub(crate) fn note_peers_damage(&mut self, peer: RelayId, by: Time) {
+        if self.peers_damage.get(&peer).copied().unwrap_or_default() < by {
+            self.peers_damage.insert(peer, by);
+        }
     }
 
     pub(crate) fn note_peers_revocation(&mut self, peer: RelayId, number: u64) {

@@ -1,7 +1,9 @@
 //! A relay tells the leader that it has lost data if it may have lost a revocation, and only then.
 
 use postern_store::MemoryDisk;
-use postern_wire::Message;
+use postern_wire::pb::from_device::Kind as FromDevice;
+use postern_wire::pb::to_device::Kind as ToDevice;
+use postern_wire::{Message, pb};
 
 use crate::authority::{RECIPIENTS, SENDER};
 use crate::rig::{NEXT_DAY, Rig, envelope, place};
@@ -193,4 +195,46 @@ fn a_relay_keeps_the_leaders_last_deposit_across_restarts_until_its_next_lease()
     }
     rig.members[0].is_cut_from_authority = false;
     assert!(after_restart(&mut rig).is_empty());
+}
+
+/// Whether the last relay's verdict of caught up says that an accepted bundle may be lost.
+fn tells_of_damage(rig: &mut Rig, recipient: u8) -> bool {
+    rig.run(1_000);
+    let phone = rig.connect(2, recipient);
+    rig.send(phone, FromDevice::Collect(pb::Collect::new(1)));
+    rig.run(500);
+    let last = rig.told(phone).into_iter().rfind(|it| matches!(it, ToDevice::Verdict(_)));
+    let Some(ToDevice::Verdict(pb::Verdict { delayed: 0, damaged_by, .. })) = last else {
+        panic!("{last:?}")
+    };
+    damaged_by > 0
+}
+
+fn lose_order_at(rig: &mut Rig, relays: std::ops::Range<usize>) {
+    for relay in relays {
+        flip(&rig.disk(relay), ORDER);
+        rig.restart(relay);
+    }
+}
+
+/// truth-562. The third custodian never had the bundle, and its own disk is sound.
+#[test]
+fn a_verdict_tells_of_damage_at_both_other_custodians() {
+    for (damaged, is_told) in [(0..1, false), (0..2, true)] {
+        let mut rig = Rig::new();
+        rig.stop(2);
+        store_order(&mut rig);
+        lose_order_at(&mut rig, damaged);
+        rig.restart(2);
+        assert_eq!(tells_of_damage(&mut rig, RECIPIENTS[0]), is_told);
+    }
+}
+
+#[test]
+#[should_panic(expected = "truth-563")]
+fn damage_to_another_phones_bundle_puts_no_gap_in_doubt() {
+    let mut rig = Rig::new();
+    store_order(&mut rig);
+    lose_order_at(&mut rig, 0..3);
+    assert!(!tells_of_damage(&mut rig, RECIPIENTS[1]), "truth-563");
 }
