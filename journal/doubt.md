@@ -35,7 +35,7 @@ I first meant to demand an answer from all three custodians, for fear of an old 
 
 The sender hears *unknown*, and no *lost*: a relay may have handed the bundle to another copy of the recipient before it lost both bundle and receipt.
 
-A loss behind an earlier gap that has no word waits, and the device is *delayed*. To pass the later one could put the bundles between them out of order, and to pass both would skip without a word.
+A loss behind an earlier gap that has no word waits, and its edge is [held](bugs/custody-225-two-envelopes-keep-a-phone-delayed.md). To pass the later one could put the bundles between them out of order, and to pass both would skip without a word.
 
 ## Bundles that left too soon for a mark
 

@@ -1,4 +1,4 @@
-# truth-126: a restored recipient says "at least 0" of one expired bundle (open)
+# truth-126: a restored recipient says "at least 0" of one expired bundle
 
 **Found by** the simulator: seed 63036080 on `35c4ea76`, the only failure in 60,000.
 
@@ -10,10 +10,14 @@
 
 The notice is true, and the sender hears *unknown*. But the checker allows a shortfall only for a restored sender, and fails the seed. We have not widened it.
 
+**Fix.** The edge notes on which line the bundles lie that notices have counted, and by when any others were queued. A line holds no bundle twice. So a header that goes on from that line, was queued after those others, and whose id was never delivered, counts as one whatever the tally says.
+
 | option | why not |
 | --- | --- |
 | Leave a bundle out of the tally if its position was forgotten | If it is a sibling's after all, a later header can stand for it, and a notice would count a bundle that has come |
 | Count exactly whenever a header names its bundle | An earlier notice on another branch may have counted it with no name |
-| Keep each run's share of the tally, and take it back when a reminder links that run | Right, but a new stored record for one number in a true notice. Not built |
+| Keep each run's share of the tally, and take it back when a reminder links that run | A record for each run, and no reminder need ever link it |
 
-**Test.** `a_forgotten_bundle_that_comes_again_shortens_no_later_count`, in `rules/branches.rs`, is expected to fail.
+**Test.** `a_forgotten_bundle_that_comes_again_shortens_no_later_count`, in `rules/branches.rs`. The seed was not played again.
+
+**Cost.** About 20 bytes in the row of an edge that has had a notice. Reminders that do not link up still give *at least*, and rightly: they may be of two branches.

@@ -860,7 +860,7 @@ def test_a_restored_phones_new_order_reaches_who_joined_since_the_backup(net, co
     assert net.recv("cy").texts == ["new"]
 
 
-@open_bug("truth-52")
+@bug("truth-52")
 def test_bundles_that_were_read_between_many_cancelled_ones_end_as_delivered(net, control):
     net.pair("hq", "ana")
     hq = load(net, "hq")

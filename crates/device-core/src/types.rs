@@ -237,7 +237,7 @@ pub enum Event {
     Bundle(Bundle),
     /// Comes again after each start, until it is confirmed.
     Skipped(Skipped),
-    /// Bundles that relays keep back, and that do not stand in the way of `CaughtUp`.
+    /// Bundles that relays keep back or that wait for their sender, and that do not stand in the way of `CaughtUp`.
     Held {
         from: String,
         count: u64,

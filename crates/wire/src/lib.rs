@@ -66,7 +66,7 @@ pub use pass::{DialNonce, Knock, Pass, PassCheck, PassKey};
 pub use peek::first_field;
 pub use place::Place;
 pub use prost::{Message, decode_length_delimiter};
-pub use receipt::{Receipt, Skip, SkipReason};
+pub use receipt::{Receipt, SeqSum, Skip, SkipReason};
 pub use receipt_tag::TagKey;
 pub use signed::{KeyRing, Signable};
 pub use time::{BootTime, Reading, Time, TimeBounds};

@@ -59,6 +59,7 @@ impl fmt::Display for Reason {
             Self::PositionTaken => "another copy of the sender has used this position",
             Self::Suspended => "the device or the edge is suspended",
             Self::EdgeHeld => "no mission, rule or grant permits the edge any more",
+            Self::BundleMissing => "an earlier bundle is missing, and its sender has yet to account for it",
             Self::GrantLapsed => "the grant has lapsed",
             Self::BodyMissing => "the relay lacks part of the body",
             Self::Quarantined => "the sender is revoked, so its bundles are quarantined",

@@ -1,11 +1,14 @@
 //! A recipient's signed, cumulative acknowledgement. Relays free by it, and senders read it.
 
+use std::iter::Sum;
+use std::ops::{Add, RangeInclusive, Sub};
+
 use bytes::{Buf, BufMut, Bytes};
 
 use crate::limits::RECEIPT_SKIPS_MAX;
 use crate::place::{PLACE_BYTES, UINT48_BYTES, read_array};
 use crate::signed::signing_input;
-use crate::{GrantId, Lane, Lineage, NetworkId, Place, PublicKey, SigningKey, Time, WireError};
+use crate::{GrantId, Hash, Lane, Lineage, NetworkId, Place, PublicKey, SigningKey, Time, WireError};
 
 const FIXED_BYTES_V1: usize = 1 + 16 + PLACE_BYTES + UINT48_BYTES;
 const FIXED_BYTES_V2: usize = FIXED_BYTES_V1 + UINT48_BYTES;
@@ -30,6 +33,63 @@ pub struct Receipt {
     pub lane: Lane,
     /// The ancestors that the application did not get. It got all others.
     pub skips: Vec<Skip>,
+    /// The positions of its own run that the application got, though the first skip has them for lack of room.
+    /// Unless it is zero, it takes the room of one skip.
+    pub folded: SeqSum,
+}
+
+/// Stands for a set of sequence numbers. Whoever can guess the set can check that guess.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct SeqSum(pub u64);
+
+impl SeqSum {
+    /// It is above every sum, and marks the skip that has one.
+    const MARK: u64 = 1 << 47;
+
+    pub fn of(seqs: RangeInclusive<u64>) -> Self {
+        let hashed = |seq: u64| {
+            let hash = Hash::of(&[b"postern/1/seq\0", &seq.to_be_bytes()]);
+            Self((&hash.0[..]).get_uint(UINT48_BYTES) % Self::MARK)
+        };
+        if seqs.is_empty() { Self(0) } else { hashed(*seqs.end()) - hashed(seqs.start().saturating_sub(1)) }
+    }
+
+    pub fn is_zero(self) -> bool {
+        self.0 == 0
+    }
+
+    /// An empty range, which readers that do not know it pass over.
+    pub fn as_skip(self) -> Option<Skip> {
+        (!self.is_zero()).then_some(Skip { from: Self::MARK + self.0, to: 0, reason: SkipReason::Unknown })
+    }
+
+    /// Takes [that](Self::as_skip) off the end of a list.
+    pub fn take_from(skips: &mut Vec<Skip>) -> Self {
+        let sum = |skip: &Skip| Self(skip.from % Self::MARK);
+        skips.pop_if(|last| sum(last).as_skip() == Some(*last)).map_or(Self(0), |last| sum(&last))
+    }
+}
+
+impl Add for SeqSum {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self(self.0.wrapping_add(other.0) % Self::MARK)
+    }
+}
+
+impl Sub for SeqSum {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self(self.0.wrapping_sub(other.0) % Self::MARK)
+    }
+}
+
+impl Sum for SeqSum {
+    fn sum<I: Iterator<Item = Self>>(sums: I) -> Self {
+        sums.fold(Self(0), Add::add)
+    }
 }
 
 /// Sequence numbers from `from` to `to`, both included.
@@ -68,7 +128,7 @@ impl Receipt {
             bytes.put_slice(&lineage.0);
             bytes.put_u8(self.lane as u8);
         }
-        for skip in &self.skips {
+        for skip in self.skips.iter().chain(&self.folded.as_skip()) {
             bytes.put_uint(skip.from, UINT48_BYTES);
             bytes.put_uint(skip.to, UINT48_BYTES);
             bytes.put_u8(skip.reason as u8);
@@ -94,7 +154,7 @@ impl Receipt {
             _ => return Err(WireError::Malformed("receipt")),
         };
         from.advance(1);
-        Ok(Self {
+        let mut receipt = Self {
             grant: GrantId(read_array(&mut from)),
             place: Place::read(&mut from)?,
             serial: from.get_uint(UINT48_BYTES),
@@ -106,7 +166,10 @@ impl Receipt {
                 Some(_) => return Err(WireError::Malformed("receipt")),
             },
             skips: (0..skips).map(|_| Skip::read(&mut from)).collect(),
-        })
+            folded: SeqSum::default(),
+        };
+        receipt.folded = SeqSum::take_from(&mut receipt.skips);
+        Ok(receipt)
     }
 
     pub fn verify(bytes: &[u8], network: NetworkId, recipient: &PublicKey) -> Result<Self, WireError> {

@@ -96,6 +96,7 @@ fn a_receipt_holds_skips_up_to_the_limit() {
             lineage,
             lane: if count % 6 == 5 { Lane::Files } else { Lane::Main },
             skips,
+            folded: postern_wire::SeqSum::of(1..=u64::from(count % 5 == 1)),
         };
         let bytes = receipt.sign(network, &key);
         let read = Receipt::verify(&bytes, network, &key.public()).ok();

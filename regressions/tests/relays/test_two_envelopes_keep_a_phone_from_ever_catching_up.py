@@ -5,9 +5,8 @@ still comes. Nothing names the sender.
 
 Promise: a faulty client holds up only its own edge, and *delayed* says why (P7).
 
-Cause: the marked gap counts as lost, but `follows_loss` (crates/device-core/src/inbox/gaps/mod.rs) waits for the
-lower gap, which is confirmed as never accepted and so never closes. `has_loss` then makes every verdict `NotWhole`
-(`delay`, inbox/collect.rs).
+Cause: the marked gap counted as lost, but `follows_loss` (crates/device-core/src/inbox/gaps/mod.rs) waits for the
+lower gap, which is confirmed as never accepted and so never closes. Any such loss made every verdict `NotWhole`.
 """
 
 import contextlib
@@ -24,7 +23,7 @@ from harness.command import need
 from harness.library import faulty_phone
 
 
-@pytest.mark.open_bug("custody-225")
+@pytest.mark.bug("custody-225")
 def test_two_envelopes_keep_a_phone_from_ever_catching_up(net, control):
     net.pair("ana", "hq")
     invite = net.invite("odd")
@@ -51,3 +50,4 @@ def test_two_envelopes_keep_a_phone_from_ever_catching_up(net, control):
     net.send("ana", "hq", "report")
     heard = [net.recv("hq", "8s") for _ in range(2)]
     assert heard[-1].code == 0, f"{heard}; status: {net.problems()}"
+    assert control or [(it["from"], it["reason"]) for it in heard[-1].of("held")] == [("odd", "bundle_missing")]

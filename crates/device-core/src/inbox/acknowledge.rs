@@ -142,6 +142,7 @@ impl Unacknowledged {
         due.sort_unstable_by_key(|(header, _)| (header.grant, header.place));
         let receipts = due.iter().map(|(header, serial)| inbox.receipt_for(tx, header, *serial));
         let receipts: Vec<_> = receipts.collect::<Result<_>>()?;
+        receipts.iter().for_each(|receipt| inbox.note_signed(receipt));
         let (network, key) = (tx.me.network, &tx.me.signing);
         let signed = map_on_threads(&receipts, tx.config.open_threads, |it| it.sign(network, key));
         for receipts in signed.chunks(RECEIPTS_IN_FRAME_MAX).map(Vec::from) {

@@ -37,6 +37,8 @@ pub(crate) struct Collector {
     held: BTreeSet<(Bytes, u64, i32)>,
     /// What has come ahead of the next verdict.
     more_held: Vec<pb::Held>,
+    /// As the application was last told.
+    held_by_senders: BTreeMap<GrantId, u64>,
     unacknowledged: Unacknowledged,
     gaps: Gaps,
     unproven: Unproven,
@@ -385,8 +387,20 @@ impl Collector {
             || self.gaps.wants_left_out(tx, directory, inbox)?
         {
             (self.verdict, self.rewind_at) = (None, Some(tx.now));
+        } else {
+            self.tell_held_by_senders(tx, directory);
         }
         Ok(())
+    }
+
+    fn tell_held_by_senders(&mut self, tx: &mut Transaction, directory: &Directory) {
+        let told = std::mem::replace(&mut self.held_by_senders, self.gaps.held_by_senders());
+        for (grant, &count) in
+            self.held_by_senders.iter().filter(|(grant, count)| told.get(grant) != Some(count))
+        {
+            let from = directory.sender_of(*grant).unwrap_or_default().to_owned();
+            tx.emit(Event::Held { from, count, reason: Reason::BundleMissing });
+        }
     }
 
     /// `None` when caught up. A missing predecessor that no relay has does not count, unless it may have been lost.

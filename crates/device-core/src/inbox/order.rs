@@ -194,7 +194,7 @@ impl Inbox {
             if reason == SkipReason::Expired && header.queued_at().is_none() {
                 note_seen(tx, directory.edge(header.grant).sender, header, Fate::Outlived)?;
             }
-            self.count_skipped(tx, header)
+            self.count_skipped(tx, directory.edge(header.grant).sender, header)?
         };
         self.move_to(tx, header, Some(reason))?;
         self.downloads.drop_partial(tx, header.grant, header.bundle())?;

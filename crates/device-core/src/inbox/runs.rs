@@ -4,15 +4,18 @@
 //! position outside them for delivered.
 
 use postern_wire::limits::{RECEIPT_SKIPS_MAX, RECEIPT_VALIDITY_MAX};
-use postern_wire::{self as wire, GrantId, Header, Place, Receipt, SkipReason};
+use postern_wire::{self as wire, GrantId, Header, Place, Receipt, SeqSum, SkipReason};
 
 use super::Inbox;
 use super::items::notice;
 use super::tally::Count;
 use crate::directory::Directory;
-use crate::records::{self, Receiving, Run, SkipRange};
+use crate::records::{self, Receiving, Run};
 use crate::transaction::Transaction;
 use crate::{Result, Skip};
+
+/// A receipt can be for any position that awaits its confirmation, so skips are folded only once they are signed for.
+const UNSIGNED_SKIPS_MAX: usize = 4_096;
 
 impl Inbox {
     /// The sequence number up to which a run has been received.
@@ -34,7 +37,7 @@ impl Inbox {
         seq: u64,
     ) -> Result<bool> {
         let is_missed =
-            |SkipRange(it): &SkipRange| (it.from..=it.to).contains(&seq) && it.reason != SkipReason::Unknown;
+            |it: &wire::Skip| (it.from..=it.to).contains(&seq) && it.reason != SkipReason::Unknown;
         Ok(self
             .run(tx, grant, run)?
             .is_some_and(|run| seq <= run.tip.seq && !run.skips.iter().any(is_missed)))
@@ -100,7 +103,7 @@ impl Inbox {
     ) -> Result<()> {
         let (mut run, seq) = (self.ancestry(tx, grant, place)?, place.seq - 1);
         let count = (seq - run.tip.seq).max(1);
-        self.count_forgotten(tx, grant, count);
+        self.count_forgotten(tx, grant, Place { seq, ..place }, count);
         run.skip_to(seq, SkipReason::Unknown);
         self.make_current(tx, grant, Run { tip: Place { seq, ..place }, ..run })?;
         notice(tx, directory, (grant, place), Count::exactly(count), Skip::Restored, None)
@@ -112,8 +115,8 @@ impl Inbox {
         self.note_forgetting(tx, grant);
         self.files.begin_search(tx)?;
         let known = self.ancestry(tx, grant, place)?.tip.seq;
-        let count = self.count_reminded(tx, grant, known, place.seq);
-        let run = Run { tip: place, skips: receipt.skips.iter().copied().map(SkipRange).collect() };
+        let count = self.count_reminded(tx, grant, known, place);
+        let run = Run { tip: place, skips: receipt.skips.clone(), folded: receipt.folded };
         self.close_parent(tx, grant, place, &run)?;
         self.make_current(tx, grant, run)?;
         self.receiving.get_mut(grant).lineage = receipt.lineage;
@@ -141,7 +144,8 @@ impl Inbox {
         let Header { grant, place, .. } = *header;
         let run = self.run(tx, grant, place.run)?.unwrap_or_else(|| Run::unknown_through(place.seq));
         // What lies beyond may not be confirmed yet.
-        let run = if tx.settings.failover || held.is_some() { run.cut(place.seq) } else { run };
+        let mut run = if tx.settings.failover || held.is_some() { run.cut(place.seq) } else { run };
+        run.fold(RECEIPT_SKIPS_MAX, u64::MAX);
         tx.counters.receipts += u64::from(held.is_none());
         let longest = tx.clock.latest(tx.now) + RECEIPT_VALIDITY_MAX;
         // A duplicate does not show how long the positions after it are valid.
@@ -159,9 +163,17 @@ impl Inbox {
             serial: held.unwrap_or(tx.counters.receipts),
             expires_at: Some(expires_at),
             lineage: on_record.or(header.lineage().filter(|_| run.tip.seq == place.seq)),
-            skips: run.skips.iter().map(|skip| skip.0).collect(),
+            skips: run.skips,
+            folded: run.folded,
             ..Receipt::default()
         })
+    }
+
+    pub(super) fn note_signed(&mut self, &Receipt { grant, place, .. }: &Receipt) {
+        let current = &self.receiving.get(grant).current;
+        if current.tip.run == place.run && current.skips.len() > RECEIPT_SKIPS_MAX {
+            self.receiving.get_mut(grant).current.fold(RECEIPT_SKIPS_MAX, place.seq);
+        }
     }
 
     fn run(&self, tx: &mut Transaction, grant: GrantId, run: u64) -> Result<Option<Run>> {
@@ -179,7 +191,7 @@ impl Inbox {
         }
         let last = place.first - 1;
         Ok(match self.run(tx, grant, place.parent)? {
-            Some(parent) => parent.cut(last),
+            Some(parent) => parent.hand_down(last),
             None if last == 0 => Run::default(),
             // Nothing links it to a run on record, so any of those may be its ancestor, or none.
             None => Run::unknown_through(self.receiving.get(grant).highest.min(last)),
@@ -212,7 +224,8 @@ impl Inbox {
         self.make_current(tx, grant, Run { tip, ..ancestry.clone().cut(seq) })
     }
 
-    fn make_current(&mut self, tx: &mut Transaction, grant: GrantId, run: Run) -> Result<()> {
+    fn make_current(&mut self, tx: &mut Transaction, grant: GrantId, mut run: Run) -> Result<()> {
+        run.fold(UNSIGNED_SKIPS_MAX, u64::MAX);
         let receiving = self.receiving.get_mut(grant);
         (receiving.highest, receiving.lineage) = (receiving.highest.max(run.tip.seq), None);
         let before = std::mem::replace(&mut receiving.current, run);
@@ -234,34 +247,51 @@ impl Run {
         let from = self.tip.seq + 1;
         match self.skips.last_mut() {
             _ if from > to => return,
-            Some(SkipRange(last)) if last.reason == reason && last.to + 1 == from => last.to = to,
-            _ => self.skips.push(SkipRange(wire::Skip { from, to, reason })),
+            Some(last) if last.reason == reason && last.to + 1 == from => last.to = to,
+            _ => self.skips.push(wire::Skip { from, to, reason }),
         }
         self.tip.seq = to;
-        self.limit_skips();
     }
 
     fn disown(&mut self, seq: u64) {
-        let index = self.skips.partition_point(|skip| skip.0.to < seq);
-        if seq <= self.tip.seq && self.skips.get(index).is_none_or(|skip| seq < skip.0.from) {
-            self.skips
-                .insert(index, SkipRange(wire::Skip { from: seq, to: seq, reason: SkipReason::Unknown }));
-            self.limit_skips();
+        let index = self.skips.partition_point(|skip| skip.to < seq);
+        if index == 0 {
+            self.folded = SeqSum::default();
+        }
+        if seq <= self.tip.seq && self.skips.get(index).is_none_or(|skip| seq < skip.from) {
+            self.skips.insert(index, wire::Skip { from: seq, to: seq, reason: SkipReason::Unknown });
         }
     }
 
-    fn limit_skips(&mut self) {
-        // Dropping the oldest range would claim that it was delivered.
-        if self.skips.len() > RECEIPT_SKIPS_MAX {
-            let (SkipRange(oldest), SkipRange(next)) = (self.skips.remove(0), &mut self.skips[0]);
-            (next.from, next.reason) = (oldest.from, SkipReason::Unknown);
+    /// Merges the oldest skips until those up to `through` take no more than that room. Dropping one would claim that
+    /// it was delivered.
+    fn fold(&mut self, room: usize, through: u64) {
+        let (count, mut last) = (self.skips.partition_point(|skip| skip.from <= through), 0);
+        while count - last + usize::from(!self.folded.is_zero()) > room {
+            let between =
+                (self.skips[last].to + 1).max(self.tip.first)..=self.skips[last + 1].from.saturating_sub(1);
+            (self.folded, last) = (self.folded + SeqSum::of(between), last + 1);
         }
+        if last > 0 {
+            let (from, to) = (self.skips[0].from, self.skips[last].to);
+            self.skips.splice(..=last, [wire::Skip { from, to, reason: SkipReason::Unknown }]);
+        }
+    }
+
+    /// What a run takes over that follows this position.
+    fn hand_down(self, last: u64) -> Self {
+        let mut run = self.cut(last);
+        run.fold(RECEIPT_SKIPS_MAX, u64::MAX);
+        Self { folded: SeqSum::default(), ..run }
     }
 
     fn cut(mut self, through: u64) -> Self {
+        if self.skips.first().is_none_or(|first| through < first.to) {
+            self.folded = SeqSum::default();
+        }
         self.tip.seq = self.tip.seq.min(through);
-        self.skips.retain(|skip| skip.0.from <= through);
-        self.skips.iter_mut().for_each(|skip| skip.0.to = skip.0.to.min(through));
+        self.skips.retain(|skip| skip.from <= through);
+        self.skips.iter_mut().for_each(|skip| skip.to = skip.to.min(through));
         self
     }
 }

@@ -145,11 +145,12 @@ pub(crate) struct EdgeRow(
     Receiving,
     #[serde(deserialize_with = "added_later")] Era,
     #[serde(deserialize_with = "added_later")] Era,
+    #[serde(deserialize_with = "added_later")] Option<Unnamed>,
 );
 
 impl EdgeRow {
     pub(crate) fn into_shares(self) -> (Edge, Sending, Receiving) {
-        (Edge { era: self.3, revoked_in: self.4, ..self.0 }, self.1, self.2)
+        (Edge { era: self.3, revoked_in: self.4, ..self.0 }, self.1, Receiving { unnamed: self.5, ..self.2 })
     }
 }
 
@@ -224,6 +225,18 @@ pub(crate) struct Receiving {
     pub lateness: Lateness,
     #[serde(deserialize_with = "added_later")]
     pub undated: Undated,
+    /// It is stored at the end of the [`EdgeRow`]. `None` until the edge has had a notice.
+    #[serde(skip)]
+    pub unnamed: Option<Unnamed>,
+}
+
+/// Where the bundles are that notices have counted, which the device may not know by their ids.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Unnamed {
+    /// On the line that ends at this run and sequence number.
+    pub line: (u64, u64),
+    /// Or else they were queued by then.
+    pub others_by: Time,
 }
 
 /// A time that the device has found that another copy of it had collected.
@@ -280,14 +293,32 @@ pub(crate) struct Tally {
 
 /// How far a run has been received, and what the application missed on the way there.
 #[derive(Default, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(from = "RunLayout", into = "RunLayout")]
 pub(crate) struct Run {
-    #[serde(with = "PlaceLayout")]
     pub tip: Place,
-    pub skips: Vec<SkipRange>,
+    pub skips: Vec<wire::Skip>,
+    /// As in a [receipt](wire::Receipt::folded), and stored in the same way.
+    pub folded: wire::SeqSum,
 }
 
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(crate) struct SkipRange(#[serde(with = "SkipLayout")] pub wire::Skip);
+#[derive(Serialize, Deserialize)]
+struct RunLayout(#[serde(with = "PlaceLayout")] Place, Vec<SkipRange>);
+
+#[derive(Serialize, Deserialize)]
+struct SkipRange(#[serde(with = "SkipLayout")] wire::Skip);
+
+impl From<Run> for RunLayout {
+    fn from(Run { tip, skips, folded }: Run) -> Self {
+        Self(tip, skips.into_iter().chain(folded.as_skip()).map(SkipRange).collect())
+    }
+}
+
+impl From<RunLayout> for Run {
+    fn from(RunLayout(tip, skips): RunLayout) -> Self {
+        let mut skips = skips.into_iter().map(|it| it.0).collect();
+        Self { tip, folded: wire::SeqSum::take_from(&mut skips), skips }
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum InboxItem {

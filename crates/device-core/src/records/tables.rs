@@ -159,6 +159,8 @@ tables! {
     waiting_gaps = b"/h": Vec<WaitingGap>;
     /// By grant: how far budgets have read the receipts of an edge that has ended or is held.
     last_receipts = b"<": LastReceipts;
+    /// By grant: a run, and the `SeqSum` of its settled positions that the recipient has missed, if there are any.
+    missed = b"/M": (u64, u64);
     /// By the number of the inbox that must be confirmed first, grant and run.
     held_receipts = b"7": HeldReceipt;
     /// By grant and bundle.
@@ -342,8 +344,8 @@ impl Records {
     }
 
     pub(crate) fn put_edge(&mut self, edge: &Edge, sending: &Sending, receiving: &Receiving) -> Result<()> {
-        self.0
-            .put(&edges().id(&edge.grant.0).0, encode(&(edge, sending, receiving, edge.era, edge.revoked_in)))
+        let row = (edge, sending, receiving, edge.era, edge.revoked_in, receiving.unnamed);
+        self.0.put(&edges().id(&edge.grant.0).0, encode(&row))
     }
 
     pub(crate) fn delete_all(&mut self) -> Result<()> {

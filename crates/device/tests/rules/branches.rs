@@ -255,7 +255,6 @@ fn a_late_reminder_of_an_earlier_run_is_not_counted_again() {
 
 /// truth-126.
 #[test]
-#[should_panic(expected = "the count is short")]
 fn a_forgotten_bundle_that_comes_again_shortens_no_later_count() {
     let (authority, mut alice, mut bob, _) = pair();
     let backup = bob.store.snapshot();

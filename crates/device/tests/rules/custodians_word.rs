@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use postern_device::{Cancelled, Config, Device, Mode, Reason, Sent, State, ToMission};
+use postern_device::{Cancelled, Config, Device, MemoryStore, Mode, Reason, Sent, State, ToMission};
 use postern_wire::{Entropy, GrantId, pb};
 
 use crate::stage::*;
@@ -363,6 +363,67 @@ fn bundles_that_were_read_between_many_expired_ones_end_as_delivered() {
     alice.connect(&authority, Mode::SendOnly);
     alice.hear(Down::Receipts(bob.receipts()));
     assert!(lasting.into_iter().all(|sent| alice.state(sent) == State::Delivered));
+}
+
+/// Alice sends 300 bundles, and cancels every second. Returns her store from before that, the bundles, and what Bob is sent.
+fn cancel_every_second(authority: &Authority, alice: &mut Phone) -> (MemoryStore, Vec<Sent>, Vec<Down>) {
+    let sent = Vec::from_iter((0..300).map(|_| alice.send("order")));
+    let mut parcels = alice.post(authority);
+    let backup = alice.store.snapshot();
+    alice.connect(authority, Mode::SendOnly);
+    for (sent, parcel) in sent.iter().zip(&mut parcels).step_by(2) {
+        cancel(alice, *sent);
+        while !answer(alice, vouched(true)).is_empty() {}
+        assert_eq!(alice.state(*sent), State::Cancelled);
+        let Down::Parcel(header) = shrunk(parcel) else { unreachable!() };
+        *parcel = Down::Parcel(pb::Parcel { cancelled: true, ..header });
+    }
+    (backup, sent, parcels)
+}
+
+/// truth-52.
+#[test]
+fn bundles_that_were_read_between_many_cancelled_ones_end_as_delivered() {
+    // How many Bob had signed for when Alice last asked.
+    for heard in [0, 21, 140, 200] {
+        let (authority, mut alice, mut bob, _) = pair();
+        let (_, sent, parcels) = cancel_every_second(&authority, &mut alice);
+        bob.connect(&authority, Mode::Collect);
+        bob.hear_all(parcels[..heard].to_vec());
+        alice.hear(Down::Receipts(bob.receipts()));
+        for phone in [&mut alice, &mut bob] {
+            phone.restart();
+            phone.connect(&authority, Mode::Collect);
+        }
+        bob.hear_all(parcels[heard..].to_vec());
+        alice.hear(Down::Receipts(bob.receipts()));
+        let expected = [State::Cancelled, State::Delivered].into_iter().cycle();
+        assert!(sent.into_iter().map(|it| alice.state(it)).eq(expected.take(300)), "{heard}");
+    }
+}
+
+/// The states of those 300, to a backup that knows of no cancellation.
+fn states_to_a_backup() -> Vec<State> {
+    let (authority, mut alice, mut bob, _) = pair();
+    let (backup, sent, parcels) = cancel_every_second(&authority, &mut alice);
+    bob.connect(&authority, Mode::Collect);
+    bob.hear_all(parcels);
+    alice.restore(backup);
+    alice.connect(&authority, Mode::SendOnly);
+    alice.hear(Down::Receipts(bob.receipts()));
+    sent.into_iter().map(|it| alice.state(it)).collect()
+}
+
+#[test]
+fn a_backup_calls_no_cancelled_bundle_delivered() {
+    let states = states_to_a_backup();
+    assert!(states.iter().step_by(2).all(|it| *it == State::Unknown) && states[299] == State::Delivered);
+}
+
+#[test]
+#[should_panic(expected = "truth-561")]
+fn a_backup_hears_of_every_bundle_that_was_read_between_many_cancelled_ones() {
+    assert_eq!(states_to_a_backup()[1], State::Delivered, "truth-561");
 }
 
 /// Answers as custodians that keep these marks, and have `room` for more.

@@ -212,7 +212,7 @@ fn what_waits_between_two_losses_comes_in_order() {
 }
 
 #[test]
-fn a_loss_behind_a_gap_that_may_yet_close_is_a_delay() {
+fn a_loss_behind_a_gap_that_may_yet_close_holds_up_only_its_edge() {
     let (authority, mut alice, mut bob, _) = pair();
     alice.send("1");
     alice.send("2");
@@ -220,7 +220,15 @@ fn a_loss_behind_a_gap_that_may_yet_close_is_a_delay() {
     parcels.extend(post_each(&authority, &mut alice, &["3", "4"]));
     bob.connect(&authority, Mode::Collect);
     serve(&mut bob, &[parcels[1].clone(), parcels[3].clone()]);
-    assert_eq!(bob.story(), ["not_whole"]);
+    let held =
+        postern_device::Event::Held { from: "alice".into(), count: 1, reason: pb::Reason::BundleMissing };
+    assert_eq!(bob.events(), [held, postern_device::Event::CaughtUp]);
+    serve(&mut bob, &[parcels[0].clone(), parcels[1].clone(), parcels[3].clone()]);
+    bob.wait(MINUTE);
+    serve(&mut bob, &[parcels[3].clone()]);
+    let mut story = bob.story();
+    story.retain(|word| word.starts_with(char::is_numeric));
+    assert_eq!(story, ["1", "2", "1+ lost", "4"]);
 }
 
 #[test]

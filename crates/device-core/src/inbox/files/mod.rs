@@ -95,6 +95,7 @@ impl ReceivedFile {
             lineage: Some(Lineage::default().then(piece)),
             lane: Lane::Files,
             skips: Vec::from_iter(skip.map(|reason| Skip { from: 1, to: through.into(), reason })),
+            ..Receipt::default()
         };
         receipt.sign(tx.me.network, &tx.me.signing)
     }

@@ -225,7 +225,30 @@ impl Gaps {
     }
 
     pub(super) fn may_have_loss(&self) -> bool {
-        self.open.values().any(|gap| gap.is_lost || gap.is_in_doubt)
+        self.open
+            .iter()
+            .any(|((grant, _), gap)| gap.is_in_doubt || gap.is_lost && !self.awaits_sender(*grant))
+    }
+
+    /// The edges whose losses only their senders can let the device pass, each with how many bundles wait behind those.
+    /// Such a sender may never say, so it holds up nothing but its own edge.
+    pub(super) fn held_by_senders(&self) -> BTreeMap<GrantId, u64> {
+        let mut held = BTreeMap::new();
+        for ((grant, _), gap) in
+            self.open.iter().filter(|(key, gap)| gap.is_lost && self.awaits_sender(key.0))
+        {
+            let count: &mut u64 = held.entry(*grant).or_default();
+            *count = count.saturating_add(gap.last.saturating_sub(gap.first.place.seq) + 1);
+        }
+        held
+    }
+
+    /// Whether the edge's first gap lacks a bundle that no relay has, and that its sender has not called accepted.
+    fn awaits_sender(&self, grant: GrantId) -> bool {
+        let first = self.on_edge(grant).min_by_key(|gap| (gap.first.place.seq, gap.lacks_accepted_bundle()));
+        first.is_some_and(|gap| {
+            gap.confirmed && gap.first.cause == Cause::Predecessor && !gap.lacks_accepted_bundle()
+        })
     }
 
     /// Whether a parcel of this rank must wait for one of another branch that was dropped. It need not wait for

@@ -2,6 +2,7 @@
 
 use postern_wire::{Place, Receipt, SkipReason};
 
+use super::folds::{note_missed, unfold};
 use super::signatures::is_genuine_news;
 use crate::outbox::Sender;
 use crate::outbox::bundles::sent_bundle;
@@ -49,14 +50,19 @@ pub(super) fn take_receipt(s: &mut Sender, receipt: &Receipt, signed: &[u8]) -> 
             change(s, entry.copy, |it| it.state = or_unknown(it.state))?;
         }
     }
+    let unfolded = unfold(s, receipt, settled)?;
     for &Entry { copy: id, run, seq, .. } in covered {
         // A run's id depends on its first bundle.
         let is_believed = !is_doubted || seq <= place.first && seq < place.seq;
         change(s, id, |it| match word_of(receipt, seq, it.state) {
             _ if !is_believed => (it.state, it.stage) = (or_unknown(it.state), Stage::Settled),
+            _ if unfolded.contains(&seq) => (it.state, it.stage) = (State::Delivered, Stage::Settled),
             Word::Final(state) => (it.state, it.stage) = (state, Stage::Settled),
             Word::Claimed(word) => it.stage = Stage::Claimed { grant, run, seq, word },
         })?;
+    }
+    if let Some(last) = covered.last() {
+        note_missed(s, receipt, (settled, last.seq), &unfolded)?;
     }
     s.edges.let_go(s.tx, grant, covered)?;
     if !is_doubted && accepted < place.seq && s.edges.is_questioned(grant) {

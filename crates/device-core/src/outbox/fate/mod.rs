@@ -2,6 +2,7 @@
 
 mod asker;
 mod cancel;
+mod folds;
 mod judge;
 mod marks;
 mod questions;
