@@ -28,7 +28,6 @@ The trade between nodes is outside it, and is tested on real processes alone.
 ## What it costs, and what is left
 
 - A new log entry (`Settle`), a new kind of record at relays, and one card for each reign in which a request was held up.
-- A deposit has 256 KiB, known revokers' marks first. Further marks are on the nodes alone. A relay of 0.5.0 keeps none.
+- A deposit has 256 KiB. Further marks were on the nodes alone, until restore-541. A relay of 0.5.0 keeps none.
 - A wipe of all nodes before any relay is in reach still loses a mark. A backup can bring that one back unsettled, and then its date decides the advice.
 - Whoever has a node's `genesis.toml` and a seized relay can make marks up, which closes deliveries at each election until that relay is revoked.
-- restore-238 is as it was. It is about who may set a mark.

@@ -8,7 +8,7 @@
 
 **Fix.** Each waiting relay saves a sealed copy of the marks until its next lease, and shows it in its Hello: see [the design](../marks-that-travel.md).
 
-**What is left.** If no relay was in reach between the request and the wipe, no disk has anything of it. The result is the very state that a wipe without the request leaves, so only waiting for an operator after every such restore could cover it. The answer says so.
+**What is left.** If no relay was in reach between the request and the wipe, no disk has anything of it. The result is the very state that a wipe without the request leaves, so only waiting for an operator after every such restore could cover it. The answer says so. That is restore-540, and restore-541 was the limit on the copy's size.
 
 **Tests.** The scene marked restore-235, the wipes in `restore::brake_model`, and `a_relay_keeps_the_leaders_last_deposit_across_restarts_until_its_next_lease`.
 

@@ -6,9 +6,8 @@ use postern_names::name_key;
 use postern_wire::{Hash, RequestId, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::limits::NAME_BYTES_MAX;
 use crate::{
-    Action, AddGrants, ChangeMembers, Fill, Request, Restrict, SetMissions, SyncRoster, Talk, Target,
+    Action, AddGrants, ChangeMembers, Fill, Request, Restrict, Role, SetMissions, SyncRoster, Talk, Target,
 };
 
 /// For a request that [may take permission away](Request::may_take_away), was not served, and has no [`Cutoff`].
@@ -16,10 +15,14 @@ pub const NOTHING_IS_CLOSED: &str = "NOTHING is closed for this, and deliveries 
     has heard the relays; they wait for `postern revoke --device NAME --yes` or `postern suspend --device NAME --yes`, so \
     run that now for any phone that must not collect";
 
+/// For every promise that deliveries stay closed.
+pub const UNLESS_WIPED: &str = "unless every node is wiped before a relay has saved a copy";
+
 const WORDS_CHARS_MAX: usize = 200;
 /// What follows those about `--since`.
 const SINCE_CHARS_MAX: usize = 64;
-const CONCERNS_MAX: usize = 64;
+/// Of the names in one [`Concerns`], with what it takes to list each.
+const CONCERNS_BYTES_MAX: usize = 8 << 10;
 
 /// The bits of how far a request goes. It is not a suspension; it allows for wrong clocks; it includes open invites.
 const FOR_GOOD: u8 = 1;
@@ -28,6 +31,8 @@ const OPEN_INVITES: u8 = 4;
 /// It is a sync of this kind.
 const WHOLE_ROSTER: u8 = 8;
 const WHOLE_GRANTS: u8 = 16;
+/// A revoker could not even do a part of it.
+const ADMINS_ONLY: u8 = 32;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Cutoff {
@@ -35,7 +40,7 @@ pub struct Cutoff {
     /// Its first byte says how far it goes, the next four from which second on, and the rest whom it names.
     pub id: RequestId,
     pub words: String,
-    /// Absent if there are many.
+    /// Absent if they are not known.
     pub concerns: Option<Concerns>,
     /// The id under which it is logged whole, if that is known. It tells a late repeat from a new request.
     #[serde(default)]
@@ -47,6 +52,9 @@ pub struct Cutoff {
 pub struct Concerns {
     pub devices: Vec<String>,
     pub missions: Vec<String>,
+    /// It has more, which are left out.
+    #[serde(default)]
+    pub is_cut_short: bool,
 }
 
 /// Tells one sync's list from another, even before the authority has helped to read it.
@@ -54,12 +62,15 @@ pub struct Concerns {
 pub struct ListSummary {
     pub digest: Hash,
     pub lines: usize,
+    /// A roster's cells for missions, each once, if it can be read that far.
+    #[serde(default)]
+    pub missions: Option<Vec<String>>,
 }
 
 impl ListSummary {
     fn of_rows(rows: &[impl Serialize], earlier_rows: Hash) -> Self {
         let encoded = serde_json::to_vec(rows).expect("rows have only text keys");
-        Self { digest: Hash::of(&[&earlier_rows.0, &encoded]), lines: rows.len() }
+        Self { digest: Hash::of(&[&earlier_rows.0, &encoded]), lines: rows.len(), missions: None }
     }
 }
 
@@ -135,10 +146,11 @@ impl Request {
             }
             Self::RevokeOperator { name, .. } => Cutoff::of_operator(name),
             Self::RevokeRelay { name, .. } => {
-                Cutoff::new("revoke", &[format!("relay {name}")], FOR_GOOD, Some(Concerns::default()))
+                Cutoff::new("revoke", &[format!("relay {name}")], FOR_GOOD | ADMINS_ONLY, Concerns::default())
             }
             Self::SyncRoster(SyncRoster { list, rows, .. }) => {
-                Cutoff::of_sync("devices", WHOLE_ROSTER, list.as_ref(), rows, None)
+                let concerns = list.as_ref().and_then(|it| Some(Concerns::of([], it.missions.as_ref()?)));
+                Cutoff::of_sync("devices", WHOLE_ROSTER, list.as_ref(), rows, concerns)
             }
             Self::AddGrants(AddGrants { list, rows, .. }) => {
                 Cutoff::of_sync("grants", WHOLE_GRANTS, list.as_ref(), rows, Some(Concerns::default()))
@@ -147,7 +159,9 @@ impl Request {
                 let to = narrowings(set).join(" and ");
                 let subjects =
                     Vec::from_iter(set.missions.iter().map(|name| format!("mission {name} to {to}")));
-                let mut cutoff = Cutoff::new("set", &subjects, FOR_GOOD, Concerns::of([], &set.missions));
+                // No key for some missions may say who fills one.
+                let concerns = Concerns::of([], set.missions.iter().filter(|_| set.members.is_none()));
+                let mut cutoff = Cutoff::new("set", &subjects, FOR_GOOD | ADMINS_ONLY, concerns);
                 if let Some(until) = set.until {
                     cutoff.set_start(until);
                     cutoff.words += &format!(" at {}", utc_date(until));
@@ -163,7 +177,7 @@ impl Request {
 
 impl Cutoff {
     pub fn of_operator(name: &str) -> Self {
-        Self::new("revoke", &[format!("operator {name}")], FOR_GOOD, Some(Concerns::default()))
+        Self::new("revoke", &[format!("operator {name}")], FOR_GOOD | ADMINS_ONLY, Concerns::default())
     }
 
     fn of_sync(
@@ -173,11 +187,11 @@ impl Cutoff {
         rows: &[impl Serialize],
         concerns: Option<Concerns>,
     ) -> Self {
-        let ListSummary { digest, lines } =
+        let ListSummary { digest, lines, .. } =
             list.cloned().unwrap_or_else(|| ListSummary::of_rows(rows, Hash::default()));
         let digest = digest.to_string();
         let words = format!("sync the {what} with list {digest:.8} of {lines} lines");
-        Self { words, ..Self::new("sync", &[digest], FOR_GOOD | kind, concerns) }
+        Self { words, ..Self::new("sync", &[digest], FOR_GOOD | ADMINS_ONLY | kind, concerns) }
     }
 
     fn of_restriction(Restrict { action, selection, .. }: &Restrict) -> Self {
@@ -225,12 +239,12 @@ impl Cutoff {
         Self::new("take", &subjects, FOR_GOOD, Concerns::of([], leave.iter().chain(join)))
     }
 
-    fn new(verb: &str, subjects: &[String], reach: u8, concerns: Option<Concerns>) -> Self {
+    fn new(verb: &str, subjects: &[String], reach: u8, concerns: impl Into<Option<Concerns>>) -> Self {
         let keys = BTreeSet::from_iter(subjects.iter().map(|it| Hash::of(&[name_key(it).as_bytes()]).0));
         let mut id = RequestId(Hash::of(&[&Vec::from_iter(keys.into_iter().flatten())]).first_half());
         id.0[..5].copy_from_slice(&[reach, 0, 0, 0, 0]);
         let words = cut_short(format!("{verb} {}", subjects.join(", ")), WORDS_CHARS_MAX);
-        Self { id, words, concerns, request: None }
+        Self { id, words, concerns: concerns.into(), request: None }
     }
 
     /// The devices, edges and missions that a cutoff's words name in full.
@@ -259,8 +273,16 @@ impl Cutoff {
 
     /// For one that a caller has made.
     pub fn within_limits(self) -> Self {
-        let concerns = self.concerns.and_then(|it| Concerns::of(&it.devices, &it.missions));
+        let concerns = self.concerns.map(|it| {
+            let few = Concerns::of(&it.devices, &it.missions);
+            Concerns { is_cut_short: it.is_cut_short || few.is_cut_short, ..few }
+        });
         Self { words: cut_short(self.words, WORDS_CHARS_MAX + SINCE_CHARS_MAX), concerns, ..self }
+    }
+
+    /// The least role that could do any of it.
+    pub fn role(&self) -> Role {
+        if self.id.0[0] & ADMINS_ONLY == 0 { Role::Revoker } else { Role::Admin }
     }
 
     /// Whether both are syncs of one kind with different lists, so that the later can undo the earlier.
@@ -279,14 +301,17 @@ impl Concerns {
     fn of<'a>(
         devices: impl IntoIterator<Item = &'a String>,
         missions: impl IntoIterator<Item = &'a String>,
-    ) -> Option<Self> {
-        let few = |names: &mut dyn Iterator<Item = &String>| {
-            let fits = |(at, name): (usize, &String)| {
-                (at < CONCERNS_MAX && name.len() <= NAME_BYTES_MAX).then(|| name.clone())
+    ) -> Self {
+        let (mut room, mut is_cut_short) = (CONCERNS_BYTES_MAX, false);
+        let mut few = |names: &mut dyn Iterator<Item = &String>| {
+            let fits = |name: &&String| {
+                is_cut_short |= room.checked_sub(name.len() + 3).map(|left| room = left).is_none();
+                !is_cut_short
             };
-            names.enumerate().map(fits).collect::<Option<_>>()
+            names.take_while(fits).cloned().collect()
         };
-        Some(Self { devices: few(&mut devices.into_iter())?, missions: few(&mut missions.into_iter())? })
+        let missions = few(&mut missions.into_iter());
+        Self { devices: few(&mut devices.into_iter()), missions, is_cut_short }
     }
 }
 

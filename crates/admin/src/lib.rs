@@ -26,7 +26,7 @@ mod revocation;
 mod status;
 
 pub use attested::{Attestable, Attested, InviteKeys, NewSigner, SignerCard, SkippedSigner};
-pub use cutoff::{Concerns, Cutoff, ListSummary, NOTHING_IS_CLOSED, utc_date};
+pub use cutoff::{Concerns, Cutoff, ListSummary, NOTHING_IS_CLOSED, UNLESS_WIPED, utc_date};
 pub use device::*;
 pub use error::{Cause, Error, ErrorKind, RowError};
 pub use exchange::{Exchange, Step};

@@ -1,9 +1,10 @@
 //! Whether deliveries stay closed for a request that is not served, and how a leader is brought to close them.
 
 use postern_admin::limits::DOUBTED_BYTES_MAX;
-use postern_admin::{Cause, Cutoff, Error, NOTHING_IS_CLOSED, Request};
+use postern_admin::{Cause, Cutoff, Error, NOTHING_IS_CLOSED, Request, UNLESS_WIPED};
 
-const CLOSED: &str = "deliveries stay closed until it is logged, so repeat it until it is committed";
+const CLOSED: &str = "repeat it until it is committed; deliveries stay closed until it is logged";
+const UNLESS_VOID: &str = "or the key had ended, or has no right to this";
 const UNHEARD: &str = "no leader has said that it keeps deliveries closed for this, so take it that NOTHING is closed, \
     and repeat it now";
 
@@ -77,11 +78,11 @@ impl Closure {
     }
 
     /// For a request whose time is up.
-    pub(crate) fn fate(&self) -> Option<&'static str> {
+    pub(crate) fn fate(&self) -> Option<String> {
         Some(match self.intent.as_ref()? {
-            _ if self.is_marked => CLOSED,
-            Intent::ClosesNothing if !self.cuts_off => NOTHING_IS_CLOSED,
-            _ => UNHEARD,
+            _ if self.is_marked => format!("{CLOSED}, {UNLESS_WIPED}, {UNLESS_VOID}"),
+            Intent::ClosesNothing if !self.cuts_off => NOTHING_IS_CLOSED.into(),
+            _ => UNHEARD.into(),
         })
     }
 }

@@ -18,7 +18,8 @@ impl Client {
         mapping: &Mapping,
         is_confirmed: bool,
     ) -> Option<ListSummary> {
-        let list = Some(sheet::summarize(bytes, mapping));
+        let missions = sheet::mission_cells(bytes, mapping);
+        let list = Some(ListSummary { missions, ..sheet::summarize(bytes, mapping) });
         let sync = SyncRoster { list: list.clone(), dry_run: !is_confirmed, ..Default::default() };
         self.intend(Some(&Request::SyncRoster(sync)));
         list

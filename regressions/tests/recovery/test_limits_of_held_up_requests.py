@@ -64,7 +64,7 @@ def test_revived_request_passes_for_fresh_if_clocks_were_ahead(deploy, control):
     assert "repeat that now" not in net.advice()
 
 
-@pytest.mark.open_bug("restore-238")
+@pytest.mark.bug("restore-238")
 @pytest.mark.parametrize("names", [["nobody"], [f"d{n}" for n in range(65)]], ids=["unknown", "many"])
 def test_key_for_one_mission_stops_all_deliveries_by_other_names(deploy, control, names):
     """An open authority would refuse her list. Control: it names one phone of another mission."""
@@ -78,7 +78,7 @@ def test_key_for_one_mission_stops_all_deliveries_by_other_names(deploy, control
     assert net.recv("ben", "10s").texts == [ORDERS], net.advice()
 
 
-@pytest.mark.open_bug("restore-238")
+@pytest.mark.bug("restore-238")
 def test_key_that_expired_in_the_outage_stops_all_deliveries(deploy, control):
     """A mark is judged by the last checkpoint, not by when it was asked. Control: the key expires before that."""
     net = with_orders_for_ben(deploy)

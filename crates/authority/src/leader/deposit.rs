@@ -1,5 +1,8 @@
 //! The marks that a waiting relay keeps until its next lease, so that they outlast the loss of every node's data.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use postern_wire::DeviceId;
 use postern_wire::limits::DEPOSIT_BYTES_MAX;
@@ -30,19 +33,12 @@ impl Deposit {
         }
     }
 
-    /// Under a key that no restore changes, since marks name devices. Strangers' marks get the room that is left.
+    /// Under a key that no restore changes, since marks name devices.
     pub(super) fn sealed(&mut self, state: &State) -> Bytes {
         if !self.marks.is_on() {
             return Bytes::new();
         }
-        let seal = || {
-            let encode = |marks: &[&Mark]| postcard::to_stdvec(marks).expect("marks have known lengths");
-            let (mut marks, mut room) =
-                (Vec::from_iter(self.marks.marks()), DEPOSIT_BYTES_MAX - SEAL_BYTES_MAX);
-            marks.sort_by_cached_key(|mark| !mark.is_revokers(&state.operators));
-            marks.retain(|mark| room.checked_sub(encode(&[mark]).len()).map(|left| room = left).is_some());
-            state.keys.dossiers.seal_slip(SUBJECT, &encode(&marks))
-        };
+        let seal = || state.keys.dossiers.seal_slip(SUBJECT, &encode(&fitted(&self.marks)));
         self.sealed.get_or_insert_with(seal).clone()
     }
 
@@ -50,4 +46,30 @@ impl Deposit {
         let opened = state.keys.dossiers.open_slip(SUBJECT, sealed).ok();
         opened.and_then(|it| postcard::from_bytes(&it).ok()).unwrap_or_default()
     }
+}
+
+fn encode(marks: &[Mark]) -> Vec<u8> {
+    postcard::to_stdvec(marks).expect("marks have known lengths")
+}
+
+/// What does not fit is said more briefly, and nothing is left out. The keys that take the most room lose detail first.
+fn fitted(marks: &Brake) -> Vec<Mark> {
+    const ROOM: usize = DEPOSIT_BYTES_MAX - SEAL_BYTES_MAX;
+    let mut by_key = BTreeMap::<_, Vec<_>>::new();
+    marks.marks().for_each(|mark| by_key.entry(mark.key).or_default().push(mark.clone()));
+    let mut shares = Vec::from_iter(by_key.into_values());
+    let mut size: usize = shares.iter().map(|share| encode(share).len()).sum();
+    let shortenings: [fn(&[Mark]) -> Vec<Mark>; 2] =
+        [|share| share.iter().map(Mark::without_concerns).collect(), |share| vec![Mark::folding(share)]];
+    for shorten in shortenings {
+        shares.sort_by_cached_key(|share| Reverse(encode(share).len()));
+        for share in &mut shares {
+            if size <= ROOM {
+                break;
+            }
+            let long = std::mem::replace(share, shorten(share));
+            size = size + encode(share).len() - encode(&long).len();
+        }
+    }
+    if size <= ROOM { shares.concat() } else { vec![Mark::digesting(&shares.concat())] }
 }

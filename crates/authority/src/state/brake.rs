@@ -10,7 +10,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use postern_admin::{Concerns, Cutoff, HeldUp, Request, Role};
+use postern_admin::{Concerns, Cutoff, HeldUp, Request};
 use postern_wire::{Hash, PublicKey, RequestId, Time};
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,9 @@ const MARKS_MAX: usize = 1_024;
 const STAMPS_MAX: usize = 64;
 /// No request starts with it.
 const NOTES_FOLLOW: u8 = 0;
+/// Of a mark that stands for several. No request repeats it.
+const FOLDED: RequestId = RequestId([0; 16]);
+const FOLDED_WORDS: &str = "more requests than relays could keep the words of";
 
 /// As [`super::Change::LiftBrake`] has it.
 pub(crate) type MarkName = (RequestId, PublicKey);
@@ -45,8 +48,7 @@ struct Notes {
     asked_at: Option<Time>,
     /// A whole log has found that the key had a right to ask. What becomes of the key later does not matter.
     is_upheld: bool,
-    /// Devices and missions.
-    concerns: Option<(Vec<String>, Vec<String>)>,
+    concerns: Option<Concerns>,
     /// Absent unless the mark stands for this one request alone.
     request: Option<RequestId>,
     /// Of the askings that it stands for.
@@ -56,7 +58,7 @@ struct Notes {
 
 impl Mark {
     pub(crate) fn new(cutoff: Cutoff, key: PublicKey, asked_at: Time, operators: &Operators) -> Self {
-        let concerns = cutoff.concerns.clone().map(|it| (it.devices, it.missions));
+        let concerns = cutoff.concerns.clone();
         let notes = Notes {
             asked_at: Some(asked_at),
             concerns,
@@ -65,6 +67,39 @@ impl Mark {
             ..Notes::default()
         };
         Self::with_notes(cutoff, key, operators.by_key(key).is_none(), &notes)
+    }
+
+    /// Stands for all their askings, under the first one's key. It is settled once they all are.
+    pub(crate) fn folding(marks: &[Self]) -> Self {
+        let notes = Notes {
+            asked_at: marks.iter().filter_map(Self::asked_at).max(),
+            is_upheld: marks.iter().any(Self::is_upheld),
+            stamps: Vec::from_iter(BTreeSet::from_iter(marks.iter().flat_map(Self::stamps))),
+            first_asked_at: marks.iter().map(Self::first_asked_at).min().unwrap_or_default(),
+            ..Notes::default()
+        };
+        let cutoff = Cutoff { id: FOLDED, words: FOLDED_WORDS.into(), concerns: None, request: None };
+        Self::with_notes(cutoff, marks[0].key, marks.iter().all(|it| it.is_strangers), &notes)
+    }
+
+    /// Stands for any number of any keys' askings. It is nobody's, so only an admin can give it up.
+    pub(crate) fn digesting(marks: &[Self]) -> Self {
+        let all = Self { key: PublicKey::default(), ..Self::folding(marks) };
+        all.stamped(Hash::of(&[all.stamps().as_flattened()]).first_half()).upheld()
+    }
+
+    pub(crate) fn is_folded(&self) -> bool {
+        self.id == FOLDED
+    }
+
+    /// It then counts for a key for some missions, whatever it names.
+    pub(crate) fn without_concerns(&self) -> Self {
+        Self::with_notes(
+            self.cutoff(),
+            self.key,
+            self.is_strangers,
+            &Notes { concerns: None, ..self.notes() },
+        )
     }
 
     fn with_notes(
@@ -102,7 +137,7 @@ impl Mark {
         Request::decode(&self.rest).ok().and_then(|whole| whole.cutoff()).unwrap_or_else(|| Cutoff {
             id: self.id,
             words: self.words.clone().unwrap_or_default(),
-            concerns: self.notes().concerns.map(|(devices, missions)| Concerns { devices, missions }),
+            concerns: self.notes().concerns,
             request: self.request(),
         })
     }
@@ -115,9 +150,13 @@ impl Mark {
         self.notes().request
     }
 
+    pub(crate) fn first_asked_at(&self) -> Time {
+        self.notes().first_asked_at
+    }
+
     /// Whether it is a list that was held up before the `other`, and would undo that by being repeated after it.
     pub(crate) fn is_rival_before(&self, other: &Self) -> bool {
-        self.cutoff().rivals(&other.cutoff()) && self.notes().first_asked_at < other.notes().first_asked_at
+        self.cutoff().rivals(&other.cutoff()) && self.first_asked_at() < other.first_asked_at()
     }
 
     pub(crate) fn is_upheld(&self) -> bool {
@@ -132,7 +171,9 @@ impl Mark {
     /// As far as the log can tell.
     pub(crate) fn is_revokers(&self, operators: &Operators) -> bool {
         self.is_upheld()
-            || operators.by_key(self.key).is_some_and(|it| operators.all[it].role.covers(Role::Revoker))
+            || operators
+                .by_key(self.key)
+                .is_some_and(|it| operators.all[it].role.covers(self.cutoff().role()))
     }
 
     pub(crate) fn describe(&self, operators: &Operators) -> HeldUp {
@@ -159,8 +200,8 @@ impl Brake {
     }
 
     pub(crate) fn has_room_for(&self, new: &Mark) -> bool {
-        self.marks().filter(|it| it.key == new.key || (it.is_strangers && new.is_strangers)).count()
-            < MARKS_MAX
+        let shares_room = |it: &&Mark| it.key == new.key || (it.is_strangers && new.is_strangers);
+        new.is_folded() || self.marks().filter(shares_room).count() < MARKS_MAX
     }
 
     /// What stands for both `new` and the mark of its name that is here: the later, and upheld if either is.
@@ -168,10 +209,13 @@ impl Brake {
         let Some(old) = self.get(new.name()) else { return new.clone() };
         let later = if old.asked_at() > new.asked_at() { old } else { new };
         let mut stamps = old.stamps();
-        stamps.extend(Vec::from_iter(new.stamps().into_iter().filter(|it| !stamps.contains(it))));
-        stamps.drain(..stamps.len().saturating_sub(STAMPS_MAX));
+        let known = self.stamps_for(new.name());
+        stamps.extend(new.stamps().into_iter().filter(|it| !known.contains(it)));
+        if !new.is_folded() {
+            stamps.drain(..stamps.len().saturating_sub(STAMPS_MAX));
+        }
         let request = old.request().filter(|id| new.request() == Some(*id));
-        let first_asked_at = old.notes().first_asked_at.min(new.notes().first_asked_at);
+        let first_asked_at = old.first_asked_at().min(new.first_asked_at());
         let notes = Notes { request, stamps, first_asked_at, ..later.notes() };
         let later = Mark::with_notes(later.cutoff(), later.key, old.is_strangers && new.is_strangers, &notes);
         if old.is_upheld() || new.is_upheld() { later.upheld() } else { later }
@@ -183,14 +227,16 @@ impl Brake {
         }
     }
 
-    /// Whether the mark of its name stands for that asking.
-    pub(crate) fn has(&self, name: MarkName, stamp: Stamp) -> bool {
-        self.get(name).is_some_and(|it| it.stamps().contains(&stamp))
+    /// The askings that are here already, of those that a mark of this name can stand for.
+    pub(crate) fn stamps_for(&self, name: MarkName) -> BTreeSet<Stamp> {
+        let is_covered = |it: &&Mark| it.key == name.1 && [it.id, FOLDED].contains(&name.0);
+        self.marks().filter(is_covered).flat_map(Mark::stamps).collect()
     }
 
     /// Takes a mark whose caller has been answered already, so there is always room. Returns whether it was news.
     pub(crate) fn take_over(&mut self, mark: &Mark) -> bool {
-        let is_news = mark.stamps().into_iter().any(|stamp| !self.has(mark.name(), stamp));
+        let known = self.stamps_for(mark.name());
+        let is_news = mark.stamps().iter().any(|stamp| !known.contains(stamp));
         if is_news {
             let merged = self.merged_with(mark);
             self.lift(&[mark.name()]);

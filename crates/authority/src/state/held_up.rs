@@ -25,7 +25,8 @@ impl State {
 
     /// Whether a mark from elsewhere stands for something that is neither held up here nor settled.
     pub(crate) fn lacks(&self, mark: &Mark) -> bool {
-        mark.stamps().into_iter().any(|stamp| !self.is_settled(stamp) && !self.brake.has(mark.name(), stamp))
+        let known = self.brake.stamps_for(mark.name());
+        mark.stamps().into_iter().any(|stamp| !self.is_settled(stamp) && !known.contains(&stamp))
     }
 
     /// Whether the mark stands only for the repeat of a request that is logged.

@@ -165,7 +165,7 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
                 let text = "This node was no member when the backup was taken, and cannot decrypt it. Nothing was changed, and the nodes go on from the newest state that any of them has. If that goes for all three, or this node's data must go, repeat this with --root-key.";
                 return out.result(&json!({"dir": dir, "state": "unchanged"}), text);
             }
-            let text = "Restored. Start the nodes once all three are restored; they deliver again once every relay has given back what came later. Repeat any revocation that was not committed.";
+            let text = "Restored. Start the nodes once all three are restored; they deliver again once every relay has given back what came later. Repeat any revocation that was not committed, and if every node was wiped, do so before you start the relays.";
             out.result(&json!({"dir": dir, "state": "restored"}), text)
         }
         Command::RotateKey { root_key, retire_older, accept_lost_revocations, vouch_for } => {

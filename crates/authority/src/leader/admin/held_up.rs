@@ -1,5 +1,7 @@
 //! Whose marks keep deliveries closed once the log is whole, and who may give them up.
 
+use std::cell::Cell;
+
 use postern_admin::limits::LISTED_MAX;
 use postern_admin::{AuditEntry, Cutoff, Error, ErrorKind, Response, Role};
 use postern_wire::RequestId;
@@ -13,6 +15,8 @@ use crate::state::{Mark, OperatorIndex, ROOT_OPERATOR, State};
 
 const GIVING_UP: &str = "authority resume-deliveries";
 const WITHOUT: &str = "without: ";
+/// Of two names, in one turn. Any further name that is unknown may be a misspelt one of its key's own.
+const COMPARISONS_MAX: usize = 50_000;
 
 /// Call it before any request of the turn is served. Keys and missions are then as they were when the marks were set.
 pub(super) fn judge(turn: &Turn, reign: &mut Reign) {
@@ -20,16 +24,23 @@ pub(super) fn judge(turn: &Turn, reign: &mut Reign) {
     if reign.opening().is_open() || !reign.takes_changes(turn) {
         return;
     }
-    // A key may have been valid when it asked unless it had ended by the last checkpoint, which is before any mark.
     let (last_time, last_revocation) =
         (reign.opening().last_open(state), reign.opening().last_published(state));
+    // The last checkpoint is before any mark. A mark's own date was told to its caller, but may be by clocks that were ahead.
+    let now = reign.timekeeping().clock().map(|clock| clock.at(turn.now).late);
+    let asked_at =
+        |mark: &Mark| Some(mark.first_asked_at()).filter(|it| Some(*it) <= now).unwrap_or_default();
+    let comparisons = Cell::new(COMPARISONS_MAX);
     reign.judge_brake(turn, |mark| {
         state.operators.by_key(mark.key).is_some_and(|index| {
             let operator = &state.operators.all[index];
-            operator.role.covers(Role::Revoker)
+            operator.role.covers(mark.cutoff().role())
                 && operator.revoked.is_none_or(|number| number > last_revocation)
-                && operator.expires_at.is_none_or(|end| end > last_time)
-                && mark.cutoff().concerns.is_none_or(|it| Scope::of_operator(state, index).has_any_of(&it))
+                && operator.expires_at.is_none_or(|end| end > last_time.max(asked_at(mark)))
+                && mark
+                    .cutoff()
+                    .concerns
+                    .is_none_or(|it| Scope::of_operator(state, index).has_any_of(&it, &comparisons))
         })
     });
 }

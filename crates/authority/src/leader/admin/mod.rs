@@ -99,8 +99,8 @@ impl Sessions {
         let Some(session) = self.sessions.get_mut(&link) else { return };
         let Some(operator) = session.vet(turn, reign) else {
             if let Phase::Doubted(error) = &session.phase {
-                let braked = brake::hold_up_in_doubt(turn, reign, key, &frame);
-                let error = session::closed::qualify_refusal(error, braked.is_some());
+                let (braked, promise) = brake::hold_up_in_doubt(turn, reign, key, &frame).unzip();
+                let error = session::closed::qualify_refusal(error, promise);
                 session.phase = Phase::Braking(braked.unwrap_or_default(), error);
             } else if let Phase::Refusing(_, error) = &session.phase {
                 session.refusal = Some(Refusal::of_key(error));
@@ -197,7 +197,7 @@ impl Session {
             let ticket = reign.log.next_ticket();
             self.phase = match session::closed::may_have_forgotten(turn.state, reign, self.operator) {
                 true if is_idle => Phase::Doubted(error),
-                true => Phase::Refusing(ticket, session::closed::qualify_refusal(&error, false)),
+                true => Phase::Refusing(ticket, session::closed::qualify_refusal(&error, None)),
                 false => Phase::Refusing(ticket, error),
             };
         }

@@ -23,12 +23,16 @@ pub(super) fn as_problem(view: View) -> Option<Problem> {
 /// Only a whole log can tell which marks are fresh.
 fn advice(view: View) -> String {
     let (state, last_open) = (view.state, view.reign.opening().last_open(view.state));
-    let (answered, open): (Vec<_>, Vec<_>) = state.held_up().partition(|mark| state.has_answered(mark));
+    let (folded, whole): (Vec<_>, Vec<_>) = state.held_up().partition(|mark| mark.is_folded());
+    let (answered, open): (Vec<_>, Vec<_>) = whole.into_iter().partition(|mark| state.has_answered(mark));
     let (undated, dated): (Vec<_>, Vec<_>) = open.into_iter().partition(|mark| mark.asked_at().is_none());
     // No checkpoint is signed under the brake. So such a mark was lifted or lost, and old data has brought it back.
     let (revived, fresh) = dated.into_iter().partition(|mark| mark.asked_at() < Some(last_open));
     let parts = [
         listed(state, fresh).map(|all| format!("{NOT_DONE}: {all}; repeat that now, or {GIVE_UP}")),
+        listed(state, folded).map(|all| {
+            format!("the nodes have lost {all}; repeat every command that has exited with 3, and only then {GIVE_UP}")
+        }),
         listed(state, revived).map(|all| {
             format!(
                 "old data has brought back what was asked before deliveries last ran: {all}; a repeat would hit whoever \

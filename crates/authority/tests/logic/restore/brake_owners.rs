@@ -248,3 +248,143 @@ fn a_restore_keeps_a_lifted_mark_until_relays_can_have_had_the_repeat() {
         if has_opened { assert_eq!(revocations_in_first_lease(&mut rig), 1) } else { assert_closed(&mut rig) }
     }
 }
+
+fn devices(names: impl IntoIterator<Item = impl AsRef<str>>) -> Vec<Target> {
+    names.into_iter().map(|name| device(name.as_ref())).collect()
+}
+
+/// Whether deliveries wait, once the relays are back, for what a key has asked in a blackout.
+fn closes(role: Role, missions: &[&str], request: impl FnOnce(&mut Rig) -> Request) -> bool {
+    let mut rig = network();
+    let crowd = Vec::from_iter((0..1_500).map(|number| format!("crowd-{number}")));
+    rig.add_devices("m", &Vec::from_iter(crowd.iter().map(String::as_str)));
+    rig.add_devices("harbour", &["Hal Jones"]);
+    let key = rig.new_key();
+    rig.ask(operator("rita", key, role, missions)).unwrap();
+    blackout(&mut rig);
+    let request = request(&mut rig);
+    ask_briefly(&mut rig, key, &[request], seconds(1));
+    end_wait(&mut rig);
+    rig.run(seconds(15));
+    !rig.status().ready
+}
+
+#[test]
+fn a_missions_key_closes_deliveries_only_by_a_name_that_may_be_its_own() {
+    let closes = |targets: Vec<Target>| closes(Role::Revoker, &["harbour"], |rig| revocation(rig, &targets));
+    let crowd = |count| devices((0..count).map(|number| format!("crowd-{number}")));
+    for name in ["Hal Jones", "Hal Jnoes", "- Hal Jones", "Hal J", "jones, hal", "hjones"] {
+        assert!(closes(devices(["ben", name])), "{name}");
+    }
+    assert!(closes([crowd(500), devices(["Hal Jones"])].concat()));
+    assert!(closes([devices(["Hal Jones"]), crowd(1_500)].concat()));
+    assert!(!closes(devices(["nobody"])));
+    assert!(!closes(crowd(65)));
+    assert!(!closes(crowd(1_500)));
+}
+
+#[test]
+fn a_sync_that_the_key_may_not_run_closes_nothing() {
+    let sync = |mission: &str| {
+        let list = ListSummary { digest: Default::default(), lines: 2, missions: Some(vec![mission.into()]) };
+        Request::SyncRoster(SyncRoster { list: Some(list), ..Default::default() })
+    };
+    assert!(closes(Role::Admin, &["harbour"], |_| sync("harbour")));
+    assert!(closes(Role::Admin, &["harbour"], |_| sync("Harbour; ridge")));
+    assert!(!closes(Role::Admin, &["harbour"], |_| sync("m")));
+    assert!(!closes(Role::Revoker, &[], |_| sync("m")));
+    assert!(!closes(Role::Revoker, &[], |_| Request::RevokeRelay {
+        name: "r0".into(),
+        reason: String::new()
+    }));
+}
+
+#[test]
+fn a_key_is_judged_as_of_its_first_asking() {
+    for is_in_time in [true, false] {
+        let mut rig = network();
+        let kim = add_operator(&mut rig, "kim", Role::Revoker, 20_000);
+        blackout(&mut rig);
+        let request = [revocation(&mut rig, &[device("ben")])];
+        if is_in_time {
+            ask_briefly(&mut rig, kim, &request, seconds(1));
+        }
+        rig.run(seconds(30));
+        rig.elect();
+        rig.run(seconds(5));
+        let told = ask_briefly(&mut rig, kim, &request, seconds(1)).outcome.unwrap().unwrap_err().message;
+        end_wait(&mut rig);
+        rig.run(seconds(15));
+        assert_eq!(rig.status().ready, !is_in_time);
+        assert!(told.contains("this key has ended"), "{told}");
+    }
+}
+
+/// Only one relay is up, and then all machines lose power, and the nodes their data.
+fn hold_up_and_wipe(rig: &mut Rig, silent: &[usize], requests: &[(PublicKey, Request)]) {
+    let backup = old_backup(rig);
+    restore(rig, &backup, silent);
+    for (key, request) in requests {
+        let heard = ask_briefly(rig, *key, std::slice::from_ref(request), seconds(1));
+        assert!(heard.stays_closed);
+    }
+    rig.run(seconds(1));
+    restore(rig, &backup, &[0, 1, 2]);
+    silence(rig, &[]);
+    rig.run(seconds(15));
+}
+
+fn flood(rig: &mut Rig, key: PublicKey, count: usize, names: usize) -> Vec<(PublicKey, Request)> {
+    let names = |number| devices((0..names).map(move |at| format!("{number}-{at}-{}", "ü".repeat(45))));
+    (0..count).map(|number| (key, revocation(rig, &names(number)))).collect()
+}
+
+#[test]
+fn a_wipe_forgets_nothing_though_more_is_held_up_than_relays_can_keep() {
+    for (count, names, count_left) in [(60, 60, 60), (600, 4, 1)] {
+        let mut rig = network();
+        let (kim, admin) = (add_operator(&mut rig, "kim", Role::Revoker, DAY_MS), rig.operator);
+        let mut requests = flood(&mut rig, kim, count, names);
+        requests.extend(flood(&mut rig, admin, 1, names));
+        hold_up_and_wipe(&mut rig, &[1, 2], &requests);
+        let kept = resume_deliveries(&mut rig, &[]);
+        assert_eq!(kept.iter().filter(|it| it.operator != "kim").count(), 1, "kim has crowded it out");
+        assert_eq!(kept.len(), count_left + 1);
+        assert_closed(&mut rig);
+        let is_folded = rig.status().problems[0].message.contains("repeat every command");
+        assert_eq!(is_folded, count_left < count);
+        give_up_all(&mut rig, admin).unwrap();
+        rig.await_ready();
+    }
+}
+
+#[test]
+fn a_short_copy_adds_nothing_to_a_log_that_has_it_all() {
+    let mut rig = network();
+    blackout(&mut rig);
+    let admin = rig.operator;
+    for (key, request) in flood(&mut rig, admin, 600, 4) {
+        assert!(ask_briefly(&mut rig, key, &[request], seconds(1)).stays_closed);
+    }
+    rig.run(seconds(1));
+    let deposit = rig.relays[0].deposit.clone();
+    end_wait(&mut rig);
+    assert_closed(&mut rig);
+    assert_eq!(resume_deliveries(&mut rig, &[]).len(), 600);
+    give_up_all(&mut rig, admin).unwrap();
+    rig.await_ready();
+    blackout(&mut rig);
+    rig.relays[2].deposit = deposit;
+    end_wait(&mut rig);
+    rig.await_ready();
+}
+
+/// No disk has a trace of it, so the state is that of a wipe with no such request.
+#[test]
+#[should_panic(expected = "restore-540")]
+fn a_wipe_before_any_relay_is_up_keeps_deliveries_closed() {
+    let mut rig = network();
+    let request = (rig.operator, revocation(&mut rig, &[device("ben")]));
+    hold_up_and_wipe(&mut rig, &[0, 1, 2], &[request]);
+    assert!(!rig.status().ready, "restore-540");
+}

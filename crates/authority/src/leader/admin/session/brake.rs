@@ -1,7 +1,10 @@
 //! Sets the brake for a request that cuts something off and cannot be served yet, and lifts it once that is logged.
 
 use postern_admin::limits::DOUBTED_BYTES_MAX;
-use postern_admin::{Cause, Cutoff, Error, ErrorKind, NOTHING_IS_CLOSED, Reply, Request, Response};
+use postern_admin::{
+    Cause, Cutoff, Error, ErrorKind, NOTHING_IS_CLOSED, Reply, Request, Response, Role, UNLESS_WIPED,
+    utc_date,
+};
 use postern_wire::{LinkId, PublicKey, RequestId};
 
 use super::closed;
@@ -11,10 +14,9 @@ use crate::leader::reign::Reign;
 use crate::leader::turn::{Turn, rough_time};
 use crate::state::{Mark, State};
 
-pub(crate) const SET: &str = "NOTHING of this is done, so repeat it until it is committed; deliveries stay closed \
-    until you do, unless every node is wiped before a relay is in reach, or the key had ended already";
-pub(crate) const UNLESS_NO_REVOKER: &str = "or the relays do not know the key as a revoker's";
-const UNLESS_OUTSIDE: &str = "or all of this is outside its missions";
+const SET: &str =
+    "NOTHING of this is done, so repeat it until it is committed; deliveries stay closed until you do";
+const HAS_ENDED: &str = "by the nodes' clocks this key has ended, so ask with another at once";
 const NOT_SET: &str =
     "NOTHING of this is done, and too many requests are held up for it to keep deliveries closed";
 const STILL_ON: &str = "deliveries stay closed for this request, so cut off what must not collect, and then run \
@@ -188,19 +190,21 @@ impl Hold {
     }
 }
 
-/// For the one frame of a key that the log does not accept, and that the relays may yet vouch for.
+/// For the one frame of a key that the log does not accept, and that the relays may yet vouch for. Also returns
+/// what to tell its caller.
 pub(crate) fn hold_up_in_doubt(
     turn: &Turn,
     reign: &mut Reign,
     key: PublicKey,
     frame: &[u8],
-) -> Option<Ticket> {
+) -> Option<(Ticket, String)> {
     (frame.len() <= DOUBTED_BYTES_MAX && closed::is_recovering(turn, reign)).then_some(())?;
     let cutoff = match Request::decode(frame).ok()? {
         Request::Intend(intent) => intent.within_limits(),
         request => request.cutoff()?,
     };
-    reign.set_brake_in_doubt(turn, &new_mark(turn, cutoff, key))
+    let mark = new_mark(turn, cutoff, key);
+    Some((reign.set_brake_in_doubt(turn, &mark)?, promise(turn.state, &mark)))
 }
 
 fn last_committed(state: &State) -> u64 {
@@ -212,17 +216,33 @@ fn new_mark(turn: &Turn, cutoff: Cutoff, key: PublicKey) -> Mark {
 }
 
 fn with_fate(error: Error, state: &State, mark: &Mark, ticket: Option<Ticket>) -> Error {
-    let operators = &state.operators;
-    let fate = if ticket.is_none() {
-        return adding(error, NOT_SET);
-    } else if !mark.is_revokers(operators) {
-        format!("{SET}, {UNLESS_NO_REVOKER}")
-    } else if operators.by_key(mark.key).is_some_and(|it| !operators.missions(it).is_empty()) {
-        format!("{SET}, {UNLESS_OUTSIDE}")
-    } else {
-        SET.into()
-    };
-    adding(error, &fate).because(Cause::HeldUp)
+    match ticket {
+        Some(_) => adding(error, &promise(state, mark)).because(Cause::HeldUp),
+        None => adding(error, NOT_SET),
+    }
+}
+
+/// With every ground on which the mark can be lost, or be found void.
+fn promise(state: &State, mark: &Mark) -> String {
+    let (operators, cutoff, asked_at) = (&state.operators, mark.cutoff(), mark.first_asked_at());
+    let known = operators.by_key(mark.key);
+    let has_ended = known.and_then(|it| operators.all[it].expires_at).is_some_and(|end| end <= asked_at);
+    let mut words = if has_ended { format!("{HAS_ENDED}; ") } else { String::new() };
+    words +=
+        &format!("{SET}, {UNLESS_WIPED}, or the key had ended by {}", utc_date(state.steps.utc(asked_at)));
+    if let Some(concerns) =
+        cutoff.concerns.as_ref().filter(|_| known.is_none_or(|it| !operators.missions(it).is_empty()))
+    {
+        let count = concerns.devices.len() + concerns.missions.len();
+        let names = if concerns.is_cut_short { format!("first {count} names") } else { "names".into() };
+        words +=
+            &format!(", or it is a key for some missions, and none of the {names} here is like one in those");
+    }
+    if !mark.is_revokers(operators) {
+        let role = if cutoff.role() == Role::Admin { "an admin" } else { "a revoker" };
+        words += &format!(", or the relays do not know the key as {role}'s");
+    }
+    words
 }
 
 fn adding(error: Error, fate: &str) -> Error {

@@ -6,7 +6,7 @@ use postern_admin::{
 };
 
 use super::call::{Call, Outcome, done};
-use super::{brake, check};
+use super::check;
 use crate::genesis::Past;
 use crate::leader::admin::pending::is_pending;
 use crate::leader::diagnosis::restoring::{explain, may_go_on, unheard};
@@ -199,12 +199,10 @@ pub(crate) fn may_have_forgotten(state: &State, reign: &Reign, caller: Option<Op
 }
 
 /// For such a caller.
-pub(crate) fn qualify_refusal(error: &Error, is_braked: bool) -> Error {
-    let fate = if is_braked {
-        format!("{}, {}", brake::SET, brake::UNLESS_NO_REVOKER)
-    } else {
+pub(crate) fn qualify_refusal(error: &Error, promise: Option<String>) -> Error {
+    let fate = promise.unwrap_or_else(|| {
         format!("{NOT_BRAKED}, so cut a phone off with `revoke --yes`, or else with an older key")
-    };
+    });
     let message = format!(
         "{}, unless the relays know better, who are yet to be heard; {fate}; {ROOT_HINT}",
         error.message
