@@ -45,6 +45,7 @@ pub struct RevocationList {
     entries: Vec<Entry>,
     /// Another tail for the list, from an authority that was restored and has numbered anew.
     rival: Vec<Entry>,
+    displaced: Vec<pb::Revocation>,
     pub(crate) sets: Sets,
 }
 
@@ -61,6 +62,11 @@ impl RevocationList {
     /// The revocations with a higher number, in order.
     pub fn after(&self, number: u64) -> impl Iterator<Item = (&pb::Signed, &pb::Revocation)> {
         self.entries.iter().skip(number as usize).map(|entry| (&entry.signed, &entry.revocation))
+    }
+
+    /// What forks have replaced since the last call, under the numbers that it had.
+    pub fn take_displaced(&mut self) -> Vec<pb::Revocation> {
+        std::mem::take(&mut self.displaced)
     }
 
     pub fn is_device_revoked(&self, device: DeviceId) -> bool {
@@ -110,7 +116,7 @@ impl RevocationList {
         if applied == 0 {
             self.sets = Sets::default();
         }
-        self.entries.truncate(kept);
+        self.displaced.extend(self.entries.drain(kept..).map(|entry| entry.revocation));
         self.entries.append(&mut self.rival);
         for Entry { revocation, .. } in &self.entries[applied..] {
             revocation.measures.iter().for_each(|it| self.sets.apply(it, revocation));

@@ -113,7 +113,7 @@ pub(crate) enum Effect {
     ReportDue,
 
     /// The revocations after this number no longer stand.
-    RevocationsCut(u64),
+    RevocationsCut(u64, Vec<pb::Revocation>),
     /// The gate has it, and the fence has acted on it.
     RevocationApplied(Box<pb::Revocation>),
     /// A relay may have been revoked.

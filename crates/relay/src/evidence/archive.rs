@@ -13,9 +13,12 @@ const ARCHIVE_BYTES_MAX: usize = 32 << 20;
 const TESTIMONY_BYTES_MAX: usize = 8 << 20;
 
 /// What a record starts with. After a fork, a number alone could mean another revocation.
-fn heading(gate: &Gate, number: u64) -> Option<Vec<u8>> {
-    let (_, revocation) = gate.revocations.after(number.checked_sub(1)?).next()?;
-    Some([&number.to_be_bytes()[..], &Hash::of(&[&revocation.encode_to_vec()]).first_half()].concat())
+fn heading(revocation: &pb::Revocation) -> Vec<u8> {
+    [&revocation.number.to_be_bytes()[..], &Hash::of(&[&revocation.encode_to_vec()]).first_half()].concat()
+}
+
+fn numbered(gate: &Gate, number: u64) -> Option<&pb::Revocation> {
+    Some(gate.revocations.after(number.checked_sub(1)?).next()?.1)
 }
 
 /// The oldest make room. Testimony after a purge is worth none of it.
@@ -23,7 +26,7 @@ pub(super) fn keep(custody: &mut Custody, gate: &Gate, testimony: &pb::Testimony
     if testimony.evidence.iter().flat_map(|it| &it.seats).any(|it| it.is_intact)
         && testimony.encoded_len() <= TESTIMONY_BYTES_MAX
         && custody.store().reserve() == Reserve::Whole
-        && let Some(heading) = heading(gate, testimony.revocation)
+        && let Some(heading) = numbered(gate, testimony.revocation).map(heading)
     {
         let payload = [heading, testimony.encode_to_vec()].concat().into();
         let record = pb::Signed { payload, ..Default::default() };
@@ -33,6 +36,10 @@ pub(super) fn keep(custody: &mut Custody, gate: &Gate, testimony: &pb::Testimony
 }
 
 pub(super) fn find(custody: &Custody, gate: &Gate, number: u64) -> Option<pb::Testimony> {
-    let record = custody.signed_records().get(SignedKind::Testimony, number)?;
-    pb::Testimony::decode(record.payload.strip_prefix(&heading(gate, number)?[..])?).ok()
+    find_for(custody, numbered(gate, number)?)
+}
+
+pub(super) fn find_for(custody: &Custody, revocation: &pb::Revocation) -> Option<pb::Testimony> {
+    let record = custody.signed_records().get(SignedKind::Testimony, revocation.number)?;
+    pb::Testimony::decode(record.payload.strip_prefix(&heading(revocation)[..])?).ok()
 }

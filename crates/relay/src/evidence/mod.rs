@@ -4,6 +4,7 @@
 mod archive;
 mod cancelling;
 mod clearing;
+mod displaced;
 mod edge;
 mod folded;
 mod give_ups;

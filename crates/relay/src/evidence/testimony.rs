@@ -11,6 +11,7 @@ use postern_wire::pb::{self, MeasureKind};
 use postern_wire::{BootTime, DeviceId, GrantId, IdMap, Message, Partition, Place, Time, TimeBounds};
 
 use super::archive;
+use super::displaced::Displaced;
 use super::edge::{Examined, Scope, Tally};
 use super::giving::Giving;
 use super::handed::Handed;
@@ -94,6 +95,7 @@ pub(crate) struct Testifier {
     pub(crate) giving: Giving,
     booted_by: Option<Time>,
     unpurged: Unpurged,
+    displaced: Displaced,
 }
 
 fn ended(revocation: &pb::Revocation, kind: MeasureKind) -> impl Iterator<Item = [u8; 16]> {
@@ -127,8 +129,17 @@ impl Testifier {
             return;
         }
         let (View { now, layout, .. }, number) = (sources.view, revocation.number);
-        self.summoned.push(Summons::new(now, revocation));
-        if sources.replicas.iter().all(|(_, it)| it.is_whole() && it.purged_through() < number) {
+        let (summons, directory) = (Summons::new(now, revocation), custody.directory());
+        let is_repeat =
+            self.displaced.may_have_purged(directory, ended_devices(revocation), ended_grants(revocation));
+        // A leaver's other edges have stayed open since.
+        if let Some(testimony) = self.displaced.take(revocation).filter(|_| !summons.has_leavers()) {
+            archive::keep(custody, sources.view.gate, &testimony);
+            return self.giving.add(testimony);
+        }
+        self.summoned.push(Summons { is_repeat, ..summons });
+        if !is_repeat && sources.replicas.iter().all(|(_, it)| it.is_whole() && it.purged_through() < number)
+        {
             self.unpurged.add(custody, now, number, layout.epoch);
         }
     }
@@ -162,7 +173,12 @@ impl Testifier {
     }
 
     /// After a fork, higher numbers mean other revocations.
-    pub(crate) fn forget_after(&mut self, custody: &mut Custody, kept: u64) {
+    pub(crate) fn forget_after(&mut self, custody: &mut Custody, kept: u64, displaced: Vec<pb::Revocation>) {
+        let untouched = self.holding_up_purges().filter(|it| !it.is_repeat || it.kept_in.is_some());
+        let untouched = BTreeSet::from_iter(untouched.map(|it| it.revocation.number));
+        for revocation in displaced.iter().filter(|it| !untouched.contains(&it.number)) {
+            self.displaced.add(custody, revocation);
+        }
         self.summoned.retain(|summons| summons.revocation.number <= kept);
         self.draft.take_if(|draft| draft.summons.revocation.number > kept);
         self.giving.forget_after(kept);

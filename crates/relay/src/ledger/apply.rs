@@ -209,12 +209,12 @@ impl Applying<'_> {
         }
         tracing::warn!("dropping revocations under a retired key that the authority does not have");
         self.void_lease(net);
-        self.ledger.gate.revocations = Default::default();
+        let dropped = std::mem::take(&mut self.ledger.gate.revocations);
         for kind in [SignedKind::Revocation, SignedKind::Checkpoint] {
             self.custody.forget_signed(kind);
         }
         self.ledger.checkpoint = None;
-        self.cut_revocations(0);
+        self.cut_revocations(0, dropped.after(0).map(|(_, it)| it.clone()).collect());
     }
 
     /// A placement of the same epoch replaces this one only if it comes `from_authority`.
@@ -279,7 +279,8 @@ impl Applying<'_> {
         // What is still permitted may now end sooner.
         self.fencing().fence_expiring(net);
 
-        self.cut_revocations(kept);
+        let displaced = self.ledger.gate.revocations.take_displaced();
+        self.cut_revocations(kept, displaced);
         let news: Vec<_> = self
             .ledger
             .gate
@@ -299,7 +300,7 @@ impl Applying<'_> {
     }
 
     /// After a fork, what was saved beyond the common part no longer counts.
-    fn cut_revocations(&mut self, kept: u64) {
+    fn cut_revocations(&mut self, kept: u64, displaced: Vec<pb::Revocation>) {
         self.ledger
             .saving
             .iter_mut()
@@ -308,7 +309,7 @@ impl Applying<'_> {
         // Their revocations have new numbers, and are testified to again.
         let latest = self.ledger.gate.revocations.number();
         self.ledger.purges.iter_mut().filter(|it| it.revocation > kept).for_each(|it| it.revocation = latest);
-        self.effects.push_back(Effect::RevocationsCut(kept));
+        self.effects.push_back(Effect::RevocationsCut(kept, displaced));
     }
 
     fn plan_purge(&mut self, revocation: &pb::Revocation) {

@@ -100,7 +100,9 @@ impl Relay {
             Effect::FeedEnded => self.deliver().abandon_enrolments(net),
             Effect::ReportDue => self.uplink.tell_feed(net, FeedRequest::Report(self.report(self.now))),
 
-            Effect::RevocationsCut(kept) => self.evidence.testifier().forget_after(&mut self.custody, kept),
+            Effect::RevocationsCut(kept, displaced) => {
+                self.evidence.testifier().forget_after(&mut self.custody, kept, displaced)
+            }
             Effect::RevocationApplied(revocation) => {
                 self.deliver().act_on(net, &revocation);
                 self.record().summon(&revocation);

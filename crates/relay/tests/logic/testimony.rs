@@ -479,7 +479,6 @@ fn after_a_fork_an_archived_testimony_is_not_given_for_another_revocation() {
 }
 
 #[test]
-#[should_panic(expected = "restore-440")]
 fn testimony_on_a_renumbered_revocation_counts_what_waited_or_admits_the_purge() {
     let is_true = |rig: Rig| {
         let evidence = rig.members[0].testimony.clone().unwrap().evidence.unwrap();
@@ -488,4 +487,24 @@ fn testimony_on_a_renumbered_revocation_counts_what_waited_or_admits_the_purge()
     };
     assert!(is_true(revoked_as_number_two(false)));
     assert!(is_true(revoked_as_number_two(true)), "restore-440: it vouches for an edge that it has purged");
+    let mut rig = revoked_as_number_two(true);
+    restart_each(&mut rig);
+    assert_eq!(waiting(&rig.members[0].testimony.clone().unwrap().evidence.unwrap()), (0, 1));
+}
+
+#[test]
+fn a_revocation_that_comes_ahead_of_a_renumbered_one_admits_that_ones_purge() {
+    let mut rig = Rig::new();
+    let order = queued_now(&rig, 1);
+    submit(&mut rig, 0, order);
+    rig.run(50);
+    revoke(&mut rig);
+    rig.run(10 * STEPS_A_SECOND);
+    rig.authority.revocations.clear();
+    rig.authority.order(pb::MeasureKind::HoldGrant, EDGE);
+    rig.authority.revoke_edge(EDGE);
+    rig.run(5 * STEPS_A_SECOND);
+    let pb::Testimony { revocation, evidence, .. } = rig.members[0].testimony.clone().unwrap();
+    assert_eq!(revocation, 1);
+    assert!(evidence.unwrap().seats.iter().all(|it| it.after_purge && !it.is_intact));
 }
