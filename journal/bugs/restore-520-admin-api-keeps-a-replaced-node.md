@@ -1,0 +1,9 @@
+# restore-520: a running admin API keeps a replaced node
+
+**Found by** an independent tester of the operator's tools. Rank 2. Open.
+
+**How it shows.** A node is replaced, and `authority list --save` is run, as the manual says. The admin API goes on working until the leader fails. Then every request gets 503, revocations too, though two nodes are up and the command works with the same file. The answer advises `--save`. A restart of the API, or the node's return, ends it.
+
+**Cause.** Each token's `admin.toml` is read once. A client learns the present nodes only when it looks for the leader, and two of the three old ones must then agree. The console and `audit --follow` read their file once too.
+
+**Tests.** The scene marked restore-520, which is expected to fail.
