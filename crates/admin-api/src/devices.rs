@@ -4,7 +4,7 @@ use postern_operator::replaced_already;
 use postern_rest::{Json, Path, Query, Repeat, Whole};
 use postern_wire::DeviceId;
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use crate::caller::{Caller, Desk, Done, Patience};
 use crate::failure::{Failure, Result};
@@ -27,13 +27,26 @@ pub(crate) async fn list_devices(caller: Caller, Query(filter): Query<Filter>) -
     caller.ask::<Page<DeviceInfo>>(Request::ListDevices(query)).await
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct Purpose {
+    /// Refuse this whenever the phone's replacement would be refused.
+    #[serde(default)]
+    to_replace: bool,
+}
+
 /// A device, its custodians and its grants
 #[utoipa::path(
-    get, path = "/v1/devices/{name}", params(Named),
+    get, path = "/v1/devices/{name}", params(Named, Purpose),
     responses((status = 200, body = DeviceDetail))
 )]
-pub(crate) async fn show_device(caller: Caller, Path(device): Path<Named>) -> Response {
-    caller.ask::<DeviceDetail>(Request::ShowDevice { name: device.name.0, replacement: None }).await
+pub(crate) async fn show_device(
+    caller: Caller,
+    Path(device): Path<Named>,
+    Query(purpose): Query<Purpose>,
+) -> Response {
+    let replacement = purpose.to_replace.then_some(Replacement { is_broken: false });
+    caller.ask::<DeviceDetail>(Request::ShowDevice { name: device.name.0, replacement }).await
 }
 
 #[derive(Deserialize, ToSchema)]

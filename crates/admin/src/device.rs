@@ -112,6 +112,9 @@ pub struct PeopleMatched {
     /// The same for rows that would have brought a leaver's phone back on a guess. The sync goes on without them.
     #[serde(default)]
     pub kept_out: Vec<RowError>,
+    /// The same for phones that a row with no id gives a new mission. A namesake's row would look the same.
+    #[serde(default)]
+    pub moved_by_name: Vec<String>,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]

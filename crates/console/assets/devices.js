@@ -51,7 +51,7 @@ export function deviceList(page, mission) {
 }
 
 /** Links carry a device's own name. If a roster calls someone else so too, the authority wants the id. */
-async function show(name) {
+export async function findDevice(name) {
   try {
     return { ...(await get(`devices/${part(name)}`)), asked: name };
   } catch (error) {
@@ -64,7 +64,7 @@ async function show(name) {
 
 export function devicePage(page, name) {
   page.every(2000, async () => {
-    const { device, custodians, grants, grant_count, earlier_revocations, asked } = await show(name);
+    const { device, custodians, grants, grant_count, earlier_revocations, asked } = await findDevice(name);
     const actions = ACTIONS[device.state] ?? ["suspend", "revoke"];
     const end = (other) => (other === device.name ? other : link("devices", other));
     const rows = grants.map((grant) => [

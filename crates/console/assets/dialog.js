@@ -69,8 +69,9 @@ export const closeDialogs = () => document.querySelectorAll("dialog").forEach((d
 
 /** `read` returns the path and the body of the request that the `fields` make.
  * `fate` says what becomes of the bundles that the preview has counted.
- * `carryOut` is for a change that the request only previews. It returns what to do once the dialog has closed. */
-export function openDialog({ action, title, consequence, fate, fields, read, carryOut }) {
+ * `carryOut` is for a change that the request only previews. It returns what to do once the dialog has closed.
+ * `vet` fails if that change would be refused. */
+export function openDialog({ action, title, consequence, fate, fields, read, carryOut, vet }) {
   const reason = el("input", { name: "reason", autocomplete: "off" });
   const outcome = el("div.outcome", { role: "status" });
   // What was last previewed. Only that can be confirmed, and trying it again gets the same number.
@@ -102,6 +103,7 @@ export function openDialog({ action, title, consequence, fate, fields, read, car
   async function preview() {
     const [seen, request] = [edits, [...read(), crypto.randomUUID()]];
     try {
+      await vet?.();
       const hit = await send(request, true);
       if (seen === edits) show(request, hit, hit.notes ?? []);
     } catch (error) {

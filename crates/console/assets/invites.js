@@ -20,6 +20,12 @@ const slip = ({ name, invite, link, qr_svg, expires_at }) =>
     el("code", link ?? invite),
   );
 
+const isUnknown = (mission) =>
+  get(`missions/${part(mission)}`).then(
+    () => false,
+    (error) => error.kind === "not_found" || Promise.reject(error),
+  );
+
 function modal(...content) {
   const dialog = el("dialog", { onclose: () => dialog.remove() }, content);
   document.body.append(dialog);
@@ -48,14 +54,21 @@ function askForInvite(title, fields, path, read) {
   const cancel = el("button.cancel", { type: "button", onclick: () => isSent() || dialog.close() }, "Cancel");
   // The name whose earlier invite the operator has been asked about.
   let doubted;
+  // Likewise, the mission that does not exist yet.
+  let newMission;
   async function onsubmit(submit) {
     submit.preventDefault();
     if (isSent()) return;
     proceed.ariaDisabled = cancel.ariaDisabled = true;
     fill(outcome, el("strong", "Sent. It is too late to cancel."), el("p", "Waiting for the authority…"));
     try {
-      const invite = await post(path, { ...read(), ...(await form()) });
-      if (invite.added === false && doubted !== invite.name) {
+      const body = read();
+      const isUnasked = body.mission && body.mission !== newMission && (await isUnknown(body.mission));
+      const invite = !isUnasked && (await post(path, { ...body, ...(await form()) }));
+      if (isUnasked) {
+        newMission = body.mission;
+        fill(outcome, el("p.error", "There is no mission ", el("bdi", newMission), ". Correct it, or go on to make it."));
+      } else if (invite.added === false && doubted !== invite.name) {
         doubted = invite.name;
         fill(outcome, el("p.error", el("bdi", invite.name), NAME_TAKEN));
       } else if (isLoggedIn()) {
@@ -88,9 +101,10 @@ function replace({ id, name, state }, asked) {
   openDialog({
     action: "replace",
     title: ["Replace the phone of ", el("bdi", name)],
-    consequence: "The present phone is revoked for good, and what it has sent is quarantined. A new one gets its name and grants.",
+    consequence: `The present phone is revoked for good, and what it has sent is quarantined${state === "active" ? ", unless it is only broken" : ""}. A new one gets its name and grants.`,
     fate: (bundles) => `Waiting for it, and to be dropped: ${bundles}.`,
     fields: state === "active" && el("label.check", broken, "It is broken and was not stolen, so deliver what it has sent"),
+    vet: () => get(`devices/${part(asked)}`, { to_replace: true }),
     read: () => ["revoke", { devices: [id] }],
     async carryOut(reason, key) {
       const body = { phone: id, broken: broken.checked, reason, ...(await form()) };
@@ -118,7 +132,9 @@ export function sheetPage(page, mission) {
   const print = el("button.proceed", { onclick: () => window.print() }, "Print");
   page.root.append(el("div.bar", el("h1", "Invites for ", link("missions", mission)), pager), notes, sheet);
   let offset = 0;
-  const turn = (label, to) => el("button", { onclick: () => ((offset = to), page.attempt(show)) }, label);
+  // Only until it has come, since a sheet must not change while it is being printed.
+  const load = () => page.every(2000, show);
+  const turn = (label, to) => el("button", { onclick: () => ((offset = to), load()) }, label);
   async function show() {
     const path = `missions/${part(mission)}`;
     const { items, total, next } = await get(`${path}/invites`, { ...(await form()), offset, limit: SHEET_INVITES });
@@ -137,6 +153,7 @@ export function sheetPage(page, mission) {
       others > 0 && el("p.error", `Left out: ${count(others, "device")} whose invite has expired or is another operator's. A device's page makes a new one.`),
       items.some((item) => !item.link) && el("p", el("small", sentence(NO_APP))),
     );
+    return "done";
   }
-  page.attempt(show);
+  load();
 }

@@ -1,16 +1,21 @@
 // What revoked devices had sent, and releasing or discarding it.
 
 import { get } from "./api.js";
+import { findDevice } from "./devices.js";
 import { capital, openDialog } from "./dialog.js";
 import { badge, el, link, number, time } from "./dom.js";
 import { pagedList } from "./list.js";
 import { roleNote } from "./restrict.js";
 
-export function quarantinePage(page, device = null) {
-  const list = quarantineList(page, { device });
-  const title = el("h1", "Quarantine", device && [" of ", el("bdi", device)]);
-  const whole = el("span.bar", device && buttons({ from: device }, " all"));
-  page.root.append(el("div.bar", title, whole, roleNote()), list.results, list.pager);
+export function quarantinePage(page, name = null) {
+  page.every(2000, async () => {
+    const { device, asked = null } = name ? await findDevice(name) : {};
+    const list = quarantineList(page, { device: asked });
+    const title = el("h1", "Quarantine", device && [" of ", el("bdi", device.name)]);
+    const whole = el("span.bar", device && buttons({ from: device.name, asked }, " all"));
+    page.root.append(el("div.bar", title, whole, roleNote()), list.results, list.pager);
+    return "done";
+  });
 }
 
 /** `of` may name a `device` or a `revocation`. */
@@ -60,7 +65,7 @@ function release(edge) {
     consequence: `All that reached a relay before this time is freed${whose}, and is delivered unless the preview says what else holds it. That cannot be taken back.`,
     fate: (bundles) => `Waiting in all: ${bundles}. Those from after that time stay in quarantine.`,
     fields: [el("label", "When it was last surely in its owner's hands, in UTC", before), el("label.check", vouched, "The network's clocks were right before every outage since")],
-    read: () => ["quarantine/release", { devices: [edge.from], grant: edge.grant, before: before.valueAsNumber, clocks_were_right: vouched.checked }],
+    read: () => ["quarantine/release", { devices: [edge.asked ?? edge.from], grant: edge.grant, before: before.valueAsNumber, clocks_were_right: vouched.checked }],
   });
 }
 
@@ -73,6 +78,6 @@ function discard(edge) {
     consequence: `All that waits ${where} is deleted, and can never be released.`,
     fate: (bundles) => `To be deleted: ${bundles}.`,
     fields: [el("label.check", released, "Also what is released and not yet collected")],
-    read: () => ["quarantine/discard", { devices: [edge.from], grant: edge.grant, released_too: released.checked }],
+    read: () => ["quarantine/discard", { devices: [edge.asked ?? edge.from], grant: edge.grant, released_too: released.checked }],
   });
 }

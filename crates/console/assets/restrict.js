@@ -19,12 +19,15 @@ export const restrictButtons = (actions, target, label) => [
   actions.length > 0 && roleNote(),
 ];
 
+/** One line is no table. Quotation marks keep a name's own comma. */
+const inLines = (text) => (/[\n"]/.test(text.trim()) ? text : text.replaceAll(/[,;]\s*/g, "\n"));
+
 function open(action, target, label) {
   const names = el("textarea", { name: "names", rows: 3, spellcheck: false });
   const missions = el("textarea", { name: "missions", rows: 1, spellcheck: false });
   const skip = el("input", { name: "skip", type: "checkbox" });
   const fields = [
-    el("label", "Devices, or edges as FROM:TO: one a line, or pasted from a spreadsheet", names),
+    el("label", "Devices, or edges as FROM:TO: one a line, all on one with commas, or pasted from a spreadsheet", names),
     el("label", "Whole missions, one a line", missions),
     el("label.check", skip, "Go on without the names that are not known"),
   ];
@@ -36,7 +39,7 @@ function open(action, target, label) {
     fields: target ? [] : fields,
     read() {
       // What is typed seldom ends in a line break, and the operator sees all of it.
-      const list = names.value.trim() ? `${names.value}\n` : null;
+      const list = names.value.trim() ? `${inLines(names.value)}\n` : null;
       return [action, target ?? { list, missions: missions.value.split("\n").filter(Boolean), skip_unknown: skip.checked }];
     },
   });

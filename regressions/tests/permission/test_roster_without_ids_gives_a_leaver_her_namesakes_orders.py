@@ -13,7 +13,7 @@ import pytest
 HEAD = ("device,mission,lead,id", "hq,ridge; harbour,yes,1", "ben,harbour,,2", "cy,ridge,,3")
 
 
-@pytest.mark.open_bug("roster-204")
+@pytest.mark.bug("roster-204")
 def test_a_leaver_gets_no_orders_of_her_namesakes_mission(deploy, control):
     """Control: the roster has ids."""
 

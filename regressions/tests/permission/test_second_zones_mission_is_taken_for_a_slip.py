@@ -7,7 +7,7 @@
 import pytest
 
 
-@pytest.mark.open_bug("permit-218")
+@pytest.mark.bug("permit-218")
 def test_each_zone_can_have_a_mission_that_fills_itself(net, control):
     net.add("hq")
     first = "highlands" if control else "everyone-north"

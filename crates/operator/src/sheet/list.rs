@@ -126,10 +126,22 @@ fn readings(line: u64, cells: [&str; 3]) -> Result<Vec<Target>, String> {
         (inner != *cells).then_some(inner)
     };
     let peeled = std::iter::successors(peel(&cells), peel).take(LAYERS_MAX);
-    Ok([target(line, cells)?]
-        .into_iter()
-        .chain(peeled.filter_map(|cells| target(line, cells).ok()))
-        .collect())
+    let (mut readings, mut innermost) = (vec![target(line, cells)?], cells);
+    for (cells, reading) in peeled.filter_map(|cells| Some((cells, target(line, cells).ok()?))) {
+        readings.push(reading);
+        innermost = cells;
+    }
+    if let Some(respelled) = with_other_apostrophes(line, innermost) {
+        readings.extend([respelled, target(line, innermost)?]);
+    }
+    Ok(readings)
+}
+
+/// Mail and chat programs curl an apostrophe as it is typed.
+fn with_other_apostrophes(line: u64, cells: [&str; 3]) -> Option<Target> {
+    let respelled =
+        cells.map(|it| if it.contains('’') { it.replace('’', "'") } else { it.replace('\'', "’") });
+    (respelled != cells).then(|| target(line, respelled.each_ref().map(String::as_str)).ok()).flatten()
 }
 
 fn without_one_mark(cell: &str) -> Option<&str> {

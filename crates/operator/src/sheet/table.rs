@@ -348,8 +348,13 @@ impl<const N: usize> Layout<N> {
         }
         if let Some(surplus) = record.iter().skip(self.header.len()).find(|cell| !clean(cell).is_empty()) {
             let separator = self.separator as char;
+            let advice = if self.header_line == 0 {
+                "give each name a line of its own, add headings"
+            } else {
+                "add one"
+            };
             return Err(format!(
-                "{surplus:?} is under no heading: add one, or put quotes around a value that contains {separator:?}"
+                "{surplus:?} is under no heading: {advice}, or put quotes around a value that contains {separator:?}"
             ));
         }
         let cells = self.wanted(record);

@@ -65,7 +65,7 @@ impl RosterFile {
 pub(super) fn describe_people(
     DevicesAdded { added, names, people, renewed_invites, others_invites, .. }: &DevicesAdded,
 ) -> String {
-    let PeopleMatched { identified, said_to_have_left, renamed, namesakes, .. } = people;
+    let PeopleMatched { identified, said_to_have_left, renamed, namesakes, moved_by_name, .. } = people;
     let pairs = |pairs: &[(String, String)], joint: &str| {
         let texts: Vec<_> =
             pairs.iter().map(|(person, device)| format!("{person} {joint} {device}")).collect();
@@ -78,6 +78,13 @@ pub(super) fn describe_people(
             format!("Another person has or had the name, so {}", pairs(namesakes, "gets the new device")),
         ),
         (renamed.len(), format!("A device keeps its name, so {}", pairs(renamed, "is still"))),
+        (
+            moved_by_name.len(),
+            format!(
+                "Given a mission by name alone: {}. If that may be a namesake, give the roster a column of ids",
+                human::some_of(moved_by_name, moved_by_name.len())
+            ),
+        ),
         (*identified, format!("First given an id: {}", count(*identified, "device"))),
         (*said_to_have_left, format!("In no mission, says the file: {}", count(*said_to_have_left, "row"))),
         (*renewed_invites, format!("Run out, and renewed: {}", count(*renewed_invites, "invite"))),

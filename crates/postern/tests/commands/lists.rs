@@ -54,3 +54,14 @@ fn no_line_of_a_list_is_passed_over_in_silence() {
     desk.write("list.txt", "Lost at sea\ndevice\nkim\n");
     desk.run("revoke --file list.txt --yes").exits(0).says("line 1: \"Lost at sea\"");
 }
+
+#[test]
+fn either_apostrophe_finds_a_name_and_a_line_of_names_is_told_what_to_do() {
+    let desk = Desk::with_devices(&[]);
+    desk.write("roster.csv", "device,mission\nO'Brien,red\nN’Diaye,red\n");
+    desk.run("device import roster.csv --invites invites.csv").exits(0);
+    desk.write("list.txt", "- O’Brien\nN'Diaye\n");
+    assert_eq!(desk.json("revoke --file list.txt --dry-run")["device_names"], json!(["O'Brien", "N’Diaye"]));
+    desk.write("list.txt", "O'Brien, N’Diaye\n");
+    desk.run("revoke --file list.txt --dry-run").exits(2).says("a line of its own");
+}

@@ -39,6 +39,9 @@ fn phones_join_by_the_codes_of_an_addition_a_replacement_and_a_sheet() {
     browser.type_in("[name=name]", "<b>a/na");
     browser.type_in("[name=mission]", "ridge");
     browser.click("button.proceed");
+    browser.shows(".outcome", "There is no mission ridge");
+    assert!(desk.list("device list").is_empty());
+    browser.click("button.proceed");
     join_by_camera(&desk, &browser, "old", "<b>a/na");
 
     browser.click("button.cancel");
@@ -94,4 +97,16 @@ fn cancel_on_a_slow_new_invite_leaves_the_operator_one_that_works() {
     }
     let joined = desk.run(&format!("--home ana join {}", text(&old["invite"])));
     assert!(joined.code == 0 || !browser.visible("dialog .invite").is_empty(), "{joined:?}");
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver on PATH"]
+fn a_sheet_that_could_not_be_fetched_comes_by_itself() {
+    let desk = Desk::with_devices(&[]);
+    let (browser, _console) = Browser::at(&desk);
+    browser.go("invites/ridge");
+    browser.shows("main .trouble", "ridge");
+    desk.json("device add ana --mission ridge");
+    browser.shows(".sheet", "ana");
+    assert_eq!(browser.visible("main .trouble"), "");
 }

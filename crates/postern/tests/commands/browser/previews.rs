@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use super::driver::Browser;
-use crate::support::{Desk, eventually};
+use crate::support::{Desk, Running, eventually};
 
 #[test]
 #[ignore = "needs chromium and chromedriver on PATH"]
@@ -202,7 +202,6 @@ fn a_page_keeps_its_search_leads_to_earlier_phones_and_leaves_no_dialog_behind()
 
 #[test]
 #[ignore = "needs chromium and chromedriver on PATH"]
-#[should_panic(expected = "console-3")]
 fn names_that_are_pasted_on_one_line_are_found() {
     let desk = Desk::with_devices(&["ana", "ben"]);
     let (browser, _console) = Browser::at(&desk);
@@ -212,5 +211,44 @@ fn names_that_are_pasted_on_one_line_are_found() {
     browser.click("button.proceed");
     let outcome = || browser.visible(".outcome .chip, .outcome .error");
     eventually("the preview has come", || !outcome().is_empty());
-    assert_eq!(outcome(), "ana|ben", "console-3");
+    assert_eq!(outcome(), "ana|ben");
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver on PATH"]
+fn a_namesakes_quarantine_opens_from_the_list() {
+    let desk = Desk::with_devices(&["hq", "ana"]);
+    desk.send("ana", "hq", "report");
+    desk.write("roster.csv", "device,mission,id\nana,red,E1\nana,red,E2\n");
+    desk.run("device identify ana E1").exits(0);
+    desk.run("device import roster.csv --invites invites.csv").exits(0);
+    let id = desk.list("device list").into_iter().find(|it| it["name"] == "ana").unwrap()["id"].clone();
+    desk.run(&format!("revoke --device {} --yes", id.as_str().unwrap())).exits(0);
+    let (browser, _console) = Browser::at(&desk);
+    browser.go("quarantine");
+    browser.shows("tbody", "ana");
+    browser.click("tbody td:first-child a");
+    browser.shows("h1", "Quarantine of ana");
+    browser.click("button.discard-all");
+    browser.click("button.proceed");
+    browser.shows(".outcome", "1 bundle");
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver on PATH"]
+fn a_refused_replacement_is_audited_as_one() {
+    let desk = Desk::with_devices(&["ana"]);
+    desk.json("operator add kim --role viewer --out kim.toml");
+    let mut console = Running::start(desk.command("console --json --admin kim.toml"));
+    let browser = Browser::start();
+    browser.visit(&console.next_object()["url"]);
+    browser.shows("#operator", "Log out");
+    browser.go("devices/ana");
+    browser.shows("h1", "ana");
+    // As if her role had changed since the page was drawn.
+    browser.run("document.querySelector('button.replace').click()", "");
+    browser.click("button.proceed");
+    let refusals = || Vec::from_iter(desk.list("audit").into_iter().filter(|it| it["action"] == "refused"));
+    eventually("the refusal is logged", || !refusals().is_empty());
+    assert!(refusals()[0].to_string().contains("device replace"), "{:?}", refusals());
 }

@@ -156,7 +156,7 @@ fn plan(call: &Call, set: &SetMissions) -> Result<(Rearrangement, Vec<MissionInf
         check::name("mission", name)?;
         let name = new_missions.open(state, name)?;
         if directory.missions().by_name(&name).is_none_or(|it| !directory.missions().is_in_use(it)) {
-            check_may_make(state, &name, talk, until.is_some())?;
+            check_may_make(state, &name, talk, until.is_some(), fill.as_ref())?;
         }
         let old = directory.missions().by_name(&name).and_then(|mission| directory.missions()[mission].rule);
         let mut rule = Rule {
@@ -202,11 +202,27 @@ fn plan(call: &Call, set: &SetMissions) -> Result<(Rearrangement, Vec<MissionInf
 }
 
 /// An operator who mistypes a mission that she means to narrow must not be told that it is done.
-fn check_may_make(state: &State, name: &str, talk: Option<Talk>, has_end: bool) -> Result<(), Error> {
+fn check_may_make(
+    state: &State,
+    name: &str,
+    talk: Option<Talk>,
+    has_end: bool,
+    fill: Option<&Fill>,
+) -> Result<(), Error> {
     let (missions, own) = (state.directory.missions(), plain(name));
     let digits = |name: &str| name.matches(char::is_numeric).collect::<String>();
     let is_meant = |other: &&str| digits(other) == digits(name) && is_slip(&own, &plain(other));
-    let meant = || missions.in_use().map(|it| &*missions[it].name).find(is_meant);
+    // As `everyone-south` beside `everyone-north`: each name has its own zone in it.
+    let is_named_for =
+        |name: &str, fill: &Fill| matches!(fill, Fill::Zone(zone) if plain(name).contains(&*plain(zone)));
+    let is_sibling = |other| {
+        let theirs = missions.fill(other);
+        fill.is_some_and(|own| {
+            own != theirs && is_named_for(name, own) && is_named_for(&missions[other].name, theirs)
+        })
+    };
+    let meant =
+        || missions.in_use().filter(|it| !is_sibling(*it)).map(|it| &*missions[it].name).find(is_meant);
     let advice = match talk {
         None | Some(Talk::None) => "only `--talk all`, `leads` or `announce` makes one".to_owned(),
         Some(Talk::All) if !has_end => return Ok(()),

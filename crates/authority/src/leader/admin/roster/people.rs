@@ -171,11 +171,21 @@ fn check_namesake(state: &State, person: &Person, row: &DeviceRow) -> Result<(),
 
 /// Whether the row gives the person no new mission.
 fn stays(state: &State, person: &Person, row: &DeviceRow) -> bool {
-    let directory = &state.directory;
-    directory.devices().by_name(&person.device).is_none_or(|known| {
-        let mission = directory.missions().by_name(&row.mission);
-        row.has_left || mission.is_some_and(|it| directory.part(known, it) != Part::Outsider)
-    })
+    state.directory.devices().by_name(&person.device).is_none_or(|known| !gets_a_mission(state, row, known))
+}
+
+fn gets_a_mission(state: &State, row: &DeviceRow, known: DeviceIndex) -> bool {
+    let mission = state.directory.missions().by_name(&row.mission);
+    !row.has_left && mission.is_none_or(|it| state.directory.part(known, it) == Part::Outsider)
+}
+
+/// A leaver's return has [its own doubt](doubt_of_return).
+fn is_moved_by_name(state: &State, row: &DeviceRow, known: DeviceIndex) -> bool {
+    let has_joined = state.directory.devices()[known].keys.is_some();
+    !(is_proven(row) || row.mission.is_empty())
+        && has_joined
+        && gets_a_mission(state, row, known)
+        && !state.directory.leavings().is_in_no_mission(known)
 }
 
 /// A marriage changes a part of a name.
@@ -279,6 +289,10 @@ impl People {
         self.check_one_person(&name, row)?;
         let listed_as = std::mem::replace(&mut row.name, name);
         self.matched.said_to_have_left += usize::from(row.has_left);
+        let moved = &mut self.matched.moved_by_name;
+        if known.is_some_and(|it| is_moved_by_name(state, row, it)) && !moved.contains(&row.name) {
+            check::push_listed(moved, || row.name.clone());
+        }
         if !is_news {
             return Ok(known);
         }
