@@ -33,7 +33,7 @@ def fill(hq, waits_for):
     need(wait_for(is_stuck, 90, 0.5), f"the share does not fill: {hq.link_failure()}")
 
 
-@pytest.mark.open_bug("custody-500")
+@pytest.mark.bug("custody-500")
 def test_mail_for_others_passes_an_offline_phones_backlog(deploy, control):
     net = small_relays(deploy)
     hq = sender_and_phones(net, ["away", "ana"])

@@ -53,7 +53,7 @@ def send_texts(net, desk, phones, each):
     until_no_more_is_taken(net)
 
 
-@pytest.mark.open_bug("custody-501")
+@pytest.mark.bug("custody-501")
 def test_a_file_passes_another_senders_files_and_texts(deploy, control):
     """Control: the desk sends only files."""
     net, desk = desk_and_pair(deploy, AWAY)
@@ -67,7 +67,7 @@ def test_a_file_passes_another_senders_files_and_texts(deploy, control):
     assert sent.code == 0, f"{sent} {net.advice()}"
 
 
-@pytest.mark.open_bug("custody-502")
+@pytest.mark.bug("custody-502")
 @pytest.mark.heavy
 def test_a_long_bundle_passes_another_senders_short_queues(deploy, control):
     """Control: only one of the 300 phones gets a text."""

@@ -164,8 +164,14 @@ impl Accepting<'_> {
     /// Whether an upload is beyond its sender's share on any edge. It then only holds up the others.
     pub(super) fn is_hopeless(&self, key: BodyKey, header: &Header) -> bool {
         let lane = if header.file.is_some() { Lane::Files } else { Lane::Main };
-        let claim =
-            Claim { lane, bytes: header.body_bytes.into(), is_small: false, edge_bytes: 0, fills_gap: true };
+        let claim = Claim {
+            lane,
+            bytes: header.body_bytes.into(),
+            is_small: false,
+            edge_bytes: 0,
+            other_lane_bytes: 0,
+            fills_gap: true,
+        };
         self.check_own_share(None, key, claim).is_err()
     }
 
@@ -187,6 +193,7 @@ impl Accepting<'_> {
             bytes: body_bytes + envelope.bytes().len() as u64 + RECORD_OVERHEAD_BYTES,
             is_small: body_bytes <= CHUNK_BYTES as u64,
             edge_bytes: queue.map_or(0, |queue| queue.bytes),
+            other_lane_bytes: self.other_lane_bytes(edge),
             fills_gap: is_overtaken && queue.is_some_and(is_stalled),
         };
         self.check_own_share(Some(edge), (edge.terms.sender, header.bundle()), claim)?;
@@ -202,7 +209,16 @@ impl Accepting<'_> {
         let bytes = self.uploaded(key) + CHUNK_BYTES as u64;
         let edge_bytes = queue.map_or(0, |queue| queue.bytes);
         let lane = edge.map_or(Lane::Main, |edge| edge.lane);
-        self.check_own_share(edge, key, Claim { lane, bytes, is_small: false, edge_bytes, fills_gap })
+        let other_lane_bytes = edge.map_or(0, |edge| self.other_lane_bytes(edge));
+        self.check_own_share(
+            edge,
+            key,
+            Claim { lane, bytes, is_small: false, edge_bytes, other_lane_bytes, fills_gap },
+        )
+    }
+
+    fn other_lane_bytes(&self, edge: &Edge) -> u64 {
+        self.custody.directory().queue(edge.id().other_lane()).map_or(0, |queue| queue.bytes)
     }
 
     /// The claim is for a whole body, so what is here of it is left out. The answer is then the same
@@ -212,6 +228,7 @@ impl Accepting<'_> {
         let (budget, uploaded) = (mail.budget(), if claim.is_small { 0 } else { self.uploaded(key) });
         let (budget, sender) =
             (Budget { held: budget.held - uploaded, ..budget }, mail.held_by(key.0).without(uploaded));
+        let budget = budget.seen_by(sender, claim.lane, mail.largest_holding_but(key.0));
         budget.allow(sender, claim).map_err(|reason| match edge {
             // That sends the device on to them.
             Some(edge) if budget.is_squeezed(sender, claim) && self.have_others_more_room(edge, budget) => {
@@ -231,15 +248,20 @@ impl Accepting<'_> {
     /// Two zones are enough, so a disk that is short for everyone has a say only if no other can take the second copy.
     fn check_co_custodians_shares(&self, edge: &Edge, claim: Claim) -> Result<(), Reason> {
         let objection = |usage: &pb::Usage| {
-            let budget = Budget { disk: usage.disk_bytes, room: usage.room_bytes, held: usage.held_bytes };
+            let budget =
+                Budget { disk: usage.disk_bytes, room: usage.room_bytes, held: usage.held_bytes, apart: 0 };
+            let others = usage.senders.iter().filter(|holding| holding.id != edge.terms.sender.0[..]);
+            let largest_other = others.map(|holding| holding.bytes).max().unwrap_or(0);
             let Some(&pb::Holding { bytes, file_bytes, loose_bytes, .. }) =
                 usage.senders.iter().find(|holding| holding.id == edge.terms.sender.0[..])
             else {
+                let budget = budget.seen_by(Held::default(), claim.lane, largest_other);
                 return (claim.lane == Lane::Files && budget.is_full_for_files())
                     .then_some(Objection::Crowding);
             };
             let budget = Budget { held: budget.held.saturating_sub(loose_bytes), ..budget };
-            budget.objection(Held { bytes, file_bytes }.without(loose_bytes), claim)
+            let held = Held { bytes, file_bytes }.without(loose_bytes);
+            budget.seen_by(held, claim.lane, largest_other).objection(held, claim)
         };
         let (mut is_crowding, mut has_second) = (false, false);
         for peer in self.view.co_custodians(edge.partition).filter(|peer| !self.peers.is_full(*peer)) {

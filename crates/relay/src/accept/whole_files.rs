@@ -32,9 +32,15 @@ impl Accepting<'_> {
             .filter(|it| *it > 0)
             .min()?;
         let has_room = |on_lane: u64, held: u64, bytes: u64| {
-            let claim =
-                Claim { lane: Lane::Files, bytes, is_small: false, edge_bytes: on_lane, fills_gap: false };
-            Budget { disk, room: disk, held }
+            let claim = Claim {
+                lane: Lane::Files,
+                bytes,
+                is_small: false,
+                edge_bytes: on_lane,
+                other_lane_bytes: 0,
+                fills_gap: false,
+            };
+            Budget { disk, room: disk, held, apart: 0 }
                 .allow(Held { bytes: on_lane, file_bytes: on_lane }, claim)
                 .is_ok()
         };

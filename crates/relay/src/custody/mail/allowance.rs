@@ -26,6 +26,8 @@ pub(crate) struct Budget {
     pub(crate) disk: u64,
     pub(crate) room: u64,
     pub(crate) held: u64,
+    /// The part of `held` that the reserves leave out. See [`Budget::seen_by`].
+    pub(crate) apart: u64,
 }
 
 /// What one sender holds of it.
@@ -58,6 +60,8 @@ pub(crate) struct Claim {
     pub(crate) is_small: bool,
     /// What waits on its edge.
     pub(crate) edge_bytes: u64,
+    /// And on the edge's other lane.
+    pub(crate) other_lane_bytes: u64,
     /// What waits on its edge cannot be collected without it.
     pub(crate) fills_gap: bool,
 }
@@ -87,16 +91,30 @@ impl Claim {
             sender_bytes.saturating_add(self.edge_bytes)
         }
     }
+
+    /// An edge's files and bundles together stop at that third too. Its files keep none from a recipient who collects.
+    fn charge_for_both_lanes(&self) -> u64 {
+        let is_exempt = self.fills_gap || self.lane == Lane::Main && self.edge_bytes < SHORT_QUEUE_BYTES;
+        if is_exempt { 0 } else { 2 * (self.edge_bytes + self.other_lane_bytes) }
+    }
 }
 
 impl Budget {
+    /// One sender's small bundles may take more than the room for large ones, and those more than the room for files. So
+    /// the others divide what the largest leaves, as a disk of their own. A sender's bundles do so beside its own files.
+    pub(crate) fn seen_by(self, sender: Held, lane: Lane, largest_other: u64) -> Self {
+        let other = largest_other.min(self.held.saturating_sub(sender.bytes));
+        Self { apart: other.max(sender.bytes - sender.against(lane)), ..self }
+    }
+
     /// Whether a sender that holds so much may have more.
     pub(crate) fn allow(&self, sender: Held, claim: Claim) -> Result<(), Reason> {
         let free = match claim.lane {
             Lane::Main => self.free(claim.is_small),
             Lane::Files => self.free_for_files(),
         };
-        if claim.charge(sender).saturating_add(claim.bytes) <= free {
+        let fits = |charge: u64, free| charge.saturating_add(claim.bytes) <= free;
+        if fits(claim.charge(sender), free) && fits(claim.charge_for_both_lanes(), self.free(true)) {
             Ok(())
         } else if self.is_crowded(claim.may_take_reserve()) {
             Err(Reason::DiskFull)
@@ -132,7 +150,8 @@ impl Budget {
     /// Near the bundles' part it shrinks twice as fast as what is free. So the first sender's share is as for bundles,
     /// and later ones still leave room for one more.
     fn free_for_files(&self) -> u64 {
-        let (free, for_bundles) = (self.free(false), Self { held: 0, ..*self }.free(false) / BUNDLES_PART);
+        let (free, for_bundles) =
+            (self.free(false), Self { held: self.apart, ..*self }.free(false) / BUNDLES_PART);
         free.min(free.saturating_sub(for_bundles).saturating_mul(2))
     }
 
@@ -142,7 +161,77 @@ impl Budget {
 
     fn free(&self, for_small: bool) -> u64 {
         let pool = self.room - self.room / SLACK_PART;
-        let reserve = if for_small { 0 } else { pool / RESERVE_PART };
+        let reserve = if for_small { 0 } else { pool.saturating_sub(self.apart) / RESERVE_PART };
         (pool - reserve).saturating_sub(self.held)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DISK_BYTES: u64 = 1 << 30;
+    const TEXT: (Lane, u64) = (Lane::Main, 16 << 10);
+    const KINDS: [(Lane, u64); 3] = [TEXT, (Lane::Main, 1 << 20), (Lane::Files, 1 << 20)];
+
+    /// One sender's mail, with each edge's two lanes.
+    #[derive(Default)]
+    struct Sender {
+        held: Held,
+        edges: Vec<[u64; 2]>,
+    }
+
+    impl Sender {
+        fn send(&mut self, edge: usize, (lane, bytes): (Lane, u64), beside: u64) -> bool {
+            self.edges.resize(self.edges.len().max(edge + 1), [0; 2]);
+            let (lanes, own) = (&mut self.edges[edge], usize::from(lane == Lane::Files));
+            let (edge_bytes, other_lane_bytes, is_small) =
+                (lanes[own], lanes[1 - own], (lane, bytes) == TEXT);
+            let claim = Claim { lane, bytes, is_small, edge_bytes, other_lane_bytes, fills_gap: false };
+            let disk =
+                Budget { disk: DISK_BYTES, room: DISK_BYTES, held: self.held.bytes + beside, apart: 0 };
+            let is_taken = disk.seen_by(self.held, lane, beside).allow(self.held, claim).is_ok();
+            let taken = u64::from(is_taken) * bytes;
+            lanes[own] += taken;
+            self.held = Held {
+                bytes: self.held.bytes + taken,
+                file_bytes: self.held.file_bytes + own as u64 * taken,
+            };
+            is_taken
+        }
+    }
+
+    /// With every order of three floods.
+    fn flooders(edges: usize) -> impl Iterator<Item = Sender> {
+        (0..27).map(move |order| {
+            let mut sender = Sender::default();
+            for kind in [order / 9, order / 3 % 3, order % 3].map(|index| KINDS[index]) {
+                while (0..edges).filter(|edge| sender.send(*edge, kind, 0)).count() > 0 {}
+            }
+            sender
+        })
+    }
+
+    #[test]
+    fn no_flood_for_one_recipient_stops_any_kind_of_mail_for_another() {
+        for mut sender in flooders(1) {
+            let held = sender.held;
+            assert!(KINDS.into_iter().all(|kind| sender.send(1, kind, 0)), "{held:?}");
+        }
+    }
+
+    #[test]
+    fn no_senders_floods_stop_any_kind_of_mail_of_another() {
+        for flooder in [1, 7, 20_000].into_iter().flat_map(flooders) {
+            let (mut other, beside) = (Sender::default(), flooder.held.bytes);
+            assert!(KINDS.into_iter().all(|kind| other.send(0, kind, beside)), "{:?}", flooder.held);
+        }
+    }
+
+    #[test]
+    fn files_keep_no_bundle_from_their_own_recipient() {
+        let mut sender = Sender::default();
+        while sender.send(0, KINDS[2], 0) {}
+        assert!(sender.send(0, (Lane::Main, BODY_BYTES_MAX as u64), DISK_BYTES / 2));
     }
 }

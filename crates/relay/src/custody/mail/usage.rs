@@ -126,6 +126,8 @@ impl Accounts {
 pub(super) struct Usage {
     pub(super) envelopes: Accounts,
     capacity: (u64, u64),
+    /// The two largest, as of the last step.
+    senders: Vec<(DeviceId, u64)>,
     queues: Largest<GrantId>,
     /// By [`urgency_of_renewal`].
     lapsing: Largest<GrantId>,
@@ -155,6 +157,12 @@ impl Usage {
     /// Measures the disk, and looks at a few more edges in the endless search for the largest.
     pub(super) fn step(&mut self, store: &Store, directory: &Directory, bodies: &mut Bodies, now: Time) {
         self.capacity = store.capacity();
+        let senders =
+            BTreeSet::from_iter(self.envelopes.largest.keys().chain(bodies.accounts.largest.keys()));
+        let holding = |sender| (sender, self.envelopes.of(sender).bytes + bodies.accounts.of(sender).bytes);
+        self.senders = senders.into_iter().map(holding).collect();
+        self.senders.sort_unstable_by_key(|(_, bytes)| Reverse(*bytes));
+        self.senders.truncate(2);
         let bytes = |grant| directory.queue(grant).map_or(0, |queue| queue.bytes);
         self.queues.0.iter_mut().for_each(|(grant, held)| *held = bytes(*grant));
         self.lapsing.0.iter_mut().for_each(|(grant, it)| *it = urgency_of_renewal(directory, *grant, now));
@@ -184,7 +192,12 @@ impl Usage {
 impl Mail {
     pub(crate) fn budget(&self) -> Budget {
         let (disk, room) = self.usage.capacity;
-        Budget { disk, room, held: self.usage.envelopes.total + self.bodies.accounts.total }
+        Budget { disk, room, held: self.usage.envelopes.total + self.bodies.accounts.total, apart: 0 }
+    }
+
+    pub(crate) fn largest_holding_but(&self, sender: DeviceId) -> u64 {
+        let others = self.usage.senders.iter().filter(|(other, _)| *other != sender);
+        others.map(|(_, bytes)| *bytes).max().unwrap_or(0)
     }
 
     pub(crate) fn held_by(&self, sender: DeviceId) -> Held {
