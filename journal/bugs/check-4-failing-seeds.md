@@ -30,3 +30,10 @@ The seeds of 0.5.0 take other courses now, so these follow the tester's traces a
 | 6316182 | A phone with a gap and a budget of 3 KB never ends a `sync`. Probably phone-208, and not traced |
 
 **Review.** A second reader only read the changes to `delays.rs`, `reports.rs` and `aftermath.rs`. The report's excuse is wider than its reason: any earlier stop of a relay counts, also one before the lie or one that lost no data. It still needs a lying thief and a report that says *at least*. Progress is told by whole frames, so the same mail in another packing counts as new.
+
+Both are narrowed.
+
+- A bundle is excused only if, after it went to the liar and before the report, a relay lost its data, or was killed and not started again. The history does not say which relays took the lie, so any one counts. The simulator records no such fault, so there nothing is excused. Test: `a_report_may_leave_out_what_a_thief_lied_about_only_if_a_relay_was_lost_after_the_lie`.
+- Progress is an envelope or a chunk that the phone has not read before. Test: `the_same_mail_in_another_packing_is_no_progress`.
+
+The seeds about files are [file-341](file-341-files-across-rollbacks.md).

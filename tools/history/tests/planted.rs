@@ -712,6 +712,35 @@ fn reports() {
     }
 }
 
+#[test]
+fn a_report_may_leave_out_what_a_thief_lied_about_only_if_a_relay_was_lost_after_the_lie() {
+    let story = |faults: &[(f64, &str)], at_least| {
+        let account = json!({
+            "number": 1, "device": "b", "vouched": true, "all_named": false, "at_least": at_least,
+            "edges": [{"from": "a", "acknowledged": 1}], "bundles": [],
+        });
+        let thief = json!({"t": 0, "devices": ["b"], "mode": "lying"});
+        let story = Story::new().sent(3.0, "x", FAR).line("hostile", 4.0, thief).handed(10.0, "x");
+        let story =
+            faults.iter().fold(story, |story, (at, action)| story.fault(*at, action, "relay:south:0"));
+        story.revoke(20.0, json!({"devices": ["b"]})).line("reported", 22.0, account)
+    };
+    for faults in [&[(12.0, "kill")][..], &[(12.0, "wipe"), (13.0, "start")], &[(12.0, "rollback")]] {
+        story(faults, true).passes();
+        story(faults, false).breaks(&["reports"]);
+    }
+    for faults in [
+        &[][..],
+        &[(6.0, "kill")],
+        &[(6.0, "wipe"), (7.0, "start")],
+        &[(12.0, "kill"), (13.0, "start")],
+        &[(12.0, "snapshot")],
+        &[(23.0, "wipe")],
+    ] {
+        story(faults, true).breaks(&["reports"]);
+    }
+}
+
 impl Story {
     fn order(self, at: f64, id: &str) -> Self {
         self.sent(at, id, FAR).line("ordered", at, json!({"id": id, "mission": "ridge"}))

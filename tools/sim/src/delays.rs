@@ -1,13 +1,13 @@
 //! No phone may stay delayed for long while it could be served.
 
 use std::collections::BTreeSet;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 
 use bytes::Bytes;
 use postern_device::Mode;
 use postern_wire::limits::LEASE_FENCE_AGE;
 use postern_wire::pb::to_device::Kind;
-use postern_wire::{IdMap, Message, Partition, Signable, pb};
+use postern_wire::{IdMap, LinkId, Message, Partition, Signable, Unpacker, pb};
 
 use crate::clock::{MS, Micros, SECOND};
 use crate::trace;
@@ -21,19 +21,29 @@ const INTERVAL: Micros = 500 * MS;
 /// For each delayed phone and each pair of custodians that could serve it, since when both have held.
 type Stretches = IdMap<(HostId, [HostId; 2]), Micros>;
 
-/// The mail that a phone has read. To get the same again is no progress.
-#[derive(Clone, Default)]
+/// The mail that a phone has read. To get the same again is no progress, however it is packed.
+#[derive(Default)]
 pub(crate) struct Intake {
-    frames: BTreeSet<u64>,
+    /// Envelopes and chunks.
+    parts: BTreeSet<u64>,
+    unpackers: IdMap<LinkId, Unpacker>,
     has_grown: bool,
 }
 
 impl Intake {
-    pub(crate) fn note(&mut self, frame: &Bytes) {
-        let kind = pb::ToDevice::decode(frame.clone()).ok().and_then(|it| it.kind);
-        if matches!(kind, Some(Kind::Parcel(_) | Kind::Download(_) | Kind::Packed(_))) {
-            self.has_grown |= self.frames.insert(BuildHasherDefault::<DefaultHasher>::new().hash_one(frame));
+    pub(crate) fn note(&mut self, link: LinkId, frame: &Bytes) {
+        match pb::ToDevice::decode(frame.clone()).ok().and_then(|it| it.kind) {
+            Some(Kind::Download(chunk)) => self.add((chunk.grant, chunk.bundle, chunk.index)),
+            Some(frame @ (Kind::Parcel(_) | Kind::Packed(_))) => {
+                let parcels = self.unpackers.entry(link).or_default().parcels(&frame).unwrap_or_default();
+                parcels.into_iter().for_each(|parcel| self.add(parcel.envelope));
+            }
+            _ => {}
         }
+    }
+
+    fn add(&mut self, part: impl Hash) {
+        self.has_grown |= self.parts.insert(BuildHasherDefault::<DefaultHasher>::new().hash_one(part));
     }
 }
 
@@ -108,4 +118,33 @@ fn pairs_in_reach(world: &mut World, phone: HostId, partition: Partition) -> Vec
     });
     let pairs = fit.iter().flat_map(|&one| fit.iter().map(move |&other| [one, other]));
     pairs.filter(|&[one, other]| one < other && world.net.paths.are_clear(one, other)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use postern_wire::{Envelope, Header, Packer, Place};
+
+    use super::*;
+
+    fn packed(positions: &[u64]) -> Bytes {
+        let mut packer = Packer::default();
+        for &seq in positions {
+            let header =
+                Header { suite: 1, place: Place { first: 1, run: 7, seq, parent: 0 }, ..Header::default() };
+            let envelope = Envelope::new(header, &[0; _], &[0; _], |_| [0; _]).bytes().clone();
+            assert!(packer.pack(&pb::Parcel { envelope, ..Default::default() }));
+        }
+        pb::ToDevice { kind: packer.take_frame() }.encode_to_vec().into()
+    }
+
+    #[test]
+    fn the_same_mail_in_another_packing_is_no_progress() {
+        let mut intake = Intake::default();
+        for (link, (positions, is_new)) in
+            (1..).zip([(&[1, 2][..], true), (&[2], false), (&[1], false), (&[2, 3], true)])
+        {
+            intake.note(LinkId(link), &packed(positions));
+            assert_eq!(std::mem::take(&mut intake.has_grown), is_new, "{positions:?}");
+        }
+    }
 }

@@ -71,10 +71,11 @@ fn fault(edge: &Edge, report: &Reported, share: &ReportedShare) -> Option<String
     // A lost relay takes along what it alone had.
     let is_kept = |parcel: &Parcel| parcel.is_accepted() || !report.in_doubt;
     // No merge takes a false receipt, so what it has freed is lost with the relays that took it. The report must say so.
-    let has_lost_relay = edge.context.timeline.faults.iter().any(|it| it.at <= report.at && stops_relay(it));
-    let lied_from = edge.recipient.lying_since.filter(|_| report.at_least && has_lost_relay).unwrap_or(NEVER);
-    let is_lied_about =
-        |parcel: &Parcel| edge.handovers.iter().any(|it| it.at >= lied_from && it.id == Some(parcel.sent.id));
+    let lied_from = edge.recipient.lying_since.filter(|_| report.at_least).unwrap_or(NEVER);
+    let lost_at = last_loss_of_relay(&edge.context.timeline.faults, report.at);
+    let is_lied_about = |parcel: &Parcel| {
+        edge.handovers.iter().any(|it| (lied_from..lost_at).contains(&it.at) && it.id == Some(parcel.sent.id))
+    };
     let is_known = |parcel: &&Parcel| {
         was_handed(parcel) && is_kept(parcel) && (lied_from == NEVER || !is_lied_about(parcel))
     };
@@ -128,6 +129,20 @@ fn loses_clearances(faults: &[NodeFault], fault: &NodeFault) -> bool {
     let is_rollback =
         fault.action == "rollback" && faults.iter().any(|it| stops_relay(it) && lost_span.contains(&it.at));
     of_authority(fault) && (is_rollback || fault.action == "wipe")
+}
+
+/// When a relay last lost its data, or was killed and not started again, before that time. 0 if none has.
+fn last_loss_of_relay(faults: &[NodeFault], by: Micros) -> Micros {
+    let earlier = || faults.iter().filter(|it| it.at <= by);
+    let is_back = |kill: &NodeFault| {
+        earlier()
+            .any(|it| it.at > kill.at && it.action == "start" && [&kill.target, "all"].contains(&&*it.target))
+    };
+    let is_loss = |it: &&NodeFault| match it.action.as_str() {
+        "kill" => !is_back(it),
+        action => action != "snapshot",
+    };
+    earlier().filter(|it| stops_relay(it)).filter(is_loss).map(|it| it.at).max().unwrap_or(0)
 }
 
 fn stops_relay(fault: &NodeFault) -> bool {
