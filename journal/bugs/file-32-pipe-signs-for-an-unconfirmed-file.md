@@ -8,7 +8,7 @@
 
 **Fix.** Removing a file erases its pieces, but its receipt waits until the item that tells of it is confirmed. That holds for the gateway's `DELETE` too.
 
-**Left.** On a disk too full to number the line, `recv` still prints it without a number and signs.
+**Left.** [file-572](file-572-pipe-signs-on-a-full-disk.md).
 
 **Tests.** `test_pipe_signs_for_an_unconfirmed_file.py`, `a_file_that_has_become_an_item_is_signed_for_once_that_is_confirmed`.
 

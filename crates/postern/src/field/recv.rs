@@ -310,12 +310,18 @@ impl Teller<'_> {
     /// For a reader who confirms, it is printed once it has come round again, with a number.
     fn tell_end_of_file(&self, number: Option<u64>, end: &Event) -> Result<()> {
         if self.reader_confirms && number.is_none() {
-            match (self.device.number_end_of_file(end), end) {
-                // It is saved, and to remove it makes room.
-                (Err(Error::DiskFull), Event::File(file)) if file.state == FileState::Delivered => {}
-                (Err(Error::DiskFull), _) => return Ok(()),
-                (numbered, _) => return Ok(numbered?),
+            let start = Instant::now();
+            match (self.device.number_end_of_file(end), end, &self.saver) {
+                // To remove it would sign for it, though no reader has confirmed it.
+                (Err(error @ Error::DiskFull), Event::File(file), Some(saver))
+                    if file.state == FileState::Delivered =>
+                {
+                    saver.put_off(file, &error, start)
+                }
+                (Err(Error::DiskFull), ..) => {}
+                (numbered, ..) => numbered?,
             }
+            return Ok(());
         }
         self.print_line(number, end)?;
         if number.is_none() {

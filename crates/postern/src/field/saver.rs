@@ -43,17 +43,22 @@ impl<'a> Saver<'a> {
             Err(_) if state()? != Some(file.state) => Ok(None),
             Err(Error::Damaged(_)) => Ok(Some(FileState::Damaged)),
             Err(error) => {
-                let retry_at = Instant::now() + RETRY_PAUSE_MIN.max(start.elapsed() * RETRY_PAUSE_FACTOR);
-                if self.unsaved.borrow_mut().insert(file.number, retry_at).is_none() {
-                    let IncomingFile { number, from, info, .. } = file;
-                    self.out.note(format!(
-                        "File {number} from {from}, {}, cannot be saved: {error}. It is kept until it can, or until \
-                         you run `postern files --decline {number}`.",
-                        info.name
-                    ));
-                }
+                self.put_off(file, &error, start);
                 Ok(None)
             }
+        }
+    }
+
+    /// For a try that began at `start`, and has failed.
+    pub(super) fn put_off(&self, file: &IncomingFile, error: &Error, start: Instant) {
+        let retry_at = Instant::now() + RETRY_PAUSE_MIN.max(start.elapsed() * RETRY_PAUSE_FACTOR);
+        if self.unsaved.borrow_mut().insert(file.number, retry_at).is_none() {
+            let IncomingFile { number, from, info, .. } = file;
+            self.out.note(format!(
+                "File {number} from {from}, {}, cannot be saved: {error}. It is kept until it can, or until \
+                         you run `postern files --decline {number}`.",
+                info.name
+            ));
         }
     }
 
