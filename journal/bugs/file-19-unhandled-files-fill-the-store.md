@@ -11,3 +11,5 @@
 **Tests.** `test_unhandled_files_fill_an_old_applications_store.py`, whose first scene is file-393's, and `joiners_beyond_the_limit_get_an_order_without_its_files`.
 
 **Review.** The new scene fails on the unfixed programs. Programs that follow 0.5.0 showed [file-410](file-410-kept-files-stop-the-next.md) and [file-413](file-413-first-sync-stops-at-32-mib.md). The limit on joiners was only read.
+
+**The second scene was too weak.** Its 85 MiB of files fitted the disk of 150, so it showed the bound, and not that the store stays of use. They now exceed the disk, and a bundle of 16 MiB must come behind them.
