@@ -10,7 +10,7 @@
 
 **Not chosen.** Signing early, which breaks standbys. Letting the recipient decline, which would serve old senders too: but only the sender knows that a file is not accepted, and a small relay that is catching up would have had an accepted one destroyed.
 
-**Left.** These still wait: a sender on 0.5.0; a file whose slip a plain `recv` left before the gateway started; and files for several gateways that leave each other no room.
+**Left.** [file-571](file-571-whole-files-wait-unrefused.md).
 
 **Tests.** `test_large_file_never_reaches_a_gateway.py`, `a_file_that_relays_can_never_hold_is_given_up_and_its_recipient_is_told`.
 

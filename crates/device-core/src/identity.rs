@@ -75,6 +75,7 @@ pub(crate) fn enrol(records: &mut Records, invite: &pb::Invite, entropy: &mut En
     }
     if earlier.is_none() {
         records.put(&records::format(), &records::FORMAT)?;
+        records.0.renew_identity();
         records.put(&records::orphan_search(), &records::OrphanSearch::of_new_store(records.0.identity()))?;
     }
     // The authority may have taken the earlier keys, with its reply lost on the way. Another device must not share them.

@@ -4,6 +4,7 @@ use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
@@ -30,20 +31,28 @@ pub(super) struct Disk {
     companions: Vec<(PathBuf, u64)>,
     /// A file that holds the margin against other programs.
     reserve: PathBuf,
+    /// An empty file. No backup can bring back the time of its last change.
+    stamp: PathBuf,
 }
 
 impl Disk {
     pub(super) fn under(store: &Path) -> io::Result<Self> {
         let store = std::path::absolute(store)?;
         let (reserve, inode) = (store.with_added_extension("reserve"), store.metadata()?.ino());
-        Ok(Self { reserve, inode, file: File::open(&store)?, companions: Vec::new(), store })
+        let stamp = followed_by(&store.canonicalize()?, ".stamp");
+        Ok(Self { reserve, stamp, inode, file: File::open(&store)?, companions: Vec::new(), store })
     }
 
-    /// A file that replaces another often gets its inode.
+    /// A file that replaces another often gets its inode, and one that is written over keeps its time of birth too.
     pub(super) fn identity(&self) -> u64 {
         let created = self.file.metadata().and_then(|it| it.created()).ok();
         let created = created.and_then(|it| it.duration_since(std::time::UNIX_EPOCH).ok());
-        self.inode ^ created.unwrap_or_default().as_nanos() as u64
+        let stamped = self.stamp.metadata().map_or(0, |it| it.ctime() << 30 | it.ctime_nsec());
+        self.inode ^ created.unwrap_or_default().as_nanos() as u64 ^ stamped as u64
+    }
+
+    pub(super) fn renew_identity(&self) -> io::Result<()> {
+        open_to_write(&self.stamp)?.set_modified(SystemTime::now())
     }
 
     /// For once SQLite has opened its log. No other SQLite removes that for as long as this one has it open.
@@ -150,8 +159,12 @@ impl Disk {
     }
 
     fn open_reserve(&self) -> io::Result<File> {
-        OpenOptions::new().write(true).create(true).truncate(false).mode(OWNER_ONLY).open(&self.reserve)
+        open_to_write(&self.reserve)
     }
+}
+
+fn open_to_write(path: &Path) -> io::Result<File> {
+    OpenOptions::new().write(true).create(true).truncate(false).mode(OWNER_ONLY).open(path)
 }
 
 fn is_gone(path: &Path, inode: u64) -> bool {

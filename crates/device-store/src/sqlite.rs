@@ -307,6 +307,10 @@ impl Store for SqliteStore {
         self.table.identity()
     }
 
+    fn renew_identity(&mut self) {
+        self.table.renew_identity();
+    }
+
     fn room(&mut self) -> Result<u64> {
         let unsaved_bytes = self.open.as_ref().map_or(0, |open| open.batch.len());
         if unsaved_bytes > 0 && !self.table.is_roomy() {

@@ -835,6 +835,11 @@ impl Table {
         self.disk.identity()
     }
 
+    pub(super) fn renew_identity(&self) {
+        // A restore then goes unseen until the next daily search, which is no reason to refuse a send.
+        self.disk.renew_identity().ok();
+    }
+
     pub(super) fn put_written(&mut self, key: &[u8], value: &Written) -> Result<()> {
         let (number, place) = self.side_files.adopt(value);
         self.put_row(key, place.into(), Some(number))

@@ -17,7 +17,7 @@ use crate::Error;
 /// The files that can hold records, by what follows the store's name.
 const WITH_RECORDS: [&str; 5] = ["", "-wal.twin", "-wal.draft", "-wal", "-journal"];
 /// Other processes may have the first of these mapped, so they are only removed.
-const WITHOUT_RECORDS: [&str; 2] = ["-shm", ".reserve"];
+const WITHOUT_RECORDS: [&str; 3] = ["-shm", ".reserve", ".stamp"];
 /// A store starts with this until all behind it is erased. Zeros there would pass for a [lost page](super::first_page).
 pub(super) const MARK: &[u8] = b"being wiped";
 const ZEROS: [u8; PAGE_BYTES] = [0; _];

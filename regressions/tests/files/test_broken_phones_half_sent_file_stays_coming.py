@@ -34,7 +34,7 @@ def break_the_phone_in_its_upload(net, control):
     need(recv_files(net, "hq").texts == ["The film is attached"], "the report did not come")
 
 
-@pytest.mark.open_bug("file-392")
+@pytest.mark.bug("file-392")
 def test_it_is_not_called_held_for_good(net, control):
     break_the_phone_in_its_upload(net, control)
 

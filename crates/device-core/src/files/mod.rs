@@ -154,6 +154,7 @@ impl From<pb::FileFault> for FileState {
             pb::FileFault::Damaged => Self::Damaged,
             pb::FileFault::Unsupported => Self::Unsupported,
             pb::FileFault::OverLimit => Self::OverLimit,
+            pb::FileFault::Collected => Self::Restored,
         }
     }
 }

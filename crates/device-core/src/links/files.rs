@@ -16,25 +16,20 @@ use crate::uplink::Uplink;
 pub(super) struct FileTraffic {
     pub uploader: Uploader,
     inquirer: Inquirer,
-    orphans: Orphans,
+    pub orphans: Orphans,
     pub fetcher: Fetcher,
 }
 
 impl FileTraffic {
     /// Returns when to be called again.
-    pub(super) fn send(
-        &mut self,
-        parts: &mut Parts,
-        uplink: &mut Uplink,
-        is_in_use: bool,
-    ) -> Result<Option<BootTime>> {
+    pub(super) fn send(&mut self, parts: &mut Parts, uplink: &mut Uplink) -> Result<Option<BootTime>> {
         follow_cards(&mut parts.sender())?;
         let retry_at = self.uploader.pump(&mut parts.sender(), uplink)?;
         // A piece needs a question first, so requests for receipts would take each of its turns.
         let has_lead = uplink.scheduler.leads(Source::Files)
             && self.uploader.demand(parts.tx.now, &parts.outbox.files).has_work;
-        let retry_at = earliest(retry_at, self.orphans.pump(&mut parts.sender(), uplink));
-        let retry_at = earliest(retry_at, self.orphans.search(&mut parts.sender(), uplink, is_in_use)?);
+        let retry_at = earliest(retry_at, self.orphans.pump(&mut parts.sender(), uplink)?);
+        let retry_at = earliest(retry_at, self.orphans.search(&mut parts.sender(), uplink)?);
         Ok(earliest(retry_at, self.inquirer.pump(&mut parts.sender(), uplink, !has_lead)))
     }
 

@@ -118,6 +118,9 @@ pub(crate) struct ReceivedFile {
     pub end: u64,
     /// The number of the inbox item that tells of its end, or 0.
     pub item: u64,
+    /// The run and position of its bundle, while its slip does not say that the file is taken whole.
+    #[serde(deserialize_with = "added_later")]
+    pub slip_in_parts: Option<(u64, u64)>,
 }
 
 /// A receipt for all of a file. No parcel would draw it again, so it is kept until it has gone out on two links.
@@ -139,6 +142,8 @@ pub(crate) struct UnkeptSlip {
     pub seq: u64,
     /// Relays have had no room for it, or know of no slips. Only a gateway's receipt still waits for it.
     pub was_refused: bool,
+    /// It only replaces one that two zones have, so no receipt waits for it.
+    pub is_amendment: bool,
 }
 
 /// Relays have had nothing more of any wanted file, in a call that was not done for other reasons.
@@ -157,11 +162,24 @@ pub(crate) struct OrphanSearch {
     pub identity: u64,
     pub copied_at: Time,
     pub at: Time,
+    /// Those that a budget has left a step to do about.
+    pub found: Vec<Orphan>,
+}
+
+/// A file that its recipient waits for, and that this sender is not sending.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Orphan {
+    pub lane: GrantId,
+    pub file: BundleId,
+    pub pieces: u32,
+    pub expires_at: Time,
+    /// Two whole custodians lack the same piece.
+    pub is_proven: bool,
 }
 
 impl OrphanSearch {
     /// A new store needs none, and its first link puts the time right.
     pub(crate) fn of_new_store(identity: u64) -> Self {
-        Self { identity, copied_at: Time(0), at: Time(u64::MAX) }
+        Self { identity, copied_at: Time(0), at: Time(u64::MAX), found: Vec::new() }
     }
 }

@@ -26,6 +26,7 @@ struct Contents {
     rows: BTreeMap<KeyBytes, Bytes>,
     commits: u64,
     capacity: Option<u64>,
+    identity: u64,
 }
 
 impl Contents {
@@ -49,6 +50,13 @@ impl MemoryStore {
     pub fn snapshot(&self) -> Self {
         let contents = Contents { capacity: None, ..lock(&self.shared).clone() };
         Self { shared: Arc::new(Mutex::new(contents)), ..Self::default() }
+    }
+
+    /// The same, but the device can tell that it is a copy, as it can with a file.
+    pub fn evident_copy(&self) -> Self {
+        let copy = self.snapshot();
+        lock(&copy.shared).identity += 1;
+        copy
     }
 }
 
@@ -79,6 +87,10 @@ impl Store for MemoryStore {
             lock(&self.shared).commits = self.commits_seen;
         }
         Ok(())
+    }
+
+    fn identity(&self) -> u64 {
+        lock(&self.shared).identity
     }
 
     fn roll_back(&mut self) {

@@ -104,6 +104,9 @@ pub trait Store: Send {
         0
     }
 
+    /// Gives it another [identity](Self::identity), which no backup takes away that is later written over it.
+    fn renew_identity(&mut self) {}
+
     /// Whether someone else has removed the store.
     fn is_wiped(&self) -> bool {
         false

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use postern_device::{Delay, FileState, Mode, Reason};
-use postern_wire::pb;
+use postern_device::{Config, Delay, Device, FileState, Mode, Reason, SqliteStore};
+use postern_wire::limits::PIECE_BYTES;
+use postern_wire::{Entropy, Receipt, SkipReason, pb};
 
 use crate::file_budgets::{post_without_files, send_files};
 use crate::stage::*;
@@ -123,4 +124,195 @@ fn any_budget_leaves_all_slips_ahead_of_the_receipt_and_gets_to_that() {
         });
         assert_eq!((signs, left.len()), (true, 10), "on {budget} bytes");
     }
+}
+
+/// One call in a new process, to relays that name these files and have none of them. Returns the faults of its fences.
+fn call(
+    authority: &Authority,
+    phone: &mut Phone,
+    budget: Option<u64>,
+    awaited: &[pb::Slip],
+) -> Vec<pb::FileFault> {
+    phone.restart();
+    phone.device.set_budget(budget);
+    phone.connect(authority, Mode::Collect);
+    let mut faults = Vec::new();
+    while let frames @ [_, ..] = &phone.drain()[..] {
+        for frame in frames.iter().cloned() {
+            match frame {
+                Up::Watch(pb::Watch { request, seeks_orphans: true, .. }) => phone.hear_all([
+                    Down::Answers(pb::Answers { awaited: awaited.into(), ..Default::default() }),
+                    Down::Watched(pb::Watched { request, answers: 1, ..Default::default() }),
+                ]),
+                Up::Watch(pb::Watch { grants, after, request, everywhere: true, .. }) => {
+                    let files =
+                        vec![pb::KeptFile { lane: grants[0].clone(), run: after[0], ..Default::default() }];
+                    phone.hear_all(vec![
+                        Down::Watched(pb::Watched {
+                            request,
+                            answers: 2,
+                            files,
+                            ..Default::default()
+                        });
+                        2
+                    ]);
+                }
+                Up::Collect(pb::Collect { request, .. }) => {
+                    phone.hear(Down::Verdict(pb::Verdict { request, ..Default::default() }))
+                }
+                Up::Cancel(cancel) => {
+                    faults.push(cancel.file_fault());
+                    phone.hear(Down::CancelAnswer(pb::CancelAnswer {
+                        cancel: Some(cancel),
+                        ..Default::default()
+                    }));
+                }
+                _ => {}
+            }
+        }
+    }
+    phone.set_mode(Mode::Offline);
+    faults
+}
+
+#[test]
+fn a_restored_sender_ends_its_half_sent_file_on_any_budget() {
+    for budget in [None, Some(1), Some(1_700), Some(7_000)] {
+        let (authority, mut alice, mut bob, _) = pair();
+        alice.post(&authority);
+        let backup = alice.store.snapshot();
+        send_files(&mut alice, &["bob"], 1, 10);
+        let (left, _) = read(&authority, &mut bob, post_without_files(&authority, &mut alice));
+        alice.restore(backup.evident_copy());
+        let fault = (0..20).find_map(|_| call(&authority, &mut alice, budget, &left.slips).pop());
+        assert_eq!(fault, Some(pb::FileFault::Damaged), "{budget:?}");
+    }
+}
+
+#[test]
+fn a_file_whose_receipt_is_lost_with_its_pieces_is_not_called_damaged() {
+    let (authority, mut alice, mut bob, _) = pair();
+    send_files(&mut alice, &["bob"], 1, 10);
+    let parcels = alice.post(&authority);
+    let (left, _) = read(&authority, &mut bob, parcels[0].clone());
+    let backup = bob.store.snapshot();
+    bob.connect(&authority, Mode::Collect);
+    bob.drain();
+    bob.hear(parcels[1].clone());
+    alice.connect(&authority, Mode::SendOnly);
+    alice.hear(Down::Receipts(bob.receipts()));
+    alice.store = alice.store.evident_copy();
+    let [fault] = call(&authority, &mut alice, None, &left.slips)[..] else { panic!("no fence") };
+
+    bob.restore(backup);
+    bob.connect(&authority, Mode::Collect);
+    bob.drain();
+    bob.hear(news_of(
+        &left.slips[0],
+        pb::FileNews { cancelled: true, fault: fault.into(), ..Default::default() },
+    ));
+    assert_eq!(bob.device.files().unwrap()[0].state, FileState::Restored);
+}
+
+fn news_of(slip: &pb::Slip, news: pb::FileNews) -> Down {
+    let news = vec![pb::FileNews { lane: slip.lane.clone(), file: slip.file.clone(), ..news }];
+    Down::Fetched(pb::Fetched { request: 1, news, ..Default::default() })
+}
+
+fn withheld(slip: &pb::Slip) -> pb::Slip {
+    pb::Slip { sealed: Default::default(), ..slip.clone() }
+}
+
+#[test]
+fn a_restored_recipient_signs_off_a_forgotten_file_that_a_leaving_has_stopped() {
+    for not_member in [true, false] {
+        let (authority, mut alice, mut bob, _) = pair();
+        bob.post(&authority);
+        let backup = bob.store.snapshot();
+        send_files(&mut alice, &["bob"], 1, 10);
+        let (left, receipt) = read(&authority, &mut bob, alice.post(&authority).remove(0));
+        bob.restore(backup);
+        bob.connect(&authority, Mode::Collect);
+        bob.hear(Down::Reminders(receipt));
+        let asked = slips_in(&bob.drain()).remove(0);
+        bob.hear(answer(pb::Slips {
+            slips: vec![pb::Slip { not_member, ..withheld(&left.slips[0]) }],
+            ..asked
+        }));
+        let signed = bob
+            .drain()
+            .into_iter()
+            .filter_map(|it| if let Up::Acknowledge(it) = it { Some(it) } else { None });
+        let skips = signed.flat_map(|it| it.receipts).flat_map(|it| Receipt::parse(&it).unwrap().skips);
+        assert_eq!(
+            Vec::from_iter(skips.map(|it| it.reason)),
+            Vec::from_iter(not_member.then_some(SkipReason::NotMember))
+        );
+        assert!(bob.device.files().unwrap().is_empty());
+    }
+}
+
+#[test]
+fn a_revoked_senders_file_ends_once_its_slip_shows_a_lasting_hole() {
+    let (authority, mut alice, mut bob, _) = pair();
+    send_files(&mut alice, &["bob"], 1, 10);
+    let (left, _) = read(&authority, &mut bob, post_without_files(&authority, &mut alice));
+    for (lasting_hole, state) in [(0, FileState::Held), (1, FileState::Withheld)] {
+        bob.restart();
+        bob.connect(&authority, Mode::Collect);
+        bob.drain();
+        bob.hear(news_of(
+            &left.slips[0],
+            pb::FileNews { is_held: true, is_stranded: true, ..Default::default() },
+        ));
+        let asked = slips_in(&bob.drain()).pop().unwrap();
+        bob.hear(answer(pb::Slips {
+            slips: vec![pb::Slip { lasting_hole, ..withheld(&left.slips[0]) }],
+            ..asked
+        }));
+        assert_eq!(bob.device.files().unwrap()[0].state, state);
+    }
+}
+
+#[test]
+fn a_gateway_says_once_that_it_takes_a_file_whole_of_which_another_process_has_read() {
+    let (authority, mut alice, mut bob, _) = pair();
+    send_files(&mut alice, &["bob"], 1, PIECE_BYTES + 1);
+    read(&authority, &mut bob, post_without_files(&authority, &mut alice));
+    for (is_gateway, said) in [(false, &[false][..]), (true, &[true]), (true, &[])] {
+        bob.restart();
+        if is_gateway {
+            bob.device.sign_once_confirmed();
+        }
+        bob.connect(&authority, Mode::Collect);
+        let left =
+            slips_in(&bob.verdict(Reason::Unspecified).into_iter().chain(bob.drain()).collect::<Vec<_>>());
+        assert_eq!(Vec::from_iter(left.iter().flat_map(|it| &it.slips).map(|it| it.is_taken_whole)), said);
+        bob.hear_all(left.into_iter().map(|it| answer(pb::Slips { are_kept: true, ..it })));
+    }
+}
+
+#[test]
+fn a_backup_that_is_written_over_its_store_shows_as_a_copy() {
+    let (folder, mut authority) = (tempfile::tempdir().unwrap(), Authority::default());
+    let (path, invite) = (folder.path().join("db"), authority.invite("alice"));
+    let store = || Box::new(SqliteStore::open(&path, None).unwrap());
+    let mut alice = Phone::redeem(&mut authority, &invite, Some(store()));
+    let bob = Phone::join(&mut authority, "bob");
+    authority.grant(alice.device.id(), bob.device.id(), EPOCH);
+    alice.post(&authority);
+    let reopen = |phone: &mut Phone, while_closed: &mut dyn FnMut()| {
+        phone.device = Phone::join(&mut Authority::default(), "nobody").device;
+        while_closed();
+        phone.device =
+            Device::open(store(), Config::default(), Entropy::from_seed(7), clocks(phone.now)).unwrap();
+        phone.device.seeks_lost_files().unwrap()
+    };
+    let mut backup = Vec::new();
+    assert!(!reopen(&mut alice, &mut || backup = std::fs::read(&path).unwrap()));
+    // The file system's clock is coarse.
+    std::thread::sleep(millis(20));
+    send_files(&mut alice, &["bob"], 1, 10);
+    assert!(!reopen(&mut alice, &mut || ()));
+    assert!(reopen(&mut alice, &mut || std::fs::write(&path, &backup).unwrap()));
 }

@@ -13,14 +13,17 @@ const TOLD_AT_ONCE: usize = 128;
 const LOOKED_AT_MAX: usize = 1_024;
 
 impl Accepting<'_> {
-    /// Whether the bundle is the first of its run, or of its link. A process that is rolled back goes on with its run.
+    /// Whether the bundle is the first of its run, or its link has yet to be told. A process that is rolled back goes on
+    /// with its run.
     pub(super) fn turns_to_edge(&self, route: Route, &Header { grant, place, file, .. }: &Header) -> bool {
-        let watcher = || Some(self.accepts.ends.get(&grant)?.watcher.as_ref()?.route);
-        file.is_none() && (place.seq == place.first || watcher() != Some(route))
+        let watcher = || self.accepts.ends.get(&grant)?.watcher.as_ref().filter(|it| it.route == route);
+        file.is_none() && (place.seq == place.first || !watcher().is_some_and(|it| it.knows_of_files))
     }
 
-    /// For a sender that turns to the edge.
+    /// For a sender that turns to the edge, once it watches that.
     pub(super) fn tell_of_awaited_files(&mut self, route: Route, grant: GrantId, later: Later) {
+        let watcher = self.accepts.ends.get_mut(&grant).and_then(|it| it.watcher.as_mut());
+        watcher.filter(|it| it.route == route).into_iter().for_each(|it| it.knows_of_files = true);
         let Some(edge) = self.custody.directory().edge(grant) else { return };
         let count = if matches!(later, Later::All) { TOLD_AT_ONCE } else { 1 };
         let mut slips = self.custody.slips_on(edge).take(LOOKED_AT_MAX).peekable();

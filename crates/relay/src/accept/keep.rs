@@ -98,14 +98,14 @@ impl Accepting<'_> {
                     self.slow_if_filling(net, route, Way::Copies(partition));
                     let place = envelope.header().place;
                     let later = Later::at(place.run, place.seq, submit.is_budgeted);
-                    if self.turns_to_edge(route, envelope.header()) {
-                        self.tell_of_awaited_files(route, envelope.header().grant, later);
-                    }
                     if kept == Kept::Known {
                         self.watch_repeat(route, envelope.header(), later);
                     } else {
                         self.watch_for(route, envelope.header().grant, None, later);
                         self.charge_for_order(envelope.header());
+                    }
+                    if self.turns_to_edge(route, envelope.header()) {
+                        self.tell_of_awaited_files(route, envelope.header().grant, later);
                     }
                     self.effects.extend(self.replicas.note_kept(
                         self.custody.directory(),

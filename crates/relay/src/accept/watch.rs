@@ -2,7 +2,7 @@
 
 use postern_wire::limits::FETCHED_FILES_MAX;
 use postern_wire::pb::from_device::Kind as FromDevice;
-use postern_wire::{DeviceId, GrantId, Hash, Place, RelayId, WireError, pb};
+use postern_wire::{DeviceId, GrantId, Hash, RelayId, WireError, pb};
 
 use super::Accepting;
 use super::forward::Split;
@@ -10,7 +10,6 @@ use super::watchers::Later;
 use crate::custody::Wanted;
 use crate::fence::Sockets;
 use crate::route::Route;
-use crate::work::counted;
 
 /// About what one Watch can name, so that a survey is no more work.
 const SURVEYED_EDGES_MAX: usize = 20_000;
@@ -70,12 +69,12 @@ impl Accepting<'_> {
                 }
                 None => {
                     self.ask_about_gap(net, route, grant);
-                    self.tell_of_awaited_files(route, grant, later);
                     let queue = self.custody.directory().queue(grant).filter(|_| receipts_max > 0);
                     let cut =
                         queue.and_then(|queue| queue.receipts.cut_after(after, count, self.accepts.choosing));
                     cuts.extend(cut.map(|after| pb::Cut { grant: bytes.clone(), after }));
                     self.watch_for(route, grant, Some(Wanted::between(after, cut)), later);
+                    self.tell_of_awaited_files(route, grant, later);
                 }
                 Some(_) => split.add(nearest, (bytes.clone(), after)),
             }
@@ -118,11 +117,7 @@ impl Accepting<'_> {
             return Some((kept(u32::MAX), 0));
         }
         self.replicas.get(edge.partition).filter(|it| it.is_whole())?;
-        let Some(queue) = &edge.queue else { return Some((kept(0), 0)) };
-        let signed = queue.receipts.get((1, run)).map_or(0, |it| it.seq);
-        let first = Place::of_piece(Default::default(), 1);
-        let is_stored = |seq: &u64| queue.get(&Place { run, seq: *seq, ..first }).is_some();
-        let stored = counted((signed + 1..).take(CHECKED_PIECES_MAX)).take_while(is_stored).count();
+        let (signed, stored) = edge.queue.as_ref().map_or((0, 0), |queue| queue.pieces_before_hole(run));
         Some((kept(u32::try_from(signed + stored as u64).ok()?), stored))
     }
 

@@ -32,6 +32,8 @@ impl Later {
 /// Where an edge's sender waits for receipts.
 pub(super) struct Watcher {
     pub(super) route: Route,
+    /// It has been told of the files that the recipient waits for.
+    pub(super) knows_of_files: bool,
     /// Under a budget, the positions that still await one. Few edges have any.
     #[expect(clippy::box_collection, reason = "every busy edge has a watcher")]
     positions: Option<Box<VecDeque<(u64, u64)>>>,
@@ -59,17 +61,18 @@ impl Accepting<'_> {
     pub(super) fn watch_for(&mut self, route: Route, grant: GrantId, stored: Option<Wanted>, later: Later) {
         let (watcher, senders) =
             (&mut self.accepts.ends.entry(grant).or_default().watcher, &mut self.accepts.senders);
+        let earlier = watcher.take().filter(|it| it.route == route);
+        let knows_of_files = earlier.as_ref().is_some_and(|it| it.knows_of_files);
         let Later::Only(position) = later else {
-            *watcher = Some(Watcher { route, positions: None });
+            *watcher = Some(Watcher { route, knows_of_files, positions: None });
             return stored.into_iter().for_each(|wanted| senders.owe_receipt(route, grant, wanted));
         };
-        let earlier = watcher.take().filter(|it| it.route == route);
         let mut positions = earlier.and_then(|it| it.positions).unwrap_or_default();
         positions.extend(position);
         if positions.len() > POSITIONS_MAX {
             positions.pop_front();
         }
-        *watcher = Some(Watcher { route, positions: Some(positions) });
+        *watcher = Some(Watcher { route, knows_of_files, positions: Some(positions) });
         // They are picked now, since more may come within the same bounds before they are sent.
         if let Some((wanted, queue)) = stored.zip(self.custody.directory().queue(grant)) {
             match wanted.pick(&queue.receipts, self.accepts.choosing) {

@@ -5,6 +5,8 @@
 mod comparing;
 mod slips;
 
+pub(crate) use slips::BegunFile;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeBounds;
 use std::time::Duration;
@@ -216,6 +218,9 @@ impl Notes {
             slip: subject.is_slip().then(|| pb::Slip::decode(&new.slip[..]).map(Box::new)).transpose()?,
             at,
         };
+        if note.slip.as_ref().is_some_and(|it| it.is_taken_whole) {
+            self.slip_review.whole_takers.insert(device);
+        }
         let mailbox = self.mailboxes.entry(device).or_insert_with(blank);
         let old = mailbox.notes.insert(subject, note);
         mailbox.give_ups += usize::from(old.is_none() && subject.is_give_up());

@@ -52,7 +52,8 @@ struct Want {
     next: Place,
     pieces: u64,
     mission: Option<MissionTag>,
-    is_held: bool,
+    /// Whether the device was last told that it is held, and that it is stranded.
+    told: (bool, bool),
     /// When that piece arrived, while the gate holds it back. The lane's other files go on meanwhile.
     held_piece: Option<Time>,
 }
@@ -143,7 +144,8 @@ impl WantedFiles {
             want.next.seq = want.next.seq.max(news.signed_through + 1);
             let has_ended =
                 news.cancelled || news.not_member || news.is_withheld || want.next.seq > want.pieces;
-            let has_changed = std::mem::replace(&mut want.is_held, news.is_held) != news.is_held;
+            let state = (news.is_held, news.is_stranded);
+            let has_changed = std::mem::replace(&mut want.told, state) != state;
             // A receipt may have freed the piece at which the stream was.
             let has_moved = news.signed_through > 0;
             if want.held_piece.take_if(|_| has_moved || !news.is_held).is_some() || has_moved {
@@ -167,7 +169,8 @@ impl Want {
             view.gate.check(view.now, &edge.terms, stamp)
         };
         // A release frees only what had arrived by then. Of a piece that is here, the stream will tell when that was.
-        let is_here = edge.queue.as_ref().is_some_and(|queue| queue.get(&self.next).is_some());
+        let has = |seq| edge.queue.as_ref().is_some_and(|it| it.get(&Place { seq, ..self.next }).is_some());
+        let is_here = has(self.next.seq);
         let (mut is_held, mut has_left, mut is_withheld) = (false, false, false);
         match check(self.held_piece.unwrap_or(Time(u64::MAX))) {
             Verdict::Release(_) => {}
@@ -189,6 +192,9 @@ impl Want {
             not_member: has_left || !cancelled && notes.is_cancelled(recipient, lane, self.file),
             is_held,
             is_withheld,
+            is_stranded: is_held
+                && view.gate.revocations.is_device_revoked(edge.terms.sender)
+                && !(is_here && has(self.pieces)),
             signed_through: receipt.map(|it| it.seq).filter(|seq| *seq >= self.next.seq).unwrap_or(0),
         }
     }
@@ -228,8 +234,14 @@ impl Delivering<'_> {
             }
             let (next, mission) = (Place::of_piece(file, asked.from), MissionTag::parse(&asked.mission).ok());
             stream.files.count += 1;
-            let want =
-                Want { file, next, pieces: asked.pieces.into(), mission, is_held: false, held_piece: None };
+            let want = Want {
+                file,
+                next,
+                pieces: asked.pieces.into(),
+                mission,
+                told: (false, false),
+                held_piece: None,
+            };
             stream.files.all.insert((lane, Time(stream.files.count)), want);
             stream.include_file(lane, Rank { time: Time(stream.files.count), place: next });
         }

@@ -102,8 +102,9 @@ impl Recording<'_> {
         let only_keeps =
             asked.give_ups.iter().all(|it| it.until > 0) && asked.slips.iter().all(|it| it.wanted == 0);
         let (coverage, _) = self.replicas.get(partition).and(self.replicas.coverage(view, partition))?;
+        let is_whole = coverage.whole;
         let is_third_away = view.co_custodians(partition).any(|it| self.peers.is_given_up(view, it));
-        let mut can_vote = (coverage.whole || only_keeps || coverage.seems_intact() && is_third_away)
+        let mut can_vote = (is_whole || only_keeps || coverage.seems_intact() && is_third_away)
             && asked.epoch == view.layout.version(partition)
             && view.counts(partition, view.own)
             && asker.is_none_or(|asker| view.takes_from(partition, asker.relay))
@@ -131,6 +132,10 @@ impl Recording<'_> {
             let kept = left.iter().filter(|it| self.custody.keep_slip(device, partition, it, latest));
             slips.are_kept = counted(kept).count() == left.len();
             slips.slips = self.custody.find_slips(view.gate, device, slips);
+            for slip in &mut slips.slips {
+                let hole = is_whole.then(|| self.custody.lasting_hole(view.gate, slip));
+                slip.lasting_hole = hole.flatten().unwrap_or(0);
+            }
             self.effects.extend((!left.is_empty()).then_some(Effect::FilesAwaited(device, left)));
         }
         if can_vote {
@@ -171,16 +176,23 @@ impl Recording<'_> {
     ) -> Option<()> {
         let gate = self.view.gate;
         (answer.slips, answer.are_kept) = (self.custody.find_slips(gate, device, answer), true);
+        let mut holes = BTreeMap::<_, usize>::new();
         for vote in votes {
             answer.are_kept &= vote.are_kept;
+            for slip in vote.slips.iter().filter(|it| it.lasting_hole > 0) {
+                *holes.entry((slip.lane.clone(), slip.file.clone(), slip.lasting_hole)).or_default() += 1;
+            }
             answer.slips.extend(vote.slips);
         }
         answer.slips.sort_by(|a, b| (&a.lane, &a.file).cmp(&(&b.lane, &b.file)));
         answer.slips.dedup_by(|a, b| (&a.lane, &a.file) == (&b.lane, &b.file));
         answer.slips.truncate(answer.wanted as usize);
-        for slip in answer.slips.iter_mut().filter(|it| !self.custody.may_show_slip(self.view.now, gate, it))
-        {
-            slip.sealed.clear();
+        // Any two whole custodians have each accepted piece between them.
+        let proven = holes.into_iter().filter(|(_, votes)| *votes >= ZONES_NEEDED);
+        let proven = BTreeMap::from_iter(proven.map(|((lane, file, hole), _)| ((lane, file), hole)));
+        for slip in &mut answer.slips {
+            slip.lasting_hole = proven.get(&(slip.lane.clone(), slip.file.clone())).copied().unwrap_or(0);
+            self.custody.screen_slip(self.view.now, gate, slip);
         }
         let is_stopped =
             gate.revocations.is_device_revoked(device) || gate.revocations.is_device_suspended(device);

@@ -1,12 +1,14 @@
 //! The pieces of files: what keeps them, what stops them, and what their handover counts as.
 
 use postern_store::{Config, MemoryDisk};
-use postern_wire::limits::CHUNK_BYTES;
+use postern_wire::limits::{CHUNK_BYTES, PIECE_BYTES};
 use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::to_device::Kind as ToDevice;
-use postern_wire::{AttachedFile, FILES_VERSION, Header, Lane, Place, Receipt, Signable, pb};
+use postern_wire::{
+    AttachedFile, BundleId, FILES_VERSION, GrantId, Header, Lane, Place, Receipt, Signable, pb,
+};
 
-use crate::authority::{RECIPIENTS, SENDER, card, sign};
+use crate::authority::{MISSION, RECIPIENTS, SENDER, card, sign};
 use crate::rig::{Device, NEXT_DAY, Rig, collect, envelope, place, signed, signed_receipt};
 
 const EDGE: u8 = RECIPIENTS[0];
@@ -572,4 +574,125 @@ fn no_release_shows_a_slip_unless_it_frees_the_file() {
     let first = times.partition_point(|time| !gets_map(&mut released_before(*time), 0));
     let is_shown = |index: usize| slips_at(&mut released_before(times[index]), 0) == Some(vec![slip()]);
     assert_eq!([first - 1, first].map(is_shown), [false, true]);
+}
+
+#[test]
+fn a_sender_hears_of_an_awaited_file_though_its_link_has_first_cancelled_something() {
+    let rig = &mut rig_with(Config::default());
+    leave_slip(rig);
+    let (sender, Header { grant, place: Place { run, seq, .. }, .. }) = (rig.connect(0, SENDER), order());
+    let (grant, bundle, expires_at) = (grant.to_bytes(), order().bundle().to_bytes(), NEXT_DAY.0);
+    let cancel = pb::Cancel { grant, run, seq, bundle, expires_at, take_back: true, ..Default::default() };
+    rig.send(sender, FromDevice::Cancel(cancel));
+    rig.run(50);
+    let counts = [2, 3].map(|seq| {
+        rig.submit(sender, &[envelope(EDGE, place(seq), b"more", NEXT_DAY)], b"more");
+        rig.run(50);
+        rig.told(sender)
+            .iter()
+            .filter(|it| matches!(it, ToDevice::Answers(it) if !it.awaited.is_empty()))
+            .count()
+    });
+    assert_eq!(counts, [1, 0]);
+}
+
+#[test]
+fn a_slip_says_if_a_leaving_has_stopped_its_file() {
+    for (measure, not_member) in
+        [(pb::MeasureKind::LeaveMission, true), (pb::MeasureKind::SuspendDevice, false)]
+    {
+        let rig = &mut rig_with(Config::default());
+        let slips = vec![pb::Slip { mission: MISSION.to_bytes(), ..slip() }];
+        ask_about_slips(rig, 0, pb::Slips { slips, ..Default::default() });
+        rig.authority.order(measure, SENDER);
+        rig.run(50);
+        let slip = slips_at(rig, 1).unwrap().remove(0);
+        assert_eq!((slip.sealed.len(), slip.not_member), (0, not_member));
+    }
+}
+
+#[test]
+fn a_hole_lasts_only_if_its_sender_is_revoked_and_two_custodians_have_it() {
+    use pb::MeasureKind::{RevokeDevice, SuspendDevice};
+    for (measure, keepers, hole) in [(RevokeDevice, 0, 1), (RevokeDevice, 2, 0), (SuspendDevice, 0, 0)] {
+        let rig = &mut rig_with(Config::default());
+        leave_slip(rig);
+        if keepers > 0 {
+            rig.apart = vec![(0, 2), (1, 2)];
+            submit(rig, sole_piece(MAP), MAP);
+            rig.run(50);
+            (rig.apart, rig.unanswered) = (Vec::new(), Some(2));
+        }
+        rig.authority.order(measure, SENDER);
+        rig.run(300);
+        let phone = fetching(rig, &[MAP]);
+        assert_eq!(fetched(rig, phone).1[0].is_stranded, hole > 0);
+        assert_eq!(slips_at(rig, 2).unwrap()[0].lasting_hole, hole);
+    }
+}
+
+/// Piece `seq` of a file, which has its edge's number.
+fn offer_piece(rig: &mut Rig, edge: u8, seq: u32) -> Option<pb::Reason> {
+    let body = [&[edge, seq as u8][..], &[0; PIECE_BYTES - 2]].concat();
+    let plain = *envelope(edge, place(1), &body, NEXT_DAY).header();
+    let file = AttachedFile { id: BundleId([edge; _]), ..sole_piece(MAP).file.unwrap() };
+    let (grant, place) = (plain.grant.other_lane(), Place::of_piece(file.id, seq));
+    let sender = submit(rig, Header { grant, place, file: Some(file), ..plain }, &body);
+    rig.run(150);
+    let mut answers = rig.told(sender).into_iter();
+    answers
+        .find_map(|it| if let ToDevice::Answers(it) = it { Some(it.refused.first()?.reason()) } else { None })
+}
+
+fn await_file(rig: &mut Rig, edge: u8, pieces: u32, is_taken_whole: bool) {
+    let (lane, file) = (GrantId([edge; _]).other_lane().to_bytes(), BundleId([edge; _]).to_bytes());
+    let slips = vec![pb::Slip { lane, file, pieces, is_taken_whole, ..slip() }];
+    let (phone, slips) = (rig.connect(0, edge), Some(pb::Slips { slips, ..Default::default() }));
+    rig.send(phone, FromDevice::GiveUps(pb::GiveUps { slips, ..Default::default() }));
+    rig.run(50);
+}
+
+fn rig_for_two_gateways() -> Rig {
+    let mut rig = Rig::cold(
+        MemoryDisk::new(0),
+        Config { disk_bytes_max: 32 << 20, segment_bytes: 1 << 20, ..Config::default() },
+    );
+    for (index, device) in (1..).zip(RECIPIENTS) {
+        let old = pb::DeviceCard::unverified(&card(device)).unwrap();
+        rig.directory.cards[index] = sign(pb::DeviceCard { reads: FILES_VERSION, ..old });
+    }
+    rig.run(100);
+    rig
+}
+
+#[test]
+fn a_file_is_refused_for_good_once_a_later_slip_says_that_it_is_taken_whole() {
+    let rig = &mut rig_for_two_gateways();
+    await_file(rig, EDGE, 100, false);
+    let (seq, reason) = (1..100).find_map(|seq| Some((seq, offer_piece(rig, EDGE, seq)?))).unwrap();
+    assert_eq!(reason, pb::Reason::QuotaExceeded);
+    await_file(rig, EDGE, 100, true);
+    assert_eq!(offer_piece(rig, EDGE, seq), Some(pb::Reason::PayloadTooLarge));
+}
+
+#[test]
+fn of_two_gateways_files_that_leave_each_other_no_room_one_is_refused_for_good() {
+    let alone = &mut rig_for_two_gateways();
+    let fitting = (1..100).take_while(|seq| offer_piece(alone, EDGE, *seq).is_none()).count() as u32;
+    let rig = &mut rig_for_two_gateways();
+    RECIPIENTS.into_iter().for_each(|edge| await_file(rig, edge, fitting, true));
+    let mut next = [1, 1];
+    let refusals = std::iter::repeat_with(|| {
+        [0, 1].map(|index| {
+            let refusal = offer_piece(rig, RECIPIENTS[index], next[index]);
+            next[index] += u32::from(refusal.is_none());
+            refusal
+        })
+    });
+    let last = refusals.take(100).find(|it| it.iter().all(Option::is_some)).unwrap();
+    assert_eq!(
+        last,
+        [pb::Reason::QuotaExceeded, pb::Reason::PayloadTooLarge].map(Some),
+        "{next:?} of {fitting}"
+    );
 }

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use postern_admin::Action;
-use postern_device::Mode;
+use postern_device::{MemoryStore, Mode};
 use postern_history::Event;
 use postern_wire::TagKey;
 
@@ -218,8 +218,10 @@ pub(super) fn roll_back_to_any(world: &mut World, host: HostId) -> bool {
 
 /// Passes over so many `newer` backups, and leaves the phone stopped. Returns false if it has none, or is a thief's.
 fn roll_back(world: &mut World, host: HostId, newer: usize) -> bool {
+    // A file shows that it is a copy, unless its whole disk is rolled back.
+    let copy = if world.now().is_multiple_of(2) { MemoryStore::evident_copy } else { MemoryStore::snapshot };
     let backup = world.phone(host).and_then(|phone| phone.backups.iter().nth_back(newer));
-    let Some((taken_at, backup)) = backup.map(|(at, store)| (*at, store.snapshot())) else { return false };
+    let Some((taken_at, backup)) = backup.map(|(at, store)| (*at, copy(store))) else { return false };
     world.kill(host);
     world.observer.last_backup_step = world.now();
     record_fault(world, host, "rollback", Some(taken_at));

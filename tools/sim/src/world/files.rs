@@ -354,6 +354,7 @@ impl World {
         let open = files.filter(|&(bundle, file)| {
             let copy = (file, name.to_owned());
             accepted.contains(&copy)
+                && !self.observer.has_signed_off_for_leaving(file, name)
                 && ![ended, declined, missed, last_handed].iter().any(|it| it.contains(&copy))
                 && is_owed(bundle)
         });

@@ -74,6 +74,8 @@ pub(crate) struct Observer {
     ended_files: IdSet<(GrantId, u64)>,
     /// The lanes, of either kind, on which a recipient has signed for the gate's notice of a leaving.
     stopped_by_leaving: IdSet<GrantId>,
+    /// The files of those, by run and recipient. A restored one may sign without knowing more of the file.
+    files_stopped_by_leaving: IdSet<(u64, String)>,
     /// The same for each run, if a thief has signed. He may pass a gap, and so throw away mail that is yet to come.
     acknowledged_by_thief: BTreeMap<(GrantId, u64), u64>,
     /// The sender and the recipient of each grant that a device has read.
@@ -86,6 +88,11 @@ pub(crate) struct Observer {
 impl Observer {
     pub(crate) fn submitted_headers(&self) -> impl Iterator<Item = Header> {
         self.tickets.values().map(|(header, _)| *header)
+    }
+
+    pub(crate) fn has_signed_off_for_leaving(&self, file: BundleId, name: &str) -> bool {
+        let run = postern_wire::Place::of_piece(file, 1).run;
+        self.files_stopped_by_leaving.contains(&(run, name.to_owned()))
     }
 
     pub(crate) fn record(&mut self, event: Event) {
@@ -214,6 +221,10 @@ impl World {
                                 .iter()
                                 .any(|it| it.reason == postern_wire::SkipReason::NotMember);
                             observer.stopped_by_leaving.extend(has_left.then_some(receipt.grant));
+                            if has_left && receipt.lane == Lane::Files {
+                                let name = self.hosts[from].name.to_string();
+                                observer.files_stopped_by_leaving.insert((receipt.place.run, name));
+                            }
                             let ends_file = receipt.lane == Lane::Files && !receipt.skips.is_empty();
                             observer
                                 .ended_files

@@ -125,7 +125,7 @@ impl Fetcher {
         };
         for (number, file) in stored.coming.iter().filter(|(_, file)| is_begun(file) && !tx.signs_late()) {
             if self.signed.insert(*number, file.pieces) != Some(file.pieces) {
-                due.push(file.sign(tx, file.pieces, None));
+                due.push(file.stored().sign(tx, None));
             }
         }
         for receipts in due.chunks(RECEIPTS_IN_FRAME_MAX) {
@@ -255,6 +255,7 @@ impl Fetcher {
                     pieces,
                     mission,
                 });
+                files.amend_slip(tx, number)?;
             } else {
                 self.look_at = Some(tx.now + LOOK_AGAIN);
             }
@@ -410,6 +411,7 @@ impl Fetcher {
                 inbox.end_file(tx, number, FileState::Restored)?;
             } else if news.is_held {
                 self.reserved.remove(&number);
+                inbox.files.stranded.extend(news.is_stranded.then_some(number));
                 inbox.files.restate(tx, number, FileState::Held)?;
             } else {
                 inbox.files.restate(tx, number, FileState::Coming)?;

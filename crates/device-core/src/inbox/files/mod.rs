@@ -6,7 +6,7 @@ mod pieces;
 mod slips;
 mod wishes;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 pub(crate) use fetch::Fetcher;
@@ -39,6 +39,8 @@ pub(crate) struct ReceivedFiles {
     unpaid_slips: Vec<(GrantId, u64)>,
     /// When to ask again for the slips that the gate has withheld. A new process asks at once.
     reread_at: Option<BootTime>,
+    /// The files that a revoked sender may have left unfinished. Their slips tell.
+    stranded: BTreeSet<u64>,
     pub wishes: wishes::Wishes,
 }
 
@@ -84,17 +86,36 @@ impl ReceivedFile {
         tx.records.put(&records::received_files().number(self.shown.number), self)
     }
 
+    fn whole(&self) -> Prefix {
+        let (lane, file, expires_at) = (self.lane, self.shown.id, self.expires_at);
+        Prefix { lane, file, expires_at, pieces: self.shown.info.pieces(), last_piece: file }
+    }
+
+    fn stored(&self) -> Prefix {
+        Prefix { pieces: self.pieces, last_piece: self.last_piece, ..self.whole() }
+    }
+}
+
+/// The pieces of a file that a receipt covers.
+struct Prefix {
+    lane: GrantId,
+    file: BundleId,
+    expires_at: Time,
+    pieces: u32,
+    last_piece: BundleId,
+}
+
+impl Prefix {
     /// It has no serial, since no reminder is made of it. It lasts, so that a sender who comes late can read it.
-    fn sign(&self, tx: &Transaction, through: u32, skip: Option<SkipReason>) -> Bytes {
-        let piece = if through == self.shown.info.pieces() { self.shown.id } else { self.last_piece };
+    fn sign(&self, tx: &Transaction, skip: Option<SkipReason>) -> Bytes {
         let receipt = Receipt {
             grant: self.lane,
-            place: Place::of_piece(self.shown.id, through),
+            place: Place::of_piece(self.file, self.pieces),
             serial: 0,
             expires_at: Some(self.expires_at.max(tx.clock.passed(tx.now) + VALIDITY_MAX)),
-            lineage: Some(Lineage::default().then(piece)),
+            lineage: Some(Lineage::default().then(self.last_piece)),
             lane: Lane::Files,
-            skips: Vec::from_iter(skip.map(|reason| Skip { from: 1, to: through.into(), reason })),
+            skips: Vec::from_iter(skip.map(|reason| Skip { from: 1, to: self.pieces.into(), reason })),
             ..Receipt::default()
         };
         receipt.sign(tx.me.network, &tx.me.signing)
@@ -147,14 +168,13 @@ impl ReceivedFiles {
             was_lost: false,
             end: 0,
             item: 0,
+            slip_in_parts: (!tx.signs_late()).then_some((run, seq)),
         };
         if tx.signs_late() {
             tx.records.put(&records::unsigned_files().number(number), &(number, (grant, HAS_SLIP)))?;
             self.stored.unsigned.insert(number, (grant, HAS_SLIP));
         }
-        let unkept = UnkeptSlip { grant, run, seq, was_refused: false };
-        tx.records.put(&records::unkept_slips().number(number), &(number, unkept))?;
-        self.stored.unkept_slips.insert(number, unkept);
+        self.owe_slip(tx, number, UnkeptSlip { grant, run, seq, was_refused: false, is_amendment: false })?;
         file.save(tx)?;
         tx.records.put(&records::coming_files().number(number), &number)?;
         Ok(self.stored.coming.entry(number).or_insert(file).shown.clone())
@@ -166,7 +186,8 @@ impl ReceivedFiles {
     pub(super) fn kept_for_standby(&self, tx: &Transaction) -> impl Iterator<Item = (GrantId, u64)> {
         let are_wanted = tx.settings.failover && tx.signs_once_confirmed;
         let old = self.stored.unsigned.values().take_while(move |(_, seq)| are_wanted && *seq != HAS_SLIP);
-        let unkept = self.stored.unkept_slips.values().take_while(move |_| are_wanted);
+        let unkept =
+            self.stored.unkept_slips.values().take_while(move |_| are_wanted).filter(|it| !it.is_amendment);
         old.chain(&self.unpaid_slips).copied().chain(unkept.map(|it| (it.grant, it.seq)))
     }
 
@@ -224,13 +245,25 @@ impl ReceivedFiles {
         file: &ReceivedFile,
         skip: Option<SkipReason>,
     ) -> Result<()> {
-        let (number, signed) = (file.shown.number, file.sign(tx, file.shown.info.pieces(), skip));
-        let receipt = FileReceipt { number, signed, until: file.expires_at + VALIDITY_MAX, was_sent: false };
-        tx.records.put(&records::file_receipts().number(number), &receipt)?;
-        self.stored.receipts.insert(number, receipt);
+        let number = file.shown.number;
+        self.keep_receipt(tx, number, &file.whole(), skip)?;
         self.forget_slip(tx, number)?;
         let was_unsigned = self.stored.unsigned.remove(&number);
         was_unsigned.map_or(Ok(()), |_| tx.records.delete(&records::unsigned_files().number(number)))
+    }
+
+    fn keep_receipt(
+        &mut self,
+        tx: &mut Transaction,
+        number: u64,
+        whole: &Prefix,
+        skip: Option<SkipReason>,
+    ) -> Result<()> {
+        let (signed, until) = (whole.sign(tx, skip), whole.expires_at + VALIDITY_MAX);
+        let receipt = FileReceipt { number, signed, until, was_sent: false };
+        tx.records.put(&records::file_receipts().number(number), &receipt)?;
+        self.stored.receipts.insert(number, receipt);
+        Ok(())
     }
 
     /// For the removed files whose items are confirmed up to this one.
@@ -296,6 +329,7 @@ impl Inbox {
         // Any other end would deny that the device has had all of it.
         let state = if file.was_lost && state != FileState::Delivered { FileState::Damaged } else { state };
         self.files.wishes.forget(number);
+        self.files.stranded.remove(&number);
         if let Some(piece) = self.files.arriving.remove(&number).and_then(|it| it.begun) {
             self.downloads.drop_partial(tx, file.lane, piece)?;
         }

@@ -6,12 +6,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use postern_wire::limits::SLIPS_A_FRAME_MAX;
+use postern_wire::limits::{SLIPS_A_FRAME_MAX, SLIPS_MAX, VALIDITY_MAX};
 use postern_wire::pb::from_device::Kind;
-use postern_wire::{BootTime, BundleId, GrantId, Message, MissionTag, Time, pb};
+use postern_wire::{BootTime, BundleId, GrantId, Message, MissionTag, SkipReason, Time, pb};
 use serde::{Deserialize, Serialize};
 
-use super::ReceivedFiles;
+use super::{Prefix, ReceivedFiles};
 use crate::directory::Directory;
 use crate::files::listing::Listed;
 use crate::identity::Me;
@@ -21,7 +21,7 @@ use crate::scheduler::{Demand, Source};
 use crate::timing::backoff;
 use crate::transaction::Transaction;
 use crate::uplink::Uplink;
-use crate::{Event, IncomingFile, Result};
+use crate::{Event, FileState, IncomingFile, Result};
 
 /// An answer takes two zones. Mail does not, so nothing waits for one for longer.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -70,6 +70,7 @@ impl Slip {
             expires_at: self.expires_at.0,
             sealed: me.slips_key().seal_slip(me.id, &records::encode(self)),
             mission: self.mission.map(|it| it.to_bytes()).unwrap_or_default(),
+            ..Default::default()
         }
     }
 
@@ -108,6 +109,23 @@ impl ReceivedFiles {
             tx.records.put(&records::unkept_slips().number(*number), &(*number, *slip))?;
         }
         Ok(())
+    }
+
+    pub(super) fn owe_slip(&mut self, tx: &mut Transaction, number: u64, slip: UnkeptSlip) -> Result<()> {
+        self.stored.unkept_slips.insert(number, slip);
+        tx.records.put(&records::unkept_slips().number(number), &(number, slip))
+    }
+
+    /// For a file that is being asked for. Relays must hear if this process takes it whole, and an earlier one did not.
+    pub(super) fn amend_slip(&mut self, tx: &mut Transaction, number: u64) -> Result<()> {
+        let file =
+            self.stored.coming.get_mut(&number).filter(|it| tx.signs_late() && it.shown.info.pieces() > 1);
+        let Some(file) = file else { return Ok(()) };
+        let Some((run, seq)) = file.slip_in_parts.take() else { return Ok(()) };
+        let amendment =
+            UnkeptSlip { grant: file.lane.other_lane(), run, seq, was_refused: false, is_amendment: true };
+        file.save(tx)?;
+        self.owe_slip(tx, number, self.stored.unkept_slips.get(&number).copied().unwrap_or(amendment))
     }
 
     /// Two zones have it, or nobody needs it.
@@ -186,7 +204,7 @@ impl SlipClerk {
             scheduler.expect(bytes);
             due.push((*number, slip));
         }
-        let unpaid = unleft[due.len()..].iter().filter(|(_, it)| !it.was_refused);
+        let unpaid = unleft[due.len()..].iter().filter(|(_, it)| !it.was_refused && !it.is_amendment);
         inbox.files.unpaid_slips.extend(unpaid.map(|(_, it)| (it.grant, it.seq)));
         for part in due.chunks(SLIPS_A_FRAME_MAX) {
             let slips = part.iter().map(|(_, slip)| slip.clone()).collect();
@@ -217,11 +235,12 @@ impl SlipClerk {
             return Ok(None);
         }
         self.is_rereading = false;
-        if files.stored.is_slip_withheld && files.reread_at <= Some(tx.now) {
+        let is_due = |files: &ReceivedFiles| files.stored.is_slip_withheld || !files.stranded.is_empty();
+        if is_due(files) && files.reread_at <= Some(tx.now) {
             self.is_rereading = files.reread_at.is_some();
             files.begin_search(tx)?;
         }
-        Ok(files.reread_at.filter(|_| files.stored.is_slip_withheld))
+        Ok(files.reread_at.filter(|_| is_due(files)))
     }
 
     /// Asks for up to `count` slips, if any are to be read. Returns when to be called again.
@@ -302,7 +321,9 @@ impl Inbox {
     /// A bundle that is still to come lists its files itself.
     fn read_slips(&mut self, tx: &mut Transaction, directory: &Directory, answer: &pb::Slips) -> Result<()> {
         for sealed in &answer.slips {
-            if let Some(slip) = Slip::open(&tx.me, sealed)
+            if sealed.sealed.is_empty() {
+                self.read_withheld_slip(tx, directory, sealed)?;
+            } else if let Some(slip) = Slip::open(&tx.me, sealed)
                 && directory.sender_key(slip.grant).is_some()
                 && self.may_have_had(tx, slip.grant, slip.run, slip.seq)?
                 && tx.records.find(&slip.seen_key())?.is_none()
@@ -312,12 +333,41 @@ impl Inbox {
                 tx.emit(Event::File(file));
             }
         }
-        if answer.slips.iter().any(|it| it.sealed.is_empty()) {
-            self.files.stored.is_slip_withheld = true;
-            tx.records.put(&records::withheld_slip(), &())?;
-        }
         self.files.reread_at = Some(tx.now + ASK_AGAIN_MAX);
         let last = answer.slips.last().filter(|_| answer.slips.len() >= answer.wanted as usize);
         self.files.move_search(tx, last.map(|it| [&it.lane[..], &it.file].concat().into()))
+    }
+
+    fn read_withheld_slip(
+        &mut self,
+        tx: &mut Transaction,
+        directory: &Directory,
+        slip: &pb::Slip,
+    ) -> Result<()> {
+        let (Ok(lane), Ok(file)) = (GrantId::parse(&slip.lane), BundleId::parse(&slip.file)) else {
+            return Ok(());
+        };
+        let files = &mut self.files;
+        if tx.records.find(&seen::file_key(lane.other_lane(), file, Time(slip.expires_at)))?.is_some() {
+            let is_unfinished = |number: &u64| {
+                files.stored.coming.get(number).is_some_and(|it| (it.lane, it.shown.id) == (lane, file))
+                    && files.next_piece(*number).is_some_and(|next| next <= slip.lasting_hole)
+            };
+            let number = files.stranded.iter().copied().find(is_unfinished);
+            number.map_or(Ok(()), |number| self.end_file(tx, number, FileState::Withheld))
+        } else if slip.not_member
+            && slip.pieces > 0
+            && directory.sender_key(lane.other_lane()).is_some()
+            && files.stored.receipts.len() < SLIPS_MAX
+        {
+            // The copy that had read of it would have ended it so. Only a receipt tells its sender, and frees it.
+            tx.counters.files += 1;
+            let expires_at = Time(slip.expires_at).min(tx.clock.passed(tx.now) + VALIDITY_MAX);
+            let whole = Prefix { lane, file, expires_at, pieces: slip.pieces, last_piece: file };
+            files.keep_receipt(tx, tx.counters.files, &whole, Some(SkipReason::NotMember))
+        } else {
+            files.stored.is_slip_withheld = true;
+            tx.records.put(&records::withheld_slip(), &())
+        }
     }
 }

@@ -210,7 +210,11 @@ impl Inquirer {
         for (kept, fence) in answer.files.iter().filter_map(|kept| Some((kept, kept.fence?))) {
             if let Some((copy, _)) = GrantId::parse(&kept.lane).ok().and_then(|it| s.files.find(it, kept.run))
             {
-                let word = if fence.is_cancellation { fence.fault().into() } else { FileState::NotMember };
+                let word = match fence.fault() {
+                    _ if !fence.is_cancellation => FileState::NotMember,
+                    pb::FileFault::Collected => FileState::Unknown,
+                    fault => fault.into(),
+                };
                 stop(s, copy.id, word)?;
             }
         }

@@ -46,7 +46,7 @@ pub(crate) struct SentFiles {
     open: BTreeMap<FileCopyId, FileCopy>,
     outcomes: Ends,
     /// By lane and run.
-    orphans: BTreeMap<(GrantId, u64), orphans::Orphan>,
+    orphans: BTreeMap<(GrantId, u64), records::Orphan>,
     /// Those whose cancellation a custodian has refused, and that stay stopped with their bundles.
     refused: BTreeSet<FileCopyId>,
     /// Those whose pieces are refused since one end has left the mission. No answer to a piece brings their receipts.

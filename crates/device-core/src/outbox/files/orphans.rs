@@ -15,12 +15,12 @@ use postern_wire::{BootTime, BundleId, GrantId, Place, Time, pb};
 use super::SentFiles;
 use super::inquiry::{EXPIRY_MARGIN, QUESTION_BYTES};
 use crate::outbox::Sender;
-use crate::records::OrphanSearch;
+use crate::records::{Course, FileCopy, Orphan, OrphanSearch};
 use crate::scheduler::{Demand, Source};
 use crate::timing::backoff;
 use crate::transaction::Transaction;
 use crate::uplink::Uplink;
-use crate::{Result, records};
+use crate::{FileState, Result, records};
 
 const ORPHANS_MAX: usize = 256;
 /// Sets these apart from all other requests for receipts.
@@ -28,13 +28,8 @@ const ORPHAN_REQUEST: u32 = 3 << 30;
 const ASK_AGAIN_MIN: Duration = Duration::from_secs(2);
 const ASK_AGAIN_MAX: Duration = Duration::from_secs(60);
 const SEARCH_INTERVAL: Duration = Duration::from_secs(24 * 3600);
-/// A call with less to spare leaves the search to a later one.
-const SEARCH_BYTES_MIN: u64 = 16 << 10;
-
-pub(super) struct Orphan {
-    slip: pb::Slip,
-    is_proven: bool,
-}
+/// Enough of a disk to note a search, and of a budget to need no note before the search's end.
+const AMPLE_BYTES: u64 = 16 << 10;
 
 /// One link's questions about them.
 #[derive(Default)]
@@ -44,12 +39,15 @@ pub(crate) struct Orphans {
     search: Search,
     /// Pauses must grow even if the disk is too full to note a search.
     pause_min: Duration,
+    /// What the store has of them, once that is read.
+    noted: Option<Vec<Orphan>>,
 }
 
 #[derive(Default)]
 enum Search {
     #[default]
     Unconsidered,
+    Due,
     Asked {
         answers: u32,
         until: BootTime,
@@ -73,15 +71,20 @@ struct Question {
     is_awaited: bool,
 }
 
+impl SentFiles {
+    fn suspect(&mut self, orphan @ Orphan { lane, file, .. }: Orphan) {
+        if self.orphans.len() < ORPHANS_MAX && self.open.values().all(|copy| copy.file != file) {
+            self.orphans.entry((lane, Place::of_piece(file, 1).run)).or_insert(orphan);
+        }
+    }
+}
+
 impl Orphans {
     pub(crate) fn take_awaited(s: &mut Sender, slips: &[pb::Slip]) {
         for slip in slips {
-            if let (Ok(lane), Ok(file)) = (GrantId::parse(&slip.lane), BundleId::parse(&slip.file))
-                && s.files.orphans.len() < ORPHANS_MAX
-                && s.files.open.values().all(|copy| copy.file != file)
-            {
-                let orphan = Orphan { slip: slip.clone(), is_proven: false };
-                s.files.orphans.entry((lane, Place::of_piece(file, 1).run)).or_insert(orphan);
+            if let (Ok(lane), Ok(file)) = (GrantId::parse(&slip.lane), BundleId::parse(&slip.file)) {
+                let (pieces, expires_at) = (slip.pieces, Time(slip.expires_at));
+                s.files.suspect(Orphan { lane, file, pieces, expires_at, is_proven: false });
             }
         }
     }
@@ -90,43 +93,78 @@ impl Orphans {
         Ok(time_to_search(tx)?.is_zero())
     }
 
-    /// Returns when to be called again. A copy `is_in_use` once it collects or sends. One that is only looked at must not
-    /// end the files that its original can still finish.
-    pub(crate) fn search(
-        &mut self,
-        s: &mut Sender,
-        uplink: &mut Uplink,
-        is_in_use: bool,
-    ) -> Result<Option<BootTime>> {
+    /// Returns when to be called again.
+    pub(crate) fn search(&mut self, s: &mut Sender, uplink: &mut Uplink) -> Result<Option<BootTime>> {
         match self.search {
-            Search::Unconsidered if !is_in_use || s.directory.lags() => {}
-            Search::Unconsidered if Self::is_search_due(s.tx)? => self.begin_search(s, uplink),
-            Search::Unconsidered => {
-                if last_search(s.tx)?.at.before(SEARCH_INTERVAL) > s.passed() {
-                    note_search(s)?;
-                }
-                self.pause_search(s)?;
-            }
-            Search::Paused { until } if until <= s.tx.now => self.begin_search(s, uplink),
+            Search::Paused { until } if until <= s.tx.now => self.search = Search::Due,
             Search::Asked { until, .. } if until <= s.tx.now => self.search = Search::Answered,
             _ => {}
         }
-        // A process that ends sooner leaves it all to the next.
-        if matches!(self.search, Search::Answered) && self.is_done(s.files) {
+        if matches!(self.search, Search::Due) && s.files.orphans.keys().all(|it| self.asked.contains_key(it))
+        {
+            self.begin_search(s, uplink)?;
+        }
+        // Without a budget, a process that ends sooner leaves it all to the next.
+        if matches!(self.search, Search::Answered) && (uplink.has_budget() || self.is_done(s.files)) {
             note_search(s)?;
             self.pause_search(s)?;
         }
+        self.note_found(s, uplink.has_budget())?;
         Ok(match self.search {
             Search::Asked { until, .. } | Search::Paused { until } => Some(until),
             _ => None,
         })
     }
 
-    fn begin_search(&mut self, s: &Sender, uplink: &mut Uplink) {
-        if uplink.scheduler.share(Source::Files) < SEARCH_BYTES_MIN {
-            self.search = Search::Unaffordable;
-            return;
+    /// For before a budget is shared out, once this copy collects or sends. One that is only looked at must not end the
+    /// files that its original can still finish.
+    pub(crate) fn consider(&mut self, s: &mut Sender) -> Result<()> {
+        if !matches!(self.search, Search::Unconsidered) || s.directory.lags() {
+            return Ok(());
         }
+        let OrphanSearch { identity, at, found, .. } = last_search(s.tx)?;
+        // The copy that proved them may have been outlived by one that could finish them.
+        let is_own = identity == s.tx.records.0.identity();
+        found.iter().filter(|_| is_own).for_each(|orphan| s.files.suspect(*orphan));
+        self.noted = Some(found);
+        if Self::is_search_due(s.tx)? {
+            self.search = Search::Due;
+            return Ok(());
+        } else if at.before(SEARCH_INTERVAL) > s.passed() {
+            note_search(s)?;
+        }
+        self.pause_search(s)
+    }
+
+    /// A budget may pay for only one step, and the next call may be another process's. A step that shows nothing is
+    /// not noted again, or it would take a turn of every call.
+    fn note_found(&mut self, s: &mut Sender, has_budget: bool) -> Result<()> {
+        let Some(noted) = &mut self.noted else { return Ok(()) };
+        let unasked = s.files.orphans.iter().filter(|(name, _)| has_budget && !self.asked.contains_key(name));
+        let found = Vec::from_iter(unasked.map(|(_, orphan)| *orphan));
+        if found == *noted || !s.tx.records.0.has_room_for(AMPLE_BYTES)? {
+            return Ok(());
+        }
+        let last = last_search(s.tx)?;
+        if last.identity != s.tx.records.0.identity() {
+            return Ok(());
+        }
+        noted.clone_from(&found);
+        s.tx.records.put(&records::orphan_search(), &OrphanSearch { found, ..last })
+    }
+
+    fn begin_search(&mut self, s: &mut Sender, uplink: &mut Uplink) -> Result<()> {
+        if uplink.scheduler.unspent() < AMPLE_BYTES
+            && uplink.has_budget()
+            && !s.tx.records.0.has_room_for(AMPLE_BYTES)?
+        {
+            self.search = Search::Unaffordable;
+            return Ok(());
+        } else if !uplink.scheduler.admits(Source::Files, QUESTION_BYTES) {
+            return Ok(());
+        }
+        uplink.scheduler.expect(QUESTION_BYTES);
+        uplink.scheduler.note_turn(Source::Files);
         let receipts_max = uplink.has_budget().into();
         uplink.send(Kind::Watch(pb::Watch {
             request: ORPHAN_REQUEST,
@@ -136,6 +174,7 @@ impl Orphans {
             ..Default::default()
         }));
         self.search = Search::Asked { answers: 0, until: s.tx.now + ASK_AGAIN_MIN + uplink.link_handshake() };
+        Ok(())
     }
 
     fn pause_search(&mut self, s: &mut Sender) -> Result<()> {
@@ -146,13 +185,11 @@ impl Orphans {
     }
 
     /// Returns when to be called again.
-    pub(crate) fn pump(&mut self, s: &mut Sender, uplink: &mut Uplink) -> Option<BootTime> {
+    pub(crate) fn pump(&mut self, s: &mut Sender, uplink: &mut Uplink) -> Result<Option<BootTime>> {
         let (now, soon, directory) = (s.tx.now, s.passed() + EXPIRY_MARGIN, s.directory);
         s.files.orphans.retain(|(lane, _), it| {
             let grant = lane.other_lane();
-            soon < Time(it.slip.expires_at)
-                && directory.find_edge(grant).is_some()
-                && !directory.has_ended(grant)
+            soon < it.expires_at && directory.find_edge(grant).is_some() && !directory.has_ended(grant)
         });
         self.asked.retain(|name, _| s.files.orphans.contains_key(name));
         for (name @ &(_, run), orphan) in &s.files.orphans {
@@ -172,12 +209,12 @@ impl Orphans {
                     *name,
                     Question { request, tries: tries + 1, next_at, is_awaited, ..Default::default() },
                 );
-                uplink.send(orphan.question(run, request, uplink.has_budget()));
+                uplink.send(orphan.question(s.tx, run, request, uplink.has_budget())?);
                 uplink.scheduler.expect(QUESTION_BYTES);
                 uplink.scheduler.note_turn(Source::Files);
             }
         }
-        self.asked.values().map(|it| it.next_at).filter(|at| *at > now).min()
+        Ok(self.asked.values().map(|it| it.next_at).filter(|at| *at > now).min())
     }
 
     pub(crate) fn take_watched(&mut self, s: &mut Sender, answer: &pb::Watched) -> Option<()> {
@@ -190,7 +227,7 @@ impl Orphans {
         question.is_awaited &= question.answers < answer.answers;
         let kept = answer.files.iter().find(|it| it.lane == name.0.0[..] && it.run == name.1)?;
         let orphan = s.files.orphans.get_mut(&name)?;
-        if kept.through >= orphan.slip.pieces {
+        if kept.through >= orphan.pieces {
             s.files.orphans.remove(&name);
         } else if !question.holes.insert(kept.through) {
             tracing::debug!("a file that another copy of this device has begun cannot be finished");
@@ -210,16 +247,17 @@ impl Orphans {
 
     pub(crate) fn demand(&self, files: &SentFiles) -> Demand {
         let questions = || files.orphans.keys().map(|name| self.asked.get(name));
+        let awaited = questions().flatten().filter(|it| it.is_awaited).count()
+            + usize::from(matches!(self.search, Search::Asked { .. }));
         Demand {
-            has_work: questions().any(|it| it.is_none()),
-            awaited_bytes: questions().flatten().filter(|it| it.is_awaited).count() as u64 * QUESTION_BYTES,
+            has_work: matches!(self.search, Search::Due) || questions().any(|it| it.is_none()),
+            awaited_bytes: awaited as u64 * QUESTION_BYTES,
         }
     }
 
     /// Whether a short connection has nothing more to wait for.
     pub(crate) fn is_done(&self, files: &SentFiles) -> bool {
-        !matches!(self.search, Search::Asked { .. })
-            && matches!(self.demand(files), Demand { has_work: false, awaited_bytes: 0 })
+        matches!(self.demand(files), Demand { has_work: false, awaited_bytes: 0 })
     }
 }
 
@@ -228,49 +266,77 @@ fn last_search(tx: &mut Transaction) -> Result<OrphanSearch> {
 }
 
 fn time_to_search(tx: &mut Transaction) -> Result<Duration> {
-    let OrphanSearch { identity, copied_at, at } = last_search(tx)?;
+    let OrphanSearch { identity, copied_at, at, .. } = last_search(tx)?;
     let due_at = at + (at - copied_at).min(SEARCH_INTERVAL);
     Ok(if identity == tx.records.0.identity() { due_at - tx.clock.passed(tx.now) } else { Duration::ZERO })
 }
 
 /// It must not fail a link on a full disk.
 fn note_search(s: &mut Sender) -> Result<()> {
-    if !s.tx.records.0.has_room_for(SEARCH_BYTES_MIN)? {
+    if !s.tx.records.0.has_room_for(AMPLE_BYTES)? {
         return Ok(());
     }
-    let (identity, at, last) =
-        (s.tx.records.0.identity(), s.passed(), s.tx.records.find(&records::orphan_search())?);
-    let copied_at =
-        last.map_or(Time(0), |last| if last.identity == identity { last.copied_at.min(at) } else { at });
-    s.tx.records.put(&records::orphan_search(), &OrphanSearch { identity, copied_at, at })
+    let at = s.passed();
+    let (copied_at, found) = match s.tx.records.find(&records::orphan_search())? {
+        Some(last) if last.identity == s.tx.records.0.identity() => (last.copied_at.min(at), last.found),
+        last => {
+            s.tx.records.0.renew_identity();
+            (last.map_or(Time(0), |_| at), Vec::new())
+        }
+    };
+    let identity = s.tx.records.0.identity();
+    s.tx.records.put(&records::orphan_search(), &OrphanSearch { identity, copied_at, at, found })
+}
+
+/// For when files are queued, which every backup lacks. Such a one then shows as a copy, also in this store's own place.
+pub(super) fn outdate_backups(tx: &mut Transaction) -> Result<()> {
+    let (before, last) = (tx.records.0.identity(), tx.records.find(&records::orphan_search())?);
+    tx.records.0.renew_identity();
+    let identity = tx.records.0.identity();
+    match last.filter(|it| it.identity == before && identity != before) {
+        Some(last) => tx.records.put(&records::orphan_search(), &OrphanSearch { identity, ..last }),
+        None => Ok(()),
+    }
 }
 
 impl Orphan {
-    fn question(&self, run: u64, request: u32, is_budgeted: bool) -> Kind {
-        let pb::Slip { lane, file, pieces, expires_at, .. } = self.slip.clone();
+    /// Its recipient has forgotten a file that it had signed for, and is to hear that, not that the file was never whole.
+    fn fault(&self, tx: &mut Transaction) -> Result<pb::FileFault> {
+        let sent = tx.records.all(&records::sent_files())?.into_iter().find(|it| it.listed.id == self.file);
+        let Some(sent) = sent else { return Ok(pb::FileFault::Damaged) };
+        let is_collected = |copy: &FileCopy| {
+            copy.passage.is_some_and(|it| it.grant == self.lane.other_lane())
+                && matches!(copy.course, Course::Ended(FileState::Delivered | FileState::Declined, _))
+        };
+        let copies = tx.records.all(&records::file_copies().id(&sent.bundle.0).number(sent.index))?;
+        Ok(if copies.iter().any(is_collected) { pb::FileFault::Collected } else { pb::FileFault::Damaged })
+    }
+
+    fn question(&self, tx: &mut Transaction, run: u64, request: u32, is_budgeted: bool) -> Result<Kind> {
+        let lane = self.lane.to_bytes();
         if !self.is_proven {
             let (grants, after, receipts_max) = (vec![lane], vec![run], is_budgeted.into());
-            return Kind::Watch(pb::Watch {
+            return Ok(Kind::Watch(pb::Watch {
                 grants,
                 after,
                 request,
                 everywhere: true,
                 receipts_max,
                 ..Default::default()
-            });
+            }));
         }
-        Kind::Cancel(pb::Cancel {
+        Ok(Kind::Cancel(pb::Cancel {
             grant: lane,
             run,
-            seq: pieces.into(),
-            bundle: file,
-            expires_at,
+            seq: self.pieces.into(),
+            bundle: self.file.to_bytes(),
+            expires_at: self.expires_at.0,
             expired_and_queued_after: Some(0),
             take_back: true,
             is_cancellation: true,
             is_budgeted,
-            file_fault: pb::FileFault::Damaged.into(),
+            file_fault: self.fault(tx)?.into(),
             ..Default::default()
-        })
+        }))
     }
 }

@@ -48,6 +48,7 @@ pub(crate) fn discard(tx: &mut Transaction, Staging(staging): Staging) -> Result
 }
 
 pub(in crate::outbox) fn give_to(tx: &mut Transaction, bundle: BundleId, files: &[Attachment]) -> Result<()> {
+    super::orphans::outdate_backups(tx)?;
     for (index, Attachment { staging, listed }) in (0..).zip(files) {
         take(tx, staging.0)?.filter(|it| it.pieces == listed.info.pieces()).ok_or(GONE)?;
         let file =

@@ -1,13 +1,26 @@
 //! What custody does otherwise on a lane for files. A piece fills no place in an order, so none leaves a header behind.
 
+use postern_wire::limits::{FILE_BYTES_MAX, PIECE_BYTES};
 use postern_wire::{BundleId, GrantId, Place, Time};
 
 use super::{Entry, MailWriter, Queue};
+use crate::work::counted;
+
+const PIECES_MAX: usize = FILE_BYTES_MAX.div_ceil(PIECE_BYTES as u64) as usize;
 
 impl Queue {
     /// The first of each stretch of pieces that has no gap.
     pub(super) fn stretches(&self) -> impl Iterator<Item = (Place, Entry)> {
         self.span_ends().filter_map(|(first, _)| Some((first, self.get(&first)?)))
+    }
+
+    /// How many pieces of a file are signed for, and how many are stored behind those before one is missing.
+    pub(crate) fn pieces_before_hole(&self, run: u64) -> (u64, usize) {
+        let signed = self.receipts.get((1, run)).map_or(0, |it| it.seq);
+        let first = Place::of_piece(BundleId::default(), 1);
+        let is_stored = |seq: &u64| self.get(&Place { run, seq: *seq, ..first }).is_some();
+        let later = (signed..u64::MAX).map(|before| before + 1);
+        (signed, counted(later.take(PIECES_MAX)).take_while(is_stored).count())
     }
 
     /// The files with a piece that is valid at `time`, and was sent before the other time.

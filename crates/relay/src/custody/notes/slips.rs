@@ -1,5 +1,6 @@
 //! The notes that a device leaves for its other copies, each of a file that it has not signed for. See [`pb::Slip`].
 
+use std::collections::BTreeSet;
 use std::ops::{Bound, RangeBounds, RangeInclusive};
 use std::time::Duration;
 
@@ -21,6 +22,15 @@ const FIRST: Subject = Subject::Slip(NO_GRANT, NO_BUNDLE);
 pub(super) struct Review {
     unreviewed: Vec<DeviceId>,
     next_at: BootTime,
+    /// The devices that have left a slip for a file that they take whole.
+    pub(super) whole_takers: BTreeSet<DeviceId>,
+}
+
+/// A part of a file whose recipient signs for no piece before it has them all.
+pub(crate) struct BegunFile<'a> {
+    pub(crate) slip: &'a pb::Slip,
+    pub(crate) lane: &'a Edge,
+    pub(crate) pieces: u64,
 }
 
 pub(super) fn subject(slip: &pb::Slip) -> Result<Subject, WireError> {
@@ -60,7 +70,8 @@ impl Custody {
         let note = pb::Note {
             device: device.to_bytes(),
             partition,
-            until: (Time(slip.expires_at).min(latest) + SLIP_AFTERLIFE).0,
+            // Of two notes the later one is kept, and a gateway may take over a file that another process has read of.
+            until: (Time(slip.expires_at).min(latest) + SLIP_AFTERLIFE).0 + u64::from(slip.is_taken_whole),
             grant: NO_GRANT.to_bytes(),
             bundle: NO_BUNDLE.to_bytes(),
             slip: slip.encode_to_vec().into(),
@@ -87,9 +98,27 @@ impl Custody {
         needed.take(asked.wanted as usize).cloned().collect()
     }
 
+    /// The first piece that is not here, if its sender can send no more.
+    pub(crate) fn lasting_hole(&self, gate: &Gate, slip: &pb::Slip) -> Option<u32> {
+        let (lane, last) = last_piece(slip)?;
+        let sender = self.directory().edge(lane.other_lane())?.terms.sender;
+        gate.revocations.is_device_revoked(sender).then_some(())?;
+        let (signed, stored) =
+            self.directory().queue(lane).map_or((0, 0), |it| it.pieces_before_hole(last.run));
+        u32::try_from(signed.checked_add(stored as u64 + 1)?).ok().filter(|hole| *hole <= slip.pieces)
+    }
+
     /// A slip repeats a part of its bundle, so it passes the gate only if a piece of its file would.
-    pub(crate) fn may_show_slip(&self, now: BootTime, gate: &Gate, slip: &pb::Slip) -> bool {
-        let Some((lane, last)) = last_piece(slip) else { return false };
+    pub(crate) fn screen_slip(&self, now: BootTime, gate: &Gate, slip: &mut pb::Slip) {
+        let verdict = self.verdict_on_slip(now, gate, slip);
+        slip.not_member = matches!(verdict, Some(Verdict::Notice(_)));
+        if !matches!(verdict, Some(Verdict::Release(_))) {
+            slip.sealed.clear();
+        }
+    }
+
+    fn verdict_on_slip<'g>(&self, now: BootTime, gate: &'g Gate, slip: &pb::Slip) -> Option<Verdict<'g>> {
+        let (lane, last) = last_piece(slip)?;
         // After a release, only a file whose last piece was sent by then can come whole.
         let piece = self.directory().queue(lane).and_then(|queue| queue.get(&last));
         let stamp = Stamp {
@@ -98,8 +127,7 @@ impl Custody {
             mission: MissionTag::parse(&slip.mission).ok(),
             untagged_at: None,
         };
-        let edge = self.directory().edge(lane.other_lane());
-        edge.is_some_and(|it| matches!(gate.check(now, &it.terms, stamp), Verdict::Release(_)))
+        Some(gate.check(now, &self.directory().edge(lane.other_lane())?.terms, stamp))
     }
 
     /// Those of the edge's files that its recipient waits for.
@@ -112,17 +140,19 @@ impl Custody {
         self.slips(lane.terms.recipient, subject..=subject).next()
     }
 
-    /// Among the device's first slips, those of files that it takes whole, and of which only a part is here. Each has
-    /// its lane and the number of those pieces.
+    /// Those among so many slips, of which the device's own are the `first`.
     pub(crate) fn begun_whole_files(
         &self,
-        device: DeviceId,
+        first: DeviceId,
         among: usize,
-    ) -> impl Iterator<Item = (&pb::Slip, GrantId, u64)> {
-        self.slips(device, FIRST..).take(among).filter(|it| it.is_taken_whole).filter_map(|slip| {
-            let lane = GrantId::parse(&slip.lane).ok()?;
-            let pieces = self.directory().queue(lane)?.pieces_of(BundleId::parse(&slip.file).ok()?);
-            (1..slip.pieces.into()).contains(&pieces).then_some((slip, lane, pieces))
+    ) -> impl Iterator<Item = BegunFile<'_>> {
+        let others = counted(self.notes.slip_review.whole_takers.iter()).filter(move |it| **it != first);
+        let devices = [first].into_iter().chain(others.copied()).take(among);
+        let slips = devices.flat_map(|device| self.slips(device, FIRST..)).take(among);
+        slips.filter(|it| it.is_taken_whole).filter_map(|slip| {
+            let lane = self.directory().edge(GrantId::parse(&slip.lane).ok()?)?;
+            let pieces = lane.queue.as_ref()?.pieces_of(BundleId::parse(&slip.file).ok()?);
+            (1..slip.pieces.into()).contains(&pieces).then_some(BegunFile { slip, lane, pieces })
         })
     }
 
@@ -145,11 +175,12 @@ impl Custody {
 
     /// A restart or a merge can bring any slip back, so all are looked at again and again.
     pub(crate) fn review_slips(&mut self, now: BootTime, gate: &Gate) {
-        let (Review { unreviewed, next_at }, mailboxes) =
+        let (Review { unreviewed, next_at, whole_takers }, mailboxes) =
             (&mut self.notes.slip_review, &mut self.notes.mailboxes);
         if unreviewed.is_empty() && *next_at <= now {
             unreviewed.extend(mailboxes.iter().filter(|(_, it)| it.slips > 0).map(|(device, _)| *device));
             unreviewed.sort_unstable();
+            whole_takers.retain(|device| unreviewed.binary_search(device).is_ok());
             *next_at = now + REVIEW_INTERVAL;
         }
         let (slice, directory, mut ended) = (Slice::begin(), self.mail.directory(), Vec::new());
