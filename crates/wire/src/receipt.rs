@@ -49,9 +49,13 @@ impl SeqSum {
     pub fn of(seqs: RangeInclusive<u64>) -> Self {
         let hashed = |seq: u64| {
             let hash = Hash::of(&[b"postern/1/seq\0", &seq.to_be_bytes()]);
-            Self((&hash.0[..]).get_uint(UINT48_BYTES) % Self::MARK)
+            Self::reduced((&hash.0[..]).get_uint(UINT48_BYTES))
         };
         if seqs.is_empty() { Self(0) } else { hashed(*seqs.end()) - hashed(seqs.start().saturating_sub(1)) }
+    }
+
+    fn reduced(number: u64) -> Self {
+        Self(number % Self::MARK)
     }
 
     pub fn is_zero(self) -> bool {
@@ -65,7 +69,7 @@ impl SeqSum {
 
     /// Takes [that](Self::as_skip) off the end of a list.
     pub fn take_from(skips: &mut Vec<Skip>) -> Self {
-        let sum = |skip: &Skip| Self(skip.from % Self::MARK);
+        let sum = |skip: &Skip| Self::reduced(skip.from);
         skips.pop_if(|last| sum(last).as_skip() == Some(*last)).map_or(Self(0), |last| sum(&last))
     }
 }
@@ -74,7 +78,7 @@ impl Add for SeqSum {
     type Output = Self;
 
     fn add(self, other: Self) -> Self {
-        Self(self.0.wrapping_add(other.0) % Self::MARK)
+        Self::reduced(self.0.wrapping_add(other.0))
     }
 }
 
@@ -82,7 +86,7 @@ impl Sub for SeqSum {
     type Output = Self;
 
     fn sub(self, other: Self) -> Self {
-        Self(self.0.wrapping_sub(other.0) % Self::MARK)
+        Self::reduced(self.0.wrapping_sub(other.0))
     }
 }
 
