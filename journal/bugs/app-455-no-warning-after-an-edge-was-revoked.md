@@ -6,6 +6,10 @@
 
 **Cause.** A device tells of an edge's end once, so it never tells of the phone's removal.
 
-**Open.** No fix was tried. The device would have to give a second notice for the edge, which every application would see.
+**Fix.** The app keeps the spot of each notice of a revoked edge, and asks the device before each batch of events whether that edge's sender is revoked by now. So the warning is set before a message from the name's next phone can come.
+
+**Dropped on paper.** A second notice from the device would reach every application, and *quarantined* would be false of an edge whose mail is gone.
+
+**Cost.** One small row for each revoked edge, read at each turn. An edge whose notice was read on 0.5.0 has no spot, and no row.
 
 **Test.** `test_revoked_leads_order_has_no_warning.py`.

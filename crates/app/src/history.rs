@@ -167,6 +167,7 @@ const HIDDEN: &[u8] = b"h";
 const PLACES: &[u8] = b"i";
 const KNOWS_OWN_MISSIONS: &[u8] = b"m";
 const RECENCY: &[u8] = b"n";
+const REVOKED_EDGES: &[u8] = b"o";
 const REFUSED: &[u8] = b"r";
 const FETCHES_UNASKED: &[u8] = b"u";
 const WANTED_FILES: &[u8] = b"w";
@@ -313,13 +314,25 @@ impl History {
     }
 
     pub(crate) fn add_notice(&mut self, skipped: Skipped, at: Time) -> Result<()> {
-        let Skipped { from, count, reason, at_least, mission, .. } = skipped;
-        if reason == Skip::Quarantined {
-            self.warn_of_entries_from(&from)?;
+        let Skipped { from, count, reason, at_least, mission, spot, .. } = skipped;
+        match (reason, spot) {
+            (Skip::Quarantined, _) => self.warn_of_entries_from(&from)?,
+            (Skip::Revoked, Some(spot)) => self.put(&revoked_edge_key(spot), &(&from, spot))?,
+            _ => {}
         }
         let notice = Some(Notice { reason: reason.code().into(), count, at_least });
         self.add(&Chat::of(mission, &from), &Entry { at, from: Some(from), notice, ..Entry::default() })
             .map(drop)
+    }
+
+    /// Those whose senders' phones are not known to be removed, each as its notice's sender and spot.
+    pub(crate) fn revoked_edges(&mut self) -> Result<Vec<(String, [u8; 16])>> {
+        self.all(REVOKED_EDGES)
+    }
+
+    pub(crate) fn note_removal_after_edge(&mut self, from: &str, spot: [u8; 16]) -> Result<()> {
+        self.warn_of_entries_from(from)?;
+        self.delete(&revoked_edge_key(spot))
     }
 
     /// The notice stands in its sender's own conversation, and she may act on a mission's order without seeing it.
@@ -572,6 +585,10 @@ fn at_place(prefix: &[u8], (conversation, number): Place) -> Vec<u8> {
 
 fn hidden_key(id: BundleId) -> Vec<u8> {
     [HIDDEN, &id.0].concat()
+}
+
+fn revoked_edge_key(spot: [u8; 16]) -> Vec<u8> {
+    [REVOKED_EDGES, &[0], &spot].concat()
 }
 
 fn place_key(id: BundleId) -> Vec<u8> {

@@ -193,6 +193,10 @@ impl Session {
 
     /// Returns whether there were any.
     fn take_events(&mut self) -> Result<bool> {
+        // Ahead of any message from the name's next phone.
+        if !removed_senders(&self.device, &mut self.history)?.is_empty() {
+            return self.change(warn_of_removed_senders).map(|()| true);
+        }
         let (mut events, mut through, mut bytes) = (Vec::new(), None, 0);
         while events.len() < BATCH_EVENTS
             && bytes < BATCH_BYTES
@@ -232,7 +236,8 @@ impl Session {
                         history.transact(|history| history.add_received(bundle, message, time))?;
                     }
                     Event::Skipped(skipped) => {
-                        history.transact(|history| history.add_notice(skipped, time))?
+                        history.transact(|history| history.add_notice(skipped, time))?;
+                        warn_of_removed_senders(device, history)?
                     }
                     Event::Delivery(delivery) => outcomes.push(delivery),
                     Event::CaughtUp => repeat_barred_stops(device, history)?,
@@ -386,4 +391,15 @@ fn open_device(
     }
     device.set_mode(Mode::Collect);
     Ok(device)
+}
+
+/// Those of revoked edges, of whose removal the device gives no notice.
+fn removed_senders(device: &Device, history: &mut History) -> Result<Vec<(String, [u8; 16])>> {
+    let edges = history.revoked_edges()?.into_iter();
+    Ok(edges.filter(|(from, spot)| device.is_sender_revoked(from, *spot)).collect())
+}
+
+fn warn_of_removed_senders(device: &mut Device, history: &mut History) -> Result<()> {
+    let mut removed = removed_senders(device, history)?.into_iter();
+    removed.try_for_each(|(from, spot)| history.transact(|it| it.note_removal_after_edge(&from, spot)))
 }

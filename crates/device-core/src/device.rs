@@ -122,6 +122,12 @@ impl Device {
         self.parts.directory.sender_of(grant)
     }
 
+    /// For the notice of a revoked edge: whether its sender is revoked too. An edge's end is told only once.
+    pub fn is_sender_revoked(&self, from: &str, spot: [u8; 16]) -> bool {
+        let mut edges = self.parts.directory.edges_of_former_phones(from);
+        edges.any(|grant| crate::inbox::spot_of(grant, Default::default()) == spot)
+    }
+
     pub fn mode(&self) -> Mode {
         self.mode
     }

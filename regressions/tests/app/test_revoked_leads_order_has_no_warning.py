@@ -24,7 +24,7 @@ def test_the_order_has_one_and_the_new_phones_has_none(deploy, control):
     assert ana.text("article").count(WARNING) == (not control)
 
 
-@pytest.mark.open_bug("app-455")
+@pytest.mark.bug("app-455")
 def test_the_order_has_one_if_its_edge_was_revoked_first(deploy, control):
     net, ana = team(deploy)
     net.order("hq", "ridge", "Come to the bridge", "--urgent")
@@ -34,4 +34,4 @@ def test_the_order_has_one_if_its_edge_was_revoked_first(deploy, control):
         ana.expect("stopped messages from hq")
     ana.open("ridge")
     net.replace_phone("hq", "new-hq")
-    assert ana.shows(WARNING, 20 if control else 10, where="article"), ana.text()
+    assert ana.shows(WARNING, where="article"), ana.text()

@@ -32,10 +32,13 @@ impl Directory {
         Some(&self.find_peer(edge.recipient)?.name)
     }
 
+    pub(crate) fn edges_of_former_phones(&self, name: &str) -> impl Iterator<Item = GrantId> {
+        self.index.from_former_phones.get(name).into_iter().flatten().copied()
+    }
+
     /// An edge runs between two names. These are from the phones that this one's sender had before.
     pub(crate) fn edges_of_earlier_phones(&self, grant: GrantId) -> impl Iterator<Item = GrantId> {
-        let former = self.sender_of(grant).and_then(|name| self.index.from_former_phones.get(name));
-        former.into_iter().flatten().copied().filter(move |other| {
+        self.edges_of_former_phones(self.sender_of(grant).unwrap_or_default()).filter(move |other| {
             self.edge(*other).sender != self.edge(grant).sender
                 && self.seniority(*other) < self.seniority(grant)
         })

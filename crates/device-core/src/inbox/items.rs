@@ -11,7 +11,7 @@ use crate::{Delivery, Error, Event, Result, Skip, Skipped};
 pub(super) fn notice(
     tx: &mut Transaction,
     directory: &Directory,
-    (grant, Place { run, seq, .. }): (GrantId, Place),
+    (grant, place): (GrantId, Place),
     count: Count,
     reason: Skip,
     named: Option<&Header>,
@@ -20,10 +20,14 @@ pub(super) fn notice(
     let mission = named.map(|header| mission_of(tx, header)).transpose()?.flatten();
     let from = directory.sender_of(grant).unwrap_or_default().to_owned();
     let Count { least: count, may_be_more: at_least } = count;
-    let spot = Some(Hash::of(&[&grant.0, &run.to_be_bytes(), &seq.to_be_bytes()]).first_half());
+    let spot = Some(spot_of(grant, place));
     add_to_inbox(tx, |number| {
         InboxItem::Skipped(Skipped { number, from, count, reason, ids, at_least, spot, mission })
     })
+}
+
+pub(crate) fn spot_of(grant: GrantId, Place { run, seq, .. }: Place) -> [u8; 16] {
+    Hash::of(&[&grant.0, &run.to_be_bytes(), &seq.to_be_bytes()]).first_half()
 }
 
 pub(super) fn mission_of(tx: &mut Transaction, header: &Header) -> Result<Option<String>> {

@@ -37,7 +37,7 @@ pub(crate) use open::{Parcel, open_ahead};
 pub(crate) use pages::add_file_outcome;
 use tally::Count;
 
-pub(crate) use items::{add_outcome, save_shown, unconfirmed};
+pub(crate) use items::{add_outcome, save_shown, spot_of, unconfirmed};
 
 use crate::directory::Directory;
 use crate::per_edge::PerEdge;

@@ -1,5 +1,7 @@
 //! A sender that is faster than the links between the zones.
 
+use postern_wire::pb;
+use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::to_device::Kind as ToDevice;
 
 use crate::authority::{RECIPIENTS, SENDER};
@@ -24,4 +26,34 @@ fn it_is_slowed_before_anything_is_refused() {
     rig.apart.clear();
     rig.run(100);
     assert!(!rig.is_paused(sender));
+}
+
+#[test]
+#[should_panic(expected = "custody-582")]
+fn nor_is_anything_refused_that_another_relay_forwards() {
+    let (mut rig, body) = (Rig::cold(postern_store::MemoryDisk::new(0), Default::default()), [1; 15_000]);
+    rig.run(400);
+    let sender = rig.connect(1, SENDER);
+    for seq in 1..=5_000 {
+        let envelope = envelope(RECIPIENTS[0], place(seq), &body, NEXT_DAY).bytes().clone();
+        let (envelopes, body) = (vec![pb::Ticketed { ticket: seq, envelope }], body.to_vec().into());
+        rig.forward(
+            sender,
+            SENDER,
+            0,
+            FromDevice::Submit(pb::Submit { envelopes, body, ..Default::default() }),
+        );
+        if seq % 25 == 0 {
+            rig.apart = if seq % 250 == 0 { Vec::new() } else { vec![(0, 1), (0, 2)] };
+            rig.run(1);
+        }
+        if rig.is_paused(sender) {
+            return;
+        }
+    }
+    let refusals = rig.told(sender).into_iter().flat_map(|frame| match frame {
+        ToDevice::Answers(answers) => answers.refused,
+        _ => Vec::new(),
+    });
+    assert_eq!(refusals.map(|it| it.reason()).next(), None, "custody-582");
 }
