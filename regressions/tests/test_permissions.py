@@ -433,6 +433,17 @@ def test_a_repeated_replacement_does_not_revoke_the_new_phone(net, control):
     assert net.recv("ana2").texts == ["orders"]
 
 
+@bug("permit-532")
+def test_a_repeat_without_broken_does_not_pass_for_a_quarantine(net, control):
+    net.pair("hq", "ana", zone="south")
+    net.nodes.kill("north-0")
+    replace = ("device", "replace", "ana", "--yes")
+    first = net.op(*replace, "--broken", "--timeout", "5s", must=False)
+    need(first.code == 3, first)
+    repeat = net.op(*replace, *(["--broken"] if control else []), must=False)
+    assert repeat.code == (0 if control else 1), repeat
+
+
 @bug("permit-13")
 def test_a_non_members_leaving_asks_before_it_destroys_orders(net, control):
     net.add("hq", mission="ridge" if control else "dispatch")

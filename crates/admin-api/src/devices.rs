@@ -1,6 +1,6 @@
 use axum::response::Response;
 use postern_admin::*;
-use postern_operator::replaced_already;
+use postern_operator::{check_same_fate, replaced_already};
 use postern_rest::{Json, Path, Query, Repeat, Whole};
 use postern_wire::DeviceId;
 use serde::{Deserialize, Serialize};
@@ -177,6 +177,7 @@ fn replace(desk: &mut Desk, name: String, new: NewPhone) -> Result<Done<Replaced
         let replaced = Replaced { invite: form.of(invite), quarantined: Some(!is_broken || was_cut_off) };
         return desk.conclude(Some(revocation), false, replaced);
     };
+    check_same_fate(&device, earlier, is_broken, "set `again`")?;
     desk.note(id, FirstAnswer::DoneBy(earlier.revocation))?;
     let invite = desk.client.finish_replacement(&device, earlier)?;
     let Some(invite) = invite else {

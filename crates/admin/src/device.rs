@@ -209,6 +209,9 @@ pub struct SlowReplacement {
     pub request: RequestId,
     /// It is the caller's own, and nobody has been told that it is committed.
     pub is_unfinished: bool,
+    /// It took the phone for broken, and has kept what that had sent out of quarantine.
+    #[serde(default)]
+    pub delivers_sent: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

@@ -29,6 +29,25 @@ impl AppAddress {
     }
 }
 
+/// A repeat changes nothing, so it must not pass for one that has put the old phone's mail in quarantine.
+pub fn check_same_fate(
+    device: &DeviceInfo,
+    earlier: SlowReplacement,
+    is_broken: bool,
+    advice: &str,
+) -> Result<(), Error> {
+    if is_broken || !earlier.delivers_sent {
+        return Ok(());
+    }
+    let message = format!(
+        "number {} has replaced the phone of {} as broken, so what it has sent is DELIVERED, and nothing was changed. If it \
+         is broken, say so again. If a thief may have it, `postern quarantine discard --released-too` deletes what is not \
+         yet collected. To replace the new phone too, {advice}",
+        earlier.revocation, device.name
+    );
+    Err(Error::new(ErrorKind::Refused, message))
+}
+
 pub fn replaced_already(device: &DeviceInfo, earlier: SlowReplacement, advice: &str) -> String {
     format!(
         "{} has just had a new phone, by number {}, so this is taken for a repeat and revokes nothing. \

@@ -17,7 +17,7 @@ mod tasks;
 pub use budget::Budget;
 pub use client::Client;
 pub use date::{DateOrder, authority_time, parse_date, parse_lone_date};
-pub use devices::{AppAddress, replaced_already};
+pub use devices::{AppAddress, check_same_fate, replaced_already};
 pub use duration::{millis, parse_duration};
 pub use lists::Settled;
 pub use name::normal_name;

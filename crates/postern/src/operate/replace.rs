@@ -7,7 +7,7 @@ use postern_admin::{
     CommitState, DeviceDetail, DeviceInfo, DeviceInvite, DeviceReplaced, DeviceState, DevicesAdded, Request,
     SlowReplacement,
 };
-use postern_operator::{Client, new_request_id, replaced_already};
+use postern_operator::{Client, check_same_fate, new_request_id, replaced_already};
 use serde_json::json;
 
 use super::{ask_in_bulk, invites, list_file, revocation};
@@ -101,6 +101,10 @@ fn one(
     }
     let detail: DeviceDetail = admin.ask(Request::preview_replacement(name.clone(), is_broken))?;
     if let Some(earlier) = detail.slow_replacement.filter(|_| !again) {
+        check_same_fate(&detail.device, earlier, is_broken, AGAIN)?;
+        if is_broken && !earlier.delivers_sent {
+            out.note("Whatever the old phone has sent is quarantined all the same, until `postern quarantine release`.");
+        }
         return finish(&mut admin, detail, earlier, display, context);
     }
     let device = detail.device;
@@ -162,7 +166,8 @@ fn finish(
     let status = revocation::follow_number(admin, earlier.revocation, context)?;
     let replaced = json!({
         "name": device.name, "id": device.id, "invite": invite.invite, "expires_at": invite.expires_at,
-        "grants": grant_count, "repeat": true, "number": status.number, "state": status.state
+        "grants": grant_count, "repeat": true, "sent": fate_of_sent(earlier.delivers_sent),
+        "number": status.number, "state": status.state
     });
     display.show(&invite, &replaced, context.out)?;
     context.out.hint(revocation::verdict(&status));

@@ -69,6 +69,7 @@ fn slow_replacement(call: &Call, phone: DeviceIndex) -> Option<SlowReplacement> 
         revocation: number,
         request: revocation.request,
         is_unfinished,
+        delivers_sent: revocation.measures().iter().any(|it| it.kind() == MeasureKind::ReleaseQuarantine),
     })
 }
 
