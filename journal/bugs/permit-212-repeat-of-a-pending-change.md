@@ -14,6 +14,10 @@ We had hoped that [the notes of keyed requests](../keys-and-repeats.md) would en
 
 **Under a new leader.** At first the plans were only in the leader's memory, to save each change an entry. Now one that needs a commit, or has had a preview, is also on one of 256 cards, and a second entry clears that once the operator has heard. It lasts while its revocation is pending, and for an hour more. `test_a_leavings_counts_outlast_the_leader` shows it.
 
-**Cost and limits.** The leader hashes each frame of rows. Such a change costs two more entries, for which nobody waits; that was not timed. Under a new leader the lists have only their first 32 lines, and a change that only adds counts what was left. Two pending plans share a card once in 256 times. An hour after the commit, the same command is a new one: nothing else tells it from the next sync of the same file.
+**Additions, and late repeats.** Now every plan that counts anything is logged, in the entry of the change itself. It takes a free card, or else the oldest. With a card by its hash, a few hundred additions would have pushed a pending leaving out. A leaving, a move or a change of rules that finds nothing left to do gets its unheard counts however late it comes. Two tests in `permissions::repeats` failed before that.
 
-**Review.** A reviewer read the fix, and tried nothing new.
+Rows keep the hour. Nothing tells their late repeat from the next night's sync of the same file, which must not report last night's leavers again. Its answer is true of that run.
+
+**Cost.** The leader hashes each frame of rows. Each change writes a card twice, and has one more entry for which nobody waits; that was not timed. Under a new leader the lists have only their first 32 lines.
+
+**Review.** A reviewer read the first fix, and tried nothing new.

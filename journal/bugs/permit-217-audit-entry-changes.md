@@ -12,6 +12,8 @@
 
 **Test.** `test_audit_entry_changes_when_its_devices_move.py`.
 
-**Cost and limits.** Entries from before 0.6.0 still show today's missions: we first showed none, and the upgrade tests refused that. Those whose edges are only worked out in the log show none. An entry keeps eight. `revocation list` still shows today's.
+**Entries from before 0.6.0** have no missions. We first showed none, and the upgrade tests refused that. Today's are right as long as none of the devices has moved since. After that the entry reads "then or since in harbour, ridge", with all that they have left since, and a search finds it by each. To work out the exact ones was dropped: the trail does not tell a new lead from a promoted member. `an_old_entry_is_not_given_its_devices_later_missions_as_its_own` failed before.
+
+**Cost and limits.** Entries whose edges are only worked out in the log show none. An entry keeps eight. `revocation list` still shows today's.
 
 **Review.** A reviewer read the fix, and tried nothing new.

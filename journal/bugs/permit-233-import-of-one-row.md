@@ -10,6 +10,6 @@
 
 **Tests.** `test_import_of_one_row_outlasts_every_roster.py`, seen to fail without the fix.
 
-**Cost.** Entries from before 0.6.0 cannot be told apart, and still count as by name.
+**Cost.** Entries from before 0.6.0 cannot be told apart, and each sync [names them](permit-531-old-imports-outlast-every-roster.md).
 
 **Review.** Only read. The command of 0.5.0 marks a `device add` in the same way, so that still counts as by name.

@@ -271,6 +271,10 @@ impl Cutoff {
         whole.iter().filter_map(|it| target(it)).collect()
     }
 
+    pub fn is_cut_short(words: &str) -> bool {
+        words.contains('…')
+    }
+
     /// For one that a caller has made.
     pub fn within_limits(self) -> Self {
         let concerns = self.concerns.map(|it| {

@@ -116,6 +116,13 @@ pub struct ChangeMembers {
     /// The joining comes from a file, and not by name. So a roster can end it.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_from_import: bool,
+    /// Only from a command of release 0.5.0, which leaves this out and never says the above.
+    #[serde(default = "is_unsaid")]
+    pub may_be_from_import: bool,
+}
+
+fn is_unsaid() -> bool {
+    true
 }
 
 /// Makes the memberships those of a whole roster, and adds the devices that are new.
@@ -166,6 +173,10 @@ pub struct MembersChanged {
     /// An import's leads that keep their parts, since those may have changed after the file was written.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub passed_over: Vec<String>,
+    /// The places in filled missions that a sync does not list, and keeps, though an import from before release 0.6.0
+    /// may have given them. The first 1,000, as `DEVICE in MISSION`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub kept_in_doubt: Vec<String>,
     /// Missions that nobody is in yet. One may be a slip of the pen.
     pub new_missions: Vec<String>,
     #[serde(flatten)]

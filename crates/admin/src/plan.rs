@@ -60,6 +60,21 @@ impl Plan {
         }
     }
 
+    pub fn of(plan: Response) -> Self {
+        let mut this = Self::default();
+        this.hear(plan);
+        this
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_none()
+    }
+
+    /// Whether it comes from rows, which a job may bring again each night.
+    pub fn is_of_rows(&self) -> bool {
+        matches!(self.0, Some(Response::DevicesAdded(_) | Response::GrantsAdded(_)))
+    }
+
     /// Whether it makes a revocation, and so may be pending for long.
     pub fn needs_commit(&self) -> bool {
         let edges = |it: &EdgesChanged| it.ended + it.reopened;

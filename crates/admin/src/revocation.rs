@@ -88,6 +88,9 @@ pub struct Restricted {
     pub undone: usize,
     #[serde(default)]
     pub undone_names: Vec<String>,
+    /// What the key has done that `issued_by` cannot undo, each with what to do about it. The first 1,000.
+    #[serde(default)]
+    pub not_undone: Vec<String>,
     /// Those of the edges whose explicit grants a revocation by `issued_by` withdraws. Their mail is kept.
     #[serde(default)]
     pub withdrawn: usize,

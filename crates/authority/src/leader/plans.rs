@@ -1,7 +1,7 @@
 //! What changes have set out to do, until their operators have heard that they are done.
 //!
 //! A command that is run again after *pending* finds nothing left to do. Its answer has the counts of its first run.
-//! A plan that needs a commit or has had a preview is in the log too, for the next leader.
+//! The plans are in the log too, for the next leader.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -54,7 +54,7 @@ impl Unheard {
     }
 
     /// For as long as it is pending, and for a while after that.
-    fn may_be_repeated(&self, state: &State, now: Time) -> bool {
+    fn is_recent(&self, state: &State, now: Time) -> bool {
         let awaited = self.awaits.and_then(|it| state.revocations.get(it));
         now - awaited.map_or(self.asked_at, |it| it.committed_at.unwrap_or(now).max(self.asked_at))
             < REPEATS_WITHIN
@@ -66,16 +66,22 @@ impl Plans {
         self.0.get_or_insert_with(|| state.noted_plans().filter_map(|it| Unheard::read(state, it)).collect())
     }
 
+    /// Without a `log`, only this leader will know.
     pub(super) fn note(
         &mut self,
-        (turn, log): (&Turn, &mut Proposer),
+        (turn, log): (&Turn, Option<&mut Proposer>),
         gist: Gist,
         plan: Response,
         shown: Option<Hash>,
         now: Time,
     ) {
         let (state, all) = (turn.state, self.all(turn.state));
-        all.retain(|_, it| it.may_be_repeated(state, now));
+        // However late it comes, a command that finds its work done repeats the one that was never answered.
+        let has_work = !Plan::of(plan.clone()).is_empty();
+        let is_over = |(own, it): (&Gist, &Unheard)| {
+            it.plan.is_of_rows() || it.plan.is_empty() || (*own == gist && has_work)
+        };
+        all.retain(|own, it| it.is_recent(state, now) || !is_over((own, it)));
         if all.len() >= PLANS_MAX
             && let Some((&oldest, _)) = all.iter().min_by_key(|(_, it)| it.asked_at)
         {
@@ -84,9 +90,9 @@ impl Plans {
         let unheard = all.entry(gist).or_default();
         unheard.plan.hear(plan);
         let is_news = (shown.is_some() && (shown != unheard.shown || unheard.is_overtaken()))
-            || (unheard.plan.needs_commit() && unheard.logged.is_none());
+            || (!unheard.plan.is_empty() && unheard.logged.is_none());
         (unheard.asked_at, unheard.shown) = (now, shown.or(unheard.shown));
-        if is_news {
+        if let Some(log) = log.filter(|_| is_news) {
             let noted = pb::PlanDossier {
                 gist: gist.1.to_bytes(),
                 issue: Some(pb::Issue { issuer: state.operators.id(gist.0).to_bytes(), at: now.0 }),
@@ -96,7 +102,7 @@ impl Plans {
                 is_overtaken: false,
             };
             unheard.logged = Some(noted.clone());
-            log.propose(turn.now, vec![Change::NotePlan(Proto(noted))]);
+            log.send_along(Change::NotePlan(Proto(noted)));
         }
     }
 
@@ -124,7 +130,7 @@ impl Plans {
         now: Time,
     ) -> Option<(Time, bool)> {
         let unheard = self.all(state).get(&gist)?;
-        (unheard.shown == shown && unheard.may_be_repeated(state, now))
+        (unheard.shown == shown && unheard.is_recent(state, now))
             .then_some((unheard.asked_at, unheard.is_overtaken()))
     }
 

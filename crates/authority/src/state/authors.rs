@@ -5,13 +5,14 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use postern_admin::AuditEntry;
 use postern_wire::pb::author_dossier::Of;
 use postern_wire::pb::dossier::Kind;
 use postern_wire::{Time, pb};
 
 use super::State;
 use super::directory::{DeviceIndex, MissionIndex};
-use super::operators::Issue;
+use super::operators::{Issue, UNKNOWN_OPERATOR};
 
 impl State {
     pub(crate) fn authors(&self) -> impl Iterator<Item = (&Of, Issue)> {
@@ -28,17 +29,32 @@ impl State {
         all.into_iter().filter(|it| self.author_of_fill(*it).is_none())
     }
 
-    /// Only the audit trail tells. A restore may bring an entry back ahead of its rule, and then it does not count.
     fn once_filled(&self) -> impl Iterator<Item = MissionIndex> {
+        self.fillings().filter(|(.., is_named)| !is_named).map(|it| it.0)
+    }
+
+    /// Each `--members` in the audit trail, from the last, with whether it was `named`. A restore may bring an entry back
+    /// ahead of its rule, and then it does not count.
+    fn fillings(&self) -> impl Iterator<Item = (MissionIndex, &AuditEntry, bool)> {
         let (missions, dates) = (self.directory.missions(), self.directory.dates());
         let settings = self.audit.newest_first().map(|it| it.1).filter(|it| it.action == "mission set");
         settings.flat_map(move |entry| {
             entry.subject.split(" minutes, ").filter_map(move |deed| {
-                let (name, _) = deed.rsplit_once(": members ").filter(|it| !it.1.starts_with("named,"))?;
+                let (name, fill) = deed.rsplit_once(": members ")?;
                 let mission = missions.by_name(name)?;
-                (dates.moment(entry.at) <= dates.moment(missions[mission].rule?.issue.at)).then_some(mission)
+                let counts = dates.moment(entry.at) <= dates.moment(missions[mission].rule?.issue.at);
+                counts.then_some((mission, entry, fill.starts_with("named,")))
             })
         })
+    }
+
+    pub(crate) fn issue_of_entry(&self, entry: &AuditEntry) -> Issue {
+        let by = self.operators.named(&entry.operator).first().copied().unwrap_or(UNKNOWN_OPERATOR);
+        Issue { by, at: entry.at }
+    }
+
+    pub(crate) fn has_author_of_zone(&self, device: DeviceIndex) -> bool {
+        self.author(&Of::Zone(self.directory.devices()[device].name.to_string())).is_some()
     }
 
     fn author(&self, of: &Of) -> Option<Issue> {
@@ -56,10 +72,11 @@ impl State {
         self.note_author(Of::Fill(mission.to_owned()), issue);
     }
 
-    /// `--members` needs `--talk`. So if no later operator has said who may talk, this is the one.
+    /// `--members` needs `--talk`. So if a restore has lost its entry, the last who said who may talk is the best guess.
     pub(super) fn note_inherited_fill(&mut self, mission: MissionIndex) {
+        let logged = self.fillings().find(|it| it.0 == mission).map(|it| self.issue_of_entry(it.1));
         let mission = self.directory.missions()[mission].clone();
-        if let Some(issue) = self.talk_issue(&mission.name).or(mission.rule.map(|it| it.issue)) {
+        if let Some(issue) = logged.or(self.talk_issue(&mission.name)).or(mission.rule.map(|it| it.issue)) {
             self.note_fill(&mission.name, issue);
         }
     }

@@ -246,7 +246,6 @@ pub(crate) enum Change {
     /// This and the next: only in logs of release 0.4.0, whose time could go back.
     SetBack(Setback),
     NoteTimeSet(Time),
-    /// Only in released logs.
     SetAuthors(Vec<Proto<pb::AuthorDossier>>),
     /// Only in released logs.
     SetRuleInPart {

@@ -11,8 +11,10 @@ fn card_id(slot: u8) -> [u8; 16] {
 
 impl State {
     pub(super) fn note_plan(&mut self, plan: &pb::PlanDossier) {
-        let slot = plan.gist.first().copied().unwrap_or_default();
-        if plan.issue.is_some() || self.plan_in(slot).is_some_and(|it| it.gist == plan.gist) {
+        let own = (0..=u8::MAX).find(|slot| self.plan_in(*slot).is_some_and(|it| it.gist == plan.gist));
+        let asked_at = |slot: &u8| Some(self.plan_in(*slot)?.issue.as_ref()?.at);
+        let free_or_oldest = || (0..=u8::MAX).min_by_key(asked_at).filter(|_| plan.issue.is_some());
+        if let Some(slot) = own.or_else(free_or_oldest) {
             self.witness(card_id(slot), Kind::Plan(plan.clone()));
         }
     }

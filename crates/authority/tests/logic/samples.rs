@@ -53,7 +53,7 @@ fn replay(rig: &mut Rig, log: &str, snapshot: &[u8]) -> Vec<u8> {
     replay_on_genesis(rig, log, snapshot)
 }
 
-fn replay_on_genesis(rig: &mut Rig, log: &str, snapshot: &[u8]) -> Vec<u8> {
+pub(crate) fn replay_on_genesis(rig: &mut Rig, log: &str, snapshot: &[u8]) -> Vec<u8> {
     rig.authority = rig.blank_node();
     for line in log.lines() {
         rig.authority.apply(rig.now, &Command(hex::decode(line).unwrap().into())).unwrap();

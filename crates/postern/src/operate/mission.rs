@@ -227,6 +227,13 @@ pub(super) fn describe(changed: &MembersChanged) -> String {
             "\nNot in the mission, and kept from sending or getting its orders until they join: {devices}."
         );
     }
+    if !changed.kept_in_doubt.is_empty() {
+        let places = human::some_of(&changed.kept_in_doubt, changed.kept_in_doubt.len());
+        text += &format!(
+            "\nNot listed, and KEPT, since a release before 0.6.0 did not note whether an import or a name put them \
+             there: {places}. `postern mission leave` ends a place, and `postern mission join` confirms it."
+        );
+    }
     if !changed.new_missions.is_empty() {
         let names = human::some_of(&changed.new_missions, changed.new_missions.len());
         text += &format!("\nNew missions, which have no rule yet: {names}");

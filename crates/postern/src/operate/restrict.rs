@@ -152,7 +152,7 @@ fn carry_out_with(
         "number": status.number, "state": status.state, "devices": hit.devices, "edges": hit.edges,
         "already": hit.already, "revoked": hit.revoked, "skipped": hit.skipped_count, "undone": hit.undone,
         "withdrawn": hit.withdrawn, "earlier_parts": hit.earlier_parts, "held": hit.held, "still_closed": hit.still_closed,
-        "waiting_for": status.waiting_for
+        "not_undone": hit.not_undone, "waiting_for": status.waiting_for
     });
     out.result(&outcome, revocation::verdict(&status))?;
     revocation::require_committed(&status)
@@ -207,6 +207,7 @@ fn describe(hit: &Restricted) -> String {
         let (total, names) = (count(hit.undone, "change"), human::some_of(&hit.undone_names, hit.undone));
         text += &format!("\nAlso {total} that the key made:\n  {names}");
     }
+    text.extend(hit.not_undone.iter().map(|it| format!("\nNOT undone: {it}.")));
     if hit.held > 0 {
         text += &format!("\nThat holds {} besides, which nothing else permits.", count(hit.held, "edge"));
     }

@@ -67,7 +67,7 @@ pub(super) fn run(options: Options, context: &Context) -> Result<()> {
         "ended": edges.ended, "waiting": edges.waiting, "waiting_on_open": edges.waiting_on_open,
         "waiting_files": edges.waiting_files, "waiting_files_on_open": edges.waiting_files_on_open,
         "left_open": edges.left_open, "untagged": edges.untagged, "untagged_edges": edges.untagged_edges,
-        "reopened": edges.reopened, "kept": edges.kept
+        "reopened": edges.reopened, "kept": edges.kept, "kept_in_doubt": members.kept_in_doubt
     });
     mission::conclude(
         &mut admin,

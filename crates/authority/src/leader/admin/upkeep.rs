@@ -4,7 +4,7 @@ mod rotation;
 
 use std::time::Duration;
 
-use postern_admin::{Error, ErrorKind, Response};
+use postern_admin::{AuditEntry, Error, ErrorKind, Response};
 use postern_wire::{Time, TimeBounds};
 
 use super::session::call::{Call, Outcome, done};
@@ -12,6 +12,17 @@ use super::session::check;
 use crate::clock::Clock;
 use crate::state::Change;
 pub(super) use rotation::rotate_signer;
+
+pub(super) const CONFIRMING: &str = "authority confirm-time";
+
+fn describe_step(seconds: i128) -> String {
+    format!("a step of {seconds} s")
+}
+
+/// Of an entry for [`CONFIRMING`].
+pub(super) fn has_moved_time(entry: &AuditEntry) -> bool {
+    entry.subject != describe_step(0)
+}
 
 pub(super) fn confirm_time(call: &mut Call, own: Time) -> Outcome {
     let unread =
@@ -35,7 +46,7 @@ pub(super) fn confirm_time(call: &mut Call, own: Time) -> Outcome {
     })?;
     let step = (i128::from(time.early.0) - i128::from(old.early.0)) / 1000;
     call.reign.set_clock(call.turn, clock);
-    let mut changes = vec![call.audit("authority confirm-time", format!("a step of {step} s"))];
+    let mut changes = vec![call.audit(CONFIRMING, describe_step(step))];
     if !ahead.is_zero() {
         let (offset, founded_at) = (call.state().steps.utc_offset() + ahead, call.state().audit.first_date());
         changes.push(Change::SetUtcOffset { at: time.early + ahead, offset, founded_at });

@@ -129,6 +129,18 @@ impl Leavings<'_> {
         self.of(device).into_values().map(|it| it.since).max().unwrap_or_default()
     }
 
+    /// Whether the name's missions, or its parts in them, may have changed after that time.
+    pub(crate) fn has_moved_after(self, device: DeviceIndex, time: Time) -> bool {
+        let made = self.missions.memberships(self.devices.holder(device)).iter().map(|it| it.issue.at);
+        made.chain([self.last_move(device)]).any(|at| self.dates.moment(at) > self.dates.moment(time))
+    }
+
+    /// The missions that it has left after that time, and not returned to.
+    pub(crate) fn left_after(self, device: DeviceIndex, time: Time) -> impl Iterator<Item = MissionTag> {
+        let is_later = move |it: &Leaving| self.dates.moment(it.since) > self.dates.moment(time);
+        self.of(device).into_iter().filter(move |(_, it)| is_later(it)).map(|(tag, _)| tag)
+    }
+
     /// When the name last left anything, or returned.
     pub(super) fn last_move(self, device: DeviceIndex) -> Time {
         self.phones(device)

@@ -8,6 +8,7 @@ mod huge_rule;
 mod jobs;
 mod keys;
 mod lost_key;
+mod old_data;
 mod overlaps;
 mod overtaken;
 mod repeats;

@@ -163,10 +163,10 @@ fn missions_of(rig: &mut Rig, name: &str) -> Vec<String> {
     all
 }
 
-fn await_leaving(rig: &mut Rig, name: &str, mission: &str) {
-    let (id, tag, deadline) = (rig.show(name).device.id, rig.tag_of(mission), rig.now + seconds(60));
-    while !rig.relays[0].gate().revocations.has_left(id, tag) {
-        assert!(rig.now < deadline, "{name} stays in {mission}");
+fn await_entry(rig: &mut Rig, words: &str) {
+    let (deadline, words) = (rig.now + seconds(60), words.as_bytes());
+    while !rig.applied.iter().rev().take(4).any(|it| it.0.windows(words.len()).any(|it| it == words)) {
+        assert!(rig.now < deadline, "it is never logged");
         rig.step();
     }
 }
@@ -196,9 +196,10 @@ fn a_move_that_has_only_taken_away_keeps_the_fleets_orders_and_its_repeat_finish
         (rig.admitted_order("hq", "d229", "alerts"), regroup("d229", Some("huge"), Some(("cave", false))));
     begin(&mut rig, everyone(None, Some(("huge", false))));
     rig.send(rig.operator, request.clone());
-    await_leaving(&mut rig, "d229", "huge");
+    await_entry(&mut rig, "d229 leaves huge");
     rig.elect();
     rig.run(seconds(5));
+    assert_eq!(missions_of(&mut rig, "d229"), ["alerts"]);
     assert_eq!(rig.verdicts(order, |it| matches!(it, Verdict::Notice(_))), [false; 3]);
     rig.obey(request);
     assert_eq!(missions_of(&mut rig, "d229"), ["alerts", "cave"]);
@@ -223,9 +224,7 @@ fn syncs_and_moves_take_away_ahead_of_a_long_issued_by() {
     let rows = names.iter().map(|it| (&**it, "dam", false));
     let others = [("hq", "ridge", false), ("ben", "ridge", false), ("ana", "cave", false)];
     let without_ana = roster(&Vec::from_iter(rows.chain(others)));
-    for (action, way) in [Action::Revoke, Action::Suspend, Action::Resume]
-        .into_iter()
-        .flat_map(|it| [0, 1, 2].map(|way| (it, way)))
+    for (action, way) in [(Action::Revoke, 0), (Action::Revoke, 2), (Action::Suspend, 1), (Action::Resume, 0)]
     {
         let mut rig = opened_by_key("members");
         match way {

@@ -89,3 +89,72 @@ fn a_replacement_that_names_the_phone_by_its_id_can_be_repeated() {
     let replace = Request::ReplaceDevice { request, name, reason, shown: None, is_broken: false };
     assert_eq!(rig.ask(replace.clone()).unwrap(), rig.ask(replace).unwrap());
 }
+
+fn with_plan(mut request: Request) -> Request {
+    request.ask_for_plan();
+    request
+}
+
+#[test]
+fn a_pending_addition_keeps_its_counts_under_a_new_leader_until_they_are_heard() {
+    let mut rig = ridge();
+    let requests = [
+        Request::AddDevices(device_rows("ridge", &["cy", "dee"])),
+        Request::AddGrants(grant_rows(&[("hq", "ana"), ("hq", "ben")])),
+        regroup("ana", None, Some(("dam", false))),
+    ];
+    let count = |answer| match answer {
+        Response::DevicesAdded(it) => it.added,
+        Response::GrantsAdded(it) => it.granted,
+        Response::MembersChanged(it) => it.joined,
+        other => panic!("{other:?}"),
+    };
+    for (request, due) in requests.map(with_plan).into_iter().zip([2, 2, 1]) {
+        rig.relays.iter_mut().for_each(|it| it.silent = true);
+        assert_eq!(rig.ask(request.clone()).unwrap_err().kind, ErrorKind::Unavailable);
+        rig.relays.iter_mut().for_each(|it| it.silent = false);
+        for due in [due, 0] {
+            rig.elect();
+            rig.await_ready();
+            assert_eq!(count(rig.obey(request.clone())), due, "permit-212");
+        }
+    }
+}
+
+/// More commands come between than there are cards for plans.
+#[test]
+fn a_pending_leaving_keeps_its_counts_for_a_repeat_that_comes_hours_later() {
+    let mut rig = ridge();
+    rig.set(rule("ridge", Talk::All));
+    let leaving = with_plan(regroup("ana", Some("ridge"), None));
+    rig.relays[0].silent = true;
+    let number = ask!(rig, leaving.clone() => MembersChanged).revocation;
+    assert_pending(&mut rig, number);
+    rig.relays[0].silent = false;
+    rig.run(seconds(15));
+    for at in 0..600 {
+        rig.ask(with_plan(Request::AddDevices(device_rows("dam", &[format!("d{at}")])))).unwrap();
+    }
+    rig.now = rig.now + seconds(3 * 3_600);
+    rig.run(seconds(30));
+    rig.elect();
+    rig.await_ready();
+    for due in [(1, 4), (0, 0)] {
+        let done = ask!(rig, leaving.clone() => MembersChanged);
+        assert_eq!((done.left, done.edges.ended), due, "permit-212");
+    }
+}
+
+#[test]
+fn a_change_that_a_full_disk_refuses_spends_none_of_its_reserve() {
+    let mut rig = ridge();
+    let names = Vec::from_iter((0..2_000).map(|at| format!("phone-{at}")));
+    rig.add_devices("dam", &names);
+    rig.authority.hear_disk(rig.nodes[1].key, Some(2 << 20));
+    let leaving = ChangeMembers { names, leave: Some("dam".into()), ..Default::default() };
+    let before = rig.applied.len();
+    assert!(rig.ask(with_plan(Request::ChangeMembers(leaving))).unwrap_err().message.contains("too full"));
+    rig.run(seconds(1));
+    let has_plan = |it: &postern_authority::Command| it.0.windows(8).any(|it| it == b"kept_out");
+    assert!(!rig.applied[before..].iter().any(has_plan), "permit-533");
+}

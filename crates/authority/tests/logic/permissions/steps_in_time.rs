@@ -476,6 +476,19 @@ fn a_device_that_only_a_corrected_gap_puts_after_the_loss_is_not_revoked() {
     assert_eq!(rig.show("cy").device.state, DeviceState::Suspended);
 }
 
+#[test]
+fn issued_by_names_the_keys_step_in_time_until_another_key_has_confirmed_the_time() {
+    let mut rig = ridge();
+    let (key, first) = (rig.lose_key(), rig.operator);
+    rig.operator = key;
+    rig.step_time(-HOUR_MS);
+    rig.operator = first;
+    let Ok(Response::Restricted(hit)) = rig.select_key(Action::Revoke) else { panic!("permit-332") };
+    assert!(hit.not_undone[0].contains("confirm-time"), "{hit:?}");
+    rig.step_time(0);
+    assert_eq!(rig.select_key(Action::Revoke).unwrap_err().kind, ErrorKind::Refused);
+}
+
 /// No clock of this network has ever been right.
 fn founded_ahead() -> Rig {
     let mut rig = Rig::with_clocks_off_by(HOUR_MS);

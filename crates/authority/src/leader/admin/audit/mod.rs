@@ -46,6 +46,26 @@ pub(crate) fn note_missions(state: &State, changes: &mut [Change]) {
     }
 }
 
+/// Releases before 0.6.0 logged parts of an import as `device add` and `mission join`, and kept no author of its zones.
+/// This tells later entries from those.
+pub(crate) fn mark_as_exact(changes: &mut [Change]) {
+    for change in changes {
+        if let Change::Audit(entry, _) = change
+            && ["device add", "device import", "device sync", "mission join"].contains(&&*entry.action)
+        {
+            entry.subject.push(BEFORE_MISSIONS);
+        }
+    }
+}
+
+pub(crate) fn is_exact(entry: &AuditEntry) -> bool {
+    entry.subject.contains(BEFORE_MISSIONS)
+}
+
+pub(crate) fn plain_subject(entry: &AuditEntry) -> &str {
+    entry.subject.trim_end_matches(BEFORE_MISSIONS)
+}
+
 /// The entry without its missions, and those. Releases before 0.6.0 logged none.
 fn read(state: &State, index: u32) -> (AuditEntry, Option<&str>) {
     let logged = state.audit.entry(index);
@@ -83,22 +103,22 @@ pub(super) fn list(call: &mut Call, query: AuditQuery) -> Outcome {
 fn is_found(state: &State, finder: &Finder, index: &u32) -> bool {
     let (entry, missions) = &read(state, *index);
     let (named, rest) = read_subject(state, finder, entry);
+    let measures = measures(state, entry);
+    let since = missions.is_none().then(|| names::missions_since(state, finder, &measures, entry.at));
     let texts = [&*entry.operator, &entry.action, &entry.reason, missions.unwrap_or_default()]
         .into_iter()
-        .chain(rest);
-    names::is_found(
-        state,
-        finder,
-        &measures(state, entry),
-        texts,
-        named.into_iter().chain(touched(state, entry)),
-    )
+        .chain(rest)
+        .chain(since.flatten().into_iter().flatten());
+    names::is_found(state, finder, &measures, texts, named.into_iter().chain(touched(state, entry)))
 }
 
 fn describe(state: &State, finder: &Finder, index: u32) -> AuditLine {
     let (mut entry, missions) = read(state, index);
     let measures = measures(state, &entry);
     let mut names = names::names(state, &measures, finder, NAMES_IN_A_ROW);
+    let since = missions.is_none().then(|| names::missions_since(state, finder, &measures, entry.at));
+    let since = since.flatten().map(|all| names::then_or_since(all, names.count));
+    let missions = missions.or(since.as_deref());
     names
         .missions
         .retain(|_| missions.is_none_or(|it| it.is_empty() && names::is_only_of_memberships(&measures)));

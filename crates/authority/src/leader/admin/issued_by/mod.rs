@@ -1,8 +1,10 @@
 //! `--issued-by` closes all that an operator's key has touched, and puts nothing back. It cannot tell what was right
 //! before, and the operator's roster, rules and grants can.
 
+mod doubts;
 pub(super) mod edges;
 mod given_up;
+mod old_zones;
 mod releases;
 mod resumptions;
 mod traces;
@@ -35,8 +37,7 @@ pub(super) struct Touched {
     resumptions: Resumptions,
     /// The devices whose ids the key has given. A leaver's phone with a member's id would come in with the next roster.
     ids: Vec<String>,
-    /// The words of those requests.
-    given_up: Vec<String>,
+    pub doubts: Vec<String>,
 }
 
 impl Touched {
@@ -54,10 +55,10 @@ impl Touched {
             Of::Device(name) if is_hit(&issue) => Some(state.people.of(name)?.device.clone()),
             _ => None,
         });
-        let given_up = given_up::requests(state, selection).into_iter().filter(|_| action != Action::Resume);
+        let cuts_off = action != Action::Resume && selection.issued_by.is_some();
         Self {
             edges,
-            given_up: given_up.map(|(_, words)| words.to_owned()).collect(),
+            doubts: if cuts_off { doubts::of(state, selection) } else { Vec::new() },
             undoing: Undoing::of(state, selection, action),
             releases: Releases::of(state, selection, action),
             resumptions: Resumptions::of(state, selection, action, selected),
@@ -67,10 +68,7 @@ impl Touched {
 
     /// One line for each act, other than on edges.
     pub(super) fn describe(&self, call: &Call) -> Vec<String> {
-        let given_up = self.given_up.iter();
-        let mut lines =
-            Vec::from_iter(given_up.map(|it| format!("the giving up of \"{it}\" (repeat that request)")));
-        lines.extend(self.undoing.describe(call.state()));
+        let mut lines = self.undoing.describe(call.state());
         lines.extend(self.ids.iter().map(|name| format!("{name} has no id")));
         lines.extend(self.resumptions.describe(call.state()).chain(self.releases.describe(call.state())));
         lines
@@ -96,6 +94,7 @@ pub(super) struct Restricting {
     reason: String,
     measures: Vec<pb::Measure>,
     ids: Vec<String>,
+    zone_authors: Vec<Proto<pb::AuthorDossier>>,
     edges: Vec<GrantIndex>,
     missions: RuleParts,
     /// Those that a resumption gives grants to.
@@ -120,6 +119,10 @@ impl Restricting {
             call.reign.lanes.last_key_cut_off = call.serial();
             call.keep_out(undoing.memberships(state));
         }
+        let zone_authors = match action == Action::Suspend && selection.issued_by.is_some() {
+            true => old_zones::cards(state, was_issued(state, &selection)),
+            false => Vec::new(),
+        };
         let missions = RuleParts::new(call, change);
         Self {
             request,
@@ -129,6 +132,7 @@ impl Restricting {
             reason,
             measures,
             ids,
+            zone_authors,
             edges: edges.all,
             missions,
             regranted,
@@ -179,6 +183,9 @@ impl Job for Restricting {
         let [other, own] = ids_of_part(self.request, count_parts(state, self.request));
         let (request, reason) = (if self.left() == 0 { self.request } else { own }, &self.reason);
         let (mut measures, has_missions) = (std::mem::take(&mut self.measures), !missions.is_empty());
+        if !self.zone_authors.is_empty() {
+            changes.push(Change::SetAuthors(std::mem::take(&mut self.zone_authors)));
+        }
         if !self.ids.is_empty() {
             changes.push(call.audit_with_reason(
                 "device identify",

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use postern_wire::pb::{LeavingKind, MeasureKind};
 
+use super::old_zones;
 use crate::leader::admin::roster::origins::earlier_grounds;
 use crate::state::{ActId, DeviceIndex, Issue, MissionIndex, State, subjects};
 
@@ -26,7 +27,8 @@ impl Trace {
         let grounds = state.all_noted_grounds().chain(unnoted).flat_map(|(device, mission, grounds)| {
             grounds.issues().map(move |it| (Self::Ground(device, mission), it))
         });
-        zones.chain(liftings).map(|(trace, act)| (trace, state.issue_of(act))).chain(grounds)
+        let old_zones = old_zones::authors(state).into_iter().map(|(device, it)| (Self::Zone(device), it));
+        zones.chain(liftings).map(|(trace, act)| (trace, state.issue_of(act))).chain(old_zones).chain(grounds)
     }
 
     pub(super) fn device(self) -> DeviceIndex {

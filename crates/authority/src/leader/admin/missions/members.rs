@@ -14,7 +14,7 @@ use super::parts::Parts;
 use super::rearrange::{self, Counting, Forecast};
 use super::rules;
 use crate::leader::admin::roster::newcomers::NewMissions;
-use crate::leader::admin::roster::origins::{Origins, earlier_grounds};
+use crate::leader::admin::roster::origins::{Origin, Origins, earlier_grounds};
 use crate::leader::admin::session::call::{Call, Outcome, done, in_steps};
 use crate::leader::admin::session::check::{self, Faults};
 use crate::leader::admin::session::repeats::check_preview;
@@ -132,10 +132,13 @@ impl Regrouping {
         let Some(mission) = state.directory.missions().by_name(name) else { return };
         let old = origins.grounds(state, self.device, mission);
         // `resume --issued-by` must still find what it has suspended.
-        let is_confirmed =
-            |it| *wanted == Wanted::In(Some(true)) && origins.is_roster(state, it) && !state.is_suspended(it);
-        let appointed = old.appointed.map(|it| if is_confirmed(it) { issue } else { it });
-        let grounds = Grounds { named: old.named.or(Some(issue)), appointed };
+        let confirmed = |it| {
+            let is_by_name = origins.of(state, (self.device, mission), it) == Origin::Name;
+            if is_by_name || state.is_suspended(it) { it } else { issue }
+        };
+        let appointed =
+            old.appointed.map(|it| if *wanted == Wanted::In(Some(true)) { confirmed(it) } else { it });
+        let grounds = Grounds { named: Some(old.named.map_or(issue, confirmed)), appointed };
         if grounds != old {
             self.carried.insert(name.clone(), Carried { mission, grounds, is_suspended: false });
         }

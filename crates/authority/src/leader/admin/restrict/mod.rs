@@ -154,6 +154,7 @@ fn select_and_log(call: &mut Call, mut restrict: Restrict, mut edges: TouchedEdg
         undone: undone.len(),
         moved_back_ms: given_since(state, selection).map_or(0, |it| state.steps.doubt_ms(it)),
         undone_names: undone.iter().take(LISTED_MAX).cloned().collect(),
+        not_undone: touched.doubts.iter().take(LISTED_MAX).cloned().collect(),
         withdrawn: of_key.withdrawn,
         held: of_key.held,
         already: selected.count_as_wanted(state, action) + of_key.already,
@@ -189,7 +190,8 @@ fn select_and_log(call: &mut Call, mut restrict: Restrict, mut edges: TouchedEdg
         return answer(call, request, summary);
     }
 
-    let is_empty = devices.is_empty() && grants.is_empty() && of_key.edges == 0 && undone.is_empty();
+    let has_acts = !(undone.is_empty() && touched.doubts.is_empty());
+    let is_empty = devices.is_empty() && grants.is_empty() && of_key.edges == 0 && !has_acts;
     // A suspension goes on without the revoked: they get nothing anyway, and the others must not wait.
     if action == Action::Resume || is_empty {
         check_none_revoked(state, &selection.targets)?;
@@ -212,7 +214,7 @@ fn select_and_log(call: &mut Call, mut restrict: Restrict, mut edges: TouchedEdg
     check_as_shown(shown.filter(|_| !is_begun || action == Action::Resume), summary.fingerprint)?;
     let has_edges = if action == Action::Revoke { of_key.withdrawn } else { of_key.edges } > 0;
     if !is_begun
-        && undone.is_empty()
+        && !has_acts
         && !has_edges
         && touched.edges.unfinished.is_empty()
         && restrictions().all(|restriction| restriction.is_revoked())

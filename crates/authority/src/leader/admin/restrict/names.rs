@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use postern_admin::Names;
 use postern_wire::pb::MeasureKind;
-use postern_wire::{DeviceId, GrantId, IdSet, MissionTag, RelayId, pb};
+use postern_wire::{DeviceId, GrantId, IdSet, MissionTag, RelayId, Time, pb};
 
 use crate::leader::admin::audit::finder::Finder;
 use crate::state::{DeviceIndex, NewDevice, State, subjects};
@@ -151,6 +151,29 @@ fn present_missions<'a>(state: &'a State, measures: &[pb::Measure]) -> BTreeSet<
     }
     let devices = look_up(state, ids(measures)).take(LOOKED_AT_MAX).flat_map(|subject| subject.devices());
     devices.flat_map(|device| state.directory.missions().names_of(device)).collect()
+}
+
+/// For an entry that has not kept its missions: all that its devices have been in from then on, if any has moved since.
+pub(crate) fn missions_since<'a>(
+    state: &'a State,
+    finder: &Finder,
+    measures: &[pb::Measure],
+    at: Time,
+) -> Option<BTreeSet<&'a str>> {
+    if is_only_of_memberships(measures) {
+        return None;
+    }
+    let (leavings, missions) = (state.directory.leavings(), state.directory.missions());
+    let devices = look_up(state, ids(measures)).take(LOOKED_AT_MAX).flat_map(|subject| subject.devices());
+    let movers =
+        Vec::from_iter(devices.inspect(|_| finder.charge(1)).filter(|it| leavings.has_moved_after(*it, at)));
+    let left = movers.iter().flat_map(|it| leavings.left_after(*it, at));
+    let left = left.filter_map(|tag| Some(&*missions[missions.by_tag(tag)?].name));
+    (!movers.is_empty()).then(|| left.chain(present_missions(state, measures)).collect())
+}
+
+pub(crate) fn then_or_since(missions: BTreeSet<&str>, subjects: usize) -> String {
+    only_missions(Vec::from_iter(missions), subjects).to_string().replacen("(in ", "(then or since in ", 1)
 }
 
 fn only_missions(missions: Vec<&str>, subjects: usize) -> Names {

@@ -2,33 +2,99 @@
 //!
 //! In a filled mission, a sync takes back the first kind and leaves the second alone. An issue has the time of its entry
 //! in the audit trail, which names the command. That outlasts restores, and is as true of what earlier releases made.
+//!
+//! Before 0.6.0 an import appointed its leads by `mission join`, and one of a single row was logged as `device add`.
+//! A lead whom an import can have appointed counts as a roster's. A single row is kept, and each sync names it.
 
 use std::cell::OnceCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use postern_wire::Time;
 
-use crate::state::{DeviceIndex, Grounds, Issue, MissionIndex, Part, State, UNKNOWN_OPERATOR};
+use crate::leader::admin::audit::{is_exact, plain_subject};
+use crate::leader::admin::quarantine::revoked_at;
+use crate::state::{DeviceIndex, Grounds, Issue, MissionIndex, Part, State};
 
-/// When rosters were synced or imported, and by whom. It reads the audit trail when it first needs to.
+/// It reads the audit trail when it first needs to.
 #[derive(Default)]
-pub(crate) struct Origins(OnceCell<BTreeSet<(Time, String)>>);
+pub(crate) struct Origins(OnceCell<Commands>);
 
-fn rosters(state: &State) -> BTreeSet<(Time, String)> {
-    let (mut rosters, mut by_name) = (BTreeSet::new(), BTreeSet::new());
-    for entry in state.audit.as_logged() {
-        match &*entry.action {
-            "device sync" | "device import" => rosters.insert((entry.at, &entry.operator)),
-            "mission join" | "mission move" => by_name.insert((entry.at, &entry.operator)),
-            _ => continue,
-        };
+/// Each by its time and its operator.
+#[derive(Default)]
+struct Commands {
+    rosters: BTreeSet<(Time, String)>,
+    old_appointments: BTreeSet<(Time, String)>,
+    old_additions: BTreeSet<(Time, String)>,
+    /// The subjects of `device add`, each with whether that is sure to be the command.
+    added_alone: BTreeMap<String, bool>,
+}
+
+impl Commands {
+    fn read(state: &State) -> Self {
+        let (mut this, mut by_name) = (Self::default(), BTreeSet::new());
+        for entry in state.audit.as_logged() {
+            let command = || (entry.at, entry.operator.clone());
+            match &*entry.action {
+                "device sync" | "device import" => _ = this.rosters.insert(command()),
+                "mission move" => _ = by_name.insert(command()),
+                "mission join" => {
+                    by_name.insert(command());
+                    let may_be_imports = !is_exact(entry) && entry.subject.contains(" leads ");
+                    this.old_appointments.extend(may_be_imports.then(command));
+                }
+                "device add" => {
+                    this.added_alone.insert(plain_subject(entry).to_owned(), is_exact(entry));
+                    this.old_additions.extend((!is_exact(entry)).then(command));
+                }
+                _ => {}
+            }
+        }
+        Self { rosters: &this.rosters - &by_name, ..this }
     }
-    rosters.difference(&by_name).map(|(at, operator)| (*at, operator.to_string())).collect()
+}
+
+#[derive(PartialEq)]
+pub(crate) enum Origin {
+    Roster,
+    Name,
+    Either,
+}
+
+/// An import appoints only those whose invites are open.
+fn had_phone(state: &State, device: DeviceIndex, at: Time) -> bool {
+    let devices = state.directory.devices();
+    devices.phones_of_name(device).map(|it| &devices[it]).any(|phone| {
+        phone.joined_at.is_some_and(|it| it < at)
+            && revoked_at(state, phone.restriction.revoked).is_none_or(|it| it > at)
+    })
 }
 
 impl Origins {
-    pub(crate) fn is_roster(&self, state: &State, issue: Issue) -> bool {
-        self.0.get_or_init(|| rosters(state)).contains(&(issue.at, state.operators.name(issue.by).to_owned()))
+    /// Of one of a membership's grounds.
+    pub(crate) fn of(
+        &self,
+        state: &State,
+        (device, mission): (DeviceIndex, MissionIndex),
+        issue: Issue,
+    ) -> Origin {
+        let commands = self.0.get_or_init(|| Commands::read(state));
+        let (command, phone) =
+            ((issue.at, state.operators.name(issue.by).to_owned()), &state.directory.devices()[device]);
+        if commands.rosters.contains(&command) {
+            return Origin::Roster;
+        }
+        let may_be_imports = phone.added_to == state.directory.missions()[mission].name
+            && (commands.old_additions.contains(&command)
+                || (commands.old_appointments.contains(&command) && !had_phone(state, device, issue.at)));
+        match commands.added_alone.get(&*phone.name) {
+            None if may_be_imports => Origin::Roster,
+            Some(false) if may_be_imports => Origin::Either,
+            _ => Origin::Name,
+        }
+    }
+
+    pub(crate) fn is_roster(&self, state: &State, place: (DeviceIndex, MissionIndex), issue: Issue) -> bool {
+        self.of(state, place, issue) == Origin::Roster
     }
 
     /// All that a membership on record rests on, or that a leaver's would at her return.
@@ -36,7 +102,9 @@ impl Origins {
         let earlier = earlier_grounds(state, device, mission);
         let Some(own) = state.directory.missions().membership(device, mission) else { return earlier };
         Grounds {
-            named: earlier.named.or_else(|| (!self.is_roster(state, own.issue)).then_some(own.issue)),
+            named: earlier
+                .named
+                .or_else(|| (!self.is_roster(state, (device, mission), own.issue)).then_some(own.issue)),
             appointed: own.leads.then(|| earlier.appointed.unwrap_or(own.issue)),
         }
     }
@@ -53,7 +121,9 @@ pub(crate) fn earlier_grounds(state: &State, device: DeviceIndex, mission: Missi
     }
     let leads = directory.part(device, mission) == Part::Lead
         || directory.leavings().led_until_unlisted(device, directory.missions().tag(mission));
-    let Some((issue, part)) = last_joining(state, device, mission) else { return noted };
+    let joining = last_joining(state, device, mission);
+    let is_by_name = |it: &(Issue, Part)| !Origins::default().is_roster(state, (device, mission), it.0);
+    let Some((issue, part)) = joining.filter(is_by_name) else { return noted };
     Grounds { named: Some(issue), appointed: (leads && part == Part::Lead).then_some(issue) }
 }
 
@@ -73,7 +143,7 @@ fn last_joining(state: &State, device: DeviceIndex, mission: MissionIndex) -> Op
         })
     };
     let (entry, part) = state.audit.newest_first().find_map(|(_, entry)| {
-        let subject = &*entry.subject;
+        let subject = plain_subject(entry);
         let part = match &*entry.action {
             "device add" => {
                 (subject == &*device.name && &*device.added_to == mission).then_some(Part::Member)
@@ -94,6 +164,5 @@ fn last_joining(state: &State, device: DeviceIndex, mission: MissionIndex) -> Op
         };
         Some((entry, part?))
     })?;
-    let by = state.operators.named(&entry.operator).first().copied().unwrap_or(UNKNOWN_OPERATOR);
-    (part != Part::Outsider).then_some((Issue { by, at: entry.at }, part))
+    (part != Part::Outsider).then(|| (state.issue_of_entry(entry), part))
 }

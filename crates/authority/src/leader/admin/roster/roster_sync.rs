@@ -10,7 +10,7 @@ use postern_wire::Hash;
 
 use super::listed::ListedPeople;
 use super::newcomers::{NewMissions, Newcomers};
-use super::origins::Origins;
+use super::origins::{Origin, Origins};
 use super::people;
 use super::slips::Slips;
 use super::unusual::{self, Allowance, Effects};
@@ -159,6 +159,7 @@ struct Comparison {
     regroupings: Vec<Regrouping>,
     new_zones: usize,
     origins: Origins,
+    kept_in_doubt: Vec<String>,
     ahead: Option<Ahead>,
 }
 
@@ -204,7 +205,11 @@ impl Comparison {
             let name = &missions[mission].name;
             let is_left_out = listed?.missions.iter().all(|(other, _)| other != name) && scope.has(mission);
             let Grounds { named, appointed } = is_left_out.then(|| grounds(mission))?;
-            let leads = self.origins.is_roster(state, named.and(appointed)?).then_some(false);
+            if self.origins.of(state, (index, mission), named?) == Origin::Either {
+                check::push_listed(&mut self.kept_in_doubt, || format!("{} in {name}", device.name));
+            }
+            let leads =
+                self.origins.is_roster(state, (index, mission), named.and(appointed)?).then_some(false);
             Some(as_before(&(name.clone(), Wanted::In(leads))))
         };
         let led = missions.filled().filter_map(named_part);
@@ -284,6 +289,7 @@ fn review(call: &mut Call, mut comparison: Comparison, sync: SyncRoster) -> Outc
         regroupings,
         Counting::ForRoster,
         move |call, regroupings, mut summary, forecast| {
+            summary.kept_in_doubt = std::mem::take(&mut comparison.kept_in_doubt);
             let Comparison { rows, population, new_zones, .. } = &comparison;
             let effects = Effects {
                 population: *population,

@@ -133,6 +133,8 @@ pub(crate) struct SoFar {
     /// What it has logged while a node's disk was full.
     pub scarce_bytes: u64,
     pub is_resumption: bool,
+    /// See [`postern_admin::ChangeMembers::may_be_from_import`].
+    pub may_be_from_import: bool,
     pub owes_plan: bool,
     /// The preview that it has been checked against.
     pub shown: Option<Hash>,
@@ -152,6 +154,7 @@ impl SoFar {
             has_logged_all: false,
             scarce_bytes: 0,
             is_resumption: false,
+            may_be_from_import: false,
             owes_plan: false,
             shown: None,
             gist: None,
@@ -208,7 +211,10 @@ impl<'t> Call<'_, 't> {
         self.reign.plans.overtake((self.turn, &mut self.reign.log), self.operator, self.so_far.gist);
         let Some(gist) = self.so_far.gist else { return };
         let (plan, now) = (plan(), self.issue().at);
-        self.reign.plans.note((self.turn, &mut self.reign.log), gist, plan.clone(), self.so_far.shown, now);
+        // The reserve of a full disk is for the change itself.
+        let has_room = self.view().full_nodes().next().is_none();
+        let log = has_room.then_some(&mut self.reign.log);
+        self.reign.plans.note((self.turn, log), gist, plan.clone(), self.so_far.shown, now);
         if self.so_far.owes_plan {
             self.send(&Reply::Part(plan));
         }
@@ -292,6 +298,9 @@ impl<'t> Call<'_, 't> {
         self.so_far.is_proven = true;
         self.so_far.is_unconfirmed = self.so_far.role != Role::Viewer;
         crate::leader::admin::audit::note_missions(self.state(), &mut changes);
+        if !self.so_far.may_be_from_import {
+            crate::leader::admin::audit::mark_as_exact(&mut changes);
+        }
         let ticket = self.reign.log.propose(self.turn.now, changes);
         self.so_far.lane.iter().for_each(|place| self.reign.lanes.note_proposal(place, ticket));
         when(move |call| call.reign.log.is_applied(ticket), then)
