@@ -8,7 +8,9 @@
 
 **Not chosen.** To close deliveries again: that stops a whole network for one phone, and a mark can only be set before a reign's first lease. To carry the request out: it may have been given up rightly.
 
-**What is left.** A mark keeps 200 characters of its request. Names beyond those, an operator's key and another `--issued-by` are only listed, under *NOT undone*, which also says when names are lost.
+**Long requests.** A mark kept 200 characters of its request. It now has up to 12,000 bytes, some 600 phones, and the giving up logs them all. No bound can be lifted whole: relays keep 256 KiB of marks, and any key can set a thousand. `issued_by_suspends_hundreds_that_a_given_up_request_named_and_says_if_there_were_more` failed without that.
+
+**What is left.** Names beyond those, an operator's key and another `--issued-by` are only listed, under *NOT undone*, which also says when names are lost.
 
 **`confirm-time` cannot be undone.** The key does not choose the time: the command takes the authority nodes' own wall clocks. The network's time never goes back, so what a step has ended stays ended, and a time that was unknown has no earlier value. A wrong one is mended as any is, by setting the clocks right and confirming again. The answer names each step that the key has confirmed, until a key that is not revoked has confirmed the time after it (`issued_by_names_the_keys_step_in_time_until_another_key_has_confirmed_the_time`).
 

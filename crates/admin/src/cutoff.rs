@@ -19,6 +19,9 @@ pub const NOTHING_IS_CLOSED: &str = "NOTHING is closed for this, and deliveries 
 pub const UNLESS_WIPED: &str = "unless every node is wiped before a relay has saved a copy";
 
 const WORDS_CHARS_MAX: usize = 200;
+/// A line of [`Cutoff::lines`] fits an entry of the audit trail.
+const LINE_BYTES_MAX: usize = 3_000;
+const LINES_MAX: usize = 4;
 /// What follows those about `--since`.
 const SINCE_CHARS_MAX: usize = 64;
 /// Of the names in one [`Concerns`], with what it takes to list each.
@@ -40,6 +43,9 @@ pub struct Cutoff {
     /// Its first byte says how far it goes, the next four from which second on, and the rest whom it names.
     pub id: RequestId,
     pub words: String,
+    /// If those are cut short: the same in several lines, which name many more. The last may be cut short too.
+    #[serde(default)]
+    pub lines: Vec<String>,
     /// Absent if they are not known.
     pub concerns: Option<Concerns>,
     /// The id under which it is logged whole, if that is known. It tells a late repeat from a new request.
@@ -164,7 +170,7 @@ impl Request {
                 let mut cutoff = Cutoff::new("set", &subjects, FOR_GOOD | ADMINS_ONLY, concerns);
                 if let Some(until) = set.until {
                     cutoff.set_start(until);
-                    cutoff.words += &format!(" at {}", utc_date(until));
+                    cutoff.add_words(&format!(" at {}", utc_date(until)));
                 }
                 cutoff
             }
@@ -219,9 +225,13 @@ impl Cutoff {
         if let Some(since) = selection.since {
             cutoff.set_start(since);
             let invites = if selection.open_invites { ", with open invites" } else { "" };
-            cutoff.words += &format!(" since {}{invites}", utc_date(since));
+            cutoff.add_words(&format!(" since {}{invites}", utc_date(since)));
         }
         cutoff
+    }
+
+    fn add_words(&mut self, more: &str) {
+        [&mut self.words].into_iter().chain(self.lines.first_mut()).for_each(|it| *it += more);
     }
 
     /// What cuts off from a later time on is then no repeat.
@@ -244,7 +254,8 @@ impl Cutoff {
         let mut id = RequestId(Hash::of(&[&Vec::from_iter(keys.into_iter().flatten())]).first_half());
         id.0[..5].copy_from_slice(&[reach, 0, 0, 0, 0]);
         let words = cut_short(format!("{verb} {}", subjects.join(", ")), WORDS_CHARS_MAX);
-        Self { id, words, concerns: concerns.into(), request: None }
+        let lines = if Self::is_cut_short(&words) { in_lines(verb, subjects) } else { Vec::new() };
+        Self { id, words, lines, concerns: concerns.into(), request: None }
     }
 
     /// The devices, edges and missions that a cutoff's words name in full.
@@ -281,7 +292,10 @@ impl Cutoff {
             let few = Concerns::of(&it.devices, &it.missions);
             Concerns { is_cut_short: it.is_cut_short || few.is_cut_short, ..few }
         });
-        Self { words: cut_short(self.words, WORDS_CHARS_MAX + SINCE_CHARS_MAX), concerns, ..self }
+        let fits = self.lines.len() <= LINES_MAX
+            && self.lines.iter().all(|it| it.len() <= LINE_BYTES_MAX + SINCE_CHARS_MAX);
+        let lines = if fits { self.lines } else { Vec::new() };
+        Self { words: cut_short(self.words, WORDS_CHARS_MAX + SINCE_CHARS_MAX), lines, concerns, ..self }
     }
 
     /// The least role that could do any of it.
@@ -325,6 +339,25 @@ fn narrowings(set: &SetMissions) -> Vec<String> {
     let members =
         set.members.as_ref().filter(|fill| **fill != Fill::All).map(|fill| format!("members {fill}"));
     talk.into_iter().chain(members).chain(set.until.map(|_| "an end".into())).collect()
+}
+
+fn in_lines(verb: &str, subjects: &[String]) -> Vec<String> {
+    let mut lines = Vec::<String>::new();
+    for subject in subjects {
+        let is_last = lines.len() == LINES_MAX;
+        match lines.last_mut() {
+            Some(line) if line.len() + ", ".len() + subject.len() <= LINE_BYTES_MAX => {
+                *line += &format!(", {subject}")
+            }
+            Some(line) if is_last => {
+                *line += ", device …";
+                break;
+            }
+            // No name that a network can have is so long.
+            _ => lines.push(cut_short(format!("{verb} {subject}"), LINE_BYTES_MAX / 4)),
+        }
+    }
+    lines
 }
 
 fn cut_short(mut words: String, chars_max: usize) -> String {

@@ -54,6 +54,8 @@ struct Notes {
     /// Of the askings that it stands for.
     stamps: Vec<Stamp>,
     first_asked_at: Time,
+    /// The cutoff's.
+    lines: Vec<String>,
 }
 
 impl Mark {
@@ -64,6 +66,7 @@ impl Mark {
             concerns,
             request: cutoff.request,
             first_asked_at: asked_at,
+            lines: cutoff.lines.clone(),
             ..Notes::default()
         };
         Self::with_notes(cutoff, key, operators.by_key(key).is_none(), &notes)
@@ -78,7 +81,13 @@ impl Mark {
             first_asked_at: marks.iter().map(Self::first_asked_at).min().unwrap_or_default(),
             ..Notes::default()
         };
-        let cutoff = Cutoff { id: FOLDED, words: FOLDED_WORDS.into(), concerns: None, request: None };
+        let cutoff = Cutoff {
+            id: FOLDED,
+            words: FOLDED_WORDS.into(),
+            lines: Vec::new(),
+            concerns: None,
+            request: None,
+        };
         Self::with_notes(cutoff, marks[0].key, marks.iter().all(|it| it.is_strangers), &notes)
     }
 
@@ -98,7 +107,7 @@ impl Mark {
             self.cutoff(),
             self.key,
             self.is_strangers,
-            &Notes { concerns: None, ..self.notes() },
+            &Notes { concerns: None, lines: Vec::new(), ..self.notes() },
         )
     }
 
@@ -134,11 +143,9 @@ impl Mark {
     }
 
     pub(crate) fn cutoff(&self) -> Cutoff {
-        Request::decode(&self.rest).ok().and_then(|whole| whole.cutoff()).unwrap_or_else(|| Cutoff {
-            id: self.id,
-            words: self.words.clone().unwrap_or_default(),
-            concerns: self.notes().concerns,
-            request: self.request(),
+        Request::decode(&self.rest).ok().and_then(|whole| whole.cutoff()).unwrap_or_else(|| {
+            let Notes { concerns, request, lines, .. } = self.notes();
+            Cutoff { id: self.id, words: self.words.clone().unwrap_or_default(), lines, concerns, request }
         })
     }
 

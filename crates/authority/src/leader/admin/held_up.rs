@@ -94,9 +94,13 @@ fn give_up(call: &mut Call, agreed: &[RequestId]) -> Outcome {
                        root key can give it up";
         return Err(Error::new(ErrorKind::Forbidden, message));
     }
-    let audit = |mark: &&Mark| call.audit(GIVING_UP, format!("{WITHOUT}{}", mark.cutoff().words));
+    let lines = marks
+        .iter()
+        .map(|it| it.cutoff())
+        .flat_map(|it| if it.lines.is_empty() { vec![it.words] } else { it.lines });
+    let audit = lines.map(|line| call.audit(GIVING_UP, format!("{WITHOUT}{line}"))).collect();
     let names = Vec::from_iter(marks.iter().map(|mark| mark.name()));
-    call.log(marks.iter().map(audit).collect(), move |call| {
+    call.log(audit, move |call| {
         // No relay is fed the audit entries while any mark is left.
         call.so_far.is_unconfirmed = false;
         call.reign.lift_brake(call.turn, |mark| names.contains(&mark.name()));
