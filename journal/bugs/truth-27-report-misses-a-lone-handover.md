@@ -1,22 +1,24 @@
 # truth-27: a report leaves out what only a lost relay had handed over
 
-Ended by [making doubt part of each answer](../doubt.md).
-
 **Found by** a reader of the journal, where it stood as a limit. We then showed it on the real programs.
 
-**How it shows.** Two custodians hang. The third hands a new bundle to a connected phone, and loses its disk. The other two are killed before they have read their copies.
+**How it showed.** Two custodians hang. The third hands a new bundle to a connected phone, and loses its disk. The other two are killed before they have read their copies.
 The phone has read three bundles, and the report counts two. Their sender never heard *accepted* of the third.
 
-**Cause.** In the middle of a run, a relay hands a bundle over before a second zone has it. Its clearance shows that it could have, but not how many.
+**Cause.** In the middle of a run, a relay handed a bundle over before a second zone has it. Its clearance shows that it could have, but not how many.
 
-**Not fixed, and no code was tried.** A relay would have to wait for a second zone before each handover, which adds an fsync to every delivery. A report cannot count a bundle of which no disk has a trace.
+**First answer.** The report said [*at least*](../doubt.md). Nearly every report did, so that told little.
 
-We went through that cure on paper, and it takes more than the wait. Only the custodian that a sender reached hears signals, so the other two would need a new frame to learn that a copy is safe elsewhere.
-A bundle whose signals are lost with a link may have been accepted all the same, so it must be released somehow, and comparisons fetch but never give. And after a restart nothing says which bundles were safe.
-To wait at the first custodian alone, for as long as its links last, would only move the loss five seconds on.
+**Fix.** The custodian that a sender reaches hands a bundle over only once a peer has signalled it, or has sent a copy of it. Its own fsync is not waited for. A request to be caught up waits too, and is not told *delayed* for that.
+If no signal can come, because the links have ended, the bundle may still have been accepted elsewhere. It then waits for a conclusive comparison, as a new run does. So hung peers hold it back for as long as they hang.
 
-The report does set `doubt_until` here, for which [its page](../../docs/revocation-report.md#limits) says that such a bundle can be missing.
+**Also weighed.** Waiting only for as long as the links last moves the loss five seconds on. To have the other two custodians wait as well takes a new frame, and a second crossing of the zones for each delivery.
+
+**What is left: restore-545.** A relay also hands over a bundle that one peer has copied to it, at once. If that peer dies before its own write, and this relay loses its disk before anyone has merged from it, no disk has a trace. So too after a restart, which forgets what was waiting, and just after a comparison. Each takes a lost disk and a second fault within moments of the handover. The report then says *at least*, and sets `doubt_until`.
+
+**Cost.** For a phone that is collecting at the custodian which its sender reached, each bundle comes later by a round trip to the nearest other zone and an fsync there. That was not measured. A backlog is not slowed.
 
 **A wrong guess.** With the two custodians killed first, the bundle was not handed over within 10 s.
 
-**Test.** `test_a_report_counts_what_only_a_lost_relay_had_handed_over` is expected to fail. `test_a_report_that_misses_what_a_lost_relay_had_handed_over_says_so` passes, and holds the report to that warning.
+**Tests.** `a_bundle_is_handed_over_only_once_a_peer_has_it`, `a_bundle_whose_signals_are_lost_is_handed_over_once_the_peers_are_back`, and the scene marked truth-27. The scene's phone no longer gets the third bundle, so the report is held to what it did get. `a_bundle_that_only_a_lost_relay_had_and_handed_over_is_not_cleared` had asserted the early handover as its set-up, and now rolls the peers' copies back instead.
+`a_copy_is_handed_over_only_once_another_disk_has_it` is expected to fail, for restore-545.

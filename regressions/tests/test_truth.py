@@ -739,7 +739,7 @@ def test_an_order_that_is_cancelled_too_late_does_not_reach_a_joiner_from_a_back
     assert not net.recv("cy").texts
 
 
-def report_on_three_read_bundles_after_a_lost_relay(net, control):
+def report_on_read_bundles_after_a_lost_relay(net, control):
     net.team("hq", "ana", zone="north")
     hq, ana = load(net, "hq"), load(net, "ana")
     hq.follow()
@@ -749,32 +749,23 @@ def report_on_three_read_bundles_after_a_lost_relay(net, control):
     got, others = [], [] if control else ["south-0", "west-0"]
     net.nodes.freeze(*others)
     hq.send(["ana"], b"read", HOUR)
-    need(wait_for(lambda: got.extend(bundles(ana)) or len(got) == 3, 10), "the bundle did not come")
+    has_come = wait_for(lambda: got.extend(bundles(ana)) or len(got) == 3, 10)
+    need(has_come or (len(got) == 2 and not control), "the bundles did not come")
     hq.close()
     ana.close()
     net.nodes.kill(*others, "north-0")
     net.nodes.wipe("north-0")
     net.nodes.start(*others, "north-0")
     net.settle()
-    return net.revoke_and_report("ana")
+    return len(got), net.revoke_and_report("ana")
 
 
-@pytest.mark.open_bug("truth-27")
+@bug("truth-27")
 def test_a_report_counts_what_only_a_lost_relay_had_handed_over(net, control):
-    assert may_have_been_read(report_on_three_read_bundles_after_a_lost_relay(net, control)) >= 3
-
-
-@bug("truth-27")
-def test_a_report_gives_no_exact_count_that_misses_what_a_lost_relay_had_handed_over(net, control):
-    report = report_on_three_read_bundles_after_a_lost_relay(net, control)
-    assert may_have_been_read(report) >= 3 or (may_have_been_read(report) == 2 and report.get("at_least"))
+    read, report = report_on_read_bundles_after_a_lost_relay(net, control)
+    assert may_have_been_read(report) >= read
+    assert may_have_been_read(report) >= 3 or (report["doubt_until"] and report.get("at_least"))
     assert ("at least" in net.op("revocation", "report", 1, plain=True).text) == report.get("at_least", False)
-
-
-@bug("truth-27")
-def test_a_report_that_misses_what_a_lost_relay_had_handed_over_says_so(net, control):
-    report = report_on_three_read_bundles_after_a_lost_relay(net, control)
-    assert may_have_been_read(report) >= 3 or report["doubt_until"]
 
 
 @bug("truth-43")

@@ -57,6 +57,9 @@ impl Accepting<'_> {
                 )),
                 None => refused.push(index),
             }
+            if kept == Some(Kept::Known) {
+                self.settle_lone(*grant, *place, true);
+            }
             if copy.on_one_line {
                 self.take_vouching(asker, *grant, place.run);
             }

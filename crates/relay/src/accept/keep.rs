@@ -94,6 +94,13 @@ impl Accepting<'_> {
             }
             match self.custody.mail_mut().keep(self.view.now, envelope, &arrival) {
                 Ok(kept) => {
+                    if kept != Kept::Known
+                        && envelope.header().file.is_none()
+                        && envelope.wrapped_key().is_some()
+                        && let Some(openings) = self.replicas.openings_mut(partition)
+                    {
+                        openings.await_signal(envelope.header().grant, envelope.header().place);
+                    }
                     self.await_copies((route, *ticket), partition, envelope, &arrival, &mut batches);
                     self.slow_if_filling(net, route, Way::Copies(partition));
                     let place = envelope.header().place;
@@ -182,7 +189,12 @@ impl Accepting<'_> {
         if let Some(peer) = spared {
             self.hold_third_copy(peer, number, envelope, arrival);
         }
-        self.accepts.quorum.begin(route, ticket, awaited, &mut self.accepts.senders);
+        self.accepts.quorum.begin(
+            (route, ticket),
+            (envelope.header().grant, envelope.header().place),
+            awaited,
+            &mut self.accepts.senders,
+        );
     }
 
     pub(super) fn send_copies(&mut self, net: &mut Sockets, batches: &[Batch], arrival: &Arrival) {

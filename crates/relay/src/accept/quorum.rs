@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use postern_store::SyncPoint;
 use postern_wire::pb::{self, Reason};
-use postern_wire::{BootTime, GrantId, IdMap, RelayId, WireError};
+use postern_wire::{BootTime, GrantId, IdMap, Place, RelayId, WireError};
 
 use super::Accepting;
 use super::answers::Senders;
@@ -20,6 +20,8 @@ struct Acceptance {
     ticket: u64,
     fsynced: u8,
     awaited: u8,
+    /// Until a peer has signalled it.
+    bundle: Option<(GrantId, Place)>,
 }
 
 impl Acceptance {
@@ -55,6 +57,8 @@ pub(super) struct Quorum {
     stored: u64,
     /// Copies that were refused or could not be sent.
     failed_copies: u64,
+    /// Bundles that a peer has signalled, or that none will, each with which it is.
+    settled: Vec<(GrantId, Place, bool)>,
 }
 
 impl Quorum {
@@ -75,11 +79,17 @@ impl Quorum {
         self.first + self.open.len() as u64
     }
 
-    pub(super) fn begin(&mut self, route: Route, ticket: u64, awaited: u8, senders: &mut Senders) {
+    pub(super) fn begin(
+        &mut self,
+        (route, ticket): (Route, u64),
+        bundle: (GrantId, Place),
+        awaited: u8,
+        senders: &mut Senders,
+    ) {
         let number = self.next_number();
         self.failed_copies += u64::from(awaited <= ZONES_NEEDED as u8);
         self.under_way += 1;
-        self.open.push_back(Some(Acceptance { route, ticket, fsynced: 0, awaited }));
+        self.open.push_back(Some(Acceptance { route, ticket, fsynced: 0, awaited, bundle: Some(bundle) }));
         self.answer_if_decided(number, senders);
     }
 
@@ -146,7 +156,11 @@ impl Quorum {
         copied.signalled = signal.through;
         for (number, acceptance) in (first..).zip(signalled) {
             if let Some(acceptance) = acceptance {
-                self.count_copy(acceptance, signal.refused.binary_search(&number).is_err(), senders);
+                let is_fsynced = signal.refused.binary_search(&number).is_err();
+                let open = self.acceptance(acceptance).and_then(Option::as_mut).filter(|_| is_fsynced);
+                let bundle = open.and_then(|it| it.bundle.take());
+                self.settled.extend(bundle.map(|(grant, place)| (grant, place, true)));
+                self.count_copy(acceptance, is_fsynced, senders);
             }
         }
         Ok(())
@@ -193,6 +207,7 @@ impl Quorum {
         };
         let Some(decided) = self.acceptance(number).and_then(|it| it.take_if(is_decided)) else { return };
         self.under_way -= 1;
+        self.settled.extend(decided.bundle.map(|(grant, place)| (grant, place, false)));
         if decided.fsynced >= ZONES_NEEDED as u8 {
             self.stored += 1;
             senders.confirm(decided.route, decided.ticket);
@@ -218,6 +233,9 @@ impl Accepting<'_> {
     pub(crate) fn count_own_copies(&mut self) {
         self.accepts.quorum.count_own_copies(self.custody.store().durable(), &mut self.accepts.senders);
         self.accepts.quorum.time_copies(self.view.now);
+        for (grant, place, is_signalled) in std::mem::take(&mut self.accepts.quorum.settled) {
+            self.settle_lone(grant, place, is_signalled);
+        }
     }
 
     pub(crate) fn take_signal(&mut self, peer: RelayId, signal: &pb::Signal) -> Result<(), WireError> {

@@ -1,6 +1,6 @@
 //! Custodians vouch for a new run along with its copies and signals. See [`crate::replicas::Openings`].
 
-use postern_wire::{GrantId, Header, RelayId};
+use postern_wire::{GrantId, Header, Place, RelayId};
 
 use super::Accepting;
 use crate::custody::Edge;
@@ -20,6 +20,20 @@ impl Accepting<'_> {
                 && self.replicas.get(edge.partition).is_some_and(|replica| replica.is_whole())
                 && self.view.gate.open(self.view.now).is_ok()
         })
+    }
+
+    /// A peer has the bundle, or else none will signal it.
+    pub(super) fn settle_lone(&mut self, grant: GrantId, place: Place, is_at_peer: bool) {
+        if let Some(edge) = self.custody.directory().edge(grant)
+            && let Some(openings) = self.replicas.openings_mut(edge.partition)
+            && if is_at_peer {
+                openings.second(grant, place)
+            } else {
+                openings.give_up_on_signal(grant, place, self.view.now)
+            }
+        {
+            self.effects.push_back(Effect::RunVouchedFor(edge.terms.recipient, grant));
+        }
     }
 
     pub(super) fn take_vouching(&mut self, peer: RelayId, grant: GrantId, run: u64) {

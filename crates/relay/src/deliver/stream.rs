@@ -29,7 +29,7 @@ use crate::custody::{Custody, Edge, Entry, Queue, ReadAhead, Reader, StoredBundl
 use crate::effect::Effect;
 use crate::evidence::Evidence;
 use crate::fence::{Fence, Sockets};
-use crate::replicas::Openings;
+use crate::replicas::{Lone, Openings};
 use crate::view::View;
 use crate::work;
 
@@ -110,7 +110,8 @@ pub(super) struct Stream {
     /// Since when it has written nothing because of the disk.
     pub(super) waiting_since: Option<BootTime>,
     blocked: Vec<GrantId>,
-    /// Edges that wait for the mail of their senders' earlier phones, and whether that may have gone by now.
+    /// Edges that wait for the mail of their senders' earlier phones or for a signal, and whether that may be
+    /// over by now.
     behind: Vec<GrantId>,
     may_be_ahead: bool,
     retry_at: BootTime,
@@ -405,9 +406,8 @@ impl Stream {
     /// A hub can have thousands of edges that wait for a peer's word, and each word frees only one. An edge that
     /// waits behind this one is tried again within [`BLOCKED_RETRY_INTERVAL`].
     pub(super) fn unblock_edge(&mut self, grant: GrantId) {
-        if let Some(flow) = self.flows.get_mut(&grant)
-            && flow.blocked.take().is_some()
-        {
+        if let Some(flow) = self.flows.get_mut(&grant) {
+            flow.blocked = None;
             flow.join(&mut self.rotation, grant);
         }
     }
@@ -513,6 +513,15 @@ impl Stream {
             }
             None if !entry.is_shrunk() && self.care.holds_back(entry.expires_by(), context.time()) => {
                 return self.block(grant, Reason::Busy);
+            }
+            None => {}
+        }
+        match context.openings.lone(grant, rank.place).filter(|_| !entry.is_shrunk()) {
+            // A verdict waits for it, as for a read.
+            Some(Lone::AwaitsSignal) => return self.behind.push(grant),
+            Some(Lone::HasNoSignalSince(_)) => {
+                self.wants_comparison = true;
+                return self.block(grant, Reason::NotWhole);
             }
             None => {}
         }

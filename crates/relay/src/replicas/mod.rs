@@ -11,7 +11,7 @@ use postern_wire::Time;
 use postern_wire::{BootTime, Header, Partition, RelayId};
 use smallvec::SmallVec;
 
-pub(crate) use self::openings::Openings;
+pub(crate) use self::openings::{Lone, Openings};
 use crate::coverage::{Coverage, Heard};
 use crate::custody::{Directory, Kept};
 use crate::effect::Effect;

@@ -78,12 +78,15 @@ fn a_bundle_that_only_a_lost_relay_had_and_handed_over_is_not_cleared() {
     rig.run(20);
     rig.send(recipient, acknowledge(EDGE, place(1)));
     rig.run(50);
-    let order = queued_now(&rig, 2);
+    let (order, peers_disks) = (queued_now(&rig, 2), [1, 2].map(|peer| rig.members[peer].disk.snapshot()));
     submit(&mut rig, 0, order.clone());
-    (0..10).for_each(|_| rig.turn_alone(0));
-    assert_eq!((rig.report(0).handed, rig.report(1).bundles), (2, 0));
-    rig.members[0].disk.roll_back(&old_disk);
-    rig.restart(0);
+    rig.run(20);
+    assert_eq!(rig.report(0).handed, 2);
+    for (relay, disk) in [old_disk].into_iter().chain(peers_disks).enumerate() {
+        rig.members[relay].disk.roll_back(&disk);
+        rig.restart(relay);
+    }
+    assert_eq!(rig.report(1).bundles, 0);
     // It comes again long after, and not marked as a repeat.
     rig.run(180 * STEPS_A_SECOND);
     submit(&mut rig, 1, order.clone());
@@ -507,4 +510,53 @@ fn a_revocation_that_comes_ahead_of_a_renumbered_one_admits_that_ones_purge() {
     let pb::Testimony { revocation, evidence, .. } = rig.members[0].testimony.clone().unwrap();
     assert_eq!(revocation, 1);
     assert!(evidence.unwrap().seats.iter().all(|it| it.after_purge && !it.is_intact));
+}
+
+/// The recipient is collecting at relay 0, and has signed for its edge's first bundle.
+fn in_the_middle_of_a_run() -> Rig {
+    let mut rig = Rig::new();
+    let recipient = start_collecting(&mut rig, 0);
+    let opening = queued_now(&rig, 1);
+    submit(&mut rig, 0, opening);
+    rig.run(20);
+    rig.send(recipient, acknowledge(EDGE, place(1)));
+    rig.run(50);
+    rig
+}
+
+#[test]
+fn a_bundle_is_handed_over_only_once_a_peer_has_it() {
+    let mut rig = in_the_middle_of_a_run();
+    let order = queued_now(&rig, 2);
+    submit(&mut rig, 0, order);
+    (0..10).for_each(|_| rig.turn_alone(0));
+    assert_eq!(rig.report(0).handed, 1);
+    rig.run(20);
+    assert_eq!(rig.report(0).handed, 2);
+}
+
+#[test]
+fn a_bundle_whose_signals_are_lost_is_handed_over_once_the_peers_are_back() {
+    let mut rig = in_the_middle_of_a_run();
+    let order = queued_now(&rig, 2);
+    rig.apart.extend([(0, 1), (0, 2)]);
+    submit(&mut rig, 0, order);
+    rig.run(20);
+    [1, 2].into_iter().for_each(|peer| rig.sever(0, peer));
+    rig.run(20 * STEPS_A_SECOND);
+    assert_eq!((rig.report(0).handed, rig.report(0).bundles), (1, 1));
+    rig.apart.clear();
+    rig.run(5 * STEPS_A_SECOND);
+    assert_eq!((rig.report(0).handed, rig.report(1).bundles), (2, 1));
+}
+
+#[test]
+#[should_panic(expected = "restore-545")]
+fn a_copy_is_handed_over_only_once_another_disk_has_it() {
+    let mut rig = in_the_middle_of_a_run();
+    [1, 2].into_iter().for_each(|peer| rig.members[peer].disk.stall(true));
+    let order = queued_now(&rig, 2);
+    submit(&mut rig, 1, order);
+    rig.run(20);
+    assert_eq!(rig.report(0).handed, 1, "restore-545");
 }
