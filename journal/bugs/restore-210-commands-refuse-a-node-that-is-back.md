@@ -6,7 +6,7 @@
 
 **Cause.** An `admin.toml` lists replaced nodes, and only `authority list --save` took one off that list. That needs a leader which is not on it.
 
-**Fix.** `--vouch-for` believes the nodes of the folders that it is given, whichever of them leads, and saves them in the operator's file. Other operators' commands say which line to change, and when.
+**Fix.** `--vouch-for` believes the nodes of the folders that it is given, whichever of them leads, and saves them in the operator's file. Other operators' commands say which line to change, and when. Since restore-542 they rarely have to.
 
 **Also weighed.** Letting `list --save` follow a replaced leader, or the command go by the root key's card. But rolled-back nodes follow a seized node just the same, and can show an older card that vouches for it. The file does not say when a node was replaced.
 

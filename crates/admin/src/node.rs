@@ -1,4 +1,4 @@
-use postern_wire::{PublicKey, RequestId};
+use postern_wire::{Hash, PublicKey, RequestId, digest_of_nodes, pb};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -24,6 +24,14 @@ pub struct Member {
     pub voter: bool,
     /// Log entries that it lacks, if the leader knows.
     pub behind: Option<u64>,
+}
+
+impl Member {
+    /// What a signing key's card has, if it vouches for these nodes.
+    pub fn digest(members: Vec<Self>) -> Hash {
+        let contact = |Self { zone, address, key, .. }| pb::Contact { address, key: key.to_bytes(), zone };
+        digest_of_nodes(&Vec::from_iter(members.into_iter().map(contact)))
+    }
 }
 
 /// Where to ask instead.

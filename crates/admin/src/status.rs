@@ -28,6 +28,10 @@ pub struct Status {
     #[serde(default)]
     #[schema(value_type = Option<String>)]
     pub signer_card: Option<SignerCard>,
+    /// The newest such card that also vouches for a list of nodes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub vouching_card: Option<SignerCard>,
     /// Keys with a lower epoch are retired. An authority of release 0.1.0 does not say.
     #[serde(default)]
     pub oldest_signer: Option<u32>,

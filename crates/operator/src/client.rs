@@ -6,7 +6,7 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use postern_admin::{
-    Cause, Error, ErrorKind, Exchange, Leader, Member, NodeRequest, Plan, Request, Response, Step,
+    Cause, Error, ErrorKind, Exchange, Leader, Member, NodeRequest, Plan, Request, Response, Status, Step,
 };
 use postern_wire::{PublicKey, Release, Service, SigningKey};
 
@@ -24,6 +24,7 @@ const UNCONFIRMED: &str = "and most of the nodes in your admin.toml do not confi
     replaced, check what `postern authority list` shows, and keep it with `--save`";
 /// Even a command whose time is up gets its request to the authority.
 const REQUEST_TIME_LEAST: Duration = Duration::from_secs(1);
+const VOUCHING_TIME_MAX: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// A blocking admin client. It connects on first use.
@@ -412,7 +413,7 @@ impl Client {
             |votes: &[Option<PublicKey>], key| votes.iter().filter(|vote| **vote == Some(key)).count();
         let mut unheard: BTreeSet<_> = self.voters.iter().copied().collect();
         let majority = self.voters.len() / 2 + 1;
-        let (mut needed, mut doubters) = (majority, Vec::new());
+        let (mut needed, mut doubters, mut has_asked_replaced) = (majority, Vec::new(), false);
         while claims.iter().all(|(key, _)| count(&votes, *key) < needed) {
             // A claim that nobody has denied waits for every other node to answer or fail.
             let is_undenied =
@@ -433,6 +434,13 @@ impl Client {
                     break;
                 }
             };
+            if let Probed::Follows(Some(leader)) = &probed
+                && self.profile.replaced.contains(&leader.key)
+                && !std::mem::replace(&mut has_asked_replaced, true)
+                && let Some(nodes) = self.vouched_since_replacement(leader)
+            {
+                self.trust_again(&nodes);
+            }
             let vote = match probed {
                 Probed::Claims(outcome) => {
                     claims.push((contact.key, outcome));
@@ -448,7 +456,7 @@ impl Client {
                 Probed::Follows(Some(leader)) if self.profile.replaced.contains(&leader.key) => {
                     call.trouble = format!(
                         "the nodes follow {}, which your admin.toml lists as replaced; if their folders are old, \
-                         start the relays, which tell them; only if the root key has vouched for that node since, \
+                         start the relays, which tell them; only if the root key has vouched for that node since, and this goes on, \
                          delete {} from `replaced` there, and run `postern authority list --save`",
                         leader.address, leader.key
                     );
@@ -485,6 +493,24 @@ impl Client {
             self.take_members(members);
         }
         Some(Link { is_confirmed, ..link })
+    }
+
+    /// The nodes for which the root key has vouched since the profile listed any as replaced. The one that is asked
+    /// may be seized, so nothing rests on its own word.
+    fn vouched_since_replacement(&self, node: &Leader) -> Option<BTreeSet<PublicKey>> {
+        let (since, key) = (self.profile.replaced_by_signer?, self.profile.key());
+        let contact = Contact { address: node.address.clone(), key: node.key };
+        let ask = |request: Request| match ask_once(&contact, &key, &request.into_frames(), VOUCHING_TIME_MAX)
+        {
+            Ok((_, Step::Finished(Ok(response)))) => Some(response),
+            _ => None,
+        };
+        let status: Status = expected(ask(Request::Status)?).ok()?;
+        let card = status.vouching_card?.verify(self.profile.root).ok().filter(|card| card.epoch > since)?;
+        let mut members: Vec<Member> = expected(ask(Request::Node(NodeRequest::List))?).ok()?;
+        members.retain(|member| member.voter);
+        let nodes = members.iter().map(|member| member.key).collect();
+        (card.nodes == Member::digest(members).0[..]).then_some(nodes)
     }
 
     fn take_members(&mut self, mut members: Vec<Member>) {

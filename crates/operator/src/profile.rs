@@ -14,9 +14,13 @@ pub struct Profile {
     pub root: PublicKey,
     #[serde(with = "hex")]
     secret_key: [u8; 32],
-    /// The keys of nodes that were listed once. Rolled-back nodes may take one for their leader, but this client never does.
+    /// The keys of nodes that were listed once. Rolled-back nodes may take one for their leader, but this client does not.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub replaced: Vec<PublicKey>,
+    /// The newest signing key, at a time when all of those had been replaced. Only the root key's word on a later
+    /// one takes any of them back.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaced_by_signer: Option<u32>,
     pub authorities: Vec<Contact>,
 }
 
@@ -28,7 +32,14 @@ pub struct Contact {
 
 impl Profile {
     pub fn new(root: PublicKey, key: &SigningKey, authorities: Vec<Contact>) -> Self {
-        Self { version: VERSION, root, secret_key: *key.seed(), replaced: Vec::new(), authorities }
+        Self {
+            version: VERSION,
+            root,
+            secret_key: *key.seed(),
+            replaced: Vec::new(),
+            replaced_by_signer: None,
+            authorities,
+        }
     }
 
     /// Refuses a file that other users can read or change.
@@ -66,6 +77,7 @@ impl Profile {
         self.replaced.retain(|key| self.authorities.iter().all(|node| node.key != *key));
         self.replaced.sort();
         self.replaced.dedup();
+        self.replaced_by_signer = None;
     }
 
     pub fn key(&self) -> SigningKey {

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use postern_admin::{
-    Action, AuthorityNode, EdgesChanged, Error, ErrorKind, Leader, MembersChanged, NodeRequest, NodeState,
-    ReleaseQuarantine, Reply, Request, Response, Restrict, Selection, SetMissions, Status, Talk,
+    Action, AuthorityNode, EdgesChanged, Error, ErrorKind, Leader, Member, MembersChanged, NodeRequest,
+    NodeState, ReleaseQuarantine, Reply, Request, Response, Restrict, Selection, SetMissions, SignerCard,
+    Status, Talk,
 };
 use postern_net::{Event, Reactor, Routes};
 use postern_operator::{Budget, Client, Contact, Profile};
-use postern_wire::{BootTime, Network, Service, SigningKey, Time, TimeBounds};
+use postern_wire::{BootTime, Network, Service, Signable, SigningKey, Time, TimeBounds, pb};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 const ELECTION: Duration = Duration::from_secs(3);
@@ -190,4 +191,36 @@ fn a_replaced_node_is_not_believed_even_if_rolled_back_nodes_follow_it() {
     client.act_as(&key(0));
     client.set_timeout(ELECTION);
     assert!(client.ask::<Response>(Request::WhoAmI).is_err());
+}
+
+#[test]
+fn a_replaced_node_is_believed_once_the_root_key_has_vouched_for_it_on_a_later_card() {
+    let is_believed = |signer: u8, epoch, vouched: u8| {
+        let member = |seed| Member {
+            zone: "north".into(),
+            address: String::new(),
+            key: key(seed).public(),
+            leader: true,
+            voter: true,
+            behind: None,
+        };
+        let nodes = Member::digest(vec![member(vouched)]).to_bytes();
+        let card = pb::SignerCard { epoch, key: key(8).public().to_bytes(), nodes, ..Default::default() };
+        let card = SignerCard::of(&card.sign(key(0).public().network(), 0, &key(signer)));
+        let status = Response::Status(Status { vouching_card: Some(card), ..Default::default() });
+        let members = Response::Members(vec![member(1)]);
+        let reply = move |count| vec![Reply::Done(if count == 0 { status.clone() } else { members.clone() })];
+        let replaced = node_with_replies(1, 0, reply);
+        let followers = [2, 3].map(|seed| follower_of(seed, Some(&replaced)));
+        let mut profile = Profile::new(key(0).public(), &key(9), [&followers[..], &[replaced]].concat());
+        profile.set_authorities([&followers[..], &[follower_of(4, None)]].concat());
+        profile.replaced_by_signer = Some(2);
+        let mut client = Client::new(toml::from_str(&toml::to_string(&profile).unwrap()).unwrap());
+        client.set_timeout(if (signer, epoch, vouched) == (0, 3, 1) { TIMEOUT } else { ELECTION });
+        client.ask::<Response>(Request::WhoAmI).is_ok()
+    };
+    assert!(is_believed(0, 3, 1));
+    assert!(!is_believed(0, 2, 1), "that card may be older than the replacement");
+    assert!(!is_believed(1, 3, 1), "the node has signed it itself");
+    assert!(!is_believed(0, 3, 5), "it is for other nodes");
 }

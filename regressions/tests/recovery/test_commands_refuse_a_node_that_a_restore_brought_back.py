@@ -25,6 +25,10 @@ def test_commands_refuse_a_node_that_a_restore_brought_back(deploy, control):
     # The operator has only the file that `replace` wrote. The scene looks on with the earlier one.
     own = net.root / "own.toml"
     net.admin.rename(own)
+    # Another operator has the same, and vouches for nothing.
+    others = net.root / "others.toml"
+    others.touch(0o600)
+    others.write_text(own.read_text())
     net.admin.touch(0o600)
     net.admin.write_text(earlier)
     net.nodes.kill(*net.nodes.authorities)
@@ -57,4 +61,6 @@ def test_commands_refuse_a_node_that_a_restore_brought_back(deploy, control):
     elect(is_north=not control)
     net.settle()
     answer = ask(net, "revoke", "--device", "ben", key=own, timeout="25s")
+    assert answer.code == 0, answer
+    answer = ask(net, "revoke", "--device", "ana", key=others, timeout="25s")
     assert answer.code == 0, answer

@@ -9,7 +9,7 @@ use postern_operator::{Client, Contact, authority_time};
 use postern_wire::PublicKey;
 use serde_json::json;
 
-use super::certifier::{Certifier, RootKey, digest, own_nodes};
+use super::certifier::{Certifier, RootKey, own_nodes};
 use crate::context::Context;
 use crate::exit::{bad_input, unfinished};
 use crate::files::{ensure_absent, read_root};
@@ -182,7 +182,7 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
                 save_members(members, context)?;
                 out.note("Your admin.toml no longer lists any of these nodes as replaced.");
             }
-            let nodes = vouched.map(digest);
+            let nodes = vouched.map(Member::digest);
             let accepted =
                 accept_lost_revocations.then(|| certifier.accept_lost_revocations(&mut admin, nodes));
             let epoch = match accepted.transpose()? {
@@ -319,11 +319,19 @@ fn stakes(stands: &Resumption) -> String {
     format!("{unheard}\n{risk} All earlier signing keys are retired, which voids unused invites.")
 }
 
+/// The list is saved even without an answer.
+const SIGNER_QUESTION_TIME: std::time::Duration = std::time::Duration::from_secs(5);
+
 fn save_members(members: &[Member], context: &Context) -> Result<()> {
     let mut profile = context.admin()?.profile().clone();
     let contact = |node: &Member| Contact { address: node.address.clone(), key: node.key };
     // Every node in the file counts towards the majority that must confirm a leader.
     profile.set_authorities(members.iter().filter(|node| node.voter).map(contact).collect());
+    if !profile.replaced.is_empty() {
+        let mut admin = postern_operator::Client::new(profile.clone());
+        admin.set_timeout(SIGNER_QUESTION_TIME);
+        profile.replaced_by_signer = admin.ask::<Status>(Request::Status).ok().map(|status| status.signer);
+    }
     Ok(postern_net::rewrite_secret(context.admin_file()?, profile.to_text().as_bytes())?)
 }
 

@@ -14,7 +14,7 @@ use anyhow::{Result, ensure};
 use postern_admin::{ErrorKind, Member, NodeRequest, OperatorInfo, Request, SkippedSigner, Status};
 use postern_authority_node::key_of_node;
 use postern_operator::{Client, check_floor};
-use postern_wire::{Entropy, Hash, PublicKey, SigningKey, digest_of_nodes, pb};
+use postern_wire::{Entropy, Hash, PublicKey, SigningKey, pb};
 
 use crate::exit::bad_input;
 use crate::output::{Output, inert};
@@ -64,11 +64,6 @@ pub(super) fn own_nodes(admin: &mut Client, folders: &[PathBuf]) -> Result<Vec<M
     );
     ensure!(keys.is_empty(), "the leader does not list all of those nodes, so nothing was changed");
     Ok(members)
-}
-
-pub(super) fn digest(members: Vec<Member>) -> Hash {
-    let contact = |Member { zone, address, key, .. }| pb::Contact { address, key: key.to_bytes(), zone };
-    digest_of_nodes(&Vec::from_iter(members.into_iter().map(contact)))
 }
 
 impl<'a> Certifier<'a> {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use postern_admin::{Condition, RelayInfo, RelayState, SignerCard, Status};
-use postern_wire::RelayId;
+use postern_wire::{RelayId, Signable, pb};
 
 use super::relays::disks::{largest_queues, largest_senders};
 use super::session::call::Call;
@@ -45,6 +45,7 @@ pub(super) fn status(call: &Call) -> Status {
             .signers_after(state.keys.newest().saturating_sub(1))
             .first()
             .map(SignerCard::of),
+        vouching_card: state.keys.ring().signers_after(0).iter().rfind(|it| vouches(it)).map(SignerCard::of),
         oldest_signer: Some(state.roster.oldest_signer),
         revocation: state.revocations.latest(),
         revocation_committed: state.revocations.committed(),
@@ -61,6 +62,10 @@ pub(super) fn status(call: &Call) -> Status {
         diagnosis,
         authority,
     }
+}
+
+fn vouches(card: &pb::Signed) -> bool {
+    pb::SignerCard::unverified(card).is_ok_and(|card| !card.nodes.is_empty())
 }
 
 pub(super) fn relays(call: &Call) -> Vec<RelayInfo> {
