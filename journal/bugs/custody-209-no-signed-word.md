@@ -12,6 +12,6 @@
 
 **Tests.** `a_revoked_phones_custodians_have_its_card_ahead_of_the_revocation` in the authority, and `a_stolen_phone_gets_signed_word…` in the relay, whose stand-in for the authority now sends that frame.
 
-**Cost.** A revocation waits for up to 64 signatures for each relay. Beyond 64 of one relay's phones at once, cards still come only with the feed.
+**Cost.** A revocation waits for up to 64 signatures for each relay. Beyond 64 of one relay's phones at once, cards came only with the feed, until restore-544.
 
 **Review.** Only read. No way was found for a good phone to get such a card.

@@ -29,6 +29,7 @@ use layout::Layout;
 pub use peers::PEERS_MAX;
 pub use traffic::Traffic;
 pub use unplaced::Unplaced;
+pub use vacancy::VACATE_AFTER;
 
 /// A custodian that the leader and its peers have missed for this long is replaced. So is one whose disk is stuck.
 pub const REPLACE_AFTER: Duration = Duration::from_secs(60);

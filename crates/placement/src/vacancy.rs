@@ -9,7 +9,7 @@ use crate::ZONES;
 use crate::layout::{Layout, Share};
 
 /// A relay is heard about once a second.
-const VACATE_AFTER: Duration = Duration::from_millis(1_500);
+pub const VACATE_AFTER: Duration = Duration::from_millis(1_500);
 
 pub(crate) fn update(layout: &mut Layout) {
     for partition in 0..layout.shares.len() {

@@ -1,32 +1,32 @@
 //! Checkpoints, and what relays must have before them.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use postern_wire::limits::CHECKPOINT_INTERVAL;
 use postern_wire::merkle::{self, Tree};
 use postern_wire::pb::lease_reply::Kind;
 use postern_wire::{
-    BootId, BootTime, DeviceId, LinkId, Message, Network, Nonce, PublicKey, RelayId, Service, Signable,
-    Statement, TimeBounds, pb,
+    BootId, BootTime, LinkId, Message, Network, Nonce, PublicKey, RelayId, Service, Signable, Statement,
+    TimeBounds, pb,
 };
 
 use super::countersignatures::Countersignatures;
+use super::farewells::{self, Farewells};
 use super::holders::{Holders, Versions};
 use super::placements::{Held, Placements};
 use super::proposer::Proposer;
-use super::signatures::farewell_card;
 use super::turn::Turn;
-use crate::state::{Change, State, relay_id};
+use crate::state::{Change, State};
 
 /// A lease whose nonce is this old when the next one comes is renewed ahead of the interval.
 const AGEING: Duration = Duration::from_millis(1_500);
 /// Extra checkpoints keep this far apart, and further after one that has answered many relays.
 const EXTRA_SPACING: Duration = Duration::from_millis(20);
 const EXTRA_SPACING_A_RELAY: Duration = Duration::from_micros(100);
-/// A revocation waits while these are signed and sent.
-const REVOKED_CARDS_MAX: usize = 64;
+/// Further cards wait while a link has this much unsent, since leases must not wait behind them.
+const FAREWELL_BACKLOG_MAX: usize = 32 << 10;
+const FAREWELL_RETRY: Duration = Duration::from_millis(5);
 
 pub(super) fn send(net: &mut dyn Network, link: LinkId, kind: Kind) {
     net.send(link, &frame(kind));
@@ -34,28 +34,6 @@ pub(super) fn send(net: &mut dyn Network, link: LinkId, kind: Kind) {
 
 pub(super) fn frame(kind: Kind) -> Vec<u8> {
     pb::LeaseReply { kind: Some(kind) }.encode_to_vec()
-}
-
-/// Of the relay's own devices that these revocations revoke, the latest first.
-fn revoked_cards(
-    state: &State,
-    relay: RelayId,
-    numbers: RangeInclusive<u64>,
-) -> impl Iterator<Item = pb::Signed> {
-    let devices = state.directory.devices();
-    numbers
-        .rev()
-        .take(REVOKED_CARDS_MAX)
-        .filter_map(|number| pb::Revocation::unverified(&state.revocations.get(number)?.signed.0).ok())
-        .flat_map(|revocation| revocation.measures)
-        .filter(|measure| measure.kind() == pb::MeasureKind::RevokeDevice)
-        .flat_map(|measure| measure.subjects.as_chunks().0.to_vec())
-        .filter_map(|id| devices.by_id(DeviceId(id)))
-        .filter(move |device| {
-            state.roster.custodians(devices[*device].partition).any(|it| relay_id(it) == relay)
-        })
-        .take(REVOKED_CARDS_MAX)
-        .map(|device| farewell_card(state, device))
 }
 
 /// What a checkpoint says that relays should not wait for.
@@ -94,6 +72,9 @@ pub(super) struct LeaseLink {
     /// How many keys the ring had when they were last sent.
     sent_signers: usize,
     sent_revocation: u64,
+    farewells: Farewells,
+    /// It counts only as far as the cards are sent.
+    confirmed: Versions,
     placement: Held,
     sent_bulletin: u64,
     /// The bulletin and the invite key that the pass key was last sent for.
@@ -124,10 +105,30 @@ impl LeaseLink {
             leased: None,
             sent_signers: 0,
             sent_revocation: if has_forked { 0 } else { hello.revocation },
+            farewells: Farewells::new(state),
+            confirmed: Versions::default(),
             placement: Held::from_hello(hello),
             sent_bulletin: 0,
             sent_pass_key: None,
         }
+    }
+
+    fn count_confirmation(&self, holders: &mut Holders) {
+        let revocation = self.confirmed.revocation.min(self.farewells.through());
+        holders.confirm(self.relay, self.boot, Versions { revocation, ..self.confirmed });
+    }
+
+    fn go_on_with_farewells(&mut self, turn: &mut Turn, link: LinkId, holders: &mut Holders) {
+        if self.farewells.through() >= self.sent_revocation {
+            return;
+        } else if turn.net.backlog(link) > FAREWELL_BACKLOG_MAX {
+            return turn.wake_at(turn.now + FAREWELL_RETRY);
+        }
+        for card in self.farewells.take(turn.state, self.relay, self.sent_revocation) {
+            send(turn.net, link, Kind::RevokedCard(card));
+        }
+        self.count_confirmation(holders);
+        turn.wake_at(turn.now);
     }
 
     fn is_urgent(&self, news: News) -> bool {
@@ -152,8 +153,12 @@ impl LeaseLink {
             ring.signers_after(0).into_iter().for_each(|card| send(net, link, Kind::Signer(card)));
             self.sent_signers = ring.signer_count();
         }
-        for card in revoked_cards(state, self.relay, self.sent_revocation + 1..=revocation) {
-            send(net, link, Kind::RevokedCard(card));
+        if self.sent_revocation < revocation {
+            let missed = self.sent_revocation + 1..=self.farewells.through().min(revocation);
+            let pending = self.farewells.take(state, self.relay, revocation);
+            for card in farewells::of_missed(state, self.relay, missed).chain(pending) {
+                send(net, link, Kind::RevokedCard(card));
+            }
         }
         while self.sent_revocation < revocation
             && let Some(next) = state.revocations.get(self.sent_revocation + 1)
@@ -277,7 +282,8 @@ impl Leases {
         let is_this_list = state.revocations.starts_with(confirm.revocation, &confirm.revocation_hash);
         let revocation = if is_this_list { confirm.revocation } else { 0 };
         let epoch = if confirm.placement_epoch <= state.roster.epoch() { confirm.placement_epoch } else { 0 };
-        holders.confirm(served.relay, served.boot, Versions { revocation, epoch });
+        served.confirmed = Versions { revocation, epoch };
+        served.count_confirmation(holders);
         if holders.rank.is_of_reign(confirm.checkpoint_saved) {
             if std::mem::replace(&mut served.checkpoint_saved, confirm.checkpoint_saved)
                 <= served.checkpoint_shown
@@ -324,6 +330,9 @@ impl Leases {
         }
         if self.behind {
             self.dismiss_refused(turn);
+        }
+        for (link, served) in &mut self.links {
+            served.go_on_with_farewells(turn, *link, holders);
         }
         for (round, checkpoint) in std::mem::take(&mut self.logged) {
             self.answer(turn, holders, round, &checkpoint);

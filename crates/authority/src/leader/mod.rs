@@ -11,6 +11,7 @@ mod countersignatures;
 mod deposit;
 mod diagnosis;
 mod enrolments;
+mod farewells;
 mod feeds;
 mod follower;
 mod holders;

@@ -142,7 +142,11 @@ impl RelayTracker {
     }
 
     pub(super) fn is_up(&self, relay: RelayId, now: BootTime) -> bool {
-        self.heard.get(&relay).is_some_and(|heard| now - *heard < UP_WITHIN)
+        self.is_heard_within(relay, now, UP_WITHIN)
+    }
+
+    pub(super) fn is_heard_within(&self, relay: RelayId, now: BootTime, span: Duration) -> bool {
+        self.heard.get(&relay).is_some_and(|heard| now - *heard < span)
     }
 
     pub(super) fn hear_countersignature(

@@ -46,6 +46,43 @@ fn a_revoked_phones_custodians_have_its_card_ahead_of_the_revocation() {
 }
 
 #[test]
+fn no_revocation_of_many_phones_commits_before_their_custodians_have_all_cards() {
+    for has_new_leader in [false, true] {
+        let mut rig = network(1);
+        let names = Vec::from_iter((0..2_000).map(|number| format!("phone-{number}")));
+        rig.add_devices("crowd", &Vec::from_iter(names.iter().map(String::as_str)));
+        let number = rig.revoke(postern_admin::Target::Mission { line: 0, name: "crowd".into() });
+        if has_new_leader {
+            rig.elect();
+        }
+        let took = rig.await_commit(number);
+        assert!(has_new_leader || took < seconds(1), "it has waited a lease out");
+        for relay in &rig.relays {
+            let phones = relay.revoked_cards.iter().map(|(_, card)| &card.device);
+            assert_eq!(std::collections::BTreeSet::from_iter(phones).len(), names.len());
+        }
+    }
+}
+
+#[test]
+fn status_does_not_say_of_a_relay_that_has_lost_its_power_that_it_is_heard_again() {
+    let mut rig = network(1);
+    for (one, other) in [(0, 1), (1, 0)] {
+        rig.relays[one].in_touch = vec![rig.relays[other].id.to_bytes()];
+    }
+    rig.run(seconds(6));
+    rig.relays[2].silent = true;
+    for _ in 0..50 {
+        rig.run(Duration::from_millis(100));
+        assert!(!rig.has_problem("relay_uncounted"), "{:?}", rig.status().problems);
+    }
+    assert!(!rig.status().problems.is_empty());
+    rig.relays[2].silent = false;
+    rig.run(seconds(8));
+    assert!(rig.has_problem("relay_uncounted"), "{:?}", rig.status().problems);
+}
+
+#[test]
 fn a_silent_holder_is_waited_out() {
     let mut rig = network(1);
     rig.relays[2].silent = true;

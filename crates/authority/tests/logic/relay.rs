@@ -71,6 +71,7 @@ pub(crate) struct Relay {
     confirmed: Option<pb::Confirm>,
     report_at: BootTime,
     pub(crate) withholds_reports: bool,
+    pub in_touch: Vec<bytes::Bytes>,
     pub outbox: Vec<(Service, Vec<u8>)>,
 }
 
@@ -122,6 +123,7 @@ impl Relay {
             is_told_of_loss: false,
             is_unfed: false,
             deposit: Default::default(),
+            in_touch: Vec::new(),
             peers_checkpoint: None,
             clearances: Vec::new(),
             misses_leases: false,
@@ -300,6 +302,7 @@ impl Relay {
             self.ask_feed(feed_request::Kind::Report(pb::RelayReport {
                 boot: self.boot.to_bytes(),
                 version: self.version.into(),
+                in_touch: self.in_touch.clone(),
                 placement_epoch,
                 signer_saved: self.directory_signer,
                 oldest_signer_saved: self.ring.oldest_signer(),

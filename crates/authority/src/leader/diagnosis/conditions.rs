@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use postern_admin::Condition;
-use postern_placement::STUCK_AFTER;
+use postern_placement::{STUCK_AFTER, VACATE_AFTER};
 use postern_wire::{RelayId, pb};
 
 use super::View;
@@ -27,7 +27,10 @@ pub(super) struct Conditions {
 impl Conditions {
     pub(super) fn find(view: View, survey: &Survey) -> Self {
         let (roster, tracker, now) = (&view.state.roster, &view.reign.relays().tracker, view.now);
-        let connected = view.reign.relays().leases.connected();
+        let mut connected = view.reign.relays().leases.connected();
+        // A power cut leaves a link open, and the last report recent, after the planner has stopped counting on it.
+        connected
+            .retain(|id| survey.share(*id).vacant == 0 || tracker.is_heard_within(*id, now, VACATE_AFTER));
         let reports: BTreeMap<_, _> =
             connected.iter().filter_map(|id| Some((*id, tracker.recent_report(*id, now)?))).collect();
         let mut misses = BTreeSet::new();

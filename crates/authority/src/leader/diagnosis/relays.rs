@@ -55,7 +55,7 @@ pub(super) fn problems(view: View, survey: &Survey, conditions: &Conditions) -> 
             }
             Condition::Well => {
                 let back: Vec<_> = ids.iter().copied().filter(|id| survey.share(*id).vacant > 0).collect();
-                let what = "heard again, but copies there count only once a peer is in touch";
+                let what = "heard, but copies there count only once a peer is in touch";
                 let message = format!("{}: {what}", subject(view, &back));
                 problems.extend((!back.is_empty()).then(|| problem("relay_uncounted", message, None)));
             }
