@@ -48,6 +48,8 @@ impl Deposit {
     }
 }
 
+type Shortening = fn(&[Mark]) -> Vec<Mark>;
+
 fn encode(marks: &[Mark]) -> Vec<u8> {
     postcard::to_stdvec(marks).expect("marks have known lengths")
 }
@@ -59,7 +61,7 @@ fn fitted(marks: &Brake) -> Vec<Mark> {
     marks.marks().for_each(|mark| by_key.entry(mark.key).or_default().push(mark.clone()));
     let mut shares = Vec::from_iter(by_key.into_values());
     let mut size: usize = shares.iter().map(|share| encode(share).len()).sum();
-    let shortenings: [fn(&[Mark]) -> Vec<Mark>; 2] =
+    let shortenings: [Shortening; 2] =
         [|share| share.iter().map(Mark::without_concerns).collect(), |share| vec![Mark::folding(share)]];
     for shorten in shortenings {
         shares.sort_by_cached_key(|share| Reverse(encode(share).len()));
