@@ -435,7 +435,7 @@ def test_a_repeated_replacement_does_not_revoke_the_new_phone(net, control):
 
 @bug("permit-532")
 def test_a_repeat_without_broken_does_not_pass_for_a_quarantine(net, control):
-    net.pair("hq", "ana", zone="south")
+    net.pair("ana", "hq", zone="south")
     net.nodes.kill("north-0")
     replace = ("device", "replace", "ana", "--yes")
     first = net.op(*replace, "--broken", "--timeout", "5s", must=False)
