@@ -51,7 +51,7 @@ They waited for the sender's next bundle ([truth-141](bugs/truth-141-unmarked-bu
 The signed answer is a note, so it is stored and merged by code that was there. There is one for each edge, since a recipient passes gaps only in order. It goes out with each `Rewind`, which a recipient with a gap repeats anyway.
 The usual path pays one look-up for each watched edge that has mail.
 
-**What is left.** The sender has to connect, and to track deliveries. Until then the recipient is *delayed* at each relay that has found damage since ([truth-202](bugs/truth-202-caught-up-behind-a-lost-bundle.md)). Either end on 0.4.0 ignores the frames.
+**What is left.** The sender has to connect, and to track deliveries. Until then the recipient is *delayed* at each relay that has found damage since ([truth-202](bugs/truth-202-caught-up-behind-a-lost-bundle.md)). A recipient on 0.4.0 gets [headers](bugs/truth-141-unmarked-bundles-wait-behind-a-loss.md#a-recipient-on-040) in place of the word, and a sender on 0.4.0 gives none.
 
 ## An unsure date
 

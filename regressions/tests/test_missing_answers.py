@@ -4,24 +4,33 @@ import pytest
 
 from harness.command import need, released, wait_for
 
-open_bug = pytest.mark.open_bug
 
-
-@open_bug("truth-141")
-def test_a_lost_bundle_does_not_block_a_phone_of_the_last_release(net, control):
-    program, relays = None if control else released("0.4.0"), net.nodes.relays
-    net.add("hq")
-    net.dev("ana", "join", net.invite("ana"), program=program)
+def texts_behind_a_lost_bundle(net, on_0_4_0):
+    """Every relay is rolled back to before the first of two orders."""
+    relays = net.nodes.relays
+    hq, ana = (released("0.4.0") if name in on_0_4_0 else None for name in ("hq", "ana"))
+    net.dev("hq", "join", net.invite("hq"), program=hq)
+    net.dev("ana", "join", net.invite("ana"), program=ana)
     net.grant("hq", "ana")
     net.nodes.snapshot(*relays)
     net.settle()
-    net.send("hq", "ana", "the lost one")
+    net.dev("hq", "send", "--to", "ana", "--", "the lost one", program=hq)
     net.nodes.kill(*relays)
     net.nodes.put_back(*relays)
     net.nodes.start(*relays)
     net.settle()
-    net.send("hq", "ana", "leave now")
-    assert net.dev("ana", "recv", "--timeout", "10s", must=False, program=program).texts == ["leave now"]
+    net.dev("hq", "send", "--to", "ana", "--", "leave now", program=hq)
+    return net.dev("ana", "recv", "--timeout", "10s", must=False, program=ana).texts
+
+
+@pytest.mark.bug("truth-141")
+def test_a_lost_bundle_does_not_block_a_phone_of_the_last_release(net, control):
+    assert texts_behind_a_lost_bundle(net, [] if control else ["ana"]) == ["leave now"]
+
+
+@pytest.mark.open_bug("truth-564")
+def test_a_lost_bundle_does_not_block_the_mail_of_a_sender_on_0_4_0(net, control):
+    assert texts_behind_a_lost_bundle(net, [] if control else ["hq"]) == ["leave now"]
 
 
 @pytest.mark.bug("truth-190")

@@ -10,6 +10,8 @@ pub const DEVICE_VERSION: u32 = 6;
 pub const CALLED_LATE_VERSION: u32 = 6;
 /// The first that takes files.
 pub const FILES_VERSION: u32 = 5;
+/// The first that passes a lost bundle on its sender's word.
+pub const LOSSES_VERSION: u32 = 5;
 /// That of release 0.4.0, which states none.
 pub const UNSTATED_DEVICE_VERSION: u32 = 4;
 

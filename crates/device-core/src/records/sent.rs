@@ -237,7 +237,7 @@ pub(crate) struct Entry {
     pub copy: CopyId,
     pub run: u64,
     pub seq: u64,
-    /// Empty once accepted.
+    /// Empty once accepted, or shrunk if its recipient may need it in place of a lost bundle.
     pub envelope: Bytes,
     /// `None` for an envelope before version 3.
     #[serde(deserialize_with = "added_later")]

@@ -110,6 +110,7 @@ impl Accepting<'_> {
                     } else {
                         self.watch_for(route, envelope.header().grant, None, later);
                         self.charge_for_order(envelope.header());
+                        self.ask_for_stand_ins(net, route, envelope.header());
                     }
                     if self.turns_to_edge(route, envelope.header()) {
                         self.tell_of_awaited_files(route, envelope.header().grant, later);

@@ -15,7 +15,9 @@ use postern_wire::FrameBudget;
 use postern_wire::limits::PARTIALS_MAX;
 use postern_wire::pb::to_device::Kind as ToDevice;
 use postern_wire::pb::{self, Reason};
-use postern_wire::{BootTime, BundleId, DeviceId, GrantId, IdSet, LinkId, Partition, RelayId, WireError};
+use postern_wire::{
+    BootTime, BundleId, DeviceId, Envelope, GrantId, IdSet, LinkId, Partition, RelayId, WireError,
+};
 
 use super::Delivering;
 use super::comparing::{Finding, Round};
@@ -49,6 +51,7 @@ pub(super) struct Request {
     /// Whether the last look at it ended with the wait for a checkpoint from after `asked_at`.
     awaits_checkpoint: bool,
     told_to_stay_at: BootTime,
+    stand_ins: Vec<Envelope>,
 }
 
 enum Progress {
@@ -125,7 +128,7 @@ impl Delivering<'_> {
                 self.fence.tell(net, other, ToDevice::Verdict(verdict));
             }
         }
-        let care = self.sessions.cutoffs.care_for(device);
+        let (care, stand_ins) = (self.sessions.cutoffs.care_for(device), self.stand_ins_for(device));
         self.sessions.wake(link);
         let Some(session) = self.sessions.all.get_mut(&link) else { return Ok(()) };
         let leads = &self.sessions.leads;
@@ -155,6 +158,7 @@ impl Delivering<'_> {
             told: None,
             awaits_checkpoint: false,
             told_to_stay_at: self.view.now,
+            stand_ins,
         });
         Ok(())
     }
@@ -236,6 +240,7 @@ impl Delivering<'_> {
             Ok(Some(held)) => Some((Reason::Unspecified, held)),
             Err(reason) => (request.told != Some(reason)).then(|| (reason, Vec::new())),
         };
+        let may_be_purged = verdict.is_some() && self.may_be_purged(partition);
         let Some(session) = self.sessions.all.get_mut(&link) else { return };
         if let Some((reason, held)) = verdict {
             request.told = Some(reason);
@@ -245,10 +250,6 @@ impl Delivering<'_> {
             let mut parts = FrameBudget::split(net.frame_budget(), held);
             let held = parts.next().unwrap_or_default();
             parts.for_each(|held| self.fence.tell(net, link, ToDevice::MoreHeld(pb::MoreHeld { held })));
-            let revocation = self.view.gate.revocations.number();
-            let may_be_purged = self.replicas.get(partition).is_some_and(|replica| {
-                self.view.co_custodians(partition).any(|peer| replica.revocation_at(peer) > revocation)
-            });
             let own = self.custody.damaged_by(self.view.gate.time(self.view.now));
             let peers = self
                 .replicas
@@ -268,6 +269,14 @@ impl Delivering<'_> {
             self.fence.tell(net, link, ToDevice::Answers(pb::Answers::default()));
         }
         (session.request, session.stream) = (Some(request), Some(stream));
+    }
+
+    /// Whether a peer has applied a revocation that this relay lacks.
+    pub(super) fn may_be_purged(&self, partition: Partition) -> bool {
+        let revocation = self.view.gate.revocations.number();
+        self.replicas.get(partition).is_some_and(|replica| {
+            self.view.co_custodians(partition).any(|peer| replica.revocation_at(peer) > revocation)
+        })
     }
 
     /// Returns what is held, once caught up; or why not, if that is worth telling.
@@ -328,6 +337,7 @@ impl Delivering<'_> {
                 Finding::Conclusive => {
                     request.round = None;
                     if let Progress::Uncompared { .. } = request.progress {
+                        self.keep_stand_ins(mailbox, std::mem::take(&mut request.stand_ins));
                         let unseen = self.custody.directory().list_incoming(device);
                         let owed = Box::new(Owed { unseen, ..Owed::default() });
                         request.progress =

@@ -54,7 +54,12 @@ impl Delivering<'_> {
             return Ok(());
         }
         if let Some(word) = self.custody.notes().acceptance(device, grant) {
-            self.fence.tell(net, link, ToDevice::Acceptance(word));
+            // Headers go only through the gate.
+            self.fence.tell(
+                net,
+                link,
+                ToDevice::Acceptance(pb::Acceptance { stand_ins: Vec::new(), ..word }),
+            );
         }
         let Some(session) = self.sessions.wake(link) else { return Ok(()) };
         let (edge, mut unwanted) = (&self.custody.directory()[grant], Box::<Unwanted>::default());

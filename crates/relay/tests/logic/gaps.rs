@@ -2,10 +2,10 @@
 
 use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::to_device::Kind as ToDevice;
-use postern_wire::{GrantId, pb};
+use postern_wire::{Envelope, GrantId, pb};
 
 use crate::authority::{RECIPIENTS, SENDER};
-use crate::rig::{Device, NEXT_DAY, Rig, acknowledge, envelope, place};
+use crate::rig::{Device, NEXT_DAY, Rig, acknowledge, collect, envelope, place};
 
 const EDGE: u8 = RECIPIENTS[0];
 const GRANT: GrantId = GrantId([EDGE; 16]);
@@ -53,5 +53,37 @@ fn only_a_gap_brings_a_question_and_its_answer_outlasts_a_restart_at_every_custo
         rig.send(recipient, FromDevice::Rewind(pb::Rewind { grant: GRANT.to_bytes(), ..Default::default() }));
         rig.run(5);
         assert!(rig.told(recipient).contains(&ToDevice::Acceptance(word.clone())));
+    }
+}
+
+/// truth-141. The rig's cards state no version, as those of 0.4.0.
+#[test]
+fn a_header_stands_in_only_for_a_bundle_that_no_custodian_has() {
+    for is_lost in [true, false] {
+        let mut rig = Rig::new();
+        let sender = rig.connect(2, SENDER);
+        submit(&mut rig, sender, 2);
+        let first = envelope(EDGE, place(1), b"order", NEXT_DAY);
+        let asked = questions(&mut rig, sender).remove(0);
+        let stand_ins = vec![first.shrunk().bytes().clone()];
+        rig.send(
+            sender,
+            FromDevice::Acceptance(pb::Acceptance { signature: vec![1; 64].into(), stand_ins, ..asked }),
+        );
+        rig.run(300);
+        rig.stop(0);
+        if !is_lost {
+            submit(&mut rig, sender, 1);
+        }
+        rig.restart(0);
+        rig.run(20);
+        let recipient = rig.connect(0, EDGE);
+        rig.send(recipient, collect(1));
+        rig.run(300);
+        let firsts = rig.told(recipient).into_iter().filter_map(|frame| match frame {
+            ToDevice::Parcel(it) => Envelope::parse(it.envelope).ok().filter(|it| it.header().place.seq == 1),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(firsts.map(|it| it.wrapped_key().is_none())), [is_lost]);
     }
 }

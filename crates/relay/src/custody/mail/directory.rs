@@ -199,6 +199,11 @@ impl Directory {
         self.edges.get(&grant)?.queue.as_deref()
     }
 
+    /// Whether the device gets past a lost bundle only by that bundle's own header.
+    pub(crate) fn needs_stand_ins(&self, device: DeviceId) -> bool {
+        self.card(device).is_some_and(|card| card.reads < postern_wire::LOSSES_VERSION)
+    }
+
     pub(crate) fn card(&self, device: DeviceId) -> Option<&Card> {
         self.devices.get(&device)?.card.as_ref()
     }
