@@ -19,4 +19,4 @@ If a call gets another digest, the lap goes on, so that no edge starves, but onl
 
 **Cost.** One more request in such a call, and a short answer from each relay that it is passed on to. While receipts keep coming faster than laps end, a small budget hears *out of bytes*.
 
-**Left.** The digest covers a sender's first 20,000 edges, and not a quota that an expiry frees. A relay of an earlier release gives none. In those cases only the minute's limit holds.
+**Left.** The digest covers a sender's first 20,000 edges, and until [phone-208](phone-208-tiny-budgets.md) not a quota that an expiry frees. A relay of an earlier release gives none. In those cases only the minute's limit holds.

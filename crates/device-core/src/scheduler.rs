@@ -72,6 +72,8 @@ struct Seat {
     /// It has sent something that the next link need not repeat.
     has_had_turn: bool,
     has_lost_lead: bool,
+    /// When it last asked, others had left it nothing of the allowance.
+    has_no_room: bool,
     /// What was left when it first asked in this round.
     first_offered: Option<u64>,
 }
@@ -146,9 +148,11 @@ impl Scheduler {
             }
         }
         if let Some((leader, until)) = self.leader {
+            // Only an answer can give it more.
+            let is_in_vain = self.seat(leader).has_no_room && !self.awaits_answers();
             let seat = &mut self.seats[leader as usize];
             let is_awaiting = seat.demand.awaited_bytes > 0;
-            seat.has_lost_lead |= until <= now && !is_awaiting;
+            seat.has_lost_lead |= until <= now && !is_awaiting || is_in_vain;
             // It has had the whole budget. If that has achieved nothing, neither would the next.
             if self.unspent == 0 && self.first_leader == Some(leader) {
                 seat.waits = 0;
@@ -241,6 +245,7 @@ impl Scheduler {
         let is_waiting = self.leads(Mail) && (room > 0 || outstanding.is_some());
         let most = most.min(room.max(if is_waiting { CREDIT_BYTES_MIN } else { 0 }));
         self.has_refused |= most == 0 && self.seat(Mail).demand.has_work;
+        self.seats[Mail as usize].has_no_room = self.leads(Mail) && !is_waiting;
         outstanding.unwrap_or(0).max(least).min(most)
     }
 
@@ -312,7 +317,10 @@ impl Scheduler {
 
     fn free(&self, source: Source) -> u64 {
         let is_led = self.leader().is_some_and(|leader| leader != source);
-        self.left().saturating_sub(if is_led { LEAD_BYTES } else { 0 })
+        let free = self.left().saturating_sub(if is_led { LEAD_BYTES } else { 0 });
+        // Any credit can bring a whole chunk, and the allowance has only so much beside that.
+        let beside_chunk = self.room.to_receive.saturating_sub(self.set_aside + self.expected_bytes);
+        if source != Mail && self.credit.is_some() { free.min(beside_chunk) } else { free }
     }
 
     /// Retries may never end, so they wait for all else unless they are due.
@@ -346,5 +354,51 @@ impl Source {
     /// A refusal is no progress, so retries do not count.
     fn moves_bundles(self) -> bool {
         matches!(self, Mail | Short | Long | Files)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The smallest budget, after a greeting that has left so much room beside a chunk.
+    fn tiny(room_bytes: u64) -> Scheduler {
+        let room = Room { to_receive: room_bytes, to_send: room_bytes };
+        Scheduler {
+            budget: Some(1),
+            is_open: true,
+            line: SOURCES.into(),
+            unspent: 1_000,
+            room,
+            ..Scheduler::default()
+        }
+    }
+
+    fn plan(scheduler: &mut Scheduler, at_work: Source) {
+        scheduler.plan(BootTime::default(), Duration::ZERO, |it| Demand {
+            has_work: it == at_work,
+            awaited_bytes: 0,
+        });
+        scheduler.open_round();
+    }
+
+    #[test]
+    fn mail_that_has_no_room_for_credit_keeps_no_call_waiting() {
+        let mut scheduler = tiny(0);
+        plan(&mut scheduler, Mail);
+        assert_eq!(scheduler.credit_for_mail(None), 0);
+        plan(&mut scheduler, Mail);
+        assert_eq!(scheduler.credit_for_mail(None), 0);
+        assert!(scheduler.is_spent());
+    }
+
+    #[test]
+    fn while_a_chunk_may_come_only_the_room_beside_it_is_spent() {
+        let mut scheduler = tiny(300);
+        plan(&mut scheduler, Receipts);
+        scheduler.note_credit(Some(0));
+        assert!(scheduler.admits(Receipts, RECEIPT_BYTES));
+        scheduler.expect(RECEIPT_BYTES);
+        assert!(!scheduler.admits(Receipts, RECEIPT_BYTES));
     }
 }

@@ -200,6 +200,22 @@ impl Accepting<'_> {
         self.check_co_custodians_shares(edge, claim)
     }
 
+    /// Whether a bundle that its sender has may be refused for what the edge or that sender holds.
+    pub(super) fn is_near_quota(&self, edge: &Edge, queue: &Queue) -> bool {
+        let claim = Claim {
+            lane: edge.lane,
+            bytes: BODY_BYTES_MAX as u64,
+            is_small: false,
+            edge_bytes: queue.bytes,
+            other_lane_bytes: self.other_lane_bytes(edge),
+            fills_gap: false,
+        };
+        let mail = self.custody.mail();
+        is_over_limit(queue, 1)
+            || mail.budget().allow(mail.held_by(edge.terms.sender), claim).is_err()
+            || self.check_co_custodians_shares(edge, claim).is_err()
+    }
+
     fn check_chunk_space(&self, edge: Option<&Edge>, key: BodyKey) -> Result<(), Reason> {
         let queue = edge.and_then(|edge| edge.queue.as_deref());
         let fills_gap = edge.is_none() || queue.is_some_and(is_stalled);

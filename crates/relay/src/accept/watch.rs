@@ -133,7 +133,15 @@ impl Accepting<'_> {
         let (gate, receipts) = (self.view.gate, edge.queue.as_ref().map_or(0, |it| it.receipts.digest()));
         let is_closed =
             gate.admit(&edge.terms).is_err() || gate.is_over(gate.end(&edge.terms), self.view.now);
-        let hash = Hash::of(&[&grant.0, &receipts.to_be_bytes(), &[is_closed.into()]]);
+        // An expiry frees a quota too. Far from that, each acceptance would only cost its sender another lap.
+        let held = edge.queue.as_deref().filter(|queue| self.is_near_quota(edge, queue)).map(|it| it.bytes);
+        let held = held.map(u64::to_be_bytes);
+        let hash = Hash::of(&[
+            &grant.0,
+            &receipts.to_be_bytes(),
+            &[is_closed.into()],
+            held.as_slice().as_flattened(),
+        ]);
         u128::from_be_bytes(hash.first_half()) as u64
     }
 

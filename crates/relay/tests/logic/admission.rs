@@ -291,6 +291,27 @@ fn receipts_for_one_senders_endless_runs_do_not_fill_the_disk() {
     }
 }
 
+/// phone-208. A budgeted `sync` believes a refusal for as long as the survey stays the same.
+#[test]
+fn a_survey_changes_when_an_expiry_frees_a_full_share() {
+    let mut rig = rig_with_disks(DISK_BYTES);
+    let sender = rig.connect(0, SENDER);
+    let survey = |rig: &mut Rig| {
+        rig.send(sender, FromDevice::Watch(pb::Watch { request: 1, is_survey: true, ..Default::default() }));
+        rig.run(10);
+        let digest = |frame| if let ToDevice::Watched(it) = frame { Some(it.digest) } else { None };
+        rig.told(sender).into_iter().find_map(digest).unwrap()
+    };
+    let brief = body(EDGE, 1, ORDER_BYTES);
+    answer(&mut rig, sender, envelope(EDGE, place(1), &brief, START + Duration::from_secs(60)), &brief)
+        .unwrap();
+    let (refused, reason) = flood(&mut rig, sender, EDGE, 2, ORDER_BYTES);
+    let full = survey(&mut rig);
+    assert_eq!((reason, survey(&mut rig)), (Reason::QuotaExceeded, full));
+    rig.run(7_000);
+    assert_ne!(survey(&mut rig), full, "position {refused} is not tried again");
+}
+
 #[test]
 fn a_gap_before_a_full_share_can_be_filled() {
     let mut rig = rig_with_disks(DISK_BYTES);
