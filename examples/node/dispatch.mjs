@@ -112,6 +112,7 @@ async function collect() {
   for (;;) {
     const { events } = await call("/v1/events?wait=30");
     if (events.length === 0) continue;
+    if (!events.every((event) => event.event_id)) throw new Error("the gateway is older than 0.6.0, so update it first");
     const entries = [];
     for (const entry of events.map((event) => ({ key: event.event_id, ...event }))) {
       try {

@@ -125,8 +125,8 @@ pub(crate) async fn import_grants(caller: Caller, Json(import): Json<GrantImport
     caller
         .run(move |desk| {
             let (csv, mapping) = (import.csv.as_bytes(), mapping(import.mapping)?);
-            let sheet = read_grants(csv, &mapping, jiff::Timestamp::now())?;
             let list = sync.then(|| desk.client.intend_grant_sync(csv, &mapping, !dry_run)).flatten();
+            let sheet = read_grants(csv, &mapping, desk.client.timestamp()?)?;
             let rows = desk.client.check_open_end(sheet.open_end, |_| false)?.into_result(sheet.rows)?;
             if sync && rows.is_empty() {
                 return Err(Failure::invalid(EMPTY_SYNC));

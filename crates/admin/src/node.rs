@@ -9,7 +9,14 @@ pub enum NodeRequest {
     /// Answered with [`crate::Response::Members`].
     List,
     /// Puts a new node in the place of that zone's. Answered with [`crate::Response::Members`].
-    Replace { zone: String, address: String, key: PublicKey },
+    Replace {
+        zone: String,
+        address: String,
+        key: PublicKey,
+        /// Fails as the replacement would, but changes nothing, and so is not audited.
+        #[serde(default)]
+        only_checks: bool,
+    },
     /// Answered with [`crate::Reply::Chunk`]s and then [`crate::Response::Done`]. It holds secret keys.
     Backup,
 }

@@ -38,8 +38,8 @@ pub(crate) async fn answer(
     let outcome = match request {
         NodeRequest::List => Ok(members(&raft)),
         // It goes on if the operator hangs up, so that no change is left half made.
-        NodeRequest::Replace { zone, address, key } => {
-            replace(&node, &raft, Contact { zone, address, key }).await
+        NodeRequest::Replace { zone, address, key, only_checks } => {
+            replace(&node, &raft, Contact { zone, address, key }, only_checks).await
         }
         NodeRequest::Backup => tokio::select! {
             outcome = back_up(&node, &raft, &machine, link) => outcome,
@@ -78,7 +78,7 @@ fn members(raft: &Raft) -> Response {
 }
 
 /// Each step may be repeated, so asking again finishes what a lost leader began.
-async fn replace(node: &Node, raft: &Raft, new: Contact) -> Result<Response, Error> {
+async fn replace(node: &Node, raft: &Raft, new: Contact, only_checks: bool) -> Result<Response, Error> {
     let present = read_metrics(raft, |metrics| metrics.membership_config.clone());
     let in_zone = |id: &u64| present.get_node(id).is_some_and(|peer| peer.0.zone == new.zone);
     let id = node_id(new.key);
@@ -98,6 +98,9 @@ async fn replace(node: &Node, raft: &Raft, new: Contact) -> Result<Response, Err
     if !present.voter_ids().any(|voter| present.get_node(&voter).is_some_and(|known| known.0 == new)) {
         check_room(node, &new).await?;
         check_succession(node, &new).await?;
+    }
+    if only_checks {
+        return Ok(members(raft));
     }
 
     tracing::info!(zone = new.zone, address = new.address, "replacing an authority node");

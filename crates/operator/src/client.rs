@@ -119,9 +119,8 @@ impl Call<'_> {
 
 impl Client {
     pub fn new(profile: Profile) -> Self {
-        let voters = profile.authorities.iter().map(|node| node.key).collect();
         Self {
-            voters,
+            voters: keys_of(&profile),
             doubted_since: None,
             profile,
             timeout: TIMEOUT_DEFAULT,
@@ -399,6 +398,10 @@ impl Client {
     /// only once most listed nodes agree. For the list of nodes, with which an operator mends a profile that has too
     /// few of them left, it is enough that none of those that answer says otherwise.
     fn find_leader(&mut self, except: Option<&Contact>, call: &mut Call) -> Option<Link> {
+        // A server's client outlives the nodes that it began with.
+        if self.profile.follow_file() {
+            self.voters = keys_of(&self.profile);
+        }
         let (results, probes) = mpsc::channel();
         for contact in self.profile.authorities.iter().filter(|contact| Some(*contact) != except) {
             let (contact, key, results) = (contact.clone(), self.profile.key(), results.clone());
@@ -522,6 +525,10 @@ impl Client {
         members.retain(|member| known.iter().all(|node| node.key != member.key));
         known.extend(members.into_iter().map(|Member { address, key, .. }| Contact { address, key }));
     }
+}
+
+fn keys_of(profile: &Profile) -> Vec<PublicKey> {
+    profile.authorities.iter().map(|node| node.key).collect()
 }
 
 fn expected<T: Answer>(response: Response) -> Result<T, Error> {

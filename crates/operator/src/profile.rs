@@ -1,5 +1,5 @@
 use std::io::{self, ErrorKind};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use postern_wire::{PublicKey, SigningKey};
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,9 @@ pub struct Profile {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replaced_by_signer: Option<u32>,
     pub authorities: Vec<Contact>,
+    /// The file that it came from, and the nodes that this listed then.
+    #[serde(skip)]
+    source: Option<(PathBuf, Vec<Contact>)>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +42,7 @@ impl Profile {
             replaced: Vec::new(),
             replaced_by_signer: None,
             authorities,
+            source: None,
         }
     }
 
@@ -54,7 +58,15 @@ impl Profile {
             return Err(fault(ErrorKind::InvalidData, "written by a later release of Postern"));
         }
         postern_net::check_private(path).map_err(|error| fault(error.kind(), &error.to_string()))?;
-        Ok(profile)
+        Ok(Self { source: Some((path.into(), profile.authorities.clone())), ..profile })
+    }
+
+    /// Takes the nodes that have been saved in its file since it was read. Returns whether those are others.
+    pub(crate) fn follow_file(&mut self) -> bool {
+        let saved = self.source.as_ref().and_then(|(path, listed)| {
+            Self::load(path).ok().filter(|saved| saved.root == self.root && saved.authorities != *listed)
+        });
+        saved.map(|saved| *self = saved.with_key(&self.key())).is_some()
     }
 
     pub fn save(&self, path: &Path) -> io::Result<()> {

@@ -25,6 +25,12 @@ impl Client {
         list
     }
 
+    /// [`Self::likely_now`], for the dates in a sheet.
+    pub fn timestamp(&mut self) -> Result<jiff::Timestamp, Error> {
+        let now = jiff::Timestamp::from_millisecond(self.likely_now()?.0.try_into().unwrap_or(i64::MAX));
+        now.map_err(|error| Error::new(ErrorKind::Refused, error.to_string()))
+    }
+
     /// By the authority's time and its missions' names.
     pub fn read_roster(
         &mut self,
@@ -32,8 +38,7 @@ impl Client {
         mapping: Mapping,
         has_same_people: bool,
     ) -> Result<Result<Roster, Problems>, Error> {
-        let now = jiff::Timestamp::from_millisecond(self.now()?.0.try_into().unwrap_or(i64::MAX));
-        let now = now.map_err(|error| Error::new(ErrorKind::Refused, error.to_string()))?;
+        let now = self.timestamp()?;
         let missions = LazyCell::new(|| self.mission_keys());
         let is_mission = |name: &str| missions.as_ref().is_ok_and(|all| all.contains(&*name_key(name)));
         let roster =

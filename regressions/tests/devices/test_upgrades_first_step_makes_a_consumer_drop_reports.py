@@ -16,7 +16,7 @@ from harness.command import ROOT, need, released, wait_for
 from harness.servers import TOKEN, Gateway
 
 
-@pytest.mark.open_bug("http-510")
+@pytest.mark.bug("http-510")
 def test_a_prepared_consumer_loses_no_report(deploy, control):
     net = deploy() if control else deploy(released("0.5.0"))
     net.pair("ana", "desk")

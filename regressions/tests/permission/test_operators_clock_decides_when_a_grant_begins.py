@@ -26,7 +26,7 @@ def shift(net, start):
     return net.sheet("shift.csv", "from,to,valid_from,valid_for", f"hq,ana,{utc(time.time() + start)},8h")
 
 
-@pytest.mark.open_bug("permit-500")
+@pytest.mark.bug("permit-500")
 def test_no_mail_passes_before_a_grants_start(net, control):
     net.add("hq", "ana")
     Machines(net, "operator").shift_clocks(0 if control else 9 * HOURS)
@@ -36,7 +36,7 @@ def test_no_mail_passes_before_a_grants_start(net, control):
     assert not net.recv("ana").texts, f"the grant begins in 8 hours, and mail passes now: {done}"
 
 
-@pytest.mark.open_bug("permit-500")
+@pytest.mark.bug("permit-500")
 def test_a_row_that_has_begun_is_taken(net, control):
     net.add("hq", "ana")
     Machines(net, "operator").shift_clocks(0 if control else -5 * HOURS)

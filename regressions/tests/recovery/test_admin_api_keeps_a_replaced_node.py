@@ -15,7 +15,7 @@ from harness.deployment import ZONES
 from harness.servers import Server
 
 
-@pytest.mark.open_bug("restore-520")
+@pytest.mark.bug("restore-520")
 def test_the_admin_api_revokes_while_two_nodes_are_up(net, control):
     net.pair("hq", "ana")
     api = Server(net, None, "--timeout", "15s")

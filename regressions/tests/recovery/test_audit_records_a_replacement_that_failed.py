@@ -12,7 +12,7 @@ import pytest
 from harness.command import need
 
 
-@pytest.mark.open_bug("truth-521")
+@pytest.mark.bug("truth-521")
 def test_the_audit_has_only_replacements_that_were_done(net, control):
     if control:
         net.replace_node("west")

@@ -14,7 +14,7 @@ from harness.command import need, wait_for
 
 
 @pytest.mark.heavy
-@pytest.mark.open_bug("truth-522")
+@pytest.mark.bug("truth-522")
 def test_a_drain_ends_once_no_copy_is_needed(deploy, control):
     net = deploy(partitions=16, per_zone=2)
     net.pair("hq", "ana")

@@ -145,7 +145,14 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
             )
         }
         Command::Replace { zone, address, key } => {
-            members(NodeRequest::Replace { zone, address, key }, true, context)?;
+            let request = |only_checks| NodeRequest::Replace {
+                zone: zone.clone(),
+                address: address.clone(),
+                key,
+                only_checks,
+            };
+            context.admin()?.ask::<Vec<Member>>(Request::Node(request(true)))?;
+            members(request(false), true, context)?;
             out.note("Your admin.toml is up to date. Other operators run `postern authority list --save`.");
             Ok(())
         }

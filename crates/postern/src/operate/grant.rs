@@ -143,11 +143,11 @@ impl Import {
         context: &Context,
     ) -> Result<AddGrants> {
         let mapping = self.meaning.read()?;
-        let read = |bytes: &[u8]| {
-            intend(admin, bytes, &mapping);
-            sheet::read_grants(bytes, &mapping, jiff::Timestamp::now())
-        };
-        let sheet::Grants { rows, ended, open_end } = self.code_page.read_sheet(&self.file, read)?;
+        let bytes = self.code_page.read_text(&self.file)?;
+        intend(admin, &bytes, &mapping);
+        let read = sheet::read_grants(&bytes, &mapping, admin.timestamp()?);
+        let sheet::Grants { rows, ended, open_end } =
+            read.map_err(|problems| crate::files::bad_sheet(&self.file, problems))?;
         if ended > 0 {
             context.out.hint(format!("Not in force, says the file: {}.", count(ended, "edge")));
         }

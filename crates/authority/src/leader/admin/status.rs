@@ -97,8 +97,10 @@ fn describe(call: &Call, findings: &Findings, connected: &BTreeSet<RelayId>, id:
     let silent_ms = reported.map(|(_, age)| age.as_millis() as u64);
     let nothing = Default::default();
     let report = reported.map_or(&nothing, |(report, _)| report);
-    let is_empty = share.partitions + share.former == 0 && reported.is_some() && report.bundles == 0;
     let condition = findings.condition(id);
+    // What a dead relay last reported is needed no more once others have taken over.
+    let holds_nothing = condition == Condition::Silent || reported.is_some() && report.bundles == 0;
+    let is_empty = share.partitions + share.former == 0 && holds_nothing;
     RelayInfo {
         name: relay.name.clone(),
         id,

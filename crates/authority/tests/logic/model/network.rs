@@ -378,7 +378,10 @@ impl Network {
     /// The new node gets the others' snapshot, and then leads.
     fn replace_node(&mut self, operator: PublicKey) -> Result<(), Error> {
         let key = self.rig.new_key();
-        self.ask_node(operator, NodeRequest::Replace { zone: "west".into(), address: "new:1".into(), key })?;
+        self.ask_node(
+            operator,
+            NodeRequest::Replace { zone: "west".into(), address: "new:1".into(), key, only_checks: false },
+        )?;
         self.rig.take_over(Some(&self.rig.backup()));
         Ok(())
     }

@@ -209,9 +209,10 @@ fn read_subject<'a>(
 
 pub(super) fn pass_to_node(call: &mut Call, request: NodeRequest) -> Outcome {
     match &request {
-        NodeRequest::List => {}
-        NodeRequest::Replace { zone, address, .. } => {
-            let audit = call.audit("authority replace", format!("{zone:.128} at {address:.260}"));
+        NodeRequest::List | NodeRequest::Replace { only_checks: true, .. } => {}
+        // Ahead of the deed, so that no replacement goes unrecorded.
+        NodeRequest::Replace { zone, address, key, .. } => {
+            let audit = call.audit("authority replace", format!("{zone:.128} at {address:.260}, key {key}"));
             return call.log(vec![audit], |call| call.confirm(|_| Ok(Step::ToNode(request))));
         }
         // It changes nothing, and must work while relays are down.
