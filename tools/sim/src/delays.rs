@@ -129,8 +129,11 @@ mod tests {
     fn packed(positions: &[u64]) -> Bytes {
         let mut packer = Packer::default();
         for &seq in positions {
-            let header =
-                Header { suite: 1, place: Place { first: 1, run: 7, seq, parent: 0 }, ..Header::default() };
+            let header = Header {
+                body_bytes: 1,
+                place: Place { first: 1, run: 7, seq, parent: 0 },
+                ..Header::default()
+            };
             let envelope = Envelope::new(header, &[0; _], &[0; _], |_| [0; _]).bytes().clone();
             assert!(packer.pack(&pb::Parcel { envelope, ..Default::default() }));
         }
