@@ -1,9 +1,13 @@
 # file-512: a standby never tells that a file will not come
 
-Open. An independent tester of the clients found it.
+An independent tester of the clients found it.
 
 **How it showed.** The consumer had confirmed a report. Its photo was cancelled, and the primary died before the `file_skipped` was read. The standby gave no event for the photo, and did not list it.
 
 **Cause.** `Inbox::end_file` waits for the confirmation only if the file is delivered. It signs for any other end at once, which frees the slip.
+
+**Fix.** A gateway, or a device with failover, signs for no end before the file is removed, but for its own declining. The pieces that it had are erased at once.
+
+**Cost.** A sender that waits for that receipt hears of the end that much later.
 
 **Test.** `test_the_standby_gives_an_unconfirmed_end_of_a_file`.

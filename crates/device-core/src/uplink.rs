@@ -261,6 +261,11 @@ impl Uplink {
         self.pings.front().map(|ping| self.heard_at.max(ping.sent_at))
     }
 
+    /// Whether a ping that was sent by then has no answer yet.
+    pub(crate) fn awaits_pong_from(&self, at: BootTime) -> bool {
+        self.pings.front().is_some_and(|ping| ping.sent_at <= at)
+    }
+
     /// Whether all that was sent is known to have arrived.
     pub(crate) fn is_settled(&self) -> bool {
         self.in_flight() == 0 && self.pings.is_empty()

@@ -8,6 +8,8 @@ use crate::pb;
 pub const DEVICE_VERSION: u32 = 6;
 /// The first that heeds [`Header::is_called_late`](crate::Header::is_called_late).
 pub const CALLED_LATE_VERSION: u32 = 6;
+/// The first that gives up a file which relays refuse for good.
+pub const OVER_LIMIT_VERSION: u32 = 6;
 /// The first that takes files.
 pub const FILES_VERSION: u32 = 5;
 /// The first that passes a lost bundle on its sender's word.

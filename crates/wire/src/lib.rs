@@ -46,7 +46,8 @@ pub use entropy::Entropy;
 pub use envelope::{Envelope, OPENING_BYTES, Proof, TAG_BYTES, WRAPPED_KEY_BYTES};
 pub use error::WireError;
 pub use floor::{
-    CALLED_LATE_VERSION, DEVICE_VERSION, FILES_VERSION, LOSSES_VERSION, Release, UNSTATED_DEVICE_VERSION,
+    CALLED_LATE_VERSION, DEVICE_VERSION, FILES_VERSION, LOSSES_VERSION, OVER_LIMIT_VERSION, Release,
+    UNSTATED_DEVICE_VERSION,
 };
 pub use header::{
     AttachedFile, CLOSE_SPAN, ENVELOPE_VERSION, Header, Lane, STRETCH_BUNDLES, SUITE, chunk_count,

@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.command import MIB, wait_for
+from harness.command import MIB, released, wait_for
 from harness.disks import small_relays
 from harness.files import attach, make_file
 from harness.servers import Gateway, Server
@@ -68,3 +68,23 @@ def test_a_file_that_just_fits_waits_for_an_earlier_ones_room(deploy, control):
 
     wait_for(has_ended, 120)
     assert ends == ["delivered"]
+
+
+@pytest.mark.bug("file-571")
+def test_the_gateway_declines_it_for_a_sender_on_the_last_release(deploy):
+    net, old = small_relays(deploy), released("0.5.0")
+    net.add("desk")
+    net.dev("ana", "join", net.invite("ana"), program=old)
+    net.grant("ana", "desk")
+    desk, film = Gateway(net, "desk"), make_file(net, "film.mp4", 36 * MIB)
+    sent = net.dev("ana", "send", "--to", "desk", "--attach", film, "--timeout", "1s", "film", must=False, program=old)
+    told, ends = [sent.text], []
+
+    def has_ended():
+        ends.extend(event["state"] for event in desk.consume(1) if event.get("name") == "film.mp4")
+        told.append(net.dev("ana", "outbox", "--sync", "--timeout", "10s", must=False, program=old).text)
+        told.append(net.dev("ana", "files", program=old).text)
+        return "declined" in "".join(told)
+
+    assert wait_for(has_ended, 60), told[-2:]
+    assert ends == ["over_limit"]

@@ -26,7 +26,7 @@ from harness.servers import Gateway
 FILM_MIBS = range(14, 22)
 
 
-@pytest.mark.open_bug("file-511")
+@pytest.mark.bug("file-511")
 def test_films_that_fit_one_by_one_all_come(deploy, control):
     net = small_relays(deploy)
     net.pair("ana", "desk")

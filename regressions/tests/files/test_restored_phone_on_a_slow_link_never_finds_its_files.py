@@ -17,7 +17,7 @@ from harness.library import HOUR, load, seconds, sender_and_phones
 from harness.links import Paths
 
 
-@pytest.mark.open_bug("file-515")
+@pytest.mark.bug("file-515")
 def test_a_restored_phone_finds_its_files_on_a_slow_link(net, control):
     hq = sender_and_phones(net, ["ana"])
     net.recv("ana")

@@ -21,7 +21,7 @@ from harness.network import side_by_side
 from harness.servers import Gateway
 
 
-@pytest.mark.open_bug("file-510")
+@pytest.mark.bug("file-510")
 def test_an_accepted_photo_comes_while_others_are_awaited(net, control):
     phones = [f"phone-{n}" for n in range(10 if control else 11)]
     net.join(net.import_devices(*(f"{name},team-{name}" for name in ["desk", "ana", *phones])))

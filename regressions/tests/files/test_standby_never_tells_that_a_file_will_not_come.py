@@ -24,7 +24,7 @@ def has_event(gateway, kind, patience):
     return wait_for(lambda: any(it["event"] == kind for it in gateway.consume(1)), patience)
 
 
-@pytest.mark.open_bug("file-512")
+@pytest.mark.bug("file-512")
 def test_the_standby_gives_an_unconfirmed_end_of_a_file(net, control):
     desk_with_standby(net, "ana")
     desk, ana = Gateway(net, "desk"), load(net, "ana")

@@ -1,7 +1,9 @@
 //! Every file comes to an end at its sender, whatever a relay has dropped or refused on the way.
 
+use std::collections::BTreeSet;
+
 use postern_device::{Cancelled, Draft, Event, Expiry, FileState, Mode, Reason, Recipients, Sent};
-use postern_wire::limits::{FILE_RECIPIENTS_MAX, PIECE_BYTES};
+use postern_wire::limits::{FILE_RECIPIENTS_MAX, FILES_MAX, PIECE_BYTES};
 use postern_wire::{GrantId, Lane, Receipt, pb};
 
 use crate::custodians_word::{answer, answer_of, cancel, questions, vouched};
@@ -336,4 +338,45 @@ fn joiners_beyond_the_limit_get_an_order_without_its_files() {
     let files = alice.device.file_deliveries(sent.id).unwrap();
     let count = |state| files.iter().filter(|it| it.state == state).count();
     assert_eq!([FileState::Accepted, FileState::OverLimit].map(count), [FILE_RECIPIENTS_MAX, 1]);
+}
+
+/// Plays a relay that has no piece of any file. Returns the files that it has been asked for.
+fn answer_fetches(bob: &mut Phone, mut frames: Vec<Up>) -> BTreeSet<Vec<u8>> {
+    let mut asked = BTreeSet::new();
+    while !frames.is_empty() {
+        for frame in frames {
+            if let Up::Fetch(pb::Fetch { request, files, .. }) = frame {
+                asked.extend(files.iter().map(|it| it.file.to_vec()));
+                bob.hear(Down::Fetched(pb::Fetched { request, ..Default::default() }));
+            }
+        }
+        frames = bob.drain();
+    }
+    asked
+}
+
+#[test]
+fn files_that_do_not_come_take_turns_with_those_that_have_no_place() {
+    for budget in [None, Some(1 << 20)] {
+        let (authority, mut alice, mut bob, _) = pair();
+        let bundles = [FILES_MAX, 1].map(|count| {
+            send_files(&mut alice, &["bob"], count, 10);
+            alice.post(&authority).remove(0)
+        });
+        bob.device.set_budget(budget);
+        bob.connect(&authority, Mode::Collect);
+        bob.hear_all(bundles);
+        let mut said = bob.verdict(Reason::Unspecified);
+        for (round, seconds) in [("first", 3), ("later", 70)] {
+            let mut asked = BTreeSet::new();
+            for _ in 0..seconds {
+                asked.extend(answer_fetches(&mut bob, said));
+                let is_early = round == "first" && asked.len() <= FILES_MAX;
+                assert!(!is_early || bob.device.unfinished().is_some(), "a call would be done");
+                bob.wait(millis(1_000));
+                said = bob.drain();
+            }
+            assert_eq!(asked.len(), FILES_MAX + 1, "in the {round} round, on {budget:?}");
+        }
+    }
 }

@@ -80,7 +80,7 @@ impl Accepting<'_> {
                     if self.is_hopeless(key, envelope.header()) {
                         self.custody.mail_mut().abandon_body(&key);
                     }
-                    let reason = self.refusal_of_piece(envelope.header(), reason);
+                    let reason = self.refusal_of_piece(net, envelope.header(), reason);
                     self.turn_away(route, *ticket, envelope.header().grant, reason);
                     continue;
                 }

@@ -9,7 +9,7 @@ use postern_wire::{
 };
 
 use crate::authority::{MISSION, RECIPIENTS, SENDER, card, sign};
-use crate::rig::{Device, NEXT_DAY, Rig, collect, envelope, place, signed, signed_receipt};
+use crate::rig::{Device, NEXT_DAY, Rig, acknowledge, collect, envelope, place, signed, signed_receipt};
 
 const EDGE: u8 = RECIPIENTS[0];
 const MAP: &[u8] = b"map";
@@ -695,4 +695,34 @@ fn of_two_gateways_files_that_leave_each_other_no_room_one_is_refused_for_good()
         [pb::Reason::QuotaExceeded, pb::Reason::PayloadTooLarge].map(Some),
         "{next:?} of {fitting}"
     );
+}
+
+#[test]
+#[should_panic(expected = "file-570")]
+fn a_phone_that_is_reminded_of_a_bundle_finds_its_slip_after_a_power_cut() {
+    let rig = &mut with_map();
+    submit(rig, order(), b"orders");
+    rig.run(50);
+    let synced = [0, 1, 2].map(|relay| rig.disk(relay).snapshot());
+    (0..3).for_each(|relay| rig.disk(relay).stall(true));
+    let (phone, slips) =
+        (rig.connect(0, EDGE), Some(pb::Slips { slips: vec![slip()], ..Default::default() }));
+    rig.send(phone, FromDevice::GiveUps(pb::GiveUps { slips, ..Default::default() }));
+    rig.send(phone, acknowledge(EDGE, place(1)));
+    rig.run(50);
+    let restored = rig.connect(0, EDGE);
+    rig.send(restored, collect(1));
+    rig.send(
+        restored,
+        FromDevice::Rewind(pb::Rewind { grant: order().grant.to_bytes(), ..Default::default() }),
+    );
+    rig.run(50);
+    let is_reminded = rig.told(restored).iter().any(|it| matches!(it, ToDevice::Reminders(_)));
+    for (relay, disk) in synced.into_iter().enumerate() {
+        rig.members[relay].disk = disk;
+        rig.restart(relay);
+    }
+    rig.run(300);
+    let slips = slips_at(rig, 0).unwrap();
+    assert!(!is_reminded || slips == [slip()], "file-570");
 }

@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use postern_wire::limits::{CHUNK_PLAIN_BYTES, FETCHED_FILES_MAX, FILES_MAX, PIECE_BYTES};
+use postern_wire::limits::{CHUNK_PLAIN_BYTES, FETCHED_FILES_MAX, PIECE_BYTES};
 use postern_wire::pb::from_device::Kind;
 use postern_wire::{BootTime, BundleId, GrantId, Header, chunk_count, pb};
 
 use super::ReceivedFiles;
 use super::slips::SlipClerk;
+use super::turns::{Turns, has_place};
 use crate::directory::Directory;
 use crate::inbox::download::Progress;
 use crate::inbox::open::Opened;
@@ -54,6 +55,9 @@ pub(crate) struct Fetcher {
     looked_through: u64,
     look_at: Option<BootTime>,
     ask_afresh_at: Option<BootTime>,
+    turns: Turns,
+    /// When a piece or a chunk last came.
+    flowed_at: BootTime,
     /// By lane: the piece whose chunks are coming.
     downloading: BTreeMap<GrantId, Parcel>,
     progress_at: BootTime,
@@ -149,10 +153,22 @@ impl Fetcher {
             return Ok(search_at);
         }
         let (files, now, before) = (&inbox.files, tx.now, self.asked.len());
-        self.asked.retain(|_, number| files.lacks_pieces(*number));
+        let done = self.asked.extract_if(.., |_, number| !files.lacks_pieces(*number));
+        done.for_each(|(_, number)| self.turns.note_done(number));
         let has_new_wishes =
             std::mem::replace(&mut self.wishes, files.wishes.edition) != files.wishes.edition;
-        let afresh = has_new_wishes && self.asked.values().any(|number| files.wishes.is_put_off(*number))
+        let is_turn_over = !uplink.has_budget() && self.turn_ends_at().is_some_and(|at| at <= now);
+        if uplink.has_budget() {
+            self.turns = Turns::default();
+        } else if is_turn_over {
+            let wanted = files.wanted_after(0).map(|number| (number, &files.stored.coming[&number]));
+            let fitting = wanted.filter(|(_, file)| file.shown.state != FileState::NoRoom);
+            self.turns.begin_next(now, fitting.map(|(number, file)| (number, file.lane)));
+        } else if has_new_wishes {
+            self.turns.end_rests();
+        }
+        let mut afresh = is_turn_over
+            || has_new_wishes && self.asked.values().any(|number| files.wishes.is_put_off(*number))
             || self.ask_afresh_at.take_if(|at| *at <= now).is_some();
         if afresh {
             self.asked.clear();
@@ -163,12 +179,20 @@ impl Fetcher {
             || self.look_at.take_if(|at| *at <= now || self.asked.len() < before).is_some()
         {
             self.looked_through = 0;
+            self.turns.forget_placeless();
         }
         if self.request == 0 && uplink.has_budget() {
             self.resume_round(tx, inbox, credit.unwrap_or(0))?;
         }
         let may_ask = afresh || !(uplink.has_budget() && self.is_expecting);
-        let wanted = if may_ask { self.pick(tx, inbox, count_max)? } else { Vec::new() };
+        let has_budget = uplink.has_budget();
+        let mut wanted = if may_ask { self.pick(tx, inbox, count_max, has_budget)? } else { Vec::new() };
+        // A budget does not pay for asking twice, so it goes on from the first file that has found no place.
+        if may_ask && wanted.is_empty() && inbox.files.wanted_after(self.looked_through).next().is_some() {
+            (afresh, self.look_at) = (true, Some(now + ROUND_TIME_MAX));
+            self.asked.clear();
+            wanted = self.pick(tx, inbox, count_max, has_budget)?;
+        }
         if afresh || !wanted.is_empty() || self.request == 0 && !self.repeated.is_empty() {
             self.request += 1;
             self.is_expecting |= !wanted.is_empty();
@@ -177,7 +201,18 @@ impl Fetcher {
         if !self.is_expecting && inbox.files.wanted_after(self.looked_through).next().is_none() {
             tx.counters.files_asked_through = 0;
         }
-        Ok(earliest(search_at, earliest(self.look_at, self.ask_afresh_at)))
+        Ok(earliest(earliest(search_at, self.turn_ends_at()), earliest(self.look_at, self.ask_afresh_at)))
+    }
+
+    /// Not before the relay has sent what it has, since to ask afresh drops the chunks that are on their way.
+    fn turn_ends_at(&self) -> Option<BootTime> {
+        let ends_at = self.turns.ends_at().filter(|_| !self.is_expecting)?;
+        let is_downloading = |parcel: &Parcel| {
+            let header = parcel.envelope.header();
+            header.file.is_some_and(|file| self.asked.contains_key(&(header.grant, file.id)))
+        };
+        let is_any_downloading = self.downloading.values().any(is_downloading);
+        Some(if is_any_downloading { ends_at.max(self.flowed_at + ROUND_TIME_MAX) } else { ends_at })
     }
 
     fn resume_round(&mut self, tx: &mut Transaction, Inbox { files, .. }: &Inbox, credit: u64) -> Result<()> {
@@ -214,12 +249,13 @@ impl Fetcher {
         Ok(())
     }
 
-    /// Those that have not been asked for, as far as the disk has room for all of them. No sender takes every place.
+    /// Those that have not been asked for, as far as the disk has room for all of them.
     fn pick(
         &mut self,
         tx: &mut Transaction,
         Inbox { files, .. }: &mut Inbox,
         count_max: usize,
+        has_budget: bool,
     ) -> Result<Vec<pb::WantedFile>> {
         // Or files that their sender does not finish would use up every budget.
         if self.request == 0 && files.wanted_after(0).nth(count_max).is_some() {
@@ -229,7 +265,7 @@ impl Fetcher {
         let (mut promised, mut wanted) = (None, Vec::new());
         while wanted.len() < count_max {
             let Some(number) = files.wanted_after(self.looked_through).next() else { break };
-            self.looked_through = number;
+            let before = std::mem::replace(&mut self.looked_through, number);
             let spare = SPARE_BYTES + files.unhandled_bytes(tx)?;
             let file @ &ReceivedFile { lane, mission, shown: IncomingFile { id, .. }, .. } =
                 &files.stored.coming[&number];
@@ -242,7 +278,15 @@ impl Fetcher {
             let fits = fits_beside(*promised)?;
             let is_deferred = !fits && *promised > 0 && fits_beside(0)?;
             let on_lane = self.asked.range((lane, BundleId([0; _]))..=(lane, BundleId([u8::MAX; _])));
-            if fits && self.asked.len() < FETCHED_FILES_MAX && on_lane.count() < FILES_MAX {
+            let is_placeless = self.turns.is_resting(number) || !has_place(self.asked.len(), on_lane.count());
+            if fits && is_placeless && has_budget {
+                self.looked_through = before;
+                break;
+            } else if fits && is_placeless {
+                self.turns.note_placeless(number);
+                self.look_at = Some(tx.now + LOOK_AGAIN);
+            } else if fits {
+                self.turns.note_asked(number);
                 *promised += rest;
                 self.reserved.insert(number);
                 self.asked.insert((lane, id), number);
@@ -290,6 +334,7 @@ impl Fetcher {
     pub(crate) fn wants_pieces(&self, Inbox { files, .. }: &Inbox) -> bool {
         let looked_through = if self.wishes == files.wishes.edition { self.looked_through } else { 0 };
         self.is_expecting
+            || self.turns.has_unasked()
             || files.wanted_after(looked_through).next().is_some()
             || self.slips.wants_slips(files)
     }
@@ -310,6 +355,7 @@ impl Fetcher {
     ) -> Result<bool> {
         let header = *parcel.envelope.header();
         self.downloading.remove(&header.grant);
+        self.flowed_at = tx.now;
         let Some(number) = self.awaited(inbox, &header) else { return Ok(true) };
         let Some(sender) = directory.sender_key(header.grant.other_lane()) else { return Ok(false) };
         if parcel.envelope.wrapped_key().is_some() && !self.reserved.contains(&number) && {
@@ -361,6 +407,7 @@ impl Fetcher {
         else {
             return Ok(true);
         };
+        self.flowed_at = tx.now;
         match inbox.downloads.take_chunk(tx, header, download.index, &download.data)? {
             Progress::Broken => Ok(false),
             Progress::Complete(body) => {
@@ -405,6 +452,8 @@ impl Fetcher {
                 inbox.end_file(tx, number, news.fault().into())?;
             } else if news.is_withheld {
                 inbox.end_file(tx, number, FileState::Withheld)?;
+            } else if news.is_over_limit {
+                inbox.end_file(tx, number, FileState::OverLimit)?;
             } else if news.not_member {
                 inbox.end_file(tx, number, FileState::NotMember)?;
             } else if news.signed_through >= next.into() {

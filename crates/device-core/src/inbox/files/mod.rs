@@ -4,8 +4,10 @@
 mod fetch;
 mod pieces;
 mod slips;
+mod turns;
 mod wishes;
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
@@ -171,8 +173,7 @@ impl ReceivedFiles {
             slip_in_parts: (!tx.signs_late()).then_some((run, seq)),
         };
         if tx.signs_late() {
-            tx.records.put(&records::unsigned_files().number(number), &(number, (grant, HAS_SLIP)))?;
-            self.stored.unsigned.insert(number, (grant, HAS_SLIP));
+            self.note_unsigned(tx, number, grant)?;
         }
         self.owe_slip(tx, number, UnkeptSlip { grant, run, seq, was_refused: false, is_amendment: false })?;
         file.save(tx)?;
@@ -195,6 +196,11 @@ impl ReceivedFiles {
     fn wanted_after(&self, number: u64) -> impl Iterator<Item = u64> {
         let later = self.stored.coming.range(number + 1..).map(|(number, _)| *number);
         later.filter(|number| !self.wishes.is_put_off(*number))
+    }
+
+    fn note_unsigned(&mut self, tx: &mut Transaction, number: u64, grant: GrantId) -> Result<()> {
+        let Entry::Vacant(entry) = self.stored.unsigned.entry(number) else { return Ok(()) };
+        tx.records.put(&records::unsigned_files().number(number), &(number, *entry.insert((grant, HAS_SLIP))))
     }
 
     /// For a delivered file: whether its sender has yet to be told, so that relays may still have it.
@@ -239,12 +245,15 @@ impl ReceivedFiles {
     }
 
     /// A receipt for all of it frees whatever relays have of the file, or get later, and tells its sender.
-    fn sign_off(
-        &mut self,
-        tx: &mut Transaction,
-        file: &ReceivedFile,
-        skip: Option<SkipReason>,
-    ) -> Result<()> {
+    fn sign_off(&mut self, tx: &mut Transaction, file: &ReceivedFile) -> Result<()> {
+        let skip = match file.shown.state {
+            FileState::Delivered => None,
+            FileState::Declined | FileState::OverLimit => Some(SkipReason::Declined),
+            FileState::Expired => Some(SkipReason::Expired),
+            FileState::NotMember => Some(SkipReason::NotMember),
+            FileState::Damaged => Some(SkipReason::Unopenable),
+            _ => Some(SkipReason::Unknown),
+        };
         let number = file.shown.number;
         self.keep_receipt(tx, number, &file.whole(), skip)?;
         self.forget_slip(tx, number)?;
@@ -272,7 +281,7 @@ impl ReceivedFiles {
             Vec::from_iter(self.stored.unconfirmed.extract_if(.., |_, it| it.item <= through))
         {
             tx.records.delete(&records::unconfirmed_files().number(number))?;
-            self.sign_off(tx, &file, None)?;
+            self.sign_off(tx, &file)?;
         }
         Ok(())
     }
@@ -339,17 +348,15 @@ impl Inbox {
         if let (Some(bytes), FileState::Delivered) = (&mut self.files.stored.delivered_bytes, state) {
             *bytes += file.shown.info.bytes;
         }
-        let skip = match state {
-            FileState::Delivered if tx.signs_late() => return Ok(()),
-            FileState::Delivered => return self.files.sign_off(tx, &file, None),
-            FileState::Declined => SkipReason::Declined,
-            FileState::Expired => SkipReason::Expired,
-            FileState::NotMember => SkipReason::NotMember,
-            FileState::Damaged => SkipReason::Unopenable,
-            _ => SkipReason::Unknown,
-        };
-        pieces::erase(tx, number)?;
-        self.files.sign_off(tx, &file, Some(skip))
+        if state != FileState::Delivered {
+            pieces::erase(tx, number)?;
+        }
+        // A receipt frees the slip, from which a standby would learn of an end that nobody has dealt with.
+        if tx.signs_late() && state != FileState::Declined {
+            self.files.note_unsigned(tx, number, file.lane.other_lane())
+        } else {
+            self.files.sign_off(tx, &file)
+        }
     }
 
     /// For when no more of it will come. One that has come whole is checked all the same.
@@ -383,12 +390,14 @@ impl Inbox {
         self.end_file(tx, number, FileState::Declined)?;
         let Some(file) = tx.records.find(&records::received_files().number(number))? else { return Ok(()) };
         self.files.note_handled(tx)?;
-        if file.shown.state == FileState::Delivered && self.files.is_unsigned(tx, number) {
+        if self.files.stored.unsigned.contains_key(&number)
+            || file.shown.state == FileState::Delivered && tx.signs_late()
+        {
             if file.item > self.confirmed(tx)? {
                 tx.records.put(&records::unconfirmed_files().number(number), &file)?;
                 self.files.stored.unconfirmed.insert(number, file.clone());
             } else {
-                self.files.sign_off(tx, &file, None)?;
+                self.files.sign_off(tx, &file)?;
             }
         }
         tx.records.delete(&records::ended_files().number(file.end))?;

@@ -157,11 +157,35 @@ pub(crate) struct SlipClerk {
 struct Retry {
     at: Option<BootTime>,
     count: u32,
+    /// When the pause was over, and a ping went behind the request and its answer.
+    pinged_at: Option<BootTime>,
+    was_extended: bool,
 }
 
 impl Retry {
-    fn is_due(&mut self, now: BootTime) -> bool {
-        self.at.take_if(|at| *at <= now).inspect(|_| self.count += 1).is_some()
+    /// On a slow link, the request or its answer may still be on its way when the pause is over.
+    fn is_due(&mut self, now: BootTime, uplink: &mut Uplink) -> bool {
+        if self.at.is_none_or(|at| at > now) {
+            return false;
+        }
+        let Some(pinged_at) = self.pinged_at else {
+            uplink.ping();
+            self.pinged_at = Some(now);
+            return false;
+        };
+        if uplink.awaits_pong_from(pinged_at) {
+            return false;
+        } else if now - pinged_at > PATIENCE && !self.was_extended {
+            // The request may only just have arrived.
+            *self = Self { at: Some(now + PATIENCE), pinged_at: None, was_extended: true, count: self.count };
+            return false;
+        }
+        *self = Self { count: self.count + 1, ..Self::default() };
+        true
+    }
+
+    fn wake_at(&self) -> Option<BootTime> {
+        self.at.filter(|_| self.pinged_at.is_none())
     }
 
     fn pause(&self, tx: &mut Transaction) -> Duration {
@@ -182,7 +206,7 @@ impl SlipClerk {
         if unkept.is_empty() || self.is_in_vain {
             (self.left, self.leave_again) = Default::default();
             return Ok(None);
-        } else if self.leave_again.is_due(tx.now) {
+        } else if self.leave_again.is_due(tx.now, uplink) {
             self.left.clear();
         }
         let mut due = Vec::new();
@@ -213,7 +237,7 @@ impl SlipClerk {
             let again_at = tx.now + self.leave_again.pause(tx) + uplink.link_handshake();
             self.leave_again.at.get_or_insert(again_at);
         }
-        Ok(self.leave_again.at)
+        Ok(self.leave_again.wake_at())
     }
 
     pub(crate) fn demand(&self, Inbox { files, .. }: &Inbox) -> Demand {
@@ -251,7 +275,7 @@ impl SlipClerk {
         uplink: &mut Uplink,
         count: usize,
     ) -> Option<BootTime> {
-        if self.search_again.is_due(tx.now) {
+        if self.search_again.is_due(tx.now, uplink) {
             self.search = None;
         }
         if let Some(after) = files.stored.slip_search.clone()
@@ -264,7 +288,7 @@ impl SlipClerk {
             let pause = if self.search_again.count == 0 { PATIENCE } else { self.search_again.pause(tx) };
             self.search_again.at = Some(tx.now + pause + uplink.link_handshake());
         }
-        self.search_again.at
+        self.search_again.wake_at()
     }
 
     fn send(&mut self, uplink: &mut Uplink, slips: pb::Slips) -> u32 {

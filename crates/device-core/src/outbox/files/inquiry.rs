@@ -316,6 +316,10 @@ fn judge(
     match receipt.skips.first().map(|skip| skip.reason) {
         None if seq == pieces => end(s, id, FileState::Delivered),
         None => change(s, id, |it| it.received = it.received.max(seq)),
+        // That is its recipient's answer to the fence.
+        Some(SkipReason::Declined) if course == Course::Stopping(FileState::OverLimit) => {
+            end(s, id, FileState::OverLimit)
+        }
         Some(SkipReason::Declined) => end(s, id, FileState::Declined),
         Some(SkipReason::Unopenable) => end(s, id, FileState::Damaged),
         // Its signer may have had the file and forgotten, so only the custodians can say that it did not.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use postern_wire::limits::{CHUNK_BYTES, ENVELOPES_A_FRAME_MAX};
 use postern_wire::pb::from_device::Kind;
 use postern_wire::pb::{self, Reason};
-use postern_wire::{AttachedFile, BootTime, BundleId, Header, Place, chunk_count};
+use postern_wire::{AttachedFile, BootTime, BundleId, GrantId, Header, Place, chunk_count};
 
 use super::course::stop;
 use super::{SentFiles, change};
@@ -49,6 +49,11 @@ pub(crate) struct Uploader {
     has_budget: bool,
     /// Whether the relay has shown a fresh lease lately.
     is_final: bool,
+    /// The edges that have been over their share. Their long files go one by one, or two would each get half of the
+    /// room, and a recipient that signs only for whole files would free neither.
+    full_edges: BTreeSet<GrantId>,
+    /// The copies that wait for an earlier one so.
+    in_line: BTreeSet<FileCopyId>,
 }
 
 /// One copy's progress on this link.
@@ -103,6 +108,7 @@ impl Uploader {
     /// Returns when a refused copy is to be tried again.
     pub(crate) fn pump(&mut self, s: &mut Sender, uplink: &mut Uplink) -> Result<Option<BootTime>> {
         self.follow_copies(s)?;
+        self.line_up(s.files);
         let is_idle = uplink.scheduler.is_idle();
         while uplink.has_room_for_files()
             && let Some(mut load) = self.load.take().map_or_else(
@@ -155,6 +161,29 @@ impl Uploader {
         Ok(())
     }
 
+    fn line_up(&mut self, files: &SentFiles) {
+        self.in_line.clear();
+        // By edge: the missions of the earlier copies, each with whether a refusal may concern that mission alone.
+        let mut ahead = BTreeMap::<_, BTreeSet<_>>::new();
+        for (copy, passage) in files.under_way().take_while(|_| !self.full_edges.is_empty()) {
+            let is_long = copy.is_uploading() && copy.pieces > 1 && copy.stored() < copy.pieces;
+            if !is_long || !self.full_edges.contains(&passage.grant) {
+                continue;
+            }
+            let ahead = ahead.entry(passage.grant).or_default();
+            if ahead.iter().any(|&(mission, is_barred): &(_, bool)| mission == passage.mission || !is_barred)
+            {
+                self.in_line.insert(copy.id);
+            } else {
+                let refusal = self.cursors.get(&copy.id).and_then(|it| it.refusal);
+                ahead.insert((
+                    passage.mission,
+                    refusal.is_some_and(|it| closes_edge(it) && it != Reason::QuotaExceeded),
+                ));
+            }
+        }
+    }
+
     /// The earliest piece of the oldest file that can go on. Those who are behind thus catch up with the others.
     fn next_load(&mut self, s: &mut Sender, share: u64, is_idle: bool) -> Result<Option<Load>> {
         let unanswered_bytes: u64 = self.tickets.values().filter_map(|it| it.bytes).sum();
@@ -166,7 +195,7 @@ impl Uploader {
                 (self.cursors.get(&copy.id)?, copy.pieces.min(copy.done(self.is_final) + PIECES_AHEAD_MAX));
             (copy.is_uploading() && cursor.next <= last && cursor.retry_at <= s.tx.now)
                 .then_some((copy.id, cursor))
-                .filter(|_| is_idle || !self.is_known_closed(copy.id))
+                .filter(|_| !self.in_line.contains(&copy.id) && (is_idle || !self.is_known_closed(copy.id)))
         };
         // Those that relays have refused go last, and take turns.
         let rank = |id: FileCopyId| if self.has_budget { self.rota.rank(id) } else { 0 };
@@ -276,6 +305,9 @@ impl Uploader {
                 Some(it) => {
                     (cursor.next, cursor.is_refused_everywhere) = (seq, it.is_everywhere);
                     cursor.pause(s, it.reason());
+                    let passage = s.files.open.get(&copy).and_then(|it| it.passage);
+                    self.full_edges
+                        .extend(passage.filter(|_| it.reason() == Reason::QuotaExceeded).map(|it| it.grant));
                     s.files.left_behind.extend((it.reason() == Reason::NotMember).then_some(copy));
                 }
             }
@@ -319,7 +351,11 @@ impl Uploader {
 
     /// Forgets what is unanswered, so that the relay is asked about it.
     pub(crate) fn start_over(&mut self) {
-        *self = Self { ticket_count: self.ticket_count, ..Self::default() };
+        *self = Self {
+            ticket_count: self.ticket_count,
+            full_edges: std::mem::take(&mut self.full_edges),
+            ..Self::default()
+        };
     }
 
     pub(crate) fn awaits_answer(&self) -> bool {
@@ -331,6 +367,7 @@ impl Uploader {
             let is_due = |it: &Cursor| it.retry_at <= now && it.next <= copy.pieces;
             copy.is_uploading()
                 && !self.is_known_closed(copy.id)
+                && !self.in_line.contains(&copy.id)
                 && self.cursors.get(&copy.id).is_none_or(is_due)
         };
         Demand {
@@ -354,7 +391,7 @@ impl Uploader {
             Some(reason) => closes_edge(reason),
             None => self.is_known_closed(copy.id) && !self.awaits_answer(),
         };
-        files.open.values().filter(|it| it.is_uploading()).all(is_closed)
+        files.open.values().filter(|it| it.is_uploading() && !self.in_line.contains(&it.id)).all(is_closed)
     }
 }
 
