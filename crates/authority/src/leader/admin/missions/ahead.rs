@@ -31,6 +31,11 @@ pub(super) fn is_in_other_hands(call: &Call, device: DeviceIndex) -> bool {
         || (!lanes.is_clear(Lane::Regrouping, log) && tending.is_changing(call.state(), device))
 }
 
+fn lines(state: &State, change: &ChangeMembers) -> impl Iterator<Item = DeviceIndex> {
+    let named = change.names.iter().filter_map(|name| check::device(state, name).ok());
+    named.map(|it| state.directory.devices()[it].line)
+}
+
 fn would_lose(state: &State, change: &ChangeMembers, line: DeviceIndex) -> bool {
     let part = |mission: &Option<String>| {
         let mission = mission.as_ref().and_then(|it| state.directory.missions().by_name(it));
@@ -46,9 +51,8 @@ impl Ahead {
 
     pub(super) fn await_turn(self, call: &mut Call, change: ChangeMembers) -> Outcome {
         call.leave_lane();
-        let named = change.names.iter().filter_map(|name| check::device(call.state(), name).ok());
-        let lines = named.map(|it| call.state().directory.devices()[it].line);
-        let untouched = BTreeSet::from_iter(lines.filter(|it| !self.taken.contains_key(it)));
+        let untouched =
+            BTreeSet::from_iter(lines(call.state(), &change).filter(|it| !self.taken.contains_key(it)));
         let mut work = Some((self, change));
         repeat(move |call| {
             let has_turn = |(_, change): &mut (Self, ChangeMembers)| match untouched
@@ -70,8 +74,9 @@ impl Ahead {
         regroupings: Vec<Regrouping>,
         (mut summary, forecast): (MembersChanged, Forecast),
     ) -> Outcome {
-        let lines = regroupings.iter().map(|it| call.state().directory.devices()[it.device].line);
-        let losers = Vec::from_iter(lines.filter(|it| would_lose(call.state(), &change, *it)));
+        // By the names, so that each has one round at most, and no request can hold the job up for good.
+        let losers =
+            Vec::from_iter(lines(call.state(), &change).filter(|it| would_lose(call.state(), &change, *it)));
         summary.recast = regroupings.iter().map(|it| it.count(MemberChangeKind::StopsLeading)).sum();
         Parts::of_losses(call, regroupings, action, &change.reason).log(call, move |call, revocation| {
             call.leave_lane();
