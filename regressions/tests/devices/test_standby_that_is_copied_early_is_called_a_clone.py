@@ -4,7 +4,7 @@ up. `status` calls the server cloned, and advises suspending it, which would sto
 Promise: `status` is true, and takeovers raise no alarm.
 
 Cause: both standbys say that theirs is the first takeover (crates/device-core/src/inbox/lapses.rs).
-Control: the copy is made once the first standby has caught up, as docs/dispatch.md asks.
+Control: the copy is made once the first standby has caught up.
 """
 
 import pytest
@@ -12,7 +12,7 @@ import pytest
 from harness.command import need, wait_for
 
 
-@pytest.mark.open_bug("truth-206")
+@pytest.mark.bug("truth-206")
 def test_a_standby_that_is_copied_early_is_no_clone(net, control):
     def collect(server, report):
         net.send("ana", "hq", report)

@@ -140,6 +140,7 @@ impl Collector {
             uplink.send(Kind::Collect(pb::Collect {
                 partials: inbox.downloads.partials(tx)?,
                 pack: true,
+                copy: super::lapses::name_of_copy(tx)?,
                 kept_runs: kept.iter().map(|(grant, tip)| pb::Collect::run_name(*grant, tip.run)).collect(),
                 kept_through: kept.iter().map(|(_, tip)| tip.seq).collect(),
                 frugal_from: if uplink.has_budget() {

@@ -14,14 +14,14 @@ use crate::transaction::Transaction;
 /// Relays then forget a lapse, so that telling it again raises no alarm.
 const TOLD_FOR: Duration = Duration::from_secs(24 * 3600);
 
-/// For reminders that were ahead of the device. Returns what to tell the relay.
-pub(crate) fn note_lapse(tx: &mut Transaction) -> Result<Option<pb::Forgot>> {
+/// For reminders that were ahead of the device, whose last receipt had that serial. Returns what to tell the relay.
+pub(crate) fn note_lapse(tx: &mut Transaction, serial_before: u64) -> Result<Option<pb::Forgot>> {
     let (last, now) = (tx.records.find(&records::last_lapse())?, tx.clock.counted(tx.now));
     let reminded = tx.clock.moment(tx.now);
     let may_be_takeover =
         tx.settings.failover && last.as_ref().is_none_or(|it| !tx.clock.is_from_this_process(&it.reminded));
-    let takeovers = last.as_ref().map_or(0, |it| it.takeovers);
-    if let Some(last) = last.filter(|it| (now - it.told_at).max(it.told_at - now) < TOLD_FOR) {
+    let (takeovers, copy) = last.as_ref().map_or((0, 0), |it| (it.takeovers, it.copy));
+    if let Some(last) = last.filter(|it| is_remembered(tx, it)) {
         let learning = match last.learning {
             // A standby that was stopped to be copied cannot tell itself from that copy, whose number it must not use up.
             _ if may_be_takeover => Some(Learning::Begun),
@@ -39,11 +39,25 @@ pub(crate) fn note_lapse(tx: &mut Transaction) -> Result<Option<pb::Forgot>> {
         }
     }
     let takeovers = takeovers.saturating_add(may_be_takeover.into());
+    let copy = if may_be_takeover { u64::from_le_bytes(tx.entropy.bytes()) } else { copy };
     tx.records.put(
         &records::last_lapse(),
-        &Lapse { told_at: now, reminded, learning: Learning::Begun, takeovers },
+        &Lapse { told_at: now, reminded, learning: Learning::Begun, takeovers, copy },
     )?;
-    Ok(Some(pb::Forgot { takeover: if may_be_takeover { takeovers } else { 0 } }))
+    let told = pb::Forgot { takeover: takeovers, copy, serial_before, serial_after: tx.counters.receipts };
+    Ok(Some(if may_be_takeover { told } else { pb::Forgot::default() }))
+}
+
+/// What a standby calls itself while relays remember its takeover, or 0. That shows it to be running, though it may
+/// tell of no further lapse.
+pub(super) fn name_of_copy(tx: &mut Transaction) -> Result<u64> {
+    let last = if tx.settings.failover { tx.records.find(&records::last_lapse())? } else { None };
+    Ok(last.filter(|it| is_remembered(tx, it)).map_or(0, |it| it.copy))
+}
+
+fn is_remembered(tx: &Transaction, lapse: &Lapse) -> bool {
+    let now = tx.clock.counted(tx.now);
+    (now - lapse.told_at).max(lapse.told_at - now) < TOLD_FOR
 }
 
 /// Such a verdict follows all the reminders that its relay's comparison has turned up. One of *delayed* need not.

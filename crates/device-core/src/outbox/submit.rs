@@ -14,6 +14,7 @@ use postern_wire::{BootTime, BundleId, Envelope, GrantId, Hash, Header, Place, c
 use super::bundles::sent_bundle;
 use super::custody::{accept_next, accept_unconfirmed, envelope_to_submit, recall};
 use super::edges::{Edges, Proof, entry_key, first_number};
+use super::fate::adopt_cancellation;
 use super::rota::Rota;
 use super::{Sender, copies};
 use crate::records::{Caveat, Sending};
@@ -81,6 +82,8 @@ struct Ticket {
 struct Lane {
     /// The positions that are submitted and not yet accepted, and whether each is stored.
     sent: BTreeMap<u64, bool>,
+    /// Those of them whose bundle another copy of this device has cancelled, as the relay says.
+    cancelled: BTreeSet<u64>,
     /// Every position before this one is accepted or in `sent`.
     next: u64,
     /// Every position up to this one is accepted, or stored on a word that is not final.
@@ -122,6 +125,8 @@ struct Head {
     /// How many recipients still need the body.
     queued: u32,
     repeat: bool,
+    /// It is a header that stands in for a bundle which is being taken back.
+    is_cancellation: bool,
     /// The next chunk of a long body, or `None` if only the relay knows it.
     chunk: Option<u32>,
 }
@@ -221,7 +226,7 @@ impl Submitter {
     /// One round. Returns whether anything was sent.
     fn take_turns(&mut self, s: &mut Sender, uplink: &mut Uplink) -> Result<bool> {
         // Lanes at the same bundle go together. Expired headers travel apart, as they have no body.
-        let mut groups: BTreeMap<(u64, bool), Vec<GrantId>> = BTreeMap::new();
+        let mut groups: BTreeMap<(u64, bool, bool), Vec<GrantId>> = BTreeMap::new();
         let mut unproven = BTreeMap::new();
         for (grant, lane) in &mut self.lanes {
             if self.is_vouched_for && std::mem::take(&mut lane.has_skipped) {
@@ -234,7 +239,10 @@ impl Submitter {
             if !self.has_time && lane.would_fix_a_date(s, *grant)? {
                 continue;
             } else if let Some(head) = lane.load_head(s, *grant, &mut unproven)? {
-                groups.entry((head.number, head.envelope.wrapped_key().is_some())).or_default().push(*grant);
+                groups
+                    .entry((head.number, head.envelope.wrapped_key().is_some(), head.is_cancellation))
+                    .or_default()
+                    .push(*grant);
             }
         }
         // A body waits for the edges that await a pong, so that it is sent once.
@@ -367,6 +375,7 @@ impl Submitter {
             body,
             repeat: false,
             is_budgeted: uplink.has_budget(),
+            is_cancellation: group.iter().all(|grant| self.head(*grant).is_cancellation),
         };
         for &grant in group {
             let lane = self.lane(grant);
@@ -404,6 +413,12 @@ impl Submitter {
         answers: &pb::Answers,
     ) -> Result<()> {
         self.follow_runs(s)?;
+        for ticket in answers.cancelled.iter().filter_map(|it| self.tickets.get(it)) {
+            if let Some(lane) = self.lanes.get_mut(&ticket.grant).filter(|it| ticket.number > it.void_through)
+            {
+                lane.cancelled.insert(ticket.seq);
+            }
+        }
         for ticket in &answers.stored {
             let is_probe =
                 |it: &Ticket| self.lanes.get(&it.grant).is_some_and(|lane| lane.probe == Some(it.seq));
@@ -482,6 +497,10 @@ impl Submitter {
             if lane.sent.get(&next) != Some(&true) {
                 break;
             } else if is_final {
+                if lane.cancelled.remove(&next) {
+                    let copy = s.tx.records.get(&entry_key(grant, next))?.copy;
+                    adopt_cancellation(s, copy)?;
+                }
                 accept_next(s, grant)?;
             } else {
                 accept_unconfirmed(s, grant, next)?;
@@ -674,8 +693,12 @@ impl Lane {
                 }
                 _ => (!repeat && sent.recipients == 1).then_some(0),
             };
-            self.head =
-                Some(Box::new(Head { envelope, number: sent.number, queued: sent.queued, repeat, chunk }));
+            let is_cancellation = envelope.wrapped_key().is_none() && {
+                let copy = s.tx.records.get(&entry_key(grant, self.next))?.copy;
+                copies::get(s, copy)?.take_back.is_pending()
+            };
+            let (number, queued) = (sent.number, sent.queued);
+            self.head = Some(Box::new(Head { envelope, number, queued, repeat, is_cancellation, chunk }));
         }
         self.is_hurried |= self.head.as_ref().is_some_and(|head| head.envelope.header().is_urgent());
         // On an edge that 0.1.0 has used, a recipient may take the start of a run for proof that its predecessor is

@@ -249,6 +249,9 @@ pub(crate) struct Lapse {
     pub learning: Learning,
     /// How many this store and those that it is a copy of have told of.
     pub takeovers: u32,
+    /// Drawn at the last of those.
+    #[serde(deserialize_with = "added_later")]
+    pub copy: u64,
 }
 
 /// How much of the other copy's collecting the device has been reminded of.

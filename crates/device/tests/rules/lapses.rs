@@ -94,3 +94,20 @@ fn a_standby_that_is_stopped_to_be_copied_does_not_take_over_twice() {
     standby.restart_after(25 * HOUR);
     assert_eq!(standby.remind(None), [2]);
 }
+
+#[test]
+fn a_standby_says_what_it_took_over_from_and_names_itself_for_a_day() {
+    let mut standby = Backup::start(true);
+    standby.phone.connect(&standby.authority, Mode::Collect);
+    standby.phone.hear(Down::Reminders(standby.forgotten.next().unwrap()));
+    let Some(Up::Forgot(told)) = standby.phone.said().into_iter().find(|it| matches!(it, Up::Forgot(_)))
+    else {
+        panic!("it tells of no takeover")
+    };
+    assert!(told.copy != 0 && told.serial_before < told.serial_after);
+    for (pause, name) in [(HOUR, told.copy), (24 * HOUR, 0)] {
+        standby.restart_after(pause);
+        standby.phone.connect(&standby.authority, Mode::Collect);
+        assert!(standby.phone.said().iter().any(|it| matches!(it, Up::Collect(it) if it.copy == name)));
+    }
+}

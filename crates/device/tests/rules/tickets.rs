@@ -381,6 +381,12 @@ fn a_repeat_does_not_follow_a_bundle_that_may_be_newer_if_its_recipient_would_no
     assert_eq!(repeat_behind(5, queue_between_reboots), (vec![(b"stay".to_vec(), false)], State::Unknown));
 }
 
+#[test]
+#[should_panic(expected = "truth-550")]
+fn a_valid_repeat_comes_behind_such_a_bundle_to_a_phone_on_release_0_5_0_too() {
+    assert_eq!(repeat_behind(5, queue_between_reboots).1, State::Accepted, "truth-550");
+}
+
 /// The primary died before it had sent the order, so only the repeat can bring it.
 #[test]
 fn a_valid_repeat_comes_though_its_standby_has_queued_a_bundle_without_the_time() {
@@ -428,5 +434,39 @@ fn a_repeat_is_late_behind_another_copys_undated_bundle_unless_it_was_prepared_a
             .into_iter()
             .filter_map(|it| if let Event::Bundle(it) = it { Some(it.late) } else { None });
         assert_eq!(Vec::from_iter(marks), [false, is_prepared_first, is_prepared_first]);
+    }
+}
+
+#[test]
+fn only_the_header_of_a_copy_that_is_being_cancelled_asks_for_a_fence() {
+    let (authority, mut alice, _, _) = dispatch();
+    alice.send_for(&["bob"], b"brief", millis(1_000));
+    let ticket = prepare(&mut alice, Recipients::Names(&["bob".into()]), b"go");
+    send(&mut alice, &ticket, b"go");
+    alice.send("next");
+    alice.device.cancel(ticket.id(), &[]).unwrap();
+    alice.wait(MINUTE);
+    alice.connect(&authority, Mode::SendOnly);
+    let asks = |frame| if let Up::Submit(it) = frame { Some(it.is_cancellation) } else { None };
+    assert_eq!(Vec::from_iter(alice.drain().into_iter().filter_map(asks)), [false, true, false]);
+}
+
+#[test]
+fn a_repeat_of_an_order_that_its_primary_has_cancelled_is_not_called_accepted() {
+    for (was_handed, word) in [(false, "cancelled"), (true, "unknown")] {
+        let (authority, mut alice, _, _) = dispatch();
+        let standby = alice.store.snapshot();
+        let ticket = prepare(&mut alice, Recipients::Names(&["bob".into()]), b"go");
+        alice.restore(standby);
+        alice.handed.extend(was_handed.then_some(ticket.id()));
+        send(&mut alice, &ticket, b"go");
+        alice.connect(&authority, Mode::SendOnly);
+        let submits = alice.submits();
+        let cancelled = vec![submits[0].envelopes[0].ticket];
+        alice.hear(Down::Answers(pb::Answers { cancelled, ..Default::default() }));
+        alice.stored(&submits);
+        alice.answer_watches();
+        let story = alice.story();
+        assert!(!story.contains(&"accepted".into()) && story.last().unwrap() == word, "{story:?}");
     }
 }

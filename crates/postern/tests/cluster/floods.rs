@@ -215,7 +215,7 @@ fn a_sender_of_many_branches_is_made_to_rest_and_a_flood_of_rewinds_stops_no_rel
                     envelopes,
                     body: "order".into(),
                     repeat: true,
-                    is_budgeted: false,
+                    ..Default::default()
                 }),
             );
             let mut unanswered = unstored.len();
@@ -233,7 +233,7 @@ fn a_sender_of_many_branches_is_made_to_rest_and_a_flood_of_rewinds_stops_no_rel
             envelopes: more,
             body: "order".into(),
             repeat: true,
-            is_budgeted: false,
+            ..Default::default()
         }),
     );
     eventually("the sender rests", || metric(&relay, "devices_resting") == 1);

@@ -160,6 +160,7 @@ fn garbage_on_any_port_costs_only_its_connection() {
                     kept_runs: Vec::new(),
                     kept_through: Vec::new(),
                     frugal_from: 0,
+                    copy: 1,
                     pack: round % 2 == 0,
                     envelope_version: postern_wire::ENVELOPE_VERSION.into(),
                     request: u64::MAX,

@@ -71,6 +71,10 @@ impl Senders {
         self.answers.entry(route).or_default().stored.push(ticket);
     }
 
+    pub(super) fn tell_of_cancellation(&mut self, route: Route, ticket: u64) {
+        self.answers.entry(route).or_default().cancelled.push(ticket);
+    }
+
     pub(super) fn refuse(&mut self, route: Route, ticket: u64, reason: Reason, next_chunk: u32) {
         self.give_refusal(
             route,

@@ -13,7 +13,8 @@ use super::Accepting;
 use super::admit::Write;
 use super::slowing::Way;
 use super::watchers::Later;
-use crate::custody::{Arrival, Kept, NotKept, Wanted};
+use crate::custody::{Arrival, Edge, Kept, NotKept, Wanted};
+use crate::effect::Effect;
 use crate::fence::Sockets;
 use crate::links::Origin;
 use crate::route::Route;
@@ -101,6 +102,9 @@ impl Accepting<'_> {
                     {
                         openings.await_signal(envelope.header().grant, envelope.header().place);
                     }
+                    if envelope.header().file.is_none() {
+                        self.follow_cancellation((route, *ticket), submit, envelope);
+                    }
                     self.await_copies((route, *ticket), partition, envelope, &arrival, &mut batches);
                     self.slow_if_filling(net, route, Way::Copies(partition));
                     let place = envelope.header().place;
@@ -135,6 +139,26 @@ impl Accepting<'_> {
             }
         }
         self.send_copies(net, &batches, &arrival);
+    }
+
+    /// A header alone becomes a notice of the cancellation, though its sender's request may never come. So it brings its
+    /// own fence, and another copy of that sender is told of it.
+    fn follow_cancellation(
+        &mut self,
+        (route, ticket): (Route, u64),
+        submit: &pb::Submit,
+        envelope: &Envelope,
+    ) {
+        let header = envelope.header();
+        let is_cancelled = |edge: &Edge| {
+            self.custody.notes().is_cancellation(edge.terms.recipient, header.grant, header.bundle())
+        };
+        if envelope.wrapped_key().is_none() {
+            self.effects
+                .extend(submit.is_cancellation.then(|| Effect::CancelledHeaderKept(Box::new(*header))));
+        } else if self.custody.directory().edge(header.grant).is_some_and(is_cancelled) {
+            self.accepts.senders.tell_of_cancellation(route, ticket);
+        }
     }
 
     /// Sends the receipts that may cover it. Later ones are for a Watch, which can keep to the sender's budget.

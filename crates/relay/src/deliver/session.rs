@@ -287,6 +287,9 @@ impl Delivering<'_> {
                 return Ok(Some((device, frame)));
             }
             (Stage::Served { device, .. }, FromDevice::Collect(collect)) => {
+                if collect.copy != 0 {
+                    self.sessions.forgetful.note_collect(device, collect.copy, self.view.now);
+                }
                 self.collect(net, link, device, collect)?
             }
             (Stage::Served { device, .. }, FromDevice::Fetch(fetch)) => self.fetch(link, device, fetch)?,
@@ -294,7 +297,7 @@ impl Delivering<'_> {
                 self.acknowledge(link, device, batch)?
             }
             (Stage::Served { device, .. }, FromDevice::Forgot(forgot)) => {
-                self.sessions.forgetful.note(device, link, forgot.takeover, self.view.now)
+                self.sessions.forgetful.note(device, link, forgot, self.view.now)
             }
             (Stage::Served { .. }, FromDevice::Credit(bytes)) => {
                 self.fence.set_credit(link, bytes);

@@ -29,7 +29,7 @@ use postern_wire::pb::feed_request::Kind as ToAuthority;
 use postern_wire::pb::peer_request::Kind as ToPeer;
 use postern_wire::pb::{self, Reason};
 use postern_wire::{
-    BootTime, BundleId, DeviceId, GrantId, IdMap, Pace, Partition, Place, RelayId, SkipReason, Time,
+    BootTime, BundleId, DeviceId, GrantId, Header, IdMap, Pace, Partition, Place, RelayId, SkipReason, Time,
     WireError,
 };
 
@@ -46,6 +46,7 @@ use crate::route::{Route, ServerLink};
 use crate::unsynced::Unsynced;
 use crate::view::View;
 
+const NO_INQUIRY: u64 = 0;
 const INQUIRIES_MAX: usize = 16_384;
 /// Each inquiry is a write at three custodians and a question to the authority. One sender cannot hold all that
 /// may be open.
@@ -201,10 +202,6 @@ impl Recording<'_> {
         let is_over = ended_by.is_some() || Time(cancel.expires_at) <= early;
         let needs_fence = asked_from.is_none() || cancel.take_back && !is_over;
         let notes = self.custody.notes();
-        let is_over_limit = || {
-            let spare = (notes.count_cancelled(device, grant) as u64).checked_sub(EDGE_CANCELLED_MAX);
-            spare.is_some_and(|spare| spare >= queue.map_or(0, fenceable_positions))
-        };
         let refusal = match needs_fence {
             false => None,
             true if is_over => Some(Reason::Unspecified),
@@ -212,7 +209,7 @@ impl Recording<'_> {
             true if notes.is_cancelled(device, grant, bundle) => None,
             // Whoever has a suspended phone must not take back what it had sent.
             true if gate.revocations.is_device_suspended(edge.terms.sender) => Some(Reason::Suspended),
-            true => is_over_limit().then_some(Reason::QuotaExceeded),
+            true => self.is_at_limit(device, grant).then_some(Reason::QuotaExceeded),
         };
         if let Some(refusal) = refusal {
             // Without a question, any answer would be taken to mean that the bundle goes no more.
@@ -265,8 +262,35 @@ impl Recording<'_> {
             statements,
         };
         inquiries.open.insert(inquiries.count, inquiry);
-        // Its own first: a peer that answers and then loses its disk gets the fence back from here.
-        self.fence(None, &fence)?;
+        self.fence_everywhere(net, partition, &fence)
+    }
+
+    /// For a header that has been admitted. Nobody is answered, so it needs no lease.
+    pub(crate) fn fence_for_header(&mut self, net: &mut Sockets, header: &Header) -> Option<()> {
+        let (grant, bundle) = (header.grant, header.bundle());
+        let edge = self.custody.directory().edge(grant)?;
+        let (device, partition) = (edge.terms.recipient, edge.partition);
+        if self.is_at_limit(device, grant) && !self.custody.notes().is_cancelled(device, grant, bundle) {
+            return None;
+        }
+        let (grant, bundle, until) =
+            (grant.to_bytes(), bundle.to_bytes(), (header.expires_at + FENCE_SLACK).0);
+        let cancel = Some(pb::Cancel { grant, bundle, is_cancellation: true, ..Default::default() });
+        let fence = pb::Fence { inquiry: NO_INQUIRY, cancel, until, ..Default::default() };
+        self.fence_everywhere(net, partition, &fence)
+    }
+
+    fn is_at_limit(&self, device: DeviceId, grant: GrantId) -> bool {
+        let spare =
+            (self.custody.notes().count_cancelled(device, grant) as u64).checked_sub(EDGE_CANCELLED_MAX);
+        spare.is_some_and(|spare| {
+            spare >= self.custody.directory().queue(grant).map_or(0, fenceable_positions)
+        })
+    }
+
+    /// Its own first: a peer that answers and then loses its disk gets the fence back from here.
+    fn fence_everywhere(&mut self, net: &mut Sockets, partition: Partition, fence: &pb::Fence) -> Option<()> {
+        self.fence(None, fence)?;
         for co_custodian in self.view.co_custodians(partition) {
             self.peers.tell(net, co_custodian, ToPeer::Fence(fence.clone()));
         }
@@ -297,7 +321,10 @@ impl Recording<'_> {
         };
         let is_saved = fence.until == 0 || self.custody.keep_note(&note).ok()?;
         self.fence_files(grant.other_lane(), cancel, &note);
-        if let Some(statement) = self.statement(fence, cancel).filter(|_| is_saved) {
+        if is_saved
+            && fence.inquiry != NO_INQUIRY
+            && let Some(statement) = self.statement(fence, cancel)
+        {
             self.evidence.inquiries.unsynced.push(self.custody.sync_point(), (asker, device, statement));
         }
         Some(())

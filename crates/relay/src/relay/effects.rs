@@ -62,6 +62,7 @@ impl Relay {
             }
             Effect::ClearanceDue(device) => self.sessions.wake_device(device),
             Effect::CancelAsked(route, cancel) => _ = self.record().open_inquiry(net, route, *cancel),
+            Effect::CancelledHeaderKept(header) => _ = self.record().fence_for_header(net, &header),
             Effect::CancelAnswered(route, answer) => {
                 self.accept().send_to_sender(net, route, ToDevice::CancelAnswer(*answer))
             }

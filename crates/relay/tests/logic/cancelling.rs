@@ -538,3 +538,32 @@ fn a_sender_past_its_pace_is_still_answered_about_an_edge_of_which_it_has_not_as
     }));
     assert!(answered.len() < 2_100 && answered.contains(&request(&other)), "{} answers", answered.len());
 }
+
+/// A sender submits an order's header alone and is gone. Returns whether its standby, which repeats the order
+/// elsewhere, is told of a cancellation, and what each relay then hands over.
+fn repeat_behind_a_header(is_cancellation: bool) -> (bool, [Vec<bool>; 3]) {
+    let mut rig = Rig::new();
+    let (order, primary) = (new_order(&rig), rig.connect(0, SENDER));
+    let envelopes = vec![pb::Ticketed { ticket: 1, envelope: signed(order).shrunk().bytes().clone() }];
+    rig.send(primary, FromDevice::Submit(pb::Submit { envelopes, is_cancellation, ..Default::default() }));
+    rig.run(100);
+    rig.hang_up(primary);
+    let standby = rig.connect(1, SENDER);
+    rig.submit(standby, &[signed(Header { place: Place { run: 8, ..order.place }, ..order })], b"orders");
+    rig.run(100);
+    let is_told =
+        rig.told(standby).iter().any(|it| matches!(it, ToDevice::Answers(it) if it.cancelled == [1]));
+    (is_told, [0, 1, 2].map(|relay| fetch(&mut rig, relay)))
+}
+
+#[test]
+fn a_cancelled_bundles_header_fences_it_though_the_request_never_comes() {
+    assert_eq!(repeat_behind_a_header(true), (true, [(); 3].map(|()| vec![true, true])));
+}
+
+/// Its sender may only have lost the body.
+#[test]
+fn any_other_header_stops_no_copy_of_its_bundle() {
+    let (is_told, fetched) = repeat_behind_a_header(false);
+    assert!(!is_told && fetched.iter().all(|notices| notices.contains(&false)), "{fetched:?}");
+}

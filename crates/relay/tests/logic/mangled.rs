@@ -77,7 +77,7 @@ pub(crate) fn script() -> Vec<u8> {
         (0x01, acknowledge(EDGE, order.place)),
         (0x11, FromDevice::Acknowledge(pb::Acknowledgement::untagged(vec![signed_receipt(EDGE, &receipt)]))),
         (0x10, FromDevice::Cancel(cancel)),
-        (0x01, FromDevice::Forgot(pb::Forgot { takeover: 1 })),
+        (0x01, FromDevice::Forgot(pb::Forgot { takeover: 1, ..Default::default() })),
         (0x11, fetch),
     ];
     let encode =

@@ -31,7 +31,13 @@ fn a_frame_that_names_an_edge_again_and_again_is_no_more_work_than_a_turn_may_ta
     let (envelopes, body) = ((1..=1_000).map(repeat).collect(), b"order"[..].into());
     for frame in [
         FromDevice::Watch(pb::Watch { grants, receipts_max: 1, ..Default::default() }),
-        FromDevice::Submit(pb::Submit { envelopes, body, repeat: true, is_budgeted: true }),
+        FromDevice::Submit(pb::Submit {
+            envelopes,
+            body,
+            repeat: true,
+            is_budgeted: true,
+            ..Default::default()
+        }),
     ] {
         let sender = rig.connect(0, SENDER);
         rig.steps_at_once = 0;

@@ -98,7 +98,8 @@ fn on_a_budget(seq: u64) -> [FromDevice; 2] {
         is_budgeted: true,
         ..Default::default()
     };
-    let repeat = pb::Submit { envelopes, body: BODY.into(), repeat: true, is_budgeted: true };
+    let repeat =
+        pb::Submit { envelopes, body: BODY.into(), repeat: true, is_budgeted: true, ..Default::default() };
     [FromDevice::Cancel(question), FromDevice::Submit(repeat)]
 }
 

@@ -31,7 +31,7 @@ fn submit(rig: &mut Rig, relay: usize, (header, letter): (Header, u8)) -> Result
             envelopes,
             body: vec![letter].into(),
             repeat: true,
-            is_budgeted: false,
+            ..Default::default()
         }),
     );
     rig.run(10);

@@ -60,6 +60,17 @@ pub(crate) fn cancel(s: &mut Sender, bundle: BundleId, to: &[String]) -> Result<
     Ok(())
 }
 
+/// For a copy that is stored, though another copy of this device has cancelled it. It is not *accepted*, since it will
+/// not come. This store asks in its own turn, to learn whether it had come before.
+pub(crate) fn adopt_cancellation(s: &mut Sender, id: CopyId) -> Result<()> {
+    let copy = copies::get(s, id)?;
+    if copy.state != State::Queued || copy.take_back.is_pending() {
+        return Ok(());
+    }
+    change(s, id, |it| it.state = State::Unknown)?;
+    cancel(s, id.bundle, &[copy.name])
+}
+
 pub(crate) fn cancellations(s: &mut Sender, bundle: BundleId, to: &[String]) -> Result<Vec<Cancellation>> {
     let (copies, sent) = chosen(s, bundle, to)?;
     // Those who join later have no answer of their own, and the caller must stay until their mark is kept.

@@ -278,7 +278,13 @@ impl Uploader {
         let body = if is_inline { piece.body.clone() } else { Default::default() };
         uplink.scheduler.expect(envelopes.len() as u64 * ANSWER_BYTES);
         let is_budgeted = uplink.has_budget();
-        uplink.send(Kind::Submit(pb::Submit { envelopes, body, repeat: true, is_budgeted }));
+        uplink.send(Kind::Submit(pb::Submit {
+            envelopes,
+            body,
+            repeat: true,
+            is_budgeted,
+            ..Default::default()
+        }));
     }
 
     pub(crate) fn take_answers(&mut self, s: &mut Sender, scheduler: &mut Scheduler, answers: &pb::Answers) {

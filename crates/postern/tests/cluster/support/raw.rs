@@ -145,7 +145,7 @@ impl Raw {
             envelopes: vec![pb::Ticketed { ticket: header.place.seq, envelope }],
             body: if body.len() <= CHUNK_BYTES { body.clone() } else { Bytes::new() },
             repeat: true,
-            is_budgeted: false,
+            ..Default::default()
         };
         let began = std::time::Instant::now();
         loop {
