@@ -23,7 +23,6 @@ The app says "Not sent" on every screen. One tap queues it anew, with its urgenc
 
 **Cost.** A tap for each such message. After fewer days offline it goes unasked, with as many days less to wait for its recipient. If a browser's profile is put back from a copy, "Not sent" may be said of what the original had sent.
 
-**Still open.** The command and the bindings drop such a bundle as *unknown*. Sending it is ruled out by the two histories in truth-9. Setting it aside says that it never left, which is false after a restore of a backup, and those stores are restored.
-It would need the custodians' word first, and a call in every interface. `test_a_bundle_that_was_queued_just_now_arrives_or_is_kept_after_two_reboots` is expected to fail.
+The command and the bindings [call such a bundle `in_doubt`](truth-9-valid-copy-dropped.md), once the custodians have shown that no original has sent it.
 
 **Review.** The changed scene is right: that phone cannot bound the age, and the scene demands the words, one tap and the arrival. After 163 and 192 hours these held: an acknowledgement, "Do not send it", a double tap, and an order to a mission with a newcomer and a member who had not joined. So did a message that 0.5.0 had queued. A deleted conversation broke it: [app-23](app-23-deleted-while-it-waited.md).

@@ -10,4 +10,4 @@
 
 **Test.** `an_open_ticket_reaches_nobody_whose_edge_is_surely_newer`.
 
-**Still open: phone-432** (rank 2). Someone who joins later on an older edge still gets it. A grant does not say when its recipient joined, so a standby cannot tell her from a member whom the stale relay had missed. Grants would have to sign that time, which was not tried. `nor_one_who_joins_later_on_an_older_edge` is expected to fail.
+Someone who joined later on an older edge still got it: [phone-432](phone-432-repeat-reaches-a-later-joiner.md).

@@ -15,12 +15,19 @@ rightly, and relays accepted that copy, but the recipient dropped it.
 
 The web app now [keeps such a message for its user](app-4-dropped-after-a-week-offline.md).
 
-**Still open.** The first notice, which calls a valid bundle expired after two reboots. To trust the wall clock there would let a wrong one lengthen a validity.
+**It cannot be sent** after two reboots. To trust the wall clock there would let a wrong one lengthen a validity.
 
 No sender can tell these two histories apart. In one, the phone was off for 20 s, queued a bundle for 15 s, rebooted and connected. In the other, it queued that bundle at once with its wall clock 20 s ahead,
 was off for 20 s, and had its clock set right. Every clock reading is the same, and in the second the bundle has expired. So to send it in the first breaks P3 in the second.
-We also looked at the words alone. The sender hears *unknown* of a bundle that has expired by the time it is dated. To spare the recipient its `expired` notice, the bundle would have to leave no notice at all,
-or one of a cancellation, which would drop a backup's valid copy again.
 
-Nor can the sender call it unsent with what custodians say today. This was argued, and not built. The store may be a backup, whose original had the bundle accepted under a later expiry. Custodians then vouch that it was never handed over, and still hand it over.
-To block it would destroy an accepted bundle. It takes a new answer, that no custodian holds the bundle, and then a mark that each backup seeks before it sends what it has dated itself.
+**So it is called unsent.** A copy that has expired by its earliest date before it has a position ends as `in_doubt`, with no header and so no notice. It used to be *unknown* at both ends. Two things had stood in the way.
+
+- The store may be a backup, whose original had the bundle accepted under a later expiry. Custodians now answer a question with the edge's last position. Only if that is no further than this store has gone is the copy called unsent. To ask whether they hold the id would cost a disk read for each waiting bundle.
+- A backup with fewer reboots could send what has been called unsent. So a mark is kept first, and each copy seeks it before it sends a bundle whose earliest possible expiry has passed.
+
+While the authority is out no custodian answers, so later mail passes such a copy, as in [phone-431](phone-431-order-for-a-leaver-stops-his-mail.md).
+
+**Tests.** `test_a_bundle_that_was_queued_just_now_arrives_or_is_called_unsent_after_two_reboots`, `a_bundle_of_unknown_age_is_called_unsent_unless_the_custodians_have_had_more_from_another_copy` and `no_backup_sends_a_bundle_that_was_called_unsent_for_its_age`.
+The scene used to ask that the bundle stays queued. The library keeps no payload for its user, as the web app does: that takes a new call in every interface, and the application has the payload.
+
+**Cost.** One more round trip for what is queued after a reboot by a phone that has been offline for longer than its validity.

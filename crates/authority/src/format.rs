@@ -10,7 +10,7 @@ use crate::state::{Entry, Image, State, released};
 use crate::{FormatError, ListNumber, Reach};
 
 /// Postcard has no field names. So log entries only ever gain variants, at the ends of enums, and [`released`]
-/// keeps the layouts of earlier snapshots. Version 6 has the layout of 5, but holds what release 0.5.0 would misread.
+/// keeps the layouts of earlier snapshots.
 const VERSION: u8 = 6;
 
 /// One entry of the replicated log.
@@ -49,7 +49,7 @@ impl Snapshot {
     pub fn write(&self, to: impl Write) -> io::Result<()> {
         let mut to = BufWriter::with_capacity(1 << 20, to);
         to.write_all(&[VERSION])?;
-        postcard::to_io(&(&self.0, &self.0.version_4, &self.0.version_5), &mut to)
+        postcard::to_io(&(&self.0, &self.0.version_4, &self.0.version_5, &self.0.version_6), &mut to)
             .map_err(io::Error::other)?;
         to.flush()
     }
@@ -67,10 +67,13 @@ impl Snapshot {
             Some(1) => released::image(decode(&bytes)?, released::Version2::default()),
             Some(2) => decode(&bytes).map(|(first, second)| released::image(first, second))?,
             Some(3) => decode(&bytes)?,
-            Some(4) => {
-                decode(&bytes).map(|(image, fourth): (Image, _)| image.with(fourth, Default::default()))?
-            }
-            _ => decode(&bytes).map(|(image, fourth, fifth): (Image, _, _)| image.with(fourth, fifth))?,
+            Some(4) => decode(&bytes).map(|(image, fourth): (Image, _)| {
+                image.with(fourth, Default::default(), Default::default())
+            })?,
+            Some(5) => decode(&bytes)
+                .map(|(image, fourth, fifth): (Image, _, _)| image.with(fourth, fifth, Default::default()))?,
+            _ => decode(&bytes)
+                .map(|(image, fourth, fifth, sixth): (Image, _, _, _)| image.with(fourth, fifth, sixth))?,
         };
         drop(bytes);
         Ok(Restored(Box::new(State::from_image(image)?)))

@@ -116,6 +116,11 @@ impl Clock {
         self.slow_answers > 0 && is_loose(self.reading)
     }
 
+    /// Whether it [may lag](Self::may_lag), and the link has yet to prove slow.
+    pub(crate) fn may_yet_improve(&self) -> bool {
+        self.may_lag() && self.slow_answers < SLOW_ANSWERS_MAX
+    }
+
     /// Whether another answer may yet date the moment more closely.
     pub(crate) fn awaits_prompt_answer(&self, moment: &Moment) -> bool {
         self.may_lag()
@@ -190,6 +195,12 @@ impl Clock {
         let saved =
             saved.filter(|saved| self.is_anchored() && saved.boot.is_some() && saved.boot == self.start.boot);
         saved.is_some_and(|saved| are_apart(saved.reading(), self.reading))
+    }
+
+    /// Whether a pong's time, which has come by now, shows that this clock has stood still.
+    pub(crate) fn is_behind(&self, now: BootTime, seconds: u32) -> bool {
+        let latest = (self.latest(now) + DISAGREEMENT_MAX).0 / 1000;
+        seconds > 0 && seconds.wrapping_sub(latest as u32).cast_signed() > 0
     }
 
     /// Takes a correction that another process has stored, so that all of them date by the same time.

@@ -549,6 +549,11 @@ impl Device {
         self.parts.tx.clock.can_date()
     }
 
+    /// Whether [the time](Self::time) rests on a slow answer, so that another may show it to be seconds later.
+    pub fn time_may_lag(&self) -> bool {
+        self.parts.tx.clock.may_yet_improve()
+    }
+
     /// UTC by the authority's clock, if the device [knows it](Self::knows_time).
     pub fn time(&self, now: BootTime) -> Option<Time> {
         self.knows_time().then(|| self.in_utc(self.parts.tx.clock.counted(now)))

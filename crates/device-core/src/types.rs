@@ -153,8 +153,8 @@ pub enum State {
     Unknown,
     /// No grant leads to that name.
     NoGrant,
-    /// The edge was revoked and granted again, and the bundle may be from before that. Or it is an order for a joiner, for whom
-    /// a later bundle has left in an outage. Sending it anew works.
+    /// The edge was revoked and granted again, and the bundle may be from before that. Or it is an order that a later
+    /// bundle has passed in an outage. Or it has expired by the earliest date that it can have. Sending it anew works.
     /// If this device was restored from a backup, its original may have sent it.
     InDoubt,
     /// Every custodian has fenced it, and vouches that it was never handed over.

@@ -167,11 +167,11 @@ impl Uplink {
     }
 
     pub(crate) fn ping_with(&mut self, token: u64) {
-        self.send_ping(pb::Ping { token, beat_ms: 0 });
+        self.send_ping(pb::Ping { token, ..Default::default() });
     }
 
     pub(crate) fn ping_for_beats(&mut self, period: Duration) {
-        self.send_ping(pb::Ping { token: self.sent_bytes, beat_ms: period.as_millis() as u32 });
+        self.send_ping(pb::Ping { token: self.sent_bytes, beat_ms: period.as_millis() as u32, seconds: 0 });
     }
 
     fn send_ping(&mut self, ping @ pb::Ping { token, .. }: pb::Ping) {

@@ -217,6 +217,20 @@ impl Header {
             && [self.queued_after, self.horizon].iter().all(|it| it.0 % 1000 == LATE_MILLISECONDS)
     }
 
+    /// The same header, for an order with an unsure time. It says whether the order was queued for this recipient, or given to
+    /// her as a later member. The milliseconds of its horizon carry that.
+    pub fn for_first_member(self, is_first: bool) -> Self {
+        let horizon = match is_first {
+            true => ending_in(LATE_MILLISECONDS, self.horizon + Duration::from_millis(999)),
+            false => self.horizon + Duration::from_millis(self.is_for_first_member().into()),
+        };
+        Self { horizon, ..self }
+    }
+
+    pub fn is_for_first_member(&self) -> bool {
+        self.horizon.0 % 1000 == LATE_MILLISECONDS
+    }
+
     /// How far it is into its stretch: the positions that share an opening.
     pub fn step(&self) -> u64 {
         (self.place.seq - self.place.first) % STRETCH_BUNDLES

@@ -128,6 +128,16 @@ impl MissionTag {
 impl crate::pb::Grant {
     /// The missions that its sender has first joined since it was made, and when.
     pub fn joinings(&self) -> impl Iterator<Item = (MissionTag, crate::Time)> {
-        self.joined.iter().filter_map(|it| Some((MissionTag::parse(&it.mission).ok()?, crate::Time(it.at))))
+        self.joined.iter().filter_map(crate::pb::Joining::parse)
+    }
+
+    pub fn arrivals(&self) -> impl Iterator<Item = (MissionTag, crate::Time)> {
+        self.arrived.iter().filter_map(crate::pb::Joining::parse)
+    }
+}
+
+impl crate::pb::Joining {
+    fn parse(&self) -> Option<(MissionTag, crate::Time)> {
+        Some((MissionTag::parse(&self.mission).ok()?, crate::Time(self.at)))
     }
 }

@@ -610,6 +610,24 @@ fn a_send_is_in_doubt_only_near_a_revocation_that_its_sender_had_missed() {
 }
 
 #[test]
+fn otherwise_only_past_an_unsure_expiry_or_for_an_order_that_was_passed_during_an_absence() {
+    let doubted =
+        |story: Story| story.line("refused", 41.0, json!({"id": "x", "to": ["b"], "reason": "in_doubt"}));
+    doubted(Story::new().queued(40.0, "x", 30.6135)).passes();
+    doubted(Story::new().queued(40.0, "x", 30.0)).breaks(&["progress"]);
+    doubted(Story::new().queued(40.0, "x", 90.6135)).breaks(&["progress"]);
+
+    let order = |story: Story| {
+        doubted(story.queued(30.0, "x", FAR).line("ordered", 30.0, json!({"id": "x", "mission": "ridge"})))
+    };
+    let passed = |story: Story| order(story).sent(31.0, "later", FAR).got(42.0, "later");
+    let returned = || Story::new().moves("leave", 10.0, "b").moves("return", 20.0, "b");
+    passed(returned()).passes();
+    order(returned()).breaks(&["progress"]);
+    passed(Story::new()).breaks(&["progress"]);
+}
+
+#[test]
 fn a_history_with_nothing_to_check_fails() {
     assert!(!check_events(&Story(Vec::new()).grant(0.0, FAR).settled().0, &Options::default()).passed());
 }

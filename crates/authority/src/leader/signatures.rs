@@ -207,6 +207,8 @@ fn grant(state: &State, index: GrantIndex) -> pb::Grant {
     let is_from_outsider = leavings.is_from_outsider(grant);
     let joined =
         Vec::from_iter(tags.iter().filter_map(|tag| state.directory.joining(grant, MissionTag(*tag))));
+    let arrived =
+        Vec::from_iter(tags.iter().filter_map(|tag| state.directory.arrival(grant, MissionTag(*tag))));
     let latest =
         grant.is_dormant().then(|| state.directory.edges().latest_grant(grant.sender, grant.recipient));
     let dormant_until = latest.flatten().map(|it| state.directory.grants()[it].not_after.0);
@@ -265,6 +267,7 @@ fn grant(state: &State, index: GrantIndex) -> pb::Grant {
         outside_of,
         is_from_outsider,
         joined,
+        arrived,
         earlier_issues,
         explicit_origin,
         extensions,

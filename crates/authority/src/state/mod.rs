@@ -100,7 +100,7 @@ pub(crate) struct State {
 
 /// The state without its indexes, as a snapshot stores it. It shares nearly all of its memory with the state.
 ///
-/// Its stored fields, and the types in them, are the layout of release 0.3.0. New state goes into [`Version5`].
+/// Its stored fields, and the types in them, are the layout of release 0.3.0. New state goes into [`Version6`].
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Image {
     lead: Lead,
@@ -127,6 +127,8 @@ pub(crate) struct Image {
     pub version_4: Version4,
     #[serde(skip)]
     pub version_5: Version5,
+    #[serde(skip)]
+    pub version_6: Version6,
 }
 
 /// What a snapshot of version 4 stores beyond one of version 3. An earlier snapshot opens with the default.
@@ -153,9 +155,15 @@ pub(crate) struct Version5 {
     ruled_anew: BTreeSet<MissionIndex>,
 }
 
+/// And what one of version 6 stores beyond that.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Version6 {
+    arrivals: directory::Arrivals,
+}
+
 impl Image {
-    pub(crate) fn with(self, version_4: Version4, version_5: Version5) -> Self {
-        Self { version_4, version_5, ..self }
+    pub(crate) fn with(self, version_4: Version4, version_5: Version5, version_6: Version6) -> Self {
+        Self { version_4, version_5, version_6, ..self }
     }
 }
 
@@ -195,6 +203,7 @@ impl State {
         directory.dates = image.version_4.dates;
         directory.versions_read = image.version_5.versions_read;
         directory.ruled_anew = image.version_5.ruled_anew;
+        directory.arrivals = image.version_6.arrivals;
         directory.joinings = image.version_4.joinings;
         directory.earlier_issues = image.version_4.earlier_issues;
         for (number, revocation) in (1..).map_while(|number| Some((number, revocations.get(number)?))) {
@@ -266,6 +275,7 @@ impl State {
                 saved_checkpoints: self.saved_checkpoints.clone(),
                 ruled_anew: self.directory.ruled_anew.clone(),
             },
+            version_6: Version6 { arrivals: self.directory.arrivals.clone() },
             version_4: Version4 {
                 testimony_parts: self.revocations.testimony_parts.clone(),
                 has_marked_outsiders: self.has_marked_outsiders,

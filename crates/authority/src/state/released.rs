@@ -78,6 +78,7 @@ pub(crate) fn image(first: Version1, second: Version2) -> Image {
         restore,
         version_4: Default::default(),
         version_5: Default::default(),
+        version_6: Default::default(),
     }
 }
 

@@ -99,6 +99,7 @@ impl State {
         let mut order = order.clone();
         let difference = Difference::of(&self.directory, change, now);
         order.measures.extend(difference.measures(&self.directory).into_iter().map(Proto));
+        let vacancies = self.directory.vacancies(change);
         for (mission, rule) in &change.rules {
             self.note_new_end(mission, rule.until, order.issue);
             self.set_rule(mission, *rule, change);
@@ -122,6 +123,7 @@ impl State {
             kept_out.into_iter().for_each(|device| self.directory.outdate_grants_of(device));
             self.restrict(&order);
         }
+        self.directory.note_arrivals(vacancies, now);
         // Only its grants stop a former lead of a filled mission from giving orders.
         if !order.measures.is_empty() || !change.ignores_fills {
             self.directory.reissue_since(outdated);

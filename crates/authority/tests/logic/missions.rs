@@ -569,3 +569,47 @@ fn a_leaver_whom_a_stolen_key_brought_back_loses_her_explicit_edges_again() {
     undo_the_stolen_key(&mut rig);
     assert!(!may_send(&mut rig, "a", "b"));
 }
+
+#[test]
+fn a_grant_says_when_its_recipient_came_into_a_mission_whatever_part_she_has_had_since() {
+    for members in [Fill::Named, Fill::All] {
+        let mut rig = Rig::new(1);
+        rig.add_devices("red", &["hq"]);
+        rig.add_devices("blue", &["cy"]);
+        rig.grant(&[("hq", "cy")]);
+        let set_part = |rig: &mut Rig, name: &str, leads| {
+            let (names, join) = (strings(&[name]), Some("red".into()));
+            let change = ChangeMembers { names, join, leads: Some(leads), ..Default::default() };
+            rig.ask(Request::ChangeMembers(change)).unwrap();
+        };
+        set_part(&mut rig, "hq", true);
+        let id = grant_of(&mut rig, "hq", "cy").id;
+        let arrivals = |rig: &mut Rig| {
+            rig.run(seconds(20));
+            let grant = &rig.relays.iter().find_map(|it| it.grants.get(&id)).unwrap().1;
+            Vec::from_iter(grant.arrivals().map(|(_, at)| at))
+        };
+        assert_eq!(arrivals(&mut rig), []);
+
+        let before = rig.true_time();
+        match members.clone() {
+            Fill::Named => set_part(&mut rig, "cy", false),
+            all => {
+                _ = rig
+                    .ask(Request::SetMissions(SetMissions {
+                        members: Some(all),
+                        ..rule("red", Talk::Announce)
+                    }))
+                    .unwrap()
+            }
+        }
+        let after = rig.true_time();
+        let [at] = arrivals(&mut rig)[..] else { panic!("the grant does not say: {members:?}") };
+        assert!((before.before(seconds(2))..=after + seconds(2)).contains(&at));
+        rig.elect();
+        rig.await_ready();
+        set_part(&mut rig, "cy", true);
+        rig.grant(&[("hq", "cy")]);
+        assert_eq!(arrivals(&mut rig), [at]);
+    }
+}

@@ -83,7 +83,14 @@ impl Directory {
         let (missions, not_after) =
             (learn_missions(tx, recipient, grant)?, Time(grant.dormant_until.unwrap_or(grant.not_after)));
         let outside_of = Some(MissionTag::list(&grant.outside_of).collect());
-        let reach = Reach { grant: id, not_after, missions, is_complete: true, outside_of };
+        let reach = Reach {
+            grant: id,
+            not_after,
+            missions,
+            is_complete: true,
+            outside_of,
+            arrivals: grant.arrivals().collect(),
+        };
         match &grant.missions {
             Some(tags) => {
                 MissionTag::list(tags).try_for_each(|tag| tx.records.put(&audience_key(tag, id), &id))?

@@ -6,7 +6,9 @@ use std::mem::discriminant;
 use super::bundles::{forget, save, sent_bundle};
 use super::queue::{awaits_joiners, close_to_joiners};
 use super::{Sender, edges, files};
-use crate::records::{self, Caveat, CopyId, InLine, SentBundle, SentCopy, Stage, Subject, TakeBack, Topic};
+use crate::records::{
+    self, Basis, Caveat, CopyId, InLine, SentBundle, SentCopy, Stage, Subject, TakeBack, Topic,
+};
 use crate::{Delivery, Event, Result, State};
 
 /// The bundle counts it already.
@@ -89,11 +91,15 @@ pub(super) fn let_go(s: &mut Sender, mut sent: SentBundle) -> Result<()> {
 fn follow_state(sent: &SentBundle, copy: &mut SentCopy) {
     use State::*;
     // Its true expiry may be later, and so may the one that the phone that was backed up has given it.
-    let may_be_valid =
-        copy.state == Expired && sent.dates.may_differ() && (copy.is_inherited || sent.dates.is_unsure());
+    let is_unsure = sent.dates.is_unsure() && sent.dates.basis != Basis::Deadline;
+    let may_be_valid = copy.state == Expired && sent.dates.may_differ() && (copy.is_inherited || is_unsure);
+    // No relay has had it whole in time, and no backup gives it a later expiry.
+    let is_unsent = is_unsure && copy.caveat == Some(Caveat::Lapsed) && sent.least_expiry.is_none();
     let is_missed = matches!(copy.state, Expired | NotMember | Withheld | RecipientReplaced);
-    if may_be_valid || is_missed && copy.is_unvouchable {
+    if is_missed && copy.is_unvouchable {
         copy.state = Unknown;
+    } else if may_be_valid {
+        copy.state = if is_unsent { InDoubt } else { Unknown };
     }
     copy.caveat.take_if(|caveat| *caveat == Caveat::Unconfirmed);
     if copy.take_back.is_pending() && !copy.is_open() && !matches!(copy.state, Unknown | InDoubt) {

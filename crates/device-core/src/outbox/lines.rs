@@ -22,6 +22,8 @@ pub(super) struct Lines {
     all: IdMap<String, Line>,
     /// Those that lack a grant or a date. Only a newer checkpoint can tell whether the directory merely lags.
     awaiting_checkpoint: BTreeSet<String>,
+    /// Those that begin with copies which later ones may pass. Only a whole pass finds out how far those go.
+    passable: BTreeSet<String>,
     due: BTreeMap<String, Pass>,
     is_routine_due: bool,
     /// Some may have had their pass since.
@@ -88,6 +90,7 @@ impl Lines {
             self.note(&row.name, row.number, row.parked_until.is_some(), row.parked_until).add(row);
         }
         self.awaiting_checkpoint.retain(|name| self.all.contains_key(name));
+        self.passable.retain(|name| self.all.contains_key(name));
         (self.unaddressed, self.is_routine_due) = (unaddressed, true);
     }
 
@@ -135,6 +138,7 @@ impl Lines {
     pub(super) fn note_empty(&mut self, name: &str) {
         self.all.remove(name);
         self.due.remove(name);
+        self.passable.remove(name);
         self.awaiting_checkpoint.remove(name);
         if self.all.is_empty() {
             (self.all, self.own, self.next_expiry) = Default::default();
@@ -147,6 +151,11 @@ impl Lines {
             self.begin_routine(passed, step);
             self.next_expiry =
                 self.all.values().filter_map(|it| it.next_expiry).filter(|at| *at > passed).min();
+        }
+        for (name, pass) in &mut self.due {
+            if self.passable.remove(name) {
+                *pass = WHOLE;
+            }
         }
         for (name, pass) in self.due.iter().filter(|(_, pass)| pass.through == u64::MAX) {
             let line = self.all.entry(name.clone()).or_default();
@@ -215,6 +224,20 @@ impl Lines {
 
     pub(super) fn look_at(&mut self, name: &str) {
         self.look(name, WHOLE);
+    }
+
+    pub(super) fn note_passable(&mut self, name: &str) {
+        self.passable.insert(name.to_owned());
+    }
+
+    pub(super) fn is_passable(&self, name: &str) -> bool {
+        self.passable.contains(&*name_key(name))
+    }
+
+    pub(super) fn look_if_passable(&mut self, name: &str) {
+        if self.is_passable(name) {
+            self.look_at(name);
+        }
     }
 
     pub(super) fn look_at_copy(&mut self, name: &str, number: u64) {

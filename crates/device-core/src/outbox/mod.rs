@@ -167,7 +167,9 @@ impl Outbox {
     }
 
     pub(crate) fn note_members(&mut self, are_stale: bool) {
-        self.lines.has_stale_members = are_stale;
+        if std::mem::replace(&mut self.lines.has_stale_members, are_stale) != are_stale {
+            self.lines.look_at_the_unparked();
+        }
     }
 
     pub(crate) fn is_cancelling(&self) -> bool {

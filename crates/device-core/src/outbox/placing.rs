@@ -7,7 +7,9 @@ use postern_wire::{CALLED_LATE_VERSION, GrantId, Header, MissionTag, Time};
 use super::bundles::{envelop, sent_bundle};
 use super::copies::{self, change, settle};
 use super::fate::{give_up, has_noted_carrying, last_word, was_given_up};
-use super::queue::{dated, follows_revocation, may_come_unmarked, note_turn, sign_in_turn};
+use super::queue::{
+    dated, follows_revocation, is_too_old, may_come_unmarked, may_have_been_too_old, note_turn, sign_in_turn,
+};
 use super::{Sender, set_aside};
 use crate::directory::takes_orders;
 use crate::records::{Basis, CopyId, Edge, InLine, Joiners, SentBundle, SentCopy, Stage, Waiting};
@@ -30,8 +32,18 @@ enum Decision {
 enum Cause {
     Join,
     Checkpoint,
+    /// It is not to go unless a fresh relay knows better, and none serves. So later mail does not wait for its word.
+    FreshRelay,
     /// Whatever ends it has the copy looked at again.
     Other,
+}
+
+/// What has become of a copy in its line.
+enum Step {
+    Placed,
+    Ended,
+    Stays,
+    LetsPass,
 }
 
 /// For a copy that is being queued. It skips the line if nothing stands in its way.
@@ -54,6 +66,7 @@ pub(super) fn place_or_wait(s: &mut Sender, sent: &SentBundle, id: CopyId, name:
         s.lines.await_checkpoint(name);
     }
     s.lines.note_own(sent.number);
+    s.lines.look_if_passable(name);
     copies::add(s, sent, id, &SentCopy::new(name, State::Queued, Stage::Waiting(waiting)))
 }
 
@@ -77,7 +90,7 @@ pub(super) fn place_firsts(s: &mut Sender, names: &[String]) -> Result<Vec<Grant
             && let copy @ SentCopy { state: State::Queued, stage: Stage::Waiting(waiting), .. } =
                 copies::get(s, id)?
             && let Decision::Go(grant) = decide(s, &sent, id, &copy, &waiting)?
-            && let Some((header, recipient)) = next_header(s, &sent, grant)?
+            && let Some((header, recipient)) = next_header(s, &sent, id, grant)?
             && let Some(key) = sent.key_if(true)?
         {
             drafts.push((header, PayloadKey::from_bytes(key), recipient));
@@ -111,7 +124,7 @@ pub(crate) fn place_waiting(s: &mut Sender) -> Result<()> {
     let passed = s.passed();
     for (name, pass) in s.lines.take_due(passed, s.tx.config.copies_a_step.get()) {
         let mut is_first = s.lines.read(s.tx, &name, 0, 1)?.iter().all(|first| first.number >= pass.from);
-        let mut next = pass.from;
+        let (mut next, mut passable) = (pass.from, Vec::new());
         'line: while let rows @ [.., last] = &s.lines.read(s.tx, &name, next, READ_AT_ONCE)?[..] {
             next = last.number + 1;
             for row in rows {
@@ -121,17 +134,29 @@ pub(crate) fn place_waiting(s: &mut Sender) -> Result<()> {
                     s.lines.keep(&name, row.number, true, row.parked_until);
                     is_first = false;
                 } else {
-                    is_first &= step(s, row, is_first)?;
+                    match step(s, row, is_first)? {
+                        Step::Placed => note_overtaken(s, &mut passable)?,
+                        Step::Ended => {}
+                        Step::LetsPass if is_first => {
+                            s.lines.note_passable(&name);
+                            passable.push(row.copy);
+                        }
+                        Step::LetsPass | Step::Stays => is_first = false,
+                    }
                 }
             }
         }
-        if is_first {
+        if is_first && !s.lines.is_passable(&name) {
             s.lines.note_empty(&name);
         } else {
             fold_expired(s, &name)?;
         }
     }
     Ok(())
+}
+
+fn note_overtaken(s: &mut Sender, passed: &mut Vec<CopyId>) -> Result<()> {
+    passed.drain(..).try_for_each(|id| change(s, id, |it| it.is_overtaken = true))
 }
 
 /// Someone may never join, so one header stands for all that have expired at the head of their line, as at a relay.
@@ -156,37 +181,46 @@ fn awaits_notice(s: &mut Sender, row: &InLine) -> Result<Option<Time>> {
     Ok(Some(sent_bundle(s.tx, row.copy.bundle)?.dates.latest_expiry()).filter(|at| *at <= s.passed()))
 }
 
-/// Returns whether the copy has left its line.
-fn step(s: &mut Sender, row @ &InLine { copy: id, number, .. }: &InLine, is_first: bool) -> Result<bool> {
+fn step(s: &mut Sender, row @ &InLine { copy: id, number, .. }: &InLine, is_first: bool) -> Result<Step> {
     // An expiry is signed for good, so it waits for authority time.
     let sent = match dated(s.tx, id.bundle)? {
         Some(sent) => sent,
         None if s.directory.is_revoked() => sent_bundle(s.tx, id.bundle)?,
-        None if set_aside::put_if_too_old(s, id)? => return Ok(true),
+        None if set_aside::put_if_too_old(s, id)? => return Ok(Step::Ended),
         None => {
             s.lines.await_checkpoint(&row.name);
             s.lines.keep(&row.name, number, false, None);
-            return Ok(false);
+            return Ok(Step::Stays);
         }
     };
     let copy = copies::get(s, id)?;
-    let Stage::Waiting(waiting) = copy.stage else { return s.lines.remove(s.tx, row).map(|()| true) };
+    let Stage::Waiting(waiting) = copy.stage else { return s.lines.remove(s.tx, row).map(|()| Step::Ended) };
     let is_queued = copy.state == State::Queued;
     let cause = match decide(s, &sent, id, &copy, &waiting)? {
         // Even if it has expired. Say that a backup holds A and B without positions, and the phone has since sent both. If
         // the restored phone left A out, B could arrive ahead of the notice for A.
         Decision::Go(grant) if is_first && let Some(seq) = place(s, &sent, id, is_queued, grant)? => {
-            return note_placed(s, &sent, id, (grant, seq)).map(|()| true);
+            return note_placed(s, &sent, id, (grant, seq)).map(|()| Step::Placed);
         }
-        Decision::GiveUp(_) if !is_queued => return settle(s, id, |state| state).map(|()| true),
+        Decision::GiveUp(_) if !is_queued => return settle(s, id, |state| state).map(|()| Step::Ended),
         Decision::GiveUp(word) if let Some(word) = last_word(s, &sent, id, &copy.name, &waiting, word)? => {
-            return give_up(s, &sent, id, &copy.name, word).map(|()| true);
+            let has_returned = match s.live_grant_to(&copy.name) {
+                Some(grant) if copy.is_overtaken && word == State::NotMember => {
+                    !has_left(s.tx, grant, sent.mission)?
+                }
+                _ => false,
+            };
+            let word = if has_returned { State::InDoubt } else { word };
+            return give_up(s, &sent, id, &copy.name, word).map(|()| Step::Ended);
         }
         Decision::End(word) if let Some(word) = last_word(s, &sent, id, &copy.name, &waiting, word)? => {
             change(s, id, |it| it.state = word)?;
             return step(s, row, is_first);
         }
         Decision::Stay(cause) => cause,
+        Decision::GiveUp(_) | Decision::End(State::NotMember) if s.lines.has_stale_members => {
+            Cause::FreshRelay
+        }
         _ => Cause::Other,
     };
     let expiry = Some(sent.dates.expires_at).filter(|at| is_queued && *at > s.passed());
@@ -197,11 +231,11 @@ fn step(s: &mut Sender, row @ &InLine { copy: id, number, .. }: &InLine, is_firs
     if parked_until != waiting.parked_until {
         change(s, id, |it| it.waiting_mut().into_iter().for_each(|it| it.parked_until = parked_until))?;
     }
-    if cause == Cause::Checkpoint {
+    if matches!(cause, Cause::Checkpoint | Cause::FreshRelay) {
         s.lines.await_checkpoint(&row.name);
     }
     s.lines.keep(&row.name, number, parked_until.is_some(), expiry);
-    Ok(false)
+    Ok(if cause == Cause::FreshRelay { Step::LetsPass } else { Step::Stays })
 }
 
 fn decide(
@@ -242,14 +276,21 @@ fn decide(
     // A grant can come before the Welcome that shows a step in the time, and with it how old the bundle is.
     let awaits_era = s.tx.clock.era() != edge.era
         && edge.follows.is_some_and(|(_, revoked_by)| directory.checkpoint_time() <= revoked_by);
+    let for_news = if has_left && s.lines.has_stale_members { Cause::FreshRelay } else { Cause::Checkpoint };
+    // A recipient marks only a ticket's bundle as late. Any other, and any notice, would come out of its turn.
+    let has_lost_turn = copy.is_overtaken && (dates.basis != Basis::Ticket || has_expired || !is_queued);
     Ok(match bar(s, sent, waiting, edge) {
         Some(_) if awaits_era && is_queued && !has_expired => Stay(Cause::Checkpoint),
         Some(word) => GiveUp(word),
-        None if disputes_ticket && !is_newer_than_bundle => Stay(Cause::Checkpoint),
-        None if has_left && (directory.lags() || may_learn_more) => Stay(Cause::Checkpoint),
-        None if has_left || is_queued && waiting.is_left_behind => {
-            End(if waiting.was_submitted { State::Unknown } else { State::NotMember })
+        None if disputes_ticket && !is_newer_than_bundle => Stay(for_news),
+        None if has_left && (directory.lags() || may_learn_more) => Stay(for_news),
+        // That word has the custodians block it, which keeps a backup from sending it too.
+        None if has_left || is_queued && waiting.is_left_behind || has_lost_turn && mission.is_some() => {
+            let word = if waiting.was_submitted { State::Unknown } else { State::NotMember };
+            if copy.is_overtaken { GiveUp(word) } else { End(word) }
         }
+        None if is_queued && !waiting.was_submitted && is_too_old(s, sent) => GiveUp(State::Expired),
+        None if has_lost_turn => GiveUp(State::Unknown),
         None if directory.is_held(grant) && is_queued && has_expired => End(State::Expired),
         None if directory.is_held(grant) => Stay(Cause::Other),
         None if !has_joined && is_queued && !has_expired => Stay(Cause::Join),
@@ -271,7 +312,8 @@ fn decide(
             GiveUp(State::Unknown)
         }
         // A copy that this store is taking back gets a fence on that grant.
-        None if waiting.meant_for == Some(grant) || has_expired || copy.take_back.is_pending() => Go(grant),
+        None if has_expired || copy.take_back.is_pending() => Go(grant),
+        None if waiting.meant_for == Some(grant) && !may_have_been_too_old(s.tx, sent) => Go(grant),
         None => match was_given_up(s, sent, id, grant) {
             None => Stay(Cause::Other),
             // Another server may have given the joiner her copy before it cancelled the ticket.
@@ -279,7 +321,9 @@ fn decide(
                 GiveUp(State::Unknown)
             }
             Some(true) => GiveUp(State::InDoubt),
-            Some(false) if !has_noted_carrying(s, sent, id, grant) => Stay(Cause::Other),
+            Some(false) if waiting.meant_for != Some(grant) && !has_noted_carrying(s, sent, id, grant) => {
+                Stay(Cause::Other)
+            }
             Some(false) => Go(grant),
         },
     })
@@ -318,16 +362,22 @@ fn place(
     is_whole: bool,
     grant: GrantId,
 ) -> Result<Option<u64>> {
-    let Some((header, _)) = next_header(s, sent, grant)? else { return Ok(None) };
+    let Some((header, _)) = next_header(s, sent, id, grant)? else { return Ok(None) };
     let Some(envelope) = envelop(s.tx, s.directory, header, sent.key_if(is_whole)?) else { return Ok(None) };
     s.edges.append(s.tx, id, &envelope, false)?;
     Ok(Some(header.place.seq))
+}
+
+fn was_queued_for(s: &mut Sender, id: CopyId, grant: GrantId) -> Result<bool> {
+    Ok(copies::find(s, id)?
+        .is_some_and(|it| matches!(it.stage, Stage::Waiting(it) if it.meant_for == Some(grant))))
 }
 
 /// With the recipient's key, if it has one.
 fn next_header(
     s: &mut Sender,
     sent: &SentBundle,
+    id: CopyId,
     grant: GrantId,
 ) -> Result<Option<(Header, SealingPublicKey)>> {
     let recipient = s.directory.peer(s.directory.edge(grant).recipient);
@@ -349,5 +399,9 @@ fn next_header(
     .with_urgency(sent.is_urgent)
     .queued_within(sign_in_turn(s.tx, sent, grant)?);
     let header = if needs_word { header.called_late() } else { header };
+    let header = match header.mission.is_some() && header.may_outlast_expiry() {
+        true => header.for_first_member(was_queued_for(s, id, grant)?),
+        false => header,
+    };
     Ok(Some((s.edges.position(s.tx, header)?, SealingPublicKey(key))))
 }

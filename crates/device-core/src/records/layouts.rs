@@ -180,6 +180,9 @@ pub(crate) struct Reach {
     /// Those of the recipient's missions that this device has never been in. Releases before 0.6.0 did not keep that.
     #[serde(deserialize_with = "added_later")]
     pub outside_of: Option<Vec<MissionTag>>,
+    /// When the recipient came into those that it was not in at the grant's start.
+    #[serde(deserialize_with = "added_later")]
+    pub arrivals: Vec<(MissionTag, Time)>,
 }
 
 /// The missions of this device that an incoming grant's sender has never been in.

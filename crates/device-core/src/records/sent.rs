@@ -45,6 +45,12 @@ pub(crate) struct SentBundle {
     /// In UTC, as a keyed send has asked for it.
     #[serde(deserialize_with = "added_later")]
     pub deadline: Option<Time>,
+    /// The time that a server with failover gave it among its tickets, while its expiry had to wait for a prompt answer.
+    #[serde(deserialize_with = "added_later")]
+    pub turn: Option<Time>,
+    /// If it was queued undated: no copy of this device gives it an earlier expiry.
+    #[serde(deserialize_with = "added_later")]
+    pub least_expiry: Option<Time>,
 }
 
 /// Dates a bundle in a later era than its [`Dates`] were counted from.
@@ -150,6 +156,9 @@ pub(crate) struct SentCopy {
     pub is_inherited: bool,
     /// A primary on release 0.4.0 may have sent it where no custodian would know.
     pub is_unvouchable: bool,
+    /// A later bundle has passed it in its line, while it waited for a fresh relay.
+    #[serde(deserialize_with = "added_later")]
+    pub is_overtaken: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -370,6 +379,7 @@ impl SentCopy {
             has_left_bare: false,
             is_inherited: false,
             is_unvouchable: false,
+            is_overtaken: false,
         }
     }
 

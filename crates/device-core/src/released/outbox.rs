@@ -218,6 +218,8 @@ fn convert(s: &mut Sender, lists: &Lists, old: &Bundle, copies: Range<u32>) -> R
         is_urgent: false,
         recount: None,
         deadline: None,
+        turn: None,
+        least_expiry: None,
         number: old.number,
         dates: Dates {
             queued_after: old.queued_after,

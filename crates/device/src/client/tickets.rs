@@ -10,6 +10,8 @@ use crate::{Error, Recipients, Result, Sent, Ticket};
 
 /// A relay whose directory lagged may have caught up by then.
 const ASK_INTERVAL: Duration = Duration::from_secs(1);
+/// A stale relay's answers change nothing.
+const REFINEMENTS_MAX: usize = 2;
 
 impl Client {
     /// Fixes a bundle's id, time and recipients, and queues nothing. Record the ticket and the payload where a standby can
@@ -29,6 +31,21 @@ impl Client {
         let call = self.change(|Session { syncs, device, .. }| syncs.hold_link(device))?;
         let learnt = self.wait_for_members(since, timeout);
         self.change(|Session { syncs, device, .. }| syncs.end(device, call)).and(learnt)
+    }
+
+    /// For before a validity is turned into a deadline. If the time rests on a slow answer, it asks for a quicker one.
+    pub fn refine_time(&self, timeout: Duration) -> Result<()> {
+        let since = BootTime::now();
+        for _ in 0..REFINEMENTS_MAX {
+            if self.look(|device| device.time_may_lag()) != Some(true) {
+                break;
+            }
+            match self.learn_members(timeout.saturating_sub(BootTime::now() - since)) {
+                Err(Error::MembersUnknown) => break,
+                learnt => learnt?,
+            }
+        }
+        Ok(())
     }
 
     fn wait_for_members(&self, since: BootTime, timeout: Duration) -> Result<()> {

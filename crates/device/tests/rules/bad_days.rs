@@ -97,16 +97,18 @@ fn the_earliest_time_that_a_bundle_can_have_is_not_given_out_as_its_time() {
 #[test]
 fn a_bundle_that_has_had_its_notice_under_an_earlier_date_comes_marked_on_another_branch() {
     let (authority, mut alice, mut bob, _) = pair();
-    power_on(&mut alice, 2 * HOUR, EPOCH + 2 * HOUR, 2);
+    power_on(&mut alice, HOUR / 2, EPOCH + HOUR / 2, 2);
     alice.send("1");
     let backup = alice.store.snapshot();
-    bob.wait(2 * HOUR);
+    power_on(&mut alice, HOUR / 2, EPOCH + HOUR / 2, 3);
+    let early = alice.post(&authority);
+    bob.wait(HOUR + MINUTE);
     bob.connect(&authority, Mode::Collect);
-    power_on(&mut alice, 2 * HOUR, EPOCH + 2 * HOUR, 3);
-    bob.hear_all(alice.post(&authority));
+    bob.hear_all(early.iter().map(shrunk));
     assert_eq!(bob.story(), ["1 unknown"]);
     alice.store = backup;
-    power_on(&mut alice, 2 * HOUR, EPOCH + 2 * HOUR, 2);
+    power_on(&mut alice, HOUR / 2, EPOCH + HOUR / 2, 2);
+    alice.wait(HOUR / 2 + MINUTE);
     bob.hear_all(alice.post(&authority));
     assert_eq!(crate::branches::marks(&mut bob), [("1".to_owned(), true)]);
 }

@@ -98,7 +98,9 @@ fn a_step_counts_only_as_far_as_it_is_both_signed_and_seen() {
         alice.send_for(&["bob"], b"", 3 * HOUR);
         alice.wait(MINUTE);
         (authority.stepped, alice.booted_after) = (signed * MINUTE, seen * MINUTE);
-        assert_near(&expiries(&mut alice, &authority), &[EPOCH + 3 * HOUR + gained * MINUTE]);
+        let expiry = EPOCH + 3 * HOUR + gained * MINUTE;
+        let expiry = if seen > signed { postern_wire::unsure_time(expiry) } else { expiry };
+        assert_near(&expiries(&mut alice, &authority), &[expiry]);
     }
 }
 
@@ -112,7 +114,7 @@ fn a_phone_that_may_have_stood_still_gains_no_time_and_hears_no_accepted() {
     assert!(submits.iter().all(|submit: &pb::Submit| envelope(submit).wrapped_key().is_none()));
     alice.stored(&submits);
     alice.answer_watches();
-    assert_eq!(alice.story(), ["expired"]);
+    assert_eq!(alice.story(), ["in_doubt"]);
 }
 
 #[test]
@@ -165,7 +167,7 @@ fn a_phone_whose_clocks_went_back_claims_no_close_time_for_what_it_queued() {
     alice.booted_after = MINUTE;
     alice.connect(&authority, Mode::SendOnly);
     let header = *envelope(&alice.submits()[0]).header();
-    assert_eq!((header.queued_at(), header.expires_at), (None, sent.expires_at));
+    assert_eq!((header.queued_at(), header.expires_at), (None, postern_wire::unsure_time(sent.expires_at)));
 }
 
 /// Every machine is off for an hour, and boots with the time of its shutdown. Alice counts on meanwhile.
@@ -287,6 +289,24 @@ fn nor_does_one_that_lasts_just_as_long_as_the_clock_was_ahead() {
     assert!(!revives_after_a_pause(10 * MINUTE, 10 * MINUTE), "phone-361");
 }
 
+/// Why no device can do better. One phone queues before the revocation and is paused. The other is off until after it,
+/// and its mail must go.
+#[test]
+fn such_a_pause_leaves_every_reading_as_a_sound_phone_has_it() {
+    let [paused, sound] = [MINUTE, 11 * MINUTE].map(|booted_after| {
+        let (mut authority, mut alice, _, grant) = pair();
+        crate::bad_days::power_on(&mut alice, booted_after, EPOCH + 11 * MINUTE, 2);
+        alice.send("1");
+        authority.regrant(grant, EPOCH + 3 * MINUTE, EPOCH + 3 * MINUTE);
+        alice.booted_after = 11 * MINUTE;
+        alice.connect(&authority, Mode::SendOnly);
+        let headers = Vec::from_iter(alice.submits().iter().map(|it| *envelope(it).header()));
+        assert!(headers.iter().any(|it| it.grant != grant));
+        headers
+    });
+    assert_eq!(paused, sound);
+}
+
 #[test]
 fn nor_does_a_second_pause_once_the_bundle_is_dated() {
     let (mut authority, mut alice, _, grant) = pair();
@@ -338,4 +358,39 @@ fn after_two_reboots_a_validity_counts_from_the_last_contact() {
     crate::bad_days::power_on(&mut alice, 7 * MINUTE, EPOCH + 7 * MINUTE, 3);
     let left = expiries(&mut alice, &authority)[0] - alice.time();
     assert!((MINUTE - millis(1_000)..=MINUTE).contains(&left), "{left:?}");
+}
+
+#[test]
+fn what_a_paused_machine_has_queued_shows_only_its_earliest_time() {
+    for is_connected in [false, true] {
+        let (authority, mut alice, mut bob, _) = pair();
+        if is_connected {
+            alice.connect(&authority, Mode::SendOnly);
+            alice.send("before");
+            alice.post_on_link();
+        }
+        alice.booted_after += MINUTE / 2;
+        alice.send("after");
+        if is_connected {
+            let Some(Up::Ping(ping)) = alice.said().pop() else { panic!("its position needs a proof") };
+            let seconds = (alice.time().0 / 1000) as u32;
+            alice.hear(Down::Pong(postern_wire::pb::Ping { seconds, ..ping }));
+            alice.hear(Down::Welcome(authority.welcome("north", alice.time())));
+            alice.hear_directory(&authority);
+        } else {
+            alice.connect(&authority, Mode::SendOnly);
+        }
+        let parcels = alice.post_on_link();
+        let [Down::Parcel(parcel)] = &parcels[..] else { panic!("one bundle is to go") };
+        assert!(
+            postern_wire::Header::parse(&parcel.envelope).unwrap().may_outlast_expiry(),
+            "{is_connected}"
+        );
+        if !is_connected {
+            bob.connect(&authority, Mode::Collect);
+            bob.hear_all(parcels);
+            let [postern_device::Event::Bundle(came)] = &bob.events()[..] else { panic!("it is to come") };
+            assert!(came.sent_at.is_none() && came.sent_after <= Some(alice.time()));
+        }
+    }
 }

@@ -252,7 +252,7 @@ fn a_loss_behind_a_gap_that_may_yet_close_holds_up_only_its_edge() {
 
 #[test]
 fn only_a_bundle_whose_date_is_sure_is_called_expired() {
-    for (last_boot, word, state) in [(2, "1 expired", State::Expired), (3, "1 unknown", State::Unknown)] {
+    for (last_boot, told, state) in [(2, &["1 expired"][..], State::Expired), (3, &[], State::InDoubt)] {
         let (authority, mut alice, mut bob, _) = pair();
         power_on(&mut alice, 2 * HOUR, EPOCH + 2 * HOUR, 2);
         let sent = alice.send("1");
@@ -266,7 +266,74 @@ fn only_a_bundle_whose_date_is_sure_is_called_expired() {
         alice.connect(&authority, Mode::SendOnly);
         alice.hear(Down::Receipts(bob.receipts()));
         alice.answer_watches();
-        assert_eq!((bob.story(), alice.state(sent)), (vec![word.to_owned()], state));
+        assert_eq!(bob.story(), told);
+        assert_eq!(alice.state(sent), state);
+    }
+}
+
+/// Alice has been offline for two hours, reboots, and queues a bundle for one. Returns a backup from then too.
+fn queued_after_a_reboot() -> (Authority, Phone, postern_device::Sent, postern_device::MemoryStore) {
+    let (authority, mut alice, _, _) = pair();
+    power_on(&mut alice, 2 * HOUR, EPOCH + 2 * HOUR, 2);
+    let sent = alice.send("1");
+    let backup = alice.store.snapshot();
+    (authority, alice, sent, backup)
+}
+
+#[test]
+fn a_bundle_of_unknown_age_is_called_unsent_unless_the_custodians_have_had_more_from_another_copy() {
+    for (last_position, state) in
+        [(Some(0), State::InDoubt), (Some(1), State::Unknown), (None, State::Unknown)]
+    {
+        let (authority, mut alice, sent, _) = queued_after_a_reboot();
+        power_on(&mut alice, 2 * HOUR, EPOCH + 2 * HOUR, 3);
+        alice.connect(&authority, Mode::SendOnly);
+        let [Up::Cancel(asked)] = &alice
+            .drain()
+            .into_iter()
+            .filter(|it| matches!(it, Up::Cancel(_) | Up::Submit(_)))
+            .collect::<Vec<_>>()[..]
+        else {
+            panic!("it is to ask, and to submit nothing")
+        };
+        let cancel = Some(asked.clone());
+        alice.hear(Down::CancelAnswer(pb::CancelAnswer { cancel, last_position, ..Default::default() }));
+        assert_eq!(alice.state(sent), state);
+    }
+}
+
+#[test]
+fn no_backup_sends_a_bundle_that_was_called_unsent_for_its_age() {
+    for is_given_up in [false, true] {
+        let (authority, mut alice, sent, backup) = queued_after_a_reboot();
+        alice.leaves_marks_to_test = true;
+        let mut marks = Vec::new();
+        let mut serve = |alice: &mut Phone| {
+            alice.connect(&authority, Mode::SendOnly);
+            while let said @ [_, ..] = &alice.answer_watches()[..] {
+                for frame in said.iter().cloned() {
+                    match frame {
+                        Up::Submit(submit) => alice.stored(&[submit]),
+                        Up::GiveUps(mut asked) => {
+                            for it in &mut asked.give_ups {
+                                marks.extend((it.until > 0).then(|| it.mark.clone()));
+                                it.is_kept = marks.contains(&it.mark);
+                            }
+                            alice.hear(Down::GiveUps(asked));
+                        }
+                        _ => {}
+                    }
+                }
+            }
+            alice.state(sent)
+        };
+        if is_given_up {
+            power_on(&mut alice, 2 * HOUR, EPOCH + 2 * HOUR, 3);
+            assert_eq!(serve(&mut alice), State::InDoubt);
+        }
+        alice.store = backup;
+        power_on(&mut alice, 2 * HOUR, EPOCH + 2 * HOUR, 2);
+        assert_eq!(serve(&mut alice), if is_given_up { State::InDoubt } else { State::Accepted });
     }
 }
 
@@ -310,22 +377,76 @@ fn slow_answers_shorten_no_validity() {
     assert_eq!(story_after_answers([7; 3]), ["1"], "phone-205");
 }
 
+/// Why no device can do better. Each round trip takes 7 s, on the way there in one course and back in the other.
+#[test]
+fn a_slow_way_there_and_a_slow_way_back_look_the_same_and_need_different_expiries() {
+    let lag = millis(7_000);
+    let [(there, ends_there), (back, ends_back)] = [Duration::ZERO, lag].map(|way_back| {
+        let (authority, mut alice, _, _) = pair();
+        power_on(&mut alice, 2 * HOUR + way_back, EPOCH + 2 * HOUR, 2);
+        let true_expiry = alice.time() + HOUR;
+        alice.send("1");
+        alice.set_mode(Mode::SendOnly);
+        alice.shake_hands();
+        for _ in 0..3 {
+            while !alice.drain().iter().any(|it| matches!(it, Up::Hello(_))) {
+                alice.wait(millis(100));
+            }
+            alice.now = alice.now + lag;
+            alice.hear(Down::Welcome(authority.welcome("north", alice.time().before(way_back))));
+            alice.hear_directory(&authority);
+        }
+        (*envelope(&alice.submits()[0]).header(), true_expiry)
+    });
+    assert_eq!(there, back);
+    assert!(there.expires_at <= ends_there && ends_back == ends_there + lag);
+}
+
 #[test]
 fn a_prompt_answer_after_slow_ones_gives_a_bundle_its_whole_validity() {
     assert_eq!(story_after_answers([7, 7, 0]), ["1"]);
 }
 
+fn hear_time_slowly(alice: &mut Phone, authority: &Authority) {
+    alice.wait(HOUR);
+    alice.set_mode(Mode::SendOnly);
+    alice.shake_hands();
+    let welcome = authority.welcome("north", alice.time());
+    alice.now = alice.now + millis(7_000);
+    alice.hear(Down::Welcome(welcome));
+    alice.set_mode(Mode::Offline);
+}
+
+#[test]
+fn a_servers_bundle_that_waits_for_its_expiry_keeps_its_turn_among_the_tickets() {
+    let (authority, mut alice, mut bob, _) = pair();
+    alice.device.set_failover(true).unwrap();
+    hear_time_slowly(&mut alice, &authority);
+    let prepare = |alice: &mut Phone, text: &'static [u8]| {
+        alice.wait(millis(100));
+        let to = postern_device::Recipients::Names(&["bob".into()]);
+        (alice.device.prepare(alice.now, to, text, EPOCH + 3 * HOUR).unwrap(), text)
+    };
+    let older = prepare(&mut alice, b"older");
+    alice.wait(millis(100));
+    alice.send("plain");
+    for (ticket, text) in [older, prepare(&mut alice, b"newer")] {
+        alice.device.send_prepared(alice.now, &ticket, text).unwrap();
+    }
+    let parcels = alice.post(&authority);
+    bob.wait(alice.time() - EPOCH);
+    bob.connect(&authority, Mode::Collect);
+    bob.hear_all(parcels);
+    let mark = |event| if let postern_device::Event::Bundle(it) = event { Some(it.late) } else { None };
+    assert_eq!(Vec::from_iter(bob.events().into_iter().filter_map(mark)), [false, true, false]);
+}
+
 #[test]
 fn a_slow_answer_shortens_nothing_that_is_queued_after_it() {
-    for is_restarted in [false, true] {
+    for (is_restarted, has_failover) in [(false, false), (true, false), (false, true), (true, true)] {
         let (authority, mut alice, _, _) = pair();
-        alice.wait(HOUR);
-        alice.set_mode(Mode::SendOnly);
-        alice.shake_hands();
-        let welcome = authority.welcome("north", alice.time());
-        alice.now = alice.now + millis(7_000);
-        alice.hear(Down::Welcome(welcome));
-        alice.set_mode(Mode::Offline);
+        alice.device.set_failover(has_failover).unwrap();
+        hear_time_slowly(&mut alice, &authority);
         if is_restarted {
             alice.restart();
         }
@@ -409,5 +530,39 @@ fn a_restored_phones_undated_bundle_is_late_only_if_it_reached_the_relays_before
         bob.hear_all(parcels);
         let mark = |event| if let postern_device::Event::Bundle(it) = event { Some(it.late) } else { None };
         assert_eq!(Vec::from_iter(bob.events().into_iter().filter_map(mark)), [false, has_arrived_first]);
+    }
+}
+
+#[test]
+fn its_undated_order_is_late_only_for_someone_who_has_joined_since() {
+    for joins_later in [false, true] {
+        let (mut authority, mut alice, _, _) = crate::orders::members();
+        let mut carol = Phone::join(&mut authority, "carol");
+        let to_carol = authority.grant(alice.device.id(), carol.device.id(), EPOCH);
+        authority.name_missions(to_carol, if joins_later { &[] } else { &["ridge"] });
+        alice.post(&authority);
+        let backup = alice.store.snapshot();
+        alice.wait(2 * MINUTE);
+        alice.send_for(&["carol"], b"attack", HOUR);
+        let mut parcels = alice.post(&authority);
+        alice.store = backup;
+        power_on(&mut alice, 3 * MINUTE, EPOCH + 3 * MINUTE, 2);
+        crate::orders::order(&mut alice, b"retreat");
+        authority.name_missions(to_carol, &["ridge"]);
+        power_on(&mut alice, 4 * MINUTE, EPOCH + 4 * MINUTE, 3);
+        alice.connect(&authority, Mode::SendOnly);
+        for submit in alice.submits() {
+            let (body, arrived_at) = (submit.body, alice.time().0);
+            let hers = submit.envelopes.into_iter().map(|it| it.envelope);
+            let hers = hers.filter(|it| postern_wire::Header::parse(it).unwrap().grant == to_carol);
+            parcels.extend(hers.map(|envelope| {
+                Down::Parcel(pb::Parcel { envelope, body: body.clone(), arrived_at, ..Default::default() })
+            }));
+        }
+        carol.wait(5 * MINUTE);
+        carol.connect(&authority, Mode::Collect);
+        carol.hear_all(parcels);
+        let marks = [("attack".to_owned(), false), ("retreat".to_owned(), joins_later)];
+        assert_eq!(crate::branches::marks(&mut carol), marks);
     }
 }

@@ -177,14 +177,59 @@ fn later_bundle_for_a_leaver(follows_order: bool) -> State {
 }
 
 #[test]
-#[should_panic(expected = "phone-431")]
 fn an_order_for_one_who_has_left_stops_no_other_mail_for_him() {
     assert_eq!(later_bundle_for_a_leaver(false), State::Accepted);
-    assert_eq!(later_bundle_for_a_leaver(true), State::Accepted, "phone-431");
+    assert_eq!(later_bundle_for_a_leaver(true), State::Accepted);
 }
 
-/// A standby sends a ticket from an outage ten minutes on. Carol has joined by then, under a grant from that time.
-fn states_after_a_takeover(granted_at: Time, stepped: Duration) -> Vec<String> {
+#[test]
+fn an_order_that_later_mail_has_passed_never_follows_it() {
+    for (missions, word) in [(&[][..], "bob not_member"), (&["ridge"], "bob in_doubt")] {
+        let (mut authority, mut alice, mut bob, to_bob) = members();
+        let sent = order(&mut alice, b"order");
+        authority.name_missions(to_bob, &[]);
+        post_in_outage(&mut alice, &authority);
+        alice.send("later");
+        let mut parcels = post_in_outage(&mut alice, &authority);
+        assert_eq!(states(&mut alice, sent), ["bob queued"]);
+        alice.restart();
+        authority.name_missions(to_bob, missions);
+        parcels.extend(alice.post(&authority));
+        assert_eq!(states(&mut alice, sent), [word]);
+        bob.connect(&authority, Mode::Collect);
+        bob.hear_all(parcels);
+        assert_eq!(bob.story(), ["later"]);
+    }
+}
+
+#[test]
+fn an_order_that_nothing_has_passed_reaches_a_member_whom_a_stale_relay_took_for_a_leaver() {
+    let (mut authority, mut alice, _, to_bob) = members();
+    let sent = order(&mut alice, b"order");
+    authority.name_missions(to_bob, &[]);
+    post_in_outage(&mut alice, &authority);
+    authority.name_missions(to_bob, &["ridge"]);
+    alice.post(&authority);
+    assert_eq!(states(&mut alice, sent), ["bob accepted"]);
+}
+
+#[test]
+fn mail_for_a_replaced_phone_stops_none_for_the_new_one() {
+    let (mut authority, mut alice, _, grant) = pair();
+    let old = alice.send("old");
+    alice.wait(millis(5_000));
+    let new_bob = Phone::join(&mut authority, "bob");
+    authority.replace(grant, new_bob.device.id(), alice.time());
+    alice.wait(millis(5_000));
+    let new = alice.send("new");
+    post_in_outage(&mut alice, &authority);
+    assert_eq!(alice.state(new), State::Accepted);
+    alice.post(&authority);
+    assert_eq!(alice.state(old), State::RecipientReplaced);
+}
+
+/// A standby sends a ticket from an outage ten minutes on. Carol has joined by then, with her grant or later.
+fn states_after_a_takeover(granted_at: Time, joined_at: Option<Time>, stepped: Duration) -> Vec<String> {
     let (mut authority, mut alice, _, _) = members();
     let carol = Phone::join(&mut authority, "carol");
     alice.device.set_failover(true).unwrap();
@@ -194,7 +239,10 @@ fn states_after_a_takeover(granted_at: Time, stepped: Duration) -> Vec<String> {
     alice.set_mode(Mode::Offline);
     alice.wait(HOUR / 6);
     let to_carol = authority.grant(alice.device.id(), carol.device.id(), granted_at);
-    authority.name_missions(to_carol, &["ridge"]);
+    match joined_at {
+        Some(at) => authority.join_mission(to_carol, "ridge", at),
+        None => authority.name_missions(to_carol, &["ridge"]),
+    }
     authority.stepped = stepped;
     alice.restore(standby);
     let sent = alice.device.send_prepared(alice.now, &ticket, b"go").unwrap();
@@ -205,13 +253,14 @@ fn states_after_a_takeover(granted_at: Time, stepped: Duration) -> Vec<String> {
 #[test]
 fn an_open_ticket_reaches_nobody_whose_edge_is_surely_newer() {
     let (later, both) = (EPOCH + HOUR / 12, ["bob accepted", "carol accepted"]);
-    assert_eq!(states_after_a_takeover(EPOCH + HOUR / 120, Duration::ZERO), both);
-    assert_eq!(states_after_a_takeover(later, HOUR / 12), both);
-    assert_eq!(states_after_a_takeover(later, Duration::ZERO), ["bob accepted"]);
+    assert_eq!(states_after_a_takeover(EPOCH + HOUR / 120, None, Duration::ZERO), both);
+    assert_eq!(states_after_a_takeover(later, None, HOUR / 12), both);
+    assert_eq!(states_after_a_takeover(later, None, Duration::ZERO), ["bob accepted"]);
 }
 
 #[test]
-#[should_panic(expected = "phone-432")]
 fn nor_one_who_joins_later_on_an_older_edge() {
-    assert_eq!(states_after_a_takeover(EPOCH, Duration::ZERO), ["bob accepted"], "phone-432");
+    let states = |joined_at| states_after_a_takeover(EPOCH, Some(joined_at), Duration::ZERO);
+    assert_eq!(states(EPOCH + HOUR / 120), ["bob accepted", "carol accepted"]);
+    assert_eq!(states(EPOCH + HOUR / 12), ["bob accepted"]);
 }

@@ -133,6 +133,13 @@ impl Authority {
         grant.number = self.number;
     }
 
+    /// The recipient comes into its only mission.
+    pub(crate) fn join_mission(&mut self, id: GrantId, mission: &str, at: Time) {
+        self.name_missions(id, &[mission]);
+        let grant = self.grants.get_mut(&id).unwrap();
+        grant.arrived = vec![pb::Joining { mission: grant.missions.clone().unwrap(), at: at.0 }];
+    }
+
     /// As the authority signs a grant whose edge has ended, before it has published that end.
     pub(crate) fn withhold_missions(&mut self, id: GrantId) {
         self.number += 1;
@@ -407,6 +414,7 @@ impl Phone {
                     self.hear(Down::CancelAnswer(pb::CancelAnswer {
                         cancel,
                         never_handed,
+                        last_position: Some(if never_handed { 0 } else { u64::MAX }),
                         ..Default::default()
                     }))
                 }

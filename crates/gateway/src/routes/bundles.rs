@@ -110,6 +110,7 @@ pub(super) async fn prepare(gateway: State, Json(new): Json<NewBundle>) -> Resul
     if order.is_for_mission() {
         learn_members(&gateway).await?;
     }
+    gateway.call(|device| device.refine_time(MEMBERS_WAIT)).await?;
     let ticket = gateway.dispatcher.prepare(order).await.map_err(problem)?;
     let recipients = ticket.recipients().map(str::to_owned).collect();
     Ok(Json(Ticket {

@@ -26,6 +26,9 @@ pub(crate) fn run(Options { draft }: Options, context: &Context) -> Result<()> {
     if device.time().is_none() {
         contacts::refresh(&device, context)?;
     }
+    if deadline.is_none() {
+        device.refine_time(context.timeout())?;
+    }
     let deadline = deadline.or(device.time().map(|now| now + valid_for)).ok_or(Error::TimeUnknown)?;
     let to = mission.as_deref().map_or(Recipients::Names(&to), Recipients::Mission);
     let ticket = device

@@ -106,11 +106,16 @@ pub(crate) fn run(Options { draft, idempotency_key, ticket }: Options, context: 
             failed.iter().filter_map(|each| Some(format!("\n  {}: {}", each.to, failure(each.state)?)));
         let is_sure = failed.iter().all(|each| !matches!(each.state, State::Unknown | State::InDoubt));
         bail!(
-            "it {} not reach {} of {} recipients:{}",
+            "it {} not reach {} of {} recipients:{}{}",
             if is_sure { "will" } else { "may" },
             failed.len(),
             deliveries.len(),
-            causes.take(CAUSES_SHOWN_MAX).collect::<String>()
+            causes.take(CAUSES_SHOWN_MAX).collect::<String>(),
+            match deliveries.iter().filter(|each| matches!(each.state, State::Queued | State::Held)).count() {
+                0 => String::new(),
+                count =>
+                    format!("\nfor {count} more it is still queued or held, so do not send it to them again"),
+            }
         );
     }
     match waiting {

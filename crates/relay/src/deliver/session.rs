@@ -20,6 +20,9 @@ use super::{Delivering, Sessions};
 use crate::custody::{Edge, ReceiptFeed, Wanted};
 use crate::fence::Sockets;
 
+/// A device that has pinged more lately than this cannot have been paused for long.
+const TIMED_PONG_SILENCE: Duration = Duration::from_secs(3);
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Stage {
     New,
@@ -40,6 +43,7 @@ pub(super) struct Session {
 
     opened_at: BootTime,
     pub(super) heard_at: BootTime,
+    pinged_at: BootTime,
     pub(super) tell_to_stay_at: BootTime,
     pub(super) beats: Beats,
     /// The signing key epoch and the bulletin that the device has.
@@ -93,6 +97,7 @@ impl Sessions {
 
             opened_at: now,
             heard_at: now,
+            pinged_at: now,
             tell_to_stay_at: now,
             beats: Beats::default(),
             has_seen: (0, 0),
@@ -256,7 +261,10 @@ impl Delivering<'_> {
                     session.beats = Beats::every(Duration::from_millis(ping.beat_ms.into()));
                     self.sessions.reviews.hasten(link);
                 }
-                self.fence.tell(net, link, ToDevice::Pong(ping))
+                let silence = self.view.now - std::mem::replace(&mut session.pinged_at, self.view.now);
+                let time = self.view.gate.time(self.view.now).filter(|_| silence >= TIMED_PONG_SILENCE);
+                let seconds = time.map_or(0, |it| (it.early.0 / 1000) as u32);
+                self.fence.tell(net, link, ToDevice::Pong(pb::Ping { seconds, ..ping }))
             }
             (Stage::New, FromDevice::Hello(hello)) => _ = self.take_hello(net, link, hello),
             (Stage::Served { .. }, FromDevice::Hello(hello)) => {

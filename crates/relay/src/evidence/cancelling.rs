@@ -149,7 +149,8 @@ impl Inquiry {
             latest: statements().map(|it| it.latest).max().unwrap_or(0),
         });
         let never_handed = known_from <= self.queued_after && !statements().any(|it| it.handed);
-        pb::CancelAnswer { cancel, never_handed, handovers, ..Default::default() }
+        let last_position = statements().try_fold(0, |last, it| Some(it.last_position?.max(last)));
+        pb::CancelAnswer { cancel, never_handed, last_position, handovers, ..Default::default() }
     }
 }
 
@@ -381,7 +382,10 @@ impl Recording<'_> {
             && !handed.numbers(grant).is_some_and(|numbers| numbers.contains(cancel.seq));
         let dropped_through = page_time(self.custody.logbooks().dropped_through(device));
         let forgotten_through = handed.omitted_through(device).max(dropped_through);
+        let kept =
+            edge.queue.as_deref().map_or(0, |queue| queue.held_through().max(queue.receipts.highest_seq()));
         Some(pb::Statement {
+            last_position: Some(if was_handed { u64::MAX } else { kept.max(highest) }),
             inquiry: fence.inquiry,
             tenure: super::tenure(self.view, partition)?,
             handed: was_handed || has_receipt || !is_question && expires_at <= time.late,

@@ -55,7 +55,7 @@ fn a_ping_orders_a_dozen_beats_which_only_fill_silences() {
     let mut rig = Rig::new();
     let phone = rig.connect(0, SENDER);
     for beat_ms in [1, 0, 0, 0, 0] {
-        rig.send(phone, FromDevice::Ping(pb::Ping { token: 0, beat_ms }));
+        rig.send(phone, FromDevice::Ping(pb::Ping { beat_ms, ..Default::default() }));
         rig.run(20);
     }
     assert!(!rig.told(phone).contains(&ToDevice::Beat(true)));

@@ -8,6 +8,9 @@ use crate::records::Word;
 use crate::timeline::{NEVER, Orders};
 use crate::{Finding, Micros};
 
+/// As the protocol marks an expiry that may be too early.
+const UNSURE_MILLISECONDS: Micros = 613;
+
 pub(super) const CHECK: Check = Check { name: "progress", unit: "sends and devices", each_edge, overall };
 
 fn each_edge(edge: &Edge, finding: &mut Finding) {
@@ -17,7 +20,11 @@ fn each_edge(edge: &Edge, finding: &mut Finding) {
         finding.violation(|| format!("{} was sent under a grant, and withheld", edge.describe(parcel)));
     }
     for parcel in edge.parcels.iter().filter(|parcel| {
-        parcel.doubted_at != NEVER && !may_doubt(edge, parcel) && !may_be_overtaken(edge, parcel)
+        parcel.doubted_at != NEVER
+            && !may_doubt(edge, parcel)
+            && !may_be_overtaken(edge, parcel)
+            && !may_be_passed(edge, parcel)
+            && !may_be_too_old(edge, parcel)
     }) {
         finding.violation(|| format!("{} was given up as in doubt, with no cause", edge.describe(parcel)));
     }
@@ -65,6 +72,21 @@ fn may_be_overtaken(edge: &Edge, parcel: &Parcel) -> bool {
     let mut others = edge.parcels.iter().filter(|other| other.sent.id != parcel.sent.id);
     times(parcel, Word::MetStaleRelay).any(|at| open.contains(&at))
         && others.any(|other| open.contains(&other.sent.at) && was_for_her(other))
+}
+
+/// Whether it is an order that a later bundle can have passed while one end seemed to have left, and who has returned.
+fn may_be_passed(edge: &Edge, parcel: &Parcel) -> bool {
+    let open = parcel.sent.at..parcel.doubted_at + edge.context.clock_error;
+    let mut others = edge.parcels.iter().filter(|other| other.sent.id != parcel.sent.id);
+    edge.absences(parcel).any(|it| it.end.asked < open.end)
+        && others.any(|other| open.contains(&other.sent.at))
+}
+
+/// Whether it had expired by an earliest date, which its sender or a backup had to give it.
+fn may_be_too_old(edge: &Edge, parcel: &Parcel) -> bool {
+    let (expires_at, by) = (parcel.sent.expires_at, parcel.doubted_at + edge.context.clock_error);
+    expires_at <= by
+        && (expires_at / 1_000 % 1_000 == UNSURE_MILLISECONDS || edge.was_brought_back(parcel, by))
 }
 
 fn times(parcel: &Parcel, word: Word) -> impl Iterator<Item = Micros> {

@@ -171,6 +171,7 @@ impl Directory {
         };
         self.numbers.skip_to(grant.number);
         self.adopt_joinings(sender, grant);
+        self.adopt_arrivals(recipient, grant);
         let (not_before, term) = (Time(grant.not_before), self.term_in(grant));
         let issue = match grant.issued_at {
             // Only in released logs: a leader now dates it first.

@@ -7,6 +7,7 @@
 
 mod acts;
 mod adopt;
+mod arrivals;
 mod cuts;
 mod dates;
 mod devices;
@@ -47,6 +48,7 @@ use postern_wire::{Partition, Time};
 
 use acts::Rezonings;
 pub(crate) use acts::{Act, ActId};
+pub(crate) use arrivals::Arrivals;
 pub(crate) use cuts::{Cut, Loss};
 pub(crate) use dates::{Dates, Setback};
 use devices::Devices;
@@ -83,6 +85,7 @@ pub(crate) struct Directory {
     pub(super) sync_dates: sync_dates::SyncDates,
     pub imports: Imports,
     pub(super) joinings: Joinings,
+    pub(super) arrivals: Arrivals,
     pub(super) dates: Dates,
     pub(super) versions_read: VersionsRead,
     pub(super) earlier_issues: EarlierIssues,
@@ -128,6 +131,7 @@ impl Directory {
             devices,
             holds: Holds::default(),
             joinings: Joinings::default(),
+            arrivals: Arrivals::default(),
             dates: Dates::default(),
             versions_read: VersionsRead::default(),
             earlier_issues: EarlierIssues::default(),

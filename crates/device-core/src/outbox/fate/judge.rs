@@ -23,7 +23,9 @@ fn word_of(receipt: &Receipt, seq: u64, before: State) -> Word {
     match (skip.map(|skip| skip.reason), before) {
         (None, _) | (_, State::Delivered) => Word::Final(State::Delivered),
         (Some(SkipReason::Unopenable), _) => Word::Final(State::Unopenable),
-        (_, State::Cancelled | State::NotMember | State::Expired | State::Unopenable) => Word::Final(before),
+        (_, State::Cancelled | State::NotMember | State::Expired | State::Unopenable | State::InDoubt) => {
+            Word::Final(before)
+        }
         (Some(SkipReason::Unknown | SkipReason::Declined), _) => Word::Final(State::Unknown),
         (_, State::Withheld | State::RecipientReplaced) => Word::Final(before),
         (Some(SkipReason::Expired), _) => Word::Claimed(State::Expired),

@@ -39,6 +39,7 @@ pub(super) struct Memo {
     pub takes_back: bool,
     answer: Option<bool>,
     has_left_no_trace: bool,
+    shows_other_copy: Option<bool>,
 }
 
 fn key(Subject { topic, number, copy }: Subject) -> Key<(Subject, Option<Time>)> {
@@ -97,7 +98,10 @@ impl Questions {
         if self.memos.get(&subject).is_none_or(|memo| memo.grant != grant) {
             self.close(subject);
             self.raise(subject);
-            self.memos.insert(subject, Memo { grant, takes_back, answer: None, has_left_no_trace: false });
+            self.memos.insert(
+                subject,
+                Memo { grant, takes_back, answer: None, has_left_no_trace: false, shows_other_copy: None },
+            );
         }
         self.memos[&subject].answer
     }
@@ -118,6 +122,15 @@ impl Questions {
 
     pub(super) fn has_left_no_trace(&self, subject: Subject) -> bool {
         self.memos.get(&subject).is_some_and(|memo| memo.has_left_no_trace)
+    }
+
+    pub(super) fn note_other_copy(&mut self, subject: Subject, is_shown: bool) {
+        self.memos.entry(subject).and_modify(|memo| memo.shows_other_copy = Some(is_shown));
+    }
+
+    /// Whether the custodians know of positions on the edge that this store has not given, if they have said.
+    pub(super) fn shows_other_copy(&self, subject: Subject) -> Option<bool> {
+        self.memos.get(&subject)?.shows_other_copy
     }
 
     pub(super) fn note_silence(&mut self, tx: &mut Transaction, subject: Subject) -> Result<()> {

@@ -23,7 +23,7 @@ use crate::outbox::bundles::sent_bundle;
 use crate::outbox::copies::{self, change, or_unknown, settle};
 use crate::outbox::custody::settle_ended;
 use crate::outbox::edges::{entries, entry_key};
-use crate::outbox::queue::may_be_judged_otherwise;
+use crate::outbox::queue::{is_too_old, may_be_judged_otherwise};
 use crate::records::{self, Basis, CopyId, SentBundle, SentCopy, Stage, Subject, Topic, Waiting};
 use crate::{Result, State};
 
@@ -111,6 +111,9 @@ pub(super) fn take_answer(
     tracing::debug!("custodians have answered about an expired bundle");
     if let Some((asked, known)) = answer.cancel.as_ref().zip(answer.handovers) {
         note_lack_of_trace(s, subject, asked, known);
+    }
+    if let Some((memo, last)) = s.questions.memo(subject).zip(answer.last_position) {
+        s.questions.note_other_copy(subject, last > s.edges.get(memo.grant).tip.seq);
     }
     conclude(s, subject, answer.never_handed)?;
     answer
@@ -283,7 +286,7 @@ pub(crate) fn last_word(
         |it: &records::Edge| !directory.is_held(it.grant) && directory.peer(it.recipient).keys.is_none();
     let grant = match carriers(s, name, waiting, word)[..] {
         _ if word == State::Expired && !waiting.was_submitted && live.is_some_and(is_unjoined) => {
-            return Ok(Some(word));
+            return Ok(Some(if is_too_old(s, sent) { State::InDoubt } else { word }));
         }
         [] => return Ok(unless_carried(s)),
         [grant] => grant,
@@ -304,6 +307,11 @@ pub(crate) fn last_word(
     // That word speaks only for this store, so it needs no proof that no backup's original has sent the copy.
     let is_unsent = is_in_doubt && !waiting.was_submitted && s.questions.has_left_no_trace(subject);
     let Some(never_handed) = answer else { return Ok(None) };
+    if word == State::Expired && is_too_old(s, sent) {
+        // Another copy of this device may have given it a later expiry, under which it is still to come.
+        let is_unsent = !waiting.was_submitted && s.questions.shows_other_copy(subject) == Some(false);
+        return Ok(Some(if is_unsent { State::InDoubt } else { State::Unknown }));
+    }
     Ok(if never_handed || is_unsent { unless_carried(s) } else { Some(State::Unknown) })
 }
 

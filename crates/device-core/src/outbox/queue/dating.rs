@@ -46,11 +46,11 @@ pub(super) fn date(tx: &mut Transaction, valid_for: Duration, basis: Basis) -> R
         basis,
         is_repeat: false,
     };
-    // A deadline needs no count, and a standby's bundles must sign times that tickets can be compared with.
-    let may_be_cut_short = tx.clock.may_lag() && dates.basis == Basis::Validity && !tx.settings.failover;
-    if !tx.clock.can_date() || may_be_cut_short {
+    // A deadline needs no count.
+    if !tx.clock.can_date() || tx.clock.may_lag() && dates.basis == Basis::Validity {
         (dates.signed_at, dates.basis) = (queued_after, Basis::Undated(tx.clock.moment(tx.now), valid_for));
-    } else if tx.settings.failover {
+    }
+    if takes_turns(tx) {
         // Each process has its own reading of the time, so the store keeps them from going back. One that has not come
         // yet is from a count that has proved to be ahead.
         let last = tx.records.find(&records::last_signed_time())?.filter(|last| *last <= queued_by);
@@ -59,6 +59,16 @@ pub(super) fn date(tx: &mut Transaction, valid_for: Duration, basis: Basis) -> R
         dates.signed_at = signed_at;
     }
     Ok(dates)
+}
+
+/// A server's bundles must sign times that its tickets can be compared with, so both go by one count.
+fn takes_turns(tx: &Transaction) -> bool {
+    tx.settings.failover && tx.clock.can_date()
+}
+
+/// For dates that [`date`] has just given.
+pub(super) fn turn_of(tx: &Transaction, dates: &Dates) -> Option<Time> {
+    (takes_turns(tx) && matches!(dates.basis, Basis::Undated(..))).then_some(dates.signed_at)
 }
 
 /// A waiting bundle with its true dates, unless they are still unknown.
@@ -93,6 +103,9 @@ fn with_dates(tx: &mut Transaction, bundle: BundleId) -> Result<Option<SentBundl
             }
             // Another process may be a restored backup's, whose original has signed an earlier time.
             let signed_at = if tx.clock.is_from_this_process(moment) { likeliest.max(early) } else { early };
+            sent.turn.take_if(|turn| *turn > late);
+            let (early, signed_at) = sent.turn.map_or((early, signed_at), |turn| (early.min(turn), turn));
+            sent.least_expiry = Some(unsure_time(moment.floor + *valid_for));
             let is_unsure = tx.clock.may_lag()
                 || !tx.clock.has_run_since(tx.now, moment) && late - likeliest > CLOSE_SPAN;
             let [early, signed_at, expires_at] = [early, signed_at, likeliest + *valid_for]
@@ -142,10 +155,20 @@ pub(crate) fn may_be_too_old(tx: &Transaction, dates: &Dates) -> bool {
         && greatest_age() >= *valid_for - *valid_for / USELESS_REST_DIVISOR
 }
 
+/// Whether it has expired by a date that is only the earliest that it can have. It cannot go, and may well be valid.
+pub(crate) fn is_too_old(s: &Sender, sent: &SentBundle) -> bool {
+    sent.least_expiry.is_some() && sent.dates.is_unsure() && sent.dates.expires_at <= s.passed()
+}
+
+/// Whether another copy of this device can have found it [so](is_too_old), and have told its application.
+pub(crate) fn may_have_been_too_old(tx: &Transaction, sent: &SentBundle) -> bool {
+    !tx.config.sets_aside && sent.least_expiry.is_some_and(|at| at <= tx.clock.latest(tx.now))
+}
+
 /// The time for the edge's next header. A ticket that follows a newer bundle gets one by which the recipient marks it late.
 pub(crate) fn sign_in_turn(
     tx: &mut Transaction,
-    SentBundle { dates, .. }: &SentBundle,
+    SentBundle { dates, turn, .. }: &SentBundle,
     grant: GrantId,
 ) -> Result<TimeBounds> {
     if !tx.settings.failover {
@@ -157,10 +180,8 @@ pub(crate) fn sign_in_turn(
         return Ok(TimeBounds { early: dates.signed_at.min(newest.before(LATE_BY)), late: Time(u64::MAX) });
     }
     let is_vague = dates.may_differ() && dates.signed_at == dates.queued_after;
-    tx.records.put(
-        &key,
-        &(dates.signed_at, if is_vague { vague_until.max(dates.queued_by) } else { vague_until }),
-    )?;
+    let may_be_as_late_as = turn.or(is_vague.then_some(dates.queued_by)).unwrap_or_default();
+    tx.records.put(&key, &(dates.signed_at, vague_until.max(may_be_as_late_as)))?;
     Ok(dates.signed())
 }
 
@@ -258,9 +279,18 @@ fn date_anew(
     for time in [&mut dates.queued_after, &mut dates.queued_by, &mut dates.signed_at] {
         *time = time.before(back);
     }
-    if is_ahead || dates.expires_at != old.1 {
+    let hidden = dates.queued_by - old.0;
+    if is_ahead || dates.expires_at != old.1 || !hidden.is_zero() {
         // A copy of this device may have sent it as it was.
         dates.other_expiry = Some(latest_expiry);
+    }
+    if !hidden.is_zero() {
+        // Its times are now only the earliest that it can have, and its recipient must be told so.
+        if dates.basis == Basis::Validity {
+            dates.other_expiry = Some(latest_expiry.max(dates.expires_at + hidden));
+        }
+        [dates.signed_at, dates.expires_at] = [dates.signed_at, dates.expires_at].map(unsure_time);
+        dates.queued_after = dates.queued_after.min(dates.signed_at);
     }
     (dates.queued_by, dates.expires_at) != old
 }

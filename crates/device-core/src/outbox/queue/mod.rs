@@ -13,7 +13,8 @@ use bytes::Bytes;
 pub(crate) use dating::follow_correction;
 use dating::time_left;
 pub(super) use dating::{
-    dated, follows_revocation, may_be_judged_otherwise, may_be_too_old, may_come_unmarked, sign_in_turn,
+    dated, follows_revocation, is_too_old, may_be_judged_otherwise, may_be_too_old, may_come_unmarked,
+    may_have_been_too_old, sign_in_turn,
 };
 pub(crate) use orders::{address_orders, let_orders_pass, missions};
 pub(super) use orders::{awaits_joiners, close_to_joiners, has_lapsed, note_turn};
@@ -184,6 +185,8 @@ fn store(
             Joiners::None
         },
         recount: (dates.basis != Basis::Ticket).then(|| s.tx.clock.begin_recount(s.tx.now)),
+        turn: dating::turn_of(s.tx, &dates),
+        least_expiry: None,
         dates,
         body_bytes: body.len() as u32,
         body_hash: Hash::of(&[body]),

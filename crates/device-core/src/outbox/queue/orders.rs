@@ -147,14 +147,21 @@ fn is_overtaken(s: &mut Sender, sent: &SentBundle, grant: GrantId) -> Result<boo
     Ok(s.tx.records.find(&records::placed_in_outage().id(&grant.0))? > Some(sent.number))
 }
 
-/// Whether the edge surely began after the ticket was made, so that no relay's staleness has hidden it. A standby may
-/// send the ticket hours later.
-fn follows_ticket(s: &Sender, SentBundle { dates, .. }: &SentBundle, grant: GrantId) -> bool {
-    let edge = s.directory.edge(grant);
-    dates.basis == Basis::Ticket
-        && dates.era == Some(s.tx.clock.era())
-        && edge.follows.is_none()
-        && dates.queued_by < edge.not_before
+/// Whether the edge began, or its recipient came into the mission, surely after the ticket was made. No relay's staleness
+/// has then hidden it. A standby may send the ticket hours later.
+fn follows_ticket(
+    s: &mut Sender,
+    SentBundle { dates, mission, .. }: &SentBundle,
+    grant: GrantId,
+) -> Result<bool> {
+    if dates.basis != Basis::Ticket || dates.era != Some(s.tx.clock.era()) {
+        return Ok(false);
+    }
+    let (edge, arrivals) =
+        (s.directory.edge(grant), s.tx.records.get(&records::reach().id(&grant.0))?.arrivals);
+    let began = edge.follows.is_none().then_some(edge.not_before);
+    let arrived = arrivals.into_iter().find(|(it, _)| Some(*it) == *mission).map(|(_, at)| at);
+    Ok(Some(dates.queued_by) < began.max(arrived))
 }
 
 fn add_joiners(s: &mut Sender, bundle: BundleId) -> Result<()> {
@@ -171,9 +178,11 @@ fn add_joiners(s: &mut Sender, bundle: BundleId) -> Result<()> {
     }
     let known =
         BTreeSet::from_iter(known.iter().filter_map(|copy| s.edges.grant_to(s.directory, &copy.name)));
-    let is_missed = |grant: GrantId| !known.contains(&grant) && !follows_ticket(s, &sent, grant);
-    let joiners = Vec::from_iter(members.into_iter().filter(|(_, grant)| is_missed(*grant)));
-    for (index, (name, grant)) in (sent.recipients..u32::MAX).zip(joiners) {
+    for (name, grant) in members.into_iter().filter(|(_, grant)| !known.contains(grant)) {
+        if follows_ticket(s, &sent, grant)? {
+            continue;
+        }
+        let index = sent.recipients;
         (sent.recipients, sent.queued, sent.unsettled) = (index + 1, sent.queued + 1, sent.unsettled + 1);
         let stage = if sent.dates.basis != Basis::Ticket && is_overtaken(s, &sent, grant)? {
             // It would pass for its sender's last word, since a recipient marks only a ticket's bundle as late.
