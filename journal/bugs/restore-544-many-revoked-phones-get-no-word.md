@@ -10,6 +10,6 @@
 
 **Also weighed.** All cards ahead of the revocation would let the phones collect for as long as the signing takes. One signature over a tree of cards is cheap, but no phone on 0.5.0 reads it.
 
-**Cost.** Relays stop delivering as soon as before, but a large revocation's commit waits for three signatures for each phone. A relay keeps up to 65,536 cards in memory, where it kept 4,096.
+**Cost.** Relays stop delivering as soon as before, but a large revocation's commit waits for a signature for each phone, and so does any revocation behind it. `postern revoke` of 30,000 devices on three relays took 2.2, 2.4 and 3.5 s, against 0.27 to 0.30 s before. Those were debug builds, run in turns, on a machine with a load near 80. Signing each card for each custodian, as first landed, took 3.6 to 4.4 s. A relay keeps up to 65,536 cards in memory, where it kept 4,096.
 
 **Test.** `no_revocation_of_many_phones_commits_before_their_custodians_have_all_cards`, which failed before.

@@ -3,7 +3,7 @@
 
 use std::ops::RangeInclusive;
 
-use postern_wire::{DeviceId, RelayId, Signable, pb};
+use postern_wire::{DeviceId, IdMap, RelayId, Signable, pb};
 
 use super::signatures::farewell_card;
 use crate::state::{DeviceIndex, State, relay_id};
@@ -12,6 +12,28 @@ use crate::state::{DeviceIndex, State, relay_id};
 const CARDS_AT_ONCE: usize = 64;
 /// Most devices of a large network are other relays'.
 const LOOKS_AT_ONCE: usize = 4_096;
+
+/// Signs each card once for all its custodians.
+#[derive(Default)]
+pub(super) struct Cards {
+    /// The last commit and the signing key, when these were signed.
+    as_of: (u64, u32),
+    signed: IdMap<DeviceId, pb::Signed>,
+}
+
+impl Cards {
+    pub(super) fn forget_outdated(&mut self, state: &State) {
+        let as_of = (state.revocations.committed(), state.keys.newest());
+        if self.as_of != as_of {
+            *self = Self { as_of, ..Self::default() };
+        }
+    }
+
+    fn of(&mut self, state: &State, device: DeviceIndex) -> pb::Signed {
+        let id = state.directory.devices()[device].id;
+        self.signed.entry(id).or_insert_with(|| farewell_card(state, device)).clone()
+    }
+}
 
 /// How far one link has had the cards for pending revocations.
 pub(super) struct Farewells {
@@ -31,13 +53,23 @@ impl Farewells {
     }
 
     /// The next few, for revocations up to `last`.
-    pub(super) fn take(&mut self, state: &State, relay: RelayId, last: u64) -> Vec<pb::Signed> {
+    pub(super) fn take(
+        &mut self,
+        state: &State,
+        signed: &mut Cards,
+        relay: RelayId,
+        last: u64,
+    ) -> Vec<pb::Signed> {
+        // The commit has not waited for this link, and the feed brings the rest.
+        if self.begun <= state.revocations.committed() {
+            *self = Self::new(state);
+        }
         let mut cards = Vec::new();
         for _ in 0..LOOKS_AT_ONCE {
             if cards.len() == CARDS_AT_ONCE {
                 break;
             } else if let Some(id) = self.left.pop() {
-                cards.extend(own_device(state, relay, id).map(|device| farewell_card(state, device)));
+                cards.extend(own_device(state, relay, id).map(|device| signed.of(state, device)));
             } else if self.begun < last {
                 self.begun += 1;
                 self.left = revoked_by(state, self.begun);

@@ -12,7 +12,7 @@ use postern_wire::{
 };
 
 use super::countersignatures::Countersignatures;
-use super::farewells::{self, Farewells};
+use super::farewells::{self, Cards, Farewells};
 use super::holders::{Holders, Versions};
 use super::placements::{Held, Placements};
 use super::proposer::Proposer;
@@ -118,13 +118,19 @@ impl LeaseLink {
         holders.confirm(self.relay, self.boot, Versions { revocation, ..self.confirmed });
     }
 
-    fn go_on_with_farewells(&mut self, turn: &mut Turn, link: LinkId, holders: &mut Holders) {
+    fn go_on_with_farewells(
+        &mut self,
+        turn: &mut Turn,
+        link: LinkId,
+        cards: &mut Cards,
+        holders: &mut Holders,
+    ) {
         if self.farewells.through() >= self.sent_revocation {
             return;
         } else if turn.net.backlog(link) > FAREWELL_BACKLOG_MAX {
             return turn.wake_at(turn.now + FAREWELL_RETRY);
         }
-        for card in self.farewells.take(turn.state, self.relay, self.sent_revocation) {
+        for card in self.farewells.take(turn.state, cards, self.relay, self.sent_revocation) {
             send(turn.net, link, Kind::RevokedCard(card));
         }
         self.count_confirmation(holders);
@@ -155,7 +161,7 @@ impl LeaseLink {
         }
         if self.sent_revocation < revocation {
             let missed = self.sent_revocation + 1..=self.farewells.through().min(revocation);
-            let pending = self.farewells.take(state, self.relay, revocation);
+            let pending = self.farewells.take(state, &mut Cards::default(), self.relay, revocation);
             for card in farewells::of_missed(state, self.relay, missed).chain(pending) {
                 send(net, link, Kind::RevokedCard(card));
             }
@@ -208,6 +214,7 @@ pub(super) struct Leases {
     news: News,
     bulletin: (u64, pb::Signed),
     placements: Placements,
+    cards: Cards,
     signers: usize,
     /// Whether some link may lack what the state has.
     behind: bool,
@@ -331,8 +338,9 @@ impl Leases {
         if self.behind {
             self.dismiss_refused(turn);
         }
+        self.cards.forget_outdated(state);
         for (link, served) in &mut self.links {
-            served.go_on_with_farewells(turn, *link, holders);
+            served.go_on_with_farewells(turn, *link, &mut self.cards, holders);
         }
         for (round, checkpoint) in std::mem::take(&mut self.logged) {
             self.answer(turn, holders, round, &checkpoint);
