@@ -37,3 +37,7 @@ Both are narrowed.
 - Progress is an envelope or a chunk that the phone has not read before. Test: `the_same_mail_in_another_packing_is_no_progress`.
 
 The seeds about files are [file-341](file-341-files-across-rollbacks.md).
+
+## A joiner's copy of a standby's repeat
+
+Seeds 5710016188, 5730002083 and 5730002855 broke P5. A standby repeated an order and gave a copy to a joiner, ahead of a bundle that only the dead primary had queued. The product was right. The history called only the ticket's own recipients' copies repeats, so the checker put the joiner's on the primary's branch. It now names that one too.

@@ -314,10 +314,22 @@ impl World {
                     trace::count("order addressed to a late joiner");
                     to.push(copy.to.clone());
                     let (at, stale_at) = (self.phone_time(), self.undated.stale_at.get(&host).copied());
+                    if self.holds_as_repeat(host, id) {
+                        self.observer.record(Event::Repeated { at, id: id.to_string(), to: copy.to.clone() });
+                    }
                     self.observer.record(Event::Addressed { at, id: id.to_string(), to: copy.to, stale_at });
                 }
             }
         }
+    }
+
+    /// Whether the phone has sent the order from its ticket since it was last restored. A joiner's copy is then on that
+    /// branch too, and not behind what an earlier one had queued.
+    fn holds_as_repeat(&self, host: HostId, order: BundleId) -> bool {
+        let (order, device) = (order.to_string(), format!("device:{}", self.name(host)));
+        let is_restore = |line: &&Event| matches!(line, Event::Fault { action, target, .. } if action == "rollback" && *target == device);
+        let mut since = self.observer.history.iter().rev().take_while(|line| !is_restore(line));
+        since.any(|line| matches!(line, Event::Repeated { id, .. } if *id == order))
     }
 
     /// A member must have a copy of each order that has left its outbox, whether or not the sender knew of her before.
