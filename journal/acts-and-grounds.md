@@ -43,6 +43,8 @@ That replaced the suspensions by zone, their ending by a new zone, the sync's pa
 
 The three kinds of dice for filled missions played 16,500 fresh seeds each (3,000 from 300,000, and 13,500 from 400,000), and all passed. The two older kinds played 4,700 each, from 300,000. Two of those showed permit-333, and one permit-334.
 
+After permit-140 and permit-530 to -533, the three kinds played 24,600 more each (16,000 from 1,000,000, and 8,600 from 2,000,000), and the two older kinds 600 each. All passed.
+
 ## Cost
 
 16 bytes in the list of revocations for each suspended act. A card for each lead or named member who leaves the roster, and for each joining of a listed member. A change of suspended acts looks at every device in every filled mission. None of this was timed.
