@@ -14,6 +14,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The shape of the relay](relay-shape.md)
 - [Choosing custodians](placement.md)
 - [Shares of a relay's disk, and one admission check](disk-shares.md)
+- [Shares beside one large holder](shares-beside-one-large-holder.md)
 - [Keeping receipts](keeping-receipts.md)
 - [Receipts without signature checks, and handshakes on helper threads](receipt-tags.md)
 - [A position is proven before it leaves](proven-positions.md)
