@@ -8,7 +8,7 @@ Two earlier patches, for files against bundles, had made such mixes possible.
 **Between senders.** The limits are now parts of what the largest other sender leaves. Whatever one sender does, the rest see an empty disk of at least a ninth of the pool. A sender's own files are set apart in the same way for its bundles.
 
 **Between one sender's edges.** Files and bundles of one edge together stop at a third of the pool, where its small bundles alone always did. That is under 3/8, from where the sender could place no large body or piece elsewhere.
-An edge with a short queue of bundles is exempt, so that files which a phone does not fetch keep no order from it.
+An edge's bundles are exempt while they are under 64 KiB, or [a quarter of its files](bugs/custody-620-files-leave-no-room-for-orders.md), so that files which a phone does not fetch leave room for its orders.
 
 | dropped on paper | why |
 | --- | --- |

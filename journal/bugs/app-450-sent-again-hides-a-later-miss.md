@@ -9,3 +9,5 @@
 **Fix.** It is noted for each recipient.
 
 **Test.** `test_message_sent_again_hides_a_later_miss.py`.
+
+**Review.** Only read. Nothing was found.

@@ -11,3 +11,5 @@
 **Left.** Until the receipt comes, it reads "Not delivered in time". That took a moment. The receipt also came after 60 days away.
 
 **Test.** `test_delivered_message_is_called_not_delivered.py`.
+
+**Review.** Only read. Nothing was found.

@@ -9,3 +9,5 @@
 **Fix.** `Recipients::Members` makes an order for some of a mission's members, and for no joiner. So it also comes in the mission's conversation.
 
 **Test.** `test_message_sent_again_reaches_a_leaver.py`.
+
+**Review.** Only read. Nothing was found.

@@ -9,3 +9,5 @@
 **Fix.** A failed file calls her if nobody has the whole message.
 
 **Test.** `test_failed_file_leaves_no_sign.py`.
+
+**Review.** Only read. Nothing was found.

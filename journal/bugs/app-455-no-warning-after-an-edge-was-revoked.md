@@ -13,3 +13,5 @@
 **Cost.** One small row for each revoked edge, read at each turn. An edge whose notice was read on 0.5.0 has no spot, and no row.
 
 **Test.** `test_revoked_leads_order_has_no_warning.py`.
+
+**Review.** Tried it in Chromium with the app offline for a part or all of it, or locked, and after a leaving, a suspension and a regrant. Only the removed phone's order had the warning, each time.

@@ -16,3 +16,5 @@
 **Tests.** Five in `commands/browser/`, and one in `commands/lists.rs`. Each failed without the fix. The reworded sentence has none.
 
 **Cost.** One more request before Replace's preview, and before a device is added. A list with an apostrophe needs one look-up of its names.
+
+**Review.** Only read. Nothing was found.

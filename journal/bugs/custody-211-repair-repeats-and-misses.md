@@ -15,3 +15,5 @@ It takes partitions without the body among them, whose quick answers start new m
 **Tests.** `merges_that_run_at_once_bring_it_once_from_each_peer` now counts only the chunks, and allows exactly two bodies. It failed with three and four. `a_receipt_that_comes_between_the_parts_of_a_comparison_is_not_missed` failed too.
 
 **Cost.** Up to 192 numbers in each summary of a relay that is being filled.
+
+**Review.** Read it. The test had lost its bound on all that a merge moves, and would have passed with no chunk counted. It has both again.

@@ -13,3 +13,5 @@
 **Tests.** `test_old_cancellations_cross_zones_at_every_reconnect.py`, and `and_bring_few_of_the_notes_that_the_asker_has`, which moved 1.26 MB without the fix.
 
 **Cost.** Both ends of a merge now list and hash the notes. That was not timed. A peer on 0.5.0 still sends all.
+
+**Review.** With 300 old cancellations, a relay that was down for one more did not hand that bundle over, also with 0.5.0 as the asker or as its peers. A note's coming again had also freed late pieces ([custody-623](custody-623-late-pieces-stay.md)).

@@ -12,3 +12,5 @@ With three such relays, no mail came and a revocation did not commit.
 **Test.** `test_upgrade_with_a_full_system_disk.py`.
 
 **Cost.** A power cut in that one write could tear a note of over one sector. The relay would then name the file, and not start.
+
+**Review.** Only read. Both notes are TOML, which bears the padding.

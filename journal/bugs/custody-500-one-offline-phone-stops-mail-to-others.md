@@ -9,3 +9,5 @@
 **Fix.** An edge's two lanes together stop at a third of the pool. [The design](../shares-beside-one-large-holder.md) has what else was weighed, and the cost.
 
 **Test.** `test_one_offline_phone_stops_its_senders_mail_to_others.py`.
+
+**Review.** Filled small disks with two senders. Files then left their recipient almost no room for orders ([custody-620](custody-620-files-leave-no-room-for-orders.md)). Uneven disks and whole files were only read.

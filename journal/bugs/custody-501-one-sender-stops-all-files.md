@@ -9,3 +9,5 @@
 **Fix.** The reserves are parts of what the largest other sender leaves. [The design](../shares-beside-one-large-holder.md) has what else was weighed, and the cost.
 
 **Test.** `test_one_sender_takes_the_room_of_all_others.py`.
+
+**Review.** Read it, and worked through several large senders and the figures of `docs/limits.md` on paper. Nothing was found.

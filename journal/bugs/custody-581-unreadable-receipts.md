@@ -11,3 +11,5 @@
 **Test.** `receipts_that_stay_unreadable_are_fetched_from_a_peer`, which failed without the fix.
 
 **Cost.** Each round of renewal also walks the receipts.
+
+**Review.** Only read. The test shows that the receipts are sent again, but reads them only once the disk has recovered.

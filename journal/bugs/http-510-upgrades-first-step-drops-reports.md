@@ -9,3 +9,5 @@
 **Fix.** The manual has consumers switch after the gateway's update. The example confirms nothing from a gateway that gives no `event_id`, and says why.
 
 **Test.** `test_a_prepared_consumer_loses_no_report`.
+
+**Review.** Only read.

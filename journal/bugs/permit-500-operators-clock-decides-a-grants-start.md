@@ -11,3 +11,5 @@
 **Cost.** One more request for each import. A faulty file is named only once the authority answers.
 
 **Test.** `test_operators_clock_decides_when_a_grant_begins.py`.
+
+**Review.** Ran `grant sync` and the API's, with a good and a faulty file, and a faulty roster, while a restored authority waited for relays. A good file kept deliveries closed until its repeat. A faulty one was named at once, and closed nothing.

@@ -13,3 +13,5 @@
 **Tests.** The scene marked restore-520.
 
 **Cost.** One read of a small file for each search.
+
+**Review.** A key from a named pipe hung every command ([restore-621](restore-621-key-from-a-pipe-hangs.md)).

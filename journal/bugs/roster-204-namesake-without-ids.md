@@ -13,3 +13,5 @@
 **Test.** `test_roster_without_ids_gives_a_leaver_her_namesakes_orders.py`.
 
 **Cost.** One more line for every move in such a roster. The move is still made.
+
+**Review.** Only read. Nothing was found.

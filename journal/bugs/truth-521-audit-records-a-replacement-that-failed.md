@@ -13,3 +13,5 @@
 **Tests.** The scene marked truth-521.
 
 **Cost.** One more request. A replacement that is cut short after its checks still has an entry for each try, and so has each try of an older command.
+
+**Review.** Replaced the leader of a network on 0.5.0 with the new command. That works, but such a leader takes the check for the deed, and so audits it twice.

@@ -11,3 +11,5 @@
 **Tests.** The scene marked truth-522, which is heavy.
 
 **Cost.** None.
+
+**Review.** Only read, beside the rule of `relay remove`. Nothing was found.

@@ -58,7 +58,9 @@ impl Profile {
             return Err(fault(ErrorKind::InvalidData, "written by a later release of Postern"));
         }
         postern_net::check_private(path).map_err(|error| fault(error.kind(), &error.to_string()))?;
-        Ok(Self { source: Some((path.into(), profile.authorities.clone())), ..profile })
+        // A pipe gives its text once, and to open it again may wait for ever.
+        let source = path.is_file().then(|| (path.into(), profile.authorities.clone()));
+        Ok(Self { source, ..profile })
     }
 
     /// Takes the nodes that have been saved in its file since it was read. Returns whether those are others.

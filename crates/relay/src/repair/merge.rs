@@ -262,7 +262,7 @@ impl Repairing<'_> {
             partition,
             mailbox: mailbox.map(|device| device.to_bytes()).unwrap_or_default(),
             unended: unended.map(|(id, _)| *id).collect(),
-            note_digests: if more { Vec::new() } else { self.custody.notes().digests(partition, mailbox) },
+            note_digests: if more { Vec::new() } else { self.custody.digest_notes(partition, mailbox) },
             edges,
             more,
             epoch,

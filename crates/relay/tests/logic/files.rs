@@ -225,6 +225,21 @@ fn a_start_brings_no_cancelled_piece_back() {
     assert_eq!(held(rig), [0; 3]);
 }
 
+#[test]
+fn a_piece_that_comes_after_its_cancellation_goes_at_its_relays_next_merge() {
+    for other_cancellations in [0, 8] {
+        let rig = &mut with_map();
+        take_back(rig, sole_piece(MAP));
+        (0..other_cancellations).for_each(|file| _ = take_back(rig, sole_piece(&[file])));
+        submit(rig, sole_piece(MAP), MAP);
+        rig.run(100);
+        let phone = rig.connect(0, EDGE);
+        rig.send(phone, collect(1));
+        rig.run(300);
+        assert_eq!(held(rig)[0], 0, "beside {other_cancellations} other cancellations");
+    }
+}
+
 /// Relay 0 has missed the cancellation of a file that takes several answers, and does not get to ask.
 fn with_missed_cancellation() -> Rig {
     let (mut rig, film) = (rig_with(Config::default()), vec![1; 600 << 10]);

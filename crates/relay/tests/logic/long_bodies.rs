@@ -103,9 +103,9 @@ fn it_is_refused_if_both_links_end_before_its_turn() {
     assert_eq!(answered(&mut rig, sender), (vec![], vec![1]));
 }
 
-/// The chunks that refill a wiped relay with one body. Its edges lie in every so many partitions, and the frames between
-/// the relays take up to `lag` steps.
-fn merged_chunk_bytes(edges: u8, spacing: u32, lag: u64) -> usize {
+/// Refills a wiped relay with one body. Its edges lie in every so many partitions, and the frames between the relays take
+/// up to `lag` steps.
+fn refilled(edges: u8, spacing: u32, lag: u64) -> Rig {
     let (mut rig, body) = (Rig::cold(MemoryDisk::new(0), Config::default()), vec![1; BYTES]);
     rig.authority.further_partitions = usize::from(edges) * spacing as usize - 1;
     for (index, edge) in (0..).zip(60..60 + edges) {
@@ -124,13 +124,18 @@ fn merged_chunk_bytes(edges: u8, spacing: u32, lag: u64) -> usize {
     }
     assert_eq!(rig.report(2).bundles, envelopes.len() as u64);
     assert!(rig.report(2).partitions.iter().all(|partition| partition.whole));
-    rig.merged_chunk_bytes
+    rig
 }
 
 #[test]
 fn merges_that_run_at_once_bring_it_once_from_each_peer() {
     for (edges, spacing, lag) in [(12, 1, 1), (13, 1, 1), (192, 1, 1), (13, 3, 1), (13, 5, 3), (40, 3, 5)] {
-        let bytes = merged_chunk_bytes(edges, spacing, lag);
-        assert!(bytes <= 2 * BYTES, "{bytes} bytes for {edges} edges, {spacing} partitions apart");
+        let bytes = refilled(edges, spacing, lag).merged_chunk_bytes;
+        assert!(
+            (BYTES..=2 * BYTES).contains(&bytes),
+            "{bytes} bytes for {edges} edges, {spacing} partitions apart"
+        );
     }
+    let in_all = refilled(12, 1, 1).merge_bytes;
+    assert!(in_all < BYTES * 22 / 10, "{in_all} bytes with the summaries and envelopes");
 }

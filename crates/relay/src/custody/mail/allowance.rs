@@ -18,6 +18,8 @@ const CROWDED_PART: u64 = 16;
 /// An edge with less than this waiting takes small bundles until its sender has nearly all the disk.
 const SHORT_QUEUE_BYTES: u64 = 64 << 10;
 const SHORT_QUEUE_DISCOUNT: u64 = 8;
+/// An edge's files do not count against its bundles until those are this part of them.
+const BESIDE_FILES_PART: u64 = 4;
 
 /// One relay's disk, in bytes.
 #[derive(Debug, Clone, Copy, Default)]
@@ -92,9 +94,11 @@ impl Claim {
         }
     }
 
-    /// An edge's files and bundles together stop at that third too. Its files keep none from a recipient who collects.
+    /// An edge's files and bundles together stop at that third too. But other senders' mail shrinks the third, and files
+    /// that came before it must still leave their recipient room for orders.
     fn charge_for_both_lanes(&self) -> u64 {
-        let is_exempt = self.fills_gap || self.lane == Lane::Main && self.edge_bytes < SHORT_QUEUE_BYTES;
+        let assured = SHORT_QUEUE_BYTES.max(self.other_lane_bytes / BESIDE_FILES_PART);
+        let is_exempt = self.fills_gap || self.lane == Lane::Main && self.edge_bytes < assured;
         if is_exempt { 0 } else { 2 * (self.edge_bytes + self.other_lane_bytes) }
     }
 }
@@ -226,6 +230,16 @@ mod tests {
             let (mut other, beside) = (Sender::default(), flooder.held.bytes);
             assert!(KINDS.into_iter().all(|kind| other.send(0, kind, beside)), "{:?}", flooder.held);
         }
+    }
+
+    #[test]
+    fn orders_pile_up_beside_their_recipients_files_when_others_have_sent_as_much() {
+        let mut sender = Sender::default();
+        while sender.send(0, KINDS[2], 0) {}
+        let files = sender.held.bytes;
+        while sender.send(0, TEXT, files) {}
+        assert!(sender.held.bytes - files >= files / 4, "{:?}", sender.held);
+        assert!(sender.send(1, KINDS[1], files));
     }
 
     #[test]

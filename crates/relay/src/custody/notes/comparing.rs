@@ -4,6 +4,7 @@ use bytes::Bytes;
 use postern_wire::{DeviceId, Hash, Message, Partition, pb};
 
 use super::{NO_GRANT, Note, Notes};
+use crate::custody::Custody;
 use crate::work::counted;
 
 /// Fewer cost little more than their digest.
@@ -48,16 +49,6 @@ impl Notes {
         notes.filter(|note| mailbox.is_none() || bears_on_releases(note)).collect()
     }
 
-    /// A note that the disk had no room for is left out, since it is written when it comes again.
-    pub(crate) fn digests(&self, partition: Partition, mailbox: Option<DeviceId>) -> Vec<Bytes> {
-        let saved = self.list(partition, mailbox, |note| note.at.is_some());
-        if saved.len() < COMPARED_MIN {
-            return Vec::new();
-        }
-        let count = saved.len().div_ceil(NOTES_A_HEAP).min(HEAPS_MAX);
-        deal(saved, count).iter().map(|heap| digest(heap)).collect()
-    }
-
     pub(crate) fn missing_from(
         &self,
         partition: Partition,
@@ -70,5 +61,19 @@ impl Notes {
         }
         let heaps = deal(all, digests.len()).into_iter().zip(digests);
         heaps.filter(|(heap, theirs)| digest(heap) != **theirs).flat_map(|(heap, _)| heap).collect()
+    }
+}
+
+impl Custody {
+    /// For a summary. A note that the disk had no room for is left out, since it is written when it comes again.
+    pub(crate) fn digest_notes(&mut self, partition: Partition, mailbox: Option<DeviceId>) -> Vec<Bytes> {
+        let saved = self.notes.list(partition, mailbox, |note| note.at.is_some());
+        if saved.len() < COMPARED_MIN {
+            return Vec::new();
+        }
+        // These will not come again, and a piece may have come after its file's cancellation.
+        saved.iter().for_each(|note| self.drop_what_is_fenced_by(note));
+        let count = saved.len().div_ceil(NOTES_A_HEAP).min(HEAPS_MAX);
+        deal(saved, count).iter().map(|heap| digest(heap)).collect()
     }
 }

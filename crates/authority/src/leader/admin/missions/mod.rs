@@ -212,14 +212,12 @@ fn check_may_make(
     let (missions, own) = (state.directory.missions(), plain(name));
     let digits = |name: &str| name.matches(char::is_numeric).collect::<String>();
     let is_meant = |other: &&str| digits(other) == digits(name) && is_slip(&own, &plain(other));
-    // As `everyone-south` beside `everyone-north`: each name has its own zone in it.
-    let is_named_for =
-        |name: &str, fill: &Fill| matches!(fill, Fill::Zone(zone) if plain(name).contains(&*plain(zone)));
+    // As `everyone-south` beside `everyone-north`: the names differ only by the zones that they fill from.
     let is_sibling = |other| {
-        let theirs = missions.fill(other);
-        fill.is_some_and(|own| {
-            own != theirs && is_named_for(name, own) && is_named_for(&missions[other].name, theirs)
-        })
+        let (Some(Fill::Zone(zone)), Fill::Zone(theirs)) = (fill, missions.fill(other)) else { return false };
+        let (zone, theirs, other) = (plain(zone), plain(theirs), plain(&missions[other].name));
+        let renamed = |at: usize| [&own[..at], &theirs, &own[at + zone.len()..]].concat();
+        zone != theirs && own.match_indices(&*zone).any(|(at, _)| renamed(at) == other)
     };
     let meant =
         || missions.in_use().filter(|it| !is_sibling(*it)).map(|it| &*missions[it].name).find(is_meant);
