@@ -98,6 +98,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Acts and grounds](acts-and-grounds.md)
 - [The authority at ten times the fleet, and 1,000 relays](national-fleet.md)
 - [Long jobs, and what waits for them](long-jobs.md)
+- [Keys and repeats](keys-and-repeats.md)
 - [A release's preview counts what its time frees](what-a-release-frees.md)
 
 ## The device
