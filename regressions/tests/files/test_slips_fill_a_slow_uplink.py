@@ -20,7 +20,7 @@ from harness.links import Paths
 
 
 @pytest.mark.heavy
-@pytest.mark.open_bug("file-516")
+@pytest.mark.bug("file-516")
 def test_files_that_are_put_off_hold_up_no_urgent_bundle(net, control):
     hq = sender_and_phones(net, ["ana"])
     net.grant("ana", "hq")

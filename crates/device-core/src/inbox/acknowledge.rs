@@ -16,6 +16,8 @@ use crate::{Error, Result};
 
 /// With the most skips, this many receipts still fit one frame.
 const RECEIPTS_IN_FRAME_MAX: usize = 256;
+/// The number under which a receipt is held that waits only for slips, and for no confirmation.
+const NO_ITEM: u64 = 0;
 
 /// One link's receipts. If they are lost with it, their parcels come again on the next.
 ///
@@ -24,8 +26,8 @@ const RECEIPTS_IN_FRAME_MAX: usize = 256;
 pub(super) struct Unacknowledged {
     /// The latest position that awaits a receipt, by grant and run. One that was held has its serial already.
     due: BTreeMap<(GrantId, u64), (Header, Option<u64>)>,
-    /// The held receipts up to this number of the inbox have been sent.
-    sent_through: u64,
+    /// The held receipts before this number of the inbox have been sent.
+    unsent_from: u64,
     /// Those that these [limits](Inbox::receipt_limits) kept back have not.
     limits: BTreeMap<GrantId, u64>,
     /// Until the relay serves, the link may be to a dead one, so the store keeps what has been sent.
@@ -39,11 +41,12 @@ impl Unacknowledged {
         if inbox.lacks_names() {
             roll_call::note_answer(tx, &header)?;
         }
-        let (number, limits) = (tx.counters.inbox, inbox.receipt_limits(tx));
-        if !tx.signs_late() && !limits.contains_key(&header.grant) && !inbox.lacks_names() {
+        let (is_prompt, limits) = (!tx.signs_late() && !inbox.lacks_names(), inbox.receipt_limits(tx));
+        if is_prompt && !limits.contains_key(&header.grant) {
             self.make_due(header, None);
             return Ok(());
         }
+        let number = if is_prompt && !inbox.has_lost() { NO_ITEM } else { tx.counters.inbox };
         // Drawn now, so that a restored device draws none before it has been reminded of those that it forgot.
         tx.counters.receipts += 1;
         let serial = tx.counters.receipts;
@@ -51,7 +54,7 @@ impl Unacknowledged {
             self.make_due(header, Some(serial));
             return Ok(());
         }
-        self.is_store_empty = false;
+        (self.is_store_empty, self.unsent_from) = (false, self.unsent_from.min(number));
         let key = key(number, &header);
         match tx.records.find(&key)?.map(|held| held.header()).transpose()? {
             Some(held) if held.place >= header.place => Ok(()),
@@ -78,11 +81,11 @@ impl Unacknowledged {
     fn take_confirmed(&mut self, tx: &mut Transaction, inbox: &mut Inbox, uplink: &mut Uplink) -> Result<()> {
         let limits = inbox.receipt_limits(tx);
         if self.limits != limits {
-            (self.limits, self.sent_through) = (limits, 0);
+            (self.limits, self.unsent_from) = (limits, 0);
         }
         let (all, confirmed) = (records::held_receipts, inbox.confirmed(tx)?);
-        let (first, last) = (all().number(self.sent_through + 1), all().number(confirmed));
-        let unsent = if confirmed > self.sent_through {
+        let (first, last) = (all().number(self.unsent_from), all().number(confirmed));
+        let unsent = if confirmed >= self.unsent_from {
             tx.records.between(&first, &last, usize::MAX)?
         } else {
             Vec::new()
@@ -106,8 +109,8 @@ impl Unacknowledged {
             }
             self.make_due(header, Some(held.serial));
         }
-        self.sent_through = confirmed;
-        let sent = all().number(self.sent_through);
+        self.unsent_from = confirmed + 1;
+        let sent = all().number(confirmed);
         if self.is_serving && self.limits.is_empty() && !tx.records.between(&all(), &sent, 1)?.is_empty() {
             tx.records.delete_between(&all(), &sent)?;
         }
@@ -161,7 +164,9 @@ fn is_beyond(limits: &BTreeMap<GrantId, u64>, header: &Header) -> bool {
 }
 
 fn key(number: u64, header: &Header) -> Key<HeldReceipt> {
-    records::held_receipts().number(number).id(&header.grant.0).number(header.place.run)
+    let key = records::held_receipts().number(number).id(&header.grant.0).number(header.place.run);
+    // Or a bundle's receipt would wait for the slips of all later ones.
+    if number == NO_ITEM { key.number(header.place.seq) } else { key }
 }
 
 impl HeldReceipt {

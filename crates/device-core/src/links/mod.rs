@@ -568,7 +568,11 @@ impl Links {
 
     pub(crate) fn is_fetching(&self, Parts { inbox, .. }: &Parts) -> bool {
         inbox.files.is_busy()
-            || self.serving.as_ref().is_some_and(|link| link.files.fetcher.wants_pieces(inbox))
+            || self
+                .serving
+                .as_ref()
+                .map(|link| &link.files.fetcher)
+                .is_some_and(|it| it.wants_pieces(inbox) || it.slips.awaits_answers())
     }
 
     pub(crate) fn refusal(&self) -> Option<Reason> {

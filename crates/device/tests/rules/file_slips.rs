@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use postern_device::{Config, Delay, Device, FileState, Mode, Reason, SqliteStore};
 use postern_wire::limits::PIECE_BYTES;
-use postern_wire::{Entropy, Receipt, SkipReason, pb};
+use postern_wire::{Entropy, Message, Receipt, SkipReason, pb};
 
 use crate::file_budgets::{post_without_files, send_files};
 use crate::stage::*;
@@ -112,8 +112,6 @@ fn any_budget_leaves_all_slips_ahead_of_the_receipt_and_gets_to_that() {
             bob.device.put_files_off(true);
             bob.connect(&authority, Mode::Collect);
             bob.hear_all(bundle.take());
-            bob.events();
-            bob.device.confirm(1).unwrap();
             let said = [bob.verdict(Reason::Unspecified), bob.drain()].concat();
             let receipt = said.iter().position(|it| matches!(it, Up::Acknowledge(_)));
             for request in slips_in(&said[..receipt.unwrap_or(said.len())]) {
@@ -315,4 +313,53 @@ fn a_backup_that_is_written_over_its_store_shows_as_a_copy() {
     send_files(&mut alice, &["bob"], 1, 10);
     assert!(!reopen(&mut alice, &mut || ()));
     assert!(reopen(&mut alice, &mut || std::fs::write(&path, &backup).unwrap()));
+}
+
+#[test]
+fn slips_leave_a_few_at_a_time_and_each_answer_counts() {
+    let (authority, mut alice, mut bob, _) = pair();
+    send_files(&mut alice, &["bob"], 100, 10);
+    let bundle = alice.post(&authority).remove(0);
+    bob.leaves_marks_to_test = true;
+    bob.device.put_files_off(true);
+    bob.connect(&authority, Mode::Collect);
+    bob.verdict(Reason::Unspecified);
+    bob.drain();
+    bob.hear(bundle);
+    let (mut said, mut requests) = (bob.said(), Vec::new());
+    bob.device.flush();
+    // Each batch takes 3 s to arrive, and the relay is late with its answers.
+    let files = loop {
+        let batch = slips_in(&said);
+        assert!(batch.iter().map(Message::encoded_len).sum::<usize>() < 10_000);
+        assert!(!bob.device.is_flushed());
+        assert!(requests.len() < 10);
+        requests.extend(batch);
+        if said.iter().any(|it| matches!(it, Up::Acknowledge(_))) {
+            break BTreeSet::from_iter(requests.iter().flat_map(|it| &it.slips).map(|it| it.file.to_vec()));
+        }
+        for _ in 0..30 {
+            bob.wait(millis(100));
+            bob.hear(Down::Answers(Default::default()));
+        }
+        let pings = said.into_iter().chain(bob.said());
+        bob.hear_all(pings.filter_map(|it| if let Up::Ping(it) = it { Some(Down::Pong(it)) } else { None }));
+        said = bob.said();
+    };
+    assert_eq!(files.len(), 100);
+    assert_eq!(bob.device.unfinished(), Some(Delay::Collecting), "a call would not stay for the answers");
+    bob.hear_all(
+        said.into_iter().filter_map(|it| if let Up::Ping(it) = it { Some(Down::Pong(it)) } else { None }),
+    );
+    let mut repeats = 0;
+    for _ in 0..40 {
+        bob.wait(millis(1_000));
+        repeats += slips_in(&bob.drain()).len();
+    }
+    assert!(repeats > 0 && bob.device.unfinished().is_none());
+
+    bob.hear_all(requests.into_iter().map(|it| answer(pb::Slips { are_kept: true, ..it })));
+    bob.restart();
+    bob.connect(&authority, Mode::Collect);
+    assert_eq!(slips_in(&bob.drain()), []);
 }

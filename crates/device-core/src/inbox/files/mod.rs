@@ -2,6 +2,7 @@
 //! Other copies of the device learn of them by their [`slips`].
 
 mod fetch;
+mod pace;
 mod pieces;
 mod slips;
 mod turns;
@@ -37,8 +38,8 @@ pub(crate) struct ReceivedFiles {
     /// What this process has of coming files beyond their records.
     arriving: BTreeMap<u64, Arriving>,
     ends: Ends,
-    /// The edges and positions of the bundles whose slips the budget has not paid for.
-    unpaid_slips: Vec<(GrantId, u64)>,
+    /// The edges and positions of the bundles whose slips wait for a budget, or for room on the link.
+    unleft_slips: Vec<(GrantId, u64)>,
     /// When to ask again for the slips that the gate has withheld. A new process asks at once.
     reread_at: Option<BootTime>,
     /// The files that a revoked sender may have left unfinished. Their slips tell.
@@ -189,7 +190,7 @@ impl ReceivedFiles {
         let old = self.stored.unsigned.values().take_while(move |(_, seq)| are_wanted && *seq != HAS_SLIP);
         let unkept =
             self.stored.unkept_slips.values().take_while(move |_| are_wanted).filter(|it| !it.is_amendment);
-        old.chain(&self.unpaid_slips).copied().chain(unkept.map(|it| (it.grant, it.seq)))
+        old.chain(&self.unleft_slips).copied().chain(unkept.map(|it| (it.grant, it.seq)))
     }
 
     /// The numbers of those that are coming, and not put off.

@@ -2,7 +2,7 @@
 //! the device leaves a *slip* for each file with its custodians, sealed to itself. A standby or a restored phone reads
 //! them once it is reminded of a receipt, and fetches the files that it would have missed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,6 +11,7 @@ use postern_wire::pb::from_device::Kind;
 use postern_wire::{BootTime, BundleId, GrantId, Message, MissionTag, SkipReason, Time, pb};
 use serde::{Deserialize, Serialize};
 
+use super::pace::Pace;
 use super::{Prefix, ReceivedFiles};
 use crate::directory::Directory;
 use crate::files::listing::Listed;
@@ -18,7 +19,7 @@ use crate::identity::Me;
 use crate::inbox::{Inbox, seen};
 use crate::records::{self, Key, ReceivedFile, UnkeptSlip};
 use crate::scheduler::{Demand, Source};
-use crate::timing::backoff;
+use crate::timing::{backoff, earliest};
 use crate::transaction::Transaction;
 use crate::uplink::Uplink;
 use crate::{Event, FileState, IncomingFile, Result};
@@ -139,9 +140,16 @@ impl ReceivedFiles {
 #[derive(Default)]
 pub(crate) struct SlipClerk {
     requests: u32,
-    /// By the file's number: the request that has its slip, until that is kept.
-    left: BTreeMap<u64, u32>,
+    /// By the file's number: the requests that have had its slip, until that is kept. An answer to any of them counts.
+    left: BTreeMap<u64, Vec<u32>>,
+    pace: Pace,
     leave_again: Retry,
+    /// The last request that is to be repeated after that pause, and the last that is to be now.
+    timed_through: u32,
+    overdue_through: u32,
+    /// The requests with new slips. A call stays for their answers, or the next would leave the same slips.
+    unanswered: BTreeSet<u32>,
+    stays_until: Option<BootTime>,
     /// A call on a budget stays for its first answer, or the next would leave the same slips.
     has_answer: bool,
     /// The request for slips that has no answer yet.
@@ -202,17 +210,22 @@ impl SlipClerk {
         uplink: &mut Uplink,
     ) -> Result<Option<BootTime>> {
         let unkept = &inbox.files.stored.unkept_slips;
-        inbox.files.unpaid_slips.clear();
+        inbox.files.unleft_slips.clear();
+        self.pace.follow(uplink);
         if unkept.is_empty() || self.is_in_vain {
-            (self.left, self.leave_again) = Default::default();
+            (self.left, self.leave_again, self.unanswered, self.stays_until) = Default::default();
             return Ok(None);
         } else if self.leave_again.is_due(tx.now, uplink) {
-            self.left.clear();
+            self.left.retain(|number, _| unkept.contains_key(number));
+            self.overdue_through = self.timed_through;
         }
         let mut due = Vec::new();
-        let mut unleft = Vec::from_iter(unkept.iter().filter(|(number, _)| !self.left.contains_key(number)));
-        unleft.sort_by_key(|(_, it)| it.was_refused);
-        for &(number, position) in &unleft {
+        let mut waiting = Vec::from_iter(unkept.iter().filter(|(number, _)| self.is_to_leave(**number)));
+        waiting.sort_by_key(|(number, it)| (self.last_request(**number), it.was_refused));
+        for &(number, position) in &waiting {
+            if self.pace.is_full() {
+                break;
+            }
             let removed = inbox.files.stored.unconfirmed.get(number).cloned();
             let file =
                 removed.map_or_else(|| tx.records.get(&records::received_files().number(*number)), Ok)?;
@@ -226,25 +239,63 @@ impl SlipClerk {
                 scheduler.note_turn(Source::Files);
             }
             scheduler.expect(bytes);
+            self.pace.charge(slip.encoded_len() as u64);
             due.push((*number, slip));
         }
-        let unpaid = unleft[due.len()..].iter().filter(|(_, it)| !it.was_refused && !it.is_amendment);
-        inbox.files.unpaid_slips.extend(unpaid.map(|(_, it)| (it.grant, it.seq)));
+        let is_new = |number: u64| !self.left.contains_key(&number) && !unkept[&number].was_refused;
+        let unleft = waiting[due.len()..].iter().filter(|(number, it)| is_new(**number) && !it.is_amendment);
+        inbox.files.unleft_slips.extend(unleft.map(|(_, it)| (it.grant, it.seq)));
+        let are_new = due.iter().any(|(number, _)| is_new(*number));
         for part in due.chunks(SLIPS_A_FRAME_MAX) {
             let slips = part.iter().map(|(_, slip)| slip.clone()).collect();
             let request = self.send(uplink, pb::Slips { slips, ..Default::default() });
-            self.left.extend(part.iter().map(|(number, _)| (*number, request)));
-            let again_at = tx.now + self.leave_again.pause(tx) + uplink.link_handshake();
-            self.leave_again.at.get_or_insert(again_at);
+            part.iter().for_each(|(number, _)| self.left.entry(*number).or_default().push(request));
+            if are_new {
+                self.unanswered.insert(request);
+                self.stays_until = None;
+            }
         }
-        Ok(self.leave_again.wake_at())
+        if !due.is_empty() {
+            self.pace.note_sent(uplink);
+        }
+        if self.leave_again.at.is_none() && unkept.keys().any(|number| !self.is_to_leave(*number)) {
+            self.leave_again.at = Some(tx.now + self.leave_again.pause(tx) + uplink.link_handshake());
+            self.timed_through = self.requests;
+        }
+        Ok(earliest(self.leave_again.wake_at(), self.limit_stay(tx.now)))
+    }
+
+    fn last_request(&self, number: u64) -> Option<u32> {
+        self.left.get(&number)?.last().copied()
+    }
+
+    fn is_to_leave(&self, number: u64) -> bool {
+        self.last_request(number) <= Some(self.overdue_through)
+    }
+
+    /// Patience counts from when the slips have arrived. Returns when it ends.
+    fn limit_stay(&mut self, now: BootTime) -> Option<BootTime> {
+        if self.unanswered.is_empty() || self.stays_until.is_some_and(|until| until <= now) {
+            (self.unanswered, self.stays_until) = Default::default();
+        } else if self.pace.has_arrived() {
+            self.stays_until.get_or_insert(now + PATIENCE);
+        }
+        self.stays_until
+    }
+
+    pub(crate) fn awaits_answers(&self) -> bool {
+        !self.unanswered.is_empty()
+    }
+
+    /// Whether receipts wait for slips that leave as soon as earlier ones have arrived.
+    pub(crate) fn holds_receipts(&self, Inbox { files, .. }: &Inbox) -> bool {
+        self.pace.is_full() && !files.unleft_slips.is_empty()
     }
 
     pub(crate) fn demand(&self, Inbox { files, .. }: &Inbox) -> Demand {
         let is_awaited = !self.has_answer && self.leave_again.at.is_some() && self.leave_again.count == 0;
         Demand {
-            has_work: !self.is_in_vain
-                && files.stored.unkept_slips.keys().any(|it| !self.left.contains_key(it)),
+            has_work: !self.is_in_vain && files.stored.unkept_slips.keys().any(|it| self.is_to_leave(*it)),
             awaited_bytes: if is_awaited { REQUEST_BYTES } else { 0 },
         }
     }
@@ -329,10 +380,11 @@ impl SlipClerk {
             }
             Some(answer) if answer.wanted == 0 => {
                 self.has_answer = true;
+                self.unanswered.remove(&answer.request);
                 if !answer.are_kept {
-                    return inbox.files.note_refusal(tx, |it| self.left.get(&it) == Some(&answer.request));
+                    return inbox.files.note_refusal(tx, |it| self.last_request(it) == Some(answer.request));
                 }
-                let mut kept = self.left.extract_if(.., |_, request| *request == answer.request);
+                let mut kept = self.left.extract_if(.., |_, requests| requests.contains(&answer.request));
                 kept.try_for_each(|(number, _)| inbox.files.forget_slip(tx, number))?;
             }
             _ => {}
