@@ -288,12 +288,12 @@ impl Device {
 
     /// Those of the bundle that has the key, if one has. A send with it is then a repeat or is refused, and its files need
     /// only be [described](crate::Attachment::described).
-    pub fn files_under_key(&mut self, idempotency_key: &str) -> Result<Option<Vec<FileInfo>>> {
+    pub fn files_under_key(&mut self, idempotency_key: &str) -> Result<Option<Vec<(BundleId, FileInfo)>>> {
         let key = records::idempotency().id(&self.parts.tx.me.blind(idempotency_key).0);
         self.change(|parts| {
             let Some(bundle) = parts.tx.records.find(&key)? else { return Ok(None) };
             let files = parts.tx.records.all(&records::sent_files().id(&bundle.0))?;
-            Ok(Some(files.into_iter().map(|file| file.listed.info).collect()))
+            Ok(Some(files.into_iter().map(|file| (file.listed.id, file.listed.info)).collect()))
         })
     }
 

@@ -36,8 +36,8 @@ pub use error::{Error, Result};
 #[doc(hidden)]
 pub use files::listing::split as split_listing;
 pub use files::{
-    Attachment, FileDelivery, FileInfo, FileSealer, FileState, IncomingFile, ParkedPieces, SealedPiece,
-    Staging,
+    Attacher, Attachment, FileDelivery, FileInfo, FileSealer, FileState, IncomingFile, ParkedPieces,
+    SealedPiece, Staging,
 };
 pub use outbox::{Awaiting, Progress, Ticket};
 pub use postern_wire::pb::Reason;

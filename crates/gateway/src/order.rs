@@ -42,7 +42,7 @@ pub(crate) struct NewBundle {
     urgent: Option<bool>,
     /// From `POST /v1/uploads`.
     #[schema(max_items = 100)]
-    files: Option<Vec<String>>,
+    pub files: Option<Vec<String>>,
 }
 
 /// What people write to each other. A text alone travels as its own UTF-8.

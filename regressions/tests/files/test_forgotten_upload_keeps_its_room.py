@@ -16,7 +16,7 @@ from harness.command import MIB, wait_for
 from harness.servers import Gateway
 
 
-@pytest.mark.open_bug("file-513")
+@pytest.mark.bug("file-513")
 def test_a_file_can_be_uploaded_again_after_a_restart(net, control):
     net.mount(net.home("desk"), 64)
     net.pair("desk", "ana")

@@ -8,21 +8,25 @@ Cause: `Teller::print` (crates/postern/src/field/recv.rs) prints nothing for a d
 even if it has a number. Control: the second `recv` has `--save` too.
 """
 
+from pathlib import Path
+
 import pytest
 
 from harness.command import need
 from harness.files import attach, make_file
 
 
-@pytest.mark.open_bug("file-514")
-def test_a_file_line_comes_again_until_it_is_stored(net, control):
+@pytest.mark.bug("file-514")
+@pytest.mark.parametrize("folder", [None, "other"])
+def test_a_file_line_comes_again_until_it_is_stored(net, control, folder):
     net.pair("ana", "desk")
     save = ("--save", net.root / "saved")
     attach(net, "ana", "desk", make_file(net))
     need(net.dev("desk", "recv", "--confirm", "reader", *save).of("file"), "the file did not come")
     net.send("ana", "desk", "and more")
 
-    stored = net.dev("desk", "recv", "--confirm", "reader", *(save if control else ())).records
+    other = ("--save", net.root / folder) if folder else ()
+    stored = net.dev("desk", "recv", "--confirm", "reader", *(save if control else other)).records
     net.dev("desk", "confirm", max(line.get("number", 0) for line in stored))
     stored += net.dev("desk", "recv", "--confirm", "reader", *save).records
-    assert "file" in [line["event"] for line in stored]
+    assert {Path(line["path"]).parent for line in stored if line["event"] == "file"} == {net.root / "saved"}

@@ -8,7 +8,8 @@ use crate::inbox::{ReceivedFiles, add_file_outcome};
 use crate::outbox::files::{self, staging};
 use crate::parts::Parts;
 use crate::{
-    Error, Event, FileDelivery, FileSealer, IncomingFile, ParkedPieces, Result, SealedPiece, Staging, records,
+    Attacher, Error, Event, FileDelivery, FileSealer, IncomingFile, ParkedPieces, Result, SealedPiece,
+    Staging, records,
 };
 
 impl Device {
@@ -50,6 +51,24 @@ impl Device {
         self.change(|Parts { tx, .. }| staging::discard(tx, staging))
     }
 
+    /// Those that have stored files which no bundle lists.
+    pub fn attachers(&mut self) -> Result<Vec<Attacher>> {
+        staging::attachers(&mut self.parts.tx)
+    }
+
+    /// Erases such files of the attachers that have ended, and gives their room back.
+    pub fn discard_files_of(&mut self, has_ended: impl Fn(Attacher) -> bool) -> Result<()> {
+        for attacher in self.attachers()?.into_iter().filter(|it| has_ended(*it)) {
+            // A new process may have drawn its number since.
+            self.change(|Parts { tx, .. }| match has_ended(attacher) {
+                true => staging::discard_all(tx, attacher),
+                false => Ok(()),
+            })?;
+            self.scrub();
+        }
+        Ok(())
+    }
+
     /// The state of a sent bundle's files, by file and then by recipient.
     pub fn file_deliveries(&mut self, id: BundleId) -> Result<Vec<FileDelivery>> {
         files::deliveries(&mut self.parts.tx, id)
@@ -85,6 +104,27 @@ impl Device {
             }
             _ => Ok(()),
         })
+    }
+
+    /// Notes where the application saves files, for a process that reads their numbered ends later.
+    pub fn note_folder(&mut self, folder: &[u8]) -> Result<()> {
+        self.change(|Parts { tx, inbox, .. }| {
+            let mut folders = tx.records.find(&records::folders())?.unwrap_or_default();
+            if folders.last().is_some_and(|(last, _)| last == folder) {
+                return Ok(());
+            }
+            let confirmed = inbox.confirmed(tx)?;
+            folders.iter_mut().for_each(|(_, through)| *through = tx.counters.inbox.min(*through));
+            folders.retain(|(other, through)| other != folder && *through > confirmed);
+            folders.push((folder.into(), u64::MAX));
+            tx.records.put(&records::folders(), &folders)
+        })
+    }
+
+    /// The [noted](Self::note_folder) ones that the files of unconfirmed items may be in, the latest first.
+    pub fn folders(&mut self) -> Result<Vec<Vec<u8>>> {
+        let folders = self.parts.tx.records.find(&records::folders())?.unwrap_or_default();
+        Ok(folders.into_iter().rev().map(|(folder, _)| folder).collect())
     }
 
     /// All that received bundles have listed and that are not removed, oldest first.

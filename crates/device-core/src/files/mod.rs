@@ -13,7 +13,7 @@ pub(crate) use ends::Ends;
 use postern_wire::limits::{FILE_BYTES_MAX, FILE_NAME_BYTES_MAX, PIECE_BYTES};
 use postern_wire::{BundleId, Hash, pb};
 pub(crate) use sealing::RunningHash;
-pub use sealing::{Attachment, FileSealer, ParkedPieces, SealedPiece, Staging};
+pub use sealing::{Attacher, Attachment, FileSealer, ParkedPieces, SealedPiece, Staging};
 use serde::{Deserialize, Serialize};
 
 use crate::store::Parked;

@@ -1,5 +1,7 @@
 //! Seals a file a piece at a time. That needs no device, so it keeps none busy.
 
+use std::ops::RangeInclusive;
+
 use aws_lc_rs::digest::{Context, SHA256};
 use postern_seal::PayloadKey;
 use postern_wire::limits::{FILES_MAX, PIECE_BYTES};
@@ -38,6 +40,23 @@ impl RunningHash {
 #[derive(Debug, Clone, Copy)]
 pub struct Staging(pub(crate) u64);
 
+/// Names the process that has stored a file, where several share a store. It is the first bits of the [`Staging`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Attacher(pub u16);
+
+impl Attacher {
+    const SHIFT: u32 = u64::BITS - u16::BITS;
+
+    pub(crate) fn of(staging: u64) -> Self {
+        Self((staging >> Self::SHIFT) as u16)
+    }
+
+    pub(crate) fn stagings(self) -> RangeInclusive<u64> {
+        let first = u64::from(self.0) << Self::SHIFT;
+        first..=first | u64::MAX >> u16::BITS
+    }
+}
+
 /// From [`Device::begin_file`](crate::Device::begin_file).
 pub struct FileSealer {
     file: Attachment,
@@ -62,7 +81,8 @@ impl ParkedPieces {
     }
 }
 
-/// A file in the device's store, for one [`Draft`](crate::Draft). If none takes it, it is erased after ten minutes or more.
+/// A file in the device's store, for one [`Draft`](crate::Draft). If none takes it, it is erased after ten minutes or more,
+/// or once its process has ended.
 #[derive(Clone)]
 pub struct Attachment {
     pub staging: Staging,
@@ -105,6 +125,12 @@ impl FileSealer {
             secret: entropy.secret(),
             hash: RunningHash::default(),
         })
+    }
+
+    /// For before the first piece is sealed.
+    pub fn attached_by(mut self, attacher: Attacher) -> Self {
+        self.file.staging.0 = attacher.stagings().start() | self.file.staging.0 >> u16::BITS;
+        self
     }
 
     pub fn staging(&self) -> Staging {

@@ -179,7 +179,7 @@ impl Inbox {
         }
     }
 
-    fn confirmed(&mut self, tx: &mut Transaction) -> Result<u64> {
+    pub(crate) fn confirmed(&mut self, tx: &mut Transaction) -> Result<u64> {
         if let Some(confirmed) = self.confirmed {
             return Ok(confirmed);
         }

@@ -196,6 +196,8 @@ tables! {
     orphan_search = b"/R": OrphanSearch;
     /// It is there once an application has asked about its files, or removed one.
     handles_files = b"/H": ();
+    /// Where an application has saved files, each with the last inbox item that may tell of one there.
+    folders = b"/f": Vec<(Vec<u8>, u64)>;
     /// By the file's number.
     unkept_slips = b"/L": (u64, UnkeptSlip);
     /// While this copy of the device has not read all slips: the lane and the file of the last.

@@ -1,8 +1,10 @@
 //! Streams files between the disk and the device's store.
 
+use std::ffi::OsString;
 use std::fs::File;
 use std::io::{ErrorKind, Read, Write};
-use std::path::Path;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, sync_channel};
 use std::time::Duration;
 
@@ -12,6 +14,7 @@ use postern_wire::limits::PIECE_BYTES;
 use postern_wire::{BootTime, Hash};
 
 use super::Client;
+use super::worker::Session;
 use crate::{
     Attachment, Awaiting, BundleId, Device, Draft, Error, Event, FileDelivery, FileInfo, IncomingFile, Mode,
     ParkedPieces, Result, SealedPiece, Sent, Staging,
@@ -36,10 +39,9 @@ impl Client {
         for (draft, paths) in bundles {
             Attachment::check_count(draft.files.len() + paths.len())?;
             let key = draft.idempotency_key.filter(|_| !paths.is_empty());
-            if let Some(firsts) =
-                key.map_or(Ok(None), |key| self.write(|device| device.files_under_key(key)))?
-            {
-                let describe = |(index, path): (usize, &P)| self.describe(path.as_ref(), firsts.get(index));
+            if let Some(firsts) = key.map_or(Ok(None), |key| self.files_under_key(key))? {
+                let first = |index: usize| firsts.get(index).map(|(_, info)| info);
+                let describe = |(index, path): (usize, &P)| self.describe(path.as_ref(), first(index));
                 described.push(Some(paths.iter().enumerate().map(describe).collect::<Result<Vec<_>>>()?));
             } else {
                 described.push(None);
@@ -54,6 +56,11 @@ impl Client {
             let drafts = bundles.iter().zip(&files).map(|((draft, _), files)| Draft { files, ..*draft });
             self.send_all(&Vec::from_iter(drafts))
         })
+    }
+
+    /// The ids and descriptions of the files of the bundle that has this key, if one has.
+    pub fn files_under_key(&self, idempotency_key: &str) -> Result<Option<Vec<(BundleId, FileInfo)>>> {
+        self.write(|device| device.files_under_key(idempotency_key))
     }
 
     /// A repeat's file that is gone is taken for the `first` one's of that name, since an error would say that nothing was sent.
@@ -113,7 +120,10 @@ impl Client {
         name: &str,
         media_type: &str,
     ) -> Result<Attachment> {
-        let mut sealer = self.lock()?.device.begin_file(name, media_type)?;
+        // If this fails, there may be room all the same.
+        self.attempt_on(self.patience, |Session { attaching, device, .. }| attaching.clear(device)).ok();
+        let mut sealer =
+            self.change(|Session { attaching, device, .. }| attaching.begin_file(device, name, media_type))??;
         let kept = Vec::from_iter(earlier.iter().map(|it| it.staging).chain([sealer.staging()]));
         let (sealed, unstored) = sync_channel(0);
         let stored = std::thread::scope(|scope| {
@@ -196,6 +206,17 @@ impl Client {
     /// As [`number_outcomes`](Self::number_outcomes), for the end of a file. It removes a received one, so save that first.
     pub fn number_end_of_file(&self, seen: &Event) -> Result<()> {
         self.write(|device| device.number_end_of_file(seen))
+    }
+
+    /// Notes where the application saves files, for a process that reads their numbered ends later.
+    pub fn note_folder(&self, folder: &Path) -> Result<()> {
+        let folder = std::path::absolute(folder)?;
+        self.write(|device| device.note_folder(folder.as_os_str().as_bytes()))
+    }
+
+    /// The [noted](Self::note_folder) ones that the files of unconfirmed items may be in, the latest first.
+    pub fn folders(&self) -> Result<Vec<PathBuf>> {
+        Ok(self.write(Device::folders)?.into_iter().map(|it| OsString::from_vec(it).into()).collect())
     }
 
     /// All that received bundles have listed and that are not removed, oldest first.

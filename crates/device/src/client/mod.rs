@@ -1,5 +1,6 @@
 //! The blocking interface for applications.
 
+mod attaching;
 mod dials;
 mod files;
 mod serving;
@@ -24,6 +25,7 @@ use crate::{
     Awaiting, Cancellation, Cancelled, Clocks, Config, Contact, Delay, Delivery, Device, Draft, Error, Event,
     Mode, Pending, Result, Sent, Settings, SqliteStore, Status, Store, ToMission,
 };
+use attaching::Attaching;
 use dials::Dials;
 use worker::{Session, Shared};
 
@@ -172,7 +174,10 @@ impl Client {
         let (id, opener) = (device.id(), Process::current());
         let mut reactor = Reactor::new(device.signing_key(), options.routes.clone())?;
         reactor.dial_through(options.tunnel.clone());
-        let (waker, shared) = (reactor.waker(), Shared::new(device, Dials::through(&options.tunnel)));
+        let mut attaching = Attaching::new(&home);
+        attaching.clear_if_due(&mut device);
+        let (waker, shared) =
+            (reactor.waker(), Shared::new(device, Dials::through(&options.tunnel), attaching));
         let for_worker = shared.clone();
         let worker = std::thread::Builder::new()
             .name("postern-device".into())
@@ -512,8 +517,10 @@ impl Client {
     pub fn wipe_folder(home: &Path) -> Result<()> {
         let home = std::path::absolute(home)?;
         let had_store = postern_device_store::wipe(&home.join(STORE_FILE));
-        // It is empty, and only there if the device has collected.
-        std::fs::remove_file(home.join(COLLECTOR_LOCK_FILE)).ok();
+        // They are empty, and only there if the device has collected or attached.
+        for lock in [COLLECTOR_LOCK_FILE, attaching::LOCK_FILE] {
+            std::fs::remove_file(home.join(lock)).ok();
+        }
         if had_store? { Ok(()) } else { Err(Error::NotJoined) }
     }
 
@@ -596,11 +603,19 @@ impl Client {
         result
     }
 
-    /// Between two attempts, other threads can see their timeouts.
     fn attempt<T>(&self, patience: Duration, mut write: impl FnMut(&mut Device) -> Result<T>) -> Result<T> {
+        self.attempt_on(patience, |state| write(&mut state.device))
+    }
+
+    /// Between two attempts, other threads can see their timeouts.
+    fn attempt_on<T>(
+        &self,
+        patience: Duration,
+        mut write: impl FnMut(&mut Session) -> Result<T>,
+    ) -> Result<T> {
         let start = BootTime::now();
         loop {
-            let result = write(&mut self.lock()?.device);
+            let result = write(&mut *self.lock()?);
             let may_pass = result
                 .as_ref()
                 .is_err_and(|it| [Error::Busy, Error::mending(), Error::being_read()].contains(it));

@@ -8,6 +8,7 @@ use postern_net::{Event, Reactor};
 use postern_sys::LockFile;
 use postern_wire::BootTime;
 
+use super::attaching::Attaching;
 use super::dials::Dials;
 use super::syncs::Syncs;
 use crate::{Device, Error, Mode};
@@ -37,6 +38,7 @@ pub(super) struct Session {
     pub device: Device,
     pub syncs: Syncs,
     pub collector_lock: Option<LockFile>,
+    pub attaching: Attaching,
     pub failure: Option<Error>,
     pub dials: Dials,
     pub stop: bool,
@@ -60,11 +62,12 @@ struct Share<'a> {
 }
 
 impl Shared {
-    pub(super) fn new(device: Device, dials: Dials) -> Arc<Self> {
+    pub(super) fn new(device: Device, dials: Dials, attaching: Attaching) -> Arc<Self> {
         let state = Session {
             device,
             syncs: Syncs::default(),
             collector_lock: None,
+            attaching,
             failure: None,
             dials,
             stop: false,
@@ -141,8 +144,9 @@ impl Shared {
             }
             let has_news = !events.is_empty() || waited > LONG_WAIT;
             events.into_iter().for_each(|event| state.hear(event, reactor));
-            due = reactor.settle(&mut state.device);
-            let Session { syncs, device, dials, .. } = &mut *state;
+            let Session { syncs, device, dials, attaching, .. } = &mut *state;
+            attaching.clear_if_due(device);
+            due = reactor.settle(device);
             dials.follow(device);
             // The calls that a spent budget did not concern dial again.
             if device.cut_short_by().is_some() {
@@ -155,8 +159,10 @@ impl Shared {
             state.device.keep_latest_events(UNREAD_EVENTS_MAX);
             state.failure = state.device.store_failure().filter(|error| !error.is_retryable()).cloned();
             if state.stop {
-                state.device.set_patience(CLOSING_PATIENCE);
-                state.device.scrub();
+                let Session { device, attaching, .. } = &mut *state;
+                device.set_patience(CLOSING_PATIENCE);
+                device.scrub();
+                attaching.close(device);
                 let until = BootTime::now() + LINGER_MAX;
                 while reactor.link_count() > 0 && BootTime::now() < until {
                     gather(reactor, until, 0)?;

@@ -74,8 +74,11 @@ pub(super) async fn send(
     gateway: State,
     Query(Patience { wait }): Query<Patience>,
     Repeat { key }: Repeat,
-    Json(new): Json<NewBundle>,
+    Json(mut new): Json<NewBundle>,
 ) -> Result<(StatusCode, Json<Bundle>), Problem> {
+    if let (Some(key), Some(uploads)) = (&key, &mut new.files) {
+        super::uploads::complete_names(&gateway, key, uploads).await?;
+    }
     let (wait, order) = (gateway.wait(wait)?, new.check(key, &gateway.uploads)?);
     let progress = gateway.dispatcher.send(order, wait).await.map_err(problem)?;
     gateway.counters.sends.add(1);

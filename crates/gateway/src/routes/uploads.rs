@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use axum::body::{Body, Bytes};
 use axum::http::{HeaderMap, StatusCode, header};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
-use postern_device::{Attachment, FileInfo};
+use postern_device::{Attachment, BundleId, FileInfo};
 use postern_rest::{Chunks, Json, Problem, Query};
 use postern_wire::limits::FILE_BYTES_MAX;
 use serde::{Deserialize, Serialize};
@@ -60,10 +60,26 @@ impl Uploads {
 }
 
 /// It describes the file, so that a gateway that has forgotten the upload can still tell a repeat from other content.
-fn name_of(file: &Attachment) -> String {
-    let FileInfo { name, media_type, bytes, sha256 } = file.info();
+fn name_of(id: BundleId, FileInfo { name, media_type, bytes, sha256 }: &FileInfo) -> String {
     let description = serde_json::json!([name, media_type, bytes, sha256]).to_string();
-    format!("{}.{}", file.id(), BASE64_URL_SAFE_NO_PAD.encode(description))
+    format!("{id}.{}", BASE64_URL_SAFE_NO_PAD.encode(description))
+}
+
+/// Release 0.5.0 named an upload by its id alone. In a repeat, the first bundle has its description.
+pub(super) async fn complete_names(
+    gateway: &State,
+    key: &str,
+    uploads: &mut [String],
+) -> Result<(), Problem> {
+    if uploads.iter().all(|it| it.contains('.')) {
+        return Ok(());
+    }
+    let key = key.to_owned();
+    for (id, info) in gateway.call(move |device| device.files_under_key(&key)).await?.unwrap_or_default() {
+        let bare = id.to_string();
+        uploads.iter_mut().filter(|it| **it == bare).for_each(|it| *it = name_of(id, &info));
+    }
+    Ok(())
 }
 
 fn described_by(upload: &str) -> Option<Attachment> {
@@ -118,7 +134,7 @@ pub(super) async fn upload(
         Ok(attached.map_err(|error| content.failure.unwrap_or_else(|| problem(error))))
     });
     let file = attached.await??;
-    let upload = name_of(&file);
+    let upload = name_of(file.id(), file.info());
     gateway.uploads.finished().insert(upload.clone(), (file, Instant::now()));
     Ok(Json(Upload { upload }))
 }

@@ -1,5 +1,5 @@
 use std::cell::Cell;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
@@ -295,6 +295,16 @@ impl Teller<'_> {
                 self.print_line(number, event)
             }
             (Event::File(file), _) if number.is_none() && self.device.file(file.number)?.is_none() => Ok(()),
+            // Its line comes again until the reader has confirmed it, or has taken the file away.
+            (Event::File(file), _)
+                if file.state == FileState::Delivered && self.device.file(file.number)?.is_none() =>
+            {
+                let mut folders = self.options.save.iter().cloned().chain(self.device.folders()?);
+                let Some(folder) = folders.find(|it| path_in(it, file).try_exists().unwrap_or(true)) else {
+                    return Ok(());
+                };
+                self.print_line_for(Some(&folder), number, event)
+            }
             (Event::File(file), _) if file.state == FileState::Delivered => {
                 let Some(state) = self.saver.as_ref().map(|it| it.save(file)).transpose()?.flatten() else {
                     return Ok(());
@@ -311,7 +321,13 @@ impl Teller<'_> {
     fn tell_end_of_file(&self, number: Option<u64>, end: &Event) -> Result<()> {
         if self.reader_confirms && number.is_none() {
             let start = Instant::now();
-            match (self.device.number_end_of_file(end), end, &self.saver) {
+            let folder = self
+                .options
+                .save
+                .as_ref()
+                .filter(|_| matches!(end, Event::File(it) if it.state == FileState::Delivered));
+            let noted = folder.map_or(Ok(()), |it| self.device.note_folder(it));
+            match (noted.and_then(|()| self.device.number_end_of_file(end)), end, &self.saver) {
                 // To remove it would sign for it, though no reader has confirmed it.
                 (Err(error @ Error::DiskFull), Event::File(file), Some(saver))
                     if file.state == FileState::Delivered =>
@@ -337,7 +353,12 @@ impl Teller<'_> {
     }
 
     fn print_line(&self, number: Option<u64>, event: &Event) -> Result<()> {
-        let Some((line, text)) = render(event, self.options, self.out) else { return Ok(()) };
+        self.print_line_for(self.options.save.as_deref(), number, event)
+    }
+
+    /// With the folder that a whole file is in.
+    fn print_line_for(&self, folder: Option<&Path>, number: Option<u64>, event: &Event) -> Result<()> {
+        let Some((line, text)) = render(event, folder, self.options, self.out) else { return Ok(()) };
         let label = number.map(|number| format!("[{number}] ")).unwrap_or_default();
         self.reader.print(self.out.line(&Numbered { line, number }, label + &text)?)?;
         if *event == Event::Delayed(Delay::Unreachable) {
@@ -355,8 +376,13 @@ fn unnumbered_outcome(item: &Item) -> Option<Delivery> {
 }
 
 /// The event's line for programs and for people, if it has one.
-fn render<'e>(event: &'e Event, options: &Options, out: Output) -> Option<(Line<'e>, String)> {
-    let line = Line::of(event, |file| Some(path_in(options.save.as_ref()?, file).display().to_string()))?;
+fn render<'e>(
+    event: &'e Event,
+    folder: Option<&Path>,
+    options: &Options,
+    out: Output,
+) -> Option<(Line<'e>, String)> {
+    let line = Line::of(event, |file| Some(path_in(folder?, file).display().to_string()))?;
     let text = match event {
         Event::Delayed(_) if !options.follow => return None,
         Event::Joined | Event::JoinRefused { .. } | Event::Revoked => return None,

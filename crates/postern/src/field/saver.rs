@@ -33,10 +33,6 @@ impl<'a> Saver<'a> {
     pub(super) fn save(&self, file: &IncomingFile) -> Result<Option<FileState>> {
         let (path, start) = (path_in(self.folder, file), Instant::now());
         let state = || self.device.file(file.number).map(|now| now.map(|it| it.state));
-        if state()?.is_none() {
-            // Its line comes again until the reader has confirmed it, or has taken the file away.
-            return Ok(path.exists().then_some(file.state));
-        }
         match self.device.save_file(file.number, &path) {
             Ok(()) => Ok(Some(file.state)),
             // It has another end to come, or has had one.

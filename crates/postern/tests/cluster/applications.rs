@@ -197,3 +197,24 @@ fn a_new_contact_is_not_taken_for_the_text() {
         site.c.run(&format!("send --to b {name}")).code == Some(2)
     });
 }
+
+#[test]
+fn an_attachment_lasts_while_its_process_does() {
+    let site = Site::launch();
+    let a = site.a.open();
+    let attach = |client: &Client| client.attach(&b"map"[..], "map.txt", "text/plain").unwrap();
+    let (of_open, of_closed) = (attach(&a), attach(&site.a.open()));
+    site.a.run("outbox");
+    let other = site.a.open();
+    let files = [of_open, of_closed, attach(&other)];
+    let (to, expiry) = (["b".to_owned()], postern_device::Expiry::After(Duration::from_secs(60)));
+    let draft = postern_device::Draft {
+        to: postern_device::Recipients::Names(&to),
+        payload: b"maps",
+        expiry,
+        idempotency_key: None,
+        files: &files,
+        urgent: false,
+    };
+    other.send(draft).unwrap();
+}

@@ -161,6 +161,9 @@ fn an_upload_that_has_lapsed_serves_only_for_a_repeat() {
     assert_eq!(send(&gateway, "a", &map)["id"], text(&first["id"]));
     assert_eq!(send(&gateway, "a", &other)["code"], "key_taken");
     assert_eq!(send(&gateway, "b", &other)["code"], "unknown_upload");
+    let as_of_0_5 = |it: &Value| json!({"upload": text(&it["upload"]).split('.').next()});
+    assert_eq!(send(&gateway, "a", &as_of_0_5(&map))["id"], text(&first["id"]));
+    assert_eq!(send(&gateway, "a", &as_of_0_5(&other))["code"], "unknown_upload");
 }
 
 #[test]

@@ -7,9 +7,9 @@ use postern_wire::BundleId;
 use crate::records::{self, SentFile, Staged};
 use crate::store::Parked;
 use crate::transaction::Transaction;
-use crate::{Attachment, Error, Result, SealedPiece, Staging};
+use crate::{Attacher, Attachment, Error, Result, SealedPiece, Staging};
 
-/// A file that has neither grown nor been [kept](keep) for this long was left by a process that was killed.
+/// A file that has neither grown nor been [kept](keep) for this long has been forgotten.
 const IDLE_TIME_MAX: Duration = Duration::from_secs(600);
 const GONE: Error =
     Error::BadInput("the file is not whole in the store, or has been sent or discarded; attach it again");
@@ -45,6 +45,25 @@ pub(crate) fn keep(tx: &mut Transaction, Staging(staging): Staging) -> Result<()
 /// It does nothing to a file that a bundle lists.
 pub(crate) fn discard(tx: &mut Transaction, Staging(staging): Staging) -> Result<()> {
     take(tx, staging)?.map_or(Ok(()), |_| erase_pieces(tx, staging))
+}
+
+/// Those that have files which no bundle lists. It reads one record for each.
+pub(crate) fn attachers(tx: &mut Transaction) -> Result<Vec<Attacher>> {
+    let (all, mut attachers, mut next) = (records::staged_files, Vec::new(), Some(0));
+    while let Some(first) = next
+        && let Some(staged) = tx.records.between(&all().number(first), &all(), 1)?.pop()
+    {
+        let attacher = Attacher::of(staged.staging);
+        attachers.push(attacher);
+        next = attacher.stagings().end().checked_add(1);
+    }
+    Ok(attachers)
+}
+
+pub(crate) fn discard_all(tx: &mut Transaction, attacher: Attacher) -> Result<()> {
+    let (all, (first, last)) = (records::staged_files, attacher.stagings().into_inner());
+    let files = tx.records.between(&all().number(first), &all().number(last), usize::MAX)?;
+    files.into_iter().try_for_each(|it| discard(tx, Staging(it.staging)))
 }
 
 pub(in crate::outbox) fn give_to(tx: &mut Transaction, bundle: BundleId, files: &[Attachment]) -> Result<()> {
