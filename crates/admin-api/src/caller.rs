@@ -9,7 +9,7 @@ use axum::response::{IntoResponse, Response};
 use postern_admin::limits::WAIT_MAX;
 use postern_admin::{Answer, CommitState, Request, Restricted, RevocationStatus};
 use postern_operator::{Client, NOTHING_TO_DO, Profile, new_request_id};
-use postern_rest::{Json, Problem, Query, Repeat, Whole};
+use postern_rest::{BodyHash, Json, Problem, Query, Repeat, Whole};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use utoipa::{IntoParams, ToSchema};
@@ -54,6 +54,8 @@ pub(crate) struct Caller {
     operator: Operator,
     patience: Patience,
     repeat: Repeat,
+    path: String,
+    body: BodyHash,
 }
 
 impl<S: Sync> FromRequestParts<S> for Caller {
@@ -66,7 +68,11 @@ impl<S: Sync> FromRequestParts<S> for Caller {
             false => Query::from_request_parts(head, state).await?.0,
         };
         let operator = head.extensions.get::<Operator>().expect("the guard has admitted it").clone();
-        Ok(Self { operator, patience, repeat: Repeat::from_request_parts(head, state).await? })
+        let (repeat, body) = (Repeat::from_request_parts(head, state).await?, BodyHash::default());
+        if repeat.key.is_some() {
+            head.extensions.insert(body.clone());
+        }
+        Ok(Self { operator, patience, repeat, path: head.uri.path().into(), body })
     }
 }
 
@@ -81,7 +87,7 @@ impl Caller {
         self,
         work: impl FnOnce(&mut Desk) -> Result<T> + Send + 'static,
     ) -> Response {
-        let Self { operator, patience, repeat } = self;
+        let Self { operator, patience, repeat, path, body } = self;
         let Ok(turn) = operator.0.turns.clone().try_acquire_owned() else {
             return Problem::busy(format!("this token has {REQUESTS_A_TOKEN_MAX} requests under way"))
                 .into_response();
@@ -92,7 +98,7 @@ impl Caller {
             client.set_timeout(*timeout);
             client.intend(None);
             let mut desk = Desk { client, patience: wait(patience.wait_ms).unwrap_or(*timeout), repeat };
-            let outcome = work(&mut desk);
+            let outcome = desk.work_once(&path, &body, work);
             operator.idle().push(desk.client);
             drop(turn);
             outcome.into_response()

@@ -75,7 +75,7 @@ struct AddedDevice {
 /// Add a device, and get its invite
 ///
 /// Until the device joins, a repeat gives the same invite, with `added: false`. Give a namesake another name.
-#[utoipa::path(post, path = "/v1/devices", request_body = NewDevice, responses((status = 200, body = AddedDevice)))]
+#[utoipa::path(post, path = "/v1/devices", params(Repeat), request_body = NewDevice, responses((status = 200, body = AddedDevice)))]
 pub(crate) async fn add_device(caller: Caller, Json(new): Json<NewDevice>) -> Response {
     caller
         .run(move |desk| {
@@ -103,7 +103,7 @@ pub(crate) struct NewInvite {
 
 /// Make a new invite for a device that has not joined. The old one stops working
 #[utoipa::path(
-    post, path = "/v1/devices/{name}/invite", params(Named), request_body = NewInvite,
+    post, path = "/v1/devices/{name}/invite", params(Named, Repeat), request_body = NewInvite,
     responses((status = 200, body = Invite))
 )]
 pub(crate) async fn invite_again(
@@ -160,6 +160,8 @@ pub(crate) async fn replace_device(
 fn replace(desk: &mut Desk, name: String, new: NewPhone) -> Result<Done<Replaced>> {
     let NewPhone { broken: is_broken, again, phone, reason, app, qr } = new;
     let form = Form::new(app, qr)?;
+    // It is known by its revocation, and a repeat may have to make the invite anew.
+    desk.client.do_once(None);
     // The request itself checks `is_broken`, unless it is a repeat.
     let preview = Request::preview_replacement(name.clone(), false);
     let request =
@@ -227,7 +229,7 @@ pub(crate) struct Person {
 
 /// Say whose a device is, where a roster's ids leave that in doubt
 #[utoipa::path(
-    post, path = "/v1/devices/{name}/identify", params(Named), request_body = Person,
+    post, path = "/v1/devices/{name}/identify", params(Named, Repeat), request_body = Person,
     responses((status = 200, body = Person))
 )]
 pub(crate) async fn identify(

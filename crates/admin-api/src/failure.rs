@@ -64,6 +64,14 @@ impl Failure {
         Self { number: Some(number), ..Self::refused(message) }
     }
 
+    pub(crate) fn is_unavailable(&self) -> bool {
+        self.problem.status == StatusCode::SERVICE_UNAVAILABLE
+    }
+
+    pub(crate) fn pending_number(&self) -> Option<u64> {
+        self.revocation.as_ref().map(|it| it.number)
+    }
+
     /// Not 202, which `curl --fail` and most libraries take for success. Nor 503, since the server is well.
     pub(crate) fn pending(revocation: RevocationStatus) -> Self {
         let message = format!("number {} ({}) is NOT committed yet", revocation.number, revocation.summary);

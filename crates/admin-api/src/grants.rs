@@ -2,7 +2,7 @@ use axum::response::Response;
 use postern_admin::*;
 use postern_operator::EMPTY_SYNC;
 use postern_operator::sheet::read_grants;
-use postern_rest::{Json, Query, Whole};
+use postern_rest::{Json, Query, Repeat, Whole};
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
@@ -77,7 +77,7 @@ pub(crate) struct NewGrants {
 
 /// Grant or renew all of these edges, or none
 #[utoipa::path(
-    post, path = "/v1/grants", params(Patience), request_body = NewGrants,
+    post, path = "/v1/grants", params(Patience, Repeat), request_body = NewGrants,
     responses((status = 200, body = Done<GrantsAdded>))
 )]
 pub(crate) async fn add_grants(caller: Caller, Json(new): Json<NewGrants>) -> Response {
@@ -117,7 +117,7 @@ pub(crate) struct GrantImport {
 
 /// Grant all edges of a spreadsheet, or none
 #[utoipa::path(
-    post, path = "/v1/grants/import", params(Patience), request_body = GrantImport,
+    post, path = "/v1/grants/import", params(Patience, Repeat), request_body = GrantImport,
     responses((status = 200, body = Done<GrantsAdded>))
 )]
 pub(crate) async fn import_grants(caller: Caller, Json(import): Json<GrantImport>) -> Response {
@@ -163,7 +163,7 @@ pub(crate) struct GrantRenewal {
 
 /// Extend the explicit grants that have lapsed, or soon will
 #[utoipa::path(
-    post, path = "/v1/grants/renew", request_body = GrantRenewal,
+    post, path = "/v1/grants/renew", params(Repeat), request_body = GrantRenewal,
     responses((status = 200, body = Done<GrantsRenewed>))
 )]
 pub(crate) async fn renew_grants(caller: Caller, Json(renewal): Json<GrantRenewal>) -> Response {

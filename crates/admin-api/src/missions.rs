@@ -1,6 +1,6 @@
 use axum::response::Response;
 use postern_admin::*;
-use postern_rest::{Json, Path, Query, Whole};
+use postern_rest::{Json, Path, Query, Repeat, Whole};
 use serde::Deserialize;
 use utoipa::ToSchema;
 
@@ -49,7 +49,7 @@ pub(crate) struct Rules {
 
 /// Say who may send to whom in these missions, and until when
 #[utoipa::path(
-    post, path = "/v1/rules", params(Patience), request_body = Rules,
+    post, path = "/v1/rules", params(Patience, Repeat), request_body = Rules,
     responses((status = 200, body = Done<MissionsSet>))
 )]
 pub(crate) async fn set_missions(caller: Caller, Json(rules): Json<Rules>) -> Response {
@@ -91,7 +91,7 @@ pub(crate) struct Memberships {
 
 /// Put devices into a mission, take them out of one, or both at once
 #[utoipa::path(
-    post, path = "/v1/memberships", params(Patience), request_body = Memberships,
+    post, path = "/v1/memberships", params(Patience, Repeat), request_body = Memberships,
     responses((status = 200, body = Done<MembersChanged>))
 )]
 pub(crate) async fn change_members(caller: Caller, Json(change): Json<Memberships>) -> Response {

@@ -3,7 +3,7 @@
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use postern_admin::*;
-use postern_rest::{Json, Path, Whole};
+use postern_rest::{Json, Path, Repeat, Whole};
 use postern_wire::RequestId;
 use serde::Deserialize;
 use utoipa::ToSchema;
@@ -35,7 +35,7 @@ pub(crate) struct NewRelay {
 
 /// Add a relay, and get its invite
 #[utoipa::path(
-    post, path = "/v1/relays", request_body = NewRelay,
+    post, path = "/v1/relays", params(Repeat), request_body = NewRelay,
     responses((status = 200, body = RelayInvite))
 )]
 pub(crate) async fn add_relay(
@@ -71,7 +71,7 @@ enum RelayAction {
 ///
 /// A drain is over once the relay's `state` is `drained`.
 #[utoipa::path(
-    post, path = "/v1/relays/{name}/change", params(Named), request_body = RelayOrder,
+    post, path = "/v1/relays/{name}/change", params(Named, Repeat), request_body = RelayOrder,
     responses((status = 200, body = RelayInfo))
 )]
 pub(crate) async fn change_relay(
@@ -95,7 +95,7 @@ pub(crate) async fn change_relay(
 
 /// Shut a seized relay out for good
 #[utoipa::path(
-    post, path = "/v1/relays/{name}/revoke", params(Named, Patience), request_body = Reason,
+    post, path = "/v1/relays/{name}/revoke", params(Named, Patience, Repeat), request_body = Reason,
     responses((status = 200, body = RevocationStatus))
 )]
 pub(crate) async fn revoke_relay(
@@ -123,7 +123,7 @@ pub(crate) struct DeadRelays {
 
 /// Give up dead relays for good, with their copies
 #[utoipa::path(
-    post, path = "/v1/write-offs", request_body = DeadRelays,
+    post, path = "/v1/write-offs", params(Repeat), request_body = DeadRelays,
     responses((status = 200, body = Done<WrittenOff>))
 )]
 pub(crate) async fn write_off(caller: Caller, Json(dead): Json<DeadRelays>) -> Response {

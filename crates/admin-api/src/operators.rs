@@ -2,7 +2,7 @@
 
 use axum::response::Response;
 use postern_admin::*;
-use postern_rest::{Json, Path, Query, Whole};
+use postern_rest::{Json, Path, Query, Repeat, Whole};
 use postern_wire::{Entropy, SigningKey};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -46,9 +46,9 @@ pub(crate) struct OperatorAdded {
 
 /// Make a key for an operator
 ///
-/// If the answer is lost, so is the key: revoke that operator, and add it again.
+/// If the answer is lost, so is the key: revoke that operator, and add it again under a new `Idempotency-Key`.
 #[utoipa::path(
-    post, path = "/v1/operators", request_body = NewOperator,
+    post, path = "/v1/operators", params(Repeat), request_body = NewOperator,
     responses((status = 200, body = OperatorAdded))
 )]
 pub(crate) async fn add_operator(caller: Caller, Json(new): Json<NewOperator>) -> Response {
@@ -82,7 +82,7 @@ pub(crate) struct OperatorRenewal {
 
 /// Set anew how long an operator's key works, its role and its missions
 #[utoipa::path(
-    post, path = "/v1/operators/{name}/renew", params(Named), request_body = OperatorRenewal,
+    post, path = "/v1/operators/{name}/renew", params(Named, Repeat), request_body = OperatorRenewal,
     responses((status = 200, body = OperatorInfo))
 )]
 pub(crate) async fn renew_operator(
@@ -100,7 +100,7 @@ pub(crate) async fn renew_operator(
 
 /// Refuse an operator's key for good, and so its tokens
 #[utoipa::path(
-    post, path = "/v1/operators/{name}/revoke", params(Named, Patience), request_body = Reason,
+    post, path = "/v1/operators/{name}/revoke", params(Named, Patience, Repeat), request_body = Reason,
     responses((status = 200, body = RevocationStatus))
 )]
 pub(crate) async fn revoke_operator(

@@ -6,12 +6,44 @@
 
 use postern_admin::{Action, Answer, Cause, Error, ErrorKind, FirstAnswer, Request, Restrict, Restricted};
 use postern_operator::new_request_id;
+use postern_rest::BodyHash;
 use postern_wire::{Hash, RequestId};
 
 use crate::caller::Desk;
 use crate::failure::{Failure, Result};
 
 impl Desk {
+    /// Every route's work goes through here. The id comes from what the caller has sent, since what is asked of the
+    /// authority may depend on the network's state, or on chance.
+    pub(crate) fn work_once<T>(
+        &mut self,
+        path: &str,
+        BodyHash(body): &BodyHash,
+        work: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let id = self.repeat.key.as_ref().zip(body.get()).map(|(key, body)| {
+            let parts: [&[u8]; 4] =
+                [b"postern/1/api-call", &Hash::of(&[path.as_bytes()]).0, &body.0, key.as_bytes()];
+            RequestId(Hash::of(&parts).first_half())
+        });
+        self.client.do_once(id);
+        let outcome = work(self);
+        let Some(request) = self.client.do_once(None) else { return outcome };
+        let answer = match &outcome {
+            // Its repeat has yet to do the rest.
+            Err(failure) if failure.is_unavailable() => return outcome,
+            // A restore can lose what is pending, and the work is then still to be done.
+            Err(failure) => failure.pending_number().map_or(FirstAnswer::Finished, FirstAnswer::DoneBy),
+            Ok(_) => FirstAnswer::Finished,
+        };
+        self.client.intend(None);
+        match self.client.ask::<()>(Request::NoteAnswer { request, answer }) {
+            // A refusal means that it is noted already, or that the operator's key can do nothing any more.
+            Err(error) if error.kind == ErrorKind::Unavailable && outcome.is_ok() => Err(error.into()),
+            _ => outcome,
+        }
+    }
+
     /// A key that is used for something else gives another id.
     pub(crate) fn id_for(&self, request: &Request) -> Option<RequestId> {
         Some(self.id_under(self.repeat.key.as_ref()?, request))

@@ -2,7 +2,7 @@ use axum::response::Response;
 use postern_admin::{AddDevices, DevicesAdded, Request, SyncRoster};
 use postern_operator::sheet::Roster;
 use postern_operator::{Leads, check_none_kept_out};
-use postern_rest::{Json, Whole};
+use postern_rest::{Json, Repeat, Whole};
 use serde::Deserialize;
 use utoipa::ToSchema;
 
@@ -27,7 +27,7 @@ pub(crate) struct RosterImport {
 
 /// Add all devices of a spreadsheet, or none
 #[utoipa::path(
-    post, path = "/v1/roster/import", request_body = RosterImport,
+    post, path = "/v1/roster/import", params(Repeat), request_body = RosterImport,
     responses((status = 200, body = Done<DevicesAdded>))
 )]
 pub(crate) async fn import_roster(caller: Caller, Json(import): Json<RosterImport>) -> Response {
@@ -73,7 +73,7 @@ pub(crate) struct RosterSync {
 ///
 /// If some rows would bring a leaver's phone back on a guess, the rest is committed, and the answer is `refused` with those rows.
 #[utoipa::path(
-    post, path = "/v1/roster/sync", params(Patience), request_body = RosterSync,
+    post, path = "/v1/roster/sync", params(Patience, Repeat), request_body = RosterSync,
     responses((status = 200, body = Done<DevicesAdded>))
 )]
 pub(crate) async fn sync_roster(caller: Caller, Json(sync): Json<RosterSync>) -> Response {

@@ -63,6 +63,7 @@ impl Request {
             Self::ConfirmClocks { .. } => "authority confirm-time".into(),
             Self::Node(NodeRequest::Replace { zone, .. }) => of("authority replace", zone),
             Self::Node(NodeRequest::Backup) => "authority backup".into(),
+            Self::NoteAnswer { .. } => "a change".into(),
             _ if self.role() == Role::Viewer => return None,
             _ => "a change".into(),
         })

@@ -1,25 +1,49 @@
-use postern_wire::Time;
-use serde::Serialize;
+use postern_wire::{RequestId, Time};
+use serde::{Deserialize, Serialize};
 
 use crate::limits::FRAME_ROWS_MAX;
 use crate::{DeviceInvite, Error, ErrorKind, Leader, Reply, Request, Response};
 
+/// A change under an id of its caller's choice. Once that id [has an answer](Request::NoteAnswer), the request is served
+/// only if it finds nothing to change.
+#[derive(Serialize, Deserialize)]
+struct Once {
+    once: RequestId,
+    request: Request,
+}
+
 impl Request {
     /// Long lists of rows are split, so that no frame keeps the authority busy for long.
-    pub fn into_frames(mut self) -> Vec<Vec<u8>> {
+    pub fn into_frames(self) -> Vec<Vec<u8>> {
+        self.into_frames_once(None)
+    }
+
+    /// The same, for a change that is to be done once under this id.
+    pub fn into_frames_once(mut self, once: Option<RequestId>) -> Vec<Vec<u8>> {
         let mut frames = match &mut self {
             Self::AddDevices(add) => leading_frames(&mut add.rows, Self::DeviceRows),
             Self::AddGrants(add) => leading_frames(&mut add.rows, Self::GrantRows),
             Self::SyncRoster(sync) => leading_frames(&mut sync.rows, Self::RosterRows),
             _ => Vec::new(),
         };
-        frames.push(encode(&self));
+        frames.push(match once {
+            Some(once) => encode(&Once { once, request: self }),
+            None => encode(&self),
+        });
         frames
     }
 
     pub fn decode(frame: &[u8]) -> Result<Self, Error> {
-        serde_json::from_slice(frame)
-            .map_err(|error| Error::new(ErrorKind::BadInput, format!("unreadable request: {error}")))
+        Self::decode_once(frame).map(|(request, _)| request)
+    }
+
+    /// With the id from [`Self::into_frames_once`].
+    pub fn decode_once(frame: &[u8]) -> Result<(Self, Option<RequestId>), Error> {
+        let decoded = match frame.starts_with(br#"{"once":"#) {
+            true => serde_json::from_slice(frame).map(|Once { once, request }| (request, Some(once))),
+            false => serde_json::from_slice(frame).map(|request| (request, None)),
+        };
+        decoded.map_err(|error| Error::new(ErrorKind::BadInput, format!("unreadable request: {error}")))
     }
 }
 

@@ -293,6 +293,25 @@ impl Request {
         }
     }
 
+    /// Whether a late repeat could change something again, and leaves no revocation of its own to be known by.
+    pub fn needs_note(&self) -> bool {
+        match self {
+            Self::AddDevices(AddDevices { dry_run, .. })
+            | Self::SyncRoster(SyncRoster { dry_run, .. })
+            | Self::SetMissions(SetMissions { dry_run, .. })
+            | Self::ChangeMembers(ChangeMembers { dry_run, .. })
+            | Self::AddGrants(AddGrants { dry_run, .. })
+            | Self::RenewGrants(RenewGrants { dry_run, .. })
+            | Self::WriteOff(WriteOff { preview: dry_run, .. }) => !dry_run,
+            Self::ListInvites { .. } | Self::ShowDevice { .. } | Self::NoteAnswer { .. } | Self::Node(_) => {
+                false
+            }
+            // These name a moment, or marks by their ids.
+            Self::ConfirmClocks { .. } | Self::ResumeDeliveries { .. } => false,
+            _ => self.role() != Role::Viewer && self.id().is_none(),
+        }
+    }
+
     pub fn is_rows(&self) -> bool {
         matches!(self, Self::DeviceRows(_) | Self::GrantRows(_) | Self::RosterRows(_))
     }
@@ -330,6 +349,8 @@ impl Request {
             | Self::Audit(_)
             | Self::ListRelays
             | Self::Node(NodeRequest::List) => Role::Viewer,
+            // Issuers and revokers both need it. Its handler refuses viewers.
+            Self::NoteAnswer { .. } => Role::Viewer,
             // Each of these both issues and revokes, or undoes what a revoker did.
             Self::AddGrants(AddGrants { sync: Some(_), .. })
             | Self::SetMissions(_)
@@ -351,7 +372,6 @@ impl Request {
             | Self::GrantRows(_) => Role::Issuer,
             Self::Restrict(_)
             | Self::ChangeMembers(_)
-            | Self::NoteAnswer { .. }
             | Self::ResumeDeliveries { .. }
             | Self::ReleaseQuarantine(_)
             | Self::DiscardQuarantine(_) => Role::Revoker,

@@ -136,7 +136,7 @@ pub enum FirstAnswer {
     /// The revocation with this number had done it all.
     DoneBy(u64),
     Refused(String),
-    /// It has done all that there was to do then, and has left some names as they were.
+    /// It has done all that there was to do then.
     Finished,
 }
 

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use postern_admin::{
     Cause, Error, ErrorKind, Exchange, Leader, Member, NodeRequest, Plan, Request, Response, Status, Step,
 };
-use postern_wire::{PublicKey, Release, Service, SigningKey};
+use postern_wire::{PublicKey, Release, RequestId, Service, SigningKey};
 
 use crate::closure::{Closure, Intent};
 use crate::{Answer, Budget, Contact, Profile, release};
@@ -45,6 +45,8 @@ pub struct Client {
     leader: Option<Link>,
     /// See [`Self::intend`].
     intent: Option<Intent>,
+    /// See [`Self::do_once`]. With whether a change has been done under it.
+    once: Option<(RequestId, bool)>,
 }
 
 struct Link {
@@ -128,6 +130,7 @@ impl Client {
             release: Release::default(),
             leader: None,
             intent: None,
+            once: None,
         }
     }
 
@@ -173,6 +176,13 @@ impl Client {
     /// them is held up. That lasts until the last step has been asked.
     pub fn intend(&mut self, request: Option<&Request>) {
         self.intent = request.and_then(Intent::of);
+    }
+
+    /// Sends the next changes that [need a note](Request::needs_note) under this id. Returns the id before it, if a
+    /// change has been done under that. Its answer is then for the caller to note.
+    pub fn do_once(&mut self, id: Option<RequestId>) -> Option<RequestId> {
+        let (earlier, is_done) = std::mem::replace(&mut self.once, id.map(|id| (id, false)))?;
+        is_done.then_some(earlier)
     }
 
     /// `T` is what the request's [`Response`] holds, such as `Status` for [`Request::Status`].
@@ -230,7 +240,8 @@ impl Client {
         let takes_lone_word = request == Request::Node(NodeRequest::List);
         request.ask_for_plan();
         let plan = request.wants_plan().map(|_| Plan::default());
-        let (goes_in_parts, frames) = (request.may_go_in_parts(), request.into_frames());
+        let once = self.once.map(|(id, _)| id).filter(|_| request.needs_note());
+        let (goes_in_parts, frames) = (request.may_go_in_parts(), request.into_frames_once(once));
         let (began, left) = (Instant::now(), self.budget.as_ref().map(Budget::left));
         let deadline = began + left.map_or(self.timeout, |left| left.max(REQUEST_TIME_LEAST));
         let trouble = "no authority node answered".into();
@@ -253,6 +264,7 @@ impl Client {
             given_up_at: None,
         };
         let response = self.repeat(&mut call, goes_in_parts);
+        self.once = once.filter(|_| response.is_ok()).map(|id| (id, true)).or(self.once);
         if let Some((budget, left)) = self.budget.as_ref().zip(left) {
             let end = if call.deadline == deadline { began + left } else { call.deadline };
             budget.set(end.saturating_duration_since(Instant::now()));

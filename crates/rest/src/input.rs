@@ -7,11 +7,12 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use http_body_util::BodyExt;
 use postern_http::STALL_TIME_MAX;
+use postern_wire::Hash;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::Problem;
 use crate::guard::Allowance;
+use crate::{BodyHash, Problem};
 
 const STRANGER_BODY_BYTES_MAX: usize = 1 << 10;
 
@@ -79,6 +80,9 @@ impl<S: Sync, T: DeserializeOwned> FromRequest<S> for Json<T> {
         // Serde would take an array for the fields in order.
         if !whole.trim_ascii_start().starts_with(b"{") {
             return Err(Problem::bad_input("the body must be a JSON object"));
+        }
+        if let Some(BodyHash(hash)) = head.extensions.get() {
+            hash.get_or_init(|| Hash::of(&[&whole]));
         }
         let parsed = axum::Json::from_bytes(&whole).map_err(|why| Problem::bad_input(why.body_text()))?;
         Ok(Self(parsed.0))

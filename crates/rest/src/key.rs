@@ -1,7 +1,10 @@
 //! The header by which a repeat is known.
 
+use std::sync::{Arc, OnceLock};
+
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
+use postern_wire::Hash;
 use utoipa::IntoParams;
 
 use crate::Problem;
@@ -15,6 +18,10 @@ pub struct Repeat {
     #[param(rename = "Idempotency-Key", nullable = false, pattern = "^[!-~]([ -~]{0,253}[!-~])?$")]
     pub key: Option<String>,
 }
+
+/// Among a request's extensions, it gets the hash of the body that [`Json`](crate::Json) reads.
+#[derive(Clone, Default)]
+pub struct BodyHash(pub Arc<OnceLock<Hash>>);
 
 impl<S: Sync> FromRequestParts<S> for Repeat {
     type Rejection = Problem;

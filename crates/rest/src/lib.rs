@@ -22,7 +22,7 @@ use utoipa_axum::router::OpenApiRouter;
 use crate::guard::Guard;
 pub use crate::guard::{Allowance, Limits};
 pub use crate::input::{Chunks, Json, Path, Query};
-pub use crate::key::Repeat;
+pub use crate::key::{BodyHash, Repeat};
 pub use crate::listen::Listen;
 pub use crate::problem::Problem;
 pub use crate::tokens::Tokens;

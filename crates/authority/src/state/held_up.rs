@@ -31,7 +31,10 @@ impl State {
 
     /// Whether the mark stands only for the repeat of a request that is logged.
     pub(crate) fn has_answered(&self, mark: &Mark) -> bool {
-        mark.request().is_some_and(|request| self.number_answered(mark.key, request).is_some())
+        mark.request().is_some_and(|request| {
+            self.number_answered(mark.key, request).is_some()
+                || self.noted_answer(mark.key, request).is_some_and(|it| it.is_finished)
+        })
     }
 
     /// What revokers have asked for, and has kept deliveries closed since.

@@ -214,3 +214,53 @@ fn a_roster_an_incident_and_a_backup_need_no_operators_command() {
     desk.cluster().kill("authority-west").unwrap();
     assert_eq!(desk.json("authority restore backup --dir net/authority-west")["state"], "restored");
 }
+
+#[test]
+fn a_late_repeat_under_its_key_changes_nothing_on_any_route() {
+    let desk = Desk::with_devices(&["a", "b", "c"]);
+    desk.json("operator add kim --role viewer --out kim.toml");
+    desk.json("operator add ida --role issuer --out ida.toml");
+    let api = Api::at(&desk, "idas ida.toml\n");
+    let (kim, nothing) = (json!({"name": "kim", "role": "viewer"}), json!({}));
+    let relay = json!({"name": "spare", "zone": "north", "address": "127.0.0.1:1"});
+    api.ok("relays", relay.clone());
+    let members = |verb: &str| json!({"devices": ["a"], verb: "dam"});
+    let talk = |talk: &str| json!({"missions": ["dam"], "talk": talk});
+    let sync = json!({"csv": "from,to,valid_for\nb,c,1d\n", "sync": true, "max_ended": 99});
+    let edge = json!({"edges": [{"from": "c", "to": "b"}], "regrant": true});
+    // Whose change it is, whether a prompt repeat finds nothing to do, and what comes between it and the late one.
+    let stories = [
+        ("first", ("operators/kim/revoke", nothing.clone()), true, ("operators", kim)),
+        (
+            "first",
+            ("operators/kim/renew", json!({"role": "admin"})),
+            false,
+            ("operators/kim/renew", json!({"role": "viewer"})),
+        ),
+        (
+            "first",
+            ("operators", json!({"name": "lee", "role": "viewer"})),
+            false,
+            ("operators/lee/revoke", nothing.clone()),
+        ),
+        ("first", ("relays/spare/revoke", nothing.clone()), true, ("relays", relay.clone())),
+        ("first", ("write-offs", json!({"relays": ["spare"]})), false, ("relays", relay)),
+        ("idas", ("memberships", members("join")), true, ("memberships", members("leave"))),
+        ("first", ("rules", talk("all")), false, ("rules", talk("none"))),
+        ("first", ("grants/import", sync), false, ("grants", edge)),
+    ];
+    for (token, (path, body), has_nothing_to_do, (other, between)) in stories {
+        let keyed = |key| api.call(token, Some(key), path, body.clone());
+        let first = keyed("one");
+        assert_eq!(first.0, 200, "{path}: {}", first.1);
+        let prompt = keyed("one");
+        assert!(prompt.0 == 200 || !has_nothing_to_do, "{path}: {}", prompt.1);
+        api.ok(other, between);
+        let (status, late) = keyed("one");
+        assert_eq!((status, late["code"].as_str()), (409, Some("refused")), "{path}: {late}");
+    }
+    assert_eq!(api.call("idas", Some("two"), "memberships", members("join")).0, 200);
+    // A lost answer is given again.
+    let add = || api.call("idas", Some("one"), "devices", json!({"name": "d", "mission": "dam"}));
+    assert_eq!(text(&add().1["invite"]), text(&add().1["invite"]));
+}

@@ -59,6 +59,8 @@ struct Session {
     /// See [`Request::Intend`].
     intent: Option<Cutoff>,
     alias: Option<RequestId>,
+    /// See [`Request::into_frames_once`].
+    once: Option<RequestId>,
     hold: Hold,
     /// The request under way in the audit trail's words, unless it only looks.
     deed: Option<String>,
@@ -171,6 +173,7 @@ impl Session {
             rows_hash: Hash::default(),
             intent: None,
             alias: None,
+            once: None,
             hold: Hold::default(),
             deed: None,
             refusal: None,
@@ -215,8 +218,8 @@ impl Session {
             Phase::Idle if !self.can_start(turn, link) => return,
             Phase::Idle => {
                 let Some(frame) = self.frames.pop() else { return };
-                let mut request = match Request::decode(&frame) {
-                    Ok(request) => request,
+                let (mut request, once) = match Request::decode_once(&frame) {
+                    Ok(decoded) => decoded,
                     // It may have held rows, so nothing that follows it can be trusted to be whole.
                     Err(error) => return fail(turn, link, error),
                 };
@@ -228,7 +231,8 @@ impl Session {
                 if !reign.opening().is_open() {
                     request.summarize_list(self.rows_hash);
                 }
-                self.hold = Hold::of(turn.state, reign, self.key, &request, intent);
+                self.once = once;
+                self.hold = Hold::of(turn.state, reign, self.key, &request, intent).once(once);
                 if let Request::Intend(intent) = &request {
                     self.intent = Some(intent.clone());
                 }
@@ -282,7 +286,7 @@ impl Session {
         // A status says whose view it is, and must be there to look at while the log is stuck.
         let is_proven = !reign.opening().is_informed()
             || matches!(request, Request::Status | Request::ListRelays | Request::Intend(_));
-        self.so_far = SoFar { is_proven, lane, ..SoFar::nothing(request.role()) };
+        self.so_far = SoFar { is_proven, lane, once: self.once, ..SoFar::nothing(request.role()) };
         let operator = self.operator.ok_or_else(unknown_key);
         let allowed = operator
             .and_then(|operator| authorize(turn, reign, operator, self.so_far.role).map(|()| operator));

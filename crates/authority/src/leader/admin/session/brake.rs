@@ -84,6 +84,12 @@ impl Hold {
         }
     }
 
+    /// A late repeat under that id then closes nothing.
+    pub(crate) fn once(mut self, id: Option<RequestId>) -> Self {
+        self.own.iter_mut().for_each(|own| own.request = id.or(own.request));
+        self
+    }
+
     fn number(&self, state: &State) -> Option<u64> {
         state.number_answered(self.key, self.id?)
     }

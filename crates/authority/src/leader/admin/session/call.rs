@@ -132,6 +132,8 @@ pub(crate) struct SoFar {
     pub has_logged_all: bool,
     /// What it has logged while a node's disk was full.
     pub scarce_bytes: u64,
+    /// See [`postern_admin::Request::into_frames_once`]. It is gone once the request has begun to change something.
+    pub once: Option<RequestId>,
     pub is_resumption: bool,
     /// See [`postern_admin::ChangeMembers::may_be_from_import`].
     pub may_be_from_import: bool,
@@ -153,6 +155,7 @@ impl SoFar {
             is_unconfirmed: false,
             has_logged_all: false,
             scarce_bytes: 0,
+            once: None,
             is_resumption: false,
             may_be_from_import: false,
             owes_plan: false,
@@ -294,6 +297,7 @@ impl<'t> Call<'_, 't> {
         then: impl FnOnce(&mut Call) -> Outcome + Send + 'static,
     ) -> Outcome {
         crate::leader::admin::authorize(self.turn, self.reign, self.operator, self.so_far.role)?;
+        super::repeats::check_unspent(self, &changes)?;
         super::room::take_room(self, &changes)?;
         self.so_far.is_proven = true;
         self.so_far.is_unconfirmed = self.so_far.role != Role::Viewer;

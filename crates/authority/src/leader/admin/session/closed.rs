@@ -1,8 +1,8 @@
 //! What operators can do while a restored log is closed, and what they are told.
 
 use postern_admin::{
-    Action, Cause, DeviceQuery, Error, ErrorKind, NodeRequest, Request, Response, Restrict, Resumption, Role,
-    Selection, Target,
+    Action, Cause, DeviceQuery, Error, ErrorKind, FirstAnswer, NodeRequest, Request, Response, Restrict,
+    Resumption, Role, Selection, Target,
 };
 
 use super::call::{Call, Outcome, done};
@@ -49,6 +49,8 @@ pub(crate) fn must_wait(request: &Request, turn: &mut Turn, reign: &Reign) -> bo
         }
         Request::WriteOff(write_off) if write_off.preview || write_off.root_order.is_some() => false,
         Request::ConfirmClocks { .. } => !reign.opening().is_informed() && !reign.timekeeping().is_unknown(),
+        // It follows a request that has been served.
+        Request::NoteAnswer { answer: FirstAnswer::Finished | FirstAnswer::DoneBy(_), .. } => false,
         // These need no cards or grants, and a seized relay must not hold them up with a long answer.
         Request::RevokeRelay { .. } | Request::RevocationStatus { .. } | Request::WriteOff(_) => {
             !reign.opening().is_informed()
@@ -129,6 +131,8 @@ pub(crate) fn check_request(call: &Call, request: &Request) -> Result<(), Error>
     }
     let is_allowed = match request {
         Request::Restrict(restrict) => is_by_name(call.state(), call.reign, restrict),
+        // A refusal by a log that may be old must not last.
+        Request::NoteAnswer { answer, .. } => !matches!(answer, FirstAnswer::Refused(_)),
         // The log may lack clearances.
         _ if is_report(request) => false,
         // A new key may retire the one under which a needed relay has its papers, or be the twin of that one.

@@ -1,15 +1,16 @@
 //! Gives a late repeat the answer of its first try, where that made no revocation to know it by.
 
 use postern_admin::limits::REASON_BYTES_MAX;
-use postern_admin::{AuditEntry, Error, FirstAnswer, Request, Response};
+use postern_admin::{AuditEntry, Error, ErrorKind, FirstAnswer, Request, Response, Role};
 use postern_wire::{Hash, PublicKey, RequestId, pb};
 
 use super::call::{Call, Outcome, done};
 use super::check;
+use crate::leader::admin::pending::is_pending;
 use crate::leader::admin::restrict::revocations;
 use crate::leader::admin::restrict::selection::check_as_shown;
 use crate::proto::Proto;
-use crate::state::Change;
+use crate::state::{Change, Rows};
 
 fn callers_key(call: &Call) -> PublicKey {
     call.state().operators.all[call.operator].key
@@ -23,6 +24,10 @@ fn spent(fate: &str) -> Error {
 
 pub(crate) fn note(call: &mut Call, request: RequestId, answer: FirstAnswer) -> Outcome {
     check::request_id(request)?;
+    call.so_far.role = match call.state().operators.all[call.operator].role {
+        Role::Viewer => Role::Revoker,
+        own => own,
+    };
     let (key, mut dossier) = (callers_key(call), pb::AnswerDossier::default());
     match &answer {
         FirstAnswer::DoneBy(number) => {
@@ -71,6 +76,27 @@ pub(crate) fn check_unfinished(call: &Call, request: RequestId) -> Result<(), Er
     match call.state().noted_answer(callers_key(call), request) {
         Some(noted) if noted.is_finished => Err(spent("has done all that there was to do then")),
         _ => Ok(()),
+    }
+}
+
+/// For a request that is about to log these. Every handler comes through here, so none can overlook a key.
+pub(super) fn check_unspent(call: &mut Call, changes: &[Change]) -> Result<(), Error> {
+    let changes_something = changes.iter().any(|change| match change {
+        Change::Audit(..) => false,
+        Change::Issue(batch) => match &batch.rows {
+            Rows::Devices { rows, .. } => !rows.is_empty(),
+            Rows::Grants { rows, .. } | Rows::ListedGrants { rows, .. } => !rows.is_empty(),
+        },
+        _ => true,
+    });
+    let Some(id) = call.so_far.once.take_if(|_| changes_something) else { return Ok(()) };
+    match call.state().number_answered(callers_key(call), id) {
+        Some(number) if is_pending(call.state(), number) => Err(Error::new(
+            ErrorKind::Unavailable,
+            format!("this key's first try is logged as number {number}, which is NOT committed yet"),
+        )),
+        Some(number) => Err(spent(&format!("was done as number {number}"))),
+        None => check_unfinished(call, id),
     }
 }
 

@@ -72,8 +72,8 @@ pub(crate) fn check_request(call: &Call, request: &Request) -> Result<(), Error>
         Request::ReplaceRevoked { names, .. } => names.iter().try_for_each(phone),
         Request::ReleaseQuarantine(release) => release.devices.iter().try_for_each(phone),
         Request::DiscardQuarantine(discard) => discard.devices.iter().try_for_each(phone),
-        // These concern only the key's own requests.
-        Request::ResumeDeliveries { .. } | Request::NoteAnswer { .. } => Ok(()),
+        // It concerns only the key's own requests.
+        Request::ResumeDeliveries { .. } => Ok(()),
         _ => Err(scope.refusal("this concerns the whole network")),
     }
 }
