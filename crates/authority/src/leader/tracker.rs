@@ -52,6 +52,7 @@ pub(super) struct RelayTracker {
     boots: BTreeMap<RelayId, BootRecord>,
     /// Silence counts from here at the earliest, so that the authority's outage counts against no relay.
     since: BootTime,
+    began: BootTime,
     planned_at: BootTime,
     draft: Option<Draft>,
     proposed: Ticket,
@@ -75,6 +76,7 @@ impl RelayTracker {
             disks: BTreeMap::new(),
             boots: BTreeMap::new(),
             since: now,
+            began: now,
             planned_at: now,
             draft: None,
             proposed: Ticket::default(),
@@ -139,6 +141,11 @@ impl RelayTracker {
 
     pub(super) fn unplaced(&self) -> &BTreeMap<RelayId, Unplaced> {
         &self.unplaced
+    }
+
+    /// Until then, a relay that is not up may only have yet to find this leader.
+    pub(super) fn knows_who_is_up_from(&self) -> BootTime {
+        self.began + UP_WITHIN
     }
 
     pub(super) fn is_up(&self, relay: RelayId, now: BootTime) -> bool {

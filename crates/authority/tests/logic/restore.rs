@@ -483,3 +483,27 @@ fn a_write_off_spares_no_hearing_of_a_relay_that_may_be_the_last_to_have_a_revoc
         assert_eq!(rig.show("a").device.state, DeviceState::Revoked);
     }
 }
+
+#[test]
+fn a_new_leader_hears_the_relays_before_it_judges_a_write_off() {
+    let mut rig = network();
+    let write_off = |name: &str| {
+        Request::WriteOff(WriteOff { relays: vec![name.into()], preview: true, ..Default::default() })
+    };
+    for (name, is_dead) in [("r1", false), ("r2", true)] {
+        rig.relays.iter_mut().for_each(|relay| relay.silent = true);
+        rig.elect();
+        let link = rig.send(rig.operator, write_off(name));
+        rig.run(seconds(1));
+        (rig.relays[0].silent, rig.relays[1].silent) = (false, false);
+        match rig.answer(link, seconds(10)) {
+            Some(Step::Finished(Ok(Response::WrittenOff(it)))) => {
+                assert!(is_dead && !it.needs_root, "{it:?}")
+            }
+            Some(Step::Finished(Err(error))) => {
+                assert!(!is_dead && error.message.contains("is running"), "{error}")
+            }
+            other => panic!("{other:?}"),
+        }
+    }
+}

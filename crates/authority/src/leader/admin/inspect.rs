@@ -123,11 +123,13 @@ pub(super) fn why(call: &mut Call, from: &str, to: &str) -> Outcome {
         .filter_map(|end| device_obstacle(state, &devices[end], now))
         .collect();
     let (pair, edge) = (format!("{} {}", argument(from), argument(to)), argument(&format!("{from}:{to}")));
-    let grant_again = |flags| format!("postern grant add {pair} --for 30d{flags}");
+    // Every grant is refused while an end is off the roster.
+    let leaver = [sender, recipient].into_iter().find(|end| state.directory.leavings().is_leaver(*end));
+    let grant_again = |flags| leaver.is_none().then(|| format!("postern grant add {pair} --for 30d{flags}"));
     // No grant is the way back for someone who has left.
     let has_outsider =
         [sender, recipient].iter().any(|end| state.directory.leavings().is_in_no_mission(*end));
-    let mend_by_grant = |flags| (!has_outsider).then(|| grant_again(flags));
+    let mend_by_grant = |flags| grant_again(flags).filter(|_| !has_outsider);
     let pending = Pending::of(state);
     let on_ends = pending.on_name(state, sender).max(pending.on_name(state, recipient));
     let Some(index) = state.directory.edges().latest_grant(sender, recipient) else {
@@ -139,8 +141,11 @@ pub(super) fn why(call: &mut Call, from: &str, to: &str) -> Outcome {
     let (info, pending) =
         (grant_info(state, &pending, index, now), pending.on_grant(state, grant).max(on_ends));
     if grant.restriction.is_revoked() {
-        let message =
+        let mut message =
             format!("revocation {} ended this edge and purged its bundles", grant.restriction.revoked);
+        message.extend(
+            leaver.map(|it| format!(", and the roster no longer lists device {:?}", devices[it].name)),
+        );
         obstacles.push(problem("edge_revoked", message, grant_again(" --regrant")));
     } else if let Some(number) =
         state.directory.edges().ended_by(grant).filter(|_| !grant.restriction.is_suspended())
@@ -293,7 +298,7 @@ fn why_held(
     state: &State,
     grant: &Grant,
     now: Time,
-    grant_again: impl Fn(&'static str) -> String,
+    grant_again: impl Fn(&'static str) -> Option<String>,
 ) -> Problem {
     let (directory, ends) = (&state.directory, [grant.sender, grant.recipient]);
     let (leavings, name) = (directory.leavings(), |end| &directory.devices()[end].name);
@@ -307,8 +312,8 @@ fn why_held(
         [(ends[0], ends[1]), (ends[1], ends[0])].map(|(end, other)| (leavings.parting(end, other), end));
     let (cause, mend) =
         match (ends.into_iter().find(|end| leavings.is_leaver(*end)), partings[0].max(partings[1])) {
-            _ if directory.holds().is_withdrawn(grant.id) => {
-                ("a sync of grants has left this edge out".to_owned(), Some(grant_again(" --regrant")))
+            (None, _) if directory.holds().is_withdrawn(grant.id) => {
+                ("a sync of grants has left this edge out".to_owned(), grant_again(" --regrant"))
             }
             _ if directory.has_lost_cause_of_hold(grant, now) => (
                 "a restore has brought back this edge's hold, but not the change behind it".to_owned(),

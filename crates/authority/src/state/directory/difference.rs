@@ -59,6 +59,9 @@ pub(crate) struct Rearrangement {
     /// Nobody is named for dropping out of a filled mission, as up to release 0.5.0. Their logs must replay as they did.
     #[serde(skip)]
     pub ignores_fills: bool,
+    /// For a forecast: devices whose kept edges count, even if nothing changes for them.
+    #[serde(skip)]
+    pub named: Vec<DeviceIndex>,
 }
 
 /// A [`Rearrangement`], with the fields that it does not store itself, but for its [`Filling`].
@@ -212,6 +215,8 @@ pub(crate) struct Difference {
     unseen: BTreeSet<DeviceIndex>,
     /// Of the last device that was taken from those. It may have a whole fleet's.
     unseen_grants: VecDeque<GrantIndex>,
+    /// Those of [`Rearrangement::named`] that are not among the unseen, and the grants of the last that was taken.
+    uncounted: (Vec<DeviceIndex>, Vec<GrantIndex>),
     /// Leavings whose releases are yet to be looked for.
     leaving: Vec<(DeviceIndex, MissionTag)>,
     is_only_review: bool,
@@ -237,6 +242,8 @@ impl Difference {
         let by_name = change.filling.by_name.iter().map(|(device, mission)| {
             (directory.devices().holder(*device), directory.missions().tag_of_name(mission))
         });
+        let unseen: BTreeSet<_> = only.unwrap_or_else(|| change.devices(directory));
+        let uncounted = change.named.iter().copied().filter(|it| !unseen.contains(it)).collect();
         Self {
             held: closing.iter().copied().filter(|it| directory.edges().is_open(*it)).collect(),
             closing,
@@ -252,7 +259,8 @@ impl Difference {
             by_name: by_name.collect(),
             ignores_fills: change.ignores_fills,
             outlook,
-            unseen: only.unwrap_or_else(|| change.devices(directory)),
+            unseen,
+            uncounted: (uncounted, Vec::new()),
             unseen_grants: VecDeque::new(),
             leaving: Vec::new(),
             moves_seen: Some(0),
@@ -350,6 +358,15 @@ impl Difference {
             cost += 1 + some.len();
             some.into_iter().for_each(|index| self.look_at(directory, index));
         }
+        while cost < edges_max {
+            if let Some(index) = self.uncounted.1.pop() {
+                self.note_if_kept(directory, index);
+            } else {
+                let Some(device) = self.uncounted.0.pop() else { break };
+                self.uncounted.1.extend(directory.edges().grants_of_name(device));
+            }
+            cost += 1;
+        }
         while cost < edges_max
             && let Some((device, mission)) = self.leaving.pop()
         {
@@ -359,6 +376,8 @@ impl Difference {
             && self.dropouts.advance(directory, &self.outlook, edges_max.saturating_sub(cost))
             && self.unseen.is_empty()
             && self.unseen_grants.is_empty()
+            && self.uncounted.0.is_empty()
+            && self.uncounted.1.is_empty()
             && self.leaving.is_empty()
     }
 
@@ -476,10 +495,14 @@ impl Difference {
             }
             None => {}
         }
+        self.note_if_kept(directory, index);
+    }
+
+    fn note_if_kept(&mut self, directory: &Directory, index: GrantIndex) {
         let is_kept = self.now < directory.grants().explicit_until(index)
             && !self.held.contains(&index)
             && directory.edges().is_open(index)
-            && !self.outlook.permits(directory, grant);
+            && !self.outlook.permits(directory, &directory.grants()[index]);
         self.kept.extend(is_kept.then_some(index));
     }
 

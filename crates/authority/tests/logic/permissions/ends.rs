@@ -215,3 +215,22 @@ fn a_sync_counts_an_edge_once_that_it_grants_again_for_less_long() {
     }
     assert!(rig.explain("hq", "ana").grant.unwrap().expires_at < rig.true_time() + seconds(86_400));
 }
+
+#[test]
+fn why_advises_no_grant_for_a_leaver() {
+    for is_revoked in [false, true] {
+        let mut rig = ridge();
+        rig.sync_grants(rows_for(&[("hq", "ana")], DAY_MS));
+        if is_revoked {
+            let number = rig.revoke(crate::requests::edge("hq", "ana"));
+            rig.await_commit(number);
+        } else {
+            rig.sync_grants(rows_for(&[("hq", "ben")], DAY_MS));
+        }
+        let told = |rig: &mut Rig| format!("{:?}", rig.explain("hq", "ana").obstacles);
+        assert!(told(&mut rig).contains("--regrant"));
+        rig.obey(roster(&[("hq", "ridge", false), ("ben", "ridge", false)]));
+        let told = told(&mut rig);
+        assert!(!told.contains("grant add") && told.contains("roster no longer lists"), "{told}");
+    }
+}

@@ -158,3 +158,20 @@ fn a_change_that_a_full_disk_refuses_spends_none_of_its_reserve() {
     let has_plan = |it: &postern_authority::Command| it.0.windows(8).any(|it| it == b"kept_out");
     assert!(!rig.applied[before..].iter().any(has_plan), "permit-533");
 }
+
+#[test]
+fn a_preview_counts_the_kept_edges_of_those_who_have_left_already() {
+    for names in [&["ana"][..], &["ana", "ben"]] {
+        let mut rig = ridge();
+        rig.set(rule("ridge", Talk::All));
+        rig.grant(&[("hq", "ana")]);
+        rig.obey(regroup("ana", Some("ridge"), None));
+        let [shown, done] = [true, false].map(|dry_run| {
+            let names = names.iter().map(|it| it.to_string()).collect();
+            let leave = ChangeMembers { names, leave: Some("ridge".into()), dry_run, ..Default::default() };
+            let edges = ask!(rig, Request::ChangeMembers(leave) => MembersChanged).edges;
+            (edges.kept, edges.ended)
+        });
+        assert_eq!([shown, done], [(1, 2 * (names.len() - 1)); 2]);
+    }
+}

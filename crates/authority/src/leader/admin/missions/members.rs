@@ -338,9 +338,9 @@ pub(super) fn change_members(call: &mut Call, change: ChangeMembers, ahead: Ahea
     }
     faults.into_result().map_err(|error| ahead.qualify(error))?;
     rules::check_sizes(state, sizes(&regroupings)).map_err(|error| ahead.qualify(error))?;
-    summarize(
+    summarize_named(
         call,
-        regroupings,
+        (regroupings, devices.iter().copied().collect()),
         Counting::of_request(dry_run),
         move |call, regroupings, mut summary, forecast| {
             summary.passed_over = passed_over;
@@ -401,10 +401,20 @@ pub(crate) fn summarize(
     counting: Counting,
     then: impl FnOnce(&mut Call, Vec<Regrouping>, MembersChanged, Forecast) -> Outcome + Send + 'static,
 ) -> Outcome {
+    summarize_named(call, (regroupings, Vec::new()), counting, then)
+}
+
+/// With [`Rearrangement::named`].
+fn summarize_named(
+    call: &mut Call,
+    (regroupings, named): (Vec<Regrouping>, Vec<DeviceIndex>),
+    counting: Counting,
+    then: impl FnOnce(&mut Call, Vec<Regrouping>, MembersChanged, Forecast) -> Outcome + Send + 'static,
+) -> Outcome {
     in_steps(
         call,
         (regroupings, REGROUPINGS_A_STEP),
-        Sums::default(),
+        Sums { change: Rearrangement { named, ..Default::default() }, ..Default::default() },
         Sums::add,
         move |call, regroupings, sums| {
             let Sums { mut summary, first, new_missions, change } = sums;

@@ -6,7 +6,7 @@ use postern_admin::{Error, ErrorKind, Response, WitnessWriteOff, WriteOff, Writt
 use postern_wire::RelayId;
 
 use crate::leader::admin::relays::find;
-use crate::leader::admin::session::call::{Call, Outcome, done};
+use crate::leader::admin::session::call::{Call, Outcome, done, when};
 use crate::leader::admin::session::check;
 use crate::leader::diagnosis::survey::copies;
 use crate::leader::wording::argument;
@@ -14,6 +14,11 @@ use crate::state::{Change, Duty, State, relay_id};
 
 pub(crate) fn write_off(call: &mut Call, write_off: WriteOff) -> Outcome {
     check::reason(&write_off.reason)?;
+    let from = call.reign.relays().tracker.knows_who_is_up_from();
+    when(move |call| call.has_reached(from), |call| judge(call, write_off))
+}
+
+fn judge(call: &mut Call, write_off: WriteOff) -> Outcome {
     let (state, now) = (call.state(), call.turn.now);
     let ids =
         write_off.relays.iter().map(|name| find_only_one(state, name)).collect::<Result<BTreeSet<_>, _>>()?;
