@@ -44,12 +44,13 @@ def certificate_files(net: Network, stem: str = "wss") -> tuple[Path, Path]:
 
 
 def make_certificate(
-    net: Network, stem: str = "wss", names: Iterable[str] = (), seconds: int = 90 * 86_400
+    net: Network, stem: str = "wss", names: Iterable[str] = (), seconds: int = 90 * 86_400, for_nodes: bool = True
 ) -> tuple[Path, Path]:
     """Writes a self-signed one, which ends after so many seconds, and its key. Gives both files."""
     key, now = ec.generate_private_key(ec.SECP256R1()), datetime.now(UTC)
     subject = x509.Name.from_rfc4514_string(f"CN={stem}")
-    hosts = [*map(x509.DNSName, names), *(x509.IPAddress(ip_address(it)) for it in (net.host, "127.0.0.1"))]
+    addresses = (net.host, "127.0.0.1") if for_nodes else ()
+    hosts = [*map(x509.DNSName, names), *(x509.IPAddress(ip_address(it)) for it in addresses)]
     draft = x509.CertificateBuilder().subject_name(subject).issuer_name(subject).public_key(key.public_key())
     draft = draft.not_valid_before(now - timedelta(days=1)).not_valid_after(now + timedelta(seconds=seconds))
     draft = draft.serial_number(x509.random_serial_number()).add_extension(x509.SubjectAlternativeName(hosts), False)

@@ -141,7 +141,8 @@ fn serve(
         let now = BootTime::now();
         webhook.iter_mut().for_each(|webhook| webhook.serve(relay, now));
         if now >= metrics_due {
-            relay.set_certificate_fault(reactor.certificate().and_then(Certificate::fault));
+            let fault = reactor.certificate().and_then(|it| it.fault(relay.address()));
+            relay.set_certificate_fault(fault);
             monitor.publish(metrics::snapshot(relay, &reactor, &longest_turn, started, now));
             metrics_due = now + METRICS_INTERVAL;
             memory::give_back();

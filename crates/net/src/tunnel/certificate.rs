@@ -6,7 +6,7 @@ use std::time::Duration;
 use std::{fmt, io, thread};
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::client::verify_server_cert_signed_by_trust_anchor;
+use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
 use rustls::crypto::aws_lc_rs::Ticketer;
 use rustls::crypto::aws_lc_rs::kx_group::{SECP256R1, SECP384R1, X25519};
 use rustls::crypto::{CryptoProvider, verify_tls12_signature, verify_tls13_signature};
@@ -95,8 +95,14 @@ impl Certificate {
     }
 
     /// Why its files will not do. Browsers are refused now, or will be after the next start.
-    pub fn fault(&self) -> Option<String> {
-        self.latest.fault.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    /// `address` is the `host:port` that they dial, if that is known.
+    pub fn fault(&self, address: Option<&str>) -> Option<String> {
+        let of_files = self.latest.fault.lock().unwrap_or_else(PoisonError::into_inner).clone();
+        of_files.or_else(|| {
+            let pair = self.latest.pair.lock().unwrap_or_else(PoisonError::into_inner).clone()?;
+            let host = address?.rsplit_once(':')?.0.trim_matches(['[', ']']);
+            is_for_another(&pair, host).then(|| format!("the certificate is not for {host}"))
+        })
     }
 }
 
@@ -130,6 +136,12 @@ fn has_expired(pair: &CertifiedKey) -> bool {
         verify_server_cert_signed_by_trust_anchor(&leaf, &RootCertStore::empty(), &[], UnixTime::now(), &[])
     });
     matches!(verdict, Err(Error::InvalidCertificate(CertificateError::ExpiredContext { .. })))
+}
+
+fn is_for_another(pair: &CertifiedKey, host: &str) -> bool {
+    let leaf = pair.end_entity_cert().and_then(ParsedCertificate::try_from).ok();
+    leaf.zip(ServerName::try_from(host).ok())
+        .is_some_and(|(leaf, host)| verify_server_name(&leaf, &host).is_err())
 }
 
 #[derive(Debug, Default)]

@@ -157,7 +157,7 @@ fn import(Import { roster, dry_run }: Import, context: &Context) -> Result<()> {
         text += &format!(" The new zones end {}.", count(answer.members.edges.ended, "edge"));
     }
     text += &describe_people(&answer);
-    let saved = if dry_run { None } else { invites_file.save(&answer.invites, &mut text)? };
+    let saved = if dry_run { None } else { invites_file.save(&answer.invites, &mut text, context)? };
     for Appointed { mission, names, has_known } in leads.appoint(&mut context.admin()?, &answer, dry_run)? {
         if has_known {
             context.out.note(format!("In {mission}, devices that were there before keep their parts. `postern device sync` changes who leads."));

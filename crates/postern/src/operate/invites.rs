@@ -11,6 +11,7 @@ use qrcode::render::unicode::Dense1x2;
 use qrcode::{EcLevel, QrCode};
 use serde::Serialize;
 
+use crate::context::Context;
 use crate::exit::bad_input;
 use crate::human;
 use crate::options::duration_ms;
@@ -85,9 +86,14 @@ impl File {
     }
 
     /// Returns the path if there are invites, and adds a line about it to `text`.
-    pub(super) fn save(&self, invites: &[DeviceInvite], text: &mut String) -> Result<Option<&Path>> {
+    pub(super) fn save(
+        &self,
+        invites: &[DeviceInvite],
+        text: &mut String,
+        context: &Context,
+    ) -> Result<Option<&Path>> {
         if invites.is_empty() {
-            return self.drop_dead(text).map(|()| None);
+            return self.drop_dead(text, context).map(|()| None);
         }
         let row =
             |it: &DeviceInvite| [as_text(&it.name).into(), it.invite.clone(), human::time(it.expires_at)];
@@ -98,12 +104,13 @@ impl File {
         Ok(Some(&self.0))
     }
 
-    /// An earlier file may hold another list's invites, so those that still work stay.
-    fn drop_dead(&self, text: &mut String) -> Result<()> {
+    /// An earlier file may hold another list's invites, so those that still work stay. Only the authority's clock says which.
+    fn drop_dead(&self, text: &mut String, context: &Context) -> Result<()> {
         let Ok(mut sheet) = csv::Reader::from_path(&self.0) else { return Ok(()) };
         let Ok(rows) = sheet.deserialize().collect::<Result<Vec<[String; 3]>, _>>() else { return Ok(()) };
-        let is_dead =
-            |[.., end]: &[String; 3]| parse_date(end, None).is_ok_and(|end| end <= jiff::Timestamp::now());
+        let Ok(status) = context.admin()?.status() else { return Ok(()) };
+        let now = jiff::Timestamp::from_millisecond(status.time.early.0.try_into()?)?;
+        let is_dead = |[.., end]: &[String; 3]| parse_date(end, None).is_ok_and(|end| end <= now);
         let (dead, live): (Vec<_>, Vec<_>) = rows.into_iter().partition(is_dead);
         if !dead.is_empty() {
             self.write(live.into_iter())?;

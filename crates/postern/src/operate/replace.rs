@@ -192,7 +192,7 @@ fn revoked(
         count(added, "device"),
         human::number(unchanged as u64)
     );
-    let saved = invites_file.save(&invites, &mut text)?;
+    let saved = invites_file.save(&invites, &mut text, context)?;
     let status = members
         .revocation
         .map(|number| revocation::follow_number(&mut admin, number, context))

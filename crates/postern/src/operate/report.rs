@@ -25,7 +25,7 @@ const ROWS_SHOWN: usize = 40;
 #[derive(clap::Args)]
 pub(crate) struct Fetch {
     number: u64,
-    /// Also save the signed record, for `postern revocation verify`
+    /// Also save the signed record, for `postern revocation verify`. It replaces only an earlier report on this number
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
     /// Show every device and every named bundle, not only the first 40
@@ -60,9 +60,23 @@ struct Verified<'a> {
 }
 
 pub(super) fn fetch(Fetch { number, out, all }: Fetch, context: &Context) -> Result<()> {
-    let (signed, report) = vouched(&mut context.admin()?, number, TESTIMONY_WAIT.min(context.timeout()))?;
+    let mut admin = context.admin()?;
+    let is_earlier = |file: &PathBuf| {
+        let signed = read_file(file)
+            .ok()
+            .and_then(|it| serde_json::from_slice::<Attested<RevocationReport>>(&it).ok());
+        signed.and_then(|it| it.verify(admin.profile().root).ok()).is_some_and(|it| it.number == number)
+    };
+    let replaces = out.as_ref().is_some_and(is_earlier);
+    out.iter().filter(|_| !replaces).try_for_each(|file| crate::files::ensure_absent(file))?;
+    let (signed, report) = vouched(&mut admin, number, TESTIMONY_WAIT.min(context.timeout()))?;
     if let Some(file) = out {
         postern_net::write_secret(&file, &serde_json::to_vec(&signed)?)?;
+        if replaces {
+            context
+                .out
+                .note(format!("Replaced the earlier report on number {number} in {}.", file.display()));
+        }
     }
     context.out.result(&Record { report: &report, signed: &signed }, describe(&report, all))
 }

@@ -59,7 +59,8 @@ pub(super) fn run(options: Options, context: &Context) -> Result<()> {
         mission::with_consent(ask, true, |it: &DevicesAdded| (&it.members, describe(it)), &caution, context)?;
 
     let mut text = describe(&synced);
-    let saved = if caution.dry_run { None } else { invites_file.save(&synced.invites, &mut text)? };
+    let saved =
+        if caution.dry_run { None } else { invites_file.save(&synced.invites, &mut text, context)? };
     let (members, edges) = (&synced.members, &synced.members.edges);
     let own = json!({
         "joined": members.joined, "left": members.left, "recast": members.recast, "leavers": members.leavers,

@@ -233,6 +233,20 @@ fn no_dead_invite_stays_in_the_file_after_a_sync() {
 }
 
 #[test]
+fn a_fast_clock_takes_no_live_invite_out_of_the_file() {
+    let mut desk = Desk::with_devices(&["a"]);
+    desk.write("new.csv", "device,mission\nana,red\n");
+    desk.run("device import new.csv --invites invites.csv --invite-for 1h").exits(0);
+    let invites = desk.read("invites.csv");
+    let clock = postern_skew::WallClock::create(&desk.path(""), "fast").unwrap();
+    clock.set_shift_ms(2 * 3_600_000).unwrap();
+    desk.set_clock(clock);
+    desk.write("old.csv", "device,mission\na,red\n");
+    desk.run("device import old.csv --invites invites.csv").exits(0);
+    assert_eq!(desk.read("invites.csv"), invites);
+}
+
+#[test]
 fn an_import_makes_the_leads_that_its_file_names() {
     let desk = Desk::with_devices(&[]);
     desk.write("roster.csv", "device,mission,lead,employee id\nhq,dam,yes,E1\nana,dam,no,E2\n");

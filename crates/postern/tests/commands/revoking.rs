@@ -32,6 +32,10 @@ fn a_revoked_phone_gets_nothing_and_the_report_says_what_it_had() {
     desk.run("--home b send --to a forged").exits(1).says("revoked");
     assert_eq!(desk.collect("c"), ["late"]);
 
+    desk.write("notes", "mine");
+    desk.run("revocation report 1 --out notes").exits(2).says("exists already");
+    assert_eq!(desk.read("notes"), "mine");
+    desk.run("revocation report 1 --out report.json").exits(0);
     let report = desk.json("revocation report 1 --out report.json");
     let total = json!({"acknowledged": 1, "maybe_handed": 0, "unknown": 0, "never_handed": 1});
     assert_eq!(report["devices"][0]["total"], total);

@@ -29,6 +29,12 @@ impl Relay {
         self.custody.directory().count_edges()
     }
 
+    /// What devices dial, once a placement has named this relay.
+    pub fn address(&self) -> Option<&str> {
+        let view = self.view();
+        Some(&view.layout.members.get(&view.own)?.address)
+    }
+
     /// Only the process knows of it.
     pub fn set_certificate_fault(&mut self, fault: Option<String>) {
         self.certificate_fault = fault;
