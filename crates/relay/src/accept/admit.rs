@@ -241,7 +241,9 @@ impl Accepting<'_> {
     /// before an upload and after it.
     fn check_own_share(&self, edge: Option<&Edge>, key: BodyKey, claim: Claim) -> Result<(), Reason> {
         let mail = self.custody.mail();
-        let (budget, uploaded) = (mail.budget(), if claim.is_small { 0 } else { self.uploaded(key) });
+        let is_counted =
+            !claim.is_small && mail.bodies().find(&key).is_some_and(|(_, body)| body.is_charged());
+        let (budget, uploaded) = (mail.budget(), if is_counted { self.uploaded(key) } else { 0 });
         let (budget, sender) =
             (Budget { held: budget.held - uploaded, ..budget }, mail.held_by(key.0).without(uploaded));
         let budget = budget.seen_by(sender, claim.lane, mail.largest_holding_but(key.0));

@@ -110,7 +110,9 @@ impl Accepting<'_> {
         let (place, first) = queue.first_from(&Place::default())?;
         let is_given = |word: pb::Acceptance| (word.run, word.seq) == (place.run, place.seq);
         let needs_none = queue.receipts.name_predecessor(&place)
-            || first.is_shrunk() && first.outlives_ancestors()
+            || first.is_shrunk()
+                && first.outlives_ancestors()
+                && self.view.gate.time(self.view.now).is_none_or(|time| first.has_expired(time.late))
             || !self.replicas.coverage(self.view, edge.partition)?.0.whole
             || self.view.gate.revocations.is_device_revoked(edge.terms.sender)
             || self.custody.notes().acceptance(edge.terms.recipient, grant).is_some_and(is_given);

@@ -73,6 +73,8 @@ struct Note {
     repeat_after: u32,
     is_cancellation: bool,
     file_fault: i32,
+    /// A cancelled bundle's run and sequence number.
+    position: (u64, u64),
     acceptance: Box<[u8]>,
     slip: Option<Box<pb::Slip>>,
     /// `None` if the disk had no room.
@@ -145,6 +147,8 @@ impl Note {
             repeat_after: self.repeat_after,
             is_cancellation: self.is_cancellation,
             file_fault: self.file_fault,
+            run: self.position.0,
+            seq: self.position.1,
             is_pause: subject == Subject::WakePause,
             is_false_receipt: matches!(subject, Subject::FalseReceipt(_)),
             acceptance: self.acceptance.to_vec().into(),
@@ -214,6 +218,7 @@ impl Notes {
             repeat_after: new.repeat_after,
             is_cancellation: new.is_cancellation,
             file_fault: new.file_fault,
+            position: (new.run, new.seq),
             acceptance: new.acceptance[..].into(),
             slip: subject.is_slip().then(|| pb::Slip::decode(&new.slip[..]).map(Box::new)).transpose()?,
             at,

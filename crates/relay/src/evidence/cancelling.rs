@@ -318,6 +318,8 @@ impl Recording<'_> {
             bundle: cancel.bundle.clone(),
             is_cancellation: cancel.is_cancellation,
             file_fault: cancel.file_fault,
+            run: cancel.run,
+            seq: cancel.seq,
             ..Default::default()
         };
         let is_saved = fence.until == 0 || self.custody.keep_note(&note).ok()?;

@@ -9,7 +9,7 @@ use postern_wire::{Place, Receipt, Skip, SkipReason, Time, pb};
 use super::folded::{Folded, Held};
 use super::numbers::Numbers;
 use super::reuse::Reuse;
-use crate::custody::{BRANCHED_KEPT_MAX, Entry, Queue, RunKey, after};
+use crate::custody::{BRANCHED_KEPT_MAX, Queue, RunKey, after};
 
 /// Receipts of branches are dropped only while the limit's worth stay. Half of those overlap an earlier one, or are
 /// kept for a number that waits or was used again. The last may have lost its rival.
@@ -27,10 +27,6 @@ pub(crate) fn count(queue: &Queue, time: Time) -> Counts {
     let mut settling = Settling::new(queue, 0);
     queue.receipts.iter().for_each(|(key, held)| _ = settling.add(queue, key, held.seq));
     Counts { waiting: queue.valid_at(time), collected: settling.settled.collected }
-}
-
-fn is_expired(entry: &Entry, time: Time) -> bool {
-    entry.is_shrunk() || entry.expires_by() <= time
 }
 
 fn lies_in(rising: &[Range<u64>], seq: u64) -> bool {
@@ -289,7 +285,7 @@ impl Tally {
         let (mut early, mut seen) = (Vec::new(), 0);
         for (place, entry) in queue.iter_from(self.next).take(count) {
             (self.next, seen) = (after(place), seen + 1);
-            let (queued_after, expired) = (entry.queued_after().0, is_expired(&entry, scope.time));
+            let (queued_after, expired) = (entry.queued_after().0, entry.has_expired(scope.time));
             // The receipt that passed over it has counted it. One that names its number in another run has not.
             if expired && lies_in(&receipts.gaps, place.seq) || receipts.has_counted(queue, &place) {
                 continue;

@@ -39,7 +39,7 @@ fn body(edge: u8, seq: u64, bytes: usize) -> Vec<u8> {
     seq.to_be_bytes().into_iter().chain(std::iter::repeat(edge)).take(bytes).collect()
 }
 
-fn upload(rig: &mut Rig, device: Device, header: &Header, body: &[u8]) {
+pub(crate) fn upload(rig: &mut Rig, device: Device, header: &Header, body: &[u8]) {
     for (index, data) in (0..).zip(body.chunks(CHUNK_BYTES)) {
         let (bundle, grants) = (header.bundle().to_bytes(), vec![header.grant.to_bytes()]);
         let data = Bytes::copy_from_slice(data);

@@ -567,3 +567,59 @@ fn any_other_header_stops_no_copy_of_its_bundle() {
     let (is_told, fetched) = repeat_behind_a_header(false);
     assert!(!is_told && fetched.iter().all(|notices| notices.contains(&false)), "{fetched:?}");
 }
+
+fn submit_in_chunks(rig: &mut Rig, sender: crate::rig::Device, header: Header, body: &[u8]) {
+    let is_inline = body.len() <= postern_wire::limits::CHUNK_BYTES;
+    if !is_inline {
+        crate::admission::upload(rig, sender, &header, body);
+    }
+    rig.submit(sender, &[signed(header)], if is_inline { body } else { &[] });
+    rig.run(200);
+}
+
+fn held_bytes(rig: &Rig) -> [u64; 3] {
+    [0, 1, 2].map(|relay| rig.report(relay).usage.unwrap().held_bytes)
+}
+
+#[test]
+fn a_cancelled_payload_leaves_its_senders_share_for_good_and_its_neighbours_stay() {
+    for bytes in [10_000, 300_000] {
+        let mut rig = Rig::new();
+        let sender = rig.connect(0, SENDER);
+        let orders = [1, 2, 3].map(|seq| {
+            let body = vec![seq as u8; if seq == 2 { bytes } else { 1 }];
+            let header = *envelope(EDGE, place(seq), &body, NEXT_DAY).header();
+            let header = Header { queued_after: new_order(&rig).queued_after, ..header };
+            submit_in_chunks(&mut rig, sender, header, &body);
+            header
+        });
+        assert!(held_bytes(&rig).iter().all(|held| *held > bytes as u64));
+        // A position alone frees nothing.
+        let stray = pb::Cancel { bundle: vec![7; 16].into(), ..request(&orders[0]) };
+        answer_to(&mut rig, SENDER, stray);
+        assert_eq!(answer_to(&mut rig, SENDER, request(&orders[1])), Some(true));
+        for _ in 0..2 {
+            rig.run(5_000);
+            assert!(held_bytes(&rig).iter().all(|held| *held < 5_000), "{:?}", held_bytes(&rig));
+            (0..3).for_each(|relay| restart(&mut rig, relay));
+        }
+        assert_eq!(answer_to(&mut rig, SENDER, request(&orders[1])), Some(true));
+        assert_eq!(fetch(&mut rig, 2), [false, true, false]);
+    }
+}
+
+#[test]
+fn a_restart_charges_nobody_for_chunks_that_were_freed() {
+    // A shared body is a chunk, and so small a one lies in a segment that stays.
+    let (mut rig, body) = (Rig::new(), vec![1; 2_000]);
+    let (sender, expires_at) =
+        (rig.connect(0, SENDER), rig.start + rig.now().0 + std::time::Duration::from_secs(3));
+    rig.submit(sender, &[0, 1].map(|it| envelope(RECIPIENTS[it], place(1), &body, expires_at)), &body);
+    rig.run(200);
+    let whole = held_bytes(&rig)[1];
+    rig.run(8_000);
+    let shrunk = held_bytes(&rig)[1];
+    assert!(shrunk + 2_000 < whole);
+    restart(&mut rig, 1);
+    assert_eq!(held_bytes(&rig)[1], shrunk);
+}

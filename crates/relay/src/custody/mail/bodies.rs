@@ -25,7 +25,8 @@ pub(crate) struct Body {
     pub(crate) chunks: SmallVec<[Location; 1]>,
     pub(crate) bytes: u32,
     /// Whose account it is in: that of the first envelope that has named it, and until then the main one.
-    lane: Lane,
+    /// Recovery also finds chunks that were freed, so what it has found is in none until it is named or uploaded to.
+    lane: Option<Lane>,
     /// How many envelopes of each partition name it, in the order of the partitions.
     claims: SmallVec<[(Partition, u32); 2]>,
 }
@@ -34,6 +35,10 @@ impl Body {
     /// An envelope names it, and so it is complete.
     pub(crate) fn is_claimed(&self) -> bool {
         !self.claims.is_empty()
+    }
+
+    pub(crate) fn is_charged(&self) -> bool {
+        self.lane.is_some()
     }
 
     /// Only the last chunk of a body is short.
@@ -72,6 +77,8 @@ pub(crate) struct Bodies {
     by_key: BTreeMap<BodyKey, usize>,
     loose: BTreeMap<usize, Wait>,
     loose_chunks: IdMap<DeviceId, usize>,
+    /// Those of them that are in no account.
+    uncharged_chunks: IdMap<DeviceId, usize>,
     /// What the partitions' totals count more than once, since several of them name one body.
     repeated_bytes: u64,
     pub(super) accounts: Accounts,
@@ -111,6 +118,10 @@ impl Bodies {
     /// Call it before a chunk is admitted. Uploads that take turns could use up the limit with none complete, so
     /// one that goes on pushes out the sender's least advanced others, until a whole body fits. Leftovers go before that.
     pub(super) fn make_way(&mut self, store: &mut Store, now: BootTime, key: BodyKey, chunk: u32) {
+        // Its sender has come back to it, so it is no leftover.
+        if let Some((index, _)) = self.find(&key).filter(|(_, body)| !body.is_charged()) {
+            self.move_to_account(index, Lane::Main);
+        }
         if !self.may_upload(key.0) {
             self.discard_loose(store, |body, wait| {
                 body.key.0 == key.0 && body.key != key && wait.is_spare(now)
@@ -135,6 +146,12 @@ impl Bodies {
         (self.loose_chunks(sender) * CHUNK_BYTES) as u64
     }
 
+    /// The part of [`Self::loose_bytes`] that is in the sender's account.
+    pub(super) fn charged_loose_bytes(&self, sender: DeviceId) -> u64 {
+        let uncharged = self.uncharged_chunks.get(&sender).copied().unwrap_or(0);
+        ((self.loose_chunks(sender) - uncharged) * CHUNK_BYTES) as u64
+    }
+
     fn loose_chunks(&self, sender: DeviceId) -> usize {
         self.loose_chunks.get(&sender).copied().unwrap_or(0)
     }
@@ -142,11 +159,9 @@ impl Bodies {
     /// Takes only the chunk that comes next.
     pub(super) fn write(&mut self, store: &mut Store, now: BootTime, key: BodyKey, chunk: u32, data: &[u8]) {
         if (1..=CHUNK_BYTES).contains(&data.len()) && self.is_next(&key, chunk) {
-            self.attach(
-                key,
-                record::append_chunk(store, key, chunk, data),
-                Wait::begin(now, data.len() < CHUNK_BYTES),
-            );
+            let at = record::append_chunk(store, key, chunk, data);
+            let index = self.attach(key, at, Wait::begin(now, data.len() < CHUNK_BYTES));
+            self.move_to_account(index, Lane::Main);
         }
     }
 
@@ -164,15 +179,18 @@ impl Bodies {
         self.find(key).map_or(chunk == 0, |(_, body)| body.can_grow() && body.chunks.len() == chunk as usize)
     }
 
-    fn attach(&mut self, key: BodyKey, at: Location, wait: Wait) {
-        let empty =
-            || Body { key, chunks: SmallVec::new(), bytes: 0, lane: Lane::Main, claims: SmallVec::new() };
+    fn attach(&mut self, key: BodyKey, at: Location, wait: Wait) -> usize {
+        let empty = || Body { key, chunks: SmallVec::new(), bytes: 0, lane: None, claims: SmallVec::new() };
         let index = *self.by_key.entry(key).or_insert_with(|| self.all.insert(empty().into()));
-        self.accounts.charge(key.0, Lane::Main, at);
+        match self.all[index].lane {
+            Some(lane) => self.accounts.charge(key.0, lane, at),
+            None => *self.uncharged_chunks.entry(key.0).or_default() += 1,
+        }
         self.all[index].chunks.push(at);
         self.all[index].bytes += record::chunk_data_bytes(at);
         *self.loose_chunks.entry(key.0).or_default() += 1;
         self.loose.insert(index, wait);
+        index
     }
 
     /// An envelope has come that needs the body no longer. One for another recipient may follow at once.
@@ -250,29 +268,39 @@ impl Bodies {
 
     fn move_to_account(&mut self, index: usize, lane: Lane) {
         let body = &mut self.all[index];
-        let former = std::mem::replace(&mut body.lane, lane);
-        for &at in body.chunks.iter().take_while(|_| former != lane) {
-            self.accounts.refund(body.key.0, former, at);
+        let former = body.lane.replace(lane);
+        if former.is_none() {
+            uncount(&mut self.uncharged_chunks, body);
+        }
+        for &at in body.chunks.iter().take_while(|_| former != Some(lane)) {
+            former.into_iter().for_each(|former| self.accounts.refund(body.key.0, former, at));
             self.accounts.charge(body.key.0, lane, at);
         }
     }
 
     fn unloose(&mut self, index: usize) {
         if self.loose.remove(&index).is_some() {
-            let Body { key: (sender, _), ref chunks, .. } = *self.all[index];
-            match self.loose_chunks(sender) - chunks.len() {
-                0 => self.loose_chunks.remove(&sender),
-                left => self.loose_chunks.insert(sender, left),
-            };
+            uncount(&mut self.loose_chunks, &self.all[index]);
         }
     }
 
     fn discard(&mut self, store: &mut Store, free: Free, index: usize) {
         let body = self.all.remove(index);
         self.by_key.remove(&body.key);
+        if !body.is_charged() {
+            uncount(&mut self.uncharged_chunks, &body);
+        }
         for at in body.chunks {
-            self.accounts.refund(body.key.0, body.lane, at);
+            body.lane.into_iter().for_each(|lane| self.accounts.refund(body.key.0, lane, at));
             free(store, at);
         }
     }
+}
+
+fn uncount(chunks_by_sender: &mut IdMap<DeviceId, usize>, body: &Body) {
+    let (sender, _) = body.key;
+    match chunks_by_sender[&sender] - body.chunks.len() {
+        0 => chunks_by_sender.remove(&sender),
+        left => chunks_by_sender.insert(sender, left),
+    };
 }

@@ -1,11 +1,11 @@
-//! Shrinks expired bundles to their headers, and an expired prefix to its last header, a little at a time.
+//! Shrinks expired and cancelled bundles to their headers, and an expired prefix to its last header, a little at a time.
 //! Drops the receipts that nothing needs any more.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use postern_store::{Reserve, Room};
-use postern_wire::{BootTime, GrantId, Partition, Place, Time, TimeBounds};
+use postern_wire::{BootTime, BundleId, GrantId, Partition, Place, Time, TimeBounds};
 
 use super::queue::{Entry, Queue, after};
 use super::receipts::BRANCHED_KEPT_MAX;
@@ -31,7 +31,8 @@ pub(crate) struct Expiry {
     edges: Vec<GrantId>,
     /// The edge that is being gone through.
     scan: Option<Scan>,
-    shrinking: ReadAhead<(GrantId, Place)>,
+    /// With its id, for one that is cancelled.
+    shrinking: ReadAhead<(GrantId, Place, Option<BundleId>)>,
 }
 
 struct Scan {
@@ -47,6 +48,7 @@ impl Expiry {
         if self.partitions.is_empty() && self.edges.is_empty() && self.scan.is_none() && now >= self.next_pass
         {
             self.next_pass = now + PASS_INTERVAL;
+            writer.mail.cancelled.begin_pass();
             let is_new_period =
                 std::mem::replace(&mut self.drop_period, drop_period(early)) != self.drop_period;
             self.partitions = writer
@@ -74,6 +76,12 @@ impl Expiry {
                 continue;
             }
             edges_left -= 1;
+            if writer.mail.cancelled.is_in_pass() {
+                if let Some((grant, place, entry, bundle)) = writer.seek_cancelled() {
+                    self.shrinking.push(writer, Reader::Expiry, (grant, place, Some(bundle)), entry.at, None);
+                }
+                continue;
+            }
             let Some(grant) = self.edges.pop() else {
                 let Some(partition) = self.partitions.pop() else { break };
                 self.edges = writer.mail.directory.shelved(partition).to_vec();
@@ -131,7 +139,7 @@ impl Expiry {
                 queue.next_expiry_due = queue.next_expiry_due.min(entry.expires_by());
             }
             if is_expired(entry) && writer.may_shrink(entry) {
-                self.shrinking.push(writer, Reader::Expiry, (grant, *place), entry.at, None);
+                self.shrinking.push(writer, Reader::Expiry, (grant, *place, None), entry.at, None);
             }
         }
         if seen.len() == ENTRIES_AT_ONCE {
@@ -142,9 +150,12 @@ impl Expiry {
     }
 
     fn shrink_what_is_read(&mut self, writer: &mut MailWriter) {
-        while let Some(((grant, place), records)) = self.shrinking.pop() {
-            if let Some((record, _)) = records {
-                writer.shrink(grant, place, &StoredBundle::parse(record, None));
+        while let Some(((grant, place, cancelled), records)) = self.shrinking.pop() {
+            let bundle = records.map(|(record, _)| StoredBundle::parse(record, None));
+            if let Some(bundle) =
+                bundle.filter(|it| cancelled.is_none_or(|id| id == it.envelope.header().bundle()))
+            {
+                writer.shrink(grant, place, &bundle);
             }
         }
     }
@@ -166,7 +177,7 @@ impl MailWriter<'_> {
     }
 
     /// The header is written anew, and the space comes back only with a sweep. Meanwhile the gate keeps the body in.
-    fn may_shrink(&self, entry: &Entry) -> bool {
+    pub(super) fn may_shrink(&self, entry: &Entry) -> bool {
         let is_large = weight(&self.mail.bodies, entry) >= LARGE_BYTES;
         !entry.is_shrunk() && self.store.reserve() >= if is_large { Reserve::Touched } else { Reserve::Whole }
     }

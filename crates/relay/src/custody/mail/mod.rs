@@ -4,6 +4,7 @@ mod abridged;
 mod acknowledge;
 mod allowance;
 mod bodies;
+mod cancelled;
 mod dates;
 mod directory;
 mod expiry;
@@ -67,6 +68,7 @@ pub(crate) struct Mail {
     usage: Usage,
     reads: Reads,
     freeing: Freeing,
+    cancelled: cancelled::Cancelled,
     walk: sorting::Walk,
     /// The bundles that wait for [`Redating`].
     dated_back: BTreeSet<(GrantId, Place)>,

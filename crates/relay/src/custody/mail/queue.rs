@@ -34,6 +34,7 @@ pub(crate) struct Entry {
 const _: () = assert!(size_of::<Entry>() <= 32);
 /// A bundle that arrives within this time has not waited in its outbox.
 const PROMPT_ARRIVAL: Duration = Duration::from_secs(1);
+const CLOCKS_APART_MAX: Duration = Duration::from_secs(60);
 /// So few spans are looked through again at each arrival, in case a seeming fork has closed.
 const FEW_SPANS: usize = 8;
 const SPANS_MOVED_A_STEP: usize = 8;
@@ -154,6 +155,11 @@ impl Entry {
     /// or nearly so.
     fn may_have_come_before(&self) -> bool {
         self.sent_at() > self.queued_after() + Duration::from_secs(1) + PROMPT_ARRIVAL
+    }
+
+    /// A header alone shows that some clock was past its expiry, unless that is far off: then it was cancelled.
+    pub(crate) fn has_expired(&self, time: Time) -> bool {
+        self.expires_by() <= if self.is_shrunk() { time + CLOCKS_APART_MAX } else { time }
     }
 
     pub(crate) fn is_valid_at(&self, time: Time) -> bool {
@@ -451,8 +457,14 @@ impl Queue {
 
     /// For a place of which only these are known.
     pub(crate) fn find(&self, run: u64, seq: u64) -> Option<Entry> {
-        let mut own = counted(self.spans.iter()).filter(|span| span.start.run == run);
-        own.find_map(|span| span.entries.get(seq.checked_sub(span.start.seq)? as usize)).copied()
+        self.locate(run, seq).map(|(_, entry)| entry)
+    }
+
+    pub(super) fn locate(&self, run: u64, seq: u64) -> Option<(Place, Entry)> {
+        counted(self.spans.iter()).filter(|span| span.start.run == run).find_map(|span| {
+            let entry = span.entries.get(seq.checked_sub(span.start.seq)? as usize)?;
+            Some((Place { seq, ..span.start }, *entry))
+        })
     }
 
     pub(crate) fn get_mut(&mut self, place: &Place) -> Option<&mut Entry> {
@@ -496,7 +508,7 @@ impl Queue {
     pub(crate) fn first_missing(&self, time: Time) -> Option<u64> {
         let starts = counted(self.spans.iter().enumerate()).filter(|&(index, span)| {
             let before = index.checked_sub(1).map(|before| self.spans[before].last());
-            let is_stand_in = !span.entries[0].is_valid_at(time) && span.entries[0].outlives_ancestors();
+            let is_stand_in = span.entries[0].has_expired(time) && span.entries[0].outlives_ancestors();
             !is_stand_in && before.map(|it| (it.run, it.seq)) != span.start.predecessor()
         });
         let gap = starts.map(|(_, span)| span.start).take(PARENT_SEARCH_MAX).find(|start| {

@@ -215,7 +215,7 @@ impl Mail {
             id: sender.to_bytes(),
             bytes: self.held_by(sender).bytes,
             file_bytes: self.held_by(sender).file_bytes,
-            loose_bytes: self.bodies.loose_bytes(sender),
+            loose_bytes: self.bodies.charged_loose_bytes(sender),
             ..Default::default()
         };
         let (budget, has_files) = (self.budget(), senders.iter().any(|it| self.held_by(*it).file_bytes > 0));
