@@ -84,9 +84,9 @@ impl Hold {
         }
     }
 
-    /// A late repeat under that id then closes nothing.
+    /// A late repeat under that id then closes nothing. A request with an id of its own stays known by that.
     pub(crate) fn once(mut self, id: Option<RequestId>) -> Self {
-        self.own.iter_mut().for_each(|own| own.request = id.or(own.request));
+        self.own.iter_mut().for_each(|own| own.request = own.request.or(id));
         self
     }
 
