@@ -1018,6 +1018,43 @@ fn a_standbys_repeat() {
 }
 
 #[test]
+fn a_joiners_copy_of_a_standbys_repeat_comes_once_and_is_marked_behind_something_newer() {
+    let lost = || {
+        let story = Story::new().fault(3.0, "snapshot", "device:a").queued(3.5, "only queued", FAR);
+        let story = story.queued(4.0, "x", FAR).line("ordered", 4.0, json!({"id": "x", "mission": "ridge"}));
+        story.fault(6.0, "rollback", "device:a")
+    };
+    let copy = || json!({"id": "x", "to": "b"});
+    let got = |story: Story| {
+        story
+            .line("addressed", 8.0, copy())
+            .line("accepted", 8.1, json!({"id": "x", "to": ["b"]}))
+            .got(9.0, "x")
+    };
+    let repeated = |story: Story| got(story.line("repeated", 8.0, copy()));
+    got(lost()).breaks(&["P5"]);
+    repeated(lost()).passes();
+    repeated(lost()).got(10.0, "x").breaks(&["P5"]);
+    repeated(lost().sent(7.0, "y", FAR).got(7.5, "y")).breaks(&["P5"]);
+}
+
+#[test]
+fn a_backup_may_show_what_it_held_after_a_later_bundle_that_it_never_had() {
+    let story = |backed_up_at| {
+        let story = Story::new().fault(3.0, "snapshot", "device:b").fault(4.0, "snapshot", "device:a");
+        let story = story.sent(5.0, "x", 9.0).handed(5.5, "x").fault(6.0, "snapshot", "device:b");
+        let restore = |story: Story, at, to| {
+            story.line("fault", at, json!({"action": "rollback", "target": "device:b", "to": micros(to)}))
+        };
+        let story = restore(story.fault(7.0, "rollback", "device:a"), 8.0, 3.0).notice(10.0);
+        let story = restore(story.sent(11.0, "y", FAR).got(12.0, "y"), 13.0, backed_up_at);
+        story.line("delivered", 14.0, json!({"id": "x", "device": "b", "from": "a", "digest": "x"}))
+    };
+    story(6.0).passes();
+    story(3.0).breaks(&["P5"]);
+}
+
+#[test]
 fn a_file_is_owed_and_gated_but_has_no_place_in_an_order_or_a_verdict() {
     let begun = || {
         let file = json!({"due_at": 0, "id": "map", "from": "a", "to": ["b"], "n": 9, "expires_at": micros(FAR), "digest": "map", "lane": "bulk"});

@@ -132,8 +132,11 @@ fn branches_go_by_time(edge: &Edge, finding: &mut Finding) {
         let has_had_turn = delivery.late
             && edge.was_brought_back(parcel, delivery.at)
             && has_forgotten_turn(edge, parcel, delivery.at);
-        let overtaker =
-            youngest.filter(|it| !has_had_turn && parcel.accepted_at.saturating_add(doubt) < it.sent.at);
+        let overtaker = youngest.filter(|it| {
+            !has_had_turn
+                && parcel.accepted_at.saturating_add(doubt) < it.sent.at
+                && !is_from_backup_without(edge, parcel, it)
+        });
         if let Some(later) =
             overtaker.filter(|later| later.is_repeat() || edge.sender.forgot(parcel.sent.at, later.sent.at))
         {
@@ -143,6 +146,14 @@ fn branches_go_by_time(edge: &Edge, finding: &mut Finding) {
         }
         youngest = youngest.filter(|it| it.sent.at > parcel.sent.at).or(Some(parcel));
     }
+}
+
+/// Whether the recipient was handed the parcel first, and shows it from a backup that has never had the later one.
+fn is_from_backup_without(edge: &Edge, parcel: &Parcel, later: &Parcel) -> bool {
+    let remembers = |at| edge.recipient.remembers(at, parcel.delivered_at);
+    let came = |of: &Parcel, id| id == Some(of.sent.id);
+    edge.handovers.iter().any(|it| came(parcel, it.id) && it.at < later.delivered_at && remembers(it.at))
+        && !edge.deliveries.iter().any(|it| came(later, Some(it.id)) && remembers(it.at))
 }
 
 /// For each parcel, the one before it in its sender's memory.

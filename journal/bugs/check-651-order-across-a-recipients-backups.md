@@ -1,0 +1,11 @@
+# check-651: P5 failed a backup that showed what it held
+
+The simulator showed it, with seed 5750009904 at `ee5c7626`, and a reviewer traced it. The product was right. Rank 3.
+
+**How it showed.** A gateway was handed a bundle and backed up before it showed it. An older backup then ran, and got a later bundle from another branch of the sender. The newer backup took over, and showed the first.
+
+**Cause.** `branches_go_by_time` compared deliveries across the recipient's restores.
+
+**Fix.** It passes a bundle only if the copy that shows it was handed it before the later one came, and has never had that one. The seed's history then holds. To pass whatever the recipient has forgotten would have hidden a true overtaking.
+
+**Test.** `a_backup_may_show_what_it_held_after_a_later_bundle_that_it_never_had`.
