@@ -13,3 +13,5 @@
 **Review.** The new scene fails on the unfixed programs. Programs that follow 0.5.0 showed [file-410](file-410-kept-files-stop-the-next.md) and [file-413](file-413-first-sync-stops-at-32-mib.md). The limit on joiners was only read.
 
 **The second scene was too weak.** Its 85 MiB of files fitted the disk of 150, so it showed the bound, and not that the store stays of use. They now exceed the disk, and a bundle of 16 MiB must come behind them.
+
+**Review.** That rewrite passed on 0.5.0: [check-650](check-650-a-scene-that-passed-unfixed.md).
