@@ -17,3 +17,5 @@ Seeds 9342000715 and 7730134 take other courses now, and were not replayed on th
 **Cost.** A recipient that rejoins no longer gets a file that it had forgotten while the leaving lasted. One that had not been restored never did.
 
 **Tests.** `a_sender_hears_of_an_awaited_file_though_its_link_has_first_cancelled_something`, `a_file_whose_receipt_is_lost_with_its_pieces_is_not_called_damaged`, `a_slip_says_if_a_leaving_has_stopped_its_file`, `a_restored_recipient_signs_off_a_forgotten_file_that_a_leaving_has_stopped`.
+
+**Review.** The fence and the slip were read in part. No seed was replayed.

@@ -11,3 +11,5 @@ It was left of [file-5](file-5-file-stays-coming.md), whose author named it.
 **Cost.** One poll for each such file, and one every 30 s while the custodians disagree. A file that is whole in quarantine costs none.
 
 **Tests.** `test_it_is_not_called_held_for_good`, `a_hole_lasts_only_if_its_sender_is_revoked_and_two_custodians_have_it`, `a_revoked_senders_file_ends_once_its_slip_shows_a_lasting_hole`.
+
+**Review.** The side of the relay was read, and the scene run. Nothing else was tried.

@@ -13,3 +13,5 @@ An independent tester of the clients found it.
 **Cost.** Only with over 1,024 awaited files, or 100 of one sender: a request for up to so many every 10 s, and a file may wait for its turn.
 
 **Test.** `test_an_accepted_photo_comes_while_others_are_awaited`, `files_that_do_not_come_take_turns_with_those_that_have_no_place`.
+
+**Review.** With 120 stalled files of one sender, a file of 2 MiB came at 50 KB/s in 43 s and 2.17 MB, so no turn dropped a chunk. One of 100 KB came on budgets of 3 KB, 30 KB and 1 MB, and the calls then ended as done. Held files showed [file-650](file-650-held-files-flap-at-each-turn.md).

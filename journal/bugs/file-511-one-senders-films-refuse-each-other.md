@@ -13,3 +13,5 @@ An independent tester of the clients found it.
 **Left.** Pieces that are on their way at a link's first refusal can still get room that is freed just then. The relay's rule ends a file only if that leaves neither any.
 
 **Test.** `test_films_that_fit_one_by_one_all_come`.
+
+**Review.** The change was read and its scene run. Nothing else was tried.

@@ -11,3 +11,5 @@ An independent tester of the clients found it.
 **Cost.** A sender that waits for that receipt hears of the end that much later.
 
 **Test.** `test_the_standby_gives_an_unconfirmed_end_of_a_file`.
+
+**Review.** A failover application that removes only delivered files got the next film, on a full share, after one that was cancelled, expired or over the limit, and the sender heard each end. A sender on 0.5.0 showed [file-651](file-651-unremoved-end-keeps-an-old-sender-trying.md). By reading, the sender of a damaged file, or of one whose last piece may have left before its cancellation, hears nothing until the removal or the expiry.

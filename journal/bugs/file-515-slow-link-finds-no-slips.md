@@ -9,3 +9,5 @@ An independent tester of the clients found it.
 **Fix.** When its patience is over, the device sends a ping, which comes back behind whatever is on its way. It gives up only once that is answered. If the ping was slow, the request may only just have arrived, so it waits once more. Slips that it leaves are repeated by the same rule.
 
 **Test.** `test_a_restored_phone_finds_its_files_on_a_slow_link`.
+
+**Review.** The change was read and its scene run. Nothing else was tried.

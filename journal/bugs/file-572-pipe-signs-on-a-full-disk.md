@@ -7,3 +7,5 @@ It was left of [file-32](file-32-pipe-signs-for-an-unconfirmed-file.md), whose a
 **Fix.** The file counts as not saved yet. `recv` says so, tries again, and exits with 3 if it has to stop first. Little room is lost by that: the write that numbers the line erases the pieces too.
 
 **Test.** `test_pipe_signs_on_a_full_disk.py`.
+
+**Review.** Only its scene was run.

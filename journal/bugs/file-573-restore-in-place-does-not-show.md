@@ -15,3 +15,5 @@ On a budget the search takes its turn like any question, and what it has found i
 **Cost.** One more inode. A `chown`, or a crash between the touch and the commit, starts the searches for nothing: about 25 requests in a day.
 
 **Tests.** `a_backup_that_is_written_over_its_store_shows_as_a_copy`, `a_restored_sender_ends_its_half_sent_file_on_any_budget`.
+
+**Review.** Backups with `cp -a` and `tar`, a `recv` and a `send` left the stamp as it was. After `cp` of `device.db` alone, `cp -a` of the folder and `tar --overwrite`, the half-sent file ended as `damaged`. By reading, a false alarm only starts searches, which fence no file that the store is still sending. `rsync` was not tried.

@@ -566,3 +566,38 @@ fn its_undated_order_is_late_only_for_someone_who_has_joined_since() {
         assert_eq!(crate::branches::marks(&mut carol), marks);
     }
 }
+
+#[test]
+#[should_panic(expected = "truth-650")]
+fn an_undated_bundle_from_a_newer_backup_is_late_behind_those_of_an_older_one() {
+    let marks_of = |is_dated: bool| {
+        let (authority, mut alice, mut bob, _) = pair();
+        alice.post(&authority);
+        let older = alice.store.snapshot();
+        if !is_dated {
+            power_on(&mut alice, MINUTE, EPOCH + MINUTE, 2);
+        }
+        alice.send_for(&["bob"], b"advance", HOUR);
+        let newer = std::mem::replace(&mut alice.store, older).snapshot();
+        power_on(&mut alice, 3 * MINUTE, EPOCH + 3 * MINUTE, 3);
+        alice.post(&authority);
+        alice.send_for(&["bob"], b"retreat", HOUR);
+        let mut parcels = alice.post(&authority);
+        alice.store = newer;
+        power_on(&mut alice, 5 * MINUTE, EPOCH + 5 * MINUTE, 4);
+        let (second, arrived_at) = (alice.post(&authority), alice.time().0);
+        parcels.extend(second.into_iter().map(|it| match it {
+            Down::Parcel(parcel) => Down::Parcel(pb::Parcel { arrived_at, ..parcel }),
+            other => other,
+        }));
+        bob.wait(6 * MINUTE);
+        bob.connect(&authority, Mode::Collect);
+        bob.hear_all(parcels);
+        crate::branches::marks(&mut bob)
+    };
+    let expected = [("retreat".to_owned(), false), ("advance".to_owned(), true)];
+    assert_eq!(marks_of(true), expected);
+    let marks = marks_of(false);
+    assert_eq!(marks.len(), 2);
+    assert_eq!(marks, expected, "truth-650");
+}

@@ -341,13 +341,17 @@ fn joiners_beyond_the_limit_get_an_order_without_its_files() {
 }
 
 /// Plays a relay that has no piece of any file. Returns the files that it has been asked for.
-fn answer_fetches(bob: &mut Phone, mut frames: Vec<Up>) -> BTreeSet<Vec<u8>> {
+fn answer_fetches(bob: &mut Phone, mut frames: Vec<Up>, is_held: bool) -> BTreeSet<Vec<u8>> {
     let mut asked = BTreeSet::new();
     while !frames.is_empty() {
         for frame in frames {
             if let Up::Fetch(pb::Fetch { request, files, .. }) = frame {
                 asked.extend(files.iter().map(|it| it.file.to_vec()));
-                bob.hear(Down::Fetched(pb::Fetched { request, ..Default::default() }));
+                let held = files.into_iter().filter(|_| is_held);
+                let news = held
+                    .map(|it| pb::FileNews { lane: it.lane, file: it.file, is_held, ..Default::default() })
+                    .collect();
+                bob.hear(Down::Fetched(pb::Fetched { request, news, ..Default::default() }));
             }
         }
         frames = bob.drain();
@@ -370,7 +374,7 @@ fn files_that_do_not_come_take_turns_with_those_that_have_no_place() {
         for (round, seconds) in [("first", 3), ("later", 70)] {
             let mut asked = BTreeSet::new();
             for _ in 0..seconds {
-                asked.extend(answer_fetches(&mut bob, said));
+                asked.extend(answer_fetches(&mut bob, said, false));
                 let is_early = round == "first" && asked.len() <= FILES_MAX;
                 assert!(!is_early || bob.device.unfinished().is_some(), "a call would be done");
                 bob.wait(millis(1_000));
@@ -379,4 +383,30 @@ fn files_that_do_not_come_take_turns_with_those_that_have_no_place() {
             assert_eq!(asked.len(), FILES_MAX + 1, "in the {round} round, on {budget:?}");
         }
     }
+}
+
+#[test]
+fn held_files_that_take_turns_stay_held_until_the_relay_no_longer_says_so() {
+    let (authority, mut alice, mut bob, _) = pair();
+    let bundles = [FILES_MAX, 1].map(|count| {
+        send_files(&mut alice, &["bob"], count, 10);
+        alice.post(&authority).remove(0)
+    });
+    bob.connect(&authority, Mode::Collect);
+    bob.hear_all(bundles);
+    let mut said = bob.verdict(Reason::Unspecified);
+    let mut changes_in_25_seconds = |is_held| {
+        for _ in 0..25 {
+            answer_fetches(&mut bob, std::mem::take(&mut said), is_held);
+            bob.wait(millis(1_000));
+            said = bob.drain();
+        }
+        let changes = bob.events().into_iter();
+        Vec::from_iter(
+            changes.filter_map(|it| if let Event::File(file) = it { Some(file.state) } else { None }),
+        )
+    };
+    assert_eq!(changes_in_25_seconds(true), [FileState::Held; FILES_MAX + 1]);
+    assert_eq!(changes_in_25_seconds(true), []);
+    assert_eq!(changes_in_25_seconds(false), [FileState::Coming; FILES_MAX + 1]);
 }

@@ -56,6 +56,10 @@ pub(crate) struct Fetcher {
     look_at: Option<BootTime>,
     ask_afresh_at: Option<BootTime>,
     turns: Turns,
+    /// The files that this link's relay has called held, and those of them that it has been asked for again since. Of
+    /// one that it no longer holds, it then says nothing.
+    held: BTreeSet<u64>,
+    maybe_released: BTreeSet<u64>,
     /// When a piece or a chunk last came.
     flowed_at: BootTime,
     /// By lane: the piece whose chunks are coming.
@@ -154,7 +158,10 @@ impl Fetcher {
         }
         let (files, now, before) = (&inbox.files, tx.now, self.asked.len());
         let done = self.asked.extract_if(.., |_, number| !files.lacks_pieces(*number));
-        done.for_each(|(_, number)| self.turns.note_done(number));
+        for (_, number) in done {
+            self.turns.note_done(number);
+            self.held.remove(&number);
+        }
         let has_new_wishes =
             std::mem::replace(&mut self.wishes, files.wishes.edition) != files.wishes.edition;
         let is_turn_over = !uplink.has_budget() && self.turn_ends_at().is_some_and(|at| at <= now);
@@ -173,6 +180,7 @@ impl Fetcher {
         if afresh {
             self.asked.clear();
             self.reserved.clear();
+            self.maybe_released.clear();
         }
         if afresh
             || has_new_wishes
@@ -287,6 +295,7 @@ impl Fetcher {
                 self.look_at = Some(tx.now + LOOK_AGAIN);
             } else if fits {
                 self.turns.note_asked(number);
+                self.maybe_released.extend(self.held.get(&number));
                 *promised += rest;
                 self.reserved.insert(number);
                 self.asked.insert((lane, id), number);
@@ -306,13 +315,19 @@ impl Fetcher {
             if is_deferred {
                 self.first_deferred = Some(self.first_deferred.map_or(number, |first| first.min(number)));
             }
-            files.restate(
-                tx,
-                number,
-                if fits || is_deferred { FileState::Coming } else { FileState::NoRoom },
-            )?;
+            let state = match fits || is_deferred {
+                true if self.held.contains(&number) => FileState::Held,
+                true => FileState::Coming,
+                false => FileState::NoRoom,
+            };
+            files.restate(tx, number, state)?;
         }
         Ok(wanted)
+    }
+
+    fn note_released(&mut self, tx: &mut Transaction, files: &mut ReceivedFiles, number: u64) -> Result<()> {
+        self.held.remove(&number);
+        files.restate(tx, number, FileState::Coming)
     }
 
     fn promised(&self, files: &ReceivedFiles) -> u64 {
@@ -357,6 +372,9 @@ impl Fetcher {
         self.downloading.remove(&header.grant);
         self.flowed_at = tx.now;
         let Some(number) = self.awaited(inbox, &header) else { return Ok(true) };
+        if self.maybe_released.remove(&number) {
+            self.note_released(tx, &mut inbox.files, number)?;
+        }
         let Some(sender) = directory.sender_key(header.grant.other_lane()) else { return Ok(false) };
         if parcel.envelope.wrapped_key().is_some() && !self.reserved.contains(&number) && {
             let spare = SPARE_BYTES + inbox.files.unhandled_bytes(tx)?;
@@ -448,6 +466,7 @@ impl Fetcher {
             let name = GrantId::parse(&news.lane).ok().zip(BundleId::parse(&news.file).ok());
             let Some(&number) = name.and_then(|name| self.asked.get(&name)) else { continue };
             let Some(next) = inbox.files.next_piece(number) else { continue };
+            self.maybe_released.remove(&number);
             if news.cancelled {
                 inbox.end_file(tx, number, news.fault().into())?;
             } else if news.is_withheld {
@@ -460,10 +479,11 @@ impl Fetcher {
                 inbox.end_file(tx, number, FileState::Restored)?;
             } else if news.is_held {
                 self.reserved.remove(&number);
+                self.held.insert(number);
                 inbox.files.stranded.extend(news.is_stranded.then_some(number));
                 inbox.files.restate(tx, number, FileState::Held)?;
             } else {
-                inbox.files.restate(tx, number, FileState::Coming)?;
+                self.note_released(tx, &mut inbox.files, number)?;
             }
         }
         if answer.request == self.request {
@@ -480,6 +500,9 @@ impl Fetcher {
             self.ask_afresh_at = Some(tx.now + LOOK_AGAIN);
         } else if answer.request == self.request && self.request > 0 {
             self.is_expecting = false;
+            for number in std::mem::take(&mut self.maybe_released) {
+                self.note_released(tx, &mut inbox.files, number)?;
+            }
             let has_more = inbox.files.wanted_after(self.looked_through).next().is_some();
             tx.counters.files_asked_through = if has_more { self.looked_through } else { 0 };
             let mut kept = self.repeated.extract_if(.., |(_, behind)| *behind < answer.request);

@@ -1,0 +1,11 @@
+# truth-650: a newer backup's undated bundle comes unmarked behind an older backup's mail
+
+The simulator found it, with seed 5750007786 at `ee5c7626`, and a reviewer traced it. Rank 2. **It is open.**
+
+**How it showed.** A server queued a bundle at 7 s, without the time, and was lost before it could send it. A backup from 6.5 s took over, and sent orders at 25 s. Then one from 8.7 s took over, after a reboot, and sent the first bundle. It came behind those orders, and was not marked `late`.
+
+**Cause.** An undated bundle counts from its first arrival at a custodian. `dated_by_arrival` reasons that the lost phone would have sent it ahead of all later mail. An older backup that runs in between has never had it. The recipient's own restore plays no part. A dated bundle is marked.
+
+**Weighed, not built.** The last copy cannot tell this course from one in which it was restored first, queued the bundle without the time, and rebooted. Marking both would call a restored phone's new mail `late`, and tell its recipient not to take that for the last word. The promise on a restored sender lets the arrival count, but its list of what comes behind later bundles lacks this case. The checker is unchanged, so such a seed still fails.
+
+**Test.** `an_undated_bundle_from_a_newer_backup_is_late_behind_those_of_an_older_one`, expected to fail.
