@@ -251,6 +251,7 @@ impl Delivering<'_> {
             let held = parts.next().unwrap_or_default();
             parts.for_each(|held| self.fence.tell(net, link, ToDevice::MoreHeld(pb::MoreHeld { held })));
             let own = self.custody.damaged_by(self.view.gate.time(self.view.now));
+            let own = own.filter(|_| !self.replicas.has_made_up_for_damage(partition));
             let peers = self
                 .replicas
                 .get(partition)

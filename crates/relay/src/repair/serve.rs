@@ -340,7 +340,11 @@ impl Repairing<'_> {
         let complete = !answer.more && !answer.has_failed && coverage.whole == was_whole;
         let (more, revocation) = (answer.more, self.view.gate.revocations.number());
         let unsure = std::mem::take(&mut answer.unsure);
-        let damaged_by = self.custody.damaged_by(self.view.gate.time(self.view.now)).unwrap_or_default().0;
+        let damaged_by = self.custody.damaged_by(self.view.gate.time(self.view.now));
+        let damaged_by = damaged_by
+            .filter(|_| !self.replicas.has_made_up_for_damage(answer.partition))
+            .unwrap_or_default()
+            .0;
         send_part(
             net,
             link,

@@ -72,8 +72,12 @@ pub(crate) struct Replica {
     purged_through: u64,
     /// The latest revocation that each peer had applied, by its last word.
     peers_revocations: BTreeMap<RelayId, u64>,
-    /// By when each peer's disk last lost records.
+    /// By when each peer's disk last lost records, unless it has made up for them.
     peers_damage: BTreeMap<RelayId, Time>,
+    /// The whole peers without such damage that it has merged from, since the boot or its own last damage.
+    sound_sources: SmallVec<[RelayId; 2]>,
+    /// Those have been all the other custodians. So it has every accepted bundle back that its own disk has lost.
+    is_made_up: bool,
     was_whole: bool,
     pub(crate) openings: Openings,
 }
@@ -185,8 +189,17 @@ impl Replica {
     }
 
     pub(crate) fn note_peers_damage(&mut self, peer: RelayId, by: Time) {
-        if self.peers_damage.get(&peer).copied().unwrap_or_default() < by {
+        if by > Time(0) {
             self.peers_damage.insert(peer, by);
+        } else {
+            self.peers_damage.remove(&peer);
+        }
+    }
+
+    fn note_whole_source(&mut self, view: View, partition: Partition, peer: RelayId) {
+        if !(self.is_made_up || self.peers_damage.contains_key(&peer) || self.sound_sources.contains(&peer)) {
+            self.sound_sources.push(peer);
+            self.is_made_up = view.co_custodians(partition).all(|it| self.sound_sources.contains(&it));
         }
     }
 
@@ -263,6 +276,11 @@ impl Replicas {
     pub(crate) fn coverage(&self, view: View, partition: Partition) -> Option<(Coverage, u64)> {
         let kept = self.get(partition).map(|replica| (replica.coverage(view, partition), replica.generation));
         kept.or(self.left.get(&partition).map(Left::coverage))
+    }
+
+    /// Whether its disk's damage can have cost that partition no accepted bundle.
+    pub(crate) fn has_made_up_for_damage(&self, partition: Partition) -> bool {
+        self.get(partition).is_some_and(|replica| replica.is_made_up)
     }
 
     /// The partitions that it has handed on intact and is still a former custodian of, each with its `since`.
@@ -415,6 +433,7 @@ impl Replicas {
             (replica.whole, replica.unbroken_from, replica.paired_in) = (false, None, None);
             (replica.damaged_at, replica.whole_at) = (Some(view.now), Time(0));
             replica.seems_unbroken_from = None;
+            (replica.sound_sources, replica.is_made_up) = Default::default();
         }
         self.seems_unbroken_from = None;
         self.left.remove(&partition);
@@ -433,6 +452,9 @@ impl Replicas {
             replica.merged.retain(|(relay, _)| *relay != peer);
             replica.merged.push((peer, coverage));
             self.become_whole_if_merged(view, partition);
+        }
+        if let Some(replica) = self.get_mut(partition).filter(|_| coverage.whole) {
+            replica.note_whole_source(view, partition, peer);
         }
         // Had the vacancy not been in effect, the peer might yet restart without it.
         if let Some(replica) = self.get_mut(partition)

@@ -230,6 +230,17 @@ fn a_verdict_tells_of_damage_at_both_other_custodians() {
     }
 }
 
+/// truth-631. Each disk has had its bundles back before the next one fails, so none can be lost.
+#[test]
+fn damage_that_was_repaired_in_time_puts_no_gap_in_doubt() {
+    let mut rig = Rig::new();
+    store_order(&mut rig);
+    for relay in 0..3 {
+        lose_order_at(&mut rig, relay..relay + 1);
+        assert!(!tells_of_damage(&mut rig, RECIPIENTS[1]), "relay {relay}");
+    }
+}
+
 #[test]
 #[should_panic(expected = "truth-563")]
 fn damage_to_another_phones_bundle_puts_no_gap_in_doubt() {
