@@ -62,8 +62,10 @@ impl Log {
         self.path.exists()
     }
 
+    /// The index may have some that the log has lost.
     fn has_frames(&self) -> bool {
         self.path.metadata().is_ok_and(|log| log.len() > 0)
+            || self.indexed_frames().is_ok_and(|count| count > 0)
     }
 
     /// Starts a transaction that writes. One that a kill has cut short is finished or dropped first.
@@ -73,14 +75,18 @@ impl Log {
             if log_twin::is_in_force(&self.path) {
                 self.reach(Moved::Copied, connection)?;
             }
-            loop {
-                run("BEGIN IMMEDIATE").map_err(failure)?;
-                if !self.has_frames() {
-                    return Ok(());
+            // Frames that outlast this are in a file that has taken the log's name.
+            let start = Instant::now();
+            while start.elapsed() < BUSY_TIME_MAX {
+                match (run("BEGIN IMMEDIATE").map_err(failure), self.has_frames()) {
+                    (Ok(()), true) => run("ROLLBACK").map_err(failure)?,
+                    // The first page may have been read from the log.
+                    (Err(Error::Damaged(_) | Error::Io(_)), true) => {}
+                    (begun, _) => return begun,
                 }
-                run("ROLLBACK").map_err(failure)?;
                 self.reach(Moved::Erased, connection)?;
             }
+            Err(Error::Busy)
         })
     }
 
@@ -112,11 +118,11 @@ impl Log {
     }
 
     fn reach(&self, goal: Moved, connection: &Connection) -> Result<()> {
-        if self.move_into_file(connection)? >= goal { Ok(()) } else { Err(Error::Busy) }
+        if self.move_into_file(goal, connection)? >= goal { Ok(()) } else { Err(Error::Busy) }
     }
 
     /// Goes as far as it can.
-    fn move_into_file(&self, connection: &Connection) -> Result<Moved> {
+    fn move_into_file(&self, goal: Moved, connection: &Connection) -> Result<Moved> {
         if !self.has_frames() && !log_twin::is_in_force(&self.path) {
             return Ok(Moved::Erased);
         }
@@ -124,7 +130,7 @@ impl Log {
         let is_twinned = self.bring_up(&twin, connection)?;
         let moved = match checkpoint(connection) {
             Err(Error::DiskFull) if is_twinned && twin.erase().is_ok() => checkpoint(connection)?,
-            Ok(Moved::Nowhere) if is_twinned => Moved::Twinned,
+            Ok(Moved::Nowhere) if is_twinned && goal == Moved::Twinned => twin.pin().map(|()| goal)?,
             moved => moved?,
         };
         if moved >= Moved::Copied {
@@ -169,10 +175,17 @@ impl Log {
     /// While any process has the store open, SQLite believes the index and checks no frame. It reads the log anew once
     /// the two copies of the index's header differ.
     fn drop_index(&self, connection: &Connection) -> Result<()> {
-        connection.execute_batch("BEGIN IMMEDIATE").map_err(failure)?;
+        let is_locked = match connection.execute_batch("BEGIN IMMEDIATE").map_err(failure) {
+            // Nobody else can write either, with that first page.
+            Err(Error::Damaged(_) | Error::Io(_)) => false,
+            begun => begun.map(|()| true)?,
+        };
         let zeros = vec![0; SECOND_HEADER.len()];
         let dropped = self.index().and_then(|index| index.write_all_at(&zeros, SECOND_HEADER.start as u64));
-        connection.execute_batch("ROLLBACK; PRAGMA user_version").map_err(failure)?;
+        if is_locked {
+            connection.execute_batch("ROLLBACK").map_err(failure)?;
+        }
+        connection.execute_batch("PRAGMA user_version").map_err(failure)?;
         Ok(dropped?)
     }
 

@@ -2,6 +2,8 @@
 //!
 //! Only the log can finish that copying, and a commit cannot be taken back. With a twin it outlasts the loss of the log.
 //! A twin also says what those pages held before, and so is applied to no other file, such as a restored backup.
+//! A backup may differ only in other pages. So a log of which nothing is left or copied stays lost, and its commit never
+//! happened. One that has returned is [pinned](Twin::pin) to the whole file.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, OpenOptions};
@@ -17,8 +19,10 @@ use super::log_format::{self, Sound};
 use super::wipe::{fill_with_zeros, fill_with_zeros_unsynced};
 use crate::{Error, Result};
 
-/// The checksum of the rest, the length of the log, and that of the [`Before`] behind it. Zeros in a twin that is void.
-type Head = [[u8; 8]; 3];
+/// The checksum of the rest, the length of the log, that of the [`Before`] behind it, and the [pin](Twin::pin) or 0.
+/// Zeros in a twin that is void.
+type Head = [[u8; 8]; 4];
+const PIN_OFFSET: u64 = 24;
 const HEAD_BYTES: usize = size_of::<Head>();
 /// A power cut can tear a page between two of these.
 const SECTOR_BYTES: usize = 512;
@@ -42,6 +46,9 @@ struct Kept {
     log: Vec<u8>,
     /// The file has all of it.
     is_copied: bool,
+    /// The file may have some of it.
+    has_begun: bool,
+    pin: u64,
 }
 
 fn path_of(log: &Path) -> PathBuf {
@@ -57,7 +64,7 @@ pub(super) fn is_in_force(log: &Path) -> bool {
     File::open(path_of(log)).is_ok_and(|twin| head(&twin).is_some())
 }
 
-fn head(twin: &File) -> Option<[u64; 3]> {
+fn head(twin: &File) -> Option<[u64; 4]> {
     let mut head = Head::default();
     twin.read_exact_at(head.as_flattened_mut(), 0).ok()?;
     (head != Head::default()).then(|| head.map(u64::from_le_bytes))
@@ -105,6 +112,8 @@ impl<'a> Twin<'a> {
     /// Copies the log's first frames, which have these pages.
     pub(super) fn make(&self, pages: &[u32]) -> io::Result<()> {
         let (is_new, log_bytes) = (self.file.metadata()?.len() == 0, log_format::bytes_of(pages.len()));
+        // Some of the log may have been copied, or confirmed.
+        let is_renewed = head(&self.file).is_some();
         let numbers = BTreeSet::from_iter(pages.iter().copied().chain([1])).into_iter();
         let before =
             Before::from_iter(numbers.map(|page| (page, self.sums_in_store(page).unwrap_or_default())));
@@ -117,10 +126,18 @@ impl<'a> Twin<'a> {
             self.file.write_all_at(&part[..bytes], at)?;
             at += bytes as u64;
         }
-        let head: Head = [digest.finalize(), log_bytes as u64, before.len() as u64].map(u64::to_le_bytes);
+        let pin = if is_renewed { self.sum_of_store()? } else { 0 };
+        let head: Head =
+            [digest.finalize(), log_bytes as u64, before.len() as u64, pin].map(u64::to_le_bytes);
         self.file.write_all_at(head.as_flattened(), 0)?;
         self.file.sync_data()?;
         if is_new { File::open(folder(self.log))?.sync_all() } else { Ok(()) }
+    }
+
+    /// Notes a checksum of the whole file, for a commit that returns before it is copied.
+    pub(super) fn pin(&self) -> io::Result<()> {
+        self.file.write_all_at(&self.sum_of_store()?.to_le_bytes(), PIN_OFFSET)?;
+        self.file.sync_data()
     }
 
     /// For once the store's file has all of the log. If a power cut brings the twin back, that does no harm.
@@ -141,14 +158,16 @@ impl<'a> Twin<'a> {
 
     /// Unless another log has taken that one's place, or it was erased since its work is done.
     fn of_this_log(&self) -> Option<Vec<u8>> {
-        let Kept { log: frames, is_copied } = self.read()?;
+        let Kept { log: frames, is_copied, has_begun, pin } = self.read()?;
         let has_its_salt = File::open(self.log)
             .is_ok_and(|log| log_format::salts(frames.len()).any(|at| has(&log, at.start, &frames[at])));
-        ((has_its_salt || !is_copied) && Sound::of_file(self.log).begins(&frames)).then_some(frames)
+        let is_pinned = || pin != 0 && self.sum_of_store().is_ok_and(|sum| sum == pin);
+        let is_wanted = has_its_salt || !is_copied && (has_begun || is_pinned());
+        (is_wanted && Sound::of_file(self.log).begins(&frames)).then_some(frames)
     }
 
     fn read(&self) -> Option<Kept> {
-        let [checksum, log_bytes, before_bytes] = head(&self.file)?;
+        let [checksum, log_bytes, before_bytes, pin] = head(&self.file)?;
         let length = self.file.metadata().ok()?.len();
         let mut log = vec![0; log_bytes.checked_add(before_bytes).filter(|bytes| *bytes < length)? as usize];
         self.file.read_exact_at(&mut log, HEAD_BYTES as u64).ok()?;
@@ -162,7 +181,7 @@ impl<'a> Twin<'a> {
             let cleaned = postern_sys::without_leftovers(page);
             versions.entry(number).or_default().extend([page, cleaned.as_deref().unwrap_or(page)].map(sums));
         }
-        let mut is_copied = true;
+        let (mut is_copied, mut has_begun) = (true, false);
         for (number, versions) in versions {
             let (before, now) = (before.get(&number)?, self.sums_in_store(number));
             let is_known =
@@ -170,10 +189,20 @@ impl<'a> Twin<'a> {
             if now.is_some_and(|now| !now.iter().enumerate().all(is_known)) {
                 return None;
             }
+            has_begun |= now != Some(*before);
             is_copied &=
                 versions.last_chunk::<2>().is_none_or(|last| now.is_some_and(|it| last.contains(&it)));
         }
-        Some(Kept { log, is_copied })
+        Some(Kept { log, is_copied, has_begun, pin })
+    }
+
+    fn sum_of_store(&self) -> io::Result<u64> {
+        let mut digest = Digest::new(CrcAlgorithm::Crc64Nvme);
+        for number in 1..=self.store.metadata()?.len().div_ceil(PAGE_BYTES as u64) as u32 {
+            digest
+                .update(self.sums_in_store(number).unwrap_or_default().map(u32::to_le_bytes).as_flattened());
+        }
+        Ok(digest.finalize())
     }
 
     /// What is beyond the file's end counts as zeros. `None` if the disk cannot read it.

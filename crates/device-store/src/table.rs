@@ -650,6 +650,8 @@ fn decrypt(cipher: Option<&RandomizedNonceKey>, key: &[u8], mut value: Vec<u8>) 
 /// Where a name is that of a [`Store`](super::Store)'s method, so is the meaning.
 impl Table {
     pub(super) fn begin(&mut self) -> Result<()> {
+        // A twin would give the log's name to a new file, which this connection could never empty.
+        self.disk.check_files()?;
         let patience = self.patience;
         let begun = self.with_reserve(|log, connection| log.begin(connection, patience));
         // A wipe holds the same lock, so none can come between this look and the commit.
@@ -920,10 +922,19 @@ impl Drop for Table {
             self.connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true).ok();
             return;
         }
-        if !self.is_prepared {
-            self.log.erase_twin().ok();
-            return;
+        if self.is_prepared {
+            self.take_in_side_files();
         }
+        // Closing would copy the log unchecked, and with no twin.
+        if self.disk.check_files().is_ok() && self.log.empty(&mut self.connection, Duration::ZERO).is_err() {
+            self.connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true).ok();
+        }
+        self.log.erase_twin().ok();
+    }
+}
+
+impl Table {
+    fn take_in_side_files(&mut self) {
         // Those of other processes too, as one that was killed cannot take in its own.
         let numbers = self.side_files.all().unwrap_or_default();
         for number in &numbers {
@@ -937,7 +948,6 @@ impl Drop for Table {
             self.bytes_since_scrub = 0;
             self.scrub();
         }
-        self.log.erase_twin().ok();
     }
 }
 

@@ -289,6 +289,95 @@ fn a_process_that_stays_open_copies_no_damaged_log() {
     }
 }
 
+/// phone-633. The write makes the file grow, so the log has the first page.
+#[test]
+fn a_log_that_is_zeroed_or_cut_is_copied_neither_by_the_next_call_nor_by_closing() {
+    for [has_twin, is_called, is_cut] in (0..8).map(|case| [1, 2, 4].map(|bit| case & bit > 0)) {
+        let folder = tempfile::tempdir().unwrap();
+        let [mut writer, mut other] = [(); 2].map(|()| open(folder.path(), None).unwrap());
+        write_all_keys(&mut writer, 1);
+        let held = hold_up_copying(folder.path());
+        writer.begin().unwrap();
+        WRITTEN_KEYS.iter().for_each(|key| writer.put(key, vec![2; 3_000]).unwrap());
+        writer.put(b"z", vec![2; 100_000]).unwrap();
+        writer.commit().unwrap();
+        drop((writer, held));
+        if !has_twin {
+            std::fs::remove_file(folder.path().join("db-wal.twin")).unwrap();
+        }
+        let log = folder.path().join("db-wal");
+        std::fs::write(&log, vec![0; if is_cut { 0 } else { log.metadata().unwrap().len() as usize }])
+            .unwrap();
+        let value = 1 + u8::from(has_twin);
+        if is_called {
+            assert_eq!(written_value(&mut other), value);
+        }
+        drop(other);
+        assert_eq!(written_value(&mut open(folder.path(), None).unwrap()), value);
+    }
+}
+
+/// phone-630. The write is left in the log, as by a process that was killed.
+#[test]
+fn a_process_that_stays_open_says_that_a_log_with_a_twin_was_removed() {
+    let folder = tempfile::tempdir().unwrap();
+    let [mut writer, mut other] =
+        [(); 2].map(|()| Box::new(SqliteStore::open(&folder.path().join("db"), None).unwrap()));
+    let held = hold_up_copying(folder.path());
+    writer.begin().unwrap();
+    WRITTEN_KEYS.iter().for_each(|key| writer.put(key, vec![2; 3_000]).unwrap());
+    writer.commit().unwrap();
+    std::fs::remove_file(folder.path().join("db-wal")).unwrap();
+    drop(held);
+    let (answer, answered) = std::sync::mpsc::channel();
+    let thread = std::thread::spawn(move || answer.send(other.begin()).unwrap());
+    let begun = answered.recv_timeout(std::time::Duration::from_secs(30)).expect("the call never returns");
+    assert!(matches!(begun, Err(Error::Damaged(why)) if why.contains("open it again")));
+    thread.join().unwrap();
+    drop(writer);
+    assert_eq!(written_value(&mut open(folder.path(), None).unwrap()), 2);
+}
+
+/// phone-632. The backup lacks a write to other pages than the twin's.
+#[test]
+fn a_twin_is_not_applied_to_a_backup_that_has_the_same_pages() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut store = open(folder.path(), None).unwrap();
+    let write = |store: &mut Box<dyn Store>, key: u8, value: u8| {
+        store.begin().unwrap();
+        store.put(&[b'k', key], vec![value; 300]).unwrap();
+        store.commit().unwrap();
+    };
+    store.begin().unwrap();
+    (0..200).for_each(|key| store.put(&[b'k', key], vec![1; 300]).unwrap());
+    store.commit().unwrap();
+    store.scrub();
+    let backup = std::fs::read(folder.path().join("db")).unwrap();
+    write(&mut store, 30, 2);
+    let _held = hold_up_copying(folder.path());
+    write(&mut store, 170, 2);
+    let restored = killed(folder.path());
+    std::fs::write(restored.path().join("db"), backup).unwrap();
+    std::fs::remove_file(restored.path().join("db-wal")).unwrap();
+    let mut store = open(restored.path(), None).unwrap();
+    assert_eq!([30, 170].map(|key| store.get(&[b'k', key]).unwrap().unwrap()[0]), [1, 1]);
+}
+
+/// The commit has not returned, so its twin has no pin.
+#[test]
+fn a_write_that_was_not_confirmed_is_whole_once_its_copying_has_begun() {
+    let (folder, after) = killed_before_copying();
+    let twin = std::fs::OpenOptions::new().write(true).open(folder.path().join("db-wal.twin")).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&twin, &[0; 8], 24).unwrap();
+    std::fs::remove_file(folder.path().join("db-wal")).unwrap();
+    let before = std::fs::read(folder.path().join("db")).unwrap();
+    for copied in (0..before.len().min(after.len())).step_by(PAGE_BYTES + 512) {
+        let (killed, torn) = (killed(folder.path()), [&after[..copied], &before[copied..]].concat());
+        std::fs::write(killed.path().join("db"), &torn).unwrap();
+        assert_eq!(written_value(&mut open(killed.path(), None).unwrap()), 1 + u8::from(torn != before));
+    }
+}
+
 #[test]
 fn a_twin_is_applied_to_no_other_file_and_to_no_other_log() {
     let (folder, _) = killed_before_copying();
