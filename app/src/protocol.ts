@@ -89,6 +89,7 @@ export interface Open {
   reach: number;
   members: string[];
   is_held: boolean;
+  awaits_sender: boolean;
   count: number;
   unread: number;
   calls: [Call, number][];

@@ -14,3 +14,5 @@
 | Let the mark cover the lower gap too | It may be a sibling branch's, whose predecessor is in an outbox and would be dropped |
 
 **Tests.** `test_two_envelopes_keep_a_phone_from_ever_catching_up`, and `a_loss_behind_a_gap_that_may_yet_close_holds_up_only_its_edge`. That one had demanded `not_whole`. It now demands the event, and that all comes in order once the gap closes.
+
+**Review.** By reading, P7 holds: it leaves held bundles out, and an honest sender's edge gets here only beyond the limits of P1. Known damage still delays the phone. The reason never travels, and the bindings and the gateway pass it on as text. The app showed nothing: [truth-634](truth-634-app-hides-a-held-edge.md). The changed test gives up `not_whole`, which was the bug, and checks more than before.

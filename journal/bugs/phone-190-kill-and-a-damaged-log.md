@@ -25,3 +25,5 @@
 **Cost.** By the code, each commit writes its pages twice more, once as zeros, and syncs once more. The first commit after a scrub or a start has two more syncs, and so has one of over 128 KiB. None of this was timed.
 
 **What is left** is [phone-560](phone-560-no-room-for-a-twin.md).
+
+**Review.** `send` was killed at five points of the copying, alone and beside `recv --follow`, and the log then deleted, cut, zeroed or changed. That and a restored backup found [phone-630](phone-630-deleted-log-spins-a-process.md), [phone-632](phone-632-twin-applied-to-an-older-backup.md) and [phone-633](phone-633-closing-copies-a-damaged-log.md). After 20 kills of `recv` in writes to the twin, no file had confirmed plaintext once the next start had run, nor after a wipe, and an encrypted store's never had any. A phone with 0 to 700 KB free collected all its mail. The changed test demands more than the old one, which stands as phone-560's.

@@ -22,3 +22,5 @@ A store that lacks room even so is refused before its version is raised: under 2
 **Tests.** `test_full_phone_opens_in_neither_release.py`, and `a_conversion_with_little_room_and_a_kill_in_each_step_ends_with_the_same_records`, in which deleted records now count as writes too.
 
 **Cost.** On such a disk, a row that stays has no guard or spare until a start finds about 10 MB free, like a row from before 0.4.0.
+
+**Review.** Only read, and its scene played again.

@@ -15,3 +15,5 @@ The last two causes are from an earlier reading of those seeds, which take anoth
 - A rotation of the key sends unasked Welcomes behind a chunk, 173 bytes past the allowance (seed 2900048449). To hold them back would delay a retirement.
 - A budget that is smaller than the mail behind very many gaps is [never *done*](phone-180-small-budget-behind-a-gap.md).
 - A call that has room for two of an ended edge's receipts sometimes brings one. In two runs, 250 receipts took 132 and 134 calls. It is not traced, and `test_each_call_brings_as_many_of_an_edges_last_receipts_as_fit` may fail.
+
+**Review.** Only read, and its tests run again.

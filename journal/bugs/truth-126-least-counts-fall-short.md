@@ -21,3 +21,5 @@ The notice is true, and the sender hears *unknown*. But the checker allows a sho
 **Test.** `a_forgotten_bundle_that_comes_again_shortens_no_later_count`, in `rules/branches.rs`. The seed was not played again.
 
 **Cost.** About 20 bytes in the row of an edge that has had a notice. Reminders that do not link up still give *at least*, and rightly: they may be of two branches.
+
+**Review.** Only read, and its test run again.

@@ -33,3 +33,5 @@ The recipient calls it *abandoned*, and its sender hears *unknown*. If more are 
 **Cost.** That header, until its receipt. Up to about 7 KB in the note of an edge that has a gap and such a recipient.
 
 **What is left** is a [sender on 0.4.0](truth-564-a-sender-on-0-4-0-never-vouches.md).
+
+**Review.** No way was found for a header to destroy a bundle that one custodian still has, within the limits of P1. `no_header_stands_in_while_the_last_copy_is_away` asks both other custodians, one of them wiped. The rest was read, and the scene played again.

@@ -22,3 +22,5 @@ A recipient now folds only what it has signed for, up to 4,096 skips. With failo
 **Cost.** A folded receipt lists 62 skips singly, where it listed 63. A sender has a row for each edge that has had a skip.
 
 **What is left** is [truth-561](truth-561-a-fold-that-the-sender-cannot-guess.md).
+
+**Review.** A gateway sent 200 bundles, and every second one was cancelled. Through relays and an authority on 0.5.0, the present sender heard *delivered* of all 100 others. A sender on 0.5.0 heard it of 63 and *unknown* of 37, through either release's relays. A restored recipient and a revocation's report went on from those receipts.

@@ -13,3 +13,5 @@
 **Cost.** [truth-563](truth-563-unrelated-damage-delays-a-gap.md) takes two damaged custodians, where it took three.
 
 **Beyond it.** A disk that was wiped or rolled back finds no damage, and a peer on 0.5.0 tells of none. Two such faults are beyond the limits of P1, which P7 shares.
+
+**Review.** Read, and its test run again. Its cost is now paid only if the two custodians' damage overlaps: [truth-631](truth-631-repaired-damage-delays-a-gap.md).

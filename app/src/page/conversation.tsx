@@ -112,7 +112,7 @@ export function Conversation(props: {
           {open.is_held && (
             <p class="notice">
               <Icon name="waiting" />
-              {t("chat.held", { name: isolated(chat.name) })}
+              {t(open.awaits_sender ? "chat.awaited" : "chat.held", { name: isolated(chat.name) })}
             </p>
           )}
         </div>

@@ -95,6 +95,7 @@ struct Open {
     reach: usize,
     members: Vec<String>,
     is_held: bool,
+    awaits_sender: bool,
     count: u64,
     unread: u64,
     /// With their entries' numbers.
@@ -150,6 +151,8 @@ struct Viewer<'a> {
     /// Whom each chat reaches.
     reach: BTreeMap<Chat, Vec<String>>,
     held: BTreeSet<Chat>,
+    /// Those that only their senders hold up.
+    awaited: BTreeSet<Chat>,
     pending: BTreeMap<(BundleId, String), Pending>,
     set_aside: BTreeSet<Place>,
     older_asks: BTreeMap<Place, String>,
@@ -217,6 +220,8 @@ impl<'s> Viewer<'s> {
             device.missions()?.into_iter().map(|(name, to)| (Chat { kind: Kind::Mission, name }, to));
         let contacts = device.contacts()?.into_iter().map(|it| (Chat::with(&it.name), vec![it.name]));
         let set_aside = set_aside_places(device, history)?;
+        let [held, awaited] = [device.held_senders(), device.awaited_senders()]
+            .map(|names| BTreeSet::from_iter(names.into_iter().map(Chat::with)));
         let mut viewer = Self {
             files: Files::new(device, history, arrived)?,
             own_calls: set_aside.iter().map(|place| (*place, Call::Unsent)).collect(),
@@ -224,7 +229,8 @@ impl<'s> Viewer<'s> {
             older_asks: history.older_asks()?,
             history,
             reach: missions.chain(contacts).collect(),
-            held: device.held_senders().into_iter().map(Chat::with).collect(),
+            awaited: &awaited - &held,
+            held: &held | &awaited,
             pending: device.outbox()?.into_iter().map(|it| ((it.sent.id, it.to.clone()), it)).collect(),
             device,
         };
@@ -328,6 +334,7 @@ impl<'s> Viewer<'s> {
             reach: members.len(),
             members: members.iter().take(MEMBERS_NAMED_MAX).cloned().collect(),
             is_held: self.held.contains(chat),
+            awaits_sender: self.awaited.contains(chat),
             count: conversation.count,
             unread: conversation.unread(),
             calls: self.calls(&conversation),

@@ -351,6 +351,11 @@ impl Device {
         self.links.held_edges().into_iter().filter_map(|grant| self.sender_of(grant)).collect()
     }
 
+    /// The senders whose mail waits until they have accounted for an earlier bundle. Empty without a connection.
+    pub fn awaited_senders(&self) -> Vec<&str> {
+        self.links.edges_held_by_senders().filter_map(|grant| self.sender_of(grant)).collect()
+    }
+
     /// The newest version of the formats that a contact's card says it reads, as of the last connection.
     #[doc(hidden)]
     pub fn version_read_by(&mut self, name: &str) -> Result<Option<u32>> {

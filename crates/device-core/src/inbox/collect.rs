@@ -96,6 +96,10 @@ impl Collector {
         self.held.iter().filter_map(|(grant, ..)| GrantId::parse(grant).ok())
     }
 
+    pub(crate) fn edges_held_by_senders(&self) -> impl Iterator<Item = GrantId> {
+        self.held_by_senders.keys().copied()
+    }
+
     /// Returns whether all that is confirmed has been signed for.
     pub(crate) fn acknowledge(
         &mut self,

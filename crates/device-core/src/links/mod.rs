@@ -555,6 +555,10 @@ impl Links {
         self.serving.iter().flat_map(|link| &link.collector).flat_map(|it| it.held_edges()).collect()
     }
 
+    pub(crate) fn edges_held_by_senders(&self) -> impl Iterator<Item = GrantId> {
+        self.serving.iter().flat_map(|link| &link.collector).flat_map(|it| it.edges_held_by_senders())
+    }
+
     /// What keeps the outbox from being as empty as it can be at present.
     pub(crate) fn outbox_delay(&self, parts: &Parts) -> Option<Delay> {
         let Some(link) = &self.serving else { return self.delay() };

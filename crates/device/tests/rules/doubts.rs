@@ -242,12 +242,14 @@ fn a_loss_behind_a_gap_that_may_yet_close_holds_up_only_its_edge() {
     let held =
         postern_device::Event::Held { from: "alice".into(), count: 1, reason: pb::Reason::BundleMissing };
     assert_eq!(bob.events(), [held, postern_device::Event::CaughtUp]);
+    assert_eq!(bob.device.awaited_senders(), ["alice"]);
     serve(&mut bob, &[parcels[0].clone(), parcels[1].clone(), parcels[3].clone()]);
     bob.wait(MINUTE);
     serve(&mut bob, &[parcels[3].clone()]);
     let mut story = bob.story();
     story.retain(|word| word.starts_with(char::is_numeric));
     assert_eq!(story, ["1", "2", "1+ lost", "4"]);
+    assert!(bob.device.awaited_senders().is_empty());
 }
 
 #[test]
