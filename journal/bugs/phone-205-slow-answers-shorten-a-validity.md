@@ -18,4 +18,4 @@ Tests: `a_slow_answer_shortens_nothing_that_is_queued_after_it`, and `a_servers_
 **What no device can fix.** Take a link whose every round trip takes 7 s. In one course the way there is slow. In another the way back is, and the phone booted 7 s later. Every frame and every clock reading is the same in both, at the phone and at the relay, so both sign one expiry. P3 forbids that it is after the first course's, and it is then 7 s short in the second.
 `a_slow_way_there_and_a_slow_way_back_look_the_same_and_need_different_expiries` plays both, and `slow_answers_shorten_no_validity` stays expected to fail. So the promise keeps this one limit.
 
-**Review.** Read, and its slow answers were among the random courses of [phone-360](phone-360-pause-after-a-fast-boot.md), where they revived nothing.
+**Review.** Read, and its slow answers were among the random courses of [phone-360](phone-360-pause-after-a-fast-boot.md), where they revived nothing. A second reviewer read the failover half and the proof. The proof holds for a device that has only its monotonic clock and that link.

@@ -14,3 +14,5 @@ The same mistake held a new phone's mail behind a copy for the phone that it had
 **Tests.** `an_order_for_one_who_has_left_stops_no_other_mail_for_him`, `an_order_that_later_mail_has_passed_never_follows_it` and `mail_for_a_replaced_phone_stops_none_for_the_new_one`.
 
 **Cost.** In an outage, each new bundle for such a name has its whole line decided again.
+
+**Review.** Played on real programs with a backup and a leaver who returns. That showed [phone-660](phone-660-passed-order-comes-unmarked.md), and the new case of `late` is [phone-666](phone-666-backup-sends-a-passed-order.md). The history checker excused `in_doubt` after any past absence. It now does so only if the sender had not heard of the return.

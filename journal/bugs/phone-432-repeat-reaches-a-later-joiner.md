@@ -15,3 +15,5 @@
 **Tests.** `nor_one_who_joins_later_on_an_older_edge`, and `a_grant_says_when_its_recipient_came_into_a_mission_whatever_part_she_has_had_since`.
 
 **Cost.** An entry in the authority's state for each such arrival, and about 20 bytes in each older grant to that name. Arrivals from before 0.6.0 are not known, and no open ticket is that old.
+
+**Review.** Read. A sender on 0.5.0 took grants with the new field, and its order came.

@@ -26,4 +26,4 @@ Tests: `test_a_standby_that_is_copied_early_is_no_clone`, and `two_copies_of_an_
 
 **Cost.** Nine bytes in a standby's `Collect`. A thief who uses an untouched copy of the standby is found when the true one next asks for mail, and not at his own first turn.
 
-**Review.** The first two fixes were only read.
+**Review.** The first two fixes were only read. A second reviewer played the last two on real programs, with one-shot commands. Clones of the primary and of an idle standby were found, and two chains of three standbys raised no alarm. A clone that is made after a takeover was not found, as before the fix. A cancelled ticket's repeat never came, with none, one or all of the relays updated from 0.5.0, though with none it is still called *accepted*. The fence at the edge's limit was only read.

@@ -13,3 +13,5 @@
 **Test.** `what_a_paused_machine_has_queued_shows_only_its_earliest_time`.
 
 **Cost.** Five bytes in an idle link's pongs. A bundle that waited through a pause loses up to a second of its validity, and is *unknown* if it expires at a relay.
+
+**Review.** Read. A phone on 0.5.0 stayed connected to new relays for 40 s, and a new one worked with old relays. No pause was played.

@@ -11,3 +11,5 @@
 **Test.** `its_undated_order_is_late_only_for_someone_who_has_joined_since`.
 
 **Cost.** The horizon is up to a second later. One in a thousand undated orders from a sender on 0.5.0 has those milliseconds by chance, and is then judged by its arrival too.
+
+**Review.** It left a passed order unmarked: [phone-660](phone-660-passed-order-comes-unmarked.md).

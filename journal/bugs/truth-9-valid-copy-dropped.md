@@ -31,3 +31,5 @@ While the authority is out no custodian answers, so later mail passes such a cop
 The scene used to ask that the bundle stays queued. The library keeps no payload for its user, as the web app does: that takes a new call in every interface, and the application has the payload.
 
 **Cost.** One more round trip for what is queued after a reboot by a phone that has been offline for longer than its validity.
+
+**Review.** Played beside relays on 0.5.0, where the word stays `unknown`. A backup in an outage showed [truth-661](truth-661-own-positions-hide-the-originals.md). The scene asks less than it did: the application is told to send again, and must still have the payload. The history checker also excused `in_doubt` for a standby's expired repeat and for an accepted bundle, and no longer does.

@@ -220,12 +220,14 @@ impl<'a> Edge<'a> {
     pub(crate) fn sender_knew(&self, revocation: &Change, by: Micros) -> bool {
         let mut regrants =
             self.permission.grants.iter().filter(|grant| grant.asked_at > revocation.committed);
-        regrants.next().is_some_and(|regrant| {
-            self.sender.caught_up.iter().any(|caught_up| {
-                let in_time =
-                    regrant.at + LEASE + self.context.clock_error < caught_up.asked_at && caught_up.at < by;
-                in_time && !self.sender.forgot(caught_up.at, by)
-            })
+        regrants.next().is_some_and(|regrant| self.sender_heard_of(regrant.at, by))
+    }
+
+    /// Whether the sender had by then caught up with what was committed at that time.
+    pub(crate) fn sender_heard_of(&self, committed: Micros, by: Micros) -> bool {
+        self.sender.caught_up.iter().any(|caught_up| {
+            let known_at = committed.saturating_add(LEASE + self.context.clock_error);
+            known_at < caught_up.asked_at && caught_up.at < by && !self.sender.forgot(caught_up.at, by)
         })
     }
 

@@ -625,6 +625,11 @@ fn otherwise_only_past_an_unsure_expiry_or_for_an_order_that_was_passed_during_a
     passed(returned()).passes();
     order(returned()).breaks(&["progress"]);
     passed(Story::new()).breaks(&["progress"]);
+    let long_back = Story::new().moves("leave", 1.0, "b").moves("return", 2.0, "b");
+    let verdict = json!({"device": "a", "asked_at": micros(28.0)});
+    passed(long_back.line("caught_up", 29.0, verdict)).breaks(&["progress"]);
+    let repeat = json!({"id": "x", "to": "b"});
+    doubted(Story::new().queued(20.0, "x", 30.0).line("repeated", 25.0, repeat)).breaks(&["progress"]);
 }
 
 #[test]

@@ -368,9 +368,13 @@ fn place(
     Ok(Some(header.place.seq))
 }
 
-fn was_queued_for(s: &mut Sender, id: CopyId, grant: GrantId) -> Result<bool> {
-    Ok(copies::find(s, id)?
-        .is_some_and(|it| matches!(it.stage, Stage::Waiting(it) if it.meant_for == Some(grant))))
+/// Whether every copy of this device would send the order ahead of later mail. Under another edition of the grant, one may
+/// have taken either end for a leaver, and have let that pass.
+fn has_kept_its_turn(s: &mut Sender, sent: &SentBundle, id: CopyId, grant: GrantId) -> Result<bool> {
+    let is_meant = |it: SentCopy| matches!(it.stage, Stage::Waiting(it) if it.meant_for == Some(grant));
+    let is_same_edition =
+        s.directory.edge(grant).number <= sent.directory_through && !s.lines.has_stale_members;
+    Ok(is_same_edition && copies::find(s, id)?.is_some_and(is_meant))
 }
 
 /// With the recipient's key, if it has one.
@@ -400,7 +404,7 @@ fn next_header(
     .queued_within(sign_in_turn(s.tx, sent, grant)?);
     let header = if needs_word { header.called_late() } else { header };
     let header = match header.mission.is_some() && header.may_outlast_expiry() {
-        true => header.for_first_member(was_queued_for(s, id, grant)?),
+        true => header.for_first_member(has_kept_its_turn(s, sent, id, grant)?),
         false => header,
     };
     Ok(Some((s.edges.position(s.tx, header)?, SealingPublicKey(key))))

@@ -51,6 +51,9 @@ pub(crate) struct SentBundle {
     /// If it was queued undated: no copy of this device gives it an earlier expiry.
     #[serde(deserialize_with = "added_later")]
     pub least_expiry: Option<Time>,
+    /// How far the directory had come when it was queued.
+    #[serde(deserialize_with = "added_later")]
+    pub directory_through: u64,
 }
 
 /// Dates a bundle in a later era than its [`Dates`] were counted from.

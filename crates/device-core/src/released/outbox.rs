@@ -220,6 +220,7 @@ fn convert(s: &mut Sender, lists: &Lists, old: &Bundle, copies: Range<u32>) -> R
         deadline: None,
         turn: None,
         least_expiry: None,
+        directory_through: 0,
         number: old.number,
         dates: Dates {
             queued_after: old.queued_after,

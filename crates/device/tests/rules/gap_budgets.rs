@@ -147,3 +147,18 @@ fn a_forged_header_has_no_relay_leave_anything_out() {
     let named = bob.drain().into_iter().flat_map(gaps).map(|gap| (gap.seq, gap.unwanted_through));
     assert_eq!(Vec::from_iter(named), [(2, 0)]);
 }
+
+#[test]
+fn a_rewind_says_which_gap_only_waits_for_another_branch() {
+    let (authority, mut alice, mut bob, _) = pair();
+    let parcels = two_branches(&authority, &mut alice);
+    bob.device.set_budget(Some(60_000));
+    bob.connect(&authority, Mode::Collect);
+    bob.hear_all(parcels[1..3].to_vec());
+    bob.restart();
+    bob.device.set_budget(Some(1));
+    bob.connect(&authority, Mode::Collect);
+    let gaps = |frame| if let Up::Rewind(rewind) = frame { rewind.gaps } else { Vec::new() };
+    let named = bob.drain().into_iter().flat_map(gaps).map(|gap| (gap.seq, gap.awaits_other_branch));
+    assert_eq!(std::collections::BTreeSet::from_iter(named), [(1, true), (2, false)].into());
+}

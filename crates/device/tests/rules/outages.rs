@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use postern_device::{Draft, Expiry, FileState, Mode, Recipients, State};
-use postern_wire::{GrantId, Time};
+use postern_wire::{GrantId, Time, pb};
 
+use crate::bad_days::power_on;
 use crate::file_budgets::{attach, file_states, send_files};
 use crate::orders::{members, order, states};
 use crate::stage::*;
@@ -263,4 +264,73 @@ fn nor_one_who_joins_later_on_an_older_edge() {
     let states = |joined_at| states_after_a_takeover(EPOCH, Some(joined_at), Duration::ZERO);
     assert_eq!(states(EPOCH + HOUR / 120), ["bob accepted", "carol accepted"]);
     assert_eq!(states(EPOCH + HOUR / 12), ["bob accepted"]);
+}
+
+/// What bob gets, and whether it is late. A backup sends an undated order that its original has let later mail pass.
+fn marks_behind_a_passing() -> Vec<(String, bool)> {
+    let (mut authority, mut alice, mut bob, to_bob) = members();
+    power_on(&mut alice, HOUR / 20, EPOCH + HOUR / 20, 2);
+    order(&mut alice, b"attack");
+    let backup = alice.store.snapshot();
+    authority.name_missions(to_bob, &[]);
+    alice.send("hold");
+    let mut parcels = post_in_outage(&mut alice, &authority);
+
+    authority.name_missions(to_bob, &["ridge"]);
+    alice.store = backup;
+    power_on(&mut alice, HOUR / 6, EPOCH + HOUR / 6, 3);
+    for mut parcel in alice.post(&authority) {
+        if let Down::Parcel(parcel) = &mut parcel {
+            parcel.arrived_at = alice.time().0;
+        }
+        parcels.push(parcel);
+    }
+    bob.wait(alice.time() - EPOCH);
+    bob.connect(&authority, Mode::Collect);
+    bob.hear_all(parcels);
+    crate::branches::marks(&mut bob)
+}
+
+#[test]
+fn a_backups_undated_order_comes_marked_behind_what_has_passed_it() {
+    assert_eq!(marks_behind_a_passing(), [("hold".to_owned(), false), ("attack".to_owned(), true)]);
+}
+
+#[test]
+#[should_panic(expected = "phone-666")]
+fn no_backup_sends_an_order_behind_what_has_passed_it() {
+    assert_eq!(marks_behind_a_passing(), [("hold".to_owned(), false)], "phone-666");
+}
+
+/// She reboots twice around it, and sends another while the authority is out.
+fn bundle_of_unknown_age_that_is_passed() -> (Authority, Phone, postern_device::Sent) {
+    let (authority, mut alice, _, _) = pair();
+    power_on(&mut alice, 2 * HOUR, EPOCH + 2 * HOUR, 2);
+    let sent = alice.send("1");
+    power_on(&mut alice, 2 * HOUR, EPOCH + 2 * HOUR, 3);
+    connect_in_outage(&mut alice, &authority);
+    alice.send("later");
+    alice.drain();
+    alice.set_mode(Mode::Offline);
+    (authority, alice, sent)
+}
+
+/// The custodians' last position may be the later bundle's, or the one that her original gave to this.
+#[test]
+fn positions_that_have_passed_a_bundle_hide_no_other_copy_of_it() {
+    let (authority, mut alice, sent) = bundle_of_unknown_age_that_is_passed();
+    alice.connect(&authority, Mode::SendOnly);
+    let asked = |it| if let Up::Cancel(asked) = it { Some(asked) } else { None };
+    let cancel = alice.drain().into_iter().find_map(asked);
+    alice.hear(Down::CancelAnswer(pb::CancelAnswer { cancel, last_position: Some(1), ..Default::default() }));
+    alice.post_on_link();
+    assert_eq!(alice.state(sent), State::Unknown);
+}
+
+#[test]
+#[should_panic(expected = "truth-663")]
+fn a_bundle_of_unknown_age_is_called_unsent_after_an_outage_too() {
+    let (authority, mut alice, sent) = bundle_of_unknown_age_that_is_passed();
+    alice.post(&authority);
+    assert_eq!(alice.state(sent), State::InDoubt, "truth-663");
 }

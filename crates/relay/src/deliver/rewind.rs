@@ -69,14 +69,14 @@ impl Delivering<'_> {
         if rewind.gaps.is_empty() {
             session.unsent_papers.repeat_card(edge.terms.sender);
         }
-        for &pb::Gap { run, seq, first, parent, unwanted_through } in &rewind.gaps {
+        for &pb::Gap { run, seq, first, parent, unwanted_through, awaits_other_branch } in &rewind.gaps {
             let place = Place { run, seq, first, parent };
             let Some(receipts) = edge.queue.as_deref().map(|queue| &queue.receipts) else { break };
             let proof = receipts.proof_of_predecessor(&place);
             if let Some(run) = proof.or_else(|| receipts.oldest_if_undated()) {
                 session.reminders.want(grant, Wanted::of_run(run));
             }
-            if proof.is_none() && unwanted_through > 0 {
+            if (proof.is_none() || awaits_other_branch) && unwanted_through > 0 {
                 unwanted.runs.insert(run, (place, unwanted_through));
             }
         }

@@ -100,7 +100,14 @@ fn hostile(kind: &FromDevice, device: u8, count: u64, entropy: &mut Entropy) -> 
         FromDevice::Rewind(_) => FromDevice::Rewind(pb::Rewind {
             grant: edge_id(),
             gaps: vec![
-                pb::Gap { run: 7, seq: 2, first: 1, parent: 0, unwanted_through: u64::MAX };
+                pb::Gap {
+                    run: 7,
+                    seq: 2,
+                    first: 1,
+                    parent: 0,
+                    unwanted_through: u64::MAX,
+                    ..Default::default()
+                };
                 64 * (count % 2) as usize
             ],
             ..Default::default()

@@ -78,15 +78,16 @@ fn may_be_overtaken(edge: &Edge, parcel: &Parcel) -> bool {
 fn may_be_passed(edge: &Edge, parcel: &Parcel) -> bool {
     let open = parcel.sent.at..parcel.doubted_at + edge.context.clock_error;
     let mut others = edge.parcels.iter().filter(|other| other.sent.id != parcel.sent.id);
-    edge.absences(parcel).any(|it| it.end.asked < open.end)
+    edge.absences(parcel)
+        .any(|it| it.end.asked < open.end && !edge.sender_heard_of(it.end.committed, open.start))
         && others.any(|other| open.contains(&other.sent.at))
 }
 
 /// Whether it had expired by an earliest date, which its sender or a backup had to give it.
 fn may_be_too_old(edge: &Edge, parcel: &Parcel) -> bool {
     let (expires_at, by) = (parcel.sent.expires_at, parcel.doubted_at + edge.context.clock_error);
-    expires_at <= by
-        && (expires_at / 1_000 % 1_000 == UNSURE_MILLISECONDS || edge.was_brought_back(parcel, by))
+    let is_unsure = expires_at / 1_000 % 1_000 == UNSURE_MILLISECONDS;
+    expires_at <= by && (is_unsure && !parcel.is_accepted() || edge.sender.restored_with(parcel.sent.at, by))
 }
 
 fn times(parcel: &Parcel, word: Word) -> impl Iterator<Item = Micros> {

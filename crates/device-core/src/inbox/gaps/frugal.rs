@@ -84,7 +84,8 @@ impl Gaps {
                 self.left_out.insert(*key, seq..=unwanted_through);
             }
             if unwanted_through > 0 || matches!(gap.first.cause, Cause::Predecessor | Cause::Time) {
-                named.push(pb::Gap { run, seq, first, parent, unwanted_through });
+                let awaits_other_branch = gap.first.cause == Cause::OtherBranch;
+                named.push(pb::Gap { run, seq, first, parent, unwanted_through, awaits_other_branch });
             }
         }
         Ok(named)

@@ -309,7 +309,10 @@ pub(crate) fn last_word(
     let Some(never_handed) = answer else { return Ok(None) };
     if word == State::Expired && is_too_old(s, sent) {
         // Another copy of this device may have given it a later expiry, under which it is still to come.
-        let is_unsent = !waiting.was_submitted && s.questions.shows_other_copy(subject) == Some(false);
+        // Positions of this store that have passed it would hide that.
+        let is_unsent = !waiting.was_submitted
+            && !copies::get(s, id)?.is_overtaken
+            && s.questions.shows_other_copy(subject) == Some(false);
         return Ok(Some(if is_unsent { State::InDoubt } else { State::Unknown }));
     }
     Ok(if never_handed || is_unsent { unless_carried(s) } else { Some(State::Unknown) })

@@ -187,6 +187,7 @@ fn store(
         recount: (dates.basis != Basis::Ticket).then(|| s.tx.clock.begin_recount(s.tx.now)),
         turn: dating::turn_of(s.tx, &dates),
         least_expiry: None,
+        directory_through: s.directory.through(),
         dates,
         body_bytes: body.len() as u32,
         body_hash: Hash::of(&[body]),
