@@ -17,3 +17,5 @@ To ask the operator for the length of each blackout tells the two apart, but the
 **Also weighed.** Logging how far the wall clocks are behind, and adding that after a blackout. It looked like a fix for the second row, until its twin was found. No code was tried.
 
 **Test.** `it_does_too_if_the_cut_is_longer_than_the_error` is expected to fail.
+
+**Review.** Read. The twins hold.

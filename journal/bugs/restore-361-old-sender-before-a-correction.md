@@ -11,3 +11,5 @@ L has no bound. So the only safe `follows_at` is one that drops such a sender's 
 **What ends it.** Updating the phone, or `authority confirm-time` before the edge is granted again. No code was tried for this proof.
 
 **Test.** `a_sender_that_reads_no_steps_is_never_told_too_early_a_time_of_a_revocation` is expected to fail.
+
+**Review.** Read. The twin holds, given that the authority takes no phone's word on the time.

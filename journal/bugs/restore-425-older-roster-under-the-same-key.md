@@ -16,3 +16,5 @@ A `grant sync` that is only answered again, under its old id, keeps its mark too
 **Cost.** If a job's file changes between its tries, mail stops until someone gives the first try up. The order is by the nodes' wall clocks.
 
 **Tests.** `no_other_list_settles_a_sync` extends the model, and failed before the fix. So did `another_list_under_the_same_key_is_no_repeat` and `an_older_list_does_not_get_the_last_word_by_being_repeated_last`. `a_sync_that_is_only_answered_again_does_not_get_the_last_word` came with the fix. The scene marked restore-425 is heavy.
+
+**Review.** Broken on the real programs: restore-640, and in simulated time: restore-641. No sound way was found to let a job's changed file settle its first try: the same key, order and digests come from an admin's newer list and a job's stale one.

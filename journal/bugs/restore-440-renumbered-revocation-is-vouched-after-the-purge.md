@@ -12,3 +12,5 @@ A revocation whose purge is still held up is simply testified to again.
 **Cost.** The displaced testimonies are in memory until their revocations are back: 32 MiB at most.
 
 **Tests.** `testimony_on_a_renumbered_revocation_counts_what_waited_or_admits_the_purge`, which was expected to fail, and `a_revocation_that_comes_ahead_of_a_renumbered_one_admits_that_ones_purge`. Three tries on real processes had never given such a report.
+
+**Review.** Only this file was read.

@@ -10,3 +10,5 @@
 Both now say "unless every node is wiped before a relay has saved a copy". `authority restore`, which the operator must run before that phone can collect, says to repeat revocations before the relays are started.
 
 **Test.** `a_wipe_before_any_relay_is_up_keeps_deliveries_closed` is expected to fail.
+
+**Review.** The proof holds, given that a restored authority opens without an operator.

@@ -14,3 +14,5 @@ If even that is too long, one mark with a hash of the stamps stands for everythi
 **Cost.** After such a wipe, `status` cannot say what that key had asked for.
 
 **Tests.** `a_wipe_forgets_nothing_though_more_is_held_up_than_relays_can_keep` and `a_short_copy_adds_nothing_to_a_log_that_has_it_all`. No test reaches the last step, which takes some 16,000 askings.
+
+**Review.** Read, and its Rust tests run. Nothing was found.

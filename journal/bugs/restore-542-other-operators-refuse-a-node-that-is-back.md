@@ -13,3 +13,5 @@
 **Cost.** Two more questions in each command while that node leads, until `authority list --save`. A field in `status` and one in `admin.toml`, both of which 0.5.0 ignores.
 
 **Tests.** `a_replaced_node_is_believed_once_the_root_key_has_vouched_for_it_on_a_later_card`, and a second operator in the scene marked restore-210.
+
+**Review.** The card's checks hold, but the number that they go by could be too low: restore-643.

@@ -11,3 +11,5 @@
 **Wrong guess.** The test first passed on the old code: the stand-in relays named no peers that they were in touch with, so none was ever left uncounted.
 
 **Test.** `status_does_not_say_of_a_relay_that_has_lost_its_power_that_it_is_heard_again`, which failed before.
+
+**Review.** Its tests were run; the reviewer tried nothing more.

@@ -13,3 +13,5 @@
 **Cost.** Relays stop delivering as soon as before, but a large revocation's commit waits for a signature for each phone, and so does any revocation behind it. `postern revoke` of 30,000 devices on three relays took 2.2, 2.4 and 3.5 s, against 0.27 to 0.30 s before. Those were debug builds, run in turns, on a machine with a load near 80. Signing each card for each custodian, as first landed, took 3.6 to 4.4 s. A relay keeps up to 65,536 cards in memory, where it kept 4,096.
 
 **Test.** `no_revocation_of_many_phones_commits_before_their_custodians_have_all_cards`, which failed before.
+
+**Review.** It stopped mail over thin links, and held a stolen phone's commit up. [restore-642](restore-642-cards-crowd-out-leases.md) replaces the mechanism that is described here.

@@ -22,3 +22,17 @@ If no signal can come, because the links have ended, the bundle may still have b
 
 **Tests.** `a_bundle_is_handed_over_only_once_a_peer_has_it`, `a_bundle_whose_signals_are_lost_is_handed_over_once_the_peers_are_back`, and the scene marked truth-27. The scene's phone no longer gets the third bundle, so the report is held to what it did get. `a_bundle_that_only_a_lost_relay_had_and_handed_over_is_not_cleared` had asserted the early handover as its set-up, and now rolls the peers' copies back instead.
 `a_copy_is_handed_over_only_once_another_disk_has_it` is expected to fail, for restore-545.
+
+**Review.** Live mail was timed on the real programs, from a sender's call to a recipient's event, both at one custodian: 140 bundles, 50 ms apart. Each figure is a median of one run, in debug builds side by side, at a load of 80 to 110. All bundles came in every run.
+
+| ms | before | after |
+| --- | --- | --- |
+| No fault | 60 | 60 |
+| One peer dead; frozen; its syncs take 5 s; its disk is full | 60; 63; 53; 61 | 60; 59; 59; 63 |
+| Both peers on 0.5.0 | 66 | 75 |
+| All links between zones cut for 0.3 s in every 1.8 | 72 | 72 |
+| Both peers dead for 3 s or more | 2,551 | 2,598 |
+| 20 ms each way between zones | 60 | 111 |
+| Both peers' syncs take 0.5 s | 76 | 829 |
+
+So nobody waits for the slowest zone, but live mail waits for the second fastest. The scene is as strict as the three that it replaces. The relay's test was not: it had come to restart all three relays, so no peer with an unbroken tenure testified. It now has that case again.

@@ -36,6 +36,8 @@ const WHOLE_ROSTER: u8 = 8;
 const WHOLE_GRANTS: u8 = 16;
 /// A revoker could not even do a part of it.
 const ADMINS_ONLY: u8 = 32;
+/// It ends memberships or leads by name, which a roster can bring back.
+const LEAVING: u8 = 64;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Cutoff {
@@ -246,7 +248,7 @@ impl Cutoff {
             None => format!("the leads of mission {}", join.as_deref().unwrap_or_default()),
         };
         let subjects = Vec::from_iter(names.iter().map(|name| format!("device {name} out of {what}")));
-        Self::new("take", &subjects, FOR_GOOD, Concerns::of([], leave.iter().chain(join)))
+        Self::new("take", &subjects, FOR_GOOD | LEAVING, Concerns::of([], leave.iter().chain(join)))
     }
 
     fn new(verb: &str, subjects: &[String], reach: u8, concerns: impl Into<Option<Concerns>>) -> Self {
@@ -303,9 +305,18 @@ impl Cutoff {
         if self.id.0[0] & ADMINS_ONLY == 0 { Role::Revoker } else { Role::Admin }
     }
 
-    /// Whether both are syncs of one kind with different lists, so that the later can undo the earlier.
-    pub fn rivals(&self, other: &Self) -> bool {
-        self.id.0[0] & other.id.0[0] & (WHOLE_ROSTER | WHOLE_GRANTS) != 0 && self.id != other.id
+    /// Whether it is a sync whose list can bring back what the `other` has taken away.
+    pub fn can_undo(&self, other: &Self) -> bool {
+        let undone = match self.id.0[0] & (WHOLE_ROSTER | WHOLE_GRANTS) {
+            WHOLE_ROSTER => WHOLE_ROSTER | LEAVING,
+            kind => kind,
+        };
+        other.id.0[0] & undone != 0 && self.id != other.id
+    }
+
+    /// Whether some list can undo it.
+    pub fn has_a_turn(&self) -> bool {
+        self.id.0[0] & (WHOLE_ROSTER | WHOLE_GRANTS | LEAVING) != 0
     }
 
     /// Whether it names the same, and goes at least as far.

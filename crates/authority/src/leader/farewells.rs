@@ -1,110 +1,56 @@
-//! A phone believes only its own card that it is revoked, and the feed brings that card after the commit. So its
-//! custodians get one on the lease link: a few ahead of the revocation, and the rest between it and the commit.
+//! A phone believes only its own card that it is revoked, and the feed may bring that card after the commit. So its
+//! custodians get one on the lease link, ahead of the revocation.
+//!
+//! That link has room for only a few: leases and later revocations would wait behind more. A larger revocation
+//! commits as soon as any other, but is not called committed until the feed has brought its cards.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
-use postern_wire::{DeviceId, IdMap, RelayId, Signable, pb};
+use postern_wire::{BootTime, DeviceId, RelayId, Time, pb};
 
+use super::feeds::Feeds;
 use super::signatures::farewell_card;
-use crate::state::{DeviceIndex, State, relay_id};
+use crate::state::{DeviceIndex, State, relay_id, subjects};
 
-/// A revocation, or else a turn, waits while these are signed for one relay.
-const CARDS_AT_ONCE: usize = 64;
-/// Most devices of a large network are other relays'.
-const LOOKS_AT_ONCE: usize = 4_096;
+/// A revocation waits while these are signed and sent.
+const CARDS_AHEAD_MAX: usize = 64;
+/// From the commit on. A relay that is slower counts as a silent one.
+const FEED_WAIT_MAX: Duration = postern_wire::limits::LEASE_WAIT_OUT;
 
-/// Signs each card once for all its custodians.
-#[derive(Default)]
-pub(super) struct Cards {
-    /// The last commit and the signing key, when these were signed.
-    as_of: (u64, u32),
-    signed: IdMap<DeviceId, pb::Signed>,
+/// A few for each of these revocations that is pending, and a few for all the others, the latest first.
+pub(super) fn ahead_of(state: &State, relay: RelayId, numbers: RangeInclusive<u64>) -> Vec<pb::Signed> {
+    let ((first, last), committed) = (numbers.into_inner(), state.revocations.committed());
+    let own = |number| {
+        let partition = |device: &DeviceIndex| state.directory.devices()[*device].partition;
+        revoked_by(state, number)
+            .filter(move |device| state.roster.custodians(partition(device)).any(|it| relay_id(it) == relay))
+    };
+    let missed = (first..=last.min(committed)).rev().take(CARDS_AHEAD_MAX).flat_map(own);
+    let pending = (first.max(committed + 1)..=last).flat_map(|number| own(number).take(CARDS_AHEAD_MAX));
+    missed.take(CARDS_AHEAD_MAX).chain(pending).map(|device| farewell_card(state, device)).collect()
 }
 
-impl Cards {
-    pub(super) fn forget_outdated(&mut self, state: &State) {
-        let as_of = (state.revocations.committed(), state.keys.newest());
-        if self.as_of != as_of {
-            *self = Self { as_of, ..Self::default() };
-        }
-    }
-
-    fn of(&mut self, state: &State, device: DeviceIndex) -> pb::Signed {
-        let id = state.directory.devices()[device].id;
-        self.signed.entry(id).or_insert_with(|| farewell_card(state, device)).clone()
-    }
-}
-
-/// How far one link has had the cards for pending revocations.
-pub(super) struct Farewells {
-    /// The last revocation whose devices were taken into `left`.
-    begun: u64,
-    left: Vec<DeviceId>,
-}
-
-impl Farewells {
-    pub(super) fn new(state: &State) -> Self {
-        Self { begun: state.revocations.committed(), left: Vec::new() }
-    }
-
-    /// The last revocation for which all are sent.
-    pub(super) fn through(&self) -> u64 {
-        self.begun - u64::from(!self.left.is_empty())
-    }
-
-    /// The next few, for revocations up to `last`.
-    pub(super) fn take(
-        &mut self,
-        state: &State,
-        signed: &mut Cards,
-        relay: RelayId,
-        last: u64,
-    ) -> Vec<pb::Signed> {
-        // The commit has not waited for this link, and the feed brings the rest.
-        if self.begun <= state.revocations.committed() {
-            *self = Self::new(state);
-        }
-        let mut cards = Vec::new();
-        for _ in 0..LOOKS_AT_ONCE {
-            if cards.len() == CARDS_AT_ONCE {
-                break;
-            } else if let Some(id) = self.left.pop() {
-                cards.extend(own_device(state, relay, id).map(|device| signed.of(state, device)));
-            } else if self.begun < last {
-                self.begun += 1;
-                self.left = revoked_by(state, self.begun);
-            } else {
-                break;
-            }
-        }
-        cards
-    }
-}
-
-/// For a relay that has missed these revocations' commits: a few, the latest first.
-pub(super) fn of_missed(
+/// When the revocation was committed, unless its phones' custodians may still lack their cards.
+pub(super) fn commit_to_tell(
     state: &State,
-    relay: RelayId,
-    numbers: RangeInclusive<u64>,
-) -> impl Iterator<Item = pb::Signed> {
-    let revoked = numbers.rev().take(CARDS_AT_ONCE).flat_map(|number| revoked_by(state, number));
-    revoked
-        .filter_map(move |id| own_device(state, relay, id))
-        .take(CARDS_AT_ONCE)
-        .map(|it| farewell_card(state, it))
+    feeds: &Feeds,
+    number: u64,
+    (now, time): (BootTime, Time),
+) -> Option<Time> {
+    let committed_at = state.revocations.get(number)?.committed_at?;
+    if time >= committed_at + FEED_WAIT_MAX || revoked_by(state, number).nth(CARDS_AHEAD_MAX).is_none() {
+        return Some(committed_at);
+    }
+    let mut cards = revoked_by(state, number).map(|device| &state.directory.devices()[device]);
+    let last =
+        cards.try_fold(0, |last, it| (it.standing == it.next_standing()).then_some(it.number.max(last)))?;
+    (feeds.followed_by_all(now) >= last && feeds.followed_by_most(state) >= last).then_some(committed_at)
 }
 
-fn revoked_by(state: &State, number: u64) -> Vec<DeviceId> {
-    let revocation =
-        state.revocations.get(number).and_then(|it| pb::Revocation::unverified(&it.signed.0).ok());
-    let measures = revocation.iter().flat_map(|it| &it.measures);
+fn revoked_by(state: &State, number: u64) -> impl Iterator<Item = DeviceIndex> {
+    let measures = state.revocations.get(number).into_iter().flat_map(|it| it.measures());
     let revoking = measures.filter(|measure| measure.kind() == pb::MeasureKind::RevokeDevice);
-    revoking.flat_map(|measure| measure.subjects.as_chunks().0).copied().map(DeviceId).collect()
-}
-
-fn own_device(state: &State, relay: RelayId, id: DeviceId) -> Option<DeviceIndex> {
-    let devices = state.directory.devices();
-    devices
-        .by_id(id)
-        .filter(|device| state.roster.custodians(devices[*device].partition).any(|it| relay_id(it) == relay))
+    let ids = revoking.flat_map(|measure| Vec::from_iter(subjects(&measure)));
+    ids.filter_map(|id| state.directory.devices().by_id(DeviceId(id)))
 }

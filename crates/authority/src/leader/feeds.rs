@@ -150,11 +150,15 @@ impl Feeds {
         in_reach.map(|feed| feed.followed).min().unwrap_or(u64::MAX)
     }
 
+    pub(super) fn followed_by_most(&self, state: &State) -> u64 {
+        let followed: BTreeMap<_, _> = self.links.values().map(|feed| (feed.relay, feed.followed)).collect();
+        state.roster.majority_reached(|relay| followed.get(&relay).copied().unwrap_or(0))
+    }
+
     /// Tells whether a partition's changes up to a number would outlast the loss of the authority's data.
     pub(super) fn confirmations<'a>(&'a self, state: &'a State) -> impl Fn(Partition, u64) -> bool + 'a {
         let feeds: BTreeMap<_, _> = self.links.values().map(|feed| (feed.relay, feed)).collect();
-        let known_to_most =
-            state.roster.majority_reached(|relay| feeds.get(&relay).map_or(0, |it| it.followed));
+        let known_to_most = self.followed_by_most(state);
         move |partition, number| {
             let custodians = state.roster.custodians(partition).filter_map(|card| feeds.get(&relay_id(card)));
             let saved = custodians.filter(|feed| {

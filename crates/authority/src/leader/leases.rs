@@ -12,7 +12,7 @@ use postern_wire::{
 };
 
 use super::countersignatures::Countersignatures;
-use super::farewells::{self, Cards, Farewells};
+use super::farewells;
 use super::holders::{Holders, Versions};
 use super::placements::{Held, Placements};
 use super::proposer::Proposer;
@@ -24,9 +24,6 @@ const AGEING: Duration = Duration::from_millis(1_500);
 /// Extra checkpoints keep this far apart, and further after one that has answered many relays.
 const EXTRA_SPACING: Duration = Duration::from_millis(20);
 const EXTRA_SPACING_A_RELAY: Duration = Duration::from_micros(100);
-/// Further cards wait while a link has this much unsent, since leases must not wait behind them.
-const FAREWELL_BACKLOG_MAX: usize = 32 << 10;
-const FAREWELL_RETRY: Duration = Duration::from_millis(5);
 
 pub(super) fn send(net: &mut dyn Network, link: LinkId, kind: Kind) {
     net.send(link, &frame(kind));
@@ -72,9 +69,6 @@ pub(super) struct LeaseLink {
     /// How many keys the ring had when they were last sent.
     sent_signers: usize,
     sent_revocation: u64,
-    farewells: Farewells,
-    /// It counts only as far as the cards are sent.
-    confirmed: Versions,
     placement: Held,
     sent_bulletin: u64,
     /// The bulletin and the invite key that the pass key was last sent for.
@@ -105,36 +99,10 @@ impl LeaseLink {
             leased: None,
             sent_signers: 0,
             sent_revocation: if has_forked { 0 } else { hello.revocation },
-            farewells: Farewells::new(state),
-            confirmed: Versions::default(),
             placement: Held::from_hello(hello),
             sent_bulletin: 0,
             sent_pass_key: None,
         }
-    }
-
-    fn count_confirmation(&self, holders: &mut Holders) {
-        let revocation = self.confirmed.revocation.min(self.farewells.through());
-        holders.confirm(self.relay, self.boot, Versions { revocation, ..self.confirmed });
-    }
-
-    fn go_on_with_farewells(
-        &mut self,
-        turn: &mut Turn,
-        link: LinkId,
-        cards: &mut Cards,
-        holders: &mut Holders,
-    ) {
-        if self.farewells.through() >= self.sent_revocation {
-            return;
-        } else if turn.net.backlog(link) > FAREWELL_BACKLOG_MAX {
-            return turn.wake_at(turn.now + FAREWELL_RETRY);
-        }
-        for card in self.farewells.take(turn.state, cards, self.relay, self.sent_revocation) {
-            send(turn.net, link, Kind::RevokedCard(card));
-        }
-        self.count_confirmation(holders);
-        turn.wake_at(turn.now);
     }
 
     fn is_urgent(&self, news: News) -> bool {
@@ -159,12 +127,8 @@ impl LeaseLink {
             ring.signers_after(0).into_iter().for_each(|card| send(net, link, Kind::Signer(card)));
             self.sent_signers = ring.signer_count();
         }
-        if self.sent_revocation < revocation {
-            let missed = self.sent_revocation + 1..=self.farewells.through().min(revocation);
-            let pending = self.farewells.take(state, &mut Cards::default(), self.relay, revocation);
-            for card in farewells::of_missed(state, self.relay, missed).chain(pending) {
-                send(net, link, Kind::RevokedCard(card));
-            }
+        for card in farewells::ahead_of(state, self.relay, self.sent_revocation + 1..=revocation) {
+            send(net, link, Kind::RevokedCard(card));
         }
         while self.sent_revocation < revocation
             && let Some(next) = state.revocations.get(self.sent_revocation + 1)
@@ -214,7 +178,6 @@ pub(super) struct Leases {
     news: News,
     bulletin: (u64, pb::Signed),
     placements: Placements,
-    cards: Cards,
     signers: usize,
     /// Whether some link may lack what the state has.
     behind: bool,
@@ -289,8 +252,7 @@ impl Leases {
         let is_this_list = state.revocations.starts_with(confirm.revocation, &confirm.revocation_hash);
         let revocation = if is_this_list { confirm.revocation } else { 0 };
         let epoch = if confirm.placement_epoch <= state.roster.epoch() { confirm.placement_epoch } else { 0 };
-        served.confirmed = Versions { revocation, epoch };
-        served.count_confirmation(holders);
+        holders.confirm(served.relay, served.boot, Versions { revocation, epoch });
         if holders.rank.is_of_reign(confirm.checkpoint_saved) {
             if std::mem::replace(&mut served.checkpoint_saved, confirm.checkpoint_saved)
                 <= served.checkpoint_shown
@@ -337,10 +299,6 @@ impl Leases {
         }
         if self.behind {
             self.dismiss_refused(turn);
-        }
-        self.cards.forget_outdated(state);
-        for (link, served) in &mut self.links {
-            served.go_on_with_farewells(turn, *link, &mut self.cards, holders);
         }
         for (round, checkpoint) in std::mem::take(&mut self.logged) {
             self.answer(turn, holders, round, &checkpoint);

@@ -163,7 +163,7 @@ impl Mark {
 
     /// Whether it is a list that was held up before the `other`, and would undo that by being repeated after it.
     pub(crate) fn is_rival_before(&self, other: &Self) -> bool {
-        self.cutoff().rivals(&other.cutoff()) && self.first_asked_at() < other.first_asked_at()
+        self.cutoff().can_undo(&other.cutoff()) && self.first_asked_at() < other.first_asked_at()
     }
 
     pub(crate) fn is_upheld(&self) -> bool {

@@ -45,6 +45,12 @@ fn a_revoked_phones_custodians_have_its_card_ahead_of_the_revocation() {
     assert_eq!(cards, [(0, pb::Standing::Revoked); 3]);
 }
 
+fn phones_with_word(relay: &crate::relay::Relay) -> usize {
+    let cards = relay.revoked_cards.iter().map(|(_, card)| card).chain(relay.cards.values().map(|it| &it.1));
+    let revoked = cards.filter(|card| card.standing() == pb::Standing::Revoked);
+    std::collections::BTreeSet::from_iter(revoked.map(|card| &card.device)).len()
+}
+
 #[test]
 fn no_revocation_of_many_phones_commits_before_their_custodians_have_all_cards() {
     for has_new_leader in [false, true] {
@@ -58,8 +64,7 @@ fn no_revocation_of_many_phones_commits_before_their_custodians_have_all_cards()
         let took = rig.await_commit(number);
         assert!(has_new_leader || took < seconds(1), "it has waited a lease out");
         for relay in &rig.relays {
-            let phones = relay.revoked_cards.iter().map(|(_, card)| &card.device);
-            assert_eq!(std::collections::BTreeSet::from_iter(phones).len(), names.len());
+            assert_eq!(phones_with_word(relay), names.len());
         }
     }
 }
@@ -399,4 +404,23 @@ fn a_leader_that_wakes_from_a_pause_calls_nothing_ready_until_it_has_logged_agai
     rig.stuck = false;
     rig.run(seconds(3));
     assert!(rig.status().ready);
+}
+
+#[test]
+fn a_stolen_phones_commit_waits_for_no_other_revocations_cards() {
+    let mut rig = network(1);
+    let names = Vec::from_iter((0..5_000).map(|number| format!("phone-{number}")));
+    rig.add_devices("crowd", &Vec::from_iter(names.iter().map(String::as_str)));
+    let large = rig.revoke(postern_admin::Target::Mission { line: 0, name: "crowd".into() });
+    let single = rig.revoke(device("a"));
+    rig.await_commit(single);
+    for relay in &rig.relays {
+        assert!(phones_with_word(relay) < names.len() / 2);
+    }
+    assert_eq!(rig.revocation(large, Duration::ZERO).state, CommitState::Pending);
+    assert!(rig.await_commit(large) < seconds(1));
+    for relay in &rig.relays {
+        assert_eq!(phones_with_word(relay), names.len() + 1);
+        assert!(relay.revoked_cards.len() < 100, "leases wait behind these");
+    }
 }

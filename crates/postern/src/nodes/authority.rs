@@ -3,7 +3,9 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use postern_admin::{ErrorKind, Extent, HeldUp, Member, NodeRequest, Request, Resumption, Status};
+use postern_admin::{
+    ErrorKind, Extent, HeldUp, Member, NodeRequest, OperatorInfo, Request, Resumption, Status,
+};
 use postern_authority_node::NewNode;
 use postern_operator::{Client, Contact, authority_time};
 use postern_wire::PublicKey;
@@ -332,12 +334,16 @@ const SIGNER_QUESTION_TIME: std::time::Duration = std::time::Duration::from_secs
 fn save_members(members: &[Member], context: &Context) -> Result<()> {
     let mut profile = context.admin()?.profile().clone();
     let contact = |node: &Member| Contact { address: node.address.clone(), key: node.key };
+    let earlier_signer = profile.replaced_by_signer;
     // Every node in the file counts towards the majority that must confirm a leader.
     profile.set_authorities(members.iter().filter(|node| node.voter).map(contact).collect());
     if !profile.replaced.is_empty() {
         let mut admin = postern_operator::Client::new(profile.clone());
         admin.set_timeout(SIGNER_QUESTION_TIME);
-        profile.replaced_by_signer = admin.ask::<Status>(Request::Status).ok().map(|status| status.signer);
+        // Until the relays are heard, a restored log may lack the card with which a replaced node would come back.
+        let status = admin.ask::<OperatorInfo>(Request::WhoAmI).and_then(|_| admin.status()).ok();
+        let whole = status.filter(|status| status.problems.iter().all(|it| it.code != "restoring"));
+        profile.replaced_by_signer = whole.map(|status| status.signer.max(earlier_signer.unwrap_or(0)));
     }
     Ok(postern_net::rewrite_secret(context.admin_file()?, profile.to_text().as_bytes())?)
 }

@@ -1,4 +1,4 @@
-//! A phone believes only its own card that it is revoked. That card comes with the revocation, and is kept here
+//! A phone believes only its own card that it is revoked. That card comes ahead of the revocation, and is kept here
 //! for the time until the feed brings it too. On the disk, a restore could find it without its revocation.
 
 use std::collections::VecDeque;

@@ -69,33 +69,42 @@ fn nothing_is_released_until_a_second_zone_has_the_clearance() {
 
 #[test]
 fn a_bundle_that_only_a_lost_relay_had_and_handed_over_is_not_cleared() {
-    let mut rig = Rig::new();
-    let old_disk = rig.members[0].disk.snapshot();
-    let recipient = start_collecting(&mut rig, 0);
-    // A run's first bundle waits for a peer.
-    let opening = queued_now(&rig, 1);
-    submit(&mut rig, 0, opening);
-    rig.run(20);
-    rig.send(recipient, acknowledge(EDGE, place(1)));
-    rig.run(50);
-    let (order, peers_disks) = (queued_now(&rig, 2), [1, 2].map(|peer| rig.members[peer].disk.snapshot()));
-    submit(&mut rig, 0, order.clone());
-    rig.run(20);
-    assert_eq!(rig.report(0).handed, 2);
-    for (relay, disk) in [old_disk].into_iter().chain(peers_disks).enumerate() {
-        rig.members[relay].disk.roll_back(&disk);
-        rig.restart(relay);
-    }
-    assert_eq!(rig.report(1).bundles, 0);
-    // It comes again long after, and not marked as a repeat.
-    rig.run(180 * STEPS_A_SECOND);
-    submit(&mut rig, 1, order.clone());
-    rig.run(50);
-    for evidence in revoke(&mut rig) {
-        let mailbox = &evidence.mailboxes[0];
-        assert_eq!(waiting(&evidence), (1, 0));
-        assert_eq!(mailbox.edges[0].named[0].id, order.header().bundle().to_bytes());
-        assert!(mailbox.clearances.iter().all(|it| it.tenure != evidence.seats[0].tenure));
+    // The third relay either loses its copy too, or gets none and runs on.
+    for runs_on in [false, true] {
+        let mut rig = Rig::new();
+        let old_disk = rig.members[0].disk.snapshot();
+        let recipient = start_collecting(&mut rig, 0);
+        // A run's first bundle waits for a peer.
+        let opening = queued_now(&rig, 1);
+        submit(&mut rig, 0, opening);
+        rig.run(20);
+        rig.send(recipient, acknowledge(EDGE, place(1)));
+        rig.run(50);
+        let (order, peers_disks) = (queued_now(&rig, 2), [1, 2].map(|it| rig.members[it].disk.snapshot()));
+        if runs_on {
+            rig.apart.extend([(0, 2), (1, 2)]);
+            [0, 1].into_iter().for_each(|relay| rig.sever(relay, 2));
+        }
+        submit(&mut rig, 0, order.clone());
+        rig.run(20);
+        assert_eq!(rig.report(0).handed, 2);
+        let lost = [old_disk].into_iter().chain(peers_disks).take(if runs_on { 2 } else { 3 });
+        for (relay, disk) in lost.enumerate() {
+            rig.members[relay].disk.roll_back(&disk);
+            rig.restart(relay);
+        }
+        rig.apart.clear();
+        assert_eq!((rig.report(1).bundles, rig.report(2).bundles), (0, 0));
+        // It comes again long after, and not marked as a repeat.
+        rig.run(180 * STEPS_A_SECOND);
+        submit(&mut rig, 1, order.clone());
+        rig.run(50);
+        for evidence in revoke(&mut rig) {
+            let mailbox = &evidence.mailboxes[0];
+            assert_eq!(waiting(&evidence), (1, 0));
+            assert_eq!(mailbox.edges[0].named[0].id, order.header().bundle().to_bytes());
+            assert!(mailbox.clearances.iter().all(|it| it.tenure != evidence.seats[0].tenure));
+        }
     }
 }
 

@@ -8,7 +8,7 @@ mod inspect;
 mod issued_by;
 mod missions;
 mod operators;
-mod pending;
+pub(super) mod pending;
 mod quarantine;
 mod relays;
 mod report;
@@ -332,14 +332,21 @@ impl Session {
         outcome: Outcome,
     ) {
         let is_done = matches!(outcome, Ok(Step::Done(_)));
-        if let Some(error) = is_done.then(|| self.hold.unsettled_sync(turn.state, reign)).flatten() {
+        let is_logged = is_done || self.so_far.has_logged_all;
+        if is_logged {
+            self.hold.take_turn(turn, reign);
+        }
+        if let Some(error) = is_logged.then(|| self.hold.overtaken(turn.state, reign)).flatten() {
+            self.so_far.is_proven = false;
+            std::mem::take(&mut self.hold).finish(turn, reign, link, false);
+            return self.answer(turn, reign, link, Reply::Failed(error).encode());
+        }
+        if let Some(error) = is_done.then(|| self.hold.unsettled(turn.state, reign)).flatten() {
             (self.hold, self.so_far.is_proven) = (Hold::default(), false);
             return self.answer(turn, reign, link, Reply::Failed(error).encode());
         }
         // Nobody repeats a request that is answered, so the answer waits for the log.
-        if (is_done || self.so_far.has_logged_all)
-            && std::mem::take(&mut self.hold).finish(turn, reign, link, !is_done)
-        {
+        if is_logged && std::mem::take(&mut self.hold).finish(turn, reign, link, !is_done) {
             self.so_far.is_proven &= !is_done;
         }
         match outcome {

@@ -3,6 +3,7 @@
 use postern_admin::{HeldUp, Problem, utc_date};
 
 use super::{View, naming};
+use crate::leader::admin::pending::is_pending;
 use crate::leader::wording::{argument, problem};
 use crate::state::{Mark, State};
 
@@ -24,11 +25,25 @@ pub(super) fn as_problem(view: View) -> Option<Problem> {
 fn advice(view: View) -> String {
     let (state, last_open) = (view.state, view.reign.opening().last_open(view.state));
     let (folded, whole): (Vec<_>, Vec<_>) = state.held_up().partition(|mark| mark.is_folded());
-    let (answered, open): (Vec<_>, Vec<_>) = whole.into_iter().partition(|mark| state.has_answered(mark));
+    // A list that is logged out of its turn may yet be undone.
+    let is_logged_early = |mark: &Mark| {
+        let number = mark.request().and_then(|id| state.number_answered(mark.key, id));
+        mark.cutoff().has_a_turn() && number.is_some_and(|it| is_pending(state, it))
+    };
+    let (answered, open): (Vec<_>, Vec<_>) =
+        whole.into_iter().partition(|mark| state.has_answered(mark) && !is_logged_early(mark));
     let (undated, dated): (Vec<_>, Vec<_>) = open.into_iter().partition(|mark| mark.asked_at().is_none());
     // No checkpoint is signed under the brake. So such a mark was lifted or lost, and old data has brought it back.
-    let (revived, fresh) = dated.into_iter().partition(|mark| mark.asked_at() < Some(last_open));
+    let (revived, fresh): (_, Vec<_>) = dated.into_iter().partition(|mark| mark.asked_at() < Some(last_open));
+    let (mut in_turn, fresh): (Vec<_>, _) = fresh.into_iter().partition(|mark| mark.cutoff().has_a_turn());
+    in_turn.sort_by_cached_key(|mark| mark.first_asked_at());
     let parts = [
+        listed_in_order(state, &in_turn).map(|all| {
+            format!(
+                "{NOT_DONE}: {all}; repeat that now, in this order; if a list's file has changed since, stop the job \
+                 that repeats it, sync the newest file, repeat the rest, and only then {GIVE_UP}"
+            )
+        }),
         listed(state, fresh).map(|all| format!("{NOT_DONE}: {all}; repeat that now, or {GIVE_UP}")),
         listed(state, folded).map(|all| {
             format!("the nodes have lost {all}; repeat every command that has exited with 3, and only then {GIVE_UP}")
@@ -54,17 +69,17 @@ fn advice(view: View) -> String {
 }
 
 fn listed(state: &State, marks: Vec<&Mark>) -> Option<String> {
-    let words = |mark: &Mark| {
-        let (HeldUp { operator, what, .. }, operators) = (mark.describe(&state.operators), &state.operators);
-        let mut words = format!("{what:?} by {}", argument(&operator));
-        words.extend(mark.asked_at().map(|at| format!(" at {}", utc_date(state.steps.utc(at)))));
-        let is_revoked = operators.by_key(mark.key).is_some_and(|it| operators.all[it].revoked.is_some());
-        words
-            + if is_revoked {
-                " (that key is revoked, so give this up if a thief may have asked)"
-            } else {
-                ""
-            }
-    };
-    (!marks.is_empty()).then(|| naming::some(marks.into_iter().map(words).collect()))
+    (!marks.is_empty()).then(|| naming::some(marks.into_iter().map(|mark| words(state, mark)).collect()))
+}
+
+fn listed_in_order(state: &State, marks: &[&Mark]) -> Option<String> {
+    (!marks.is_empty()).then(|| naming::first(marks.iter().map(|mark| words(state, mark)).collect()))
+}
+
+fn words(state: &State, mark: &Mark) -> String {
+    let (HeldUp { operator, what, .. }, operators) = (mark.describe(&state.operators), &state.operators);
+    let mut words = format!("{what:?} by {}", argument(&operator));
+    words.extend(mark.asked_at().map(|at| format!(" at {}", utc_date(state.steps.utc(at)))));
+    let is_revoked = operators.by_key(mark.key).is_some_and(|it| operators.all[it].revoked.is_some());
+    words + if is_revoked { " (that key is revoked, so give this up if a thief may have asked)" } else { "" }
 }

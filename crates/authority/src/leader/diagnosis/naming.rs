@@ -17,6 +17,10 @@ pub(super) fn names(view: View, ids: &[RelayId]) -> String {
 
 pub(super) fn some(mut items: Vec<String>) -> String {
     items.sort_by(|a, b| (a.len(), a).cmp(&(b.len(), b)));
+    first(items)
+}
+
+pub(super) fn first(mut items: Vec<String>) -> String {
     let more = items.drain(NAMED_MAX.min(items.len())..).count();
     items.join(", ") + &if more > 0 { format!(" and {more} more") } else { String::new() }
 }

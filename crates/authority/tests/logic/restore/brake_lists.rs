@@ -212,3 +212,70 @@ fn a_sync_that_is_only_answered_again_does_not_get_the_last_word() {
     ask_briefly(&mut rig, admin, &sync(3, 1), seconds(1));
     rig.await_ready();
 }
+
+/// Either takes `phone-0` out of its mission.
+fn leavings() -> [Request; 2] {
+    let (names, leave) = (crowd(1).collect(), Some("crowd".into()));
+    let by_name = Request::ChangeMembers(ChangeMembers { names, leave, ..Default::default() });
+    [roster(crowd(3).skip(1), "crowd"), by_name]
+}
+
+#[test]
+fn a_held_up_list_opens_nothing_by_undoing_a_later_leaving() {
+    for (leaving, is_held_up) in leavings().into_iter().flat_map(|it| [(it.clone(), false), (it, true)]) {
+        let (mut rig, older, leaving) = (network(), [roster(crowd(3), "crowd")], [leaving]);
+        rig.ask(older[0].clone()).unwrap();
+        let (backup, admin) = (old_backup(&mut rig), rig.operator);
+        restore(&mut rig, &backup, &[1, 2]);
+        for request in [&older].into_iter().chain(is_held_up.then_some(&leaving)) {
+            assert!(ask_briefly(&mut rig, admin, request, seconds(1)).stays_closed);
+        }
+        end_wait(&mut rig);
+        for request in [&leaving, &older, &older] {
+            assert_closed(&mut rig);
+            ask_briefly(&mut rig, admin, request, seconds(1));
+            rig.elect();
+        }
+        assert_closed(&mut rig);
+        ask_briefly(&mut rig, admin, &leaving, seconds(5));
+        rig.await_ready();
+    }
+}
+
+#[test]
+fn an_overtaken_list_is_not_to_be_repeated_and_earns_no_last_word() {
+    let (mut rig, [older, newer]) = older_and_newer(3);
+    let admin = rig.operator;
+    for _ in 0..2 {
+        let outcome = ask_briefly(&mut rig, admin, &older, seconds(1)).outcome;
+        assert_ne!(outcome.expect("a job repeats what is pending").unwrap_err().exit_code(), 3);
+        assert_closed(&mut rig);
+    }
+    ask_briefly(&mut rig, admin, &newer, seconds(1));
+    rig.await_ready();
+}
+
+#[test]
+fn status_names_lists_in_their_order_and_calls_none_done() {
+    let mut rig = network();
+    let (admin, edges) = (rig.operator, [("ana", "ben"), ("ben", "ana")]);
+    rig.ask(Request::AddGrants(grant_rows(&edges))).unwrap();
+    let lists = [(1, &edges[..]), (2, &edges[..1]), (3, &edges[1..])].map(|(id, edges)| {
+        let sync = Some(RequestId([id; 16]));
+        [Request::AddGrants(AddGrants { sync, ended_max: Some(9), regrant: true, ..grant_rows(edges) })]
+    });
+    let backup = old_backup(&mut rig);
+    restore(&mut rig, &backup, &[1, 2]);
+    for list in [0, 1, 2, 1, 0] {
+        assert!(ask_briefly(&mut rig, admin, &lists[list], seconds(1)).stays_closed);
+        rig.elect();
+        rig.run(seconds(5));
+    }
+    end_wait(&mut rig);
+    assert_closed(&mut rig);
+    ask_briefly(&mut rig, admin, &lists[1], seconds(1));
+    let advice = rig.status().problems.remove(0).message;
+    assert!(!advice.contains("done before"), "{advice}");
+    let places = lists.map(|[list]| advice.find(&list.cutoff().unwrap().words).unwrap());
+    assert!(places.is_sorted(), "{advice}");
+}

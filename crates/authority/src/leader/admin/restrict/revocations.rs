@@ -7,19 +7,22 @@ use std::time::Duration;
 use postern_admin::limits::WAIT_MAX;
 use postern_admin::*;
 use postern_wire::pb::MeasureKind;
-use postern_wire::{DeviceId, GrantId, RequestId, pb};
+use postern_wire::{DeviceId, GrantId, RequestId, Time, pb};
 
 use super::names::{NAMES_IN_A_ROW, is_found, names};
 use crate::leader::admin::audit::finder::{self, Finder};
 use crate::leader::admin::audit::search::Search;
 use crate::leader::admin::session::call::{Call, Outcome, done, when};
 use crate::leader::admin::session::check;
+use crate::leader::farewells;
 use crate::leader::tending::{REVIEW_REASON, REVIEWER};
 use crate::state::{ROSTER, RULE, Revocation, State, UNKNOWN_OPERATOR, subjects};
 
 const NAMES_OF_ONE: usize = 100;
 /// A longer measure is counted as it is, since a status is asked for again and again while it commits.
 const LOOK_UPS_MAX: usize = 16_384;
+/// Each look goes through all of a revocation's phones.
+const CARDS_LOOK_INTERVAL: Duration = Duration::from_millis(25);
 
 pub(crate) fn find(state: &State, number: u64) -> Result<&Revocation, Error> {
     let missing = || Error::new(ErrorKind::NotFound, format!("there is no revocation {number}"));
@@ -138,7 +141,7 @@ fn describe_found(
         issued_by: author.to_owned(),
         issued_at: revocation.issue.at,
         reason: revocation.reason.clone(),
-        committed_at: revocation.committed_at,
+        committed_at: commit_to_tell(call, number),
         confirmed: Vec::new(),
         waiting_for: Vec::new(),
         takeover_wait_ms: 0,
@@ -146,7 +149,7 @@ fn describe_found(
         awaits_restore: state.restore.is_closed && revocation.committed_at.is_none(),
         awaits_repeat: state.held_up().next().is_some() && revocation.committed_at.is_none(),
     };
-    if revocation.committed_at.is_none() {
+    if status.committed_at.is_none() {
         status.state = CommitState::Pending;
     }
     if status.state == CommitState::Pending && !status.awaits_restore && !status.awaits_repeat {
@@ -172,6 +175,11 @@ fn describe_found(
     Ok(status)
 }
 
+fn commit_to_tell(call: &Call, number: u64) -> Option<Time> {
+    let now = (call.turn.now, call.time().late);
+    farewells::commit_to_tell(call.state(), &call.reign.relays().feeds, number, now)
+}
+
 /// For a request that has been through the log.
 pub(crate) fn describe_request(call: &Call, request: RequestId) -> Result<RevocationStatus, Error> {
     describe(call, call.state().revocations.number_of(request).unwrap_or(0))
@@ -195,10 +203,20 @@ pub(crate) fn await_commit(call: &mut Call, number: u64, wait_ms: u64) -> Outcom
     // *Committed* comes from the log, and *pending* promises nothing.
     call.so_far.is_proven = true;
     let deadline = call.turn.now + Duration::from_millis(wait_ms).min(WAIT_MAX);
+    let mut look_at = call.turn.now;
     when(
-        move |call| call.state().revocations.committed() >= number || call.has_reached(deadline),
         move |call| {
-            if call.state().revocations.committed() >= number {
+            if call.state().revocations.committed() >= number && call.has_reached(look_at) {
+                if commit_to_tell(call, number).is_some() {
+                    return true;
+                }
+                look_at = call.turn.now + CARDS_LOOK_INTERVAL;
+                call.turn.wake_at(look_at);
+            }
+            call.has_reached(deadline)
+        },
+        move |call| {
+            if commit_to_tell(call, number).is_some() {
                 call.reign.unreported_replacements.remove(&number);
                 call.reign.plans.note_commit_heard((call.turn, &mut call.reign.log), call.operator, number);
             }

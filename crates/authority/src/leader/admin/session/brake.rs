@@ -5,7 +5,7 @@ use postern_admin::{
     Cause, Cutoff, Error, ErrorKind, NOTHING_IS_CLOSED, Reply, Request, Response, Role, UNLESS_WIPED,
     utc_date,
 };
-use postern_wire::{LinkId, PublicKey, RequestId};
+use postern_wire::{LinkId, PublicKey, RequestId, Time};
 
 use super::closed;
 use crate::leader::admin::held_up::{is_accused, may_give_up};
@@ -21,9 +21,11 @@ const NOT_SET: &str =
     "NOTHING of this is done, and too many requests are held up for it to keep deliveries closed";
 const STILL_ON: &str = "deliveries stay closed for this request, so cut off what must not collect, and then run \
     `postern authority resume-deliveries`";
-const NOT_LAST: &str = "this list is logged, but deliveries stay closed for it, since a list that was held up \
-    before it can undo it; repeat the lists in `postern status`, this one last, or run `postern authority \
+const NOT_LAST: &str = "this is logged, but deliveries stay closed for it, since a list that was held up \
+    before it can undo it; repeat what `postern status` lists, in that order, or run `postern authority \
     resume-deliveries` to go on with what is logged";
+const OVERTAKEN: &str = "this list is logged, and takes effect before the first delivery; do NOT repeat it, since it \
+    could undo another request that is held up, which `postern status` names";
 const MAY_BE_UNDONE: &str = "this list was logged before, but deliveries stay closed for it, since a later change \
     may have undone it; repeat it as a new request";
 const WAITS: &str = "the authority still waits for relays, which `postern status` names";
@@ -45,6 +47,8 @@ pub(crate) struct Hold {
     is_sync: bool,
     /// It was logged before, and is only answered again.
     is_replay: bool,
+    /// The last one when it came.
+    revocation_before: u64,
     /// Rows get no answer.
     is_rows: bool,
     is_told: bool,
@@ -74,6 +78,7 @@ impl Hold {
             alias,
             is_sync: request.is_sync(),
             is_replay: request.id().is_some_and(|id| state.number_answered(key, id).is_some()),
+            revocation_before: state.revocations.latest(),
             is_rows: request.is_rows(),
             own: request.cutoff().map(|own| Cutoff { request: alias.or(own.request), ..own }),
             intent: intent.map(Cutoff::within_limits),
@@ -97,7 +102,7 @@ impl Hold {
     fn mark(&self, turn: &Turn, reign: &Reign) -> Option<Mark> {
         let cutoff = self.own.as_ref().or(self.intent.as_ref())?;
         (self.number(turn.state).is_none() && closed::is_recovering(turn, reign))
-            .then(|| new_mark(turn, cutoff.clone(), self.key))
+            .then(|| new_mark(turn, reign, cutoff.clone(), self.key))
             .filter(|mark| !turn.state.has_answered(mark))
     }
 
@@ -139,12 +144,35 @@ impl Hold {
         }
     }
 
-    /// For a sync that is logged. Lists take effect in the order in which they were first held up, as they would have
-    /// without the outage. So its mark stays, and its caller must come again, unless it has the last word.
-    pub(crate) fn unsettled_sync(&self, state: &State, reign: &Reign) -> Option<Error> {
-        let brake = self.is_sync.then(|| reign.brake(state))?;
-        let is_repeated = |mark: &Mark| self.own.iter().chain(&self.intent).any(|it| it.id == mark.id);
-        let (own, others): (Vec<_>, Vec<_>) = brake.marks().partition(|mark| is_repeated(mark));
+    fn asks_same(&self, mark: &Mark) -> bool {
+        self.own.iter().chain(&self.intent).any(|it| it.id == mark.id)
+    }
+
+    /// For a request that is logged. If a held-up list can bring back what it has taken away, it is held up behind that.
+    pub(crate) fn take_turn(&self, turn: &Turn, reign: &mut Reign) {
+        let has_taken_away = turn.state.revocations.latest() > self.revocation_before;
+        let Some(own) = self.own.as_ref().filter(|own| has_taken_away && own.has_a_turn()) else { return };
+        let brake = reign.brake(turn.state);
+        let has_mark = brake.marks().any(|mark| mark.key == self.key && self.asks_same(mark));
+        if !has_mark && brake.marks().any(|it| it.cutoff().can_undo(own)) {
+            reign.set_brake(turn, &new_mark(turn, reign, own.clone(), self.key));
+        }
+    }
+
+    /// For a sync that is logged, and has had its turn. It cannot commit while a later request is held up, and a caller
+    /// that heard *pending* would repeat it after that one.
+    pub(crate) fn overtaken(&self, state: &State, reign: &Reign) -> Option<Error> {
+        let own = self.own.as_ref().filter(|_| self.is_sync && self.unsettled(state, reign).is_none())?;
+        let is_overtaken =
+            reign.brake(state).marks().any(|mark| !self.asks_same(mark) && own.can_undo(&mark.cutoff()));
+        is_overtaken.then(|| Error::new(ErrorKind::Refused, OVERTAKEN))
+    }
+
+    /// For a sync or a leaving that is logged. These take effect in the order in which they were first asked, as they
+    /// would have without the outage. So its mark stays, and its caller must come again, unless it has the last word.
+    pub(crate) fn unsettled(&self, state: &State, reign: &Reign) -> Option<Error> {
+        let brake = self.own.as_ref().filter(|own| own.has_a_turn()).map(|_| reign.brake(state))?;
+        let (own, others): (Vec<_>, Vec<_>) = brake.marks().partition(|mark| self.asks_same(mark));
         let own = own.into_iter().find(|mark| mark.key == self.key)?;
         let is_followed = |number| number > last_committed(state) && number < state.revocations.latest();
         let message = if others.iter().any(|other| other.is_rival_before(own)) {
@@ -170,7 +198,7 @@ impl Hold {
             // Another mark may outlast the caller's patience. It must know that no delivery comes before this request.
             turn.net.send(link, &Reply::Part(Response::HeldUp(Vec::new())).encode());
         }
-        if self.unsettled_sync(state, reign).is_some() {
+        if self.unsettled(state, reign).is_some() {
             return false;
         }
         // Nothing commits under the brake. So that is a late repeat, and other requests' marks are for the name's next phone.
@@ -209,7 +237,7 @@ pub(crate) fn hold_up_in_doubt(
         Request::Intend(intent) => intent.within_limits(),
         request => request.cutoff()?,
     };
-    let mark = new_mark(turn, cutoff, key);
+    let mark = new_mark(turn, reign, cutoff, key);
     Some((reign.set_brake_in_doubt(turn, &mark)?, promise(turn.state, &mark)))
 }
 
@@ -217,8 +245,12 @@ fn last_committed(state: &State) -> u64 {
     state.revocations.committed().max(state.last_commit().unwrap_or_default().0)
 }
 
-fn new_mark(turn: &Turn, cutoff: Cutoff, key: PublicKey) -> Mark {
-    Mark::new(cutoff, key, rough_time(turn), &turn.state.operators)
+/// It is dated after every list that can undo it, though an earlier leader's clock may have been ahead.
+fn new_mark(turn: &Turn, reign: &Reign, cutoff: Cutoff, key: PublicKey) -> Mark {
+    let brake = reign.brake(turn.state);
+    let rivals = brake.marks().filter(|mark| cutoff.has_a_turn() && mark.cutoff().can_undo(&cutoff));
+    let asked_at = rivals.map(|mark| Time(mark.first_asked_at().0 + 1)).fold(rough_time(turn), Time::max);
+    Mark::new(cutoff, key, asked_at, &turn.state.operators)
 }
 
 fn with_fate(error: Error, state: &State, mark: &Mark, ticket: Option<Ticket>) -> Error {
