@@ -19,4 +19,4 @@ Three tests in `permissions::overtaken` failed before that. Three more guard the
 
 **Cost.** It plans twice, answers only after the job, and pauses the job for its first round. A mover's edges can be held in between. If the job itself takes a device out of that mission, the move is refused as it would be afterwards. Its other devices have then left and not joined, which the error says.
 
-**Review.** A reviewer read the first fix, and tried nothing new.
+**Review.** A reviewer read the first fix, and tried nothing new. A second reviewer overlapped random jobs with syncs, moves and elections in the logic rig, and found [permit-670](permit-670-a-sync-saves-a-thiefs-place.md) and permit-676 to -678. No long job was tried on the real programs.

@@ -20,4 +20,4 @@ Rows keep the hour. Nothing tells their late repeat from the next night's sync o
 
 **Cost.** The leader hashes each frame of rows. Each change writes a card twice, and has one more entry for which nobody waits; that was not timed. Under a new leader the lists have only their first 32 lines.
 
-**Review.** A reviewer read the first fix, and tried nothing new.
+**Review.** A reviewer read the first fix, and tried nothing new. A second one timed 300 `device add` on each of two networks, in four alternating rounds, with debug builds on a busy host. The rounds' medians were 119 to 126 ms before the fix, and 106 to 136 ms with it. Backups then had 71,473 and 72,144 bytes. Plans have 256 cards at most.

@@ -15,3 +15,5 @@
 **Tests.** `test_release_frees_a_thiefs_mail_after_an_overcorrection.py`, and two in `permissions::steps_in_time`, which failed before the fix.
 
 **Cost.** In a network that was founded ahead, good mail of a phone that was lost before the correction needs `--clocks-were-right`.
+
+**Review.** A reviewer read the fix, and showed what it leaves as permit-674.

@@ -16,4 +16,4 @@
 
 **Cost and limits.** Entries whose edges are only worked out in the log show none. An entry keeps eight. `revocation list` still shows today's.
 
-**Review.** A reviewer read the fix, and tried nothing new.
+**Review.** A reviewer read the fix, and tried nothing new. A second one read only its test of old entries.

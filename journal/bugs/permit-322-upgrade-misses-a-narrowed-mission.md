@@ -13,3 +13,5 @@
 **Cost.** Those phones can no longer give that mission orders from outside, as after a narrowing under 0.6.0. That includes one that was never in the mission's zone.
 
 **Test.** `test_upgrade_misses_a_mission_that_is_no_longer_filled.py`.
+
+**Review.** A reviewer upgraded live networks with a mission that was narrowed to a zone, narrowed twice, or whose lead was replaced under 0.5.0. The dropout collected nothing, and a lead who stayed got the order.

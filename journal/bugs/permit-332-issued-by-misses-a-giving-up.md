@@ -16,4 +16,4 @@
 
 **Test.** `issued_by_suspends_what_the_key_has_spared_by_giving_up_a_request`.
 
-**Review.** A reviewer read the fix, and tried nothing new.
+**Review.** A reviewer read the fix, and tried nothing new. A second one added a scene for the admin API's `not_undone`, and removed the console's line for it, since the console cannot ask for `--issued-by`. What is left is permit-671 and permit-673.

@@ -9,3 +9,5 @@
 **Fix.** For a leaver, the model suspends only the appointment. It now demands the closed outcome, where it had demanded the open one.
 
 **Test.** `a_returned_leads_mail_fares_as_the_model_says`.
+
+**Review.** A reviewer read the model, and agrees. It still suspends the appointment's step, which suspends the lead at her return, and it accepts one outcome as before.

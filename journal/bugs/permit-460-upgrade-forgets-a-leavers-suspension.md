@@ -11,3 +11,5 @@
 **Test.** `test_upgrade_forgets_the_suspension_of_a_leaver.py`.
 
 **Limits.** A phone that came back under 0.5.0 already is active, until the suspension is run again. A leaver whose key was resumed under 0.5.0 while she was away returns suspended, and so does one whose suspension was for another key's roster. The old measure does not name the key.
+
+**Review.** A reviewer upgraded live networks with suspended leads, with a replaced phone, and with a restore before the return. All held, and a resumption reopened each.

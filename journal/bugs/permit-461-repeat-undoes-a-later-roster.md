@@ -11,3 +11,5 @@
 **Test.** `a_repeat_of_a_previewed_roster_brings_back_no_leaver_of_its_operators_next_one`, in `crates/authority/tests/logic/missions.rs`.
 
 **Cost.** One more log entry for a previewed change that is overtaken before its operator has heard the commit.
+
+**Review.** A reviewer only read the fix.

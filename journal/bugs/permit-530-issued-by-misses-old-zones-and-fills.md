@@ -13,3 +13,5 @@
 **Tests.** Three in `permissions::old_data`, which failed without the fix.
 
 **Cost.** `--issued-by` reads the audit trail a few more times, which was not timed. An old import that only repaired a device's mission after a restore counts as having given its zone.
+
+**Review.** A reviewer upgraded live networks from 0.5.0, and both revoked and suspended. The key had given a zone by an import or a sync, also to a phone that was then replaced or off the roster, or a fill behind two later rules. All 14 held. What a restore leaves is permit-672.

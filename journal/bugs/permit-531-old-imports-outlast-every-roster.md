@@ -15,3 +15,5 @@ An import of one row left exactly what `device add` leaves. Each sync that does 
 **Tests.** Three in `permissions::old_data` failed without the fix, and a fourth guards the confirmation.
 
 **Cost.** An imported member who was made a lead by name before her phone joined needs `mission join` once more, if the roster does not list her there.
+
+**Review.** A reviewer upgraded a live network from 0.5.0. A sync ended an imported member and an imported lead whose phone was replaced, kept two leads by name, and named the single row, which is permit-675.

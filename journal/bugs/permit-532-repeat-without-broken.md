@@ -11,3 +11,5 @@
 **Not chosen.** To take the release back in the repeat. Commands of 0.5.0 send every repeat without `--broken`.
 
 **Test.** `test_a_repeat_without_broken_does_not_pass_for_a_quarantine`, which failed on the programs before.
+
+**Review.** A reviewer added `test_nor_does_it_through_the_admin_api`, which fails on the programs before.

@@ -13,3 +13,5 @@
 **Test.** `a_change_that_a_full_disk_refuses_spends_none_of_its_reserve`, which failed without the fix.
 
 **Cost.** On a full disk, a repeat under a new leader counts only what is left, and may need a new preview.
+
+**Review.** A reviewer only read the fix.

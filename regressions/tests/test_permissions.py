@@ -10,6 +10,7 @@ from harness.command import CURRENT, Answer, need, sleep_until, utc, wait_for
 from harness.links import route_to_authority
 from harness.machines import Machines
 from harness.network import side_by_side
+from harness.servers import Server
 
 bug, open_bug, heavy = pytest.mark.bug, pytest.mark.open_bug, pytest.mark.heavy
 
@@ -442,6 +443,17 @@ def test_a_repeat_without_broken_does_not_pass_for_a_quarantine(net, control):
     need(first.code == 3, first)
     repeat = net.op(*replace, *(["--broken"] if control else []), must=False)
     assert repeat.code == (0 if control else 1), repeat
+
+
+@bug("permit-532")
+def test_nor_does_it_through_the_admin_api(net, control):
+    net.pair("ana", "hq", zone="south")
+    api = Server(net)
+    net.nodes.kill("north-0")
+    first = api.call("/v1/devices/ana/replace?wait_ms=5000", {"broken": True})
+    need(first[1].get("code") == "pending", first)
+    status, repeat = api.call("/v1/devices/ana/replace", {"broken": control})
+    assert (status, "DELIVERED" in repeat.get("message", "")) == ((200, False) if control else (409, True))
 
 
 @bug("permit-13")

@@ -7,6 +7,7 @@ import pytest
 from harness.command import need, released, utc, wait_for
 from harness.library import load, seconds
 from harness.machines import Machines
+from harness.servers import Server
 
 bug = pytest.mark.bug
 
@@ -211,3 +212,16 @@ def test_a_step_forward_that_is_undone_stops_no_release(deploy, control):
     net.op("revoke", "--device", "ana", "--yes")
     net.op("quarantine", "release", "--device", "ana", "--before", "now", "--yes", plain=True, must=False)
     assert net.recv("hq").texts == ["report"]
+
+
+@bug("permit-332")
+def test_the_admin_api_names_the_step_in_time_that_issued_by_cannot_undo(deploy, control):
+    """Control: another key confirms the time."""
+    net, machines = founded(deploy, 3600)
+    kim = net.add_operator("kim", "admin")
+    net.invite("eve", key=kim)
+    machines.shift_clocks(0)
+    need(wait_for(net.problems, 30), "the clocks' step is not noticed")
+    net.op("authority", "confirm-time", key=None if control else kim)
+    lines = Server(net).must("/v1/revoke", {"issued_by": "kim", "dry_run": True})["not_undone"]
+    assert ["confirm-time" in it for it in lines] == ([] if control else [True])

@@ -44,7 +44,6 @@ function describe(hit, fate) {
       el("p.missions", hit.other_missions.map(otherMission)),
     ],
     hit.withdrawn > 0 && el("p", `Withdrawn, with their mail kept: ${count(hit.withdrawn, "edge")}.`),
-    hit.not_undone.map((line) => el("p.error", "Not undone: ", el("bdi", line), ".")),
     hit.moved_back_ms > 0 &&
       el("p.error", `Your time counts as ${span(hit.moved_back_ms)} earlier, since the network's clocks may have been off by that much then. If you know that they were right, tick that box.`),
     hit.skipped_count > 0 && [el("p.error", `Skipped ${count(hit.skipped_count, "name")}:`), faults(hit.skipped)],

@@ -72,6 +72,25 @@ fn issued_by_names_an_import_whose_zones_a_restore_has_made_untraceable() {
 }
 
 #[test]
+#[should_panic(expected = "permit-672")]
+fn issued_by_finds_an_old_imports_zone_after_a_restore() {
+    let mut rig = upgraded();
+    rig.take_over(None);
+    rig.run(seconds(15));
+    rig.await_ready();
+    rig.select_key(Action::Revoke).unwrap();
+    assert_eq!(place(&mut rig, "ana", "alerts"), None, "permit-672");
+}
+
+#[test]
+#[should_panic(expected = "permit-675")]
+fn a_sync_ends_what_an_import_of_one_row_has_given() {
+    let mut rig = upgraded();
+    sync(&mut rig, &[]);
+    assert_eq!(place(&mut rig, "solo", "alerts"), None, "permit-675");
+}
+
+#[test]
 fn a_sync_ends_an_imports_lead_and_keeps_one_by_name() {
     let mut rig = upgraded();
     sync(&mut rig, &[]);

@@ -93,8 +93,7 @@ fn a_resumption_lifts_no_suspension_that_overtook_it_before_its_first_part() {
     else {
         unreachable!()
     };
-    let key =
-        ask!(rig, Request::ListOperators => Operators).into_iter().find(|it| it.name == "kim").unwrap().key;
+    let key = lost_key(&mut rig);
     rig.obey(first);
     second.selection.since = Some(rig.true_time());
     rig.obey_thief(key, Request::AddDevices(device_rows("cave", &["zed"])));
@@ -216,6 +215,118 @@ fn a_move_is_refused_if_the_job_has_moved_its_device_elsewhere() {
     finish(&mut rig, long);
     assert!(matches!(rig.answer(short, seconds(60)), Some(Step::Finished(Err(_)))));
     assert_eq!(missions_of(&mut rig, "d229"), ["dam"]);
+}
+
+#[test]
+fn a_move_whose_other_device_the_job_takes_elsewhere_says_that_it_is_half_done_and_its_repeat_finishes_it() {
+    let mut rig = huge_mission();
+    rig.obey(regroup("ana", None, Some(("huge", false))));
+    let Request::ChangeMembers(one) = regroup("ana", Some("huge"), Some(("cave", false))) else { panic!() };
+    let both = ChangeMembers { names: vec!["ana".into(), "d229".into()], ..one.clone() };
+    let long = begin(&mut rig, everyone(Some("huge"), Some(("dam", false))));
+    let short = rig.send(rig.operator, Request::ChangeMembers(both));
+    finish(&mut rig, long);
+    let Some(Step::Finished(Err(error))) = rig.answer(short, seconds(60)) else { panic!() };
+    assert!(error.message.contains("nobody has joined"), "{error}");
+    assert_eq!(["ana", "d229"].map(|it| missions_of(&mut rig, it)), [["ridge"], ["dam"]]);
+    rig.elect();
+    rig.obey(Request::ChangeMembers(one));
+    assert_eq!(missions_of(&mut rig, "ana"), ["cave", "ridge"]);
+}
+
+#[test]
+fn a_refused_move_that_is_half_done_says_so_also_to_a_new_leader_and_has_given_nothing() {
+    let mut rig = huge_mission();
+    rig.set(SetMissions { members: Some(Fill::Zone("north".into())), ..rule("alerts", Talk::Announce) });
+    rig.obey(Request::AddDevices(device_rows("alerts", &["cy", "dee"])));
+    for name in ["ana", "cy"] {
+        rig.obey(regroup(name, None, Some(("huge", false))));
+    }
+    let Request::ChangeMembers(one) = regroup("cy", Some("huge"), Some(("alerts", false))) else { panic!() };
+    let names = ["ana", "cy", "d228", "d229"].map(Into::into).into();
+    let request = Request::ChangeMembers(ChangeMembers { names, ..one });
+    let long = begin(&mut rig, everyone(Some("huge"), Some(("dam", false))));
+    let short = rig.send(rig.operator, request.clone());
+    finish(&mut rig, long);
+    let Some(Step::Finished(Err(first))) = rig.answer(short, seconds(60)) else { panic!() };
+    rig.elect();
+    for Error { message, .. } in [first, rig.ask(request).unwrap_err()] {
+        assert!(
+            message.contains("nobody has joined") && !message.contains("nothing was"),
+            "permit-677: {message}"
+        );
+    }
+    rig.obey(roster(&[("cy", "ridge", false)]));
+    assert_eq!(missions_of(&mut rig, "cy"), ["ridge"], "permit-677");
+}
+
+#[test]
+#[should_panic(expected = "permit-678")]
+fn a_refused_move_does_not_give_back_the_fleets_orders_that_issued_by_suspends() {
+    let mut rig = opened_by_key("members");
+    let key = lost_key(&mut rig);
+    rig.set(SetMissions { members: Some(Fill::All), ..rule("alerts", Talk::Announce) });
+    rig.obey(regroup("hq", None, Some(("alerts", true))));
+    rig.obey_thief(key, regroup("d229", Some("dam"), Some(("cave", false))));
+    rig.obey(regroup("d229", Some("huge"), None));
+    rig.obey(regroup("d228", Some("cave"), None));
+    let Request::ChangeMembers(one) = regroup("", Some("cave"), Some(("ridge", false))) else { panic!() };
+    let both = ChangeMembers { names: vec!["d228".into(), "d229".into()], ..one };
+    let (order, job) = (rig.admitted_order("hq", "d229", "alerts"), by_key(&mut rig, Action::Suspend));
+    let long = begin(&mut rig, job);
+    let short = rig.send(rig.operator, Request::ChangeMembers(both));
+    finish(&mut rig, long);
+    assert!(matches!(rig.answer(short, seconds(60)), Some(Step::Finished(Err(_)))));
+    assert!(!rig.hands_over(order), "permit-678");
+}
+
+fn lost_key(rig: &mut Rig) -> postern_wire::PublicKey {
+    ask!(rig, Request::ListOperators => Operators).into_iter().find(|it| it.name == "kim").unwrap().key
+}
+
+/// The first so many are in `mission`. It says nothing of leads.
+fn listing(count: usize, mission: &str) -> Request {
+    let names = Vec::from_iter((0..count).map(|it| format!("d{it}")));
+    let rows = names.iter().map(|it| (&**it, mission, false));
+    let mut request =
+        roster(&Vec::from_iter(rows.chain(["hq", "ana", "ben"].map(|it| (it, "ridge", false)))));
+    let Request::SyncRoster(sync) = &mut request else { unreachable!() };
+    sync.rows.iter_mut().for_each(|it| it.leads = None);
+    request
+}
+
+#[test]
+fn a_night_off_the_roster_that_overtakes_a_demotion_does_not_save_the_lead() {
+    let mut rig = huge_mission();
+    rig.set(rule("huge", Talk::Leads));
+    rig.obey(everyone(None, Some(("huge", true))));
+    let long = begin(&mut rig, everyone(None, Some(("huge", false))));
+    let short = rig.send(rig.operator, listing(MEMBERS - 1, "huge"));
+    finish(&mut rig, long);
+    assert!(matches!(rig.answer(short, seconds(60)), Some(Step::Finished(Ok(_)))));
+    rig.obey(listing(MEMBERS, "huge"));
+    let huge = mission(&mut rig, "huge");
+    assert_eq!((huge.devices, huge.leads), (MEMBERS, 0), "permit-676");
+}
+
+#[test]
+fn a_night_off_the_roster_that_overtakes_issued_by_saves_no_place_that_the_key_gave() {
+    for action in [Action::Revoke, Action::Suspend] {
+        let mut rig = opened_by_key("members");
+        let key = lost_key(&mut rig);
+        rig.set(SetMissions { members: Some(Fill::Zone("north".into())), ..rule("alerts", Talk::Announce) });
+        rig.obey(regroup("hq", None, Some(("alerts", true))));
+        rig.obey_thief(key, regroup("d229", None, Some(("alerts", false))));
+        let (order, job) = (rig.admitted_order("hq", "d229", "alerts"), by_key(&mut rig, action));
+        let long = begin(&mut rig, job);
+        let short = rig.send(rig.operator, listing(MEMBERS - 1, "dam"));
+        finish(&mut rig, long);
+        assert!(matches!(rig.answer(short, seconds(60)), Some(Step::Finished(Ok(_)))));
+        rig.obey(listing(MEMBERS, "dam"));
+        let places = rig.show("d229").device.missions;
+        assert!(places.iter().all(|it| it.mission == "dam" || it.suspended), "permit-670: {places:?}");
+        assert!(!rig.hands_over(order));
+    }
 }
 
 #[test]

@@ -489,6 +489,18 @@ fn issued_by_names_the_keys_step_in_time_until_another_key_has_confirmed_the_tim
     assert_eq!(rig.select_key(Action::Revoke).unwrap_err().kind, ErrorKind::Refused);
 }
 
+#[test]
+#[should_panic(expected = "permit-673")]
+fn issued_by_takes_back_the_keys_step_in_time() {
+    let mut rig = ridge();
+    let (key, first) = (rig.lose_key(), rig.operator);
+    rig.operator = key;
+    rig.step_time(-HOUR_MS);
+    rig.operator = first;
+    rig.select_key(Action::Revoke).unwrap();
+    assert_eq!(rig.relays[0].checkpoint().utc_offset_ms, 0, "permit-673");
+}
+
 /// No clock of this network has ever been right.
 fn founded_ahead() -> Rig {
     let mut rig = Rig::with_clocks_off_by(HOUR_MS);
@@ -519,6 +531,23 @@ fn a_correction_that_goes_too_far_frees_nothing_from_after_a_loss() {
         rig.release_before("ana", lost.before(seconds(20)), true);
         assert_eq!([report, forgery].map(|it| rig.hands_over(it)), [true, false]);
     }
+}
+
+#[test]
+#[should_panic(expected = "permit-674")]
+fn nor_does_it_if_the_loss_reads_as_after_it_and_the_phone_is_revoked_only_then() {
+    let mut rig = founded_ahead();
+    rig.grant(&[("ana", "hq")]);
+    rig.run(seconds(30));
+    let lost = rig.true_time();
+    rig.run(seconds(3));
+    let forgery = rig.mail_by_network_time("ana", "hq");
+    rig.step_time(-20_000);
+    rig.run(seconds(20));
+    rig.revoke(device("ana"));
+    rig.run(seconds(20));
+    rig.release_before("ana", lost, false);
+    assert!(!rig.hands_over(forgery), "permit-674");
 }
 
 #[test]

@@ -107,25 +107,38 @@ fn issued_by_suspends_what_the_key_has_spared_by_giving_up_a_request() {
     }
 }
 
+/// The lost key gives up the revocation of so many phones, and is undone.
+fn undo_giving_up_of(count: usize) -> (Rig, Vec<String>) {
+    let (mut rig, names) = (network(), Vec::from_iter((0..count).map(|at| format!("phone-{at}"))));
+    rig.add_devices("m", &names);
+    let (kim, admin) = (add_operator(&mut rig, "kim", Role::Admin, DAY_MS), rig.operator);
+    blackout(&mut rig);
+    hold_up(&mut rig, admin, &Vec::from_iter(names.iter().map(|it| device(it))));
+    end_wait(&mut rig);
+    assert_closed(&mut rig);
+    give_up_all(&mut rig, kim).unwrap();
+    rig.await_ready();
+    let mut undoing = rig.restriction(Action::Revoke, Vec::new());
+    undoing.selection.issued_by = Some("kim".into());
+    let Ok(Response::Restricted(hit)) = rig.ask(Request::Restrict(undoing)) else { panic!() };
+    rig.run(seconds(2));
+    (rig, hit.not_undone)
+}
+
 #[test]
 fn issued_by_suspends_hundreds_that_a_given_up_request_named_and_says_if_there_were_more() {
-    for (count, last_closed) in [(500, 499), (1_000, 500)] {
-        let (mut rig, names) = (network(), Vec::from_iter((0..count).map(|at| format!("phone-{at}"))));
-        rig.add_devices("m", &names);
-        let (kim, admin) = (add_operator(&mut rig, "kim", Role::Admin, DAY_MS), rig.operator);
-        blackout(&mut rig);
-        hold_up(&mut rig, admin, &Vec::from_iter(names.iter().map(|it| device(it))));
-        end_wait(&mut rig);
-        assert_closed(&mut rig);
-        give_up_all(&mut rig, kim).unwrap();
-        rig.await_ready();
-        let mut undoing = rig.restriction(Action::Revoke, Vec::new());
-        undoing.selection.issued_by = Some("kim".into());
-        let Ok(Response::Restricted(hit)) = rig.ask(Request::Restrict(undoing)) else { panic!() };
-        rig.run(seconds(2));
-        assert_eq!(rig.show(&names[last_closed]).device.state, DeviceState::Suspended, "permit-332");
-        assert_eq!(hit.not_undone.iter().any(|it| it.contains("NOT closed")), count > 500);
+    for (count, last_closed) in [(500, "phone-499"), (1_000, "phone-500")] {
+        let (mut rig, not_undone) = undo_giving_up_of(count);
+        assert_eq!(rig.show(last_closed).device.state, DeviceState::Suspended, "permit-332");
+        assert_eq!(not_undone.iter().any(|it| it.contains("NOT closed")), count > 500);
     }
+}
+
+#[test]
+#[should_panic(expected = "permit-671")]
+fn issued_by_suspends_all_of_a_thousand_that_a_given_up_request_named() {
+    let (mut rig, _) = undo_giving_up_of(1_000);
+    assert_eq!(rig.show("phone-999").device.state, DeviceState::Suspended, "permit-671");
 }
 
 #[test]

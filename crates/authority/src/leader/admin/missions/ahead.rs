@@ -71,12 +71,16 @@ impl Ahead {
         mut self,
         call: &mut Call,
         (change, action): (ChangeMembers, &'static str),
-        regroupings: Vec<Regrouping>,
+        mut regroupings: Vec<Regrouping>,
         (mut summary, forecast): (MembersChanged, Forecast),
     ) -> Outcome {
         // By the names, so that each has one round at most, and no request can hold the job up for good.
         let losers =
             Vec::from_iter(lines(call.state(), &change).filter(|it| would_lose(call.state(), &change, *it)));
+        // To make a roster's place one by name is to give.
+        for Regrouping { parts, carried, .. } in &mut regroupings {
+            carried.retain(|mission, _| parts.iter().any(|it| it.0 == *mission));
+        }
         summary.recast = regroupings.iter().map(|it| it.count(MemberChangeKind::StopsLeading)).sum();
         Parts::of_losses(call, regroupings, action, &change.reason).log(call, move |call, revocation| {
             call.leave_lane();
@@ -104,13 +108,21 @@ impl Ahead {
         }
     }
 
-    pub(super) fn qualify(&self, error: Error) -> Error {
-        let fate = "what this takes away is done, but nobody has joined; repeat it without what is refused";
-        if self.has_begun() {
-            Error { message: format!("{}; {fate}", error.message), ..error }
-        } else {
-            error
+    /// For a refusal that comes after this request, or an earlier try, has taken some of the `devices` out of a mission.
+    pub(super) fn qualify(
+        &self,
+        state: &State,
+        (devices, from): (&BTreeSet<DeviceIndex>, Option<&str>),
+        error: Error,
+    ) -> Error {
+        let is_stranded =
+            |device: &DeviceIndex| from.is_some_and(|it| self.has_half_moved(state, *device, it));
+        if !self.has_begun() && !devices.iter().any(is_stranded) {
+            return error;
         }
+        let fault = error.message.replace(check::NOTHING_CHANGED, "");
+        let fate = "some or all of what this takes away is done, but nobody has joined; repeat it without what is refused";
+        Error { message: format!("{fault}; {fate}"), ..error }
     }
 
     /// Adds what was taken away to a later round's counts.

@@ -336,8 +336,9 @@ pub(super) fn change_members(call: &mut Call, change: ChangeMembers, ahead: Ahea
         };
         take().unwrap_or_else(|error| faults.add(0, error));
     }
-    faults.into_result().map_err(|error| ahead.qualify(error))?;
-    rules::check_sizes(state, sizes(&regroupings)).map_err(|error| ahead.qualify(error))?;
+    let qualify = |error| ahead.qualify(state, (&devices, leave.as_deref().filter(|_| !is_leaving)), error);
+    faults.into_result().map_err(qualify)?;
+    rules::check_sizes(state, sizes(&regroupings)).map_err(qualify)?;
     summarize_named(
         call,
         (regroupings, devices.iter().copied().collect()),

@@ -150,9 +150,15 @@ impl Job for Parts {
                 !takes_away && (is_overtaken(key) || is_overtaken((key.0, ROSTER)))
             };
             // Earlier parts have left its edges open for the sake of those.
-            for (mission, ..) in parts.extract_if(.., is_undone) {
+            for (mission, before, _) in Vec::from_iter(parts.extract_if(.., is_undone)) {
                 reviewed.push(*device);
                 carried.remove(&mission);
+                // A leaver who was to stop leading leaves once more, or she would come back as a lead.
+                if before == Part::Lead
+                    && directory.leavings().led_until_unlisted(*device, missions.tag_of_name(&mission))
+                {
+                    parts.push((mission, Part::Outsider, Part::Outsider));
+                }
             }
         }
         // A wider rule may have overtaken it too.

@@ -17,7 +17,7 @@ use crate::leader::admin::session::check;
 use crate::leader::admin::session::job::Job;
 use crate::leader::lanes::Lane;
 use crate::state::{
-    Change, DeviceIndex, Filling, Footing, Issue, MissionIndex, Part, Rearrangement, Rule, State,
+    Change, DeviceIndex, Filling, Footing, Issue, MissionIndex, Move, Part, Rearrangement, Rule, State,
 };
 
 pub(crate) struct RuleParts {
@@ -88,14 +88,21 @@ impl RuleParts {
             let lines = Arc::new(self.members.iter().map(|it| directory.devices()[*it].line).collect());
             call.reign.tending.pass_over(self.lines.insert(lines));
         }
+        let moves = Vec::from_iter(rest.moves.extract_if(.., |it| is_due(&it.device)));
+        // A roster that has overtaken the job keeps a leaver's place for her return. Only a leaving by name ends that.
+        let is_reserved = |it: &&Move| {
+            directory.leavings().has_reservation(it.device, directory.missions().tag_of_name(&it.mission))
+        };
+        let reserved = moves.iter().filter(is_reserved).map(|it| (it.device, it.mission.clone()));
+        let by_name = rest.filling.by_name.extract_if(.., |it| is_due(&it.0)).chain(reserved).collect();
         Rearrangement {
             suspensions: suspensions.filter_map(as_it_is_now).collect(),
-            moves: rest.moves.extract_if(.., |it| is_due(&it.device)).collect(),
+            moves,
             rules: std::mem::take(&mut rest.rules),
             fill: rest.fill.take(),
             filling: Filling {
                 zones: rest.filling.zones.extract_if(.., |it| is_due(&it.0)).collect(),
-                by_name: rest.filling.by_name.extract_if(.., |it| is_due(&it.0)).collect(),
+                by_name,
                 acts: std::mem::take(&mut rest.filling.acts),
                 unfilled: std::mem::take(&mut rest.filling.unfilled),
                 ..Default::default()

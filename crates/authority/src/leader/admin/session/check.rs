@@ -10,6 +10,8 @@ pub(crate) use crate::leader::admin::devices::lookup::device;
 pub(crate) use crate::leader::wording::count;
 use crate::state::{MissionIndex, OperatorIndex, State, UNKNOWN_OPERATOR};
 
+pub(crate) const NOTHING_CHANGED: &str = "; nothing was changed";
+
 pub(crate) fn bad_input(message: impl Into<String>) -> Error {
     Error::new(ErrorKind::BadInput, message)
 }
@@ -151,8 +153,8 @@ impl Faults {
         let (Some(kind), Some(first)) = (self.kind, self.listed.first()) else { return Ok(()) };
         let message = match (self.count, first.line) {
             (1, 0) => first.message.clone(),
-            (1, line) => format!("line {line}: {}; nothing was changed", first.message),
-            (count, _) => format!("{count} rows cannot be taken; nothing was changed"),
+            (1, line) => format!("line {line}: {}{NOTHING_CHANGED}", first.message),
+            (count, _) => format!("{count} rows cannot be taken{NOTHING_CHANGED}"),
         };
         Err(Error { rows: self.listed, row_count: self.count, ..Error::new(kind, message) })
     }
