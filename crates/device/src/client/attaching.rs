@@ -60,9 +60,22 @@ impl Attaching {
     }
 
     /// Erases the files of the processes that have ended.
-    pub(super) fn clear(&self, device: &mut Device) -> Result<()> {
+    pub(super) fn clear(&mut self, device: &mut Device) -> Result<()> {
+        if !device.is_wiped() {
+            self.renew_lock()?;
+        }
         let is_free = |it| self.open()?.held_by_others(byte_of(it)).map(|lock| lock == Lock::None);
         device.discard_files_of(|attacher| is_free(attacher).unwrap_or(false))
+    }
+
+    /// If the file has been deleted or replaced, the lock on the old one shows to nobody.
+    fn renew_lock(&mut self) -> Result<()> {
+        let Some((attacher, _)) = self.own else { return Ok(()) };
+        let file = self.open()?;
+        if file.try_set(byte_of(attacher), Lock::Exclusive)? {
+            self.own = Some((attacher, file));
+        }
+        Ok(())
     }
 
     /// For incoming files, which need the room too. If it fails, the next time is early enough.
