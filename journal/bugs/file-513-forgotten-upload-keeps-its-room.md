@@ -11,3 +11,5 @@ An independent tester of the clients found it.
 **Not chosen.** One lock for each file would pile up in a gateway, and one shared lock would let a running gateway protect a killed `send`'s files.
 
 **Test.** `test_a_file_can_be_uploaded_again_after_a_restart`. `an_attachment_lasts_while_its_process_does` guards the other direction.
+
+**Review.** A `send --attach` that was killed beside a gateway gave its room back. The gateway's upload outlasted that, other commands, and a command on a copy of the folder. Forks were only read. By the code, a client also erases what a bare `Device` in its folder has stored. Found file-680.

@@ -11,3 +11,5 @@ An independent tester of the clients found it.
 **Not chosen.** A line without its `path` would tell the reader of a file that it cannot find.
 
 **Test.** `test_a_file_line_comes_again_until_it_is_stored`.
+
+**Review.** Only read.

@@ -13,3 +13,5 @@ An independent tester of the clients found it.
 **Cost.** A ping for each batch. On a fast link, the receipt of a bundle with dozens of files leaves a few round trips later.
 
 **Test.** `test_files_that_are_put_off_hold_up_no_urgent_bundle`, and `slips_leave_a_few_at_a_time_and_each_answer_counts`.
+
+**Review.** On the real programs, 200 files' receipts arrived with one `sync`, with `recv`, with a follower that closed at once, with relays on 0.5.0, with two zones down, and on budgets with a restart between calls, also when failover was switched on midway. So did those of 100 files on a budget, through a relay whose peers were on 0.5.0. A standby took over amid 1,500 files at about 25 a second, and lost none. Found file-681 and file-682.

@@ -9,3 +9,5 @@ An independent tester of the clients gave the lead.
 **Fix.** The gateway completes such a name from the files of the bundle that has the key.
 
 **Test.** `an_upload_that_has_lapsed_serves_only_for_a_repeat`, with names that are cut to the id.
+
+**Review.** A real 0.5.0 gateway sent two uploads under a key, and was updated. The repeat got the first bundle, also with new uploads. Other lists of uploads, and another key, got 409.

@@ -9,3 +9,5 @@ A developer found it with the test for file-516.
 **Fix.** One that waits only for slips is filed under no item, and leaves behind the last of them.
 
 **Test.** `any_budget_leaves_all_slips_ahead_of_the_receipt_and_gets_to_that`, which no longer confirms the bundle.
+
+**Review.** On the real programs, a phone that confirmed nothing signed for two bundles of 100 files within ten calls of 8,000 bytes, each after a restart.
