@@ -9,3 +9,5 @@
 **Tried.** Slips got nothing of the mail's share while mail led. That brought mail sooner where slips were refused, but changed nothing here, so it was taken back.
 
 **Test.** `test_a_budget_brings_mail_while_two_zones_are_down` is expected to fail.
+
+**Its age.** The scene also fails on `496e881b`, so file-516's fix did not bring it.
