@@ -12,4 +12,6 @@
 
 **Considered and dropped.** Without a position, each cancellation would read its whole queue.
 
-**Cost.** Two fields in a note. A fence that has come through a relay of 0.5.0 lacks them, and so does one that a standby makes without knowing where the other copy is. Such a payload stays until it expires or its notice is collected. So does a copy that comes over ten minutes after its fence, until the next restart.
+**Cost.** Two fields in a note. A fence that has come through a relay of 0.5.0 lacks them, and so does one that a standby makes without knowing where the other copy is. Such a payload stays until it expires or its notice is collected. So does a copy that comes over ten minutes after its fence, until the next restart (custody-692).
+
+**Review.** In simulated time, a barred cancellation frees nothing, and a custodian that was down for a pending one frees the payload later. Only read: other branches, reports, a full disk and merges with 0.5.0. A relay shrinks only the bundle whose id its own fence names.

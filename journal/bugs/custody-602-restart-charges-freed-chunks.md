@@ -11,3 +11,5 @@
 **Test.** `a_restart_charges_nobody_for_chunks_that_were_freed`.
 
 **Considered and dropped.** To discard them at once would make each upload start again after a restart.
+
+**Review.** Only read. Nothing was found.

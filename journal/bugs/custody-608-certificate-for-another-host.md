@@ -9,3 +9,5 @@
 **Fix.** A relay checks its certificate against the host of its address in the placement, with rustls.
 
 **Test.** `test_status_misses_a_certificate_for_another_host.py`.
+
+**Review.** Only read. Nothing was found.

@@ -9,3 +9,5 @@
 **Fix.** It goes by the authority's early bound, and removes none if it cannot ask.
 
 **Test.** `a_fast_clock_takes_no_live_invite_out_of_the_file`.
+
+**Review.** Only read. Nothing was found.

@@ -9,3 +9,5 @@
 **Fix.** A leader judges a write-off only once it has led for the 4 s within which a running relay is heard.
 
 **Test.** `a_new_leader_hears_the_relays_before_it_judges_a_write_off`.
+
+**Review.** Only read. Nothing was found.

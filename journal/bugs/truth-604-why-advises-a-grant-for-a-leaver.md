@@ -9,3 +9,5 @@
 **Fix.** The one function that words that advice gives none for a leaver, and the obstacle names the leaver.
 
 **Test.** `why_advises_no_grant_for_a_leaver`.
+
+**Review.** Only read. Nothing was found.

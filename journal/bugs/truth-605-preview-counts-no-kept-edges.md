@@ -9,3 +9,5 @@
 **Fix.** A forecast counts the kept edges of all that are named.
 
 **Test.** `a_preview_counts_the_kept_edges_of_those_who_have_left_already`.
+
+**Review.** Only read. Nothing was found.

@@ -11,3 +11,5 @@
 **Test.** The first test in `crates/postern/tests/commands/revoking.rs`.
 
 **Considered and dropped.** To refuse every file would break a script that fetches a report again once more relays have testified.
+
+**Review.** Only read. Nothing was found.

@@ -43,7 +43,17 @@ impl Request {
             true => serde_json::from_slice(frame).map(|Once { once, request }| (request, Some(once))),
             false => serde_json::from_slice(frame).map(|request| (request, None)),
         };
-        decoded.map_err(|error| Error::new(ErrorKind::BadInput, format!("unreadable request: {error}")))
+        decoded.map_err(|error| Error::new(ErrorKind::BadInput, format!("{UNREADABLE}{error}")))
+    }
+}
+
+/// Every release begins with these words.
+const UNREADABLE: &str = "unreadable request: ";
+
+impl Error {
+    /// Whether the leader has done nothing, since it does not know the request's form.
+    pub fn is_unreadable_request(&self) -> bool {
+        self.kind == ErrorKind::BadInput && self.message.starts_with(UNREADABLE)
     }
 }
 

@@ -227,7 +227,19 @@ impl Client {
             self.release = release::of_leader(&expected(status)?);
             release::check(self.release, needed)?;
         }
-        self.send(request, closure, progress, part)
+        let is_note = matches!(request, Request::NoteAnswer { .. });
+        let without_key = self.once.filter(|_| request.needs_note()).map(|_| request.clone());
+        match self.send(request, closure, progress, part) {
+            // A leader of release 0.5.0 keeps no notes, and a revocation cannot wait for its upgrade.
+            Err(error) if error.is_unreadable_request() && (is_note || without_key.is_some()) => {
+                (self.leader, self.once) = (None, None);
+                match without_key {
+                    Some(request) => self.send(request, closure, progress, part),
+                    None => Ok((Response::Done, Vec::new())),
+                }
+            }
+            outcome => outcome,
+        }
     }
 
     fn send(

@@ -264,3 +264,50 @@ fn a_late_repeat_under_its_key_changes_nothing_on_any_route() {
     let add = || api.call("idas", Some("one"), "devices", json!({"name": "d", "mission": "dam"}));
     assert_eq!(text(&add().1["invite"]), text(&add().1["invite"]));
 }
+
+#[test]
+fn a_repeat_whose_first_try_still_holds_is_answered_and_changes_nothing() {
+    let desk = Desk::with_devices(&["a", "b", "c"]);
+    desk.json("operator add kim --role viewer --out kim.toml");
+    let api = Api::at(&desk, "");
+    let change = |order: Value| ("relays/spare/change", order);
+    let roster = "device,mission\na,red\nb,red\nc,red\nd,red\ne,red\n";
+    let changes = [
+        ("devices", json!({"name": "d", "mission": "red"})),
+        ("devices/d/invite", json!({})),
+        ("devices/a/identify", json!({"person": "p-1"})),
+        ("roster/import", json!({"csv": "device,mission\ne,red\n"})),
+        ("roster/sync", json!({"csv": roster, "max_ended": 99})),
+        ("grants", json!({"edges": [{"from": "c", "to": "b"}], "for_ms": 40 * 86_400_000_u64})),
+        ("grants/import", json!({"csv": "from,to,valid_for\nb,c,41d\n"})),
+        ("grants/import", json!({"csv": "from,to,valid_for\na,c,1d\n", "sync": true, "max_ended": 99})),
+        ("grants/renew", json!({"expiring_within_ms": 9 * 86_400_000, "for_ms": 2 * 86_400_000})),
+        ("memberships", json!({"devices": ["a", "b"], "join": "dam"})),
+        ("rules", json!({"missions": ["dam"], "talk": "all"})),
+        ("memberships", json!({"devices": ["b", "c"], "leave": "dam"})),
+        ("rules", json!({"missions": ["dam"], "talk": "none"})),
+        ("rules", json!({"missions": ["everyone"], "talk": "announce", "members": "all"})),
+        ("operators/kim/renew", json!({"role": "issuer"})),
+        ("relays", json!({"name": "spare", "zone": "north", "address": "127.0.0.1:1"})),
+        change(json!({"change": "set_address", "address": "127.0.0.1:2"})),
+        change(json!({"change": "maintenance", "for_ms": 3_600_000})),
+        change(json!({"change": "drain"})),
+        ("write-offs", json!({"relays": ["spare"]})),
+    ];
+    let mut refused = Vec::new();
+    for (path, body) in changes {
+        let keyed = || api.call("first", Some("one"), path, body.clone());
+        let ((status, first), trail) = (keyed(), api.get("audit"));
+        assert_eq!(status, 200, "{path}: {first}");
+        let (status, again) = keyed();
+        if status != 200 {
+            refused.push(format!("{path} {body}: {again}"));
+            continue;
+        }
+        assert_eq!(api.get("audit"), trail, "{path}");
+        for field in ["invite", "expires_at", "state"] {
+            assert_eq!(again[field], first[field], "{path}");
+        }
+    }
+    assert!(refused.is_empty(), "{refused:#?}");
+}

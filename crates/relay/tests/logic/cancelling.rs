@@ -623,3 +623,46 @@ fn a_restart_charges_nobody_for_chunks_that_were_freed() {
     restart(&mut rig, 1);
     assert_eq!(held_bytes(&rig)[1], shrunk);
 }
+
+fn with_large_order() -> (Rig, Header) {
+    let (mut rig, body) = (Rig::new(), vec![1; 10_000]);
+    let header = *envelope(EDGE, place(1), &body, NEXT_DAY).header();
+    let (sender, header) =
+        (rig.connect(0, SENDER), Header { queued_after: new_order(&rig).queued_after, ..header });
+    submit_in_chunks(&mut rig, sender, header, &body);
+    (rig, header)
+}
+
+#[test]
+fn a_cancellation_that_is_barred_frees_no_payload() {
+    let (mut rig, order) = with_large_order();
+    assert_eq!(answer_to(&mut rig, EDGE, request(&order)), None);
+    rig.authority.order(MeasureKind::SuspendDevice, SENDER);
+    rig.run(100);
+    assert_ne!(answer_to(&mut rig, SENDER, request(&order)), Some(true));
+    rig.run(5_000);
+    assert!(held_bytes(&rig).iter().all(|held| *held > 10_000));
+}
+
+#[test]
+fn a_custodian_that_has_missed_a_cancellation_frees_the_payload_too() {
+    let (mut rig, order) = with_large_order();
+    rig.stop(2);
+    assert_eq!(answer_to(&mut rig, SENDER, request(&order)), None);
+    rig.run(5_000);
+    restart(&mut rig, 2);
+    assert_eq!(answer_to(&mut rig, SENDER, request(&order)), Some(true));
+    rig.run(5_000);
+    assert!(held_bytes(&rig).iter().all(|held| *held < 5_000));
+    assert_eq!(fetch(&mut rig, 2), [true]);
+}
+
+#[test]
+#[should_panic(expected = "custody-692")]
+fn a_cancellation_without_a_position_frees_the_payload() {
+    let (mut rig, order) = with_large_order();
+    let by_id = pb::Cancel { run: 0, seq: 0, has_one_number: false, ..request(&order) };
+    assert_eq!(answer_to(&mut rig, SENDER, by_id), Some(true));
+    rig.run(5_000);
+    assert!(held_bytes(&rig).iter().all(|held| *held < 5_000), "custody-692");
+}

@@ -24,6 +24,7 @@ use super::session::call::{Call, Outcome, Step, done, in_steps, repeat, when};
 use super::session::check::{self, Faults};
 use super::session::custodians::{Mail, ask_custodians, waiting_on};
 use super::session::import::{BATCH_ROWS, import};
+use super::session::repeats::is_answered;
 use crate::leader::lanes::Lane;
 use crate::state::{Change, Cut, DeviceIndex, Edge, GrantIndex, Loss, NewGrant, Rows, State};
 use overtaken::Planned;
@@ -122,6 +123,8 @@ struct Plan {
     shown: Option<Hash>,
     sync: Option<RequestId>,
     dry_run: bool,
+    /// Its first try has counted the lengths, so a term that still runs stays as it is.
+    is_answered: bool,
     /// By their edge keys.
     listed: BTreeMap<(DeviceIndex, DeviceIndex), Listed>,
     /// The late bound on the time at `added.at`.
@@ -175,6 +178,7 @@ fn plan(call: &mut Call, mut rows: GrantRows, add: AddGrants, ahead: Option<Gran
         shown,
         sync,
         dry_run,
+        is_answered: is_answered(call),
         added,
         again,
         ahead,
@@ -311,6 +315,7 @@ impl Plan {
             }
         }
         let edge = directory.edges().edge_of_names(row.sender, row.recipient);
+        let is_counted = self.is_answered && matches!(row.validity, Validity::ForMs(_));
         let (change, overrules, expires_at) = match edge {
             Edge::Ungranted => (ChangeKind::Granted, 0, not_after),
             Edge::Granted(known) | Edge::Held(known)
@@ -325,6 +330,7 @@ impl Plan {
             }
             Edge::Granted(known) | Edge::Held(known) => match directory.grants().explicit_until(known) {
                 present if present >= not_after => (ChangeKind::Unchanged, 0, present),
+                present if is_counted && present > self.latest_start => (ChangeKind::Unchanged, 0, present),
                 _ => (ChangeKind::Renewed, 0, not_after),
             },
             Edge::Barred(_) => {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use postern_admin::{Error, GrantsRenewed, RenewGrants, Response};
+use postern_admin::{Error, GrantsRenewed, RenewGrants, Response, Validity};
 use postern_wire::Time;
 
 use crate::leader::admin::grants::expiry;
@@ -10,6 +10,7 @@ use crate::leader::admin::quarantine::needs_renewals;
 use crate::leader::admin::session::call::{Call, Outcome, Step, done, repeat};
 use crate::leader::admin::session::check;
 use crate::leader::admin::session::job::Job;
+use crate::leader::admin::session::repeats::is_answered;
 use crate::leader::admin::session::room::check_room;
 use crate::leader::admin::session::scope::Scope;
 use crate::leader::lanes::Lane;
@@ -25,6 +26,8 @@ pub(crate) fn renew(call: &mut Call, request: RenewGrants) -> Outcome {
     let mission = mission.map(|name| check::mission(call.state(), &name)).transpose()?;
     let (now, expires_at) = (call.time().late, expiry(validity, call.validity_start())?);
     let horizon = now + Duration::from_millis(expiring_within_ms);
+    // The first try has counted the length, so a term that still runs stays as it is.
+    let is_counted = is_answered(call) && matches!(validity, Validity::ForMs(_));
     let (mut next, mut chosen, mut answer) =
         (0, Vec::new(), GrantsRenewed { expires_at, ..Default::default() });
     repeat(move |call| {
@@ -51,7 +54,9 @@ pub(crate) fn renew(call: &mut Call, request: RenewGrants) -> Outcome {
                 && is_in_use()
                 && scope.has_edge(grant.sender, grant.recipient)
                 && mission.is_none_or(|it| ends.iter().any(|end| directory.part(*end, it) != Part::Outsider));
-            if is_due && !is_held && directory.departed_end(grant.sender, grant.recipient).is_some() {
+            if is_due && is_counted && !has_lapsed {
+                answer.expires_at = answer.expires_at.min(until);
+            } else if is_due && !is_held && directory.departed_end(grant.sender, grant.recipient).is_some() {
                 answer.parted += 1;
             } else if is_due {
                 chosen.push(Chosen { grant: index, term: term_of_edge(call.state(), index), has_lapsed });

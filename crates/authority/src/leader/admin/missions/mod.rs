@@ -24,6 +24,7 @@ use super::roster::newcomers::{NewMissions, claim_missions};
 use super::session::call::{Call, Outcome, done};
 use super::session::check;
 use super::session::job::Job;
+use super::session::repeats::is_answered;
 use crate::leader::lanes::Lane;
 use crate::state::{Footing, MissionIndex, Rearrangement, Rule, State};
 use rearrange::{Counting, Forecast};
@@ -121,6 +122,11 @@ fn set_rules(call: &mut Call, set: SetMissions, lane: Lane) -> Outcome {
                 change.fill.is_some() || change.rules.iter().any(|(_, rule)| rule.talk != Talk::None);
             let devices =
                 if grants { Vec::from_iter(change.devices(&call.state().directory)) } else { Vec::new() };
+            if is_answered(call) && are_in_force(call.state(), &change) {
+                let revocation = call.state().revocations.pending_rearrangement();
+                let answer = MissionsSet { missions, edges: Default::default(), revocation };
+                return rules::await_grants(call, devices, |_| done(Response::MissionsSet(answer)));
+            }
             let foreseen = || MissionsSet { missions: Vec::new(), edges: edges.clone(), revocation: None };
             call.tell_plan(|| Response::MissionsSet(foreseen()));
             let _claim = claim_missions(call, change.rules.iter().map(|(name, _)| name))?;
@@ -129,6 +135,17 @@ fn set_rules(call: &mut Call, set: SetMissions, lane: Lane) -> Outcome {
                 let answer = MissionsSet { missions, edges, revocation: logged.awaited(call.state()) };
                 rules::await_grants(call, devices, |_| done(Response::MissionsSet(answer)))
             })
+        })
+    })
+}
+
+fn are_in_force(state: &State, change: &Rearrangement) -> bool {
+    let (missions, terms) = (state.directory.missions(), |rule: &Rule| (rule.talk, rule.until, rule.term));
+    change.rules.iter().all(|(name, rule)| {
+        missions.by_name(name).is_some_and(|it| {
+            missions[it].rule.as_ref().map(terms) == Some(terms(rule))
+                && change.fill.as_ref().is_none_or(|fill| *fill == *missions.fill(it))
+                && (change.keeps_talk || !state.directory.leavings().is_suspended(Footing::Rule(it)))
         })
     })
 }

@@ -129,6 +129,19 @@ impl Hold {
 
     /// For a request that was begun, and has failed. Also returns whether the answer must wait for the log.
     pub(crate) fn fail(self, turn: &Turn, reign: &mut Reign, error: Error) -> (Error, bool) {
+        // A late repeat has nothing left to cut off, though its mark was set before the relays brought its note back.
+        let is_spent = |mark: &Mark| {
+            mark.key == self.key
+                && self.own.as_ref().is_some_and(|own| own.request == mark.request())
+                && mark
+                    .request()
+                    .and_then(|it| turn.state.noted_answer(self.key, it))
+                    .is_some_and(|it| it.is_finished)
+        };
+        if error.kind == ErrorKind::Refused && reign.brake(turn.state).marks().any(is_spent) {
+            reign.lift_brake(turn, is_spent);
+            return (error, true);
+        }
         let is_put_off = error.kind == ErrorKind::Unavailable && closed::is_recovering(turn, reign);
         let is_repeated =
             |mark: &Mark| self.own.iter().chain(&self.intent).any(|it| it.repeats(&mark.cutoff()));

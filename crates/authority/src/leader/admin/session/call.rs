@@ -297,7 +297,7 @@ impl<'t> Call<'_, 't> {
         then: impl FnOnce(&mut Call) -> Outcome + Send + 'static,
     ) -> Outcome {
         crate::leader::admin::authorize(self.turn, self.reign, self.operator, self.so_far.role)?;
-        super::repeats::check_unspent(self, &changes)?;
+        super::repeats::check_unspent(self, &mut changes)?;
         super::room::take_room(self, &changes)?;
         self.so_far.is_proven = true;
         self.so_far.is_unconfirmed = self.so_far.role != Role::Viewer;

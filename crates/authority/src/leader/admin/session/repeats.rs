@@ -2,7 +2,7 @@
 
 use postern_admin::limits::REASON_BYTES_MAX;
 use postern_admin::{AuditEntry, Error, ErrorKind, FirstAnswer, Request, Response, Role};
-use postern_wire::{Hash, PublicKey, RequestId, pb};
+use postern_wire::{Hash, PublicKey, RequestId, Time, pb};
 
 use super::call::{Call, Outcome, done};
 use super::check;
@@ -10,7 +10,7 @@ use crate::leader::admin::pending::is_pending;
 use crate::leader::admin::restrict::revocations;
 use crate::leader::admin::restrict::selection::check_as_shown;
 use crate::proto::Proto;
-use crate::state::{Change, Rows};
+use crate::state::{Change, Duty, Rows};
 
 fn callers_key(call: &Call) -> PublicKey {
     call.state().operators.all[call.operator].key
@@ -79,8 +79,51 @@ pub(crate) fn check_unfinished(call: &Call, request: RequestId) -> Result<(), Er
     }
 }
 
-/// For a request that is about to log these. Every handler comes through here, so none can overlook a key.
-pub(super) fn check_unspent(call: &mut Call, changes: &[Change]) -> Result<(), Error> {
+/// Whether the request's first try has been answered, and is not pending. It may then change nothing.
+pub(crate) fn is_answered(call: &Call) -> bool {
+    let (state, key) = (call.state(), callers_key(call));
+    call.so_far.once.is_some_and(|id| match state.number_answered(key, id) {
+        Some(number) => !is_pending(state, number),
+        None => state.noted_answer(key, id).is_some_and(|it| it.is_finished),
+    })
+}
+
+/// Whether a repeat's change would only set anew what is so, or count a term that still runs from a later moment.
+fn is_in_force(call: &Call, change: &Change) -> bool {
+    let (state, now) = (call.state(), call.time().late);
+    let still_runs = |present: Time, anew: Time| now < present && present <= anew;
+    match change {
+        Change::Audit(..) => true,
+        Change::Reinvite { device, issue, expires_at } => {
+            let present = &state.directory.devices()[*device];
+            present.issue.by == issue.by && still_runs(present.invite_expiry, *expires_at)
+        }
+        Change::SetLimitedOperator(new, missions) => state.operators.by_key(new.key).is_some_and(|index| {
+            let present = &state.operators.all[index];
+            (present.role, state.operators.missions(index)) == (new.role, missions)
+                && present.expires_at.zip(new.expires_at).is_some_and(|(end, anew)| still_runs(end, anew))
+        }),
+        Change::InviteRelay(id, new) => state.roster.relays.get(id).is_some_and(|it| {
+            (&it.zone, &it.address, it.invite_expiry) == (&new.zone, &new.address, new.invite_expiry)
+        }),
+        Change::SetDuty(id, new) => match (state.roster.relays[id].duty, *new) {
+            (Duty::Maintenance { until }, Duty::Maintenance { until: anew }) => still_runs(until, anew),
+            (present, new) => present == new,
+        },
+        Change::SetAddress(id, address) => state.roster.relays[id].address == *address,
+        Change::Identify { people, .. } => {
+            people.iter().all(|Proto(new)| state.people.of(&new.device).is_some_and(|it| it.id == new.id))
+        }
+        _ => false,
+    }
+}
+
+/// For a request that is about to log these. Every handler comes through here, so none can overlook a key. A repeat whose
+/// first try still holds is left with nothing to log.
+pub(super) fn check_unspent(call: &mut Call, changes: &mut Vec<Change>) -> Result<(), Error> {
+    if is_answered(call) && changes.iter().all(|change| is_in_force(call, change)) {
+        changes.clear();
+    }
     let changes_something = changes.iter().any(|change| match change {
         Change::Audit(..) => false,
         Change::Issue(batch) => match &batch.rows {
