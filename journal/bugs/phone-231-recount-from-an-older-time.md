@@ -11,3 +11,5 @@
 **Test.** `test_a_time_that_was_heard_and_not_stored_frees_nothing`, seen to fail.
 
 **Cost.** None.
+
+**Its set-up changed** with [phone-205](phone-205-slow-answers-shorten-a-validity.md)'s fix. It knew the first slow answer by a ticket's 503, and a ticket now waits for the next answer. It goes by `/readyz` instead. On `496e881b`, that turned to 200 in the same poll in which tickets turned to 503, which they stayed for 2.4 s.

@@ -90,10 +90,10 @@ def test_a_time_that_was_heard_and_not_stored_frees_nothing(deploy, control):
     gateway = Gateway(net, "ana", "--proxy", f"http://{net.address() if control else f'127.0.0.1:{port}'}")
     order = {"to": ["ben"], "message": {"text": ORDERS}}
 
-    def doubts_the_time():
-        return gateway.call("/v1/tickets", order)[0] == 503
+    def has_had_an_answer():
+        return gateway.raw("/readyz")[0] == 200
 
-    need(control or wait_for(doubts_the_time, 60, 0.1), "no slow answer came")
+    need(control or wait_for(has_had_an_answer, 60, 0.1), "no slow answer came")
     status, queued = gateway.call("/v1/bundles?wait=0", order)
     gateway.kill()
     need(status == 202, queued)
