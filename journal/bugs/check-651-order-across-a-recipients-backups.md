@@ -9,3 +9,5 @@ The simulator showed it, with seed 5750009904 at `ee5c7626`, and a reviewer trac
 **Fix.** It passes a bundle only if the copy that shows it was handed it before the later one came, and has never had that one. The seed's history then holds. To pass whatever the recipient has forgotten would have hidden a true overtaking.
 
 **Test.** `a_backup_may_show_what_it_held_after_a_later_bundle_that_it_never_had`.
+
+**Review.** By reading, the allowance hides one case that P5 forbids. A backup holds *x* unshown, an older one gets *m* and then *y*, and the first takes over and shows *m* and then *x*, unmarked. Only *y* is compared, which that backup never had. The overtaker should be chosen among all deliveries that are not excused. That is not done yet.

@@ -13,3 +13,4 @@
 **Cost.** None.
 
 **Its set-up changed** with [phone-205](phone-205-slow-answers-shorten-a-validity.md)'s fix. It knew the first slow answer by a ticket's 503, and a ticket now waits for the next answer. It goes by `/readyz` instead. On `496e881b`, that turned to 200 in the same poll in which tickets turned to 503, which they stayed for 2.4 s.
+A second reader found the new set-up sound. Unlike the 503, a 200 does not prove that the time is still unstored, so after a stall of 2.4 s the scene passes without its trigger.

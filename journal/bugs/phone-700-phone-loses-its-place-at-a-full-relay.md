@@ -9,3 +9,4 @@
 **Open.** No fix has been tried.
 
 **Tests.** `test_a_phone_keeps_its_place_through_the_cut` is the former scene. It is heavy, and expected to fail. custody-227's scene now has a phone send that is served after the cut, whichever that is.
+A second reader found that as strict: on 0.5.0 it fails, with every relay cut from its peers.
