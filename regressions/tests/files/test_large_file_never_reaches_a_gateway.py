@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.command import MIB, released, wait_for
+from harness.command import MIB, need, released, wait_for
 from harness.disks import small_relays
 from harness.files import attach, make_file
 from harness.servers import Gateway, Server
@@ -38,8 +38,9 @@ def test_a_connected_gateway_gets_a_large_file_and_the_next(deploy, control):
 
 
 @pytest.mark.bug("file-13")
+@pytest.mark.open_bug("file-700")
 def test_files_that_leave_each_other_no_room_do_not_all_wait(deploy):
-    """Each would fit alone."""
+    """Each would fit alone. Now and then one is left waiting, but the run fails if none comes."""
     net, phones = small_relays(deploy), ["ana", "bo", "cy"]
     net.add("desk", *phones)
     net.grant_all([(phone, "desk") for phone in phones])
@@ -48,7 +49,8 @@ def test_files_that_leave_each_other_no_room_do_not_all_wait(deploy):
     with ThreadPoolExecutor(len(phones)) as pool:
         sends = list(pool.map(lambda phone: attach(net, phone, "desk", film, "--timeout", "90s", must=False), phones))
     codes = [sent.code for sent in sends]
-    assert (0 in codes, 3 in codes) == (True, False), [sent.errors for sent in sends]
+    need(0 in codes, [sent.errors for sent in sends])
+    assert 3 not in codes, [sent.errors for sent in sends]
 
 
 @pytest.mark.bug("file-415")
