@@ -1060,6 +1060,26 @@ fn a_backup_may_show_what_it_held_after_a_later_bundle_that_it_never_had() {
 }
 
 #[test]
+fn a_backup_may_not_show_what_it_held_after_any_later_bundle_that_it_has_shown() {
+    let story = |shown: [&str; 2]| {
+        let story = Story::new().fault(3.0, "snapshot", "device:b").fault(4.0, "snapshot", "device:a");
+        let story = story.sent(5.0, "x", 9.0).handed(5.5, "x").fault(6.0, "snapshot", "device:b");
+        let restore = |story: Story, at, to| {
+            story.line("fault", at, json!({"action": "rollback", "target": "device:b", "to": micros(to)}))
+        };
+        let show = |story: Story, at, id| {
+            story.line("delivered", at, json!({"id": id, "device": "b", "from": "a", "digest": id}))
+        };
+        let story = restore(story.fault(7.0, "rollback", "device:a"), 8.0, 3.0).notice(10.0);
+        let story = story.sent(11.0, "m", FAR).got(11.5, "m").sent(12.0, "y", FAR).got(12.5, "y");
+        let story = restore(story, 13.0, 6.0).handed(13.5, "m");
+        show(show(story, 14.0, shown[0]), 15.0, shown[1])
+    };
+    story(["x", "m"]).passes();
+    story(["m", "x"]).breaks(&["P5"]);
+}
+
+#[test]
 fn a_file_is_owed_and_gated_but_has_no_place_in_an_order_or_a_verdict() {
     let begun = || {
         let file = json!({"due_at": 0, "id": "map", "from": "a", "to": ["b"], "n": 9, "expires_at": micros(FAR), "digest": "map", "lane": "bulk"});

@@ -123,7 +123,8 @@ fn what_has_no_line_is_marked(edge: &Edge, has_repeats: bool, finding: &mut Find
 fn branches_go_by_time(edge: &Edge, finding: &mut Finding) {
     let doubt = edge.context.clock_error + super::SENDERS_CLOCK_ERROR;
     let honest_until = edge.recipient.hostile_since.unwrap_or(NEVER);
-    let mut youngest: Option<&Parcel> = None;
+    let mut shown: Vec<&Parcel> = Vec::new();
+    let mut last_sent = 0;
     for delivery in edge.deliveries.iter().take_while(|delivery| delivery.at < honest_until) {
         let Some(parcel) = edge.parcel(delivery.id).filter(|it| it.delivered_at == delivery.at) else {
             continue;
@@ -132,19 +133,22 @@ fn branches_go_by_time(edge: &Edge, finding: &mut Finding) {
         let has_had_turn = delivery.late
             && edge.was_brought_back(parcel, delivery.at)
             && has_forgotten_turn(edge, parcel, delivery.at);
-        let overtaker = youngest.filter(|it| {
-            !has_had_turn
-                && parcel.accepted_at.saturating_add(doubt) < it.sent.at
-                && !is_from_backup_without(edge, parcel, it)
-        });
-        if let Some(later) =
-            overtaker.filter(|later| later.is_repeat() || edge.sender.forgot(parcel.sent.at, later.sent.at))
+        let waiting_since = parcel.accepted_at.saturating_add(doubt);
+        let has_overtaken = |later: &&&Parcel| {
+            waiting_since < later.sent.at
+                && (later.is_repeat() || edge.sender.forgot(parcel.sent.at, later.sent.at))
+                && !is_from_backup_without(edge, parcel, later)
+        };
+        if !has_had_turn
+            && waiting_since < last_sent
+            && let Some(later) = shown.iter().find(has_overtaken)
         {
             finding.violation(|| {
                 format!("{} came after the later {}", edge.describe(parcel), edge.describe(later))
             });
         }
-        youngest = youngest.filter(|it| it.sent.at > parcel.sent.at).or(Some(parcel));
+        last_sent = last_sent.max(parcel.sent.at);
+        shown.push(parcel);
     }
 }
 
