@@ -1,0 +1,11 @@
+# file-711: a change of lead stops the file of an accepted order (open)
+
+**Found by** an independent tester of clients' histories.
+
+**How it showed.** An order to a mission with `--members all` is accepted, and its sender gets `--no-lead` before the order's file is up. The text comes. Both ends hear `not_member` of the file, though nobody has left. In a mission with named members the file comes, and so does one that was accepted whole.
+
+**Cause.** From reading: [permit-207](permit-207-change-of-lead-destroys-orders.md) keeps a former lead's accepted orders alive, but its grant admits nothing more for the mission. A file's pieces are admitted as new orders are.
+
+**Open.** No fix has been tried.
+
+**Test.** `test_change_of_lead_stops_an_accepted_orders_file.py` is expected to fail.
