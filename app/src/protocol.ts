@@ -132,7 +132,7 @@ export interface Entry {
   message: { text?: string; reply_to?: string; ack?: string; ask_ack?: true };
   attachment?: Attachment;
   files?: NamedFile[];
-  notice?: { reason: string; count: number; at_least: boolean };
+  notice?: { reason: string; count: number; at_least: boolean; may_be_elsewhere?: boolean };
   late?: true;
   urgent?: true;
   is_sent_again?: true;

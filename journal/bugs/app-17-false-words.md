@@ -13,7 +13,7 @@
 
 "Stop sending" in a suspension is [app-311](app-311-stopped-message-arrives.md).
 
-**Left.** A notice without a header, as for mail that every relay has lost, stands in its sender's conversation. One for several expired bundles stands where the last would have.
+A notice without a header, as for mail that every relay has lost, is [app-780](app-780-lost-order-leaves-no-notice-in-its-mission.md).
 
 **Not reproduced.** Mail behind a lapsed grant was shown as held before any change, both seconds and two days after the lapse.
 

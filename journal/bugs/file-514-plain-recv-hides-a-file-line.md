@@ -6,7 +6,7 @@ An independent tester of the clients found it.
 
 **Cause.** `Teller::print` prints nothing for a delivered file if there is no `Saver`, even if it has a number.
 
-**Fix.** The store remembers the folders that unconfirmed `file` lines may name, and `recv` looks for the file in each. A `recv` with another `--save` had hidden the line in the same way. A line that 0.5.0 numbered has no remembered folder, and still needs its `--save`.
+**Fix.** The store remembers the folders that unconfirmed `file` lines may name, and `recv` looks for the file in each. A `recv` with another `--save` had hidden the line in the same way. A line that 0.5.0 numbered has no remembered folder: [file-781](file-781-line-from-0-5-0-has-no-folder.md).
 
 **Not chosen.** A line without its `path` would tell the reader of a file that it cannot find.
 

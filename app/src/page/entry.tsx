@@ -11,9 +11,10 @@ import { dateAndTimeOf, isolated, t, tell, timeOf } from "./words";
 
 export function summaryOf({ from = "", message, notice, attachment, files }: Entry): string {
   if (notice) {
-    const { reason, count, at_least } = notice;
+    const { reason, count, at_least, may_be_elsewhere } = notice;
     const counted = count > 0 ? ` ${t(at_least ? "notice.at_least" : "notice.count", { count })}` : "";
-    return tell("notice", reason, { name: isolated(from) }) + counted;
+    const doubt = may_be_elsewhere ? ` ${t("notice.may_be_elsewhere")}` : "";
+    return tell("notice", reason, { name: isolated(from) }) + counted + doubt;
   }
   if (message.text) return message.text;
   const types = attachment ? [typeOf(attachment)] : files?.map((file) => file.media_type);

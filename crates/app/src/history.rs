@@ -132,6 +132,15 @@ pub(crate) struct Notice {
     reason: String,
     count: u64,
     at_least: bool,
+    /// It stands in a mission that those bundles may not have been for.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    may_be_elsewhere: bool,
+}
+
+impl Notice {
+    fn new(reason: &str, count: u64, at_least: bool) -> Self {
+        Self { reason: reason.into(), count, at_least, may_be_elsewhere: false }
+    }
 }
 
 /// What became of a sent bundle for one recipient.
@@ -226,7 +235,7 @@ impl History {
     pub(crate) fn entry_at(&mut self, place: Place) -> Result<Option<Entry>> {
         match self.find(&numbered(Table::Entries, place)) {
             Err(Error::Damaged(_)) => {
-                let notice = Notice { reason: Skip::Damaged.code().into(), count: 1, at_least: false };
+                let notice = Notice::new(Skip::Damaged.code(), 1, false);
                 Ok(Some(Entry { from: Some(String::new()), notice: Some(notice), ..Entry::default() }))
             }
             entry => entry,
@@ -313,16 +322,31 @@ impl History {
         extension.map_or(Ok(()), |_| self.0.put(&numbered(Table::Payloads, place), payload.into()))
     }
 
-    pub(crate) fn add_notice(&mut self, skipped: Skipped, at: Time) -> Result<()> {
-        let Skipped { from, count, reason, at_least, mission, spot, .. } = skipped;
+    /// One edge carries a sender's messages and its orders for all `missions`, and only a bundle's header says which it
+    /// was. So the notice of any without one stands in each conversation that they may have been for.
+    pub(crate) fn add_notice(&mut self, skipped: Skipped, missions: Vec<String>, at: Time) -> Result<()> {
+        let Skipped { from, count, reason, ids, at_least, mission, spot, .. } = skipped;
         match (reason, spot) {
             (Skip::Quarantined, _) => self.warn_of_entries_from(&from)?,
             (Skip::Revoked, Some(spot)) => self.put(&revoked_edge_key(spot), &(&from, spot))?,
             _ => {}
         }
-        let notice = Some(Notice { reason: reason.code().into(), count, at_least });
-        self.add(&Chat::of(mission, &from), &Entry { at, from: Some(from), notice, ..Entry::default() })
-            .map(drop)
+        // Damage leaves at most an id.
+        let placed = if reason == Skip::Damaged { 0 } else { ids.len() as u64 };
+        let mut notice = Notice::new(reason.code(), count, at_least);
+        // Only an expired header stands for others too.
+        if placed == 0 && (count > 0 || at_least) || reason == Skip::Expired && (count > placed || at_least) {
+            let others = Notice { count: count.saturating_sub(placed), ..notice.clone() };
+            for name in missions {
+                let notice = Notice { may_be_elsewhere: true, ..others.clone() };
+                self.add_notice_to(&Chat { kind: Kind::Mission, name }, &from, notice, at)?;
+            }
+            if mission.is_some() {
+                self.add_notice_to(&Chat::with(&from), &from, others, at)?;
+                notice = Notice::new(reason.code(), count.min(placed), false);
+            }
+        }
+        self.add_notice_to(&Chat::of(mission, &from), &from, notice, at)
     }
 
     /// Those whose senders' phones are not known to be removed, each as its notice's sender and spot.
@@ -374,8 +398,12 @@ impl History {
 
     /// For what is set aside and has no entry to come back as, such as the acknowledgement of a deleted order.
     pub(crate) fn add_notice_of_unsent(&mut self, to: &str, at: Time) -> Result<()> {
-        let notice = Some(Notice { reason: "unsent".into(), count: 0, at_least: false });
-        self.add(&Chat::with(to), &Entry { at, from: Some(to.into()), notice, ..Entry::default() }).map(drop)
+        self.add_notice_to(&Chat::with(to), to, Notice::new("unsent", 0, false), at)
+    }
+
+    fn add_notice_to(&mut self, chat: &Chat, from: &str, notice: Notice, at: Time) -> Result<()> {
+        let entry = Entry { at, from: Some(from.into()), notice: Some(notice), ..Entry::default() };
+        self.add(chat, &entry).map(drop)
     }
 
     fn add(&mut self, chat: &Chat, entry: &Entry) -> Result<Place> {

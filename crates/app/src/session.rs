@@ -236,7 +236,8 @@ impl Session {
                         history.transact(|history| history.add_received(bundle, message, time))?;
                     }
                     Event::Skipped(skipped) => {
-                        history.transact(|history| history.add_notice(skipped, time))?;
+                        let missions = device.missions_from(&skipped.from)?;
+                        history.transact(|history| history.add_notice(skipped, missions, time))?;
                         warn_of_removed_senders(device, history)?
                     }
                     Event::Delivery(delivery) => outcomes.push(delivery),
@@ -374,7 +375,7 @@ fn open_device(
     clocks: Clocks,
 ) -> Result<Device> {
     let store: Box<dyn Store> = Box::new(vault.shelf(DEVICE_SHELF));
-    let config = Config { sets_aside: true, ..Config::default() };
+    let config = Config { sets_aside: true, keeps_senders_missions: true, ..Config::default() };
     let mut device = match invite {
         Some(invite) => Device::create(store, invite, config, Entropy::from_os(), clocks),
         None => Device::open(store, config, Entropy::from_os(), clocks),

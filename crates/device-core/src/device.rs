@@ -337,6 +337,12 @@ impl Device {
         self.parts.transact(self.parts.tx.now, |parts| outbox::missions(&mut parts.sender()))
     }
 
+    /// The missions in which this name may give it orders, as of its last connection. There are none without
+    /// [`keeps_senders_missions`](Config::keeps_senders_missions).
+    pub fn missions_from(&mut self, sender: &str) -> Result<Vec<String>> {
+        self.parts.directory.missions_from(&mut self.parts.tx, sender).map(Vec::from_iter)
+    }
+
     /// Has the next connection bring every grant again. Releases before 0.6.0 did not keep which of a grant's missions
     /// are the device's own, so until then [`missions`](Self::missions) lists them all.
     pub fn fetch_grants_again(&mut self) -> Result<()> {

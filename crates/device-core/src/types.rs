@@ -43,6 +43,8 @@ pub struct Config {
     /// Off, since it takes a person to ask, and a store that is never restored: a backup's original may have sent the
     /// bundle. See `journal/bugs/app-4-dropped-after-a-week-offline.md`.
     pub sets_aside: bool,
+    /// Keeps what [`missions_from`](crate::Device::missions_from) needs. Off, since it costs a record for each sender.
+    pub keeps_senders_missions: bool,
 }
 
 impl Default for Config {
@@ -56,6 +58,7 @@ impl Default for Config {
             seal_threads: 1,
             gather_time: Duration::ZERO,
             sets_aside: false,
+            keeps_senders_missions: false,
         }
     }
 }

@@ -3,7 +3,7 @@
 use postern_wire::{DeviceId, GrantId, Message, PublicKey, SUITE, Signable, Time, WireError, pb};
 
 use super::Directory;
-use super::missions::{learn_missions, names_unknown_mission};
+use super::missions::{learn_missions, names_unknown_mission, news_of_senders_missions};
 use crate::Result;
 use crate::identity::Me;
 use crate::records::{self, Edge, Era, Peer};
@@ -61,13 +61,15 @@ impl Directory {
         };
         let (id, is_outgoing) = (edge.grant, edge.sender == self.own_id);
         let tells_anew_of_outsider = !is_outgoing && self.tells_anew_of_outsider(tx, id, &grant)?;
+        let senders_missions =
+            if edge.recipient == self.own_id { news_of_senders_missions(tx, id, &grant)? } else { None };
         let is_news = match self.find_edge(id) {
             None => true,
             // After a restore of the authority, a revocation's number may be below one from the log that was lost.
             Some(known) if edge.revoked && !known.revoked => true,
             Some(known) if known.number > edge.number => false,
             Some(_) if !is_outgoing && names_unknown_mission(tx, &grant)? => true,
-            Some(_) if tells_anew_of_outsider => true,
+            Some(_) if tells_anew_of_outsider || senders_missions.is_some() => true,
             // An earlier release took it without all that it says of missions.
             Some(known) if known.number == edge.number => {
                 is_outgoing
@@ -92,6 +94,9 @@ impl Directory {
         } else if edge.recipient == self.own_id {
             learn_missions(tx, edge.recipient, &grant)?;
             self.keep_outsider(tx, id, &grant)?;
+            if let Some(missions) = senders_missions {
+                tx.records.put(&records::senders_missions().id(&id.0), &missions)?;
+            }
         }
         if is_outgoing || edge.recipient == self.own_id {
             let concerned = self.set_edge(edge);

@@ -1,6 +1,6 @@
 //! What grants say of missions: their names, which edges take their orders, and which edges are held.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use postern_names::NameIndex;
 use postern_wire::{DeviceId, GrantId, MissionTag, Time, pb};
@@ -48,6 +48,16 @@ impl Directory {
             tx.records.delete(&key)?;
         }
         Ok(())
+    }
+
+    pub(crate) fn missions_from(&self, tx: &mut Transaction, sender: &str) -> Result<BTreeSet<String>> {
+        let mut names = BTreeSet::new();
+        for edge in self.edges().filter(|it| self.sender_of(it.grant) == Some(sender)) {
+            for tag in tx.records.find(&records::senders_missions().id(&edge.grant.0))?.unwrap_or_default() {
+                names.insert(mission_name(tx, tag)?);
+            }
+        }
+        Ok(names)
     }
 
     /// Keeps what a verified outgoing grant says besides its edge.
@@ -121,6 +131,27 @@ fn outsider_in(id: GrantId, grant: &pb::Grant) -> Option<Outsider> {
         missions,
         joined,
     })
+}
+
+/// The missions whose orders may come on an incoming grant, if they are to be kept and have changed.
+pub(super) fn news_of_senders_missions(
+    tx: &mut Transaction,
+    id: GrantId,
+    grant: &pb::Grant,
+) -> Result<Option<Vec<MissionTag>>> {
+    // An ended edge's grant says nothing of who is a member.
+    if !tx.config.keeps_senders_missions || grant.sealed_missions.is_empty() {
+        return Ok(None);
+    }
+    let known = tx.records.find(&records::senders_missions().id(&id.0))?.unwrap_or_default();
+    let lists = |tags: &[u8], tag: &MissionTag| MissionTag::list(tags).any(|it| it == *tag);
+    let may_come = |tag: &MissionTag| {
+        // A former lead's accepted orders still go.
+        let has_led = !lists(&grant.not_led, tag) || known.contains(tag);
+        has_led && !grant.is_from_outsider && !lists(&grant.outside_of, tag)
+    };
+    let missions = Vec::from_iter(MissionTag::list(grant.missions()).filter(may_come));
+    Ok((missions != known).then_some(missions))
 }
 
 /// Anyone with a grant can write a mission's tag. Only what a member has queued is that mission's order.

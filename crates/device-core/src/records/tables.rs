@@ -5,7 +5,7 @@ use std::marker::PhantomData;
 
 use bytes::Bytes;
 use postern_seal::RepeatId;
-use postern_wire::{BundleId, DeviceId, GrantId, PublicKey, Time};
+use postern_wire::{BundleId, DeviceId, GrantId, MissionTag, PublicKey, Time};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -84,6 +84,8 @@ tables! {
     held_edges = b"H": GrantId;
     /// By incoming grant, if its sender is outside any of this device's missions.
     outsiders = b"8": Outsider;
+    /// By incoming grant, if the configuration asks for them: the missions whose orders may come on it.
+    senders_missions = b"#m": Vec<MissionTag>;
     /// By tag. None is ever forgotten, since an order may still come for it.
     mission_names = b"T": String;
     /// By tag and grant: the outgoing edges that take a mission's orders.
