@@ -23,7 +23,7 @@ pub(super) struct Block {
     pub(super) keys: Range<KeyBytes>,
     /// The table does not have it like this.
     pub(super) is_changed: bool,
-    /// It was split off in memory, so no row ends where it does.
+    /// It was split off in memory, from a whole block or a lost one, so no row ends where it does.
     pub(super) is_lower_half: bool,
     /// How long a beginning all keys of its range have in common.
     stem_bytes: usize,
@@ -73,7 +73,7 @@ struct Packed<'a> {
 }
 
 impl Block {
-    fn new(keys: Range<KeyBytes>, heap_bytes: usize) -> Self {
+    pub(super) fn new(keys: Range<KeyBytes>, heap_bytes: usize) -> Self {
         let stem_bytes = shared_bytes(&keys.start, &keys.end);
         Self { keys, stem_bytes, heap: Vec::with_capacity(heap_bytes), ..Self::default() }
     }

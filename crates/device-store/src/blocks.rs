@@ -14,7 +14,7 @@ use bytes::Bytes;
 use super::KeyBytes;
 use super::block::{Block, PACKED_VALUE_BYTES_MAX, Record, STORED_BYTES_MAX, pack};
 use super::table::Table;
-use crate::Result;
+use crate::{Error, Result};
 
 /// A block's row is keyed by this and the end of its range. A value's own row has the record's key, which comes later.
 const BLOCKS: &[u8] = b"\x02";
@@ -127,9 +127,32 @@ impl Blocks {
                 self.orphans.extend(value.is_none().then(|| key.into()));
             });
             self.changed += usize::from(block.is_changed && !was_changed);
-            next = self.find_next(table, index, to)?;
+            let end = block.keys.end.clone();
+            next = match self.find_next(table, index, to) {
+                Err(error @ Error::Damaged(_)) => {
+                    has_deleted = true;
+                    Some(self.empty_lost(table, end, to)?.ok_or(error)?)
+                }
+                next => next?,
+            };
         }
         Ok(has_deleted)
+    }
+
+    /// What is deleted is gone, whatever it was. So an empty block takes the place of a lost one that begins at `start`,
+    /// as far as `to`. The rest stays lost. `None` if the next row is whole.
+    fn empty_lost(&mut self, table: &Table, start: KeyBytes, to: &[u8]) -> Result<Option<usize>> {
+        let lost = table.keys(&after(&row_key(&start)), BLOCKS_END, 1)?.pop();
+        let Some(lost) = lost.filter(|row| matches!(table.get(row), Err(Error::Damaged(_)))) else {
+            return Ok(None);
+        };
+        let lost_end = &lost[BLOCKS.len()..];
+        let end = lost_end.min(to);
+        self.orphans.extend(table.keys(&start, end, u32::MAX)?.iter().map(|key| key[..].into()));
+        let mut block = Block::new(start..end.into(), 0);
+        (block.is_changed, block.is_lower_half) = (true, end < lost_end);
+        self.changed += 1;
+        Ok(Some(self.keep(block)))
     }
 
     /// How many rows saving would write or delete, but for the blocks that new records add.
@@ -150,7 +173,8 @@ impl Blocks {
         self.delete_orphans(table)?;
         let Self { all, .. } = std::mem::take(self);
         for run in runs {
-            let keys = &all[run[0]].keys.start[..]..&all[run[run.len() - 1]].keys.end[..];
+            let last = &all[run[run.len() - 1]];
+            let keys = &all[run[0]].keys.start[..]..&last.keys.end[..];
             // Just those that were read. A changed index may list another's row among them.
             for block in run[..run.len() - 1].iter().map(|index| &all[*index]).filter(|it| !it.is_lower_half)
             {
@@ -158,7 +182,7 @@ impl Blocks {
             }
             let records = run.iter().flat_map(|index| all[*index].records_from(&[]));
             pack(keys.clone(), records.clone(), |end, row| {
-                table.check_listing(&row_key(end), end == keys.end)?;
+                table.check_listing(&row_key(end), end == keys.end && !last.is_lower_half)?;
                 table.put(&row_key(end), row)
             })?;
             for (key, value) in records {
@@ -184,7 +208,10 @@ impl Blocks {
                 last = match changed.next_if(|next| self.all[*next].keys.start == end) {
                     Some(next) => next,
                     None if bytes < HELD_BYTES_MIN && end[..] < *KEYS_END => {
-                        self.find_or_read(table, &end)?
+                        match self.find_or_read(table, &end) {
+                            Err(Error::Damaged(_)) => break,
+                            next => next?,
+                        }
                     }
                     None => break,
                 };

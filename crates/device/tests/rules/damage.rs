@@ -673,6 +673,66 @@ fn a_lost_page_costs_at_most_the_long_payload_in_it() {
     }
 }
 
+/// The keys of the blocks' rows, each of which ends with the end of its range.
+fn block_rows(folder: &Path) -> Vec<Vec<u8>> {
+    let connection = rusqlite::Connection::open(folder.join("db")).unwrap();
+    let select = "SELECT key FROM records WHERE key >= x'02' AND key < x'03' ORDER BY key";
+    let mut select = connection.prepare(select).unwrap();
+    select.query_map([], |row| row.get(0)).unwrap().map(Result::unwrap).collect()
+}
+
+fn lose_with_spare(folder: &Path, row: &[u8]) {
+    let connection = rusqlite::Connection::open(folder.join("db")).unwrap();
+    for table in ["records", "spares"] {
+        let damage = format!("UPDATE {table} SET value = zeroblob(length(value)) WHERE key = ?");
+        assert_eq!(connection.execute(&damage, [row]), Ok(1));
+    }
+}
+
+/// phone-782
+#[test]
+fn a_block_within_the_inbox_that_is_lost_with_its_spare_costs_only_its_items() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut authority, mut alice, mut bob) = pair_with_folder("bob", folder.path());
+    // Every tenth has a row of its own.
+    let text = |number: usize| {
+        format!("order {number:03} ").repeat(if number.is_multiple_of(10) { 100 } else { 10 })
+    };
+    (0..200).for_each(|number| _ = alice.send(&text(number)));
+    bob.hear_all(alice.post(&authority));
+    bob.device = Phone::join(&mut authority, "dave").device;
+    open(folder.path(), None).unwrap().scrub();
+    alice.send("later");
+    let (later, rows) = (alice.post(&authority), block_rows(folder.path()));
+    let within = Vec::from_iter(rows.iter().filter(|row| row[1] == b'x').skip(1));
+    assert!(within.len() >= 3);
+
+    for (row, step) in within.into_iter().flat_map(|row| [(row, 37), (row, 200)]) {
+        let copy = killed(folder.path());
+        lose_with_spare(copy.path(), row);
+        let mut story = Vec::new();
+        for through in (1..=200usize.div_ceil(step)).map(|round| (round * step).min(200)) {
+            let store = open(copy.path(), None).unwrap();
+            bob.device =
+                Device::open(store, Config::default(), Entropy::from_seed(1), clocks(bob.now)).unwrap();
+            bob.device.show_inbox();
+            let rest = bob.story();
+            assert_eq!(story.len() + rest.len(), 200);
+            story.extend(rest.into_iter().take(step));
+            assert_eq!(bob.device.confirm(through as u64), Ok(()));
+        }
+        let lost = Vec::from_iter((0..200).filter(|number| story[*number] != text(*number)));
+        assert!((1..50).contains(&lost.len()) && lost.iter().all(|number| story[*number] == "0+ damaged"));
+        bob.device.scrub();
+        assert!(!files(copy.path()).values().any(|file| file.windows(6).any(|it| it == b"order ")));
+        bob.wires.open.clear();
+        bob.connect(&authority, Mode::Collect);
+        bob.hear_all(later.clone());
+        assert!(bob.story().contains(&"later".into()));
+        bob.set_mode(Mode::Offline);
+    }
+}
+
 #[test]
 #[should_panic(expected = "phone-207")]
 fn a_block_that_is_lost_with_its_spare_costs_only_what_is_in_it() {
