@@ -7,4 +7,6 @@
 **Cause.** Only the Welcome's news is sure not to come again. Every call's greeting may have the rest, and without a chunk behind it such a phone would [never get mail](../one-scheduler.md#the-allowance-is-spent-once).
 Both promises can hold only if relays send parts of chunks. Withholding the chunk for the first few such calls would make it rarer, and those phones as many times slower.
 
+**Tried.** With no chunk after a long greeting, this bug's test passes and `mail_comes_though_every_greeting_is_long` fails. The greeting and the chunk of those two tests are 19,576 bytes, where 19,385 are allowed, so no choice of the phone's meets both. Parts of chunks were not built.
+
 **Test.** `a_chunk_after_a_long_greeting_keeps_to_the_allowance` is expected to fail.

@@ -79,7 +79,9 @@ impl Collector {
         tx: &mut Transaction,
         directory: &Directory,
         inbox: &Inbox,
+        peer: Option<PublicKey>,
     ) -> Result<()> {
+        self.unproven.save(tx, peer)?;
         self.gaps.save(tx, directory, inbox)
     }
 
@@ -120,19 +122,27 @@ impl Collector {
         directory: &Directory,
         inbox: &mut Inbox,
         uplink: &mut Uplink,
+        relay: Option<PublicKey>,
     ) -> Result<Option<BootTime>> {
-        if uplink.has_budget() && !self.has_begun() {
+        let resumes = uplink.has_budget() && !self.has_begun();
+        if resumes {
             self.gaps.resume(tx, uplink.scheduler.unspent())?;
+            relay.map_or(Ok(()), |relay| self.unproven.resume(tx, inbox, relay))?;
         }
         self.drop_closed_gaps(tx, directory, inbox)?;
         // A budget may end before the verdict. A Rewind brings the reminders that a restored device lacks.
         let has_waiting = || self.gaps.any(Cause::Predecessor) || self.gaps.any(Cause::OtherBranch);
-        if uplink.has_budget() && self.rewinds == 0 && has_waiting() {
+        if uplink.has_budget() && self.rewinds == 0 && has_waiting() || resumes && !self.unproven.is_empty() {
             self.rewind_at = Some(tx.now);
         }
         let is_in_vain = self.rewinds > 0 && uplink.scheduler.unspent() == 0;
         if self.rewind_at.take_if(|at| *at <= tx.now && !is_in_vain).is_some() {
-            for rewind in self.gaps.rewind(tx, directory, inbox, self.request + 1, uplink.has_budget())? {
+            let mut rewinds =
+                self.gaps.rewind(tx, directory, inbox, self.request + 1, uplink.has_budget())?;
+            if uplink.has_budget() {
+                self.unproven.name(&mut rewinds);
+            }
+            for rewind in rewinds {
                 uplink.send(Kind::Rewind(rewind));
             }
             self.rewinds += 1;

@@ -159,6 +159,8 @@ tables! {
     lap = b"2": Lap;
     /// As the last link on a budget left them.
     waiting_gaps = b"/h": Vec<WaitingGap>;
+    /// The same for headers that were not authentic, each with the relay that sent it.
+    unproven = b"#u": Vec<(PublicKey, Vec<u8>)>;
     /// By grant: how far budgets have read the receipts of an edge that has ended or is held.
     last_receipts = b"<": LastReceipts;
     /// By grant: a run, and the `SeqSum` of its settled positions that the recipient has missed, if there are any.

@@ -232,6 +232,35 @@ fn a_chunk_after_a_long_greeting_keeps_to_the_allowance() {
     assert_within_allowance(&bob, directory_bytes);
 }
 
+/// Makes one call in which a chunk is on its way when the relay has so many Welcomes with news to send.
+fn collect_before_news(welcomes: usize) {
+    let (authority, mut alice, mut bob, _) = pair();
+    alice.send_for(&["bob"], &[7; 16_300], HOUR);
+    let mut frames = alice.post(&authority);
+    bob.restart();
+    bob.device.set_budget(Some(1));
+    bob.connect(&authority, Mode::Collect);
+    assert!(bob.drain().iter().any(|frame| matches!(frame, Up::Credit(1..))));
+    let news = pb::Welcome { unasked: true, ..authority.welcome(bob.open_addresses()[0], bob.time()) };
+    frames.extend(vec![Down::Welcome(news); welcomes]);
+    bob.hear_all(frames);
+    bob.drain();
+    assert_eq!(bob.story().len(), 1);
+    assert_within_allowance(&bob, authority.directory().encoded_len());
+}
+
+#[test]
+fn a_chunk_after_a_usual_greeting_keeps_to_the_allowance() {
+    collect_before_news(0);
+}
+
+/// phone-208. A relay sends one for each change of the bulletin or the custodians, and no credit limits them.
+#[test]
+#[should_panic(expected = "past its allowance")]
+fn news_behind_a_chunk_keeps_to_the_allowance() {
+    collect_before_news(4);
+}
+
 /// For a process that has made one call, on a budget of one byte.
 pub(crate) fn assert_within_allowance(phone: &Phone, directory_bytes: usize) {
     let bytes = phone.device.spent_bytes() as usize - directory_bytes;

@@ -42,8 +42,8 @@ impl Mailbox {
                 }
             }
             let is_wanted = |index: &usize| {
-                let place @ Place { run, seq, .. } = place_of(&self.parcels[*index]);
-                !self.signed_for.contains(&place)
+                let Place { run, seq, .. } = place_of(&self.parcels[*index]);
+                !self.signed_for.iter().any(|it| it.run == run && it.seq >= seq)
                     && !gaps
                         .iter()
                         .any(|gap| gap.run == run && (gap.seq..=gap.unwanted_through).contains(&seq))
@@ -65,7 +65,11 @@ impl Mailbox {
 
     /// Returns what the application then has, without the padding.
     fn sync_until_done(&mut self, authority: &Authority, phone: &mut Phone) -> Vec<String> {
-        assert!((0..self.parcels.len() + 4).any(|_| self.sync(authority, phone)), "it is never done");
+        self.sync_within(self.parcels.len() + 4, authority, phone)
+    }
+
+    fn sync_within(&mut self, calls: usize, authority: &Authority, phone: &mut Phone) -> Vec<String> {
+        assert!((0..calls).any(|_| self.sync(authority, phone)), "it is never done");
         phone.story().iter().map(|line| line.trim_end().into()).filter(|line| line != "CaughtUp").collect()
     }
 }
@@ -161,4 +165,84 @@ fn a_rewind_says_which_gap_only_waits_for_another_branch() {
     let gaps = |frame| if let Up::Rewind(rewind) = frame { rewind.gaps } else { Vec::new() };
     let named = bob.drain().into_iter().flat_map(gaps).map(|gap| (gap.seq, gap.awaits_other_branch));
     assert_eq!(std::collections::BTreeSet::from_iter(named), [(1, true), (2, false)].into());
+}
+
+/// A sender that is restored so many times, and whose every branch lacks its first bundle.
+fn sync_behind_gaps(count: usize) {
+    let (authority, mut alice, mut bob, _) = pair();
+    let (backup, mut parcels) = (alice.store.snapshot(), Vec::new());
+    for _ in 0..count {
+        alice.restore(backup.snapshot());
+        alice.send("1");
+        send_long(&mut alice, &["2"]);
+        parcels.push(alice.post(&authority).remove(1));
+    }
+    assert_eq!(Mailbox::of(&parcels).sync_within(5 * count, &authority, &mut bob), [""; 0]);
+}
+
+#[test]
+fn it_is_done_behind_eight_gaps() {
+    sync_behind_gaps(8);
+}
+
+/// phone-208
+#[test]
+#[should_panic(expected = "it is never done")]
+fn it_is_done_behind_very_many_gaps() {
+    sync_behind_gaps(20);
+}
+
+/// Long bundles, of which those with that text have envelopes that are not authentic.
+fn post_with_spoilt(authority: &Authority, alice: &mut Phone, texts: &[&str]) -> Vec<Down> {
+    send_long(alice, texts);
+    let mut parcels = alice.post(authority);
+    for (parcel, _) in parcels.iter_mut().zip(texts).filter(|(_, text)| **text == "spoilt") {
+        let Down::Parcel(pb::Parcel { envelope, .. }) = parcel else { panic!("no parcel") };
+        *envelope = [&envelope[..envelope.len() - 1], &[!envelope[envelope.len() - 1]]].concat().into();
+    }
+    parcels
+}
+
+/// phone-783
+#[test]
+fn it_gets_past_envelopes_that_are_not_authentic() {
+    let (authority, mut alice, mut bob, _) = pair();
+    let parcels = post_with_spoilt(&authority, &mut alice, &["1", "spoilt", "spoilt", "4"]);
+    assert_eq!(Mailbox::of(&parcels[..3]).sync_until_done(&authority, &mut bob), ["1"]);
+    let mut mailbox = Mailbox::of(&parcels[1..]);
+    assert_eq!(mailbox.sync_until_done(&authority, &mut bob), ["1", "1 unopenable", "1 unopenable", "4"]);
+    assert_eq!(mailbox.handed, 1);
+}
+
+#[test]
+fn only_the_relay_that_sent_such_an_envelope_is_asked_to_leave_it_out() {
+    let (authority, mut alice, mut bob, _) = pair();
+    let parcels = post_with_spoilt(&authority, &mut alice, &["spoilt"]);
+    bob.device.set_budget(Some(60_000));
+    bob.connect(&authority, Mode::Collect);
+    bob.hear_all(parcels);
+    let sender = bob.open_addresses()[0].to_owned();
+    bob.restart();
+    bob.device.set_budget(Some(60_000));
+    bob.set_mode(Mode::Collect);
+    let mut asked = std::collections::BTreeSet::new();
+    for _ in 0..6 {
+        let (link, address) = (*bob.wires.open.keys().next().unwrap(), bob.open_addresses()[0].to_owned());
+        bob.welcome(&authority, link);
+        asked.insert((address == sender, bob.drain().iter().any(|frame| matches!(frame, Up::Rewind(_)))));
+        bob.break_link(link);
+        while bob.wires.open.is_empty() {
+            bob.wait(millis(100));
+        }
+    }
+    assert_eq!(asked, [(false, false), (true, true)].into());
+}
+
+/// phone-208
+#[test]
+#[should_panic(expected = "it is never done")]
+fn it_gets_past_very_many_envelopes_that_are_not_authentic() {
+    let (authority, mut alice, mut bob, _) = pair();
+    let parcels = post_with_spoilt(&authority, &mut alice, &[&["spoilt"; 9][..], &["order"]].concat());
+    assert_eq!(Mailbox::of(&parcels).sync_within(100, &authority, &mut bob).last().unwrap(), "order");
 }
