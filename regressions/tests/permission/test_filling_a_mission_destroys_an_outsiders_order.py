@@ -1,0 +1,30 @@
+"""A dispatch server that is no member commands a mission by explicit grants, and its order is accepted. The mission is
+then given `--members`. Nobody has left and no edge has ended, but the order is destroyed as `not_member`.
+
+Cause: a grant lists a filled mission only if its sender leads it. `Gate::check_order` in crates/gate/src/check.rs takes
+an order that its grant no longer lists for one whose joining a restore has lost. `not_led` saves only members' orders.
+"""
+
+import time
+
+import pytest
+
+from harness.command import need
+
+
+@pytest.mark.open_bug("permit-713")
+def test_an_accepted_order_outlasts_the_filling_of_its_mission(net, control):
+    net.add("desk", mission="staff")
+    net.add("ben")
+    net.op("mission", "set", "valley", "--talk", "announce")
+    net.op("mission", "join", "valley", "ben")
+    net.grant("desk", "ben")
+    time.sleep(1)
+    net.recv("desk")
+    need(net.order("desk", "valley", "Leave the valley").last["state"] == "accepted", "the order was not accepted")
+
+    net.op("mission", "set", "valley", "--talk", "announce", *([] if control else ["--members", "all"]))
+    time.sleep(2)
+
+    heard = net.recv("ben")
+    assert heard.texts == ["Leave the valley"], f"ben hears {heard.of('skipped')}"
