@@ -46,6 +46,7 @@ impl Chores {
             Kind::TestimonyPart(part) => self.testimonies.take_part(turn, link, relay, part),
             Kind::Follow(_)
             | Kind::Followed(_)
+            | Kind::FollowedUnsaved(_)
             | Kind::CommonSaved(_)
             | Kind::Report(_)
             | Kind::Inspection(_) => {}

@@ -15,8 +15,10 @@ use crate::state::{DeviceIndex, State, relay_id, subjects};
 
 /// A revocation waits while these are signed and sent.
 const CARDS_AHEAD_MAX: usize = 64;
-/// From the commit on. A relay that is slower counts as a silent one.
-const FEED_WAIT_MAX: Duration = postern_wire::limits::LEASE_WAIT_OUT;
+/// From the commit on. After that, the slowest zone counts as silent, and a card need not be saved.
+const WAIT_FOR_ALL: Duration = postern_wire::limits::LEASE_WAIT_OUT;
+/// The log does not say whose cards are out, and a new leader must not put all the earlier revocations in doubt.
+const WAIT_FOR_TWO_ZONES: Duration = Duration::from_secs(3600);
 
 /// A few for each of these revocations that is pending, and a few for all the others, the latest first.
 pub(super) fn ahead_of(state: &State, relay: RelayId, numbers: RangeInclusive<u64>) -> Vec<pb::Signed> {
@@ -39,13 +41,16 @@ pub(super) fn commit_to_tell(
     (now, time): (BootTime, Time),
 ) -> Option<Time> {
     let committed_at = state.revocations.get(number)?.committed_at?;
-    if time >= committed_at + FEED_WAIT_MAX || revoked_by(state, number).nth(CARDS_AHEAD_MAX).is_none() {
+    if time >= committed_at + WAIT_FOR_TWO_ZONES || revoked_by(state, number).nth(CARDS_AHEAD_MAX).is_none() {
         return Some(committed_at);
     }
     let mut cards = revoked_by(state, number).map(|device| &state.directory.devices()[device]);
     let last =
         cards.try_fold(0, |last, it| (it.standing == it.next_standing()).then_some(it.number.max(last)))?;
-    (feeds.followed_by_all(now) >= last && feeds.followed_by_most(state) >= last).then_some(committed_at)
+    let is_with_all = || feeds.followed_by_all(now) >= last && feeds.followed_by_most(state) >= last;
+    (feeds.received_in_two_zones(state, now) >= last
+        && (time >= committed_at + WAIT_FOR_ALL || is_with_all()))
+    .then_some(committed_at)
 }
 
 fn revoked_by(state: &State, number: u64) -> impl Iterator<Item = DeviceIndex> {

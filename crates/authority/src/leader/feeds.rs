@@ -1,5 +1,6 @@
 //! Feed links: the directory goes out, and reports, enrolments and testimony come in.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::time::Duration;
@@ -43,9 +44,20 @@ struct FeedLink {
     skip_told: u64,
     follower: Option<Follower>,
     followed: u64,
+    followed_unsaved: u64,
     common_saved: u64,
     heard_at: BootTime,
     rests_until: BootTime,
+}
+
+impl FeedLink {
+    fn is_custodian_in_reach(&self, now: BootTime) -> bool {
+        self.follower.as_ref().is_some_and(Follower::has_partitions) && now - self.heard_at < SILENT
+    }
+
+    fn received(&self) -> u64 {
+        self.followed.max(self.followed_unsaved)
+    }
 }
 
 struct Inspection {
@@ -64,6 +76,8 @@ pub(super) struct Feeds {
     last_fed: Option<LinkId>,
     /// The directory number that every link had been sent, when last they all had.
     all_sent: Option<u64>,
+    /// The highest result of [`Self::received_in_two_zones`], so that no answer is taken back when a link ends.
+    in_two_zones: Cell<u64>,
     inspections: BTreeMap<u64, Inspection>,
     inspections_asked: u64,
 }
@@ -99,6 +113,7 @@ impl Feeds {
             skip_told: 0,
             follower: None,
             followed: 0,
+            followed_unsaved: 0,
             common_saved: 0,
             heard_at: now,
             rests_until: now,
@@ -109,14 +124,15 @@ impl Feeds {
         // A copy, since parts of the frame are kept, and it pins the link's whole read buffer.
         match pb::FeedRequest::decode(&frame[..]).map(|request| request.kind) {
             Ok(Some(Kind::Follow(follow))) => {
-                (feed.follower, feed.followed) =
-                    (Follower::new(turn.state, &follow, feed.follower.take()), 0);
+                (feed.follower, feed.followed, feed.followed_unsaved) =
+                    (Follower::new(turn.state, &follow, feed.follower.take()), 0, 0);
                 self.all_sent = None;
                 if feed.follower.is_none() {
                     turn.end(link);
                 }
             }
             Ok(Some(Kind::Followed(number))) => feed.followed = number,
+            Ok(Some(Kind::FollowedUnsaved(number))) => feed.followed_unsaved = number,
             Ok(Some(Kind::CommonSaved(number))) => feed.common_saved = number,
             Ok(Some(Kind::Report(mut report))) => {
                 report.signer_saved = report.signer_saved.min(feed.signer);
@@ -145,14 +161,31 @@ impl Feeds {
 
     /// The directory number that every custodian in reach has saved.
     pub(super) fn followed_by_all(&self, now: BootTime) -> u64 {
-        let is_custodian = |feed: &&FeedLink| feed.follower.as_ref().is_some_and(Follower::has_partitions);
-        let in_reach = self.links.values().filter(is_custodian).filter(|feed| now - feed.heard_at < SILENT);
+        let in_reach = self.links.values().filter(|feed| feed.is_custodian_in_reach(now));
         in_reach.map(|feed| feed.followed).min().unwrap_or(u64::MAX)
     }
 
     pub(super) fn followed_by_most(&self, state: &State) -> u64 {
         let followed: BTreeMap<_, _> = self.links.values().map(|feed| (feed.relay, feed.followed)).collect();
         state.roster.majority_reached(|relay| followed.get(&relay).copied().unwrap_or(0))
+    }
+
+    /// The directory number that most relays have had, saved or not, and all custodians in reach but for one zone's.
+    pub(super) fn received_in_two_zones(&self, state: &State, now: BootTime) -> u64 {
+        let mut by_zone = BTreeMap::new();
+        for feed in self.links.values().filter(|feed| feed.is_custodian_in_reach(now)) {
+            let zone = state.roster.relays.get(&feed.relay).map(|relay| &relay.zone);
+            let least = by_zone.entry(zone).or_insert(u64::MAX);
+            *least = feed.received().min(*least);
+        }
+        let mut zones = Vec::from_iter(by_zone.into_values());
+        zones.sort_unstable();
+        let received: BTreeMap<_, _> = self.links.values().map(|it| (it.relay, it.received())).collect();
+        let by_most = state.roster.majority_reached(|relay| received.get(&relay).copied().unwrap_or(0));
+        let by_all = zones.get(1).or(zones.first()).copied().unwrap_or(u64::MAX);
+        let reached = by_most.min(by_all).min(state.directory.number());
+        self.in_two_zones.update(|earlier| earlier.max(reached));
+        self.in_two_zones.get()
     }
 
     /// Tells whether a partition's changes up to a number would outlast the loss of the authority's data.

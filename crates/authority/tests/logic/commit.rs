@@ -6,6 +6,7 @@ use postern_admin::*;
 use postern_wire::limits::{LEASE_AGE_MAX, LEASE_WAIT_OUT};
 use postern_wire::{Node, Service, pb};
 
+use crate::relay::Relay;
 use crate::requests::{DAY_MS, ask, device, device_rows, enrolment};
 use crate::rig::{Rig, seconds};
 
@@ -45,7 +46,7 @@ fn a_revoked_phones_custodians_have_its_card_ahead_of_the_revocation() {
     assert_eq!(cards, [(0, pb::Standing::Revoked); 3]);
 }
 
-fn phones_with_word(relay: &crate::relay::Relay) -> usize {
+fn phones_with_word(relay: &Relay) -> usize {
     let cards = relay.revoked_cards.iter().map(|(_, card)| card).chain(relay.cards.values().map(|it| &it.1));
     let revoked = cards.filter(|card| card.standing() == pb::Standing::Revoked);
     std::collections::BTreeSet::from_iter(revoked.map(|card| &card.device)).len()
@@ -423,4 +424,38 @@ fn a_stolen_phones_commit_waits_for_no_other_revocations_cards() {
         assert_eq!(phones_with_word(relay), names.len() + 1);
         assert!(relay.revoked_cards.len() < 100, "leases wait behind these");
     }
+}
+
+/// Returns the number of the revocation.
+fn revoke_a_crowd(fault: impl FnOnce(&mut Rig)) -> (Rig, u64) {
+    let mut rig = network(1);
+    let names = Vec::from_iter((0..200).map(|number| format!("phone-{number}")));
+    rig.add_devices("crowd", &Vec::from_iter(names.iter().map(String::as_str)));
+    rig.run(seconds(1));
+    fault(&mut rig);
+    let number = rig.revoke(postern_admin::Target::Mission { line: 0, name: "crowd".into() });
+    (rig, number)
+}
+
+#[test]
+fn a_revocation_of_many_phones_is_not_called_committed_before_slow_feeds_have_brought_the_cards() {
+    let (mut rig, number) = revoke_a_crowd(|rig| rig.relays.iter_mut().for_each(|it| it.is_feed_slow = true));
+    assert_eq!(rig.revocation(number, seconds(25)).state, CommitState::Pending);
+    rig.elect();
+    assert_eq!(rig.revocation(number, seconds(15)).state, CommitState::Pending);
+    rig.relays[..2].iter_mut().for_each(|it| it.is_feed_slow = false);
+    assert!(rig.await_commit(number) < seconds(1));
+    assert!(rig.relays[..2].iter().all(|relay| phones_with_word(relay) == 200));
+    rig.relays.iter_mut().for_each(Relay::restart);
+    rig.relays.iter_mut().for_each(|it| it.is_feed_slow = true);
+    rig.run(seconds(3));
+    assert_eq!(rig.revocation(number, Duration::ZERO).state, CommitState::Committed);
+}
+
+#[test]
+fn full_disks_hold_a_revocation_of_many_phones_up_for_one_lease() {
+    let (mut rig, number) =
+        revoke_a_crowd(|rig| rig.relays.iter_mut().for_each(|it| it.lacks_room_for_papers = true));
+    assert!(rig.await_commit(number) < LEASE_WAIT_OUT + seconds(1));
+    assert!(rig.relays.iter().all(|relay| phones_with_word(relay) == 200));
 }

@@ -28,6 +28,8 @@ pub(crate) struct Relay {
     /// Applies revocations, but never says that it has saved them.
     pub disk_stuck: bool,
     pub lacks_room_for_papers: bool,
+    /// What the feed brings stays on its way.
+    pub is_feed_slow: bool,
     /// Added to its wall clock.
     pub wall_skew_ms: i64,
     pub refusal: String,
@@ -104,6 +106,7 @@ impl Relay {
             silent: false,
             disk_stuck: false,
             lacks_room_for_papers: false,
+            is_feed_slow: false,
             wall_skew_ms: 0,
             refusal: String::new(),
             version: env!("CARGO_PKG_VERSION"),
@@ -450,6 +453,9 @@ impl Relay {
                     self.grants.insert(GrantId::parse(&grant.grant).unwrap(), (signed, grant));
                 }
                 if self.lacks_room_for_papers {
+                    if directory.through != 0 {
+                        self.ask_feed(feed_request::Kind::FollowedUnsaved(directory.through));
+                    }
                     return;
                 }
                 if common_through != 0 {

@@ -310,7 +310,9 @@ impl Rig {
         let mut take =
             |link: Option<LinkId>| link.and_then(|link| self.wires.frames.remove(&link)).unwrap_or_default();
         take(relay.lease_link).iter().for_each(|frame| relay.lease_reply(now, frame));
-        take(relay.feed_link).iter().for_each(|frame| relay.feed_reply(frame));
+        take(relay.feed_link.filter(|_| !relay.is_feed_slow))
+            .iter()
+            .for_each(|frame| relay.feed_reply(frame));
         if relay.lease_link.is_none_or(|link| self.wires.closed.contains(&link)) {
             relay.outbox.clear();
             relay.greet(now);

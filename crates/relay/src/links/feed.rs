@@ -140,7 +140,7 @@ impl Following<'_> {
         self.effects.push_back(Effect::FeedEnded);
     }
 
-    pub(crate) fn take_directory(&mut self, news: pb::Feed) -> Result<(), WireError> {
+    pub(crate) fn take_directory(&mut self, net: &mut Sockets, news: pb::Feed) -> Result<(), WireError> {
         // An empty feed only shows that the link is alive, and says nothing of the authority's release.
         if news.directory.is_some() && !news.names_earlier_phones {
             tracing::error!("upgrade the authority: it runs a release before {}", Release::FLOOR);
@@ -160,6 +160,9 @@ impl Following<'_> {
         {
             self.uplink.feed.reached = Some((directory.through, news.mark));
             self.uplink.was_fed = true;
+            if !self.custody.directory().is_saved() {
+                self.uplink.tell_feed(net, Request::FollowedUnsaved(directory.through));
+            }
         }
         self.await_directory_saved();
         Ok(())

@@ -273,7 +273,7 @@ impl Relay {
         self.uplink.heard_on_feed(self.now);
         let Some(reply) = reply.kind else { return Ok(()) };
         match reply {
-            FeedReply::Feed(news) => self.follow().take_directory(news)?,
+            FeedReply::Feed(news) => self.follow().take_directory(net, news)?,
             FeedReply::Given(given) => self.deliver().take_given_numbers(given),
             FeedReply::Enrolled(enrolled) => self.deliver().enrolled(net, enrolled),
             FeedReply::Cleared(clear) => self.record().take_cleared(None, &clear)?,

@@ -41,7 +41,7 @@ fn grants_leave_the_reserve_to_deliveries_and_count_as_saved_only_once_they_are(
     rig.send(phone, collect(1));
     rig.run(100);
     assert!(is_caught_up(&rig.told(phone), 1) && rig.report(0).handed == 1);
-    assert_eq!(rig.members[0].followed, 14);
+    assert_eq!((rig.members[0].followed, rig.members[0].followed_unsaved), (14, 15));
 
     rig.members.iter().for_each(|member| member.disk.set_capacity(None));
     rig.run(1_000);

@@ -116,6 +116,7 @@ pub(crate) struct Member {
     pub first_feed_frames: BTreeMap<LinkId, usize>,
     /// The directory number that it has last called saved.
     pub followed: u64,
+    pub followed_unsaved: u64,
     pub testimony_parts: Vec<pb::TestimonyPart>,
     pub raises: Vec<pb::Raise>,
     pub checks: Checks,
@@ -199,6 +200,7 @@ impl Member {
             feeds: 0,
             first_feed_frames: BTreeMap::new(),
             followed: 0,
+            followed_unsaved: 0,
             testimony_parts: Vec::new(),
             raises: Vec::new(),
             ends: BTreeMap::new(),
@@ -684,6 +686,7 @@ impl Rig {
                 match request {
                     Some(pb::feed_request::Kind::Raise(raise)) => member.raises.push(raise),
                     Some(pb::feed_request::Kind::Followed(number)) => member.followed = number,
+                    Some(pb::feed_request::Kind::FollowedUnsaved(number)) => member.followed_unsaved = number,
                     Some(pb::feed_request::Kind::Inspection(answer)) => member.inspection = Some(answer),
                     Some(pb::feed_request::Kind::Testimony(testimony)) => member.testimony = Some(testimony),
                     Some(pb::feed_request::Kind::TestimonyPart(part)) => {
