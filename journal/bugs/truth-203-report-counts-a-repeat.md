@@ -8,7 +8,7 @@
 
 **Fix.** `report/repeats.rs` groups the named positions by id, keeps the fate that shows the most exposure, and takes the others out of their counts. No count falls below the bundles that are named for it.
 
-**What is left.** Custodians read ids only of what was handed over, or waits under a clearance. A bundle of which no copy can have left may count twice as *never handed*, and one beyond the list's 1,000 twice as collected. To read every waiting bundle's id would cost a disk read each, and a collected one's is gone.
+**What is left.** Custodians read ids only of what was handed over, or waits under a clearance. A bundle of which no copy can have left may count twice as *never handed*, and one beyond the list's 1,000 twice as collected. To read every waiting bundle's id would cost a disk read each, and a collected one's is gone. See [truth-771](truth-771-report-counts-a-waiting-repeat.md) and [truth-772](truth-772-repeat-beyond-the-list.md).
 
 **Tests.** `test_a_report_counts_a_repeated_order_once`, and `a_read_order_counts_once_whatever_became_of_its_repeat`.
 

@@ -524,3 +524,18 @@ fn counts_are_least_counts_wherever_evidence_may_be_gone() {
         assert_eq!(exposure.gaps.at_least, usize::from(at_least));
     }
 }
+
+/// These relays keep no testimony, like those before release 0.6.0, or ones that have replaced the witnesses.
+#[test]
+#[should_panic(expected = "restore-773")]
+fn a_report_outlasts_a_restore_though_no_relay_has_its_own_testimony() {
+    let mut backup = Vec::new();
+    let mut rig = revoked(|rig| backup = rig.backup());
+    (0..3).for_each(|relay| testify(&mut rig, relay, true, 1, ten_bundles()));
+    assert_eq!(account(&mut rig).total.acknowledged, 2);
+    rig.take_over(Some(&backup));
+    rig.await_commit(1);
+    let after = account(&mut rig);
+    assert!(after.vouched || after.at_least);
+    assert_eq!(after.total.acknowledged, 2, "restore-773");
+}

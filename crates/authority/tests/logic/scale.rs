@@ -38,6 +38,7 @@ fn testify(rig: &mut Rig, at: usize) {
             received_at: time,
             handed_at: time,
             acknowledged: true,
+            is_later: false,
         };
         let edge = pb::EdgeEvidence {
             grant: grant.grant.clone(),

@@ -269,20 +269,20 @@ impl Examined {
 }
 
 impl Tally {
-    /// Adds up to `count` bundles. Returns how many, and the places of those that were queued before some
-    /// clearance's end, as far as they are described.
+    /// Adds up to `count` bundles. Returns how many, the places of those that were queued before some
+    /// clearance's end, as far as they are described, and the places of the later ones that may be repeats.
     pub(super) fn add_waiting(
         &mut self,
         (queue, receipts): (&Queue, &Examined),
         scope: &Scope,
         count: usize,
         evidence: &mut pb::EdgeEvidence,
-    ) -> (usize, Vec<Place>) {
+    ) -> (usize, Vec<Place>, Vec<Place>) {
         // How many clearances cover a bundle. An undated one may have gone out with none.
         let covering = |queued: u64| {
             scope.clearances.iter().filter(|it| queued < it.until).count() + usize::from(queued == 0)
         };
-        let (mut early, mut seen) = (Vec::new(), 0);
+        let (mut early, mut later, mut seen) = (Vec::new(), Vec::new(), 0);
         for (place, entry) in queue.iter_from(self.next).take(count) {
             (self.next, seen) = (after(place), seen + 1);
             let (queued_after, expired) = (entry.queued_after().0, entry.has_expired(scope.time));
@@ -307,6 +307,10 @@ impl Tally {
             if class == 0 {
                 let earliest = if evidence.later == 0 { queued_after } else { evidence.later_after };
                 (evidence.later, evidence.later_after) = (evidence.later + 1, earliest.min(queued_after));
+                // No run has a bundle twice.
+                if queue.spans() > 1 || receipts.runs.keys().any(|run| *run != place.run) {
+                    later.push(place);
+                }
                 continue;
             }
             let goes_on = |last: &&mut pb::Stretch| {
@@ -327,6 +331,6 @@ impl Tally {
             }
             early.push(place);
         }
-        (seen, early)
+        (seen, early, later)
     }
 }

@@ -33,6 +33,9 @@ const STRETCHES_MIN: usize = 16;
 const PROMPT_WITHIN: Duration = Duration::from_secs(15);
 const WHOLE_WAIT: Duration = Duration::from_secs(20);
 
+/// A report waits 2 s for testimony, and is better off with a repeat that counts twice than without.
+const REPEATS_SEARCH_MAX: Duration = Duration::from_secs(1);
+
 /// Without a lease there is no testimony, but what was revoked must be erased all the same.
 const PURGE_WAIT_MAX: Duration = Duration::from_secs(120);
 
@@ -58,6 +61,9 @@ struct Summons {
     concerned: Option<BTreeSet<Partition>>,
 }
 
+/// A waiting bundle whose id must be read, with its mailbox's and its edge's index in the evidence.
+type Unread = ((usize, usize), GrantId, Place);
+
 struct Draft {
     summons: Summons,
     evidence: pb::Evidence,
@@ -65,8 +71,10 @@ struct Draft {
     /// Each recipient that is still to come, with its ended edges.
     recipients: Vec<(DeviceId, Vec<GrantId>)>,
     mailbox: Option<Mailbox>,
-    /// Waiting bundles whose ids must be read, each with its mailbox's and its edge's index in the evidence.
-    unread: Vec<((usize, usize), GrantId, Place)>,
+    unread: Vec<Unread>,
+    /// Those that no clearance covers. They are read last, and only to find repeats.
+    later: Vec<Unread>,
+    searches_until: Option<BootTime>,
     reading: ReadAhead<(usize, usize)>,
     /// In this step. A read from the page cache ends at once, so the window alone would not end a step.
     reads_left: usize,
@@ -82,8 +90,9 @@ struct Mailbox {
     /// The edge that is being described. Once its receipts are read, it has a tally, and is the evidence's last.
     edge: Option<(GrantId, Option<Tally>)>,
     /// See [`Draft::unread`], and how many more of those it may have.
-    unread: Vec<((usize, usize), GrantId, Place)>,
+    unread: Vec<Unread>,
     names_left: usize,
+    later: Vec<Unread>,
 }
 
 #[derive(Default)]
@@ -112,6 +121,14 @@ fn ended_devices(revocation: &pb::Revocation) -> impl Iterator<Item = DeviceId> 
     ended(revocation, MeasureKind::RevokeDevice)
         .chain(ended(revocation, MeasureKind::LeaveMission))
         .map(DeviceId)
+}
+
+fn unname_later_singles(named: &mut Vec<pb::NamedBundle>) {
+    if named.iter().any(|it| it.is_later) {
+        let mut counts = BTreeMap::<_, usize>::new();
+        named.iter().for_each(|it| *counts.entry(it.id.clone()).or_default() += 1);
+        named.retain(|it| !it.is_later || counts[&it.id] > 1);
+    }
 }
 
 /// Whether a revocation after this number has had the device's whole mailbox reported.
@@ -367,6 +384,8 @@ impl Draft {
             recipients: recipients.into_iter().collect(),
             mailbox: None,
             unread: Vec::new(),
+            later: Vec::new(),
+            searches_until: None,
             reading: ReadAhead::default(),
             reads_left: 0,
         }
@@ -394,6 +413,15 @@ impl Draft {
         }
         self.reads_left = READS_A_STEP;
         self.read_on(custody);
+        if self.is_all_read() && self.searches_until.is_none() {
+            self.searches_until = Some(sources.view.now + REPEATS_SEARCH_MAX);
+            self.unread = std::mem::take(&mut self.later);
+            self.read_on(custody);
+        }
+        self.is_all_read() || self.searches_until.is_some_and(|until| until <= sources.view.now)
+    }
+
+    fn is_all_read(&self) -> bool {
         self.recipients.is_empty()
             && self.mailbox.is_none()
             && self.unread.is_empty()
@@ -411,6 +439,7 @@ impl Draft {
             edge: None,
             unread: Vec::new(),
             names_left: self.named_max,
+            later: Vec::new(),
         })
     }
 
@@ -450,16 +479,19 @@ impl Draft {
             return HANDOVER_COST * seen;
         };
         let (index, count) = ((self.evidence.mailboxes.len(), edges.len() - 1), budget.div_ceil(BUNDLE_COST));
-        let (seen, early) = tally.add_waiting((queue(*grant), receipts), &scope, count, &mut edges[index.1]);
+        let (seen, early, later) =
+            tally.add_waiting((queue(*grant), receipts), &scope, count, &mut edges[index.1]);
         mailbox.unread.extend(early.iter().take(mailbox.names_left).map(|place| (index, *grant, *place)));
         mailbox.names_left = mailbox.names_left.saturating_sub(early.len());
+        let later = later.iter().take(self.named_max - mailbox.later.len());
+        mailbox.later.extend(later.map(|place| (index, *grant, *place)));
         mailbox.edge.take_if(|_| seen < count);
         BUNDLE_COST * seen
     }
 
     /// Names the bundles that were handed over. Returns the cost.
     fn end_mailbox(&mut self, mailbox: Mailbox, sources: &Sources, custody: &Custody) -> usize {
-        let (Mailbox { device, mut evidence, examined, unread, .. }, mut cost) = (mailbox, EDGE_COST);
+        let (Mailbox { device, mut evidence, examined, unread, later, .. }, mut cost) = (mailbox, EDGE_COST);
         let logged = sources.handed.unlogged(device).chain(custody.logbooks().handovers(device));
         for (handover, (edge, index)) in
             logged.filter_map(|it| Some((it, examined.get(&it.grant)?))).take(self.named_max)
@@ -472,11 +504,13 @@ impl Draft {
                 received_at: handover.received_at.0,
                 handed_at: handover.handed_at.0,
                 acknowledged: edge.is_acknowledged(handover.run, handover.seq, &described.early),
+                is_later: false,
             });
             cost += HANDOVER_COST;
         }
         self.evidence.mailboxes.push(evidence);
         self.unread.extend(unread);
+        self.later.extend(later);
         cost
     }
 
@@ -491,6 +525,7 @@ impl Draft {
                     seq: header.place.seq,
                     id: header.bundle().to_bytes(),
                     received_at: received_at.0,
+                    is_later: self.searches_until.is_some(),
                     ..Default::default()
                 });
             }
@@ -528,6 +563,7 @@ impl Draft {
                     && edge.skips.as_ref().is_none_or(|skips| skips.handed.is_empty())
             };
             mailbox.edges.retain(|edge| !is_blank(edge));
+            mailbox.edges.iter_mut().for_each(|edge| unname_later_singles(&mut edge.named));
         }
         self.evidence
             .mailboxes

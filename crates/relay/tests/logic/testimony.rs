@@ -569,3 +569,51 @@ fn a_copy_is_handed_over_only_once_another_disk_has_it() {
     rig.run(20);
     assert_eq!(rig.report(0).handed, 1, "restore-545");
 }
+
+fn own_run(seq: u64) -> Place {
+    Place { first: seq, run: seq, seq, parent: seq - 1 }
+}
+
+/// The bundles at the `same` numbers have one id.
+fn submit_runs(rig: &mut Rig, count: u64, same: [u64; 2]) {
+    let sender = rig.connect(0, SENDER);
+    for seq in 1..=count {
+        let body = [if same.contains(&seq) { 0 } else { seq }.to_be_bytes(); 250].concat();
+        let header = *envelope(EDGE, own_run(seq), &body, NEXT_DAY).header();
+        rig.submit(sender, &[signed(Header { queued_after: rig.start + rig.now().0, ..header })], &body);
+        rig.run(2);
+    }
+    rig.run(50);
+}
+
+#[test]
+fn of_the_bundles_that_no_clearance_covers_only_repeats_are_named() {
+    let mut rig = Rig::new();
+    submit_runs(&mut rig, 20, [2, 17]);
+    rig.disk(2).fail_reads(Some(13));
+    rig.authority.revoke_edge(EDGE);
+    rig.run(150);
+    // A disk that does not answer holds no testimony up.
+    for (member, expected) in rig.members.iter().zip([&[2, 17][..], &[2, 17], &[]]) {
+        let evidence = member.testimony.clone().unwrap().evidence.unwrap();
+        assert_eq!(waiting(&evidence), (0, 20));
+        let named = &evidence.mailboxes[0].edges[0].named;
+        assert!(named.iter().rev().map(|it| it.seq).eq(expected.iter().copied()), "{named:?}");
+        assert!(named.iter().all(|it| it.is_later));
+    }
+}
+
+#[test]
+#[should_panic(expected = "truth-772")]
+fn a_repeat_shows_though_a_thousand_handovers_have_followed_its_original() {
+    let mut rig = Rig::new();
+    let recipient = start_collecting(&mut rig, 0);
+    submit_runs(&mut rig, 1_002, [1, 1_002]);
+    rig.send(recipient, acknowledge(EDGE, own_run(1)));
+    rig.run(50);
+    assert_eq!(rig.report(0).handed, 1_002);
+    let [evidence, ..] = revoke(&mut rig);
+    let named = &evidence.mailboxes[0].edges[0].named;
+    let repeat = named.iter().find(|it| it.seq == 1_002).unwrap();
+    assert_eq!(named.iter().filter(|it| it.id == repeat.id).count(), 2, "truth-772");
+}

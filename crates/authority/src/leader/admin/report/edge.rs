@@ -74,6 +74,12 @@ pub(super) fn tally(said: &[EdgeEvidence], bounds: Bounds) -> Findings {
     let [listed, expired, forgotten] = [&furthest.acknowledged, &furthest.expired, &furthest.forgotten]
         .map(|it| Positions::of(it.iter().copied()));
 
+    // One that lacks a receipt or a clearance would count again what the others have accounted for.
+    let is_any_informed = said.iter().any(|it| it.later > 0 && is_informed(it, bounds));
+    let current =
+        said.iter().filter(|it| it.highest == known.highest && (is_informed(it, bounds) || !is_any_informed));
+    let later = Positions::of(current.clone().flat_map(|it| &it.named).filter(|it| it.is_later).map(single));
+
     let (mut disputed, mut fates) = (0, Vec::new());
     let [claimed_expired, claimed_stopped] = [true, false].map(|expired| {
         Positions::of(
@@ -98,16 +104,14 @@ pub(super) fn tally(said: &[EdgeEvidence], bounds: Bounds) -> Findings {
             false if known.handed.contains(run, seq) => Fate::MaybeHanded,
             false if known.doubted.contains(run, seq) => Fate::Unknown,
             false if known.spared.contains(run, seq) => Fate::Waiting,
+            false if later.contains(run, seq) && is_any_informed => Fate::Waiting,
+            false if later.contains(run, seq) => Fate::Unknown,
             _ => continue,
         };
         fates.push((bundle, fate));
     }
 
     let never_handed = said.iter().map(|it| known.waiting(it, bounds).never_handed).max().unwrap_or(0);
-    // One that lacks a receipt or a clearance would count again what the others have accounted for.
-    let is_any_informed = said.iter().any(|it| it.later > 0 && is_informed(it, bounds));
-    let current =
-        said.iter().filter(|it| it.highest == known.highest && (is_informed(it, bounds) || !is_any_informed));
     let waiting = current.map(|it| known.waiting(it, bounds).all).max().unwrap_or(0);
     let unknown = known.doubted.count().max(waiting.saturating_sub(never_handed));
     let disputed = skips.handed.clamp(disputed, settled.expired);
@@ -258,5 +262,39 @@ mod tests {
             assert_eq!(found.tally, Tally { acknowledged: 1, ..Tally::default() });
             assert_eq!((found.exposed.len(), found.waiting), (1, 0));
         }
+    }
+
+    #[test]
+    fn a_repeat_that_waits_beyond_all_clearances_counts_once() {
+        let bundle = |run, is_later| NamedBundle {
+            run,
+            seq: 1,
+            id: vec![9; 16].into(),
+            is_later,
+            ..Default::default()
+        };
+        let both_wait = EdgeEvidence {
+            later: 3,
+            later_after: 5,
+            named: vec![bundle(1, true), bundle(2, true)],
+            ..Default::default()
+        };
+        let one_is_read = EdgeEvidence {
+            settled: Some(postern_wire::pb::Settled { collected: 1, ..Default::default() }),
+            highest: 1,
+            acknowledged: vec![single(&bundle(1, false))],
+            later: 2,
+            named: vec![bundle(1, false), bundle(2, true)],
+            ..both_wait.clone()
+        };
+        let counts = |said: &EdgeEvidence, bounds| {
+            let Tally { acknowledged, unknown, never_handed, .. } =
+                tally(&[said.clone(), said.clone()], bounds).tally;
+            [acknowledged, unknown, never_handed]
+        };
+        assert_eq!(counts(&both_wait, Bounds::default()), [0, 0, 2]);
+        assert_eq!(counts(&both_wait, Bounds::UNKNOWN), [0, 2, 0]);
+        assert_eq!(counts(&one_is_read, Bounds::default()), [1, 0, 1]);
+        assert_eq!(counts(&one_is_read, Bounds::UNKNOWN), [1, 1, 0]);
     }
 }
