@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use postern_device::{Config, Delay, Device, FileState, Mode, Reason, SqliteStore};
-use postern_wire::limits::PIECE_BYTES;
+use postern_wire::limits::{PIECE_BYTES, SLIPS_MAX};
 use postern_wire::{Entropy, Message, Receipt, SkipReason, pb};
 
 use crate::file_budgets::{post_without_files, send_files};
@@ -362,4 +362,35 @@ fn slips_leave_a_few_at_a_time_and_each_answer_counts() {
     bob.restart();
     bob.connect(&authority, Mode::Collect);
     assert_eq!(slips_in(&bob.drain()), []);
+}
+
+#[test]
+fn no_bundle_is_signed_for_while_its_slips_may_be_beyond_the_relays_limit() {
+    let (authority, mut alice, mut bob, _) = pair();
+    bob.leaves_marks_to_test = true;
+    bob.device.put_files_off(true);
+    bob.connect(&authority, Mode::Collect);
+    bob.verdict(Reason::Unspecified);
+    // Returns how far bundles were signed for.
+    let answer_all = |bob: &mut Phone, are_kept: bool| {
+        let mut signed = 0;
+        bob.wait(millis(1_000));
+        while let said @ [_, ..] = &bob.drain()[..] {
+            let receipts =
+                said.iter().flat_map(|it| if let Up::Acknowledge(it) = it { &it.receipts[..] } else { &[] });
+            signed = receipts.map(|it| Receipt::parse(it).unwrap().place.seq).fold(signed, u64::max);
+            bob.hear_all(slips_in(said).into_iter().map(|it| answer(pb::Slips { are_kept, ..it })));
+        }
+        signed
+    };
+    let full = SLIPS_MAX as u64 / 100;
+    let mut send = || {
+        send_files(&mut alice, &["bob"], 100, 10);
+        alice.post(&authority).remove(0)
+    };
+    bob.hear_all(Vec::from_iter((0..full).map(|_| send())));
+    assert_eq!((0..3).map(|_| answer_all(&mut bob, true)).max(), Some(full));
+    bob.hear(send());
+    assert_eq!((0..3).map(|_| answer_all(&mut bob, false)).max(), Some(0));
+    assert_eq!((0..40).map(|_| answer_all(&mut bob, true)).max(), Some(full + 1));
 }

@@ -31,6 +31,8 @@ use crate::{Error, Event, FileState, IncomingFile, Result};
 const NO_SUCH_FILE: Error = Error::BadInput("this device has no whole file with that number");
 /// In place of the position of an unsigned file's bundle.
 const HAS_SLIP: u64 = 0;
+/// Relays also count the slips of files that have only just ended.
+const SLIPS_SURELY_KEPT: usize = postern_wire::limits::SLIPS_MAX / 2;
 
 #[derive(Default)]
 pub(crate) struct ReceivedFiles {
@@ -184,12 +186,13 @@ impl ReceivedFiles {
 
     /// The edges and positions of bundles that must not be signed for yet, since only they would tell a standby of their
     /// files. Either the slips have yet to leave, or release 0.5.0 has received them. A gateway with a standby also waits
-    /// until two zones have the slips, since relays may refuse them.
+    /// until two zones have the slips, since relays may refuse them. So does any device that has nearly too many.
     pub(super) fn kept_for_standby(&self, tx: &Transaction) -> impl Iterator<Item = (GrantId, u64)> {
         let are_wanted = tx.settings.failover && tx.signs_once_confirmed;
         let old = self.stored.unsigned.values().take_while(move |(_, seq)| are_wanted && *seq != HAS_SLIP);
+        let waits = are_wanted || self.stored.coming.len() + self.stored.unsigned.len() > SLIPS_SURELY_KEPT;
         let unkept =
-            self.stored.unkept_slips.values().take_while(move |_| are_wanted).filter(|it| !it.is_amendment);
+            self.stored.unkept_slips.values().take_while(move |_| waits).filter(|it| !it.is_amendment);
         old.chain(&self.unleft_slips).copied().chain(unkept.map(|it| (it.grant, it.seq)))
     }
 
