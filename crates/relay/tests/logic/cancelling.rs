@@ -658,11 +658,10 @@ fn a_custodian_that_has_missed_a_cancellation_frees_the_payload_too() {
 }
 
 #[test]
-#[should_panic(expected = "custody-692")]
 fn a_cancellation_without_a_position_frees_the_payload() {
     let (mut rig, order) = with_large_order();
     let by_id = pb::Cancel { run: 0, seq: 0, has_one_number: false, ..request(&order) };
     assert_eq!(answer_to(&mut rig, SENDER, by_id), Some(true));
     rig.run(5_000);
-    assert!(held_bytes(&rig).iter().all(|held| *held < 5_000), "custody-692");
+    assert!(held_bytes(&rig).iter().all(|held| *held < 5_000));
 }

@@ -2,15 +2,35 @@
 //!
 //! Nothing of this is saved, since a restart goes through all fences again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
+use std::sync::Arc;
 
 use postern_wire::{BundleId, GrantId, Place};
 
+use super::queue::after;
 use super::{Entry, MailWriter};
+use crate::custody::NO_BUNDLE;
 
 /// A fence can overtake its bundle's copy, so that is looked for in so many passes.
 const PASSES: u16 = 300;
+/// Only its record has a bundle's id, so a fence without a position has the whole queue read. All edges share this pace.
+const READS_A_PASS: usize = 1_024;
+/// An edge is read again after so many passes, for later fences and for the copies that a fence has overtaken.
+const PASSES_BETWEEN_SEARCHES: u64 = 60;
+
+/// The bundles that a record may be shrunk for.
+pub(super) type Ids = Arc<BTreeSet<BundleId>>;
+
+/// For an edge's fences that have no position.
+#[derive(Default)]
+struct Search {
+    ids: Ids,
+    /// The same, for the round after this one.
+    next_ids: BTreeSet<BundleId>,
+    from: Place,
+    from_pass: u64,
+}
 
 /// The edge, the run and sequence number, and the bundle that its sender says is there.
 type Sought = (GrantId, (u64, u64), BundleId);
@@ -21,15 +41,43 @@ pub(super) struct Cancelled {
     /// What the present pass has looked for last.
     last: Option<Sought>,
     is_in_pass: bool,
+    searches: BTreeMap<GrantId, Search>,
+    /// Their edges, in the order of their turns.
+    turns: VecDeque<GrantId>,
+    pass: u64,
+    reads_left: usize,
 }
 
 impl Cancelled {
     pub(super) fn begin_pass(&mut self) {
-        self.is_in_pass = true;
+        (self.is_in_pass, self.pass, self.reads_left) = (true, self.pass + 1, READS_A_PASS);
     }
 
     pub(super) fn is_in_pass(&self) -> bool {
-        self.is_in_pass
+        self.is_in_pass || self.edge_to_search().is_some()
+    }
+
+    fn edge_to_search(&self) -> Option<GrantId> {
+        let is_due = |grant: &GrantId| self.reads_left > 0 && self.searches[grant].from_pass <= self.pass;
+        self.turns.front().copied().filter(is_due)
+    }
+
+    fn search_for(&mut self, grant: GrantId, bundle: BundleId) {
+        let search = self.searches.entry(grant).or_insert_with(|| {
+            self.turns.push_front(grant);
+            Search::default()
+        });
+        Arc::make_mut(&mut search.ids).insert(bundle);
+        search.next_ids.insert(bundle);
+    }
+
+    fn end_round(&mut self) -> Option<()> {
+        let grant = self.turns.pop_front()?;
+        let ids = self.searches.remove(&grant).map(|it| it.next_ids).filter(|it| !it.is_empty())?;
+        let from_pass = self.pass + PASSES_BETWEEN_SEARCHES;
+        self.searches.insert(grant, Search { ids: ids.into(), from_pass, ..Search::default() });
+        self.turns.push_back(grant);
+        Some(())
     }
 
     fn next(&mut self) -> Option<Sought> {
@@ -46,21 +94,41 @@ impl Cancelled {
 
 impl MailWriter<'_> {
     pub(crate) fn note_cancelled_bundle(&mut self, grant: GrantId, position: (u64, u64), bundle: BundleId) {
-        if position.1 > 0
-            && self.mail.directory.edge(grant).is_some()
-            && !self.mail.directory.is_for_files(grant)
-        {
+        if self.mail.directory.edge(grant).is_none() || self.mail.directory.is_for_files(grant) {
+            return;
+        }
+        if position.1 > 0 {
             self.mail.cancelled.passes_left.insert((grant, position, bundle), PASSES);
+        } else if bundle != NO_BUNDLE {
+            self.mail.cancelled.search_for(grant, bundle);
         }
     }
 
-    /// Looks for one. What it finds has yet to be checked against the id.
-    pub(super) fn seek_cancelled(&mut self) -> Option<(GrantId, Place, Entry, BundleId)> {
+    /// Looks for one. What it finds has yet to be checked against the ids.
+    pub(super) fn seek_cancelled(&mut self) -> Option<(GrantId, Place, Entry, Ids)> {
+        if !self.mail.cancelled.is_in_pass {
+            return self.search_on();
+        }
         let sought @ (grant, (run, seq), bundle) = self.mail.cancelled.next()?;
         let (place, entry) = self.mail.directory.queue(grant)?.locate(run, seq)?;
         if entry.is_shrunk() || self.may_shrink(&entry) {
             self.mail.cancelled.passes_left.remove(&sought);
         }
-        self.may_shrink(&entry).then_some((grant, place, entry, bundle))
+        self.may_shrink(&entry).then(|| (grant, place, entry, Arc::new([bundle].into())))
+    }
+
+    fn search_on(&mut self) -> Option<(GrantId, Place, Entry, Ids)> {
+        let cancelled = &mut self.mail.cancelled;
+        let grant = cancelled.edge_to_search()?;
+        cancelled.reads_left -= 1;
+        let search = cancelled.searches.get_mut(&grant)?;
+        let next = self.mail.directory.queue(grant).and_then(|queue| queue.iter_from(search.from).next());
+        let Some((place, entry)) = next else {
+            cancelled.end_round();
+            return None;
+        };
+        search.from = after(place);
+        let ids = search.ids.clone();
+        self.may_shrink(&entry).then_some((grant, place, entry, ids))
     }
 }

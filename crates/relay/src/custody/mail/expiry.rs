@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use postern_store::{Reserve, Room};
-use postern_wire::{BootTime, BundleId, GrantId, Partition, Place, Time, TimeBounds};
+use postern_wire::{BootTime, GrantId, Partition, Place, Time, TimeBounds};
 
+use super::cancelled::Ids;
 use super::queue::{Entry, Queue, after};
 use super::receipts::BRANCHED_KEPT_MAX;
 use super::receipts::drop_period;
@@ -31,8 +32,8 @@ pub(crate) struct Expiry {
     edges: Vec<GrantId>,
     /// The edge that is being gone through.
     scan: Option<Scan>,
-    /// With its id, for one that is cancelled.
-    shrinking: ReadAhead<(GrantId, Place, Option<BundleId>)>,
+    /// With the ids that are cancelled, unless it has expired.
+    shrinking: ReadAhead<(GrantId, Place, Option<Ids>)>,
 }
 
 struct Scan {
@@ -77,8 +78,8 @@ impl Expiry {
             }
             edges_left -= 1;
             if writer.mail.cancelled.is_in_pass() {
-                if let Some((grant, place, entry, bundle)) = writer.seek_cancelled() {
-                    self.shrinking.push(writer, Reader::Expiry, (grant, place, Some(bundle)), entry.at, None);
+                if let Some((grant, place, entry, ids)) = writer.seek_cancelled() {
+                    self.shrinking.push(writer, Reader::Expiry, (grant, place, Some(ids)), entry.at, None);
                 }
                 continue;
             }
@@ -153,7 +154,7 @@ impl Expiry {
         while let Some(((grant, place, cancelled), records)) = self.shrinking.pop() {
             let bundle = records.map(|(record, _)| StoredBundle::parse(record, None));
             if let Some(bundle) =
-                bundle.filter(|it| cancelled.is_none_or(|id| id == it.envelope.header().bundle()))
+                bundle.filter(|it| cancelled.is_none_or(|ids| ids.contains(&it.envelope.header().bundle())))
             {
                 writer.shrink(grant, place, &bundle);
             }
