@@ -12,4 +12,4 @@
 
 **Cost.** Each round of renewal also walks the receipts.
 
-**Review.** Only read. The test shows that the receipts are sent again, but reads them only once the disk has recovered.
+**Review.** Only read. The test had read the receipts only once the disk had recovered. Now the old files stay unreadable, and it fails if a peer's copy does not replace the record.

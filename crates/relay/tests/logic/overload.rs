@@ -79,3 +79,22 @@ fn a_phone_that_only_waits_for_mail_is_looked_at_once_a_second() {
     let each = (steps_in_ten_seconds(&RECIPIENTS) - steps_in_ten_seconds(&[])) / RECIPIENTS.len() as u64;
     assert!(each <= 20, "{each} steps");
 }
+
+#[test]
+fn a_pong_tells_the_time_only_after_a_silence() {
+    let mut rig = Rig::new();
+    let phone = rig.connect(0, SENDER);
+    for (steps, is_timed) in [(310, true), (280, false), (280, false), (310, true)] {
+        rig.run(steps);
+        rig.told(phone);
+        // What a phone puts there is never given back.
+        rig.send(phone, FromDevice::Ping(pb::Ping { token: 5, seconds: 1, ..Default::default() }));
+        rig.run(1);
+        let [ToDevice::Pong(pb::Ping { token: 5, seconds, .. })] = rig.told(phone)[..] else {
+            panic!("no pong")
+        };
+        let now = ((rig.start + rig.now().0).0 / 1000) as u32;
+        let expected = if is_timed { now - 1..=now } else { 0..=0 };
+        assert!(expected.contains(&seconds), "{seconds} after {steps} steps");
+    }
+}

@@ -59,6 +59,7 @@ fn receipts_that_stay_unreadable_are_fetched_from_a_peer() {
     rig.restart(0);
     rig.run(300);
     rig.disk(0).fail_reads(Some(EACCES));
+    rig.disk(0).spare_later_files();
     let watched = |rig: &mut Rig| {
         let (sender, grants) = (rig.connect(0, SENDER), vec![GrantId([EDGE; 16]).to_bytes()]);
         rig.send(sender, FromDevice::Watch(pb::Watch { grants, after: vec![0], ..Default::default() }));
@@ -74,8 +75,6 @@ fn receipts_that_stay_unreadable_are_fetched_from_a_peer() {
     rig.run(5_000);
     let bytes: usize = receipts.iter().map(|it| it.len()).sum();
     assert!(rig.merge_bytes - before > bytes, "{} of {bytes} bytes", rig.merge_bytes - before);
-    rig.disk(0).fail_reads(None);
-    rig.run(200);
     assert_eq!(watched(rig), receipts);
 }
 

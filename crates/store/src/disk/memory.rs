@@ -33,6 +33,8 @@ struct State {
     stalled: bool,
     syncs_fail: bool,
     read_error: Option<i32>,
+    /// If the error is only for these.
+    unreadable: Option<Vec<FileName>>,
     wipe_error: Option<i32>,
     capacity: u64,
     volume: Volume,
@@ -52,6 +54,7 @@ impl MemoryDisk {
             stalled: false,
             syncs_fail: false,
             read_error: None,
+            unreadable: None,
             wipe_error: None,
             capacity: u64::MAX,
             volume: Volume { bytes: u64::MAX, free_bytes: u64::MAX },
@@ -153,7 +156,13 @@ impl MemoryDisk {
         self.state().read_error = error;
     }
 
-    /// Likewise, for overwriting a file.
+    /// Files that are made later can be read, whatever [`Self::fail_reads`] says.
+    pub fn spare_later_files(&self) {
+        let present = self.files().into_iter().map(|(name, _)| name).collect();
+        self.state().unreadable = Some(present);
+    }
+
+    /// Every overwriting of a file fails with this `errno`.
     pub fn fail_wipes(&self, error: Option<i32>) {
         self.state().wipe_error = error;
     }
@@ -208,7 +217,10 @@ impl State {
         let outcome = ops.pop_front().map_or(Ok(Default::default()), |op| {
             let fault = match op {
                 Op::Sync { .. } if self.syncs_fail => Some(io::Error::other("the medium failed")),
-                Op::Read { .. } | Op::Salvage { .. } => self.read_error.map(io::Error::from_raw_os_error),
+                Op::Read { ref file, .. } | Op::Salvage { ref file, .. } => {
+                    let is_concerned = self.unreadable.as_ref().is_none_or(|files| files.contains(file));
+                    self.read_error.filter(|_| is_concerned).map(io::Error::from_raw_os_error)
+                }
                 Op::Wipe { .. } | Op::Shred { .. } => self.wipe_error.map(io::Error::from_raw_os_error),
                 _ => None,
             };
