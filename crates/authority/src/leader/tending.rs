@@ -8,6 +8,7 @@ use std::time::Duration;
 use postern_wire::pb::MeasureKind;
 use postern_wire::{BootTime, GrantId, RequestId, Time, TimeBounds};
 
+use super::admin::issued_by::old_zones;
 use super::admin::roster::origins::earlier_grounds;
 use super::proposer::{Proposer, Ticket};
 use super::sweep::Sweep;
@@ -23,6 +24,7 @@ pub(super) const REVIEW_REASON: &str = "what permits these edges has changed";
 const COST_A_POLL: usize = 8_192;
 /// Grants that one entry makes, holds or reopens, unless one device has more.
 const GRANTS_AN_ENTRY: usize = 2_048;
+const CARDS_AN_ENTRY: usize = 4_096;
 /// Each renewal costs up to six relays a write, on the thread that also accepts bundles. Those that are late do not wait.
 const RENEWAL_SPACING: Duration = Duration::from_micros(400);
 pub(super) const RENEWALS_AN_ENTRY: usize = 32;
@@ -57,6 +59,8 @@ pub(super) struct Tending {
     scheduled: BTreeMap<DeviceIndex, Time>,
     /// Whether the list of revocations and the missions agree on who has left.
     has_checked_leavings: bool,
+    /// Whether cards name the authors of the zones from before release 0.6.0, as far as the log knows them.
+    has_noted_old_zones: bool,
     proposal: Ticket,
     /// The lines of the names that requests are changing in several entries, and the devices passed over for that.
     changing: Vec<Weak<BTreeSet<DeviceIndex>>>,
@@ -151,6 +155,15 @@ impl Tending {
         if !state.has_tagged_grants {
             self.proposal = log.propose(turn.now, vec![Change::TagGrants]);
             return;
+        }
+        if !self.has_noted_old_zones {
+            let mut cards = old_zones::cards(state, |_| true);
+            cards.truncate(CARDS_AN_ENTRY);
+            if !cards.is_empty() {
+                self.proposal = log.propose(turn.now, vec![Change::SetAuthors(cards)]);
+                return;
+            }
+            self.has_noted_old_zones = true;
         }
         // First of all, or a rule would reopen the edges of a name that has left.
         if !std::mem::replace(&mut self.has_checked_leavings, true) {

@@ -3,6 +3,7 @@
 //! A roster that changes a member's part, or lists her again after a night off, gives the membership a new issue. That
 //! must neither end an operator's joining by name nor vouch for a thief's. Only such memberships have a card for this.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use postern_wire::pb::dossier::Kind;
@@ -10,7 +11,7 @@ use postern_wire::{Time, pb};
 use serde::{Deserialize, Serialize};
 
 use super::State;
-use super::directory::{Act, ActId, DeviceIndex, MissionIndex, Part, Rearrangement};
+use super::directory::{Act, ActId, Basis, DeviceIndex, Footing, MissionIndex, Part, Rearrangement};
 use super::operators::Issue;
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -71,6 +72,35 @@ impl State {
             appointed: appointed.filter(|_| is_member || leavings.led_until_unlisted(device, tag)),
         };
         Some((device, mission, grounds))
+    }
+
+    /// Fills in [`Rearrangement::bases`].
+    pub(super) fn with_bases<'a>(&self, change: &'a Rearrangement) -> Cow<'a, Rearrangement> {
+        let (directory, missions) = (&self.directory, self.directory.missions());
+        let halves = change.moves.iter().filter(|it| {
+            it.part == Part::Outsider && change.undecided.contains(&directory.devices()[it.device].line)
+        });
+        let places = halves
+            .filter_map(|it| Some((directory.devices().holder(it.device), missions.by_name(&it.mission)?)));
+        let basis = |(device, mission)| {
+            let is_suspended = directory.leavings().is_suspended(Footing::Membership(device, mission));
+            let issue = missions.membership(device, mission).map(|it| it.issue);
+            let issue = issue.filter(|it| !is_suspended || self.is_suspended(*it));
+            issue.map_or(Basis::Nothing, |it| Basis::Act(self.act(it)))
+        };
+        let bases = BTreeMap::from_iter(places.map(|it| (it, basis(it))));
+        match bases.is_empty() || change.ignores_fills {
+            true => Cow::Borrowed(change),
+            false => Cow::Owned(Rearrangement { bases, ..change.clone() }),
+        }
+    }
+
+    /// The memberships that have ended, and keep the name in filled missions while it is between missions.
+    pub(crate) fn left_grounds(&self, device: DeviceIndex) -> impl Iterator<Item = (MissionIndex, Issue)> {
+        self.directory.leavings().bases(device).filter_map(|(tag, basis)| {
+            let Basis::Act(act) = basis else { return None };
+            Some((self.directory.missions().by_tag(tag)?, self.issue_of(act)))
+        })
     }
 
     pub(super) fn note_grounds(&mut self, change: &Rearrangement) {

@@ -97,7 +97,7 @@ impl State {
             return;
         }
         let mut order = order.clone();
-        let difference = Difference::of(&self.directory, change, now);
+        let difference = Difference::of(&self.directory, &self.with_bases(change), now);
         order.measures.extend(difference.measures(&self.directory).into_iter().map(Proto));
         let vacancies = self.directory.vacancies(change);
         for (mission, rule) in &change.rules {

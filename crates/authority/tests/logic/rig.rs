@@ -175,6 +175,12 @@ impl Rig {
         self.genesis.signer = NewSigner::certify(&self.root, 1, &key, false, None);
     }
 
+    /// What the authority has sealed in a card.
+    pub(crate) fn dossier_on(&self, id: DeviceId, card: &pb::DeviceCard) -> pb::Dossier {
+        let key = Hash::of(&[b"postern/1/dossiers", &self.genesis.invite_key]).0;
+        postern_seal::NamesKey::from_bytes(key).open_dossier(id, &card.sealed_dossier).unwrap()
+    }
+
     pub(crate) fn blank_node(&mut self) -> Authority {
         Authority::new(
             &self.genesis,

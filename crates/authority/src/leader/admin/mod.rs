@@ -5,7 +5,7 @@ mod devices;
 mod grants;
 mod held_up;
 mod inspect;
-mod issued_by;
+pub(super) mod issued_by;
 mod missions;
 mod operators;
 pub(super) mod pending;

@@ -15,7 +15,7 @@ use super::*;
 use crate::state::measures::{measure, subjects};
 
 /// What one key did at one time. Unlike an operator's index, it means the same in every log.
-#[derive(Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Act {
     pub key: OperatorId,
     pub at: Time,

@@ -62,6 +62,9 @@ pub(crate) struct Rearrangement {
     /// For a forecast: devices whose kept edges count, even if nothing changes for them.
     #[serde(skip)]
     pub named: Vec<DeviceIndex>,
+    /// For the leavings of the `undecided`, by the phones that hold the names. They are worked out as it is applied.
+    #[serde(skip)]
+    pub bases: BTreeMap<(DeviceIndex, MissionIndex), Basis>,
 }
 
 /// A [`Rearrangement`], with the fields that it does not store itself, but for its [`Filling`].
@@ -184,6 +187,7 @@ struct Departure {
     is_suspension: bool,
     were_leads: bool,
     is_half_of_move: bool,
+    basis: Basis,
     kind: LeavingKind,
 }
 
@@ -440,6 +444,7 @@ impl Difference {
                 false => pb::Measure {
                     were_leads: Some(it.were_leads),
                     is_half_of_move: it.is_half_of_move,
+                    cause: it.basis.encode(),
                     leaving: it.kind.into(),
                     holds_untagged: true,
                     before: self.now.0,
@@ -545,7 +550,9 @@ impl Difference {
             true => LeavingKind::Plain,
             false => self.kind_of_leaving(directory, device, mission),
         };
-        let departure = Departure { mission, is_suspension, were_leads, is_half_of_move, kind };
+        let place = directory.missions().by_tag(mission).map(|it| (directory.devices().holder(device), it));
+        let basis = place.and_then(|it| self.outlook.bases.get(&it)).copied().unwrap_or_default();
+        let departure = Departure { mission, is_suspension, were_leads, is_half_of_move, basis, kind };
         self.left.entry(departure).or_default().extend(directory.leavings().phones(device));
         self.leaving.push((device, mission));
     }

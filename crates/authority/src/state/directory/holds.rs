@@ -10,6 +10,7 @@ use postern_wire::pb::{LeavingKind, MeasureKind};
 use postern_wire::{DeviceId, GrantId, IdMap, MissionTag, Time, pb};
 
 use super::acts::{Act, Acts};
+use super::halfway::Basis;
 use super::limits::{Limit, Limits};
 use super::suspensions::Suspensions;
 use crate::state::measures::subjects;
@@ -42,6 +43,7 @@ pub(crate) struct Leaving {
     pub since: Time,
     pub has_led: Option<bool>,
     pub is_half_of_move: bool,
+    pub basis: Basis,
     /// This and the next are as in [`LeavingKind`].
     pub is_exception: bool,
     pub is_reservation: bool,
@@ -225,6 +227,7 @@ impl Holds {
                     since: at,
                     has_led: measure.were_leads,
                     is_half_of_move: measure.is_half_of_move,
+                    basis: Basis::decode(&measure.cause),
                     is_exception,
                     is_confirmed: is_exception
                         && self.leavings.contains_key(&membership)

@@ -14,8 +14,10 @@ use crate::state::operators::{Issue, UNKNOWN_OPERATOR};
 pub(crate) struct Outlook {
     /// Those on record. Each list is sorted by mission.
     memberships: BTreeMap<DeviceIndex, Vec<Membership>>,
-    /// They join a mission that is yet to be made, or one in a later part of their roster.
+    /// They join a mission that is yet to be made.
     arriving: BTreeSet<DeviceIndex>,
+    /// They have left their last mission, and join another in a later part.
+    halfway: BTreeSet<DeviceIndex>,
     /// Also the leavings of those who were no members.
     pub(super) leavings: BTreeSet<(DeviceIndex, MissionIndex)>,
     pub(super) rules: BTreeMap<MissionIndex, Rule>,
@@ -33,7 +35,8 @@ pub(crate) struct Outlook {
     /// Whether each is suspended.
     suspensions: BTreeMap<Footing, bool>,
     acts: BTreeMap<ActId, bool>,
-    /// This and the next are as in the [`Rearrangement`].
+    /// This and the next two are as in the [`Rearrangement`].
+    pub(super) bases: BTreeMap<(DeviceIndex, MissionIndex), Basis>,
     pub(super) undecided: BTreeSet<DeviceIndex>,
     is_roster: bool,
     /// Whether relays will be told of all that the request does to filled missions.
@@ -49,6 +52,7 @@ impl Outlook {
         Self {
             memberships: BTreeMap::new(),
             arriving: BTreeSet::new(),
+            halfway: BTreeSet::new(),
             leavings: BTreeSet::new(),
             rules: BTreeMap::new(),
             fills: BTreeMap::new(),
@@ -60,6 +64,7 @@ impl Outlook {
             relisted: BTreeSet::new(),
             suspensions: BTreeMap::new(),
             acts: BTreeMap::new(),
+            bases: BTreeMap::new(),
             undecided: BTreeSet::new(),
             is_roster: false,
             follows_fills: false,
@@ -92,6 +97,7 @@ impl Outlook {
             relisted: change.relisted.iter().copied().collect(),
             suspensions,
             acts: change.filling.acts.clone(),
+            bases: change.bases.clone(),
             undecided: change.undecided.clone(),
             is_roster: change.filling.is_roster,
             follows_fills: !change.ignores_fills,
@@ -133,7 +139,8 @@ impl Outlook {
             }
         }
         own.sort_unstable_by_key(|it| it.mission);
-        is_arriving |= own.is_empty() && self.undecided.contains(&directory.devices()[device].line);
+        let is_halfway = own.is_empty() && self.undecided.contains(&directory.devices()[device].line);
+        self.halfway.extend((is_halfway && self.follows_fills).then_some(device));
         self.arriving.extend((is_arriving && self.follows_fills).then_some(device));
         for mission in left {
             // A roster only stops listing it there, and the mission may have reasons of its own to keep it.
@@ -177,15 +184,36 @@ impl Outlook {
     }
 
     fn rests_on_suspension(&self, directory: &Directory, device: DeviceIndex, mission: MissionIndex) -> bool {
-        let own = self.records(directory, device);
-        let is_suspended =
-            |it: &Membership| self.is_suspended(directory, Footing::Membership(device, it.mission));
         self.record(directory, device, mission).is_none()
             && (self.is_suspended(directory, Footing::Rule(mission))
-                || (!own.is_empty() && own.iter().all(is_suspended) && !self.arriving.contains(&device))
+                || self.has_only_suspended_missions(directory, device)
                 || self
                     .acts_that_admit(directory, device, mission)
                     .any(|it| self.is_act_suspended(directory, it)))
+    }
+
+    /// While it is between missions, those that it has left count.
+    fn has_only_suspended_missions(&self, directory: &Directory, device: DeviceIndex) -> bool {
+        let own = self.records(directory, device);
+        if self.arriving.contains(&device) {
+            return false;
+        } else if !own.is_empty() {
+            return own
+                .iter()
+                .all(|it| self.is_suspended(directory, Footing::Membership(device, it.mission)));
+        }
+        let bases = if self.memberships.contains_key(&device) {
+            let left = self.leavings.range((device, MissionIndex::MIN)..=(device, MissionIndex::MAX));
+            Vec::from_iter(left.filter_map(|it| self.bases.get(it).copied()))
+        } else {
+            Vec::from_iter(directory.leavings().bases(device).map(|(_, basis)| basis))
+        };
+        let is_suspended = |basis: &Basis| match *basis {
+            Basis::Unnoted => false,
+            Basis::Act(act) => self.is_act_suspended(directory, act),
+            Basis::Nothing => true,
+        };
+        !bases.is_empty() && bases.iter().all(is_suspended)
     }
 
     /// The earlier acts without which the fill would not take the device in.
@@ -253,7 +281,7 @@ impl Outlook {
 
     pub(super) fn is_in_any_mission(&self, directory: &Directory, device: DeviceIndex) -> bool {
         match self.memberships.get(&device) {
-            Some(own) => !own.is_empty() || self.arriving.contains(&device),
+            Some(own) => !own.is_empty() || self.arriving.contains(&device) || self.halfway.contains(&device),
             None if self.follows_fills && self.leavers.get(&device) == Some(&true) => false,
             None => !directory.leavings().is_in_no_mission(device),
         }

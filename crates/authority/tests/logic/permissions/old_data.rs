@@ -61,25 +61,48 @@ fn issued_by_finds_a_fill_behind_another_keys_rule() {
     assert!(!rig.hands_over(order), "permit-530");
 }
 
-#[test]
-fn issued_by_names_an_import_whose_zones_a_restore_has_made_untraceable() {
+/// As by release 0.5.0, whose relays have no card for the author of a zone.
+fn restored_before_upgrade() -> Rig {
     let mut rig = upgraded();
+    for relay in 0..rig.relays.len() {
+        let mut cards = std::mem::take(&mut rig.relays[relay].cards);
+        cards.retain(|id, (_, card)| match rig.dossier_on(*id, card).kind {
+            Some(pb::dossier::Kind::Author(it)) => !matches!(it.of, Some(pb::author_dossier::Of::Zone(_))),
+            _ => true,
+        });
+        rig.relays[relay].cards = cards;
+    }
     rig.take_over(None);
     rig.run(seconds(15));
     rig.await_ready();
+    rig
+}
+
+#[test]
+#[should_panic(expected = "permit-753")]
+fn issued_by_finds_an_old_imports_zone_after_a_restore_from_before_the_upgrade() {
+    let mut rig = restored_before_upgrade();
+    rig.select_key(Action::Revoke).unwrap();
+    assert_eq!(place(&mut rig, "ana", "alerts"), None, "permit-753");
+}
+
+#[test]
+fn issued_by_names_an_import_whose_zones_a_restore_has_made_untraceable() {
+    let mut rig = restored_before_upgrade();
     let Ok(Response::Restricted(hit)) = rig.select_key(Action::Revoke) else { panic!() };
     assert!(hit.not_undone.iter().any(|it| it.contains("ana, ben")), "permit-530: {hit:?}");
 }
 
 #[test]
-#[should_panic(expected = "permit-672")]
 fn issued_by_finds_an_old_imports_zone_after_a_restore() {
-    let mut rig = upgraded();
-    rig.take_over(None);
-    rig.run(seconds(15));
-    rig.await_ready();
-    rig.select_key(Action::Revoke).unwrap();
-    assert_eq!(place(&mut rig, "ana", "alerts"), None, "permit-672");
+    for (action, due) in [(Action::Revoke, None), (Action::Suspend, Some(true))] {
+        let mut rig = upgraded();
+        rig.take_over(None);
+        rig.run(seconds(15));
+        rig.await_ready();
+        rig.select_key(action).unwrap();
+        assert_eq!(["ana", "ben"].map(|it| place(&mut rig, it, "alerts")), [due, Some(false)], "permit-672");
+    }
 }
 
 #[test]

@@ -260,24 +260,66 @@ fn a_refused_move_that_is_half_done_says_so_also_to_a_new_leader_and_has_given_n
     assert_eq!(missions_of(&mut rig, "cy"), ["ridge"], "permit-677");
 }
 
-#[test]
-#[should_panic(expected = "permit-678")]
-fn a_refused_move_does_not_give_back_the_fleets_orders_that_issued_by_suspends() {
+/// The lost key has given `d229` its only mission, and the first key has given `d227` the same. Returns their orders.
+fn with_only_mission_by_key() -> (Rig, [Mail; 2]) {
     let mut rig = opened_by_key("members");
     let key = lost_key(&mut rig);
     rig.set(SetMissions { members: Some(Fill::All), ..rule("alerts", Talk::Announce) });
     rig.obey(regroup("hq", None, Some(("alerts", true))));
     rig.obey_thief(key, regroup("d229", Some("dam"), Some(("cave", false))));
-    rig.obey(regroup("d229", Some("huge"), None));
-    rig.obey(regroup("d228", Some("cave"), None));
+    rig.obey(regroup("d227", Some("dam"), Some(("cave", false))));
+    for (name, mission) in [("d229", "huge"), ("d227", "huge"), ("d228", "cave")] {
+        rig.obey(regroup(name, Some(mission), None));
+    }
+    let orders = ["d229", "d227"].map(|it| rig.admitted_order("hq", it, "alerts"));
+    (rig, orders)
+}
+
+/// Their move overtakes the job, and is then refused for `d228`.
+fn strand(rig: &mut Rig, job: Request) {
     let Request::ChangeMembers(one) = regroup("", Some("cave"), Some(("ridge", false))) else { panic!() };
-    let both = ChangeMembers { names: vec!["d228".into(), "d229".into()], ..one };
-    let (order, job) = (rig.admitted_order("hq", "d229", "alerts"), by_key(&mut rig, Action::Suspend));
-    let long = begin(&mut rig, job);
-    let short = rig.send(rig.operator, Request::ChangeMembers(both));
-    finish(&mut rig, long);
+    let all = ChangeMembers { names: ["d227", "d228", "d229"].map(Into::into).into(), ..one };
+    let long = begin(rig, job);
+    let short = rig.send(rig.operator, Request::ChangeMembers(all));
+    finish(rig, long);
     assert!(matches!(rig.answer(short, seconds(60)), Some(Step::Finished(Err(_)))));
-    assert!(!rig.hands_over(order), "permit-678");
+    rig.run(seconds(2));
+    assert_eq!(missions_of(rig, "d227"), ["alerts"]);
+}
+
+#[test]
+fn a_refused_move_does_not_give_back_the_fleets_orders_that_issued_by_suspends() {
+    for is_move_finished in [false, true] {
+        let (mut rig, orders) = with_only_mission_by_key();
+        let job = by_key(&mut rig, Action::Suspend);
+        strand(&mut rig, job);
+        assert_eq!(orders.map(|it| rig.hands_over(it)), [false, true], "permit-678");
+        rig.take_over(None);
+        rig.run(seconds(15));
+        rig.await_ready();
+        rig.set(SetMissions { members: Some(Fill::All), ..rule("alerts", Talk::Announce) });
+        assert_eq!(orders.map(|it| rig.hands_over(it)), [false, true], "permit-678");
+        let mending = match is_move_finished {
+            true => regroup("d229", Some("cave"), Some(("ridge", false))),
+            false => by_key(&mut rig, Action::Resume),
+        };
+        rig.obey(mending);
+        assert_eq!(orders.map(|it| rig.hands_over(it)), [true; 2]);
+    }
+}
+
+#[test]
+fn issued_by_finds_the_last_mission_of_a_phone_that_is_between_missions() {
+    for action in [Action::Suspend, Action::Revoke] {
+        let (mut rig, orders) = with_only_mission_by_key();
+        let Request::ChangeMembers(mut job) = everyone(Some("huge"), None) else { panic!() };
+        job.names.push("eve".into());
+        strand(&mut rig, Request::ChangeMembers(job));
+        assert_eq!(orders.map(|it| rig.hands_over(it)), [true; 2]);
+        let undoing = by_key(&mut rig, action);
+        rig.obey(undoing);
+        assert_eq!(orders.map(|it| rig.hands_over(it)), [false, true], "permit-678: {action:?}");
+    }
 }
 
 fn lost_key(rig: &mut Rig) -> postern_wire::PublicKey {

@@ -4,7 +4,7 @@
 mod doubts;
 pub(super) mod edges;
 mod given_up;
-mod old_zones;
+pub(crate) mod old_zones;
 mod releases;
 mod resumptions;
 mod traces;

@@ -41,8 +41,8 @@ pub(super) fn authors(state: &State) -> BTreeMap<DeviceIndex, Issue> {
     last
 }
 
-/// A suspension of the act holds only for a zone whose card names it.
-pub(super) fn cards(state: &State, is_hit: impl Fn(&Issue) -> bool) -> Vec<Proto<pb::AuthorDossier>> {
+/// A suspension of the act holds only for a zone whose card names it. And only a card outlasts a restore.
+pub(crate) fn cards(state: &State, is_hit: impl Fn(&Issue) -> bool) -> Vec<Proto<pb::AuthorDossier>> {
     let card = |(device, Issue { by, at }): (DeviceIndex, Issue)| pb::AuthorDossier {
         of: Some(Of::Zone(state.directory.devices()[device].name.to_string())),
         issue: Some(pb::Issue { issuer: state.operators.id(by).to_bytes(), at: at.0 }),

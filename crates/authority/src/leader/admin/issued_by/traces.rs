@@ -12,7 +12,8 @@ use crate::state::{ActId, DeviceIndex, Issue, MissionIndex, State, subjects};
 pub(super) enum Trace {
     Zone(DeviceIndex),
     LiftedException(DeviceIndex, MissionIndex),
-    /// One of the [`Grounds`](crate::state::Grounds) of a membership, or of a leaver's return.
+    /// One of the [`Grounds`](crate::state::Grounds) of a membership, or of a leaver's return. Or else the
+    /// membership that a device between missions has left.
     Ground(DeviceIndex, MissionIndex),
 }
 
@@ -28,7 +29,11 @@ impl Trace {
             grounds.issues().map(move |it| (Self::Ground(device, mission), it))
         });
         let old_zones = old_zones::authors(state).into_iter().map(|(device, it)| (Self::Zone(device), it));
-        zones.chain(liftings).map(|(trace, act)| (trace, state.issue_of(act))).chain(old_zones).chain(grounds)
+        let left = state.directory.devices().name_holders().flat_map(|device| {
+            state.left_grounds(device).map(move |(mission, it)| (Self::Ground(device, mission), it))
+        });
+        let acts = zones.chain(liftings).map(|(trace, act)| (trace, state.issue_of(act)));
+        acts.chain(old_zones).chain(grounds).chain(left)
     }
 
     pub(super) fn device(self) -> DeviceIndex {

@@ -84,6 +84,9 @@ impl Undoing {
         }
         for (trace, issue) in own {
             match action {
+                // It is between missions, and another key's act keeps it in those that fill themselves.
+                Action::Revoke if matches!(trace, Trace::Ground(device, _) if state.left_grounds(device).any(|it| !is_hit(&it.1))) =>
+                    {}
                 Action::Revoke => this.revoke(state, trace),
                 Action::Suspend => {
                     this.footings.extend(record_on(state, trace));
