@@ -17,6 +17,6 @@
 - To refuse every repeat would lose the invite of a device whose first answer was lost.
 - A note by the authority, in the change's own entry, would refuse the client's own second attempt after a change of leader.
 
-**Cost.** One card and one round through the log for a keyed change. A first try that was answered with 503 is not noted, and must be repeated as before (http-694).
+**Cost.** One card and one round through the log for a keyed change. A first try that was answered with 503 was not noted ([http-694](http-694-unanswered-change-is-not-noted.md)).
 
 **Review.** Repeated twenty keyed changes at once, and four after an election, a blackout and a restore. Ran it against an authority on 0.5.0. That found http-690, http-691 and restore-693.

@@ -17,7 +17,7 @@
 
 **Also weighed.** A mark for every sync that is logged behind a held-up list. The job's own second try would then earn the last word.
 
-**What it does not cover.** The new mark is proposed just after the request's last change. If the leader fails between the two, the repeat takes nothing away, and sets none. That was not tried.
+**What it does not cover.** The new mark was proposed just after the request's last change, so the leader could fail between the two. That is [restore-750](restore-750-leaving-loses-its-turn-with-its-leader.md).
 
 **Cost.** Such a list exits with 1 though it is logged, and its invites come with the next sync. An admin's leaving must be repeated once more.
 

@@ -3,7 +3,10 @@
 use postern_wire::pb::dossier::Kind;
 use postern_wire::{Hash, PublicKey, RequestId, pb};
 
-use super::State;
+use super::{REFUSED, State};
+
+/// In place of a rank, once another change has come between two parts.
+const INTERRUPTED: u64 = 0;
 
 /// With the key, so that no operator can answer for another's request.
 fn card_id(key: PublicKey, request: RequestId) -> [u8; 16] {
@@ -17,8 +20,46 @@ impl State {
         }
     }
 
+    /// Whether an operator has changed anything since the attempt first did.
+    pub(crate) fn is_overtaken(&self, attempt: RequestId) -> bool {
+        self.rank_reached(attempt).is_some_and(|own| own < self.rank_of_last_change())
+    }
+
+    pub(super) fn begin_part(&mut self, attempt: RequestId) {
+        if self.is_overtaken(attempt) {
+            self.note_rank(attempt, INTERRUPTED);
+        }
+    }
+
+    pub(super) fn end_part(&mut self, attempt: RequestId) {
+        if self.rank_reached(attempt) != Some(INTERRUPTED) {
+            self.note_rank(attempt, self.rank_of_last_change());
+        }
+    }
+
+    /// Backups and the like undo nothing.
+    fn rank_of_last_change(&self) -> u64 {
+        self.audit.last_rank(|it| {
+            it.action != REFUSED
+                && !it.action.starts_with("authority ")
+                && !self.operators.named(&it.operator).is_empty()
+        })
+    }
+
+    fn rank_reached(&self, attempt: RequestId) -> Option<u64> {
+        self.answer_on(attempt.0).map(|it| it.rank_reached)
+    }
+
+    fn note_rank(&mut self, attempt: RequestId, rank_reached: u64) {
+        self.witness(attempt.0, Kind::Answer(pb::AnswerDossier { rank_reached, ..Default::default() }));
+    }
+
     pub(crate) fn noted_answer(&self, key: PublicKey, request: RequestId) -> Option<&pb::AnswerDossier> {
-        match &self.directory.keyless_card(card_id(key, request))?.dossier.0.kind {
+        self.answer_on(card_id(key, request))
+    }
+
+    fn answer_on(&self, card: [u8; 16]) -> Option<&pb::AnswerDossier> {
+        match &self.directory.keyless_card(card)?.dossier.0.kind {
             Some(Kind::Answer(answer)) => Some(answer),
             _ => None,
         }

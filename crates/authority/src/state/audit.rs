@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use super::table::Table;
 
+/// The action of an entry for a request that has changed nothing.
+pub(crate) const REFUSED: &str = "refused";
 const BACKDATING: &str = "time unknown";
 const RANKS_A_MILLISECOND: u64 = 1024;
 /// Keeps numbers below 2^53, which JavaScript reads exactly.
@@ -40,6 +42,12 @@ impl Audit {
     /// With their indexes.
     pub(crate) fn newest_first(&self) -> impl Iterator<Item = (u32, &AuditEntry)> {
         self.order.0.values().rev().map(|index| (*index, self.entry(*index)))
+    }
+
+    /// Of the newest such entry, or 0. Unlike its number, that outlasts a restore.
+    pub(super) fn last_rank(&self, is_meant: impl Fn(&AuditEntry) -> bool) -> u64 {
+        let mut all = self.order.0.iter().rev();
+        all.find(|(_, index)| is_meant(self.entry(**index))).map_or(0, |((rank, _), _)| *rank)
     }
 
     /// The indexes of the entries whose numbers are higher, in the order of those.

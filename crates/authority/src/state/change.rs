@@ -300,6 +300,9 @@ pub(crate) enum Change {
     /// The time has stepped forward, so grants that tell senders on release 0.4.0 of a revocation's time are issued again.
     RedateRegrants,
     NotePlan(Proto<pb::PlanDossier>),
+    /// This and the next enclose the changes of a request that is to be done once.
+    BeginPart(RequestId),
+    EndPart(RequestId),
 }
 
 impl Change {

@@ -35,8 +35,8 @@ use postern_admin::{AuditEntry, Role};
 use postern_wire::{Floor, Hash, RelayId, Signable, Time, TimeBounds, pb};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use audit::backdating;
 use audit::{Audit, AuditOrder};
+pub(crate) use audit::{REFUSED, backdating};
 pub(crate) use brake::{Brake, Mark, MarkName, Stamp};
 pub(crate) use change::{Change, Entry};
 pub(crate) use clearances::Clearance;
@@ -524,6 +524,8 @@ impl State {
             Change::NoteLag(lag) => self.note_lag(lag.dossier(false)),
             Change::BoundBlindDates { by } => self.bound_blind_dates(*by),
             Change::NoteAnswer(key, request, answer) => self.note_answer(*key, *request, &answer.0),
+            Change::BeginPart(attempt) => self.begin_part(*attempt),
+            Change::EndPart(attempt) => self.end_part(*attempt),
             Change::RedateRegrants => directory.redate_regrants(),
             Change::NotePlan(plan) => self.note_plan(&plan.0),
             Change::NoteGap(gap) => self.note_lag(gap.dossier(true)),

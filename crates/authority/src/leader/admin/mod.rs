@@ -36,6 +36,7 @@ pub(super) use session::call::REOPENING_GAP;
 use session::call::{BACKLOG_MAX, Call, Outcome, SoFar, Step, Task};
 use session::dispatch::{RowsAhead, dispatch};
 use session::queue::Queue;
+use session::repeats::Attempt;
 
 #[derive(Default)]
 pub(super) struct Sessions {
@@ -286,7 +287,10 @@ impl Session {
         // A status says whose view it is, and must be there to look at while the log is stuck.
         let is_proven = !reign.opening().is_informed()
             || matches!(request, Request::Status | Request::ListRelays | Request::Intend(_));
-        self.so_far = SoFar { is_proven, lane, once: self.once, ..SoFar::nothing(request.role()) };
+        let attempt =
+            self.once.zip(self.deed.as_ref()).map(|(id, deed)| Attempt::of(turn.state, self.key, id, deed));
+        let (once, precedence) = (self.once, self.hold.precedence());
+        self.so_far = SoFar { is_proven, lane, once, attempt, precedence, ..SoFar::nothing(request.role()) };
         let operator = self.operator.ok_or_else(unknown_key);
         let allowed = operator
             .and_then(|operator| authorize(turn, reign, operator, self.so_far.role).map(|()| operator));

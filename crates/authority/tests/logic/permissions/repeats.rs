@@ -145,6 +145,30 @@ fn a_pending_leaving_keeps_its_counts_for_a_repeat_that_comes_hours_later() {
     }
 }
 
+/// The counts of a roster with one leaver, which is sent again hours after a commit that nobody has heard of.
+fn leavers_in_late_roster() -> usize {
+    let mut rig = ridge();
+    let sync = with_plan(roster(&[("hq", "ridge", false), ("ben", "ridge", false)]));
+    rig.relays.iter_mut().for_each(|it| it.silent = true);
+    assert_eq!(rig.ask(sync.clone()).unwrap_err().kind, ErrorKind::Unavailable);
+    rig.relays.iter_mut().for_each(|it| it.silent = false);
+    rig.run(seconds(15));
+    rig.now = rig.now + seconds(3 * 3_600);
+    rig.run(seconds(30));
+    ask!(rig, sync => DevicesAdded).members.leavers
+}
+
+#[test]
+fn the_next_sync_of_the_same_file_reports_no_leaver_again() {
+    assert_eq!(leavers_in_late_roster(), 0);
+}
+
+#[test]
+#[should_panic(expected = "permit-751")]
+fn a_pending_roster_keeps_its_counts_for_a_repeat_that_comes_hours_later() {
+    assert_eq!(leavers_in_late_roster(), 1, "permit-751");
+}
+
 #[test]
 fn a_change_that_a_full_disk_refuses_spends_none_of_its_reserve() {
     let mut rig = ridge();

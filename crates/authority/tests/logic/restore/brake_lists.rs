@@ -242,6 +242,71 @@ fn a_held_up_list_opens_nothing_by_undoing_a_later_leaving() {
     }
 }
 
+/// The roster of all three is held up, and the relays are heard.
+fn with_held_up_roster(before: Option<Request>) -> (Rig, [Request; 1]) {
+    let (mut rig, older) = (network(), [roster(crowd(3), "crowd")]);
+    for request in older.iter().cloned().chain(before) {
+        rig.ask(request).unwrap();
+    }
+    let (backup, admin) = (old_backup(&mut rig), rig.operator);
+    restore(&mut rig, &backup, &[1, 2]);
+    assert!(ask_briefly(&mut rig, admin, &older, seconds(1)).stays_closed);
+    end_wait(&mut rig);
+    assert_closed(&mut rig);
+    (rig, older)
+}
+
+/// Repeats the older list, and then the leaving, which must have the last word.
+#[track_caller]
+fn assert_has_last_word(rig: &mut Rig, older: &[Request], leaving: Request) {
+    let admin = rig.operator;
+    ask_briefly(rig, admin, older, seconds(1));
+    rig.run(seconds(30));
+    assert!(rig.relays.iter().all(|relay| relay.leased_at.is_none()), "restore-750");
+    ask_briefly(rig, admin, &[leaving], seconds(5));
+    rig.await_ready();
+    assert_eq!(rig.show("phone-0").device.missions, []);
+}
+
+#[test]
+fn a_leaving_keeps_its_turn_if_its_leader_fails_just_after_logging_it() {
+    for leaving in leavings() {
+        let (mut rig, older) = with_held_up_roster(None);
+        let (admin, before) = (rig.operator, rig.authority.metrics(rig.now).revocation);
+        rig.send(admin, leaving.clone());
+        while rig.authority.metrics(rig.now).revocation == before {
+            rig.step();
+        }
+        rig.elect();
+        assert_closed(&mut rig);
+        ask_briefly(&mut rig, admin, std::slice::from_ref(&leaving), seconds(1));
+        assert_has_last_word(&mut rig, &older, leaving);
+    }
+}
+
+#[test]
+fn so_does_a_leaving_of_one_who_is_out_until_the_held_up_list_is_repeated() {
+    let [_, leaving] = leavings();
+    let (mut rig, older) = with_held_up_roster(Some(leaving.clone()));
+    let admin = rig.operator;
+    ask_briefly(&mut rig, admin, std::slice::from_ref(&leaving), seconds(1));
+    assert_has_last_word(&mut rig, &older, leaving);
+}
+
+#[test]
+#[should_panic(expected = "restore-752")]
+fn a_held_up_sync_that_changes_nothing_stops_no_mail() {
+    let mut rig = network();
+    let list = roster(["ana", "ben"].map(Into::into).into_iter(), "m");
+    rig.ask(list.clone()).unwrap();
+    let (backup, admin) = (rig.backup(), rig.operator);
+    restore(&mut rig, &backup, &[1, 2]);
+    assert!(ask_briefly(&mut rig, admin, &[list], seconds(1)).stays_closed);
+    end_wait(&mut rig);
+    rig.run(seconds(30));
+    assert!(rig.relays.iter().all(|relay| relay.leased_at.is_some()), "restore-752");
+}
+
 #[test]
 fn an_overtaken_list_is_not_to_be_repeated_and_earns_no_last_word() {
     let (mut rig, [older, newer]) = older_and_newer(3);

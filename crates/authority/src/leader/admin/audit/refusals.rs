@@ -10,7 +10,7 @@ use postern_wire::BootTime;
 use crate::leader::admin::session::check;
 use crate::leader::reign::Reign;
 use crate::leader::turn::Turn;
-use crate::state::{Change, OperatorIndex};
+use crate::state::{Change, OperatorIndex, REFUSED};
 
 const HOUR: Duration = Duration::from_secs(3_600);
 const NAMED_AN_HOUR: usize = 20;
@@ -54,7 +54,7 @@ impl Refusals {
         }
         let mut note = |operator, subject, reason| {
             let at = turn.state.directory.dates().fresh(reign.timekeeping().time(turn).late);
-            let (operator, action) = (turn.state.operators.name(operator).to_owned(), "refused".to_owned());
+            let (operator, action) = (turn.state.operators.name(operator).to_owned(), REFUSED.to_owned());
             let entry = AuditEntry { at, operator, action, subject, reason, revocation: None };
             reign.log.send_along(Change::Audit(entry, None));
         };

@@ -47,11 +47,30 @@ pub(crate) struct Hold {
     is_sync: bool,
     /// It was logged before, and is only answered again.
     is_replay: bool,
-    /// The last one when it came.
-    revocation_before: u64,
     /// Rows get no answer.
     is_rows: bool,
     is_told: bool,
+}
+
+/// Of a sync or a leaving. If a held-up list can bring back what it takes away, it is held up behind that.
+pub(crate) struct Precedence {
+    key: PublicKey,
+    own: Cutoff,
+    intent: Option<RequestId>,
+}
+
+impl Precedence {
+    /// Call it before the change is proposed. After a change of leader, a repeat would find nothing left to take away.
+    pub(crate) fn claim(self, turn: &Turn, reign: &mut Reign) {
+        let (Self { key, own, intent }, brake) = (self, reign.brake(turn.state));
+        let has_mark = brake.marks().any(|it| it.key == key && (it.id == own.id || Some(it.id) == intent));
+        if !has_mark && brake.marks().any(|it| it.cutoff().can_undo(&own)) {
+            let mark = new_mark(turn, reign, own, key);
+            if !turn.state.has_answered(&mark) {
+                reign.set_brake(turn, &mark);
+            }
+        }
+    }
 }
 
 /// Of a restriction whose list the authority has helped to read.
@@ -78,7 +97,6 @@ impl Hold {
             alias,
             is_sync: request.is_sync(),
             is_replay: request.id().is_some_and(|id| state.number_answered(key, id).is_some()),
-            revocation_before: state.revocations.latest(),
             is_rows: request.is_rows(),
             own: request.cutoff().map(|own| Cutoff { request: alias.or(own.request), ..own }),
             intent: intent.map(Cutoff::within_limits),
@@ -161,14 +179,15 @@ impl Hold {
         self.own.iter().chain(&self.intent).any(|it| it.id == mark.id)
     }
 
-    /// For a request that is logged. If a held-up list can bring back what it has taken away, it is held up behind that.
+    pub(crate) fn precedence(&self) -> Option<Precedence> {
+        let own = self.own.clone().filter(Cutoff::has_a_turn)?;
+        Some(Precedence { key: self.key, own, intent: self.intent.as_ref().map(|it| it.id) })
+    }
+
+    /// For a request that is logged. A list can undo even a leaving that has found its devices out already.
     pub(crate) fn take_turn(&self, turn: &Turn, reign: &mut Reign) {
-        let has_taken_away = turn.state.revocations.latest() > self.revocation_before;
-        let Some(own) = self.own.as_ref().filter(|own| has_taken_away && own.has_a_turn()) else { return };
-        let brake = reign.brake(turn.state);
-        let has_mark = brake.marks().any(|mark| mark.key == self.key && self.asks_same(mark));
-        if !has_mark && brake.marks().any(|it| it.cutoff().can_undo(own)) {
-            reign.set_brake(turn, &new_mark(turn, reign, own.clone(), self.key));
+        if let Some(precedence) = self.precedence().filter(|_| !self.is_sync) {
+            precedence.claim(turn, reign);
         }
     }
 

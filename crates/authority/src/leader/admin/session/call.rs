@@ -7,6 +7,8 @@ use std::time::Duration;
 use postern_admin::{AuditEntry, Error, ErrorKind, NodeRequest, Reply, Response, Role};
 use postern_wire::{BootTime, COMMON, Hash, LinkId, MissionTag, Partition, RequestId, Time, TimeBounds, pb};
 
+use super::brake::Precedence;
+use super::repeats::Attempt;
 use crate::leader::diagnosis::View;
 use crate::leader::feeds::FOLLOW_WAIT;
 use crate::leader::lanes::{Lane, Place};
@@ -134,6 +136,10 @@ pub(crate) struct SoFar {
     pub scarce_bytes: u64,
     /// See [`postern_admin::Request::into_frames_once`]. It is gone once the request has begun to change something.
     pub once: Option<RequestId>,
+    /// What its progress is noted under, if it has come with such an id.
+    pub attempt: Option<Attempt>,
+    /// It is gone once it has been claimed.
+    pub precedence: Option<Precedence>,
     pub is_resumption: bool,
     /// See [`postern_admin::ChangeMembers::may_be_from_import`].
     pub may_be_from_import: bool,
@@ -156,6 +162,8 @@ impl SoFar {
             has_logged_all: false,
             scarce_bytes: 0,
             once: None,
+            attempt: None,
+            precedence: None,
             is_resumption: false,
             may_be_from_import: false,
             owes_plan: false,
@@ -304,6 +312,11 @@ impl<'t> Call<'_, 't> {
         crate::leader::admin::audit::note_missions(self.state(), &mut changes);
         if !self.so_far.may_be_from_import {
             crate::leader::admin::audit::mark_as_exact(&mut changes);
+        }
+        super::repeats::note_progress(self, &mut changes);
+        let may_revoke = changes.iter().any(|it| matches!(it, Change::Audit(_, Some(_))));
+        if let Some(precedence) = self.so_far.precedence.take_if(|_| may_revoke) {
+            precedence.claim(self.turn, self.reign);
         }
         let ticket = self.reign.log.propose(self.turn.now, changes);
         self.so_far.lane.iter().for_each(|place| self.reign.lanes.note_proposal(place, ticket));

@@ -10,7 +10,37 @@ use crate::leader::admin::pending::is_pending;
 use crate::leader::admin::restrict::revocations;
 use crate::leader::admin::restrict::selection::check_as_shown;
 use crate::proto::Proto;
-use crate::state::{Change, Duty, Rows};
+use crate::state::{Change, Duty, Rows, State};
+
+/// One request under a caller's id, which may be of several.
+///
+/// A caller that gets no answer has none noted. So each entry notes that the request has got this far. A repeat may do
+/// the rest until another change has followed, and from then on nothing tells the rest from what that has undone.
+pub(crate) struct Attempt {
+    id: RequestId,
+    is_overtaken: bool,
+}
+
+impl Attempt {
+    pub(crate) fn of(state: &State, key: PublicKey, once: RequestId, deed: &str) -> Self {
+        let id =
+            RequestId(Hash::of(&[b"postern/1/attempt-id", &key.0, &once.0, deed.as_bytes()]).first_half());
+        Self { id, is_overtaken: state.is_overtaken(id) }
+    }
+}
+
+/// Rows that are only staged have no line in the audit trail, and are dropped if the request fails.
+pub(super) fn note_progress(call: &Call, changes: &mut Vec<Change>) {
+    let takes_effect = changes.iter().any(|it| matches!(it, Change::Audit(..)));
+    if let Some(Attempt { id, .. }) = call.so_far.attempt.as_ref().filter(|_| takes_effect) {
+        changes.insert(0, Change::BeginPart(*id));
+        changes.push(Change::EndPart(*id));
+    }
+}
+
+fn is_overtaken(call: &Call) -> bool {
+    call.so_far.attempt.as_ref().is_some_and(|it| it.is_overtaken)
+}
 
 fn callers_key(call: &Call) -> PublicKey {
     call.state().operators.all[call.operator].key
@@ -79,12 +109,12 @@ pub(crate) fn check_unfinished(call: &Call, request: RequestId) -> Result<(), Er
     }
 }
 
-/// Whether the request's first try has been answered, and is not pending. It may then change nothing.
+/// Whether the request's first try has been answered and is not pending, or else is overtaken. It may then change nothing.
 pub(crate) fn is_answered(call: &Call) -> bool {
     let (state, key) = (call.state(), callers_key(call));
     call.so_far.once.is_some_and(|id| match state.number_answered(key, id) {
         Some(number) => !is_pending(state, number),
-        None => state.noted_answer(key, id).is_some_and(|it| it.is_finished),
+        None => is_overtaken(call) || state.noted_answer(key, id).is_some_and(|it| it.is_finished),
     })
 }
 
@@ -139,7 +169,13 @@ pub(super) fn check_unspent(call: &mut Call, changes: &mut Vec<Change>) -> Resul
             format!("this key's first try is logged as number {number}, which is NOT committed yet"),
         )),
         Some(number) => Err(spent(&format!("was done as number {number}"))),
-        None => check_unfinished(call, id),
+        None => {
+            check_unfinished(call, id)?;
+            match is_overtaken(call) {
+                true => Err(spent("has done some or all of this, and a later change may have undone that")),
+                false => Ok(()),
+            }
+        }
     }
 }
 
