@@ -4,6 +4,8 @@
 
 **How it shows.** The device stays in that filled mission, though the roster does not list it there. Each sync names it, until `mission join` or `mission leave` settles it.
 
-**Why it stays.** Such an import left exactly what `device add` leaves, whose places a sync must keep.
+**Why no fix exists.** Before 0.6.0 such an import left exactly the records that `device add` leaves. A sync must end the one place and keep the other.
+
+**What failed.** We let a sync end both. The test then passed, and so a phone that was set up by `device add hq --mission alerts` would drop out with the first nightly sync, which destroys its waiting orders. That is no safe default: a loss that nobody can undo takes the place of a membership that an operator gave, and that each sync names.
 
 **Test.** `a_sync_ends_what_an_import_of_one_row_has_given`, which is expected to fail.
