@@ -4,6 +4,8 @@
 //! an old lease and call it new. So what a relay says of the present must agree with the device's own clock. If it
 //! does not, one of the two is wrong, and the relay is *doubted* until it shows a lease that answers a challenge
 //! from this device. That takes up to a second, and no relay without the authority behind it can do it.
+//!
+//! Nor can any relay while the authority is out. A phone that has rebooted then sends by a time on which two relays agree.
 
 use std::time::Duration;
 
@@ -65,18 +67,18 @@ impl Directory {
         };
         let stale = present.late.max(present.early) - signed.late > LEASE_FENCE_AGE;
         self.linked_by = present.late.before(asked_at - opened_at).max(tx.clock.passed(opened_at));
-        let answered = challenge.zip(welcome.proof.as_ref());
-        let (asked_at, time) = match answered
-            .filter(|((nonce, _), proof)| merkle::answers(lease, *nonce, proof))
-        {
-            Some(((_, asked), _)) => (asked, Some(Reading { bounds: signed, asked, answered: tx.now })),
-            None => {
-                (asked_at, tx.clock.credit(Reading { bounds: present, asked: asked_at, answered: tx.now }))
-            }
-        };
         let [forward, utc_offset] =
             [checkpoint.stepped_ms, checkpoint.utc_offset_ms].map(Duration::from_millis);
         let steps = Steps { forward, utc_offset };
+        let told = Reading { bounds: present, asked: asked_at, answered: tx.now };
+        let answered = challenge.zip(welcome.proof.as_ref());
+        let (asked_at, time) =
+            match answered.filter(|((nonce, _), proof)| merkle::answers(lease, *nonce, proof)) {
+                Some(((_, asked), _)) => (asked, Some(Reading { bounds: signed, asked, answered: tx.now })),
+                // A stale relay's word corrects no count.
+                None if stale && tx.clock.has_missed_step(told, steps) => (asked_at, None),
+                None => (asked_at, tx.clock.credit(told)),
+            };
         // The news may be of a joining, and no order from after that is to be dated before it.
         let saved = self.known.anchor.filter(|_| checkpoint.directory <= self.known.directory);
         // Under a stale lease the time is the relay's word alone, and is taken only for want of any other.
@@ -85,6 +87,15 @@ impl Directory {
         {
             self.known_mut().anchor = Some(anchor);
         }
+        let is_seconded = time.is_none()
+            && stale
+            && self.known.anchor.is_none_or(|it| it.may_precede(signed, present, steps))
+            && tx.clock.take_hearsay(relay, told, steps);
+        // The offset is signed, and all processes must turn deadlines by the same.
+        let turned = self.known.anchor.map(|it| it.with_utc_offset(utc_offset));
+        if is_seconded && turned != self.known.anchor {
+            self.known_mut().anchor = turned;
+        }
         if stale {
             tx.clock.resign(tx.now);
         }
@@ -92,7 +103,7 @@ impl Directory {
         Some(ShownLease {
             signer: lease.checkpoint.as_ref()?.signer,
             stale,
-            is_doubted: time.is_none(),
+            is_doubted: time.is_none() && !is_seconded,
             asked_at,
         })
     }
