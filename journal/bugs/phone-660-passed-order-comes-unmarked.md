@@ -10,6 +10,8 @@
 
 **Not built.** To go by the recipient's last arrival in the mission misses a sender who has left and returned.
 
-**Tests.** `a_backups_undated_order_comes_marked_behind_what_has_passed_it`, and `test_an_undated_order_that_was_passed_comes_marked`.
+Since [phone-666](phone-666-backup-sends-a-passed-order.md), the same two conditions decide whether an order seeks a mark, and a passed one does not come at all.
+
+**Tests.** `no_backup_sends_an_order_behind_what_has_passed_it`, and `test_no_backup_sends_an_order_that_was_passed`.
 
 **Cost.** Up to nine bytes for each sent bundle in the store, and [truth-664](truth-664-undated-order-under-a-new-edition.md).

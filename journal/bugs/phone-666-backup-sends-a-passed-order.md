@@ -1,11 +1,16 @@
-# phone-666: a backup can send an order behind the mail that has passed it
+# phone-666: a backup could send an order behind the mail that had passed it
 
-**Open.** It came with the fix of [phone-431](phone-431-order-for-a-leaver-stops-his-mail.md), which added it to the promises as a case of `late`. Rank 3.
+It came with the fix of [phone-431](phone-431-order-for-a-leaver-stops-his-mail.md), which added it to the promises as a case of `late`. **Found by** that fix's reviewer. Rank 3. No release had it.
 
-**How it shows.** In an outage, mail passes an order for someone who has left the mission. The phone is lost before it reaches a fresh relay, he returns, and a backup sends the order. It is marked `late`.
+**How it showed.** In an outage, mail passed an order for someone who had left the mission. The phone was lost before it reached a fresh relay, he returned, and a backup sent the order. It was marked `late`.
 
-**Why the case stays for now.** Without the passing, an order stops all other mail for him, against P4. And a backup already gave its order, marked, to anyone who had joined since.
+**Cause.** Only the lost phone's store knew of the passing.
 
-**It is not needed in principle.** Custodians keep marks without a lease. The original could keep one before anything passes, and each copy could seek it unless a fresh relay shows the grant's old edition. That is not built. Every order in an outage would then wait for a poll of its sender's custodians for each member, which needs its own test against P4.
+**Fix.** Custodians keep marks without a lease. So nothing passes a copy before they keep the mark that it is given up. Each copy of the device seeks that mark before it sends an order, unless a fresh relay shows the grant's old edition. The backup's copy ends as `in_doubt`, and the case has left the promises.
+That also ends [truth-664](truth-664-undated-order-under-a-new-edition.md) and [truth-762](truth-762-backup-sends-a-passed-undated-bundle.md).
 
-**Test.** `no_backup_sends_an_order_behind_what_has_passed_it` is expected to fail.
+**Not built.** To spare a process the search for its own orders would miss a machine that is rolled back with its memory.
+
+**Tests.** `no_backup_sends_an_order_behind_what_has_passed_it`, `nothing_passes_an_order_whose_mark_is_not_kept`, and the scene `test_no_backup_sends_an_order_that_was_passed`.
+
+**Cost.** An order takes one more round trip in an outage, or if its grant was signed anew while it waited. It then needs two of its sender's own custodians, and later mail for that member waits with it. A phone that has used up its marks lets nothing pass.

@@ -8,4 +8,8 @@ The simulator found it, with seed 5750007786 at `ee5c7626`, and a reviewer trace
 
 **Weighed, not built.** The last copy cannot tell this course from one in which it was restored first, queued the bundle without the time, and rebooted. Marking both would call a restored phone's new mail `late`, and tell its recipient not to take that for the last word. The promise on a restored sender lets the arrival count, but its list of what comes behind later bundles lacks this case. The checker is unchanged, so such a seed still fails.
 
-**Test.** `an_undated_bundle_from_a_newer_backup_is_late_behind_those_of_an_older_one`, expected to fail.
+**Proof that no mark is right.** Two copies start from one store, and one of them sends at 3 minutes. The other reboots, queues a bundle while its wall clock says 4 minutes, reboots, and connects at 5. It has truly queued the bundle at 1 minute in one course, and at 4 in the other.
+Every store, clock reading and frame is the same in both, so the recipient does the same. The bundle is late in the first, and the last word in the second, where a mark would be [truth-204](truth-204-newest-bundle-marked-late.md) again.
+Only the wall clock could guess which it is. No header has room for it, and a wrong one would err as now. The recipient does get such a bundle with `sent_after`, and no `sent_at`.
+
+**Tests.** `an_undated_bundle_from_before_another_copys_mail_and_one_from_after_it_look_the_same` plays both. `an_undated_bundle_from_a_newer_backup_is_late_behind_those_of_an_older_one` is expected to fail.

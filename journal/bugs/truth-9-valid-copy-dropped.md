@@ -15,7 +15,7 @@ rightly, and relays accepted that copy, but the recipient dropped it.
 
 The web app now [keeps such a message for its user](app-4-dropped-after-a-week-offline.md).
 
-**It cannot be sent** after two reboots. To trust the wall clock there would let a wrong one lengthen a validity.
+**It cannot be sent** after two reboots: [truth-763](truth-763-new-bundle-is-not-sent-after-two-reboots.md). To trust the wall clock there would let a wrong one lengthen a validity.
 
 No sender can tell these two histories apart. In one, the phone was off for 20 s, queued a bundle for 15 s, rebooted and connected. In the other, it queued that bundle at once with its wall clock 20 s ahead,
 was off for 20 s, and had its clock set right. Every clock reading is the same, and in the second the bundle has expired. So to send it in the first breaks P3 in the second.

@@ -1,10 +1,10 @@
 """In an outage, later mail passes a copy that only waits for its word. A backup holds that copy too.
 
-Promise: docs/promises.md: a bundle that comes behind later ones is marked `late`, and a restored sender hears *unknown*
-of what its original may have had accepted.
+Promise: docs/promises.md: a bundle comes behind later ones only in the cases that it lists, and a restored sender hears
+*unknown* of what its original may have had accepted.
 
 Cause: two rules took it that a sender's positions follow its queue (crates/device-core/src/outbox/placing.rs and
-fate/vouching.rs). Control: the backup knows its order's date, or sends nothing in the outage.
+fate/vouching.rs). Control: nothing is sent in the outage.
 """
 
 import contextlib
@@ -29,9 +29,9 @@ def offline(net):
     return ("--proxy", f"http://{net.address()}", "--timeout", "1s")
 
 
-@pytest.mark.heavy
 @pytest.mark.bug("phone-660")
-def test_an_undated_order_that_was_passed_comes_marked(deploy, control):
+@pytest.mark.bug("phone-666")
+def test_no_backup_sends_an_order_that_was_passed(deploy, control):
     net = deploy(partitions=8)
     phone = Machines(net, "ana", "backup")
     phone.boot("first")
@@ -41,21 +41,22 @@ def test_an_undated_order_that_was_passed_comes_marked(deploy, control):
     time.sleep(3)
 
     phone.boot("second")
-    net.order("ana", "ridge", "attack", *offline(net), must=False)
+    order = net.order("ana", "ridge", "attack", *offline(net), must=False).last["id"]
     net.copy("ana", "backup")
     net.op("mission", "leave", "ridge", "ben", "--yes")
     time.sleep(2)
     with outage(net):
-        need(net.send("ana", "ben", "hold").last["state"] == "accepted", "it waited behind the order")
-    need(net.recv("ben").texts == ["hold"], "ben did not get it")
+        if not control:
+            need(net.send("ana", "ben", "hold").last["state"] == "accepted", "it waited behind the order")
+    need(control or net.recv("ben").texts == ["hold"], "ben did not get it")
 
     net.op("mission", "join", "ridge", "ben")
     time.sleep(2)
-    phone.boot("second" if control else "third")
-    net.recv("backup")
+    phone.boot("third")
+    told = net.outcomes("backup", order, wait=10, until=("accepted", "in_doubt"))
     came = net.recv("ben")
-    need(came.texts == ["attack"], came)
-    assert came.bundles[0].get("late"), came
+    assert (came.texts, "in_doubt" in told) == ((["attack"], False) if control else ([], True)), told
+    assert not any(it.get("late") for it in came.bundles)
 
 
 @pytest.mark.heavy

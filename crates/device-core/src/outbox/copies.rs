@@ -150,6 +150,7 @@ fn write(s: &mut Sender, sent: &SentBundle, id: CopyId, before: &SentCopy, copy:
             Topic::MarkCarried,
             Topic::SeekCarried,
             Topic::SeekCarriedBacklog,
+            Topic::MarkPassed,
             Topic::Vouch,
             Topic::Overdue,
         ];

@@ -6,7 +6,7 @@ use postern_wire::{CALLED_LATE_VERSION, GrantId, Header, MissionTag, Time};
 
 use super::bundles::{envelop, sent_bundle};
 use super::copies::{self, change, settle};
-use super::fate::{give_up, has_noted_carrying, last_word, was_given_up};
+use super::fate::{give_up, has_noted_carrying, has_noted_passing, last_word, was_given_up};
 use super::queue::{
     dated, follows_revocation, is_too_old, may_come_unmarked, may_have_been_too_old, note_turn, sign_in_turn,
 };
@@ -134,7 +134,7 @@ pub(crate) fn place_waiting(s: &mut Sender) -> Result<()> {
                     s.lines.keep(&name, row.number, true, row.parked_until);
                     is_first = false;
                 } else {
-                    match step(s, row, is_first)? {
+                    match step(s, row, is_first.then_some(&passable))? {
                         Step::Placed => note_overtaken(s, &mut passable)?,
                         Step::Ended => {}
                         Step::LetsPass if is_first => {
@@ -181,7 +181,13 @@ fn awaits_notice(s: &mut Sender, row: &InLine) -> Result<Option<Time>> {
     Ok(Some(sent_bundle(s.tx, row.copy.bundle)?.dates.latest_expiry()).filter(|at| *at <= s.passed()))
 }
 
-fn step(s: &mut Sender, row @ &InLine { copy: id, number, .. }: &InLine, is_first: bool) -> Result<Step> {
+fn may_pass(s: &mut Sender, passable: &[CopyId], grant: GrantId) -> Result<bool> {
+    passable.iter().try_fold(true, |so_far, id| Ok(has_noted_passing(s, *id, grant)? && so_far))
+}
+
+/// `ahead` is `None` unless all that is ahead of it in its line lets it pass.
+fn step(s: &mut Sender, row: &InLine, ahead: Option<&[CopyId]>) -> Result<Step> {
+    let InLine { copy: id, number, .. } = *row;
     // An expiry is signed for good, so it waits for authority time.
     let sent = match dated(s.tx, id.bundle)? {
         Some(sent) => sent,
@@ -199,7 +205,11 @@ fn step(s: &mut Sender, row @ &InLine { copy: id, number, .. }: &InLine, is_firs
     let cause = match decide(s, &sent, id, &copy, &waiting)? {
         // Even if it has expired. Say that a backup holds A and B without positions, and the phone has since sent both. If
         // the restored phone left A out, B could arrive ahead of the notice for A.
-        Decision::Go(grant) if is_first && let Some(seq) = place(s, &sent, id, is_queued, grant)? => {
+        Decision::Go(grant)
+            if let Some(ahead) = ahead
+                && may_pass(s, ahead, grant)?
+                && let Some(seq) = place(s, &sent, id, is_queued, grant)? =>
+        {
             return note_placed(s, &sent, id, (grant, seq)).map(|()| Step::Placed);
         }
         Decision::GiveUp(_) if !is_queued => return settle(s, id, |state| state).map(|()| Step::Ended),
@@ -215,7 +225,7 @@ fn step(s: &mut Sender, row @ &InLine { copy: id, number, .. }: &InLine, is_firs
         }
         Decision::End(word) if let Some(word) = last_word(s, &sent, id, &copy.name, &waiting, word)? => {
             change(s, id, |it| it.state = word)?;
-            return step(s, row, is_first);
+            return step(s, row, ahead);
         }
         Decision::Stay(cause) => cause,
         Decision::GiveUp(_) | Decision::End(State::NotMember) if s.lines.has_stale_members => {
@@ -313,7 +323,12 @@ fn decide(
         }
         // A copy that this store is taking back gets a fence on that grant.
         None if has_expired || copy.take_back.is_pending() => Go(grant),
-        None if waiting.meant_for == Some(grant) && !may_have_been_too_old(s.tx, sent) => Go(grant),
+        None if waiting.meant_for == Some(grant)
+            && !may_have_been_too_old(s.tx, sent)
+            && !may_have_been_passed(s, sent, edge) =>
+        {
+            Go(grant)
+        }
         None => match was_given_up(s, sent, id, grant) {
             None => Stay(Cause::Other),
             // Another server may have given the joiner her copy before it cancelled the ticket.
@@ -327,6 +342,14 @@ fn decide(
             Some(false) => Go(grant),
         },
     })
+}
+
+/// Whether another copy of this device can have let later mail pass the order. Under another edition of the grant, it may
+/// have taken either end for a leaver.
+fn may_have_been_passed(s: &Sender, sent: &SentBundle, edge: &Edge) -> bool {
+    sent.mission.is_some()
+        && sent.dates.basis != Basis::Ticket
+        && (edge.number > sent.directory_through || s.lines.has_stale_members)
 }
 
 /// Whether the bundle is an order that the edge no longer takes.
@@ -368,13 +391,10 @@ fn place(
     Ok(Some(header.place.seq))
 }
 
-/// Whether every copy of this device would send the order ahead of later mail. Under another edition of the grant, one may
-/// have taken either end for a leaver, and have let that pass.
-fn has_kept_its_turn(s: &mut Sender, sent: &SentBundle, id: CopyId, grant: GrantId) -> Result<bool> {
+/// Whether every copy of this device would send the order ahead of later mail. One that has let any pass has left a mark.
+fn has_kept_its_turn(s: &mut Sender, id: CopyId, grant: GrantId) -> Result<bool> {
     let is_meant = |it: SentCopy| matches!(it.stage, Stage::Waiting(it) if it.meant_for == Some(grant));
-    let is_same_edition =
-        s.directory.edge(grant).number <= sent.directory_through && !s.lines.has_stale_members;
-    Ok(is_same_edition && copies::find(s, id)?.is_some_and(is_meant))
+    Ok(copies::find(s, id)?.is_some_and(is_meant))
 }
 
 /// With the recipient's key, if it has one.
@@ -404,7 +424,7 @@ fn next_header(
     .queued_within(sign_in_turn(s.tx, sent, grant)?);
     let header = if needs_word { header.called_late() } else { header };
     let header = match header.mission.is_some() && header.may_outlast_expiry() {
-        true => header.for_first_member(has_kept_its_turn(s, sent, id, grant)?),
+        true => header.for_first_member(has_kept_its_turn(s, id, grant)?),
         false => header,
     };
     Ok(Some((s.edges.position(s.tx, header)?, SealingPublicKey(key))))

@@ -281,6 +281,8 @@ pub(crate) enum Topic {
     /// Whether they keep that mark, or one for the edge's whole backlog.
     SeekCarried,
     SeekCarriedBacklog,
+    /// To keep a mark that it is given up, before later mail passes it.
+    MarkPassed,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -421,7 +423,7 @@ impl TakeBack {
 }
 
 impl Topic {
-    pub(crate) const MARKS: [Self; 8] = [
+    pub(crate) const MARKS: [Self; 9] = [
         Self::MarkJoiners,
         Self::MarkCancelled,
         Self::MarkGivenUp,
@@ -430,6 +432,7 @@ impl Topic {
         Self::MarkCarried,
         Self::SeekCarried,
         Self::SeekCarriedBacklog,
+        Self::MarkPassed,
     ];
 
     pub(crate) fn is_mark(self) -> bool {

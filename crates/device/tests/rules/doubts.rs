@@ -305,6 +305,39 @@ fn a_bundle_of_unknown_age_is_called_unsent_unless_the_custodians_have_had_more_
 }
 
 #[test]
+#[should_panic(expected = "truth-763")]
+fn a_bundle_that_was_queued_just_now_is_sent_after_two_reboots() {
+    let state_in_boot = |boot| {
+        let (authority, mut alice, sent, _) = queued_after_a_reboot();
+        power_on(&mut alice, 2 * HOUR, EPOCH + 2 * HOUR, boot);
+        alice.post(&authority);
+        alice.state(sent)
+    };
+    assert_eq!(state_in_boot(2), State::Accepted);
+    assert_eq!(state_in_boot(3), State::Accepted, "truth-763");
+}
+
+/// Alice reboots, and queues a bundle for an hour. Only the test knows when: her wall clock says `wall`.
+fn queue_between_reboots(alice: &mut Phone, truly_at: Duration, wall: Duration, last_boot_at: Duration) {
+    power_on(alice, truly_at, EPOCH + wall, 8);
+    alice.send("1");
+    power_on(alice, last_boot_at, EPOCH + last_boot_at, 9);
+}
+
+/// Why no device can do better. In the first course the bundle has expired, and in the second it is new.
+#[test]
+fn an_expired_bundle_and_a_new_one_look_the_same_after_two_reboots() {
+    let [expired, new] = [MINUTE, 2 * HOUR].map(|truly_at| {
+        let (authority, mut alice, _, _) = pair();
+        queue_between_reboots(&mut alice, truly_at, 2 * HOUR, 2 * HOUR + MINUTE);
+        alice.connect(&authority, Mode::SendOnly);
+        alice.answer_watches()
+    });
+    assert!(expired.iter().any(|it| matches!(it, Up::Cancel(_))));
+    assert_eq!(expired, new);
+}
+
+#[test]
 fn no_backup_sends_a_bundle_that_was_called_unsent_for_its_age() {
     for is_given_up in [false, true] {
         let (authority, mut alice, sent, backup) = queued_after_a_reboot();
@@ -576,10 +609,30 @@ fn its_undated_order_is_late_only_for_someone_who_has_joined_since() {
     assert_eq!(marks_of_an_undated_order(true, true), [false, true]);
 }
 
+/// truth-664.
 #[test]
-#[should_panic(expected = "truth-664")]
-fn also_if_a_members_grant_has_been_signed_anew() {
-    assert_eq!(marks_of_an_undated_order(false, true), [false, false], "truth-664");
+fn a_new_edition_of_a_members_grant_makes_no_undated_order_late() {
+    assert_eq!(marks_of_an_undated_order(false, true), [false, false]);
+}
+
+/// Why no device can mend truth-650. Another copy sends at 3 minutes, so the first course's bundle is late, and the
+/// second's is the last word.
+#[test]
+fn an_undated_bundle_from_before_another_copys_mail_and_one_from_after_it_look_the_same() {
+    let [before, after] = [MINUTE, 4 * MINUTE].map(|truly_at| {
+        let (authority, mut alice, _, _) = pair();
+        let backup = alice.store.snapshot();
+        alice.wait(3 * MINUTE);
+        alice.send("other");
+        let mut parcels = alice.post(&authority);
+        alice.store = backup;
+        queue_between_reboots(&mut alice, truly_at, 4 * MINUTE, 5 * MINUTE);
+        parcels.extend(alice.post(&authority));
+        let header = |it| if let Down::Parcel(it) = it { Header::parse(&it.envelope).ok() } else { None };
+        Vec::from_iter(parcels.into_iter().filter_map(header))
+    });
+    assert_eq!(before.len(), 2);
+    assert_eq!(before, after);
 }
 
 #[test]

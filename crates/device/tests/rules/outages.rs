@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use postern_device::{Draft, Expiry, FileState, Mode, Recipients, State};
-use postern_wire::{GrantId, Time, pb};
+use postern_wire::{GrantId, Header, Time, pb};
 
 use crate::bad_days::power_on;
 use crate::file_budgets::{attach, file_states, send_files};
@@ -27,6 +27,175 @@ fn post_in_outage(phone: &mut Phone, authority: &Authority) -> Vec<Down> {
     }
     phone.set_mode(Mode::Offline);
     parcels
+}
+
+/// From a relay whose lease is so old. Its bounds allow for 1% of drift since.
+fn old_welcome(authority: &Authority, address: &str, now: Time, age: Duration) -> Down {
+    let (time_early, time_late) = (now.before(age / 100).0, (now + age / 100).0);
+    Down::Welcome(pb::Welcome { time_early, time_late, ..authority.welcome(address, now.before(age)) })
+}
+
+/// For 12 s, the relays that the phone dials tell the time that `told` gives for their address, or stay silent.
+fn post_to_stale_relays(
+    phone: &mut Phone,
+    authority: &Authority,
+    age: Duration,
+    told: impl Fn(&str, Time) -> Option<Time>,
+) -> Vec<Down> {
+    let (mut parcels, mut greeted) = (Vec::new(), Vec::new());
+    phone.set_mode(Mode::SendOnly);
+    for _ in 0..120 {
+        for link in Vec::from_iter(phone.wires.open.keys().copied()) {
+            let address = phone.wires.dialled[link.0 as usize].clone();
+            let Some(now) = told(&address, phone.time()) else { continue };
+            phone.link = link;
+            if !greeted.contains(&link) && phone.wires.open.contains_key(&link) {
+                greeted.push(link);
+                phone.shake_hands();
+            }
+            for frame in phone.drain() {
+                match frame {
+                    Up::Hello(_) => {
+                        phone.hear(old_welcome(authority, &address, now, age));
+                        phone.hear_directory(authority);
+                    }
+                    Up::Submit(submit) => {
+                        parcels.push(parcel(&submit));
+                        phone.stored(&[submit]);
+                    }
+                    _ => {}
+                }
+            }
+        }
+        phone.wait(millis(100));
+    }
+    phone.set_mode(Mode::Offline);
+    parcels
+}
+
+fn expiry(phone: &mut Phone, sent: postern_device::Sent) -> Time {
+    phone.device.sent(sent.id).unwrap().unwrap().expires_at
+}
+
+/// phone-760.
+#[test]
+fn a_rebooted_phone_has_mail_accepted_in_an_outage_whatever_its_wall_clock_says() {
+    let right = EPOCH + 30 * HOUR;
+    for wall in [right, right.before(2 * HOUR), right + HOUR, Time(0)] {
+        for (age, stepped) in [(HOUR / 60, 2 * HOUR), (HOUR / 6, Duration::ZERO), (24 * HOUR, Duration::ZERO)]
+        {
+            let (mut authority, mut alice, mut bob, _) = pair();
+            authority.stepped = stepped;
+            power_on(&mut alice, 30 * HOUR, wall, 2);
+            let sent = alice.send("1");
+            let parcels = post_to_stale_relays(&mut alice, &authority, age, |_, now| Some(now));
+            assert_eq!(alice.state(sent), State::Accepted, "{wall:?} {age:?}");
+            let least = (right + HOUR).before(age / 100 + millis(2_000));
+            assert!((least..=right + HOUR).contains(&expiry(&mut alice, sent)));
+            bob.wait(alice.time() - EPOCH);
+            bob.connect(&authority, Mode::Collect);
+            bob.hear_all(parcels);
+            assert_eq!(bob.story(), ["1"]);
+        }
+    }
+}
+
+#[test]
+fn one_stale_relay_sets_no_rebooted_phones_time() {
+    for (lie, has_others) in [(HOUR, false), (3 * HOUR, false), (HOUR, true), (3 * HOUR, true)] {
+        let (authority, mut alice, _, _) = pair();
+        power_on(&mut alice, 2 * HOUR, Time(0), 2);
+        let sent = alice.send("1");
+        post_to_stale_relays(&mut alice, &authority, HOUR / 60, |address, now| match address {
+            "north" => Some((now + lie).before(2 * HOUR)),
+            _ => has_others.then_some(now),
+        });
+        assert_eq!(alice.state(sent), if has_others { State::Accepted } else { State::Queued });
+        alice.post(&authority);
+        let whole = EPOCH + 3 * HOUR;
+        assert!((whole.before(millis(2_000))..=whole).contains(&expiry(&mut alice, sent)));
+    }
+}
+
+#[test]
+fn two_stale_relays_make_no_old_lease_fresh() {
+    let (authority, mut alice, _, _) = pair();
+    power_on(&mut alice, 2 * HOUR, Time(0), 2);
+    alice.send("1");
+    post_to_stale_relays(&mut alice, &authority, HOUR / 60, |_, now| Some(now.before(HOUR)));
+    assert!(alice.device.knows_time());
+    alice.set_mode(Mode::Collect);
+    let address = alice.wires.dialled[alice.link.0 as usize].clone();
+    alice.answer(Down::Welcome(authority.welcome(&address, alice.time().before(HOUR))));
+    assert!(alice.answer_challenge(&authority));
+}
+
+#[test]
+fn two_stale_relays_put_no_older_mail_on_a_new_grant() {
+    for is_queued_first in [true, false] {
+        let (mut authority, mut alice, _, grant) = pair();
+        power_on(&mut alice, HOUR, Time(0), 2);
+        let send = |alice: &mut Phone| alice.send_for(&["bob"], b"1", 100 * HOUR);
+        let first = is_queued_first.then(|| send(&mut alice));
+        post_to_stale_relays(&mut alice, &authority, HOUR / 60, |_, now| Some(now + HOUR));
+        let sent = first.unwrap_or_else(|| send(&mut alice));
+        alice.wait(HOUR / 2);
+        let new = authority.regrant(grant, alice.time(), alice.time());
+        alice.wait(2 * HOUR);
+        let is_on_new =
+            |it: &Down| matches!(it, Down::Parcel(it) if Header::parse(&it.envelope).unwrap().grant == new);
+        assert!(!alice.post(&authority).iter().any(is_on_new));
+        assert_ne!(alice.state(sent), State::Queued);
+    }
+}
+
+#[test]
+fn what_was_dated_before_the_reboot_follows_the_time_of_two_stale_relays() {
+    let (mut authority, mut alice, _, _) = pair();
+    alice.wait(10 * HOUR);
+    let (to, deadline) = (["bob".to_owned()], EPOCH + 20 * HOUR);
+    let draft = Draft::new(Recipients::Names(&to), b"1", Expiry::At(deadline));
+    let sent = [alice.device.send(alice.now, draft).unwrap(), alice.send("2")];
+    (authority.utc_offset, alice.network_lags_by) = (HOUR, 5 * HOUR);
+    power_on(&mut alice, 10 * HOUR, EPOCH + 10 * HOUR, 2);
+    post_to_stale_relays(&mut alice, &authority, HOUR / 60, |_, now| Some(now));
+    assert_eq!(sent.map(|it| alice.state(it)), [State::Accepted; 2]);
+    assert_eq!(expiry(&mut alice, sent[0]), deadline);
+    assert!(expiry(&mut alice, sent[1]) + authority.utc_offset <= alice.time() + HOUR);
+}
+
+/// phone-764. The time is corrected forward while she is offline. After a blackout her count is right.
+#[test]
+fn a_step_that_only_stale_relays_tell_of_shortens_no_validity() {
+    for is_correction in [true, false] {
+        let (mut authority, mut alice, _, _) = pair();
+        alice.wait(3 * HOUR);
+        let sent = alice.send("1");
+        authority.stepped = 2 * HOUR;
+        alice.booted_after = if is_correction { authority.stepped } else { Duration::ZERO };
+        let whole = alice.time() + HOUR;
+        post_to_stale_relays(&mut alice, &authority, HOUR / 60, |_, now| Some(now));
+        assert!(is_correction || alice.state(sent) == State::Accepted);
+        alice.post(&authority);
+        assert_eq!((alice.state(sent), expiry(&mut alice, sent)), (State::Accepted, whole));
+    }
+}
+
+/// The state of a bundle from a phone that has not rebooted, and whose count is so far ahead.
+fn state_in_outage(ahead: Duration) -> State {
+    let (authority, mut alice, _, _) = pair();
+    alice.wait(HOUR);
+    alice.network_lags_by = ahead;
+    let sent = alice.send("1");
+    post_to_stale_relays(&mut alice, &authority, HOUR / 60, |_, now| Some(now));
+    alice.state(sent)
+}
+
+#[test]
+#[should_panic(expected = "phone-761")]
+fn a_phone_whose_count_is_ahead_has_mail_accepted_in_an_outage() {
+    assert_eq!(state_in_outage(Duration::ZERO), State::Accepted);
+    assert_eq!(state_in_outage(HOUR / 60), State::Accepted, "phone-761");
 }
 
 /// A fresh relay whose directory lags takes the two things that have left.
@@ -266,40 +435,109 @@ fn nor_one_who_joins_later_on_an_older_edge() {
     assert_eq!(states(EPOCH + HOUR / 12), ["bob accepted"]);
 }
 
-/// What bob gets, and whether it is late. A backup sends an undated order that its original has let later mail pass.
-fn marks_behind_a_passing() -> Vec<(String, bool)> {
-    let (mut authority, mut alice, mut bob, to_bob) = members();
-    power_on(&mut alice, HOUR / 20, EPOCH + HOUR / 20, 2);
-    order(&mut alice, b"attack");
-    let backup = alice.store.snapshot();
-    authority.name_missions(to_bob, &[]);
-    alice.send("hold");
-    let mut parcels = post_in_outage(&mut alice, &authority);
+/// Custodians that keep marks, and answer nothing else unasked.
+#[derive(Default)]
+struct Marks {
+    kept: Vec<Vec<u8>>,
+    is_full: bool,
+}
 
-    authority.name_missions(to_bob, &["ridge"]);
-    alice.store = backup;
-    power_on(&mut alice, HOUR / 6, EPOCH + HOUR / 6, 3);
-    for mut parcel in alice.post(&authority) {
-        if let Down::Parcel(parcel) = &mut parcel {
-            parcel.arrived_at = alice.time().0;
+impl Marks {
+    /// Serves the link for over a second. Relays are stale unless `is_fresh`.
+    fn post(&mut self, phone: &mut Phone, authority: &Authority, is_fresh: bool) -> Vec<Down> {
+        phone.leaves_marks_to_test = true;
+        if is_fresh {
+            phone.connect(authority, Mode::SendOnly)
+        } else {
+            connect_in_outage(phone, authority)
         }
-        parcels.push(parcel);
+        let mut parcels = Vec::new();
+        for _ in 0..20 {
+            for frame in phone.answer_watches() {
+                match frame {
+                    Up::Submit(submit) => {
+                        let Down::Parcel(it) = parcel(&submit) else { panic!("not a parcel") };
+                        parcels.push(Down::Parcel(pb::Parcel { arrived_at: phone.time().0, ..it }));
+                        phone.stored(&[submit]);
+                    }
+                    Up::GiveUps(mut asked) => {
+                        for it in &mut asked.give_ups {
+                            self.kept.extend((it.until > 0 && !self.is_full).then(|| it.mark.to_vec()));
+                            it.is_kept = self.kept.contains(&it.mark.to_vec());
+                        }
+                        phone.hear(Down::GiveUps(asked));
+                    }
+                    _ => {}
+                }
+            }
+            phone.wait(millis(100));
+            let signed_at = if is_fresh { phone.time() } else { EPOCH };
+            phone.hear(Down::Welcome(authority.stale_welcome("north", signed_at, phone.time())));
+        }
+        phone.set_mode(Mode::Offline);
+        parcels
     }
-    bob.wait(alice.time() - EPOCH);
-    bob.connect(&authority, Mode::Collect);
+}
+
+fn what_comes(bob: &mut Phone, authority: &Authority, now: Time, parcels: Vec<Down>) -> Vec<(String, bool)> {
+    bob.wait(now - EPOCH);
+    bob.connect(authority, Mode::Collect);
     bob.hear_all(parcels);
-    crate::branches::marks(&mut bob)
+    crate::branches::marks(bob)
 }
 
+/// phone-660 and phone-666. The backup reaches a fresh relay, or a stale one that has never heard of the leaving.
 #[test]
-fn a_backups_undated_order_comes_marked_behind_what_has_passed_it() {
-    assert_eq!(marks_behind_a_passing(), [("hold".to_owned(), false), ("attack".to_owned(), true)]);
-}
-
-#[test]
-#[should_panic(expected = "phone-666")]
 fn no_backup_sends_an_order_behind_what_has_passed_it() {
-    assert_eq!(marks_behind_a_passing(), [("hold".to_owned(), false)], "phone-666");
+    for (is_passed, is_fresh) in [(true, true), (true, false), (false, true), (false, false)] {
+        let ((mut authority, mut alice, mut bob, to_bob), mut marks) = (members(), Marks::default());
+        let (unaware, ..) = members();
+        power_on(&mut alice, HOUR / 20, EPOCH + HOUR / 20, 2);
+        let sent = order(&mut alice, b"attack");
+        let backup = alice.store.snapshot();
+        authority.name_missions(to_bob, &[]);
+        if is_passed {
+            alice.send("hold");
+        }
+        let mut parcels = marks.post(&mut alice, &authority, false);
+
+        authority.name_missions(to_bob, &["ridge"]);
+        alice.store = backup;
+        power_on(&mut alice, HOUR / 6, EPOCH + HOUR / 6, 3);
+        parcels.extend(marks.post(&mut alice, if is_fresh { &authority } else { &unaware }, is_fresh));
+        let (text, state) = if is_passed { ("hold", "bob in_doubt") } else { ("attack", "bob accepted") };
+        assert_eq!(what_comes(&mut bob, &authority, alice.time(), parcels), [(text.to_owned(), false)]);
+        assert_eq!(states(&mut alice, sent), [state]);
+    }
+}
+
+#[test]
+fn nothing_passes_an_order_whose_mark_is_not_kept() {
+    let (mut authority, mut alice, _, to_bob) = members();
+    order(&mut alice, b"attack");
+    authority.name_missions(to_bob, &[]);
+    let later = alice.send("hold");
+    let mut marks = Marks { is_full: true, ..Marks::default() };
+    assert!(marks.post(&mut alice, &authority, false).is_empty());
+    marks.post(&mut alice, &authority, true);
+    assert_eq!(alice.state(later), State::Accepted);
+}
+
+/// truth-762. The original has rebooted once more, and so finds it too old.
+#[test]
+fn no_backup_sends_an_undated_bundle_behind_what_has_passed_it() {
+    let ((authority, mut alice, mut bob, _), mut marks) = (pair(), Marks::default());
+    power_on(&mut alice, 2 * HOUR, EPOCH + 2 * HOUR, 2);
+    alice.send("attack");
+    let backup = alice.store.snapshot();
+    power_on(&mut alice, 2 * HOUR, EPOCH + 2 * HOUR, 3);
+    alice.send("hold");
+    let mut parcels = marks.post(&mut alice, &authority, false);
+    alice.store = backup;
+    power_on(&mut alice, 2 * HOUR, EPOCH + 2 * HOUR, 2);
+    alice.wait(HOUR / 12);
+    parcels.extend(marks.post(&mut alice, &authority, true));
+    assert_eq!(what_comes(&mut bob, &authority, alice.time(), parcels), [("hold".to_owned(), false)]);
 }
 
 /// She reboots twice around it, and sends another while the authority is out.

@@ -387,6 +387,37 @@ fn a_valid_repeat_comes_behind_such_a_bundle_to_a_phone_on_release_0_5_0_too() {
     assert_eq!(repeat_behind(5, queue_between_reboots).1, State::Accepted, "truth-550");
 }
 
+/// Custodians vouch only for what is signed at or after the time in a question. An earlier header can leave under an old
+/// clearance, and the primary would then hear that an order which was read has never been handed over.
+#[test]
+fn a_primarys_question_covers_whatever_time_its_standby_signs() {
+    for bob_reads in [5, DEVICE_VERSION] {
+        let (mut authority, mut alice, bob, _) = dispatch();
+        authority.change_card(bob.device.id(), |card| card.reads = bob_reads);
+        let standby = alice.store.snapshot();
+        alice.wait(10 * MINUTE);
+        let ticket = prepare(&mut alice, Recipients::Names(&["bob".into()]), b"go");
+        send(&mut alice, &ticket, b"go");
+        let primary = alice.store.snapshot();
+        alice.restore(standby);
+        queue_between_reboots(&mut alice);
+        alice.post(&authority);
+        send(&mut alice, &ticket, b"go");
+        let repeats = alice.post(&authority);
+
+        alice.wait(2 * HOUR);
+        alice.restore(primary);
+        alice.connect(&authority, Mode::SendOnly);
+        let [asked] = &questions(alice.answer_watches())[..] else { panic!("one bundle has expired") };
+        assert!(bob_reads == 5 || repeats.len() == 1);
+        for repeat in repeats {
+            let Down::Parcel(repeat) = repeat else { panic!("not a parcel") };
+            let signed = Header::parse(&repeat.envelope).unwrap().queued_after;
+            assert!(asked.expired_and_queued_after.unwrap() <= signed.0, "{bob_reads}");
+        }
+    }
+}
+
 /// The primary died before it had sent the order, so only the repeat can bring it.
 #[test]
 fn a_valid_repeat_comes_though_its_standby_has_queued_a_bundle_without_the_time() {

@@ -5,6 +5,8 @@
 //! once they do. No process knows whether it is a backup's. So each asks for the marks of a copy that is to go under a
 //! grant for which it was not queued.
 //!
+//! In an outage nothing is blocked either, so a copy gets its mark before later mail passes it.
+//!
 //! A backup may also date a bundle otherwise, and give up what its original has carried over to a new edge. A mark of
 //! that keeps it from calling the bundle unsent.
 
@@ -17,6 +19,7 @@ use super::asker::{Question, Wording};
 use crate::outbox::Sender;
 use crate::outbox::bundles::{save, sent_bundle};
 use crate::outbox::copies::{self, change, settle};
+use crate::outbox::placing::has_left;
 use crate::outbox::queue::may_be_judged_otherwise;
 use crate::records::{Basis, CopyId, Joiners, SentBundle, Stage, Subject, TakeBack, Topic};
 use crate::transaction::Transaction;
@@ -81,6 +84,19 @@ pub(crate) fn has_noted_carrying(s: &mut Sender, sent: &SentBundle, id: CopyId, 
         || s.questions.answer_for(Subject::new(Topic::MarkCarried, sent, id), grant, false).is_some()
 }
 
+/// For a copy that a later one is about to pass. A ticket's needs no mark: it still goes, and comes marked `late`.
+pub(crate) fn has_noted_passing(s: &mut Sender, id: CopyId, grant: GrantId) -> Result<bool> {
+    let (sent, mut copy) = (sent_bundle(s.tx, id.bundle)?, copies::get(s, id)?);
+    if copy.is_overtaken || copy.state != State::Queued || sent.dates.basis == Basis::Ticket {
+        return Ok(true);
+    }
+    let is_left_behind = copy.waiting_mut().is_some_and(|it| it.is_left_behind);
+    let may_go_elsewhere =
+        is_left_behind || has_left(s.tx, grant, sent.mission)? || needs_mark(s, &sent, &copy.name);
+    Ok(!may_go_elsewhere
+        || s.questions.answer_for(Subject::new(Topic::MarkPassed, &sent, id), grant, false) == Some(true))
+}
+
 /// Whether another copy of this device may have sent it under the grant. `None` until the custodians have answered.
 pub(super) fn was_carried(s: &mut Sender, sent: &SentBundle, id: CopyId, grant: GrantId) -> Option<bool> {
     let [own, backlogs] = [Topic::SeekCarried, Topic::SeekCarriedBacklog]
@@ -94,7 +110,7 @@ fn is_search(topic: Topic) -> bool {
 
 /// Whether the answer is kept only in memory, until its copy is decided.
 pub(super) fn is_for_memo(topic: Topic) -> bool {
-    is_search(topic) || topic == Topic::MarkCarried
+    is_search(topic) || matches!(topic, Topic::MarkCarried | Topic::MarkPassed)
 }
 
 pub(super) fn word(s: &mut Sender, subject @ Subject { topic, copy: id, .. }: Subject) -> Result<Wording> {
