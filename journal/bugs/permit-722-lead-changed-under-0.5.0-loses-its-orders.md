@@ -1,0 +1,11 @@
+# permit-722: the waiting orders of a lead who stepped down under 0.5.0 are lost (open)
+
+**Found by** an independent tester of the upgrade. Rank 2.
+
+**How it showed.** Under 0.5.0, a filled mission's lead gave an order and then stopped leading. A member came for it only after the upgrade. The accepted order ended as `not_member`, though both were members.
+
+**Cause.** permit-207's fix keeps such an order by its grant's `not_led`, which 0.5.0 never wrote. The upgrade does not issue a former lead's grants again.
+
+**Open.** No fix has been tried.
+
+**Test.** `test_lead_changed_under_0_5_loses_its_waiting_orders.py` is expected to fail.

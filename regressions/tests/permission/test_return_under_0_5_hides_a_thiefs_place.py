@@ -1,0 +1,39 @@
+"""Under 0.5.0, a stolen key's roster lists ana in another zone's mission. The owners' rosters leave her out for a
+night, and list her again without that mission. After the upgrade `revoke --issued-by` finds nothing, and she collects
+its orders.
+
+Promise: docs/respond-to-a-theft.md: the command closes all that the key has touched, or lists it as *NOT undone*.
+
+Cause: 0.5.0 gave a returning leaver all her places back, under the issue of the roster that listed her again.
+`earlier_grounds` (crates/authority/src/leader/admin/roster/origins.rs) traces such a place to a joining by name, but
+not to a roster.
+"""
+
+import pytest
+
+from harness.command import need, released
+from harness.deployment import RELAYS
+from harness.missions import ANY_NUMBER, filled, order_gets_to, time_of_loss, undo_key
+
+OTHERS = ("device,mission,id,zone", "hq,base,E100,north", "ben,ridge,E341,north")
+ANA = "ana,ridge,E217,south"
+
+
+@pytest.mark.open_bug("permit-721")
+def test_a_thiefs_place_is_undone_after_a_night_off_the_roster(deploy, control):
+    """Control: she is never off the roster."""
+    net = deploy(released("0.5.0"), partitions=8)
+    net.enrol(*OTHERS, ANA)
+    filled(net, "alerts", "zone:north")
+    kim = net.add_operator("kim", "admin")
+    lost = time_of_loss()
+    net.sync(*OTHERS, "ana,ridge; alerts,E217,south", options=ANY_NUMBER, key=kim)
+    if not control:
+        net.sync(*OTHERS, options=ANY_NUMBER)
+    net.sync(*OTHERS, ANA, options=ANY_NUMBER)
+    net.upgrade(RELAYS)
+    net.settle()
+
+    undone = undo_key(net, "kim", lost)
+    need(order_gets_to(net, "hq", "alerts", "ben", patience="30s"), "a member gets no order")
+    assert not net.recv("ana").texts, undone
