@@ -12,4 +12,4 @@
 
 **Cost.** The time can be a ping's period early, and each thaw costs a connection.
 
-**Review.** Only read, with no find.
+**Review.** In Chromium, froze the browser for 65 s and cut its link. It never said "Up to date" afterwards, and named the minute before the freeze.

@@ -14,4 +14,4 @@
 
 **Cost.** Each view reads those rows. However many orders are open, she must acknowledge each before she can delete it.
 
-**Review.** Only read. An older order's row goes with its acknowledgement and with its deletion.
+**Review.** An older order's row goes with its acknowledgement and with its deletion. In Chromium, 230 open orders outlasted a deletion with the tick and a kill. Each got its warning when the sender was replaced.

@@ -10,4 +10,4 @@
 
 **Test.** `test_deleted_message_stays_in_the_drafts_quote.py`.
 
-**Review.** Only read. The draft keeps nothing of the quoted message but its id.
+**Review.** The draft keeps nothing of the quoted message but its id. In Chromium, the draft's quote said that the message is not on this phone, after a deletion and a lock.

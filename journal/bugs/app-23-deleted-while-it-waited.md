@@ -16,4 +16,4 @@ The notice remains for an acknowledgement, and for what 0.5.0 has deleted.
 
 **Cost.** Such a message shows again after its deletion, without thumbnails.
 
-**Review.** Only read. The hidden entry is shown again before its delivery is noted, which deletes it.
+**Review.** The hidden entry is shown again before its delivery is noted, which deletes it. In Chromium, a waiting message of a deleted conversation came back and called her, once its edge was revoked.

@@ -10,4 +10,4 @@
 
 **Test.** `test_message_sent_again_hides_a_later_miss.py`.
 
-**Review.** Only read. Nothing was found.
+**Review.** In Chromium, sent an urgent message again to a new phone that had not joined, which was replaced once more, and then to a second member's. Each miss called her, and the second repeat reached only that member. A call can be hidden: [app-732](app-732-open-order-hides-a-failure.md).

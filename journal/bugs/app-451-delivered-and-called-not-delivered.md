@@ -12,4 +12,4 @@
 
 **Test.** `test_delivered_message_is_called_not_delivered.py`.
 
-**Review.** Only read. Nothing was found.
+**Review.** In Chromium, it holds for a message by name. It does not for a mission's: [app-737](app-737-read-order-is-called-not-delivered.md).

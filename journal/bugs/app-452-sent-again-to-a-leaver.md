@@ -10,4 +10,4 @@
 
 **Test.** `test_message_sent_again_reaches_a_leaver.py`.
 
-**Review.** Only read. Nothing was found.
+**Review.** In Chromium, sent it again to a new phone that had not joined. That member left while the app was dead, and joined afterwards. It never came, and another tap was refused.

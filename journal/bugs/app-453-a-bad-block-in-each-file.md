@@ -11,3 +11,5 @@
 **Left.** A frame or a long value must be whole in one of the files, as with any other damage.
 
 **Test.** `each_file_makes_up_for_a_bad_block_in_the_other`.
+
+**Review.** In Chromium, with an unreadable block in one file, at seven places, she could write each time. With noise in the other file too, she could in six of seven: [app-734](app-734-damaged-reserve-stops-writes.md).

@@ -10,4 +10,4 @@
 
 **Test.** `test_failed_file_leaves_no_sign.py`.
 
-**Review.** Only read. Nothing was found.
+**Review.** In Chromium, a mission's file failed for a replaced or revoked member, while the other left or was away for eight days. Each time it called her once nobody could get it.

@@ -13,4 +13,4 @@ in her own, a new link and "I cannot unlock it" are how a forgotten passphrase i
 
 **Cost.** If she opens her new invite before the app has heard of its replacement, she must open the link again.
 
-**Review.** Only read, with no find.
+**Review.** In Chromium, opened a colleague's link while unlocked and while locked. After the revocation, "Use another invite" offered no invite.

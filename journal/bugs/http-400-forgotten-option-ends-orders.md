@@ -11,3 +11,5 @@
 **Test.** `test_an_order_goes_once_a_forgotten_option_is_given`.
 
 **Cost.** None.
+
+**Review.** Five orders came once and in order after two starts without the option, one of them at the standby. The opposite slip still ends orders, [http-735](http-735-early-tickets-end-orders.md), and the change to tickets repeats them, [http-736](http-736-first-tickets-repeat-orders.md).

@@ -13,3 +13,5 @@
 **Considered and dropped.** To ignore the key on these routes would let a late rule or renewal undo a later one. To store the first answer would put invites on relays, and call a rule committed that has been undone.
 
 **Cost.** The repeat's counts are its own, so it says `unchanged` where the first try said `granted`. A job that renews under one fixed key gets 200 and renews nothing, until the term has ended.
+
+**Review.** Made 24 keyed changes, and repeated each: after *pending*, from four callers at once, and after a kill of the admin API. Did the same with 21 of them after a kill of the leader. Each ended in 200, with the same invites.

@@ -11,3 +11,5 @@
 **Test.** `test_keyed_revocation_in_the_midst_of_an_upgrade.py`.
 
 **Considered and dropped.** To ask for the leader's release first: a revocation is served where `status` is not.
+
+**Review.** Made 14 keyed changes twice each against an authority on 0.5.0, and all got 200. After its upgrade, the same server refused late repeats of a joining and of a suspension.

@@ -17,3 +17,5 @@ Two that have lost the same bundle each wait for the other, so neither ever gets
 **Test.** `damage_that_was_repaired_in_time_puts_no_gap_in_doubt`. The tests of truth-202 and truth-562 pass as they were.
 
 **Cost.** A peer that is wiped or replaced, or runs 0.5.0, tells of no damage, so a relay can make up beside it wrongly. That peer's own verdict was *caught up* before too, and phones go on to it.
+
+**Review.** On real relays, damaged an accepted bundle on two or three disks, and started them in eight orders. The phone never heard *caught up*, and got the notice once the sender had connected. With the disks damaged and repaired in turn, both bundles came. Not tried: a phone with an unrelated gap, and damage that a running relay finds.

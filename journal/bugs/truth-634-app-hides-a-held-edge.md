@@ -9,3 +9,5 @@
 **Fix.** `awaited_senders` names those senders. The app marks their conversations as on hold, with a text that blames no organization.
 
 **Test.** `a_loss_behind_a_gap_that_may_yet_close_holds_up_only_its_edge` checks that list. No test shows the text in a browser.
+
+**Review.** In Chromium, a faulty sender's two envelopes marked its conversation, with those words, also after a lock. Other mail came. The mark outlasted the edge's revocation: [app-731](app-731-discarded-mail-is-called-held.md).

@@ -11,3 +11,5 @@
 **Test.** `test_status_is_well_while_every_push_is_forbidden.py`, and one in `standing.rs`. `test_push_bridge.py` wants 502 for a first 403 again.
 
 **Cost.** Two phones with an old key's subscriptions can degrade `status`, and so can one at a bridge that has made no good push yet.
+
+**Review.** With a bridge beside each relay, `status` told within 10 s that a service forbade every push, also for a single phone. All were woken within 10 s of its end, and `wakes_failing` was still there 30 s later. One old subscription among three kept it there for all of a minute, as the cost says.

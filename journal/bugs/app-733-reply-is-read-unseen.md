@@ -1,0 +1,11 @@
+# app-733: a reply above the keyboard counted as read, though no word of it had shown (open)
+
+**Found by** an independent tester of the clients. Rank 2.
+
+**How it showed.** She types, and the keyboard leaves 280 or 300 px of the page. Of a reply, only its sender's name and the quote of her own words fit. It counts as read, so nothing calls her to it. A message with no quote showed its text or stayed unread, at each of five heights.
+
+**Cause.** `shows` in `app/src/page/reading.ts` takes an entry that fills half of the box for seen, whichever part of it does.
+
+**Open.** No fix has been tried.
+
+**Test.** `test_reply_above_the_keyboard_is_read_unseen.py` is expected to fail.

@@ -1,0 +1,11 @@
+# http-736: the example dispatcher sent orders twice once it was given `--tickets` (open)
+
+**Found by** an independent tester of the clients, who tried [http-400](http-400-forgotten-option-ends-orders.md). Rank 2.
+
+**How it showed.** An order had gone under its key, and waited for an offline phone. Failover was turned on, and the example started with `--tickets`, as it asks. The phone got that order twice, as two bundles.
+
+**Cause.** With tickets, `dispatch` repeats each order that has not ended, and `send` makes a ticket for one that has none.
+
+**Open.** No fix has been tried.
+
+**Test.** Its scene in `test_example_dispatcher_and_a_new_standby.py` is expected to fail.
