@@ -18,6 +18,6 @@ The last two causes are from an earlier reading of those seeds, which take anoth
 | A budget that is smaller than the mail behind very many gaps is [never *done*](phone-180-small-budget-behind-a-gap.md). One of 1 byte is done behind 8, and not behind 12 | A greeting that names up to 256 gaps, 64 of an edge, was done behind 20 and not behind 40. A verdict needs all gaps named on one link, so that only moves the limit, and makes greetings [longer](phone-181-chunk-after-a-long-greeting.md) | `it_is_done_behind_very_many_gaps` |
 | The same behind over 8 envelopes that are not authentic | [phone-783](phone-783-budget-never-passes-a-forged-envelope.md) mends fewer | `it_gets_past_very_many_envelopes_that_are_not_authentic` |
 
-- A call that has room for two of an ended edge's receipts sometimes brings one. In two runs, 250 receipts took 132 and 134 calls. It is not traced, and `test_each_call_brings_as_many_of_an_edges_last_receipts_as_fit` may fail.
+A call that had room for two of an ended edge's receipts sometimes brought one, which is [phone-784](phone-784-call-leaves-room-for-a-receipt.md).
 
-**Review.** Only read, and its tests run again.
+**Review.** The first three fixes were only read, and their tests run again.

@@ -353,9 +353,9 @@ def test_all_of_an_edges_receipts_keep_to_a_budget(net, control, case):
     assert sum(costs) < 250 * 1_000
 
 
-@pytest.mark.open_bug("phone-208")
+@bug("phone-784")
 def test_each_call_brings_as_many_of_an_edges_last_receipts_as_fit(net, control):
-    """A race: a call that has room for two sometimes brings one."""
+    """A call that had room for two brought one, if the custodians answered before the mail's credit was back."""
     assert len(costs_until_done(with_many_receipts_due(net, control, "revoked"), 2_000, 250)) <= 150
 
 

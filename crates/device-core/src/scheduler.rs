@@ -293,6 +293,10 @@ impl Scheduler {
         self.leader.map(|(source, _)| source)
     }
 
+    pub(crate) fn has_had_turn(&self, source: Source) -> bool {
+        self.seat(source).has_had_turn
+    }
+
     /// Whether it leads, and has yet to have its turn.
     pub(crate) fn leads(&self, source: Source) -> bool {
         self.leader() == Some(source) && !self.seat(source).has_had_turn

@@ -199,6 +199,36 @@ fn a_tiny_budget_tries_another_relay_beside_one_that_is_doubted() {
     assert_ne!(bob.newest_link(), doubted);
 }
 
+/// phone-784. The custodians answer before the mail's credit is back, and leave too little to ask them all again.
+#[test]
+fn what_an_edges_last_receipts_leave_of_a_budget_asks_for_more() {
+    let (mut authority, mut alice, _, grant) = pair();
+    alice.send("1");
+    alice.post(&authority);
+    authority.revoke(grant);
+    alice.hear_directory(&authority);
+    alice.restart();
+    alice.device.set_budget(Some(3_000));
+    alice.device.fetch_outcomes();
+    alice.connect(&authority, Mode::Collect);
+    let mut said = alice.said();
+    alice.hear(Down::Verdict(pb::Verdict { request: alice.request, ..Default::default() }));
+    said.extend(alice.said());
+    let watch = |frame: &Up| if let Up::Watch(it) = frame { Some((it.request, it.everywhere)) } else { None };
+    let [(request, true)] = Vec::from_iter(said.iter().filter_map(watch))[..] else { panic!("{said:?}") };
+    let cuts = vec![pb::Cut { grant: grant.to_bytes(), after: 1 }];
+    alice.hear_all([
+        Down::Receipts(pb::Receipts { receipts: vec![vec![0; 700].into()] }),
+        Down::Watched(pb::Watched { request, answers: 1, cuts, ..Default::default() }),
+    ]);
+    for frame in said {
+        if let Up::Ping(ping) = frame {
+            alice.hear(Down::Pong(ping));
+        }
+    }
+    assert!(alice.drain().iter().any(|frame| matches!(watch(frame), Some((_, false)))));
+}
+
 /// Makes one call in a network whose every greeting is long. Returns the phone, and its directory's size.
 fn collect_after_a_long_greeting() -> (Phone, usize) {
     let (authority, mut alice, mut bob, _) = pair();

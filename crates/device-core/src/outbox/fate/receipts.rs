@@ -88,7 +88,12 @@ impl ReceiptWatcher {
         if is_serving && !self.asks(|it| matches!(it, Purpose::Endings(_))) {
             self.ask_about_endings(s, uplink)?;
             // A round costs less, and would use up the turn in which they may cross the budget.
-            if uplink.has_budget() && !s.readings.endings().is_empty() && self.requests.is_empty() {
+            let awaits_turn = !uplink.scheduler.has_had_turn(Source::Receipts);
+            if uplink.has_budget()
+                && awaits_turn
+                && !s.readings.endings().is_empty()
+                && self.requests.is_empty()
+            {
                 return Ok(None);
             }
         }
