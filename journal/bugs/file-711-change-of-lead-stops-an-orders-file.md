@@ -1,4 +1,4 @@
-# file-711: a change of lead stops the file of an accepted order (open)
+# file-711: a change of lead stops the file of an accepted order
 
 **Found by** an independent tester of clients' histories.
 
@@ -6,6 +6,10 @@
 
 **Cause.** From reading: [permit-207](permit-207-change-of-lead-destroys-orders.md) keeps a former lead's accepted orders alive, but its grant admits nothing more for the mission. A file's pieces are admitted as new orders are.
 
-**Open.** No fix has been tried.
+**Fix.** The lane for files also admits pieces for the missions under `not_led`. That lets nobody command, since only a bundle can name a file, and the order itself is admitted as before.
 
-**Test.** `test_change_of_lead_stops_an_accepted_orders_file.py` is expected to fail.
+**A slip on the way.** We first had `shows_members` count those missions on both lanes. A former lead's new order that a relay stores only to end it as a notice would then have been released.
+
+**Cost.** None.
+
+**Test.** `test_change_of_lead_stops_an_accepted_orders_file.py`, which failed before.

@@ -1,4 +1,4 @@
-# truth-710: a former lead's order is called *cancelled* (open)
+# truth-710: a former lead's order is called *cancelled*
 
 **Found by** an independent tester of clients' histories, in a load with no faults.
 
@@ -6,6 +6,10 @@
 
 **Cause.** The former lead's grants stop naming the mission, so it has the custodians block the order. `Permit::cancellation` in `crates/gate/src/check.rs` tells such a block from a wished one only by a leaving or a return, as since [permit-206](permit-206-cancelled-though-nobody-did.md). A demotion is neither.
 
-**Open.** No fix has been tried.
+**Fix.** The sender says that its request is for a leaving, and the block keeps that. For a sender on 0.5.0, and for a header that has no block, the notice also says `not_member` while the grant has the mission under `not_led`.
 
-**Test.** `test_former_leads_order_is_called_cancelled.py` is expected to fail. In a mission with named members, or after `--talk none`, the order comes.
+**Dropped on paper.** `not_led` alone: it is gone once the sender leads again. Calling every block that is no cancellation a leaving: a sender also blocks what a receipt has skipped for another reason.
+
+**Cost.** Three bytes in each such block.
+
+**Test.** `test_former_leads_order_is_called_cancelled.py`, which failed before. It also has the sender lead again before the notice is collected.

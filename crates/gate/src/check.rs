@@ -56,9 +56,22 @@ impl Missions {
         self.tags[..self.listed as usize].iter().copied()
     }
 
-    /// Whether it shows both ends as members. An edition of release 0.3.0 does not tell members from outsiders.
-    pub fn shows_members(&self, mission: MissionTag) -> bool {
-        self.listing != pb::Listing::Unsaid && self.joined().any(|joined| joined == mission)
+    /// Those whose orders, or whose orders' pieces, are admitted. A former lead may finish the files of its accepted
+    /// orders. Pieces command nothing, since only a bundle can name them.
+    pub fn admitted_on(&self, lane: Lane) -> impl Iterator<Item = MissionTag> {
+        self.listed().chain(self.not_led().filter(move |_| lane == Lane::Files))
+    }
+
+    /// Those that both ends are in, and that the sender does not lead.
+    pub fn not_led(&self) -> impl Iterator<Item = MissionTag> {
+        self.tags[self.listed as usize..].iter().copied()
+    }
+
+    /// Whether it admits that as from one member to another. An edition of release 0.3.0 does not tell members from outsiders.
+    pub fn shows_members(&self, mission: MissionTag, lane: Lane) -> bool {
+        self.listing != pb::Listing::Unsaid
+            && self.shared().any(|it| it == mission)
+            && self.admitted_on(lane).any(|it| it == mission)
     }
 
     fn joined(&self) -> impl Iterator<Item = MissionTag> {
@@ -67,7 +80,7 @@ impl Missions {
 
     /// Those that both ends are in, whether or not the edge takes new orders for them.
     fn shared(&self) -> impl Iterator<Item = MissionTag> {
-        self.joined().chain(self.tags[self.listed as usize..].iter().copied())
+        self.joined().chain(self.not_led())
     }
 }
 
@@ -95,6 +108,17 @@ pub struct Permit<'gate> {
     /// For an order's notice: when either end last came back to the mission.
     returned_at: Option<Time>,
     gate: PhantomData<&'gate Gate>,
+}
+
+/// Why a sender has taken a bundle back. Its header does not say.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Motive {
+    /// Its application has asked.
+    Wish,
+    /// It is an order, and one end had left the mission, or the sender its lead.
+    Leaving,
+    /// The notice then tells of any leaving since the order was queued, though that is over.
+    Unsaid,
 }
 
 /// A frame for a device, with the permit that built it.
@@ -143,13 +167,13 @@ impl<'gate> Permit<'gate> {
     }
 
     /// The notice for a bundle that its sender has taken back.
-    ///
-    /// A sender also takes an order back when it hears that one end has left, and the header does not say why. So unless
-    /// its fence says that it `is_wished` by the application, the notice tells of any leaving since the order was queued,
-    /// though that is over.
-    pub fn cancellation(self, envelope: &Envelope, is_wished: bool, turn: u64) -> Permitted<'gate> {
-        let is_for_leaving =
-            self.is_for_leaving || !is_wished && self.returned_at >= Some(envelope.header().queued_after);
+    pub fn cancellation(self, envelope: &Envelope, motive: Motive, turn: u64) -> Permitted<'gate> {
+        let is_for_leaving = self.is_for_leaving
+            || match motive {
+                Motive::Wish => false,
+                Motive::Leaving => self.stamp.mission.is_some(),
+                Motive::Unsaid => self.returned_at >= Some(envelope.header().queued_after),
+            };
         let mut permitted = Self { until: None, is_for_leaving, ..self }.parcel(envelope, Bytes::new(), turn);
         if let ToDevice::Parcel(parcel) = &mut permitted.frame {
             parcel.cancelled = true;

@@ -8,7 +8,7 @@ mod lease;
 mod revocations;
 mod untagged;
 
-pub use check::{EXPIRY_MARGIN, Gate, Missions, Permit, Permitted, Stamp, Terms, Verdict};
+pub use check::{EXPIRY_MARGIN, Gate, Missions, Motive, Permit, Permitted, Stamp, Terms, Verdict};
 pub use lease::{EARLY_END_MAX, Lease, LeaseError, Renewal};
 pub use revocations::{OutOfOrder, RevocationList, subjects};
 pub use untagged::Acquaintance;

@@ -41,7 +41,7 @@ def repeat(net, server):
     return told
 
 
-@pytest.mark.open_bug("custody-712")
+@pytest.mark.bug("custody-712")
 def test_a_takeover_keeps_the_order_that_is_held_for_a_leaver(net, control):
     with_an_accepted_order(net, "ridge")
     net.sync(*ROSTER[:-1], options=ANY_NUMBER)
@@ -51,9 +51,12 @@ def test_a_takeover_keeps_the_order_that_is_held_for_a_leaver(net, control):
 
     heard = net.recv("ben")
     assert heard.texts == [ORDER], f"ben hears {heard.of('skipped')}, and the server {told}"
+    later = net.recv("ben")
+    assert not later.texts
+    assert all(it["reason"] == "branched" for it in heard.of("skipped") + later.of("skipped"))
 
 
-@pytest.mark.open_bug("custody-712")
+@pytest.mark.bug("custody-712")
 def test_a_takeover_keeps_a_former_leads_order(net, control):
     with_an_accepted_order(net, "everyone")
     net.op("mission", "join", "everyone", "hq", "--no-lead", "--yes")
@@ -61,3 +64,6 @@ def test_a_takeover_keeps_a_former_leads_order(net, control):
 
     heard = net.recv("ben")
     assert heard.texts == [ORDER], f"ben hears {heard.of('skipped')}, and the server {told}"
+    later = net.recv("ben")
+    assert not later.texts
+    assert all(it["reason"] == "branched" for it in heard.of("skipped") + later.of("skipped"))

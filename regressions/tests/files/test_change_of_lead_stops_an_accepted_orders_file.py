@@ -16,7 +16,7 @@ from harness.library import HOUR, load, seconds
 from harness.missions import fleet
 
 
-@pytest.mark.open_bug("file-711")
+@pytest.mark.bug("file-711")
 def test_an_accepted_orders_file_outlasts_a_change_of_lead(net, control):
     net.team("hq", "ana")
     if control:

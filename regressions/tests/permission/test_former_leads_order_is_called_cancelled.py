@@ -15,8 +15,9 @@ from harness.library import HOUR, load, seconds
 from harness.missions import fleet
 
 
-@pytest.mark.open_bug("truth-710")
-def test_a_former_leads_order_is_not_called_cancelled(net, control):
+@pytest.mark.bug("truth-710")
+@pytest.mark.parametrize("leads_again", [False, True])
+def test_a_former_leads_order_is_not_called_cancelled(net, control, leads_again):
     net.team("hq", "ana")
     fleet(net, "hq")
     hq = load(net, "hq")
@@ -30,6 +31,9 @@ def test_a_former_leads_order_is_not_called_cancelled(net, control):
     told = [it["state"] for it in net.recv("hq").of("outcome")]
     time.sleep(1)
     net.recv("hq")
+    if leads_again:
+        net.op("mission", "join", "everyone", "hq", "--lead", "--yes")
+        time.sleep(1)
 
     heard = net.recv("ana")
     reasons = [notice["reason"] for notice in heard.of("skipped")]

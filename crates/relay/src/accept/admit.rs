@@ -135,7 +135,7 @@ impl Accepting<'_> {
             return Ok(());
         };
         let (gate, queued_after) = (self.view.gate, envelope.header().queued_after);
-        match gate.admit_order(&edge.terms, mission, edge.missions.listed()) {
+        match gate.admit_order(&edge.terms, mission, edge.missions.admitted_on(edge.lane)) {
             Err(Reason::DirectoryBehind) if gate.stores_unlisted_order(&edge.missions, queued_after) => {
                 Ok(())
             }

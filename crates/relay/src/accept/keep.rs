@@ -176,7 +176,9 @@ impl Accepting<'_> {
 
     fn is_members_order(&self, header: &Header) -> bool {
         let edge = self.custody.directory().edge(header.grant);
-        header.mission.is_some_and(|mission| edge.is_none_or(|edge| edge.missions.shows_members(mission)))
+        header
+            .mission
+            .is_some_and(|mission| edge.is_none_or(|edge| edge.missions.shows_members(mission, edge.lane)))
     }
 
     /// The sender pays here for what its bundle will cost the recipient's stream.

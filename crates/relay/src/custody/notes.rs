@@ -72,6 +72,7 @@ struct Note {
     told_of: u64,
     repeat_after: u32,
     is_cancellation: bool,
+    is_for_leaving: bool,
     file_fault: i32,
     /// A cancelled bundle's run and sequence number.
     position: (u64, u64),
@@ -146,6 +147,7 @@ impl Note {
             told_of: self.told_of,
             repeat_after: self.repeat_after,
             is_cancellation: self.is_cancellation,
+            is_for_leaving: self.is_for_leaving,
             file_fault: self.file_fault,
             run: self.position.0,
             seq: self.position.1,
@@ -217,6 +219,7 @@ impl Notes {
             told_of: new.told_of,
             repeat_after: new.repeat_after,
             is_cancellation: new.is_cancellation,
+            is_for_leaving: new.is_for_leaving,
             file_fault: new.file_fault,
             position: (new.run, new.seq),
             acceptance: new.acceptance[..].into(),
@@ -262,6 +265,10 @@ impl Notes {
     /// Whether its fence is at the wish of the sender's application.
     pub(crate) fn is_cancellation(&self, device: DeviceId, grant: GrantId, bundle: BundleId) -> bool {
         self.get(device, Subject::Cancelled(grant, bundle)).is_some_and(|note| note.is_cancellation)
+    }
+
+    pub(crate) fn is_for_leaving(&self, device: DeviceId, grant: GrantId, bundle: BundleId) -> bool {
+        self.get(device, Subject::Cancelled(grant, bundle)).is_some_and(|note| note.is_for_leaving)
     }
 
     pub(crate) fn file_fault(&self, device: DeviceId, lane: GrantId, file: BundleId) -> i32 {

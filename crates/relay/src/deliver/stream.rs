@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use postern_gate::{Stamp, Verdict};
+use postern_gate::{Motive, Stamp, Verdict};
 use postern_store::Prefetch;
 use postern_wire::limits::CHECKPOINT_WIDTH_MAX;
 use postern_wire::limits::CHUNK_BYTES;
@@ -731,10 +731,7 @@ impl Stream {
             }
             (Verdict::Notice(permit), Some(bundle), _) => {
                 let notice = if is_cancelled {
-                    let notes = context.custody.notes();
-                    let is_wished = fences(bundle.envelope.header())
-                        .any(|(lane, id)| notes.is_cancellation(edge.terms.recipient, lane, id));
-                    permit.cancellation(&bundle.envelope, is_wished, rank)
+                    permit.cancellation(&bundle.envelope, context.motive(edge, &bundle.envelope), rank)
                 } else {
                     permit.parcel(&bundle.envelope, bundle.body, rank)
                 };
@@ -854,6 +851,19 @@ impl Context<'_, '_> {
         };
         fences(header).any(|(lane, id)| self.custody.notes().is_cancelled(edge.terms.recipient, lane, id))
             || envelope.wrapped_key().is_none() && is_valid()
+    }
+
+    fn motive(&self, edge: &Edge, envelope: &Envelope) -> Motive {
+        let (notes, header, device) = (self.custody.notes(), envelope.header(), edge.terms.recipient);
+        if fences(header).any(|(lane, id)| notes.is_cancellation(device, lane, id)) {
+            Motive::Wish
+        } else if fences(header).any(|(lane, id)| notes.is_for_leaving(device, lane, id))
+            || edge.missions.not_led().any(|it| Some(it) == header.mission)
+        {
+            Motive::Leaving
+        } else {
+            Motive::Unsaid
+        }
     }
 
     fn is_fenced(&self, edge: &Edge, bundle: BundleId) -> bool {

@@ -19,6 +19,10 @@
 //! A custodian that has a receipt for the bundle says nothing, since the receipt is the answer. But its signature may be
 //! false. So once a sender has kept asking, such a custodian takes part, and counts the receipt as a handover.
 //!
+//! A sender also takes an order back that its edge no longer takes. But a standby's primary may have had it accepted, and
+//! then it stands: the gate only holds it, or lets it go. So first the custodians search for it. It is fenced once two lack
+//! it, since what is accepted is in two zones. If one has it, nothing is fenced, and nobody vouches.
+//!
 //! Nothing of an inquiry is stored. One that cannot end is dropped, and the sender asks again.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -36,6 +40,7 @@ use postern_wire::{
 use super::Recording;
 use super::edge::highest_skips;
 use super::handed::page_time;
+use super::searches::Searches;
 use crate::custody::Queue;
 use crate::effect::Effect;
 use crate::fence::Sockets;
@@ -84,6 +89,8 @@ struct Inquiry {
     excused: Option<RelayId>,
     began: BootTime,
     statements: BTreeMap<RelayId, pb::Statement>,
+    /// While the custodians search: the fence that waits, and those that lack the bundle.
+    search: Option<(pb::Fence, BTreeSet<RelayId>)>,
 }
 
 #[derive(Default)]
@@ -102,6 +109,7 @@ pub(super) struct Inquiries {
     /// And then for as long as their recipients are `draining`.
     held: Vec<Unsent>,
     pub(super) draining: BTreeMap<DeviceId, BootTime>,
+    pub(super) searches: Searches,
 }
 
 type Unsent = (Option<ServerLink>, DeviceId, pb::Statement);
@@ -228,6 +236,11 @@ impl Recording<'_> {
             // One that is not here yet comes with a copy or a merge.
             None => queue?.find(cancel.run, cancel.seq).map(|it| (it.queued_after(), it.expires_by()))?,
         };
+        let may_be_accepted = needs_fence
+            && cancel.take_back
+            && !(cancel.is_cancellation || cancel.has_one_number)
+            && !self.custody.directory().is_for_files(grant)
+            && !notes.is_cancelled(device, grant, bundle);
         let until = if needs_fence { (expires_by + FENCE_SLACK).0 } else { 0 };
         // A repeat has passed those refusals, and may name any files.
         if !needs_fence || gate.revocations.is_device_suspended(edge.terms.sender) {
@@ -245,7 +258,19 @@ impl Recording<'_> {
         let epoch = self.view.layout.version(partition);
         let (inquiry, after_end) = (inquiries.count, ended_by.is_some());
         let with_files = Some(pb::Cancel { files, ..cancel.clone() });
-        let fence = pb::Fence { inquiry, epoch, cancel: with_files, until, after_end, despite_receipts };
+        let mut fence = pb::Fence {
+            inquiry,
+            epoch,
+            cancel: with_files,
+            until,
+            after_end,
+            despite_receipts,
+            is_search: false,
+        };
+        let search = may_be_accepted.then(|| (fence.clone(), BTreeSet::new()));
+        if may_be_accepted {
+            (fence.until, fence.is_search) = (0, true);
+        }
         let (began, statements) = (self.view.now, BTreeMap::new());
         inquiries.leaseless.retain(|relay| self.view.is_gone(*relay));
         let excused = self.view.co_custodians(partition).find(|it| inquiries.leaseless.contains(it));
@@ -261,6 +286,7 @@ impl Recording<'_> {
             excused,
             began,
             statements,
+            search,
         };
         inquiries.open.insert(inquiries.count, inquiry);
         self.fence_everywhere(net, partition, &fence)
@@ -309,7 +335,13 @@ impl Recording<'_> {
         self.custody.mail_mut().open_lane(grant);
         let edge = self.custody.directory().edge(grant)?;
         let (device, partition) = (edge.terms.recipient, edge.partition);
-        self.replicas.get(partition)?;
+        let is_whole = self.replicas.get(partition)?.is_whole();
+        if fence.is_search {
+            if is_whole {
+                self.evidence.inquiries.searches.begin(self.custody, (asker, fence.inquiry), cancel);
+            }
+            return Some(());
+        }
         let note = pb::Note {
             device: device.to_bytes(),
             partition,
@@ -317,6 +349,7 @@ impl Recording<'_> {
             grant: cancel.grant.clone(),
             bundle: cancel.bundle.clone(),
             is_cancellation: cancel.is_cancellation,
+            is_for_leaving: cancel.is_for_leaving,
             file_fault: cancel.file_fault,
             run: cancel.run,
             seq: cancel.seq,
@@ -395,12 +428,41 @@ impl Recording<'_> {
             forgotten_through: if is_number_unused { 0 } else { forgotten_through.0 },
             highest,
             latest: latest.0,
+            may_hold: None,
         })
     }
 
-    pub(crate) fn take_statement(&mut self, custodian: RelayId, statement: pb::Statement) {
+    fn take_search(
+        &mut self,
+        net: &mut Sockets,
+        custodian: RelayId,
+        number: u64,
+        may_hold: bool,
+    ) -> Option<()> {
+        let open = &mut self.evidence.inquiries.open;
+        let inquiry = open.get_mut(&number)?;
+        let (_, lacking) = inquiry.search.as_mut()?;
+        if may_hold {
+            let Inquiry { route, cancel, .. } = open.remove(&number)?;
+            self.answer(route, pb::CancelAnswer { cancel: Some(cancel), ..Default::default() });
+            return Some(());
+        }
+        lacking.insert(custodian);
+        let (fence, _) = inquiry.search.take_if(|(_, lacking)| lacking.len() >= ZONES_NEEDED)?;
+        let partition = inquiry.partition;
+        self.fence_everywhere(net, partition, &fence)
+    }
+
+    pub(crate) fn take_statement(&mut self, net: &mut Sockets, custodian: RelayId, statement: pb::Statement) {
         let request = statement.inquiry;
-        let Some(inquiry) = self.evidence.inquiries.open.get_mut(&request) else { return };
+        if let Some(may_hold) = statement.may_hold {
+            self.take_search(net, custodian, request, may_hold);
+            return;
+        }
+        let Some(inquiry) = self.evidence.inquiries.open.get_mut(&request).filter(|it| it.search.is_none())
+        else {
+            return;
+        };
         inquiry.statements.insert(custodian, statement);
         // Only now, so that the log has whatever the boots before these were cleared for.
         let may_two_do = inquiry.is_over || inquiry.unheard(self.view).all(|it| self.view.is_gone(it));
@@ -442,16 +504,24 @@ impl Recording<'_> {
         self.effects.push_back(Effect::CancelAnswered(route, Box::new(answer)));
     }
 
+    fn give_statement(&mut self, net: &mut Sockets, asker: Option<ServerLink>, statement: pb::Statement) {
+        match asker {
+            Some(link) => reply(net, link, pb::peer_reply::Kind::Statement(statement)),
+            None => self.take_statement(net, self.view.own, statement),
+        }
+    }
+
     pub(super) fn tick_inquiries(&mut self, net: &mut Sockets) {
+        while let Some(((asker, inquiry), may_hold)) = self.evidence.inquiries.searches.pop_ended() {
+            let statement = pb::Statement { inquiry, may_hold: Some(may_hold), ..Default::default() };
+            self.give_statement(net, asker, statement);
+        }
         let (now, durable) = (self.view.now, self.custody.store().durable());
         let Inquiries { unsynced, held, draining, .. } = &mut self.evidence.inquiries;
         held.extend(std::iter::from_fn(|| unsynced.pop(durable)));
         let ready = Vec::from_iter(held.extract_if(.., |(_, device, _)| !draining.contains_key(device)));
         for (asker, _, statement) in ready {
-            match asker {
-                Some(link) => reply(net, link, pb::peer_reply::Kind::Statement(statement)),
-                None => self.take_statement(self.view.own, statement),
-            }
+            self.give_statement(net, asker, statement);
         }
         while let Some((_, logged)) =
             self.evidence.inquiries.awaiting_third.pop_front_if(|(due, _)| *due <= now)

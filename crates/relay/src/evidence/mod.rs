@@ -13,11 +13,13 @@ mod handed;
 mod numbers;
 mod recording;
 mod reuse;
+mod searches;
 mod testimony;
 mod unpurged;
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use postern_wire::{BootTime, DeviceId, Header, Partition, Time, pb};
 
 use self::cancelling::Inquiries;
@@ -65,6 +67,10 @@ impl Evidence {
     /// Those of this boot for which the authority's log was the second zone.
     pub(crate) fn logged_clearances(&self) -> Vec<pb::Clear> {
         self.clearing.logged()
+    }
+
+    pub(crate) fn searched_record_arrived(&mut self, token: u64, record: &Option<Bytes>) {
+        self.inquiries.searches.record_arrived(token, record);
     }
 
     /// What testifies to revocations.

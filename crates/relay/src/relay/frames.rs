@@ -195,7 +195,7 @@ impl Relay {
             PeerReply::Forwarded(forwarded) => self.accept().pass_to_device(net, forwarded),
             PeerReply::Merged(merged) => self.repair().take_merged(net, peer, merged)?,
             PeerReply::Cleared(clear) => self.record().take_cleared(Some(peer), &clear)?,
-            PeerReply::Statement(statement) => self.record().take_statement(peer, statement),
+            PeerReply::Statement(statement) => self.record().take_statement(net, peer, statement),
             PeerReply::GiveUps(vote) => _ = self.record().take_vote(peer, vote),
             PeerReply::Seconded(answer) => self.sessions.take_seconded(&answer),
             PeerReply::Lost(epoch) => {

@@ -253,6 +253,7 @@ impl Relay {
             Reader::Copies(peer) => self.accept().chunk_read(net, peer, token, record),
             Reader::Sender(route) => self.accept().owed_receipt_arrived(net, route, token, record),
             Reader::Testimony => self.evidence.testifier().record_arrived(&mut self.custody, token, record),
+            Reader::Search => self.evidence.searched_record_arrived(token, record),
             Reader::Redating => self.redating.arrived(&mut self.custody.mail_mut(), token, record),
             Reader::Expiry => self.expiry.arrived(&mut self.custody.mail_mut(), token, record),
         }

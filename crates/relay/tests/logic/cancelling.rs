@@ -266,11 +266,55 @@ fn a_bundle_that_is_asked_about_by_its_id_alone_is_taken_back_if_the_sender_says
         if was_fetched {
             fetch(&mut rig, 2);
         }
-        let nowhere = Header { place: Place::default(), ..order };
-        let asked = pb::Cancel { take_back: true, ..question(&nowhere, Some(order.queued_after.0)) };
+        let asked = pb::Cancel { is_cancellation: true, ..for_leaving(&order) };
         assert_eq!(answer_to(&mut rig, SENDER, asked), Some(!was_fetched));
         assert_eq!(fetch(&mut rig, 1), [true]);
     }
+}
+
+/// As a sender takes back an order that its edge no longer takes, and that it has not sent itself.
+fn for_leaving(header: &Header) -> pb::Cancel {
+    let nowhere = Header { place: Place::default(), ..*header };
+    pb::Cancel { take_back: true, ..question(&nowhere, Some(header.queued_after.0)) }
+}
+
+#[test]
+fn a_leaving_takes_back_no_bundle_that_another_copy_has_had_accepted() {
+    for is_read_from_disk in [false, true] {
+        let (mut rig, order) = with_order();
+        if is_read_from_disk {
+            (0..3).for_each(|relay| restart(&mut rig, relay));
+        }
+        assert_eq!(answer_to(&mut rig, SENDER, for_leaving(&order)), Some(false));
+        assert_eq!(fetch(&mut rig, 1), [false]);
+    }
+}
+
+#[test]
+fn nor_if_the_custodian_that_is_asked_has_missed_it() {
+    let mut rig = Rig::new();
+    let order = new_order(&rig);
+    rig.unreached = Some(0);
+    let sender = rig.connect(1, SENDER);
+    rig.submit(sender, &[signed(order)], b"orders");
+    rig.run(100);
+    assert_eq!((rig.report(0).bundles, rig.report(1).bundles), (0, 1));
+    assert_eq!(answer_to(&mut rig, SENDER, for_leaving(&order)), None);
+    rig.unreached = None;
+    rig.run(600);
+    assert_eq!(fetch(&mut rig, 1), [false]);
+}
+
+#[test]
+fn a_leaving_takes_back_a_bundle_that_only_has_the_times_of_an_accepted_one() {
+    let (mut rig, accepted) = with_order();
+    let other = *envelope(EDGE, place(2), b"other orders", NEXT_DAY).header();
+    let other = Header { queued_after: accepted.queued_after, ..other };
+    assert_eq!(answer_to(&mut rig, SENDER, for_leaving(&other)), Some(true));
+    let sender = rig.connect(0, SENDER);
+    rig.submit(sender, &[signed(other)], b"other orders");
+    rig.run(100);
+    assert_eq!(fetch(&mut rig, 1), [false, true]);
 }
 
 /// The sender has heard of the edge's end from another relay.
@@ -660,7 +704,8 @@ fn a_custodian_that_has_missed_a_cancellation_frees_the_payload_too() {
 #[test]
 fn a_cancellation_without_a_position_frees_the_payload() {
     let (mut rig, order) = with_large_order();
-    let by_id = pb::Cancel { run: 0, seq: 0, has_one_number: false, ..request(&order) };
+    let by_id =
+        pb::Cancel { run: 0, seq: 0, has_one_number: false, is_cancellation: true, ..request(&order) };
     assert_eq!(answer_to(&mut rig, SENDER, by_id), Some(true));
     rig.run(5_000);
     assert!(held_bytes(&rig).iter().all(|held| *held < 5_000));

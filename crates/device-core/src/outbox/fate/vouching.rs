@@ -90,7 +90,8 @@ pub(super) fn word(s: &mut Sender, subject @ Subject { copy: id, topic, .. }: Su
     if topic == Topic::Vouch && s.readings.endings().contains(&grant) {
         return Ok(Wording::Postpone);
     }
-    let mut asked = pb::Cancel { take_back, ..question(s, &sent, &copy, grant, seq)? };
+    let is_for_leaving = take_back && matches!(copy.stage, Stage::Waiting(_));
+    let mut asked = pb::Cancel { take_back, is_for_leaving, ..question(s, &sent, &copy, grant, seq)? };
     if let Some(position) = former {
         ((asked.run, asked.seq), asked.has_one_number) = (position, !copy.is_inherited);
     }

@@ -24,12 +24,14 @@ pub(crate) enum Reader {
     Expiry,
     Redating,
     Testimony,
+    /// For a bundle that its sender asks about by its id.
+    Search,
 }
 
 impl Reader {
     fn urgency(self) -> Urgency {
         match self {
-            Self::Session(_) | Self::Sender(_) | Self::Copies(_) => Urgency::Prompt,
+            Self::Session(_) | Self::Sender(_) | Self::Copies(_) | Self::Search => Urgency::Prompt,
             Self::Drain(_) => Urgency::Drain,
             Self::Merges(_) | Self::Expiry | Self::Redating | Self::Testimony => Urgency::Background,
         }

@@ -106,7 +106,7 @@ impl Orders {
                     ends,
                     edition: edition.clone(),
                     stamp,
-                    is_from_member: listed.shows_members(tag),
+                    is_from_member: listed.shows_members(tag, postern_wire::Lane::Main),
                 };
                 if let Verdict::Release(_) = order.verdict(network, gate, id, edition) {
                     flowing.insert((from, to, mission));
