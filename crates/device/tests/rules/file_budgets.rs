@@ -226,3 +226,59 @@ fn a_long_piece_keeps_its_place_in_line_if_others_have_left_it_only_enough_to_as
         assert!((0..12).filter(|_| uploads_a_chunk()).count() >= 3, "it starves on {budget} bytes");
     }
 }
+
+/// The runs and numbers of the pieces that the phone submits until it waits for answers, with their frames.
+fn pieces_offered(phone: &mut Phone) -> (Vec<(u64, u64)>, Vec<pb::Submit>) {
+    let submits = phone.submits();
+    (submits.iter().map(|it| envelope(it).header().place).map(|it| (it.run, it.seq)).collect(), submits)
+}
+
+#[test]
+fn an_edges_long_file_does_not_begin_before_the_last_is_stored() {
+    for refusal in [Reason::QuotaExceeded, Reason::BodyMissing] {
+        let (authority, mut alice, _, _) = pair();
+        send_files(&mut alice, &["bob"], 2, PIECE_BYTES + 1);
+        alice.connect(&authority, Mode::SendOnly);
+        let bundle = alice.submits();
+        alice.stored(&bundle);
+        let (pieces, submits) = pieces_offered(&mut alice);
+        let first = pieces[0].0;
+        assert_eq!(pieces, [(first, 1), (first, 2)], "room that is freed just now could go to the next");
+        alice.stored(&submits[..1]);
+        alice.refuse(&submits[1], refusal, 0);
+        assert_eq!(pieces_offered(&mut alice).0, []);
+        alice.wait(millis(500));
+        let (pieces, submits) = pieces_offered(&mut alice);
+        assert_eq!(pieces, [(first, 2)]);
+        alice.stored(&submits);
+        assert_eq!(pieces_offered(&mut alice).0.len(), 2);
+    }
+}
+
+#[test]
+fn long_files_go_once_for_recipients_that_are_answered_in_turn_and_pass_one_that_has_no_room() {
+    for has_room in [true, false] {
+        let (mut authority, mut alice, _, _) = pair();
+        let carol = Phone::join(&mut authority, "carol");
+        authority.grant(alice.device.id(), carol.device.id(), EPOCH);
+        alice.post(&authority);
+        send_files(&mut alice, &["bob", "carol"], 2, PIECE_BYTES + 1);
+        alice.connect(&authority, Mode::SendOnly);
+        let bundle = alice.submits();
+        alice.stored(&bundle);
+        let submits = alice.submits();
+        let [for_one, for_other] = [0, 1].map(|index| {
+            let part =
+                |it: &pb::Submit| pb::Submit { envelopes: vec![it.envelopes[index].clone()], ..it.clone() };
+            Vec::from_iter(submits.iter().map(part))
+        });
+        alice.stored(&for_one);
+        assert_eq!(alice.submits(), []);
+        match has_room {
+            true => alice.stored(&for_other),
+            false => alice.refuse(&for_other[0], Reason::QuotaExceeded, 0),
+        }
+        let copies = Vec::from_iter(alice.submits().iter().map(|it| it.envelopes.len()));
+        assert_eq!(copies, [1 + usize::from(has_room); 2]);
+    }
+}

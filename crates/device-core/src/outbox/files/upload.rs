@@ -7,7 +7,7 @@ use std::time::Duration;
 use postern_wire::limits::{CHUNK_BYTES, ENVELOPES_A_FRAME_MAX};
 use postern_wire::pb::from_device::Kind;
 use postern_wire::pb::{self, Reason};
-use postern_wire::{AttachedFile, BootTime, BundleId, GrantId, Header, Place, chunk_count};
+use postern_wire::{AttachedFile, BootTime, BundleId, Header, Place, chunk_count};
 
 use super::course::stop;
 use super::{SentFiles, change};
@@ -49,10 +49,7 @@ pub(crate) struct Uploader {
     has_budget: bool,
     /// Whether the relay has shown a fresh lease lately.
     is_final: bool,
-    /// The edges that have been over their share. Their long files go one by one, or two would each get half of the
-    /// room, and a recipient that signs only for whole files would free neither.
-    full_edges: BTreeSet<GrantId>,
-    /// The copies that wait for an earlier one so.
+    /// The copies that [wait](Self::line_up) for an earlier file.
     in_line: BTreeSet<FileCopyId>,
 }
 
@@ -69,6 +66,15 @@ struct Cursor {
     is_refused_everywhere: bool,
     strikes: u32,
     retry_at: BootTime,
+}
+
+/// What a copy means for the later files on its edge.
+#[derive(PartialEq)]
+enum Progress {
+    Moving,
+    Refused,
+    /// Its refusal may concern its mission alone.
+    Barred,
 }
 
 struct Ticket {
@@ -161,26 +167,38 @@ impl Uploader {
         Ok(())
     }
 
+    /// An edge's files of several pieces go one by one. Otherwise two could each get half of its share, and a recipient
+    /// that signs only for whole files would free neither. A refusal tells of that too late, with more on its way.
     fn line_up(&mut self, files: &SentFiles) {
         self.in_line.clear();
-        // By edge: the missions of the earlier copies, each with whether a refusal may concern that mission alone.
-        let mut ahead = BTreeMap::<_, BTreeSet<_>>::new();
-        for (copy, passage) in files.under_way().take_while(|_| !self.full_edges.is_empty()) {
-            let is_long = copy.is_uploading() && copy.pieces > 1 && copy.stored() < copy.pieces;
-            if !is_long || !self.full_edges.contains(&passage.grant) {
-                continue;
-            }
+        let is_long = |it: &FileCopy| it.is_uploading() && it.pieces > 1 && it.stored() < it.pieces;
+        // By edge: the earlier copies that are not behind another, with their missions.
+        let mut ahead = BTreeMap::<_, Vec<_>>::new();
+        let mut waiting_file = None;
+        for (copy, passage) in files.under_way().filter(|(it, _)| is_long(it)) {
             let ahead = ahead.entry(passage.grant).or_default();
-            if ahead.iter().any(|&(mission, is_barred): &(_, bool)| mission == passage.mission || !is_barred)
-            {
-                self.in_line.insert(copy.id);
-            } else {
-                let refusal = self.cursors.get(&copy.id).and_then(|it| it.refusal);
-                ahead.insert((
-                    passage.mission,
-                    refusal.is_some_and(|it| closes_edge(it) && it != Reason::QuotaExceeded),
-                ));
+            match ahead.iter().find(|(mission, it)| *mission == passage.mission || *it != Progress::Barred) {
+                None => ahead.push((passage.mission, self.progress_of(copy.id))),
+                // Its other recipients wait too, or its pieces would go several times.
+                Some((_, Progress::Moving)) => {
+                    let file = Some((copy.id.number, copy.id.file));
+                    if std::mem::replace(&mut waiting_file, file) != file {
+                        self.in_line
+                            .extend(files.of_same_file(copy.id).filter(|it| is_long(it)).map(|it| it.id));
+                    }
+                }
+                Some(_) => _ = self.in_line.insert(copy.id),
             }
+        }
+    }
+
+    fn progress_of(&self, id: FileCopyId) -> Progress {
+        match self.cursors.get(&id).and_then(|it| it.refusal) {
+            Some(reason) if closes_edge(reason) && reason != Reason::QuotaExceeded => Progress::Barred,
+            Some(_) => Progress::Refused,
+            // A budget may not get to ask why.
+            None if self.has_budget && self.rota.is_turned_away(id) => Progress::Barred,
+            None => Progress::Moving,
         }
     }
 
@@ -311,9 +329,6 @@ impl Uploader {
                 Some(it) => {
                     (cursor.next, cursor.is_refused_everywhere) = (seq, it.is_everywhere);
                     cursor.pause(s, it.reason());
-                    let passage = s.files.open.get(&copy).and_then(|it| it.passage);
-                    self.full_edges
-                        .extend(passage.filter(|_| it.reason() == Reason::QuotaExceeded).map(|it| it.grant));
                     s.files.left_behind.extend((it.reason() == Reason::NotMember).then_some(copy));
                 }
             }
@@ -357,11 +372,7 @@ impl Uploader {
 
     /// Forgets what is unanswered, so that the relay is asked about it.
     pub(crate) fn start_over(&mut self) {
-        *self = Self {
-            ticket_count: self.ticket_count,
-            full_edges: std::mem::take(&mut self.full_edges),
-            ..Self::default()
-        };
+        *self = Self { ticket_count: self.ticket_count, ..Self::default() };
     }
 
     pub(crate) fn awaits_answer(&self) -> bool {
@@ -385,9 +396,9 @@ impl Uploader {
     /// A reason to try another custodian.
     pub(crate) fn trouble(&self) -> Option<Reason> {
         self.cursors
-            .values()
-            .filter(|it| !it.is_refused_everywhere)
-            .filter_map(|it| it.refusal)
+            .iter()
+            .filter(|(id, it)| !it.is_refused_everywhere && !self.in_line.contains(id))
+            .filter_map(|(_, it)| it.refusal)
             .find(|reason| reason.concerns_relay())
     }
 
