@@ -6,12 +6,14 @@ An independent tester of the clients found it.
 
 **Cause.** After `quota_exceeded` the uploader passes to the edge's next file, and each file retries after its own pause. Freed room thus goes to a later file, two are half stored, and the relay's `must_give_way` ends the larger.
 
-**Fix.** Once a piece is refused for its edge's share, that edge's files of several pieces go one by one for the rest of the link. A file of one piece is never half stored, and passes. So does one behind a file whose own mission is barred.
+**First fix.** Once a piece was refused for its edge's share, that edge's files went one by one for the rest of the link. But up to 16 MiB are on their way when that refusal comes, and the next file's could get room that was freed just then. A refusal for another reason also let the next file pass.
 
-**Not chosen.** One by one on every edge. A file's recipients finish it at different times, so the next one's pieces would go several times.
+**Fix.** An edge's files of several pieces always go one by one: the next begins once the last is stored. A file waits for all its recipients while any of them is behind a file that is moving, so that its pieces still go once. It passes a recipient that is refused. A file of one piece is never half stored, and passes.
 
-**Left.** Pieces that are on their way at a link's first refusal can still get room that is freed just then. The relay's rule ends a file only if that leaves neither any.
+**Files of different missions.** One passes a file whose own mission may be barred, since that can last for days. On a byte budget that is any file that an earlier call had refused. If both end up half stored, the relay's rule for rival files applies.
 
-**Test.** `test_films_that_fit_one_by_one_all_come`.
+**A file that a gateway had read of under 0.5.0** waited and was not refused, since it had no slip. It now [has one](file-720-no-slip-for-a-file-from-before-the-update.md).
 
-**Review.** The change was read and its scene run. Nothing else was tried.
+**Cost.** A round trip and a sync between two such files of one edge. It was not measured.
+
+**Tests.** `test_a_file_that_the_gateway_has_read_of_on_the_last_release_is_refused_too`, `test_films_that_fit_one_by_one_all_come`, `an_edges_long_file_does_not_begin_before_the_last_is_stored`, `long_files_go_once_for_recipients_that_are_answered_in_turn_and_pass_one_that_has_no_room`.

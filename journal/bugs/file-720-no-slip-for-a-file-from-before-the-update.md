@@ -1,4 +1,4 @@
-# file-720: a file that a device awaited under 0.5.0 has no slip (open)
+# file-720: a file that a device awaited under 0.5.0 had no slip
 
 **Found by** an independent tester of the upgrade. Rank 2.
 
@@ -13,6 +13,8 @@ Two more ends rest on slips. Each was seen once, beside a recipient that read th
 
 **Cause.** A slip is owed only as its bundle comes, in `ReceivedFiles::add`. The update owes none for the files that the store already waits for. A gateway with failover is not hit by the takeover, since 0.5.0 kept its receipts back.
 
-**Open.** No fix has been tried. The stored file lacks its bundle's position, which a slip has.
+**Fix.** The update owes a slip for each file that is not signed for. The stored file lacks its bundle's position, so the slip names run 0, and another copy takes it whatever it has read. If the bundle then comes too, it lists the file that is known already. No receipt waits for such a slip.
 
-**Test.** `test_file_read_of_before_the_update_is_lost_in_a_takeover.py` is expected to fail.
+The two other ends were not played again.
+
+**Test.** `test_file_read_of_before_the_update_is_lost_in_a_takeover.py`.

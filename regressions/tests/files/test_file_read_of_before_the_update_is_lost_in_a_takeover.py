@@ -16,7 +16,7 @@ from harness.files import file_states, make_file, recv_files
 from harness.servers import desk_with_standby
 
 
-@pytest.mark.open_bug("file-720")
+@pytest.mark.bug("file-720")
 def test_a_standby_gets_a_file_that_its_updated_primary_has_waited_for(deploy, control):
     """Control: the server reads the report only after its update."""
     net = deploy(released("0.5.0"), partitions=8)

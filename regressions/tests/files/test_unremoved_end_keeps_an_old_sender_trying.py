@@ -13,18 +13,20 @@ import pytest
 from harness.command import MIB, need, released, wait_for
 from harness.disks import small_relays
 from harness.files import incoming, make_file
-from harness.library import load
+from harness.library import bundles, load, seconds
 
 
 @pytest.mark.heavy
-@pytest.mark.open_bug("file-651")
+@pytest.mark.bug("file-651")
 def test_a_sender_on_the_last_release_is_told_though_the_file_is_not_removed(deploy, control):
     net, old = small_relays(deploy), released("0.5.0")
     net.add("desk")
     net.dev("ana", "join", net.invite("ana"), program=old)
     net.grant("ana", "desk")
+    net.dev("desk", "settings", "--failover", "on")
+    net.dev("desk", "recv")
+    net.copy("desk", "standby")
     desk, film = load(net, "desk"), make_file(net, "film", 36 * MIB)
-    desk.set_failover(True)
     desk.follow()
     sent = net.dev("ana", "send", "--to", "desk", "--attach", film, "--timeout", "1s", "film", must=False, program=old)
     told = [sent.text]
@@ -38,3 +40,10 @@ def test_a_sender_on_the_last_release_is_told_though_the_file_is_not_removed(dep
     if control:
         desk.remove_file(desk.files()[0].number)
     assert wait_for(is_told, 60 if control else 20)
+    if not control:
+        desk.confirm(bundles(desk)[-1].number)
+        desk.sync(seconds(20))
+        desk.close()
+        standby = load(net, "standby")
+        standby.follow()
+        assert wait_for(lambda: incoming(standby) == {"film": "OVER_LIMIT"}, 30), incoming(standby)

@@ -1,7 +1,7 @@
 //! The records of files, sent and received. Changing a layout here needs a new store version.
 
 use bytes::Bytes;
-use postern_wire::{BundleId, GrantId, Hash, MissionTag, Time};
+use postern_wire::{BundleId, GrantId, Hash, MissionTag, PublicKey, Time};
 use serde::{Deserialize, Serialize};
 
 use super::{CopyId, Key};
@@ -134,7 +134,7 @@ pub(crate) struct FileReceipt {
 }
 
 /// For a file whose slip two zones are not known to have.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct UnkeptSlip {
     /// The position of its bundle.
     pub grant: GrantId,
@@ -142,8 +142,10 @@ pub(crate) struct UnkeptSlip {
     pub seq: u64,
     /// Relays have had no room for it, or know of no slips. Only a gateway's receipt still waits for it.
     pub was_refused: bool,
-    /// It only replaces one that two zones have, so no receipt waits for it.
+    /// It replaces one that two zones have, or release 0.5.0 has read its bundle. So no receipt waits for it.
     pub is_amendment: bool,
+    /// The last relay that has said that it has it. A receipt that goes there need not wait.
+    pub kept_at: Option<PublicKey>,
 }
 
 /// Relays have had nothing more of any wanted file, in a call that was not done for other reasons.

@@ -42,6 +42,7 @@ fn step(parts: &mut Parts, gathering: &mut Gathering, copies: usize) -> Result<b
         }
         reach_format_5(parts, format)?;
     }
+    parts.inbox.files.owe_earlier_slips(&mut parts.tx)?;
     parts.tx.records.put(&records::format(), &FORMAT).map(|()| true)
 }
 

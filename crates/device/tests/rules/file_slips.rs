@@ -394,3 +394,56 @@ fn no_bundle_is_signed_for_while_its_slips_may_be_beyond_the_relays_limit() {
     assert_eq!((0..3).map(|_| answer_all(&mut bob, false)).max(), Some(0));
     assert_eq!((0..40).map(|_| answer_all(&mut bob, true)).max(), Some(full + 1));
 }
+
+#[test]
+fn small_budgets_get_to_the_receipt_at_a_relay_that_alone_has_the_slips() {
+    for (budget, is_answered) in [(1, true), (3_000, true), (8_000, true), (8_000, false)] {
+        let (authority, mut alice, mut bob, _) = pair();
+        send_files(&mut alice, &["bob"], 40, 10);
+        let mut bundle = Some(post_without_files(&authority, &mut alice));
+        let mut left = BTreeSet::new();
+        let signs = (0..200).any(|_| {
+            bob.restart();
+            bob.leaves_marks_to_test = true;
+            bob.device.set_budget(Some(budget));
+            bob.device.put_files_off(true);
+            bob.connect(&authority, Mode::Collect);
+            bob.hear_all(bundle.take());
+            let said = [bob.verdict(Reason::Unspecified), bob.drain()].concat();
+            let receipt = said.iter().position(|it| matches!(it, Up::Acknowledge(_)));
+            for request in slips_in(&said[..receipt.unwrap_or(said.len())]) {
+                left.extend(request.slips.iter().map(|it| it.file.to_vec()));
+                let alone = pb::Slips { are_kept_here: true, slips: Vec::new(), ..request };
+                bob.hear_all(is_answered.then(|| answer(alone)));
+            }
+            receipt.is_some()
+        });
+        assert_eq!((signs, left.len() == 40), (is_answered, is_answered), "on {budget} bytes");
+
+        bob.restart();
+        bob.connect(&authority, Mode::Collect);
+        let again = slips_in(&bob.drain());
+        assert_eq!(again.iter().map(|it| it.slips.len()).sum::<usize>(), 40, "two zones must still get them");
+    }
+}
+
+#[test]
+fn a_file_over_the_limit_is_declined_at_once_but_its_slip_stays_until_it_is_removed() {
+    let (authority, mut alice, mut bob, _) = pair();
+    send_files(&mut alice, &["bob"], 1, PIECE_BYTES + 1);
+    let (left, _) = read(&authority, &mut bob, post_without_files(&authority, &mut alice));
+    bob.device.sign_once_confirmed();
+    bob.connect(&authority, Mode::Collect);
+    bob.drain();
+    let declined = |bob: &mut Phone| {
+        let receipts = bob.receipts().receipts.into_iter().map(|it| Receipt::parse(&it).unwrap());
+        let skips = receipts.flat_map(|it| it.skips).filter(|it| it.reason == SkipReason::Declined);
+        skips.map(|it| it.to).max()
+    };
+    bob.hear(news_of(&left.slips[0], pb::FileNews { is_over_limit: true, ..Default::default() }));
+    assert_eq!(declined(&mut bob), Some(1));
+    let number = bob.device.files().unwrap()[0].number;
+    bob.device.remove_file(number).unwrap();
+    bob.poll();
+    assert_eq!(declined(&mut bob), Some(2));
+}

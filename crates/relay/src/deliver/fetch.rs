@@ -195,9 +195,10 @@ impl Want {
             not_member: has_left || !cancelled && notes.is_cancelled(recipient, lane, self.file),
             is_held,
             is_withheld,
-            // The refusal may have been that of a stale frame, whose sender has finished since.
+            // The refusal may have been that of a stale frame, whose sender has finished since. But a last piece can also
+            // be on its way when the recipient declines the others.
             is_over_limit: custody.slip_of(edge, self.file).is_some_and(|it| it.is_over_limit)
-                && !has(self.pieces),
+                && (!has(self.pieces) || receipt.is_some_and(|it| it.seq + 1 == self.pieces)),
             is_stranded: is_held
                 && view.gate.revocations.is_device_revoked(edge.terms.sender)
                 && !(is_here && has(self.pieces)),

@@ -6,7 +6,7 @@
 //! a restarted one cannot become so, and it is enough that its disk seems intact. Otherwise no new edge could be used.
 //! Nothing of a poll is stored, and the device asks again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use postern_wire::limits::{GIVE_UPS_A_FRAME_MAX, GIVE_UPS_MAX, SLIPS_A_FRAME_MAX, VALIDITY_MAX};
@@ -32,6 +32,8 @@ const POLLS: Paces = Paces {
 /// A poll that is answered holds no more memory.
 const REFUND: Duration = Duration::from_millis(48);
 const PATIENCE: Duration = Duration::from_secs(5);
+/// How long after its own disk a relay waits for a second one, before it tells a device that it alone has its slips.
+const ALONE_AFTER: Duration = Duration::from_millis(200);
 
 struct Poll {
     session: LinkId,
@@ -50,6 +52,8 @@ pub(super) struct Polls {
     ration: Ration,
     /// This relay's votes, until their marks are on the disk, each with the link of the peer that asked.
     unsynced: Unsynced<(Option<ServerLink>, pb::PeerGiveUps)>,
+    /// The polls whose slips are on this relay's disk, each with when to say so if it is still open.
+    kept_here: VecDeque<(BootTime, u64)>,
 }
 
 impl Recording<'_> {
@@ -203,10 +207,22 @@ impl Recording<'_> {
         while let Some((asker, vote)) = self.evidence.polls.unsynced.pop(self.custody.store().durable()) {
             match asker {
                 Some(link) => reply(net, link, pb::peer_reply::Kind::GiveUps(vote)),
-                None => _ = self.take_vote(self.view.own, vote),
+                None => {
+                    if vote.slips.as_ref().is_some_and(|it| it.wanted == 0 && it.are_kept) {
+                        self.evidence.polls.kept_here.push_back((self.view.now + ALONE_AFTER, vote.request));
+                    }
+                    self.take_vote(self.view.own, vote);
+                }
             }
         }
-        let open = &mut self.evidence.polls.open;
+        let Polls { open, kept_here, .. } = &mut self.evidence.polls;
+        while let Some((_, request)) = kept_here.pop_front_if(|(at, _)| *at <= self.view.now) {
+            let Some(Poll { session, asked, .. }) = open.get(&request) else { continue };
+            let slips =
+                asked.slips.clone().map(|it| pb::Slips { are_kept: false, are_kept_here: true, ..it });
+            let answer = pb::GiveUps { give_ups: Vec::new(), slips };
+            self.effects.push_back(Effect::GiveUpsAnswered(*session, Box::new(answer)));
+        }
         while open.first_key_value().is_some_and(|(_, oldest)| self.view.now - oldest.began >= PATIENCE) {
             open.pop_first();
         }

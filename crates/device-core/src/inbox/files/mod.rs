@@ -157,6 +157,13 @@ impl ReceivedFiles {
     }
 
     fn add(&mut self, tx: &mut Transaction, directory: &Directory, slip: Slip) -> Result<IncomingFile> {
+        // A slip without a position can come ahead of its bundle.
+        if tx.records.find(&slip.seen_key())?.is_some() {
+            let is_same = |it: &IncomingFile| (it.id, it.bundle) == (slip.listed.id, slip.bundle);
+            if let Some(known) = Self::all(tx)?.into_iter().find(is_same) {
+                return Ok(known);
+            }
+        }
         tx.records.put(&slip.seen_key(), &())?;
         let Slip { grant, run, seq, bundle, mission, expires_at, index, listed: Listed { id, info } } = slip;
         tx.counters.files += 1;
@@ -178,7 +185,7 @@ impl ReceivedFiles {
         if tx.signs_late() {
             self.note_unsigned(tx, number, grant)?;
         }
-        self.owe_slip(tx, number, UnkeptSlip { grant, run, seq, was_refused: false, is_amendment: false })?;
+        self.owe_slip(tx, number, UnkeptSlip::at(grant, run, seq))?;
         file.save(tx)?;
         tx.records.put(&records::coming_files().number(number), &number)?;
         Ok(self.stored.coming.entry(number).or_insert(file).shown.clone())
@@ -361,6 +368,17 @@ impl Inbox {
         } else {
             self.files.sign_off(tx, &file)
         }
+    }
+
+    /// Its sender stops only on a receipt. One for all but the last piece does that, and leaves the slip to a standby.
+    fn end_file_over_limit(&mut self, tx: &mut Transaction, number: u64) -> Result<()> {
+        let whole = self.files.stored.coming.get(&number).map(ReceivedFile::whole);
+        self.end_file(tx, number, FileState::OverLimit)?;
+        let Some(whole) = whole.filter(|it| it.pieces > 1 && tx.signs_late()) else { return Ok(()) };
+        // The file's own number is for the receipt that follows its removal.
+        tx.counters.files += 1;
+        let part = Prefix { pieces: whole.pieces - 1, ..whole };
+        self.files.keep_receipt(tx, tx.counters.files, &part, Some(SkipReason::Declined))
     }
 
     /// For when no more of it will come. One that has come whole is checked all the same.

@@ -8,8 +8,10 @@ use postern_wire::BootTime;
 
 use crate::uplink::Uplink;
 
-const WINDOW_BYTES_MIN: u64 = 8 << 10;
-const DOUBLINGS_MAX: u32 = 7;
+const WINDOW_BYTES_MIN: u64 = 1 << 10;
+/// Takes most bundles' slips at once.
+const DOUBLINGS_AT_FIRST: u32 = 3;
+const DOUBLINGS_MAX: u32 = 10;
 /// What a full window may add to the round trip, and still be doubled.
 const QUEUE_DELAY_MAX: Duration = Duration::from_millis(500);
 
@@ -23,6 +25,11 @@ pub(super) struct Pace {
 }
 
 impl Pace {
+    /// If an earlier link has left some behind, this one may be too slow or short for more than a few.
+    pub(super) fn new(has_leftovers: bool) -> Self {
+        Self { doublings: if has_leftovers { 0 } else { DOUBLINGS_AT_FIRST }, ..Self::default() }
+    }
+
     pub(super) fn follow(&mut self, uplink: &Uplink) {
         if self.has_arrived() || uplink.arrived_bytes() < self.through {
             return;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use postern_wire::limits::{SLIPS_A_FRAME_MAX, SLIPS_MAX, VALIDITY_MAX};
 use postern_wire::pb::from_device::Kind;
-use postern_wire::{BootTime, BundleId, GrantId, Message, MissionTag, SkipReason, Time, pb};
+use postern_wire::{BootTime, BundleId, GrantId, Message, MissionTag, PublicKey, SkipReason, Time, pb};
 use serde::{Deserialize, Serialize};
 
 use super::pace::Pace;
@@ -18,7 +18,7 @@ use crate::files::listing::Listed;
 use crate::identity::Me;
 use crate::inbox::{Inbox, seen};
 use crate::records::{self, Key, ReceivedFile, UnkeptSlip};
-use crate::scheduler::{Demand, Source};
+use crate::scheduler::{Demand, Scheduler, Source};
 use crate::timing::{backoff, earliest};
 use crate::transaction::Transaction;
 use crate::uplink::Uplink;
@@ -30,6 +30,8 @@ const ASK_AGAIN_MIN: Duration = Duration::from_secs(2);
 const ASK_AGAIN_MAX: Duration = Duration::from_secs(30);
 /// A request without its slips, and the answer.
 const REQUEST_BYTES: u64 = 80;
+/// In place of the run of a file's bundle, which release 0.5.0 did not keep.
+const UNKNOWN_RUN: u64 = 0;
 
 /// All that a bundle says of one of its files.
 #[derive(Serialize, Deserialize)]
@@ -85,6 +87,12 @@ impl Slip {
     }
 }
 
+impl UnkeptSlip {
+    pub(super) fn at(grant: GrantId, run: u64, seq: u64) -> Self {
+        Self { grant, run, seq, was_refused: false, is_amendment: false, kept_at: None }
+    }
+}
+
 impl ReceivedFiles {
     /// Another copy of the device has signed for bundles.
     pub(in crate::inbox) fn begin_search(&mut self, tx: &mut Transaction) -> Result<()> {
@@ -102,12 +110,13 @@ impl ReceivedFiles {
         }
     }
 
-    fn note_refusal(&mut self, tx: &mut Transaction, is_refused: impl Fn(u64) -> bool) -> Result<()> {
-        for (number, slip) in
-            self.stored.unkept_slips.iter_mut().filter(|(number, it)| !it.was_refused && is_refused(**number))
-        {
-            slip.was_refused = true;
-            tx.records.put(&records::unkept_slips().number(*number), &(*number, *slip))?;
+    fn change_slips(&mut self, tx: &mut Transaction, change: impl Fn(u64, &mut UnkeptSlip)) -> Result<()> {
+        for (number, slip) in &mut self.stored.unkept_slips {
+            let before = *slip;
+            change(*number, slip);
+            if *slip != before {
+                tx.records.put(&records::unkept_slips().number(*number), &(*number, *slip))?;
+            }
         }
         Ok(())
     }
@@ -117,14 +126,31 @@ impl ReceivedFiles {
         tx.records.put(&records::unkept_slips().number(number), &(number, slip))
     }
 
+    /// For a store of release 0.5.0, which left none.
+    pub(crate) fn owe_earlier_slips(&mut self, tx: &mut Transaction) -> Result<()> {
+        for mut file in tx.records.all(&records::received_files())? {
+            let (number, grant) = (file.shown.number, file.lane.other_lane());
+            tx.records.put(&seen::file_key(grant, file.shown.id, file.expires_at), &())?;
+            if let Some(coming) = self.stored.coming.get_mut(&number) {
+                file.slip_in_parts = Some((UNKNOWN_RUN, 0));
+                file.save(tx)?;
+                *coming = file;
+            } else if !self.stored.unsigned.contains_key(&number) {
+                continue;
+            }
+            let slip = UnkeptSlip { is_amendment: true, ..UnkeptSlip::at(grant, UNKNOWN_RUN, 0) };
+            self.owe_slip(tx, number, slip)?;
+        }
+        Ok(())
+    }
+
     /// For a file that is being asked for. Relays must hear if this process takes it whole, and an earlier one did not.
     pub(super) fn amend_slip(&mut self, tx: &mut Transaction, number: u64) -> Result<()> {
         let file =
             self.stored.coming.get_mut(&number).filter(|it| tx.signs_late() && it.shown.info.pieces() > 1);
         let Some(file) = file else { return Ok(()) };
         let Some((run, seq)) = file.slip_in_parts.take() else { return Ok(()) };
-        let amendment =
-            UnkeptSlip { grant: file.lane.other_lane(), run, seq, was_refused: false, is_amendment: true };
+        let amendment = UnkeptSlip { is_amendment: true, ..UnkeptSlip::at(file.lane.other_lane(), run, seq) };
         file.save(tx)?;
         self.owe_slip(tx, number, self.stored.unkept_slips.get(&number).copied().unwrap_or(amendment))
     }
@@ -139,6 +165,8 @@ impl ReceivedFiles {
 /// Leaves and reads slips on one link.
 #[derive(Default)]
 pub(crate) struct SlipClerk {
+    has_begun: bool,
+    relay: Option<PublicKey>,
     requests: u32,
     /// By the file's number: the requests that have had its slip, until that is kept. An answer to any of them counts.
     left: BTreeMap<u64, Vec<u32>>,
@@ -202,50 +230,92 @@ impl Retry {
 }
 
 impl SlipClerk {
-    /// For before any receipts are sent. Returns when to be called again.
+    /// Leaves those that a receipt to this `relay` waits for. For before any receipts are sent.
     pub(crate) fn leave(
         &mut self,
         tx: &mut Transaction,
         inbox: &mut Inbox,
         uplink: &mut Uplink,
-    ) -> Result<Option<BootTime>> {
+        relay: Option<PublicKey>,
+    ) -> Result<()> {
         let unkept = &inbox.files.stored.unkept_slips;
         inbox.files.unleft_slips.clear();
+        if !std::mem::replace(&mut self.has_begun, true) {
+            self.pace = Pace::new(!unkept.is_empty());
+        }
+        self.relay = relay;
         self.pace.follow(uplink);
         if unkept.is_empty() || self.is_in_vain {
             (self.left, self.leave_again, self.unanswered, self.stays_until) = Default::default();
-            return Ok(None);
+            return Ok(());
         } else if self.leave_again.is_due(tx.now, uplink) {
             self.left.retain(|number, _| unkept.contains_key(number));
             self.overdue_through = self.timed_through;
         }
+        let awaited = unkept.iter().filter(|(number, it)| self.is_awaited(**number, it));
+        let awaited = Vec::from_iter(awaited.map(|(number, _)| *number));
+        let count = self.leave_some(tx, inbox, uplink, &awaited, |scheduler, bytes, is_first| {
+            // One that the mail's share does not pay for waits for a turn of its own, and its receipt waits for it.
+            bytes <= scheduler.share(Source::Mail) && scheduler.admits(Source::Mail, bytes)
+                || is_first && takes_turn(scheduler, bytes)
+        })?;
+        let unleft = awaited[count..].iter().map(|number| inbox.files.stored.unkept_slips[number]);
+        inbox.files.unleft_slips =
+            unleft.filter(|it| !it.is_amendment).map(|it| (it.grant, it.seq)).collect();
+        Ok(())
+    }
+
+    /// Leaves the others. They may get no answer for as long as an outage lasts, so this is for when all else has had
+    /// its share of the link and the budget. Returns when to be called again.
+    pub(crate) fn repeat(
+        &mut self,
+        tx: &mut Transaction,
+        inbox: &Inbox,
+        uplink: &mut Uplink,
+    ) -> Result<Option<BootTime>> {
+        if self.is_in_vain {
+            return Ok(None);
+        }
+        let unkept = &inbox.files.stored.unkept_slips;
+        let due =
+            unkept.iter().filter(|(number, it)| self.is_to_leave(**number) && !self.is_awaited(**number, it));
+        let mut due = Vec::from_iter(due.map(|(number, _)| *number));
+        due.sort_by_key(|number| (self.last_request(*number), unkept[number].was_refused));
+        self.leave_some(tx, inbox, uplink, &due, |scheduler, bytes, _| takes_turn(scheduler, bytes))?;
+        if self.leave_again.at.is_none() && unkept.keys().any(|number| !self.is_to_leave(*number)) {
+            self.leave_again.at = Some(tx.now + self.leave_again.pause(tx) + uplink.link_handshake());
+            self.timed_through = self.requests;
+        }
+        Ok(earliest(self.leave_again.wake_at(), self.limit_stay(tx.now)))
+    }
+
+    /// Those of the first of these files that the window takes and the budget `pays` for. Returns how many that are.
+    fn leave_some(
+        &mut self,
+        tx: &mut Transaction,
+        Inbox { files: ReceivedFiles { stored, .. }, .. }: &Inbox,
+        uplink: &mut Uplink,
+        numbers: &[u64],
+        pays: impl Fn(&mut Scheduler, u64, bool) -> bool,
+    ) -> Result<usize> {
         let mut due = Vec::new();
-        let mut waiting = Vec::from_iter(unkept.iter().filter(|(number, _)| self.is_to_leave(**number)));
-        waiting.sort_by_key(|(number, it)| (self.last_request(**number), it.was_refused));
-        for &(number, position) in &waiting {
+        for number in numbers {
             if self.pace.is_full() {
                 break;
             }
-            let removed = inbox.files.stored.unconfirmed.get(number).cloned();
+            let removed = stored.unconfirmed.get(number).cloned();
             let file =
                 removed.map_or_else(|| tx.records.get(&records::received_files().number(*number)), Ok)?;
-            let slip = Slip::of(file, *position).seal(tx);
-            let (scheduler, bytes) = (&mut uplink.scheduler, slip.encoded_len() as u64 + REQUEST_BYTES);
-            // One that the mail's share does not pay for waits for a turn of its own, and its receipt waits for it.
-            if bytes > scheduler.share(Source::Mail) || !scheduler.admits(Source::Mail, bytes) {
-                if !(due.is_empty() && scheduler.admits(Source::Files, bytes)) {
-                    break;
-                }
-                scheduler.note_turn(Source::Files);
+            let slip = Slip::of(file, stored.unkept_slips[number]).seal(tx);
+            let bytes = slip.encoded_len() as u64 + REQUEST_BYTES;
+            if !pays(&mut uplink.scheduler, bytes, due.is_empty()) {
+                break;
             }
-            scheduler.expect(bytes);
+            uplink.scheduler.expect(bytes);
             self.pace.charge(slip.encoded_len() as u64);
             due.push((*number, slip));
         }
-        let is_new = |number: u64| !self.left.contains_key(&number) && !unkept[&number].was_refused;
-        let unleft = waiting[due.len()..].iter().filter(|(number, it)| is_new(**number) && !it.is_amendment);
-        inbox.files.unleft_slips.extend(unleft.map(|(_, it)| (it.grant, it.seq)));
-        let are_new = due.iter().any(|(number, _)| is_new(*number));
+        let are_new = due.iter().any(|(number, _)| self.is_new(*number, &stored.unkept_slips[number]));
         for part in due.chunks(SLIPS_A_FRAME_MAX) {
             let slips = part.iter().map(|(_, slip)| slip.clone()).collect();
             let request = self.send(uplink, pb::Slips { slips, ..Default::default() });
@@ -258,11 +328,15 @@ impl SlipClerk {
         if !due.is_empty() {
             self.pace.note_sent(uplink);
         }
-        if self.leave_again.at.is_none() && unkept.keys().any(|number| !self.is_to_leave(*number)) {
-            self.leave_again.at = Some(tx.now + self.leave_again.pause(tx) + uplink.link_handshake());
-            self.timed_through = self.requests;
-        }
-        Ok(earliest(self.leave_again.wake_at(), self.limit_stay(tx.now)))
+        Ok(due.len())
+    }
+
+    fn is_new(&self, number: u64, slip: &UnkeptSlip) -> bool {
+        !self.left.contains_key(&number) && !slip.was_refused
+    }
+
+    fn is_awaited(&self, number: u64, slip: &UnkeptSlip) -> bool {
+        self.is_new(number, slip) && slip.kept_at.is_none_or(|relay| Some(relay) != self.relay)
     }
 
     fn last_request(&self, number: u64) -> Option<u32> {
@@ -369,7 +443,7 @@ impl SlipClerk {
         match slips {
             None if give_ups.is_empty() => {
                 (self.is_in_vain, self.search) = (true, None);
-                inbox.files.note_refusal(tx, |_| true)?;
+                inbox.files.change_slips(tx, |_, slip| slip.was_refused = true)?;
             }
             // On a slow link, the answer to an earlier request for the same ones comes first.
             Some(answer) if answer.wanted > 0 && self.search.is_some() => {
@@ -378,11 +452,18 @@ impl SlipClerk {
                     inbox.read_slips(tx, directory, answer)?;
                 }
             }
+            Some(answer) if answer.are_kept_here => inbox.files.change_slips(tx, |number, slip| {
+                if self.left.get(&number).is_some_and(|requests| requests.contains(&answer.request)) {
+                    slip.kept_at = self.relay;
+                }
+            })?,
             Some(answer) if answer.wanted == 0 => {
                 self.has_answer = true;
                 self.unanswered.remove(&answer.request);
                 if !answer.are_kept {
-                    return inbox.files.note_refusal(tx, |it| self.last_request(it) == Some(answer.request));
+                    return inbox.files.change_slips(tx, |number, slip| {
+                        slip.was_refused |= self.last_request(number) == Some(answer.request)
+                    });
                 }
                 let mut kept = self.left.extract_if(.., |_, requests| requests.contains(&answer.request));
                 kept.try_for_each(|(number, _)| inbox.files.forget_slip(tx, number))?;
@@ -393,6 +474,14 @@ impl SlipClerk {
     }
 }
 
+fn takes_turn(scheduler: &mut Scheduler, bytes: u64) -> bool {
+    let is_admitted = scheduler.admits(Source::Files, bytes);
+    if is_admitted {
+        scheduler.note_turn(Source::Files);
+    }
+    is_admitted
+}
+
 impl Inbox {
     /// A bundle that is still to come lists its files itself.
     fn read_slips(&mut self, tx: &mut Transaction, directory: &Directory, answer: &pb::Slips) -> Result<()> {
@@ -401,7 +490,7 @@ impl Inbox {
                 self.read_withheld_slip(tx, directory, sealed)?;
             } else if let Some(slip) = Slip::open(&tx.me, sealed)
                 && directory.sender_key(slip.grant).is_some()
-                && self.may_have_had(tx, slip.grant, slip.run, slip.seq)?
+                && (slip.run == UNKNOWN_RUN || self.may_have_had(tx, slip.grant, slip.run, slip.seq)?)
                 && tx.records.find(&slip.seen_key())?.is_none()
             {
                 tracing::debug!("a slip tells of a file that another copy of this device has read of");
