@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeBounds;
 use std::time::Duration;
 
-use postern_store::{Location, Room, Store};
+use postern_store::{Location, Room, Store, SyncPoint};
 use postern_wire::{BootTime, BundleId, DeviceId, GrantId, IdMap, Message, Partition, Time, WireError, pb};
 
 use super::record;
@@ -88,6 +88,8 @@ struct Mailbox {
     /// How many of them are on [`NO_GRANT`].
     give_ups: usize,
     slips: usize,
+    /// Where the last slip is durable.
+    slips_synced_at: SyncPoint,
 }
 
 #[derive(Default)]
@@ -186,6 +188,9 @@ impl Notes {
         if known < Some((new.until, has_room, new.is_cancellation)) {
             let at = has_room.then(|| record::append_note(store, &new.encode_to_vec()));
             self.insert(store, new, at)?;
+            if subject.is_slip() && has_room {
+                self.mailboxes.entry(device).and_modify(|it| it.slips_synced_at = store.sync_point());
+            }
         }
         Ok(self.get(device, subject).is_some_and(|note| note.at.is_some()))
     }
@@ -212,7 +217,13 @@ impl Notes {
 
     fn insert(&mut self, store: &mut Store, new: &pb::Note, at: Option<Location>) -> Result<(), WireError> {
         let (device, subject) = parse(new)?;
-        let blank = || Mailbox { partition: new.partition, notes: BTreeMap::new(), give_ups: 0, slips: 0 };
+        let blank = || Mailbox {
+            partition: new.partition,
+            notes: BTreeMap::new(),
+            give_ups: 0,
+            slips: 0,
+            slips_synced_at: SyncPoint::default(),
+        };
         let note = Note {
             until: Time(new.until),
             wake_token: new.wake_token[..].into(),

@@ -272,6 +272,17 @@ impl Delivering<'_> {
         (session.request, session.stream) = (Some(request), Some(stream));
     }
 
+    /// For a session that does not get as far as being [judged](Self::judge).
+    pub(super) fn tell_of_delay(&mut self, net: &mut Sockets, link: LinkId, reason: Reason) {
+        let request = self.sessions.all.get_mut(&link).and_then(|session| session.request.as_mut());
+        if let Some(request) = request.filter(|it| it.told != Some(reason)) {
+            request.told = Some(reason);
+            request.restart(self.view.now);
+            let verdict = pb::Verdict { request: request.id, delayed: reason.into(), ..Default::default() };
+            self.fence.tell(net, link, ToDevice::Verdict(verdict));
+        }
+    }
+
     /// Whether a peer has applied a revocation that this relay lacks.
     pub(super) fn may_be_purged(&self, partition: Partition) -> bool {
         let revocation = self.view.gate.revocations.number();

@@ -125,10 +125,8 @@ impl Delivering<'_> {
             return session.repeated_hello = Some(Box::new(hello.clone()));
         }
         self.sync_directory(net, link, hello.receipt_serial);
-        if self.send_papers(net, link)
-            && let Some(session) = self.sessions.all.get_mut(&link)
-        {
-            session.send_reminders(net, link, self.fence, self.custody);
+        if self.send_papers(net, link) {
+            self.send_reminders(net, link);
         }
     }
 

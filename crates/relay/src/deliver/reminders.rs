@@ -1,11 +1,16 @@
 //! Shows a device its own receipts, which it may have forgotten in a restore. They go ahead of parcels and
 //! verdicts, so a device that is told *caught up* has had every proof that the comparison turned up.
+//!
+//! A reminder makes a device pass bundles for good, and only their slips then tell it of their files. So none goes while
+//! a power cut could still take those.
+
+use std::time::Duration;
 
 use postern_wire::pb::to_device::Kind as ToDevice;
-use postern_wire::{DeviceId, GrantId, LinkId, pb};
+use postern_wire::{BootTime, DeviceId, GrantId, LinkId, pb};
 
-use super::Sessions;
 use super::session::Session;
+use super::{Delivering, Sessions};
 use crate::custody::{Custody, Reader, Wanted};
 use crate::fence::{Fence, Sockets};
 
@@ -13,13 +18,15 @@ const BACKLOG_BYTES_MAX: usize = 64 << 10;
 /// Few are longer, so a batch seldom passes the device's limit by more than one.
 const RECEIPT_BYTES_GUESS: u64 = 256;
 const LATE_REMINDERS_MAX: usize = 256;
+/// After this long a wait for the disk, the device is sent on to another custodian.
+const SYNC_PATIENCE: Duration = Duration::from_millis(1_500);
 
 impl Session {
     /// Returns whether all are sent.
-    pub(super) fn send_reminders(
+    fn send_reminders(
         &mut self,
         net: &mut Sockets,
-        link: LinkId,
+        (link, now): (LinkId, BootTime),
         fence: &mut Fence,
         custody: &mut Custody,
     ) -> bool {
@@ -28,7 +35,11 @@ impl Session {
         if !is_frugal || fence.credit_left(link) > 0 {
             self.want_late_reminders();
         }
-        while !self.reminders.is_idle()
+        let awaits_slips = !self.reminders.is_idle()
+            && self.served().is_some_and(|(device, _)| custody.has_unsynced_slips(device));
+        self.awaits_slips_since = awaits_slips.then(|| self.awaits_slips_since.unwrap_or(now));
+        while !awaits_slips
+            && !self.reminders.is_idle()
             && net.backlog(link) < BACKLOG_BYTES_MAX
             && let count_max @ 1.. = self.reminder_bytes_left.div_ceil(RECEIPT_BYTES_GUESS)
             && let Some(receipts) =
@@ -49,6 +60,18 @@ impl Session {
         for (grant, wanted) in std::mem::take(&mut self.late_reminders) {
             self.reminders.want(grant, wanted);
         }
+    }
+}
+
+impl Delivering<'_> {
+    /// Returns whether all are sent.
+    pub(super) fn send_reminders(&mut self, net: &mut Sockets, link: LinkId) -> bool {
+        let (now, Some(session)) = (self.view.now, self.sessions.all.get_mut(&link)) else { return false };
+        let are_sent = session.send_reminders(net, (link, now), self.fence, self.custody);
+        if session.awaits_slips_since.is_some_and(|since| now - since >= SYNC_PATIENCE) {
+            self.tell_of_delay(net, link, pb::Reason::Busy);
+        }
+        are_sent
     }
 }
 

@@ -135,7 +135,8 @@ impl Delivering<'_> {
                 | stream.retry_blocked(now)
                 | stream.files.is_review_due(now)
         };
-        if session.stream.as_mut().is_some_and(has_work) || is_waiting {
+        if session.stream.as_mut().is_some_and(has_work) || is_waiting || session.awaits_slips_since.is_some()
+        {
             self.sessions.wake(link);
         }
     }

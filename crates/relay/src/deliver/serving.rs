@@ -95,8 +95,7 @@ impl Delivering<'_> {
             self.sync_changed_edges(net, link);
         }
         self.send_papers(net, link).then_some(())?;
-        let session = self.sessions.all.get_mut(&link)?;
-        session.send_reminders(net, link, self.fence, self.custody).then_some(())?;
+        self.send_reminders(net, link).then_some(())?;
         self.release(net, link, is_called);
         self.judge(net, link);
         self.tell_of_files(net, link);

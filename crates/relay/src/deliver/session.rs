@@ -75,6 +75,8 @@ pub(super) struct Session {
     pub(super) reminders: ReceiptFeed,
     /// Of receipts that have come from peers.
     pub(super) late_reminders: Vec<(GrantId, Wanted)>,
+    /// Since when reminders wait for the device's slips to be on the disk.
+    pub(super) awaits_slips_since: Option<BootTime>,
     pub(super) is_welcome_due: bool,
     pub(super) is_awake: bool,
 }
@@ -118,6 +120,7 @@ impl Sessions {
             unwanted: BTreeMap::new(),
             reminders: ReceiptFeed::default(),
             late_reminders: Vec::new(),
+            awaits_slips_since: None,
             is_welcome_due: false,
             is_awake: false,
         };

@@ -9,7 +9,9 @@ use postern_wire::{
 };
 
 use crate::authority::{MISSION, RECIPIENTS, SENDER, card, sign};
-use crate::rig::{Device, NEXT_DAY, Rig, acknowledge, collect, envelope, place, signed, signed_receipt};
+use crate::rig::{
+    Device, NEXT_DAY, Rig, acknowledge, collect, envelope, is_caught_up, place, signed, signed_receipt,
+};
 
 const EDGE: u8 = RECIPIENTS[0];
 const MAP: &[u8] = b"map";
@@ -96,17 +98,18 @@ fn take_back_with(rig: &mut Rig, header: Header, files: &[&[u8]]) -> Option<bool
     })
 }
 
+fn acknowledge_pieces(grant: GrantId, place: Place) -> FromDevice {
+    let (expires_at, lineage) = (Some(NEXT_DAY), Some(Default::default()));
+    let receipt = Receipt { grant, place, expires_at, lineage, lane: Lane::Files, ..Receipt::default() };
+    FromDevice::Acknowledge(pb::Acknowledgement::untagged(vec![signed_receipt(EDGE, &receipt)]))
+}
+
 /// Runs until relay 0 answers. Returns whether the phone may then forget the receipt.
 fn sign_for_map(rig: &mut Rig) -> bool {
     let (phone, Header { grant, place, .. }) = (rig.connect(0, EDGE), sole_piece(MAP));
-    let (expires_at, lineage) = (Some(NEXT_DAY), Some(Default::default()));
-    let receipt = Receipt { grant, place, expires_at, lineage, lane: Lane::Files, ..Receipt::default() };
     rig.send(phone, collect(1));
     rig.run(50);
-    rig.send(
-        phone,
-        FromDevice::Acknowledge(pb::Acknowledgement::untagged(vec![signed_receipt(EDGE, &receipt)])),
-    );
+    rig.send(phone, acknowledge_pieces(grant, place));
     rig.send(phone, FromDevice::Fetch(pb::Fetch { request: 1, ..Default::default() }));
     let answer = (0..500).find_map(|_| {
         rig.run(1);
@@ -713,12 +716,22 @@ fn of_two_gateways_files_that_leave_each_other_no_room_one_is_refused_for_good()
 }
 
 #[test]
-#[should_panic(expected = "file-570")]
-fn a_phone_that_is_reminded_of_a_bundle_finds_its_slip_after_a_power_cut() {
-    let rig = &mut with_map();
-    submit(rig, order(), b"orders");
-    rig.run(50);
-    let synced = [0, 1, 2].map(|relay| rig.disk(relay).snapshot());
+fn a_file_that_lacks_only_a_whole_ones_room_waits_for_that_ones_receipt() {
+    let (rig, later) = (&mut rig_for_two_gateways(), RECIPIENTS[1]);
+    let fitting = (1..100).take_while(|seq| offer_piece(rig, EDGE, *seq).is_none()).count() as u32;
+    RECIPIENTS.into_iter().for_each(|edge| await_file(rig, edge, fitting, true));
+    let refused = (1..=fitting).find(|seq| offer_piece(rig, later, *seq).is_some()).unwrap();
+    assert_eq!(offer_piece(rig, later, refused), Some(pb::Reason::QuotaExceeded));
+
+    let (grant, place) = (order().grant.other_lane(), Place::of_piece(BundleId([EDGE; _]), fitting));
+    let gateway = rig.connect(0, EDGE);
+    rig.send(gateway, acknowledge_pieces(grant, place));
+    rig.run(300);
+    assert!((refused..=fitting).all(|seq| offer_piece(rig, later, seq).is_none()));
+}
+
+/// A phone leaves its slip and signs while every disk hangs. Returns the link of its restored backup.
+fn restore_while_disks_hang(rig: &mut Rig) -> Device {
     (0..3).for_each(|relay| rig.disk(relay).stall(true));
     let (phone, slips) =
         (rig.connect(0, EDGE), Some(pb::Slips { slips: vec![slip()], ..Default::default() }));
@@ -732,12 +745,59 @@ fn a_phone_that_is_reminded_of_a_bundle_finds_its_slip_after_a_power_cut() {
         FromDevice::Rewind(pb::Rewind { grant: order().grant.to_bytes(), ..Default::default() }),
     );
     rig.run(50);
-    let is_reminded = rig.told(restored).iter().any(|it| matches!(it, ToDevice::Reminders(_)));
+    restored
+}
+
+fn has_reminder(told: &[ToDevice]) -> bool {
+    told.iter().any(|it| matches!(it, ToDevice::Reminders(_)))
+}
+
+#[test]
+fn a_phone_that_is_reminded_of_a_bundle_finds_its_slip_after_a_power_cut() {
+    let rig = &mut with_map();
+    submit(rig, order(), b"orders");
+    rig.run(50);
+    let synced = [0, 1, 2].map(|relay| rig.disk(relay).snapshot());
+    let restored = restore_while_disks_hang(rig);
+    let is_reminded = has_reminder(&rig.told(restored));
     for (relay, disk) in synced.into_iter().enumerate() {
         rig.members[relay].disk = disk;
         rig.restart(relay);
     }
     rig.run(300);
     let slips = slips_at(rig, 0).unwrap();
-    assert!(!is_reminded || slips == [slip()], "file-570");
+    assert!(!is_reminded || slips == [slip()]);
+}
+
+#[test]
+fn a_phone_whose_reminder_waits_for_the_disk_is_sent_on_and_gets_it_if_it_stays() {
+    let rig = &mut with_map();
+    submit(rig, order(), b"orders");
+    rig.run(50);
+    let restored = restore_while_disks_hang(rig);
+    rig.run(300);
+    let told = rig.told(restored);
+    assert!(
+        matches!(told.last(), Some(ToDevice::Verdict(it)) if it.delayed() == pb::Reason::Busy),
+        "{told:?}"
+    );
+    (0..3).for_each(|relay| rig.disk(relay).stall(false));
+    rig.run(300);
+    let told = rig.told(restored);
+    assert!(has_reminder(&told) && is_caught_up(&told, 1), "{told:?}");
+}
+
+#[test]
+fn a_relay_says_that_it_alone_has_a_slip_only_while_no_other_answers_and_once_its_disk_has_it() {
+    for (hanging, answers) in [(0..0, &[(true, false)][..]), (1..3, &[(false, true)]), (0..3, &[])] {
+        let rig = &mut with_map();
+        hanging.for_each(|relay| rig.disk(relay).stall(true));
+        let (phone, slips) =
+            (rig.connect(0, EDGE), Some(pb::Slips { slips: vec![slip()], ..Default::default() }));
+        rig.send(phone, FromDevice::GiveUps(pb::GiveUps { slips, ..Default::default() }));
+        rig.run(300);
+        let told = rig.told(phone).into_iter();
+        let told = told.filter_map(|it| if let ToDevice::GiveUps(it) = it { it.slips } else { None });
+        assert_eq!(Vec::from_iter(told.map(|it| (it.are_kept, it.are_kept_here))), answers);
+    }
 }

@@ -80,6 +80,10 @@ impl Custody {
         has_room && slip.sealed.len() <= SLIP_BYTES_MAX && self.keep_note(&note).unwrap_or(false)
     }
 
+    pub(crate) fn has_unsynced_slips(&self, device: DeviceId) -> bool {
+        self.notes.mailboxes.get(&device).is_some_and(|it| it.slips_synced_at > self.store.durable())
+    }
+
     /// The note that replaces a file's slip with one that says it is over the limit, unless it does already.
     pub(crate) fn over_limit_note(&self, lane: &Edge, file: BundleId) -> Option<pb::Note> {
         let (device, subject) = (lane.terms.recipient, Subject::Slip(lane.id(), file));
