@@ -1,11 +1,15 @@
-# file-700: the last of several large files for a gateway can wait (open)
+# file-700: the last of several large files waited for a consumer that the scene lacked
 
-**Found by** [file-13](file-13-large-file-never-reaches-a-gateway.md)'s scene of three rival files, in a run of CI.
+**Found by** [file-13](file-13-large-file-never-reaches-a-gateway.md)'s scene of three rival files, in a run of CI. The product was right, and the scene wrong.
 
 **How it showed.** Three phones each sent 24 MiB to one gateway, on disks of 160 MiB. Within a second one file was refused and one was accepted. The third stayed at 22 MiB for 90 s, neither accepted nor refused.
 
-**Cause.** Not traced. A guess: a custodian kept pieces of the refused file, and the third was no longer the largest of several, so nothing gave way.
+**Cause.** The scene's gateway had no consumer. A file that has come whole keeps its room at the relays until it is confirmed, and beside 24 MiB of it another sender's share is 22 MiB. That sender must wait, as [file-415](file-415-file-that-fits-is-refused.md) asks. The scene passed only where the race ended two files.
 
-**Open.** No fix has been tried.
+**Trace.** In 12 runs on unchanged programs, files were left waiting twice, each time beside a whole file that nobody had confirmed. Once that was confirmed, the first run's two both came. In the other, the larger of the two ended as `over_limit` when its sender next connected. Until then the smaller waited, since only a sender can give a file up.
 
-**Test.** `test_files_that_leave_each_other_no_room_do_not_all_wait` is expected to fail now and then. It still fails the run if no file comes.
+**Wrong guess.** That a custodian kept pieces of the refused file.
+
+**Fix.** The scene's gateway has a consumer. Its sizes and limits are the same, and it still fails if any file waits or none comes. The relay's rule is unchanged: to refuse such a file would be file-415 again.
+
+**Tests.** `test_files_that_leave_each_other_no_room_do_not_all_wait`, and `a_file_that_lacks_only_a_whole_ones_room_waits_for_that_ones_receipt`, which shows the wait and its end.

@@ -38,19 +38,20 @@ def test_a_connected_gateway_gets_a_large_file_and_the_next(deploy, control):
 
 
 @pytest.mark.bug("file-13")
-@pytest.mark.open_bug("file-700")
+@pytest.mark.bug("file-700")
 def test_files_that_leave_each_other_no_room_do_not_all_wait(deploy):
-    """Each would fit alone. Now and then one is left waiting, but the run fails if none comes."""
+    """Each would fit alone. One that has come whole keeps its room until the desk's consumer confirms it."""
     net, phones = small_relays(deploy), ["ana", "bo", "cy"]
     net.add("desk", *phones)
     net.grant_all([(phone, "desk") for phone in phones])
-    Server(net, "desk")
-    film = make_file(net, "film.mp4", 24 * MIB)
+    desk, film = Gateway(net, "desk"), make_file(net, "film.mp4", 24 * MIB)
     with ThreadPoolExecutor(len(phones)) as pool:
-        sends = list(pool.map(lambda phone: attach(net, phone, "desk", film, "--timeout", "90s", must=False), phones))
+        tasks = [pool.submit(attach, net, phone, "desk", film, "--timeout", "90s", must=False) for phone in phones]
+        while not all(task.done() for task in tasks):
+            desk.consume(0.1)
+    sends = [task.result() for task in tasks]
     codes = [sent.code for sent in sends]
-    need(0 in codes, [sent.errors for sent in sends])
-    assert 3 not in codes, [sent.errors for sent in sends]
+    assert 0 in codes and 3 not in codes, [sent.errors for sent in sends]
 
 
 @pytest.mark.bug("file-415")
@@ -90,3 +91,22 @@ def test_the_gateway_declines_it_for_a_sender_on_the_last_release(deploy):
 
     assert wait_for(has_ended, 60), told[-2:]
     assert ends == ["over_limit"]
+
+
+@pytest.mark.bug("file-511")
+def test_a_file_that_the_gateway_has_read_of_on_the_last_release_is_refused_too(deploy):
+    net, old = small_relays(deploy), released("0.5.0")
+    net.add("ana")
+    net.dev("desk", "join", net.invite("desk"), program=old)
+    net.grant("ana", "desk")
+    net.dev("desk", "settings", "--failover", "on", program=old)
+    net.dev("desk", "recv", program=old)
+    attach(net, "ana", "desk", make_file(net, "film.mp4", 36 * MIB), "--timeout", "3s", must=False)
+    need(net.dev("desk", "recv", "--timeout", "10s", must=False, program=old).texts, "the report did not come")
+    Server(net, "desk")
+
+    def is_refused():
+        net.dev("ana", "outbox", "--sync", "--timeout", "5s", must=False)
+        return "over_limit" in net.dev("ana", "files").text
+
+    assert wait_for(is_refused, 40)
