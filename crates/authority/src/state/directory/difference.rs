@@ -196,6 +196,8 @@ pub(crate) struct Difference {
     pub held: BTreeSet<GrantIndex>,
     /// Those that are to be held, or to stay so, whatever permits them.
     closing: BTreeSet<GrantIndex>,
+    /// As in the [`Filling`].
+    reopening: BTreeSet<GrantIndex>,
     pub reopened: BTreeSet<GrantIndex>,
     /// Open edges of the devices that will be held when a mission or an explicit grant runs out.
     pub ending_later: BTreeSet<GrantIndex>,
@@ -251,6 +253,7 @@ impl Difference {
         Self {
             held: closing.iter().copied().filter(|it| directory.edges().is_open(*it)).collect(),
             closing,
+            reopening: change.filling.reopening.clone(),
             reopened: BTreeSet::new(),
             ending_later: BTreeSet::new(),
             limited: BTreeMap::new(),
@@ -484,7 +487,10 @@ impl Difference {
             self.review_release(directory, index);
         }
         let (from, to) = directory.edges().edge_key(grant.sender, grant.recipient);
-        if self.outlook.undecided.contains(&from) || self.outlook.undecided.contains(&to) {
+        let is_undecided = self.outlook.undecided.contains(&from) || self.outlook.undecided.contains(&to);
+        if is_undecided
+            && !(self.reopening.contains(&index) && self.outlook.reopens(directory, index, self.now))
+        {
             return;
         }
         match self.outlook.shift(directory, index, self.now) {

@@ -31,6 +31,9 @@ pub(crate) struct Filling {
     pub acts: BTreeMap<ActId, bool>,
     /// Any other membership that a move makes or changes rests on that move alone.
     pub grounds: BTreeMap<(DeviceIndex, Arc<str>), Grounds>,
+    /// Undecided edges that the whole change reopens, though a restore has brought their holds back. Only the part that
+    /// permits one can do that, so it does not leave it to a later one.
+    pub reopening: BTreeSet<GrantIndex>,
 }
 
 /// In the order in which relays must hear of them.

@@ -485,3 +485,31 @@ fn a_roster_takes_away_ahead_of_a_change_of_members_and_has_the_last_word() {
     assert_eq!(["dam", "cave", "ridge"].map(|it| mission(&mut rig, it).devices), [MEMBERS - 2, 2, 1]);
     assert!(!rig.is_open("hq", "d229") && count(&rig, MeasureKind::ReopenGrant) == 0);
 }
+
+#[test]
+fn a_roster_in_parts_reopens_the_edges_of_one_whose_leaving_a_restore_has_brought_back() {
+    [false, true].into_iter().for_each(list_again_after_restore);
+}
+
+fn list_again_after_restore(is_leader_lost: bool) {
+    let mut rig = huge_mission();
+    let backup = rig.backup();
+    rig.obey(regroup("d0", Some("huge"), Some(("dam", false))));
+    rig.take_over(Some(&backup));
+    rig.run(seconds(15));
+    rig.await_ready();
+    assert!(!rig.is_open("d229", "d0"));
+    let [Request::SyncRoster(mut sync), Request::SyncRoster(more)] =
+        ["huge", "dam"].map(|it| listing(MEMBERS, it))
+    else {
+        unreachable!()
+    };
+    sync.rows.extend(more.rows.into_iter().take(MEMBERS));
+    if is_leader_lost {
+        begin(&mut rig, Request::SyncRoster(sync.clone()));
+        rig.elect();
+        rig.await_ready();
+    }
+    rig.obey(Request::SyncRoster(sync));
+    assert!(rig.is_open("d229", "d0") && rig.is_open("d0", "d229"), "permit-754");
+}

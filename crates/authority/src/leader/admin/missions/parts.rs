@@ -201,6 +201,9 @@ impl Whole {
             if let Some(line) = lines.into_iter().find(|line| self.undecided.contains_key(line)) {
                 change.undecided.insert(line);
                 change.closing.extend(self.after.holds(directory, index, now).then_some(index));
+                if directory.holds().is_recovered(grant.id) && self.after.reopens(directory, index, now) {
+                    change.filling.reopening.insert(index);
+                }
             }
         }
     }
