@@ -1,0 +1,11 @@
+# wake-738: a crash of every custodian put off a wake (open)
+
+**Found by** an independent tester of the clients, with phones that collected only when woken. Rank 2.
+
+**How it showed.** A phone is woken and collects. More mail comes within seconds, and all three custodians are killed and started again. No wake came in the next 70 s, in each of five such crashes. With one or two relays killed, every phone was woken within 11 s of their return.
+
+**Cause.** By reading, a relay saves its last call, but not that the phone has heeded it. `review` in `crates/relay/src/wake/mod.rs` then keeps the quiet of 5 minutes, unless the mail is urgent. That the wake comes after that was not waited for.
+
+**Open.** No fix has been tried.
+
+**Test.** `test_restart_of_every_custodian_puts_off_a_wake.py` is expected to fail.
