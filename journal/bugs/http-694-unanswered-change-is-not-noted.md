@@ -13,3 +13,5 @@
 **Cost.** A second card for each keyed request that logs anything. A long change that has lost its leader half way needs a new key if any other change comes before its repeat, even an unrelated one.
 
 **Tests.** `permissions::unanswered`, in the logic rig: after *pending*, a lost leader and a restore. The two for a later leaving and a next key failed without the fix. The other two guard that a repeat is still answered, and still does the rest.
+
+**Review.** On real programs, killed the admin API while a leaving and an operator's revocation waited for their commit. Their late repeats had been done again, and are now refused. Repeated 24 keyed changes amid another operator's, after *pending* and after kills of the leader and of the admin API. One met the cost: a sync of seven rows was refused with a new lead not yet appointed.
