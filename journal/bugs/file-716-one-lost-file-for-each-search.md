@@ -1,4 +1,4 @@
-# file-716: a restored sender on a byte budget ends one lost file for each search (open)
+# file-716: a restored sender on a byte budget ends one lost file for each search
 
 **Found by** an independent tester of clients' histories. In the load, four files of one bundle ended after 2, 12 and 44 s, and the last not within 86 s.
 
@@ -6,6 +6,10 @@
 
 **Cause.** On a budget, `tell_of_awaited_files` names one file an edge. The sender then counts its search as done, and the pauses between searches grow to a day.
 
-**Open.** No fix has been tried.
+**Fix.** A sender on a budget searches again in the call after it has fenced such a file, and relays no longer name a file that is fenced. Without the latter, the same file would be named until its recipient had come.
 
-**Test.** `test_restored_sender_on_a_budget_ends_one_file.py` is expected to fail.
+**Not chosen.** Naming more files at once, which no small budget could pay for.
+
+**Cost.** One search for each lost file, and one more.
+
+**Test.** `test_restored_sender_on_a_budget_ends_one_file.py`, which failed before.

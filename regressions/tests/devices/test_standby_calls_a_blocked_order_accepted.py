@@ -13,7 +13,7 @@ from harness.command import need
 ORDER = "Hold the bridge"
 
 
-@pytest.mark.open_bug("truth-715")
+@pytest.mark.bug("truth-715")
 def test_an_order_that_a_standby_calls_accepted_comes(net, control):
     net.team("hq", "ben")
     net.dev("hq", "settings", "--failover", "on")

@@ -14,7 +14,7 @@ from harness.files import incoming, make_file
 from harness.library import HOUR, load, seconds
 
 
-@pytest.mark.open_bug("file-716")
+@pytest.mark.bug("file-716")
 def test_a_restored_sender_on_a_budget_ends_all_its_lost_files(net, control):
     net.team("ana", "ben")
     net.copy("ana", "backup")

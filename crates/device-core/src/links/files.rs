@@ -71,7 +71,7 @@ impl FileTraffic {
             }
             Frame::Receipts(receipts) => Inquirer::take_receipts(&mut parts.sender(), &receipts.receipts)?,
             Frame::CancelAnswer(answer) => {
-                Orphans::take_fate(&mut parts.sender(), answer);
+                Orphans::take_fate(&mut parts.sender(), answer)?;
                 Inquirer::take_fate(&mut parts.sender(), answer)?
             }
             Frame::Watched(answer) => {

@@ -14,7 +14,7 @@ use postern_wire::{BootTime, BundleId, Envelope, GrantId, Hash, Header, Place, c
 use super::bundles::sent_bundle;
 use super::custody::{accept_next, accept_unconfirmed, envelope_to_submit, recall};
 use super::edges::{Edges, Proof, entry_key, first_number};
-use super::fate::adopt_cancellation;
+use super::fate::adopt_fence;
 use super::rota::Rota;
 use super::{Sender, copies};
 use crate::records::{Caveat, Sending};
@@ -82,8 +82,9 @@ struct Ticket {
 struct Lane {
     /// The positions that are submitted and not yet accepted, and whether each is stored.
     sent: BTreeMap<u64, bool>,
-    /// Those of them whose bundle another copy of this device has cancelled, as the relay says.
-    cancelled: BTreeSet<u64>,
+    /// Those of them whose bundle another copy of this device has taken back, as the relay says, and whether it has
+    /// cancelled that.
+    fenced: BTreeMap<u64, bool>,
     /// Every position before this one is accepted or in `sent`.
     next: u64,
     /// Every position up to this one is accepted, or stored on a word that is not final.
@@ -413,10 +414,13 @@ impl Submitter {
         answers: &pb::Answers,
     ) -> Result<()> {
         self.follow_runs(s)?;
-        for ticket in answers.cancelled.iter().filter_map(|it| self.tickets.get(it)) {
-            if let Some(lane) = self.lanes.get_mut(&ticket.grant).filter(|it| ticket.number > it.void_through)
-            {
-                lane.cancelled.insert(ticket.seq);
+        for (tickets, is_cancelled) in [(&answers.blocked, false), (&answers.cancelled, true)] {
+            for ticket in tickets.iter().filter_map(|it| self.tickets.get(it)) {
+                if let Some(lane) =
+                    self.lanes.get_mut(&ticket.grant).filter(|it| ticket.number > it.void_through)
+                {
+                    lane.fenced.insert(ticket.seq, is_cancelled);
+                }
             }
         }
         for ticket in &answers.stored {
@@ -497,9 +501,9 @@ impl Submitter {
             if lane.sent.get(&next) != Some(&true) {
                 break;
             } else if is_final {
-                if lane.cancelled.remove(&next) {
+                if let Some(is_cancelled) = lane.fenced.remove(&next) {
                     let copy = s.tx.records.get(&entry_key(grant, next))?.copy;
-                    adopt_cancellation(s, copy)?;
+                    adopt_fence(s, copy, is_cancelled)?;
                 }
                 accept_next(s, grant)?;
             } else {

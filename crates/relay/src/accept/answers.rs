@@ -75,6 +75,10 @@ impl Senders {
         self.answers.entry(route).or_default().cancelled.push(ticket);
     }
 
+    pub(super) fn tell_of_block(&mut self, route: Route, ticket: u64) {
+        self.answers.entry(route).or_default().blocked.push(ticket);
+    }
+
     pub(super) fn refuse(&mut self, route: Route, ticket: u64, reason: Reason, next_chunk: u32) {
         self.give_refusal(
             route,

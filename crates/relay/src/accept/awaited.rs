@@ -1,7 +1,7 @@
 //! Tells a sender of the unfinished files that a recipient waits for. One that was restored may have forgotten them,
 //! and only it can know that they will never be finished.
 
-use postern_wire::{DeviceId, GrantId, Header, pb};
+use postern_wire::{BundleId, DeviceId, GrantId, Header, pb};
 
 use super::Accepting;
 use super::watchers::Later;
@@ -30,7 +30,11 @@ impl Accepting<'_> {
         if slips.peek().is_none() || !self.accepts.searched.insert(grant) {
             return;
         }
-        for slip in slips.filter(|it| self.custody.lacks_last_piece(it)).take(count) {
+        let (notes, lane) = (self.custody.notes(), grant.other_lane());
+        let is_fenced = |slip: &pb::Slip| {
+            BundleId::parse(&slip.file).is_ok_and(|file| notes.is_cancelled(edge.terms.recipient, lane, file))
+        };
+        for slip in slips.filter(|it| self.custody.lacks_last_piece(it) && !is_fenced(it)).take(count) {
             self.accepts.senders.mention(route, slip, count);
         }
     }

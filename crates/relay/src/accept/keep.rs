@@ -13,7 +13,7 @@ use super::Accepting;
 use super::admit::Write;
 use super::slowing::Way;
 use super::watchers::Later;
-use crate::custody::{Arrival, Edge, Kept, NotKept, Wanted};
+use crate::custody::{Arrival, Kept, NotKept, Wanted};
 use crate::effect::Effect;
 use crate::fence::Sockets;
 use crate::links::Origin;
@@ -150,14 +150,17 @@ impl Accepting<'_> {
         envelope: &Envelope,
     ) {
         let header = envelope.header();
-        let is_cancelled = |edge: &Edge| {
-            self.custody.notes().is_cancellation(edge.terms.recipient, header.grant, header.bundle())
+        let (notes, grant, bundle) = (self.custody.notes(), header.grant, header.bundle());
+        let Some(recipient) = self.custody.directory().edge(grant).map(|it| it.terms.recipient) else {
+            return;
         };
         if envelope.wrapped_key().is_none() {
             self.effects
                 .extend(submit.is_cancellation.then(|| Effect::CancelledHeaderKept(Box::new(*header))));
-        } else if self.custody.directory().edge(header.grant).is_some_and(is_cancelled) {
+        } else if notes.is_cancellation(recipient, grant, bundle) {
             self.accepts.senders.tell_of_cancellation(route, ticket);
+        } else if header.file.is_none() && notes.is_cancelled(recipient, grant, bundle) {
+            self.accepts.senders.tell_of_block(route, ticket);
         }
     }
 

@@ -60,15 +60,15 @@ pub(crate) fn cancel(s: &mut Sender, bundle: BundleId, to: &[String]) -> Result<
     Ok(())
 }
 
-/// For a copy that is stored, though another copy of this device has cancelled it. It is not *accepted*, since it will
-/// not come. This store asks in its own turn, to learn whether it had come before.
-pub(crate) fn adopt_cancellation(s: &mut Sender, id: CopyId) -> Result<()> {
+/// For a copy that is stored, though another copy of this device has taken it back. It is not *accepted*, since it will
+/// not come. Of a cancelled one, this store asks in its own turn, to learn whether it had come before.
+pub(crate) fn adopt_fence(s: &mut Sender, id: CopyId, is_cancelled: bool) -> Result<()> {
     let copy = copies::get(s, id)?;
     if copy.state != State::Queued || copy.take_back.is_pending() {
         return Ok(());
     }
     change(s, id, |it| it.state = State::Unknown)?;
-    cancel(s, id.bundle, &[copy.name])
+    if is_cancelled { cancel(s, id.bundle, &[copy.name]) } else { Ok(()) }
 }
 
 pub(crate) fn cancellations(s: &mut Sender, bundle: BundleId, to: &[String]) -> Result<Vec<Cancellation>> {

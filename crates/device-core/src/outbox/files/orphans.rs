@@ -237,12 +237,18 @@ impl Orphans {
         Some(())
     }
 
-    pub(crate) fn take_fate(s: &mut Sender, answer: &pb::CancelAnswer) {
+    /// On a budget a relay names one orphan an edge. So once that is fenced, the next call searches again.
+    pub(crate) fn take_fate(s: &mut Sender, answer: &pb::CancelAnswer) -> Result<()> {
         if let Some(asked) = answer.cancel.as_ref().filter(|_| answer.refusal == 0)
             && let Ok(lane) = GrantId::parse(&asked.grant)
+            && s.files.orphans.remove(&(lane, asked.run)).is_some()
+            && asked.is_budgeted
+            && s.tx.records.0.has_room_for(AMPLE_BYTES)?
         {
-            s.files.orphans.remove(&(lane, asked.run));
+            let last = last_search(s.tx)?;
+            s.tx.records.put(&records::orphan_search(), &OrphanSearch { at: Time(0), ..last })?;
         }
+        Ok(())
     }
 
     pub(crate) fn demand(&self, files: &SentFiles) -> Demand {
