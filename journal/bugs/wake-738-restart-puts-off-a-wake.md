@@ -1,4 +1,4 @@
-# wake-738: a crash of every custodian put off a wake (open)
+# wake-738: a crash of every custodian put off a wake
 
 **Found by** an independent tester of the clients, with phones that collected only when woken. Rank 2.
 
@@ -6,6 +6,10 @@
 
 **Cause.** By reading, a relay saves its last call, but not that the phone has heeded it. `review` in `crates/relay/src/wake/mod.rs` then keeps the quiet of 5 minutes, unless the mail is urgent. That the wake comes after that was not waited for.
 
-**Open.** No fix has been tried.
+**Fix.** The first receipt within that quiet marks the call's note as heeded, and a restart then keeps only 5 s.
 
-**Test.** `test_restart_of_every_custodian_puts_off_a_wake.py` is expected to fail.
+**Dropped on paper.** No quiet after any restart, which would wake an absent phone twice, as in [wake-2](wake-2-slow-service-buzzes-without-end.md). Asking whether all that waits is newer than the call: the times of both are less exact than the second that parts them.
+
+**Cost.** One more small write at each custodian for each wake that is heeded. It is not waited for, so a power cut can still lose it, along with the receipt.
+
+**Test.** `test_restart_of_every_custodian_puts_off_a_wake.py`, which failed before.

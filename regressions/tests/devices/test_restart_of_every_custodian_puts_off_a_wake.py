@@ -13,7 +13,7 @@ from harness.command import need, wait_for
 from harness.push import PushService, network_with_bridges, subscribe
 
 
-@pytest.mark.open_bug("wake-738")
+@pytest.mark.bug("wake-738")
 def test_the_phone_is_woken_again(deploy, control):
     services = []
 

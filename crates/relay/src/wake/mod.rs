@@ -16,7 +16,7 @@ mod tokens;
 use std::time::Duration;
 
 use postern_wire::pb::peer_request::Kind as ToPeer;
-use postern_wire::{BootTime, DeviceId, GrantId, IdMap, Pace, Partition, Place, RelayId, pb};
+use postern_wire::{BootTime, DeviceId, GrantId, IdMap, Pace, Partition, Place, RelayId, Time, pb};
 
 pub use self::endpoint::WakeFailure;
 use self::endpoint::{Endpoint, Setback};
@@ -45,6 +45,8 @@ const NEWS_TRAVEL: Duration = Duration::from_millis(900);
 /// How long after a call more mail draws none: while the phone stays away, and once it has collected.
 const QUIET: Duration = Duration::from_secs(300);
 const QUIET_AFTER_COLLECTING: Duration = Duration::from_secs(5);
+/// In a call's note, in place of the digest of its mail: the phone has collected since.
+const HEEDED: u64 = u64::MAX;
 /// After an urgent call, more urgent mail draws none for this long.
 const URGENT_QUIET: Duration = Duration::from_secs(5);
 /// An urgent call goes ahead of those that have been due for less than this.
@@ -240,7 +242,8 @@ impl Waking<'_> {
             // An earlier boot, or another custodian, may have called.
             None => {
                 if told_of != mail.digest() {
-                    let quiet = (until + QUIET) - (time.late + TOKEN_LIFE);
+                    let quiet = if told_of == HEEDED { QUIET_AFTER_COLLECTING } else { QUIET };
+                    let quiet = (until + quiet) - (time.late + TOKEN_LIFE);
                     let sleeper = self.note_mail(device, partition);
                     if sleeper.woken_at.is_none() && !quiet.is_zero() {
                         (sleeper.woken_at, sleeper.not_before) = (Some(now), now + quiet.min(QUIET));
@@ -268,6 +271,17 @@ impl Waking<'_> {
             (sleeper.setback, sleeper.collected_at) = (None, Some(self.view.now));
             sleeper.end_quiet_soon();
         }
+        self.record_heeding(device);
+    }
+
+    /// So that no restart keeps the quiet of that call.
+    fn record_heeding(&mut self, device: DeviceId) -> Option<()> {
+        let (told_of, until, repeat_after) = self.custody.notes().last_wake_call(device)?;
+        if told_of == HEEDED || until + QUIET <= self.view.gate.time(self.view.now)?.early + TOKEN_LIFE {
+            return None;
+        }
+        // Of two notes, the one that lasts longer wins.
+        self.keep_call_note(device, (HEEDED, until + Duration::from_millis(1), repeat_after))
     }
 
     /// With failover on, its receipts come only with its next call.
@@ -466,12 +480,21 @@ impl Waking<'_> {
         let earlier = self.custody.notes().last_wake_call(device).filter(|(earlier, ..)| *earlier == told_of);
         let rest =
             earlier.map_or(QUIET, |(.., repeat_after)| (2 * repeat_after).clamp(QUIET, REPEAT_AFTER_MAX));
+        let until = self.view.gate.open(self.view.now).ok()?.late + TOKEN_LIFE;
+        self.keep_call_note(device, (told_of, until, life.clamp(rest, WAKE_LIFE)))
+    }
+
+    fn keep_call_note(
+        &mut self,
+        device: DeviceId,
+        (told_of, until, repeat_after): (u64, Time, Duration),
+    ) -> Option<()> {
         let note = pb::Note {
             device: device.to_bytes(),
             partition: self.custody.directory().card(device)?.partition,
-            until: (self.view.gate.open(self.view.now).ok()?.late + TOKEN_LIFE).0,
+            until: until.0,
             told_of,
-            repeat_after: life.clamp(rest, WAKE_LIFE).as_secs() as u32,
+            repeat_after: repeat_after.as_secs() as u32,
             ..Default::default()
         };
         self.custody.keep_note(&note).ok().map(drop)
