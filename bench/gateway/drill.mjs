@@ -136,7 +136,7 @@ async function killGateway() {
   await stop(gateway);
 }
 
-const startService = () => (service = start(process.execPath, [example, "service", ...(values.standby ? ["--tickets"] : [])]));
+const startService = () => (service = start(process.execPath, [example, "service"]));
 
 // The kills are spread over the orders, and the reports keep pace with those.
 async function killInTurn() {

@@ -1,17 +1,15 @@
 // A dispatch service on the gateway's HTTP API, with no library. It can be killed at any moment, and so can the gateway.
 //
-//   GATEWAY=http://127.0.0.1:7470 TOKEN=... node dispatch.mjs DIR [--tickets]
+//   GATEWAY=http://127.0.0.1:7470 TOKEN=... node dispatch.mjs DIR
 //
 // It sends each line of DIR/orders.jsonl, such as {"key": "order-1", "to": "ana", "text": "Hold the bridge"}. It records
-// reports, outcomes and refused orders in DIR/journal.jsonl, and stores photos in DIR/photos. A gateway with a standby
-// needs --tickets.
+// reports, outcomes and refused orders in DIR/journal.jsonl, and stores photos in DIR/photos.
 
 import fs from "node:fs";
 import { pipeline } from "node:stream/promises";
 import { setTimeout as sleep } from "node:timers/promises";
 
 process.chdir(process.argv[2]);
-const usesTickets = process.argv.includes("--tickets");
 const parseLines = (text) => text.split("\n").filter(Boolean).map((line) => JSON.parse(line));
 
 // The journal stands for your database: records with unique keys, on disk before anything relies on them.
@@ -63,22 +61,26 @@ async function call(path, { body, headers, read = (answer) => answer.json() } = 
   }
 }
 
+// A gateway with failover on wants a ticket. The key comes first, since the order may have gone under it before then.
 async function send({ key, to, text }) {
-  const message = { text };
-  let request = { body: { to: [to], message }, headers: { "idempotency-key": key } };
-  if (usesTickets) {
-    if (!records.has(`ticket ${key}`)) {
-      record({ key: `ticket ${key}`, ...(await call("/v1/tickets", { body: request.body })) });
+  const body = { to: [to], message: { text } };
+  if (!records.has(`ticket ${key}`)) {
+    try {
+      const { id } = await call("/v1/bundles", { body, headers: { "idempotency-key": key } });
+      return record({ key: `sent ${key}`, id });
+    } catch (error) {
+      if (error.cause?.code !== "needs_ticket") throw error;
     }
-    request = { body: { ticket: records.get(`ticket ${key}`).ticket, message } };
+    record({ key: `ticket ${key}`, ...(await call("/v1/tickets", { body })) });
   }
-  const { id } = await call("/v1/bundles", request);
+  const { ticket } = records.get(`ticket ${key}`);
+  const { id } = await call("/v1/bundles", { body: { ticket, message: body.message } });
   record({ key: `sent ${key}`, id });
 }
 
-// A refusal of one order is its end, and stops no other. A forgotten --tickets is no fault of the order's.
+// A refusal of one order is its end, and stops no other.
 function recordRefusal({ key }, error) {
-  if (![400, 409, 413].includes(error.cause?.status) || error.cause.code === "needs_ticket") throw error;
+  if (![400, 409, 413].includes(error.cause?.status)) throw error;
   console.error(`${key}: ${error.message}`);
   record({ key: `refused ${key}`, code: error.cause.code });
 }
@@ -91,7 +93,8 @@ async function dispatch() {
   const ended = new Set([...records.values()].filter(isEnd).map(({ id }) => id));
   for (const order of parseLines(fs.readFileSync("orders.jsonl", "utf8"))) {
     const sent = records.get(`sent ${order.key}`);
-    if (records.has(`refused ${order.key}`) || (sent && (!usesTickets || ended.has(sent.id)))) continue;
+    const isDone = sent && (!records.has(`ticket ${order.key}`) || ended.has(sent.id));
+    if (isDone || records.has(`refused ${order.key}`)) continue;
     const earlier = lines.get(order.to) ?? Promise.resolve();
     const sending = earlier.then(() => send(order).catch((error) => recordRefusal(order, error)));
     lines.set(order.to, sending);

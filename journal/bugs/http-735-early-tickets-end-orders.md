@@ -1,4 +1,4 @@
-# http-735: a start with `--tickets` before failover was on ended the example dispatcher's orders (open)
+# http-735: a start with `--tickets` before failover was on ended the example dispatcher's orders
 
 **Found by** an independent tester of the clients, who tried [http-400](http-400-forgotten-option-ends-orders.md). Rank 2.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `POST /v1/tickets` answers a plain 409 `refused` then, which `recordRefusal` takes for the order's own fault. The fix of http-400 covers only the opposite slip.
 
-**Open.** No fix has been tried.
+**Fix.** This was the second slip with that option, so the option is gone. The example sends under its key, and gets a ticket when the gateway answers `needs_ticket`.
 
-**Test.** Its scene in `test_example_dispatcher_and_a_new_standby.py` is expected to fail.
+**Cost.** With failover on, one more request for each new order.
+
+**Test.** Its scene in `test_example_dispatcher_and_a_new_standby.py`.

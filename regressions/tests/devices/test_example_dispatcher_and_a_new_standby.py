@@ -1,6 +1,7 @@
 """The manual's dispatch service, examples/node/dispatch.mjs, while its gateway is given a standby.
 
-Promise (the example's first lines, and docs/http.md): it loses and repeats nothing.
+Promise (the example's first lines, and docs/http.md): it loses and repeats nothing. It now finds out by itself
+whether it needs tickets, and ignores the option.
 """
 
 import json
@@ -37,7 +38,7 @@ def turn_failover_on(net):
     net.dev("desk", "settings", "--failover", "on")
 
 
-@pytest.mark.open_bug("http-735")
+@pytest.mark.bug("http-735")
 def test_an_order_goes_once_failover_is_on(net, control):
     """Started with `--tickets` before failover is on, it records every order as refused for good.
 
@@ -53,7 +54,7 @@ def test_an_order_goes_once_failover_is_on(net, control):
     assert net.recv("ana").texts == ["Cross the river", "Stay put"]
 
 
-@pytest.mark.open_bug("http-736")
+@pytest.mark.bug("http-736")
 def test_an_order_that_went_under_a_key_gets_no_ticket(net, control):
     """At its first start with `--tickets`, each order that has yet to end goes again, as a new bundle.
 
@@ -66,4 +67,16 @@ def test_an_order_that_went_under_a_key_gets_no_ticket(net, control):
     dispatch(net, "Cross the river", *["--tickets"] * control)
     turn_failover_on(net)
     dispatch(net, "Stay put", "--tickets")
+    assert net.recv("ana").texts == ["Cross the river", "Stay put"]
+
+
+@pytest.mark.bug("http-736")
+def test_nor_does_one_whose_answer_was_never_recorded(net, control):
+    """The service was killed between the gateway's answer and its record. Control: failover stays off."""
+    net.team("desk", "ana")
+    dispatch(net, "Cross the river")
+    (net.root / "service/journal.jsonl").write_text("")
+    if not control:
+        turn_failover_on(net)
+    dispatch(net, "Stay put", *[] if control else ["--tickets"])
     assert net.recv("ana").texts == ["Cross the river", "Stay put"]
