@@ -1,4 +1,4 @@
-# app-734: damage to both copies of the reserve stopped every write (open)
+# app-734: damage to both copies of the reserve stopped every write
 
 **Found by** an independent tester of the clients, who tried [app-453](app-453-a-bad-block-in-each-file.md). Rank 3.
 
@@ -6,6 +6,8 @@
 
 **Cause.** By reading, `Value::compare` in `crates/app-store/src/log.rs` has a value that is whole in neither file copied from the first. `mend` cannot read that, and comes before each write.
 
-**Open.** No fix has been tried.
+**Fix.** Where neither file has a value whole, one file's unreadable blocks are filled in from the other. If the value then opens, each file gets the blocks that it lacks.
 
-**Test.** `test_damaged_reserve_stops_every_write.py` is expected to fail.
+**Left.** If one block is unreadable in the first file and wrong in the second, writes still wait for it. A failed read may pass, and that block may be the only sound copy.
+
+**Test.** `test_damaged_reserve_stops_every_write.py`, and `a_long_value_with_a_bad_block_in_one_file_and_noise_in_the_other_is_mended`.

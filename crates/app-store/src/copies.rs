@@ -70,7 +70,7 @@ impl Copies {
         }
         let mut bytes = Vec::new();
         for block in blocks_of(&range) {
-            let part = range.start.max(block * BLOCK_BYTES)..range.end.min((block + 1) * BLOCK_BYTES);
+            let part = part_in(block, &range);
             match self.read_exactly(file, part.clone()) {
                 Ok(Some(read)) => bytes.extend(read),
                 Ok(None) => return Ok(None),
@@ -119,7 +119,37 @@ impl Copies {
         open: impl Fn(&[u8]) -> Option<T>,
     ) -> Result<Option<T>> {
         let (first, second) = (self.read(0, range.clone())?, self.read(1, range.clone())?);
-        Ok(self.choose(range.start, [first.as_deref(), second.as_deref()], open).map(|(opened, _)| opened))
+        let chosen = self.choose(range.start, [first.as_deref(), second.as_deref()], &open);
+        Ok(chosen.map(|(opened, _)| opened).or_else(|| self.patch(range, [first?, second?], open)))
+    }
+
+    /// For what neither file has whole: one file's bytes, with the other's in place of its bad blocks.
+    fn patch<T>(
+        &mut self,
+        range: Range<u64>,
+        read: [Vec<u8>; 2],
+        open: impl Fn(&[u8]) -> Option<T>,
+    ) -> Option<T> {
+        let within = |block| {
+            let part = part_in(block, &range);
+            (part.start - range.start) as usize..(part.end - range.start) as usize
+        };
+        let (whole, opened) = BOTH.into_iter().find_map(|file| {
+            let mut bytes = read[file].clone();
+            for &block in self.bad_blocks[file].range(blocks_of(&range)) {
+                bytes[within(block)].copy_from_slice(&read[1 - file][within(block)]);
+            }
+            open(&bytes).map(|opened| (bytes, opened))
+        })?;
+        for file in BOTH {
+            for block in blocks_of(&range) {
+                if self.bad_blocks[file].contains(&block) || read[file][within(block)] != whole[within(block)]
+                {
+                    self.note_lack(file, part_in(block, &range));
+                }
+            }
+        }
+        Some(opened)
     }
 
     fn note_lack(&mut self, file: usize, range: Range<u64>) {
@@ -296,6 +326,10 @@ impl ReadAhead {
 
 fn blocks_of(range: &Range<u64>) -> Range<u64> {
     range.start / BLOCK_BYTES..range.end.div_ceil(BLOCK_BYTES)
+}
+
+fn part_in(block: u64, range: &Range<u64>) -> Range<u64> {
+    range.start.max(block * BLOCK_BYTES)..range.end.min((block + 1) * BLOCK_BYTES)
 }
 
 fn failure(error: io::Error) -> Error {

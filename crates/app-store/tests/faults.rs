@@ -275,6 +275,24 @@ fn each_file_makes_up_for_a_bad_block_in_the_other() {
 }
 
 #[test]
+fn a_long_value_with_a_bad_block_in_one_file_and_noise_in_the_other_is_mended() {
+    let (sound, vault) = Disk::with_vault();
+    transact(&mut vault.shelf(0), |store| store.put(b"long", vec![7; 20 * BLOCK])).unwrap();
+    let (rows, size) = (all(&mut vault.shelf(0)), sound.used() / 2 / BLOCK * BLOCK);
+    // Both lie in the reserve, or in the value.
+    for (start, file) in [2 * BLOCK, size - 12 * BLOCK].into_iter().flat_map(|at| [(at, 0), (at, 1)]) {
+        let disk = sound.copy();
+        disk.platters().bad_block[file] = Some(start);
+        disk.platters().written[1 - file][start + 6 * BLOCK] ^= 1;
+        let vault = disk.open().unwrap();
+        assert!(all(&mut vault.shelf(0)) == rows, "byte {start} of file {file}");
+        let written = transact(&mut vault.shelf(1), |store| store.put(b"a", Vec::new()));
+        assert_eq!(written.and_then(|()| vault.compact()), Ok(()), "byte {start} of file {file}");
+        assert!(all(&mut disk.open().unwrap().shelf(0)) == rows, "byte {start} of file {file}");
+    }
+}
+
+#[test]
 fn a_disk_with_no_byte_free_still_deletes_and_so_makes_room() {
     let (disk, vault) = Disk::with_vault();
     let mut store = vault.shelf(0);

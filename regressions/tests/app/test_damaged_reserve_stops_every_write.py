@@ -18,7 +18,7 @@ from harness.machines import Machines
 BLOCK = 4096
 
 
-@pytest.mark.open_bug("app-734")
+@pytest.mark.bug("app-734")
 def test_she_can_still_write(deploy, control):
     net, ana = team(deploy)
     ana.close()
