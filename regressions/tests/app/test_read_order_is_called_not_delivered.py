@@ -18,7 +18,7 @@ from harness.command import need, wait_for
 from harness.machines import let_hours_pass
 
 
-@pytest.mark.open_bug("app-737")
+@pytest.mark.bug("app-737")
 def test_it_is_delivered_or_may_have_arrived(deploy, control):
     net, ana = team(deploy)
     chat = "hq" if control else "ridge"

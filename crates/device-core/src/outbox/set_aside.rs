@@ -28,10 +28,11 @@ pub(super) fn put_if_too_old(s: &mut Sender, id: CopyId) -> Result<bool> {
     copies::settle(s, id, |_| if is_taken_back { State::Cancelled } else { State::Expired }).map(|()| true)
 }
 
-/// A store that is never restored needs no custodian's word for that.
+/// A store that is never restored needs no custodian's word for that. It may lose its last writes, and a receipt for
+/// the position then shows it. But a copy that had to wait for its position may have left under another.
 pub(super) fn has_never_left(s: &mut Sender, id: CopyId, (grant, seq): (GrantId, u64)) -> Result<bool> {
     let is_unsubmitted = s.tx.config.sets_aside && seq > s.edges.get(grant).submitted;
-    Ok(is_unsubmitted && copies::get(s, id)?.state == State::Queued)
+    Ok(is_unsubmitted && copies::get(s, id).map(|it| it.state == State::Queued && !it.is_inherited)?)
 }
 
 fn keep(tx: &mut Transaction, bundle: BundleId) -> Result<()> {
