@@ -1,4 +1,4 @@
-# app-732: an open order hid a message that had failed (open)
+# app-732: an open order hid a message that had failed
 
 **Found by** an independent tester of the clients. Rank 2.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `elsewhere` and `row` in `crates/app/src/view.rs` take only each conversation's most pressing call. So by reading, the same holds for "Not sent" and "Stop not confirmed".
 
-**Open.** No fix has been tried.
+**Fix.** Other screens show a conversation's failures beside its most pressing call. Within it, a failure that is out of sight has a button beside an order's.
 
-**Test.** `test_open_order_hides_a_failed_message.py` is expected to fail.
+**Test.** `test_open_order_hides_a_failed_message.py`.

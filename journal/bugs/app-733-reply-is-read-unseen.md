@@ -1,4 +1,4 @@
-# app-733: a reply above the keyboard counted as read, though no word of it had shown (open)
+# app-733: a reply above the keyboard counted as read, though no word of it had shown
 
 **Found by** an independent tester of the clients. Rank 2.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `shows` in `app/src/page/reading.ts` takes an entry that fills half of the box for seen, whichever part of it does.
 
-**Open.** No fix has been tried.
+**Fix.** An entry is in sight only if its text is too. Where the text would not fit, the conversation scrolls past the name and the quote.
 
-**Test.** `test_reply_above_the_keyboard_is_read_unseen.py` is expected to fail.
+**Test.** `test_reply_above_the_keyboard_is_read_unseen.py`.

@@ -1,11 +1,11 @@
 import { Fragment } from "preact";
 import { useState } from "preact/hooks";
-import type { Entry, Open, Stretch } from "../protocol";
+import type { Call, Entry, Open, Stretch } from "../protocol";
 import { Composer } from "./composer";
 import { draftOf } from "./drafts";
 import { ask } from "./engine";
 import { EntryView } from "./entry";
-import { CallButton, Dialog, Icon, IconButton, useAction, useFocus } from "./parts";
+import { CallButton, Dialog, Icon, IconButton, isUrgent, useAction, useFocus } from "./parts";
 import { useReading } from "./reading";
 import { dayOf, isolated, isSameDay, listed, t } from "./words";
 
@@ -17,15 +17,24 @@ export function stretchAt(anchor: number, unread = 0): Stretch {
   return { anchor, before: Math.min(unread, UNREAD_SHOWN_MAX) + ENTRIES_STEP, after: UNREAD_SHOWN_MAX };
 }
 
-/** Leads to the most pressing entry that is out of sight. */
+/** Leads to the most pressing entry that is out of sight, and to a failure that an order would hide. */
 function OutOfSight({ open, inSight, goTo }: { open: Open; inSight: number[]; goTo: (number: number) => void }) {
   const calls = open.calls.filter(([, number]) => !inSight.includes(number));
   // The first unread one stays in sight if a full disk keeps it from being marked.
   const unread = open.entries.find((it) => it.is_unread && !inSight.includes(it.number));
   const [call, number] = calls[0] ?? ["unread", unread?.number];
   if (number === undefined) return null;
-  const count = call === "unread" ? open.unread : calls.filter(([kind]) => kind === call).length;
-  return <CallButton call={call} whom={count} onClick={() => goTo(number)} />;
+  const button = (call: Call, number: number) => {
+    const count = call === "unread" ? open.unread : calls.filter(([kind]) => kind === call).length;
+    return <CallButton call={call} whom={count} onClick={() => goTo(number)} />;
+  };
+  const failure = isUrgent(call) && calls.find(([kind]) => !isUrgent(kind) && kind !== "unread");
+  return (
+    <>
+      {button(call, number)}
+      {failure && button(...failure)}
+    </>
+  );
 }
 
 function Deleting({ open, onClose, onDone }: { open: Open; onClose: () => void; onDone: () => void }) {

@@ -5,14 +5,26 @@ import type { Open } from "../protocol";
 import { suggest } from "./engine";
 
 const NEAR_END_PIXELS = 60;
+/** How much of the box a long text gets when she is taken to it. More than `shows` asks for. */
+const TEXT_SHARE = 0.6;
 
 const numberOf = (item: HTMLElement) => Number(item.dataset.number);
 const itemsIn = (box: HTMLElement) => [...box.querySelectorAll<HTMLElement>("[data-number]")];
+/** A name, flags and a quote come before it, and may fill all that a keyboard leaves. */
+const textOf = (item: HTMLElement) => item.querySelector(".text") ?? item;
 
 /** Half of it will do, or half of the box if it is higher than that. */
 function shows(box: DOMRect, item: DOMRect): boolean {
   const height = Math.min(box.bottom, item.bottom) - Math.max(box.top, item.top);
   return height > Math.min(box.height, item.height) / 2;
+}
+
+/** Where to scroll to for an entry: a little above its start, unless its text would then not show. */
+function placeOf(box: HTMLElement, item: HTMLElement): number {
+  const text = textOf(item).getBoundingClientRect();
+  const textTop = item.offsetTop + text.top - item.getBoundingClientRect().top;
+  const least = textTop + Math.min(text.height, box.clientHeight * TEXT_SHARE) - box.clientHeight;
+  return Math.max(item.offsetTop - Math.min(NEAR_END_PIXELS, box.clientHeight / 4), Math.ceil(least));
 }
 
 /** Opens at the first unread entry, and follows new ones from the end. `load` asks for an entry that is not shown. */
@@ -35,7 +47,7 @@ export function useReading({ chat, entries }: Open, load: (number: number) => vo
     isAtEnd.current = box.scrollHeight - box.scrollTop - box.clientHeight < NEAR_END_PIXELS;
     const frame = box.getBoundingClientRect();
     const shown = itemsIn(box)
-      .filter((item) => shows(frame, item.getBoundingClientRect()))
+      .filter((item) => [item, textOf(item)].every((part) => shows(frame, part.getBoundingClientRect())))
       .map(numberOf);
     setInSight((before) => (String(before) === String(shown) ? before : shown));
     const numbers = document.querySelector("dialog[open]") ? [] : shown.filter((number) => unread.has(number));
@@ -49,9 +61,10 @@ export function useReading({ chat, entries }: Open, load: (number: number) => vo
     const sought = itemsIn(box).find((item) => numberOf(item) === goal.current);
     if (sought || isAtEnd.current) {
       const isNew = (number: number) => unread.has(number) || pinned.has(number);
-      const isNext = (item: HTMLElement) => isNew(numberOf(item)) && item.offsetTop >= box.scrollTop;
+      const isAhead = (item: HTMLElement) => Math.max(item.offsetTop, placeOf(box, item) + 1) >= box.scrollTop;
+      const isNext = (item: HTMLElement) => isNew(numberOf(item)) && isAhead(item);
       const stop = sought ?? itemsIn(box).find(isNext);
-      box.scrollTop = stop ? stop.offsetTop - Math.min(NEAR_END_PIXELS, box.clientHeight / 4) : box.scrollHeight;
+      box.scrollTop = stop ? placeOf(box, stop) : box.scrollHeight;
       if (sought) goal.current = 0;
     }
     review();

@@ -276,8 +276,15 @@ impl<'s> Viewer<'s> {
         let mut others = Vec::from_iter(conversations.iter().filter(|it| Some(&it.chat) != open));
         // The last of each kind stays in the map.
         others.sort_by_cached_key(|it| (self.asks(it).any(|(number, _)| it.is_unread(*number)), it.recency));
-        let firsts = BTreeMap::from_iter(others.into_iter().filter_map(|it| Some((self.call(it)?, it))));
-        firsts.into_values().map(|it| self.row(it.chat.clone(), Some(it))).collect()
+        let mut firsts = BTreeMap::new();
+        for conversation in others {
+            // An order may stay open for long, and must not hide a failure behind it.
+            let failures = self.own_calls.iter().filter(|((id, _), _)| *id == conversation.id);
+            let calls = failures.map(|(_, call)| *call).chain(self.call(conversation));
+            firsts.extend(calls.map(|call| (call, conversation)));
+        }
+        let rows = firsts.into_iter();
+        rows.map(|(call, it)| Ok(Row { call: Some(call), ..self.row(it.chat.clone(), Some(it))? })).collect()
     }
 
     fn row(&mut self, chat: Chat, known: Option<&Conversation>) -> Result<Row> {

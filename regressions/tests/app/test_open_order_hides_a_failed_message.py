@@ -13,7 +13,7 @@ import pytest
 from harness.browser import team
 
 
-@pytest.mark.open_bug("app-732")
+@pytest.mark.bug("app-732")
 def test_both_calls_show(deploy, control):
     net, ana = team(deploy)
     ana.open("hq")
@@ -25,3 +25,10 @@ def test_both_calls_show(deploy, control):
     net.send("new-hq", "ana", "Report now", *[] if control else ["--urgent"])
     ana.expect("Report now")
     assert ana.shows("Not delivered", 5), ana.text()
+
+    for number in range(12):
+        net.send("new-hq", "ana", f"Note {number}")
+    ana.open("hq")
+    ana.expect("Note 11")
+    ana.run("await page.getByText('Note 11').last().scrollIntoViewIfNeeded()")
+    assert ana.shows("Not delivered", 5, "main .call"), ana.text()

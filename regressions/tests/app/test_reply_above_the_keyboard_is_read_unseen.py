@@ -16,7 +16,7 @@ from harness.browser import team
 REPLY = "Not by the ford, it is mined"
 
 
-@pytest.mark.open_bug("app-733")
+@pytest.mark.bug("app-733")
 def test_it_is_unread_until_its_text_has_shown(deploy, control):
     net, ana = team(deploy)
     ana.open("ridge")
