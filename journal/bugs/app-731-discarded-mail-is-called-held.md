@@ -1,4 +1,4 @@
-# app-731: discarded mail was still called "on hold" (open)
+# app-731: discarded mail was still called "on hold"
 
 **Found by** an independent tester of the clients. Rank 3.
 
@@ -6,6 +6,6 @@
 
 **Cause.** As for [http-730](http-730-held-outlasts-the-hold.md). The app asks for a new verdict only after a held sender's bundle or notice, and a discard brings neither.
 
-**Open.** No fix has been tried.
+**Fix.** That of http-730.
 
-**Test.** `test_discarded_mail_is_still_called_held.py` is expected to fail.
+**Test.** `test_discarded_mail_is_still_called_held.py`.

@@ -1,4 +1,4 @@
-# http-730: a connected gateway went on naming a hold that had ended (open)
+# http-730: a connected gateway went on naming a hold that had ended
 
 **Found by** an independent tester of the clients. Rank 2.
 
@@ -6,6 +6,10 @@
 
 **Cause.** The list is that of the link's last verdict, and a relay gives one only when it is asked. The app asks again after a held sender's bundle or notice (`follow_link`), and the gateway does not.
 
-**Open.** No fix has been tried.
+**Fix.** The device library asks again while its last verdict names a hold (`inbox/recheck.rs`): after a second, and then ever more rarely, down to once in 30 to 60 s. A bundle or a new grant on a held edge brings the next question forward. The last verdict stands meanwhile, so no `Delayed` or `CaughtUp` is repeated. The app's own rule is gone.
 
-**Test.** `test_gateway_names_a_hold_that_has_ended.py` is expected to fail.
+**Cost.** A connected device with held mail costs its relay up to two verdicts a minute. One with none, or with a budget, never asks. A discard can take a minute to show, and 10 ms for each held edge if that is longer.
+
+**Left.** A hold that begins during a connection is named only by the next verdict.
+
+**Test.** `test_gateway_names_a_hold_that_has_ended.py`.

@@ -5,9 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use postern_app_store::Vault;
-use postern_device_core::{
-    Bundle, Clocks, Config, Delay, Device, Error, Event, Mode, Result, Skipped, State, Store,
-};
+use postern_device_core::{Clocks, Config, Delay, Device, Error, Event, Mode, Result, State, Store};
 use postern_message::Message;
 use postern_wire::{BootId, BootTime, Entropy, Time, pb};
 
@@ -265,17 +263,6 @@ impl Session {
     fn follow_link(&mut self, events: &[Event]) {
         if events.iter().any(|event| matches!(event, Event::CaughtUp | Event::Delayed(_))) {
             self.connecting_until = self.at.now;
-        }
-        let held = self.device.held_senders();
-        let ends_a_hold = |event: &Event| match event {
-            Event::Bundle(Bundle { from, .. }) | Event::Skipped(Skipped { from, .. }) => {
-                held.contains(&&from[..])
-            }
-            _ => false,
-        };
-        // A relay says what it holds only when it is asked.
-        if events.iter().any(ends_a_hold) {
-            self.device.set_mode(Mode::Collect);
         }
     }
 

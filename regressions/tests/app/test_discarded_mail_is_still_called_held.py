@@ -12,7 +12,7 @@ from harness.browser import team
 from harness.command import wait_for
 
 
-@pytest.mark.open_bug("app-731")
+@pytest.mark.bug("app-731")
 def test_the_hold_ends_with_the_discard(deploy, control):
     net, ana = team(deploy)
     ana.go_offline()

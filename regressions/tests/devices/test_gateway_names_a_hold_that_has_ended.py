@@ -13,7 +13,7 @@ from harness.command import need, wait_for
 from harness.servers import Gateway
 
 
-@pytest.mark.open_bug("http-730")
+@pytest.mark.bug("http-730")
 @pytest.mark.parametrize("end", ["resume", "revoke"])
 def test_held_is_empty_once_the_hold_has_ended(net, control, end):
     net.pair("ana", "desk")

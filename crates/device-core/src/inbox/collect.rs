@@ -7,7 +7,7 @@ use bytes::Bytes;
 use postern_wire::limits::{BODY_BYTES_MAX, CHECKPOINT_WIDTH_MAX};
 use postern_wire::pb::from_device::Kind;
 use postern_wire::pb::{self, Reason};
-use postern_wire::{BootTime, GrantId, Header, PublicKey, Receipt};
+use postern_wire::{BootTime, GrantId, Header, PublicKey, Receipt, Signable};
 
 use super::Inbox;
 use super::acknowledge::Unacknowledged;
@@ -15,9 +15,10 @@ use super::download::Progress;
 use super::gaps::{Cause, Gaps};
 use super::open::{Opened, Parcel};
 use super::order::Fit;
+use super::recheck::Recheck;
 use super::unproven::Unproven;
 use crate::directory::Directory;
-use crate::timing::backoff;
+use crate::timing::{backoff, earliest};
 use crate::transaction::Transaction;
 use crate::uplink::Uplink;
 use crate::{Delay, Event, Result, Skip};
@@ -39,6 +40,7 @@ pub(crate) struct Collector {
     more_held: Vec<pb::Held>,
     /// As the application was last told.
     held_by_senders: BTreeMap<GrantId, u64>,
+    recheck: Recheck,
     unacknowledged: Unacknowledged,
     gaps: Gaps,
     unproven: Unproven,
@@ -102,6 +104,30 @@ impl Collector {
         self.held_by_senders.keys().copied()
     }
 
+    pub(crate) fn take_grants(&mut self, grants: &[pb::Signed]) {
+        if !self.held.is_empty() || !self.held_by_senders.is_empty() {
+            let id = |signed| GrantId::parse(&pb::Grant::unverified(signed).ok()?.grant).ok();
+            grants.iter().filter_map(id).for_each(|grant| self.note_news_of(grant));
+        }
+    }
+
+    /// A bundle or a new edition of the edge may mean that its hold has ended.
+    fn note_news_of(&mut self, grant: GrantId) {
+        let is_named = || {
+            let first = (grant.to_bytes(), 0, i32::MIN);
+            self.held.range(&first..).next().is_some_and(|held| held.0 == first.0)
+        };
+        if !self.held.is_empty() && is_named() || self.held_by_senders.contains_key(&grant) {
+            self.recheck.hurry();
+        }
+    }
+
+    /// A delayed request stays open, and a Rewind brings a verdict anyway.
+    fn recheck_at(&self, uplink: &Uplink) -> Option<BootTime> {
+        let is_settled = self.verdict == Some(Ok(())) && self.rewind_at.is_none();
+        self.recheck.due_at().filter(|_| is_settled && !uplink.has_budget())
+    }
+
     /// Returns whether all that is confirmed has been signed for.
     pub(crate) fn acknowledge(
         &mut self,
@@ -148,7 +174,10 @@ impl Collector {
             self.rewinds += 1;
             self.ask_again();
         }
+        // The last verdict stands meanwhile, so the application hears only of a change.
+        self.asked &= self.recheck_at(uplink).is_none_or(|at| at > tx.now);
         if !std::mem::replace(&mut self.asked, true) {
+            self.recheck.note_request();
             self.request += 1;
             let kept = if self.request == 1 { inbox.kept(tx)? } else { Vec::new() };
             uplink.send(Kind::Collect(pb::Collect {
@@ -168,7 +197,7 @@ impl Collector {
         if !self.gaps.is_empty() && self.verdict.is_some() && self.rewind_at.is_none() {
             self.rewind_at = Some(tx.now + backoff(&mut tx.entropy, REWIND_MIN, REWIND_MAX, self.rewinds));
         }
-        Ok(self.rewind_at.filter(|_| !is_in_vain))
+        Ok(earliest(self.rewind_at.filter(|_| !is_in_vain), self.recheck_at(uplink)))
     }
 
     pub(crate) fn take_parcel(
@@ -182,7 +211,10 @@ impl Collector {
         self.downloading.remove(&header.grant);
         let handled = self.handle(tx, directory, inbox, &mut parcel)?;
         match handled {
-            Handled::Done => self.unacknowledged.note(tx, inbox, header)?,
+            Handled::Done => {
+                self.note_news_of(header.grant);
+                self.unacknowledged.note(tx, inbox, header)?
+            }
             Handled::Download => {
                 self.gaps.withdraw_losses_behind(&header);
                 self.downloading.insert(header.grant, parcel);
@@ -404,6 +436,7 @@ impl Collector {
             (self.verdict, self.rewind_at) = (None, Some(tx.now));
         } else {
             self.tell_held_by_senders(tx, directory);
+            self.recheck.take_verdict(tx, held.len() + self.held_by_senders.len());
         }
         Ok(())
     }

@@ -14,6 +14,7 @@ mod lost;
 mod open;
 mod order;
 mod pages;
+mod recheck;
 mod repeats;
 mod roll_call;
 mod runs;
