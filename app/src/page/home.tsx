@@ -146,7 +146,8 @@ export function Home({ home }: { home: HomeView }) {
 }
 
 function RowContent({ row: { chat, last, tone, unread, call, is_held } }: { row: Row }) {
-  const sender = chat.kind === "mission" && last?.from ? `${isolated(last.from)}: ` : "";
+  // Browsers let a name decide the line's direction, unless it is in a `bdi`.
+  const sender = chat.kind === "mission" && last?.from && [<bdi>{isolated(last.from)}</bdi>, ": "];
   return (
     <>
       <span class={`avatar ${chat.kind}`} aria-hidden="true">
@@ -160,7 +161,7 @@ function RowContent({ row: { chat, last, tone, unread, call, is_held } }: { row:
             <Icon name={tone} />
           </span>
         )}
-        {last ? <span dir="auto">{sender + summaryOf(last)}</span> : t(`list.${chat.kind}`)}
+        {last ? <span dir="auto">{[sender, summaryOf(last)]}</span> : t(`list.${chat.kind}`)}
       </span>
       <UnreadCount count={unread} />
       {call && call !== "unread" && (
