@@ -115,7 +115,7 @@ A phone called a lease fresh if it was within a minute of its own early bound, o
 | --- | --- |
 | The phone's nonce in every lease | Half a second or more on every reconnect |
 | Compare with the phone's bounds | They allow 1% of drift: five minutes after a night |
-| A second relay's word | Two seized relays defeat it, and a phone may reach only one. It serves only to [date bundles in an outage](bugs/phone-760-rebooted-phone-in-an-outage.md) |
+| A second relay's word | Two seized relays defeat it, and a phone may reach only one |
 | **Compare with the phone's plain count, and challenge only on disagreement** | Chosen. Free when the clocks agree. The relay's next nonce is a Merkle root over the waiting challenges, so the authority is not involved |
 
 A doubted relay's frames are held and not judged by either clock: by the phone's, an operator's step back would expire valid bundles, and by the relay's, a replay would deliver expired ones.

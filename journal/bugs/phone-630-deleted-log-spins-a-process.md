@@ -11,3 +11,5 @@
 **Test.** `a_process_that_stays_open_says_that_a_log_with_a_twin_was_removed`.
 
 **Cost.** Each transaction looks at its files once more. It was not timed.
+
+**Review.** On real programs, `send` was killed at its first and at its second write to `device.db`, beside `recv --follow`, and the log was deleted. `recv` stayed idle, and the next `send` went.

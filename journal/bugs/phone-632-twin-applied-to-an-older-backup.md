@@ -19,3 +19,5 @@ A commit that does return before it is copied, as behind a reader, first *pins* 
 **Cost.** A commit that has waited a second for a reader reads the store once, and syncs once more.
 
 **Beyond it.** SQLite applies a log that is left in the folder to any file. By the code, so does a twin if the last write has put back a sector that the backup has. A backup is therefore a whole folder, and replaces a whole folder.
+
+**Review.** On real programs, `send` was killed at its first and at its second write to `device.db`. The file was replaced by an older backup, and the log deleted. The store opened, sent nothing from after the backup, and sent new mail.

@@ -12,3 +12,5 @@ On the real programs it showed only with [phone-632](phone-632-twin-applied-to-a
 **Test.** `a_log_that_is_zeroed_or_cut_is_copied_neither_by_the_next_call_nor_by_closing`. Only its first case, a zeroed log with no twin that is closed, was seen to fail.
 
 **Cost.** One more read of the index in each transaction. A call that only reads can still fail with `damaged` until the next write or start.
+
+**Review.** On real programs, `send` was killed at its first and at its second write to `device.db`, beside `recv --follow`. The log was zeroed or cut, and `recv` was ended. The store opened each time, with all earlier mail, and with the killed write whole or gone.

@@ -15,3 +15,6 @@ Since [phone-666](phone-666-backup-sends-a-passed-order.md), the same two condit
 **Tests.** `no_backup_sends_an_order_behind_what_has_passed_it`, and `test_no_backup_sends_an_order_that_was_passed`.
 
 **Cost.** Up to nine bytes for each sent bundle in the store, and [truth-664](truth-664-undated-order-under-a-new-edition.md).
+
+**Review.** The replaced test and scene are as strict as the old ones, or stricter. Those let the order come, marked. These demand the exact list of what comes, no mark, and the sender's word.
+Their controls demand that an order which nothing has passed still comes. The scene fails on the programs from before phone-666's fix, and passes with it.

@@ -14,3 +14,7 @@ That also ends [truth-664](truth-664-undated-order-under-a-new-edition.md) and [
 **Tests.** `no_backup_sends_an_order_behind_what_has_passed_it`, `nothing_passes_an_order_whose_mark_is_not_kept`, and the scene `test_no_backup_sends_an_order_that_was_passed`.
 
 **Cost.** An order takes one more round trip in an outage, or if its grant was signed anew while it waited. It then needs two of its sender's own custodians, and later mail for that member waits with it. A phone that has used up its marks lets nothing pass.
+
+**Review.** On real programs, ten members each sent an order in an outage. With one relay of three or of six dead, all were accepted.
+With two of six dead, four senders got no copy accepted, nor later mail for a member, as the cost says. Before the fix all ten reached every member whose custodians were up, and on 0.5.0 no order went in that outage. So it is a wait that 0.5.0 had too.
+Not tried: a backup that holds an order already addressed, and meets a fresh relay whose directory lags behind the leaving.

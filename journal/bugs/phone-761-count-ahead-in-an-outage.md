@@ -6,6 +6,6 @@
 
 **Cause.** The phone takes each relay for one that replays old leases, and none can answer its challenge.
 
-**Why two relays' word does not do here.** All processes on a store date by its saved time, so a correction has to be stored. It would then also judge leases and revocations, for two seized relays. A stored time that is marked as their word would end it. That is not built.
+**Why two relays' word does not do here.** All processes on a store date by its saved time, so a correction has to be stored. It would then also judge leases and revocations, for two seized relays. Even for dating alone, their word [breaks P3](truth-790-two-relays-lengthen-a-validity.md).
 
 **Test.** `a_phone_whose_count_is_ahead_has_mail_accepted_in_an_outage` is expected to fail.

@@ -10,6 +10,8 @@
 
 **Not built.** To take that relay's time would let a revoked one date mail past a revocation.
 
-**Test.** `a_step_that_only_stale_relays_tell_of_shortens_no_validity`.
+**Tests.** `a_step_that_only_stale_relays_tell_of_shortens_no_validity`, and the scene `test_a_missed_correction_ends_no_mail_in_an_outage`.
 
 **Cost.** That phone gets nothing accepted in that outage: [phone-761](phone-761-count-ahead-in-an-outage.md). A blackout's step does not count, since the phone's clock has run through it.
+
+**Review.** The scene is the reviewer's. On the programs from before the fix, the bundle was accepted and its recipient heard *expired*. With the fix it waited, and came.

@@ -13,3 +13,5 @@ Every store, clock reading and frame is the same in both, so the recipient does 
 Only the wall clock could guess which it is. No header has room for it, and a wrong one would err as now. The recipient does get such a bundle with `sent_after`, and no `sent_at`.
 
 **Tests.** `an_undated_bundle_from_before_another_copys_mail_and_one_from_after_it_look_the_same` plays both. `an_undated_bundle_from_a_newer_backup_is_late_behind_those_of_an_older_one` is expected to fail.
+
+**Review.** By reading, the proof holds: no answer is right in both courses, and its test compares the whole headers. It does not show which error is the lesser. To mark both would err on the side that the promises allow, at truth-204's price.

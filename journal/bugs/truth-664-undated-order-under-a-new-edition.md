@@ -9,3 +9,5 @@ It is what [phone-660](phone-660-passed-order-comes-unmarked.md) gave back of [t
 **Fix.** That of [phone-666](phone-666-backup-sends-a-passed-order.md). Such an order leaves only if the custodians keep no mark of a passing, so its arrival counts again.
 
 **Test.** `a_new_edition_of_a_members_grant_makes_no_undated_order_late`.
+
+**Review.** Read only. The order leaves unmarked under just the conditions in which it has sought the mark, or needs none.

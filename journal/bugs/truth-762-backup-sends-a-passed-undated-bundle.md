@@ -9,3 +9,5 @@
 **Fix.** That of phone-666: the mark is kept before anything passes.
 
 **Test.** `no_backup_sends_an_undated_bundle_behind_what_has_passed_it`.
+
+**Review.** Read only. A bundle that another copy can have found too old seeks the mark, whether or not its relay is fresh.

@@ -15,3 +15,5 @@ Its store and every reading of its clocks are the same in both, and no relay has
 Only trust in the wall clock would part them, and then a wrong one would lengthen a validity.
 
 **Tests.** `an_expired_bundle_and_a_new_one_look_the_same_after_two_reboots` plays both. `a_bundle_that_was_queued_just_now_is_sent_after_two_reboots` is expected to fail.
+
+**Review.** By reading, the proof holds as long as no wall clock may lengthen a validity. The phone is off for most of both courses, so no monotonic clock parts them.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use postern_wire::{BootId, BootTime, Entropy, PublicKey, Reading, Time, TimeBounds};
+use postern_wire::{BootId, BootTime, Entropy, Reading, Time, TimeBounds};
 
 use crate::Clocks;
 use crate::records::{Anchor, Basis, Dates, Era, Moment, Recount, Steps};
@@ -24,8 +24,6 @@ const FIRST_LAG_MAX: Duration = Duration::from_secs(2);
 const SLOW_ANSWERS_MAX: u32 = 3;
 /// A wall clock that nobody sets is off by no more than such a part of the time for which it runs.
 const WALL_DRIFT_DIVISOR: u32 = 10_000;
-/// Stale relays' bounds widen by 2% of an outage. Their clocks really drift apart by far less than such a part of that.
-const RELAY_DRIFT_DIVISOR: u32 = 20;
 
 /// What a new anchor says of the bundles that were dated by the one before it.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -46,9 +44,6 @@ enum Footing {
     Wall,
     /// It has gone back since the last authority time, and says nothing.
     TurnedWall,
-    /// After a reboot, two stale relays have agreed on a time that nothing else bears out. It dates bundles, so that they
-    /// are accepted in an outage. It is not stored, makes no lease fresh, and shows no bundle to be newer than a revocation.
-    Hearsay,
     /// One slow answer, whose early bound may be far behind until another has come.
     SlowAnswer,
     Firm,
@@ -66,8 +61,6 @@ pub(crate) struct Clock {
     slow_answers: u32,
     /// When a relay last showed that no closer time is to be had.
     resigned_at: Option<BootTime>,
-    /// What the last stale relay has told that this clock does not bear out.
-    dissent: Option<(PublicKey, Steps, Reading)>,
     utc_offset: Duration,
 }
 
@@ -101,18 +94,13 @@ impl Clock {
             footing,
             slow_answers: if was_slow { SLOW_ANSWERS_MAX - 1 } else { 0 },
             resigned_at: None,
-            dissent: None,
             utc_offset: saved.map(Anchor::utc_offset).unwrap_or_default(),
         }
     }
 
     /// False while only the wall clock connects the present to the last authority time.
     pub(crate) fn is_anchored(&self) -> bool {
-        matches!(self.footing, Footing::Hearsay | Footing::SlowAnswer | Footing::Firm)
-    }
-
-    pub(crate) fn is_hearsay(&self) -> bool {
-        self.footing == Footing::Hearsay
+        matches!(self.footing, Footing::SlowAnswer | Footing::Firm)
     }
 
     pub(crate) fn is_sure(&self) -> bool {
@@ -120,23 +108,22 @@ impl Clock {
     }
 
     pub(crate) fn can_date(&self) -> bool {
-        self.is_hearsay() || self.is_sure() && self.reading.at(self.reading.answered).width() <= DOUBT_MAX
+        self.is_sure() && self.reading.at(self.reading.answered).width() <= DOUBT_MAX
     }
 
-    /// Whether the [count](Self::counted) rests on slow answers or old leases alone, and so may be seconds behind.
+    /// Whether the [count](Self::counted) rests on slow answers alone, and so may be seconds behind.
     pub(crate) fn may_lag(&self) -> bool {
-        (self.slow_answers > 0 || self.is_hearsay()) && is_loose(self.reading)
+        self.slow_answers > 0 && is_loose(self.reading)
     }
 
     /// Whether it [may lag](Self::may_lag), and the link has yet to prove slow.
     pub(crate) fn may_yet_improve(&self) -> bool {
-        self.may_lag() && !self.is_hearsay() && self.slow_answers < SLOW_ANSWERS_MAX
+        self.may_lag() && self.slow_answers < SLOW_ANSWERS_MAX
     }
 
     /// Whether another answer may yet date the moment more closely.
     pub(crate) fn awaits_prompt_answer(&self, moment: &Moment) -> bool {
         self.may_lag()
-            && !self.is_hearsay()
             && self.resigned_at.is_none_or(|at| moment.boot == self.boot && moment.since_boot > at.0)
     }
 
@@ -153,7 +140,7 @@ impl Clock {
         let now = told.answered;
         match self.footing {
             Footing::None => Some(told),
-            Footing::TurnedWall | Footing::Hearsay => None,
+            Footing::TurnedWall => None,
             Footing::Wall => {
                 let elapsed = now - self.reading.answered;
                 let plausible = TimeBounds {
@@ -177,30 +164,6 @@ impl Clock {
             && told.bounds.early > self.latest(told.answered) + DISAGREEMENT_MAX
     }
 
-    /// For a stale relay's time that has no [credit](Self::credit). No relay can answer a challenge while the authority
-    /// is out, so another's word has to do. Returns whether one bears it out.
-    pub(crate) fn take_hearsay(&mut self, relay: PublicKey, told: Reading, steps: Steps) -> bool {
-        let now = told.answered;
-        let agrees = |other: Reading| {
-            let (one, other) = (told.at(now), other.at(now));
-            let drift = one.width().min(other.width()) / RELAY_DRIFT_DIVISOR;
-            (one.early - other.early).max(other.early - one.early) <= DISAGREEMENT_MAX + drift
-        };
-        match self.footing {
-            Footing::Hearsay if self.era == steps.era() && agrees(self.reading) => return true,
-            // Other processes date by the saved anchor, and could not follow a time that is not stored.
-            Footing::SlowAnswer | Footing::Firm => return false,
-            _ => {}
-        }
-        let last = self.dissent.replace((relay, steps, told));
-        let Some((.., other)) = last.filter(|it| it.0 != relay && it.1 == steps && agrees(it.2)) else {
-            return false;
-        };
-        self.reading = Reading::exact(told.at(now).covering(other.at(now)), now);
-        (self.footing, self.era, self.utc_offset) = (Footing::Hearsay, steps.era(), steps.utc_offset);
-        true
-    }
-
     /// Returns an anchor if it is worth a write.
     pub(crate) fn set(&mut self, told: Reading, steps: Steps, saved: Option<Anchor>) -> Option<Anchor> {
         let now = told.answered;
@@ -217,8 +180,7 @@ impl Clock {
             Footing::SlowAnswer if is_borne_out => told.asked < self.reading.answered,
             _ => is_slow,
         };
-        let goes_on = self.is_anchored() && !self.is_hearsay() && is_same_era;
-        self.reading = if goes_on { self.reading.followed_by(told) } else { told };
+        self.reading = if self.is_anchored() && is_same_era { self.reading.followed_by(told) } else { told };
         self.footing = if may_have_waited { Footing::SlowAnswer } else { Footing::Firm };
         let Reading { bounds, asked, .. } = self.reading;
         let is_saved = saved.is_some_and(|saved| {
@@ -237,8 +199,8 @@ impl Clock {
 
     /// Whether the time has been set between this anchor and what the clock has heard.
     pub(crate) fn disputes(&self, saved: Option<Anchor>) -> bool {
-        let has_heard = self.is_anchored() && !self.is_hearsay();
-        let saved = saved.filter(|it| has_heard && it.boot.is_some() && it.boot == self.start.boot);
+        let saved =
+            saved.filter(|saved| self.is_anchored() && saved.boot.is_some() && saved.boot == self.start.boot);
         saved.is_some_and(|saved| are_apart(saved.reading(), self.reading))
     }
 
@@ -279,7 +241,7 @@ impl Clock {
             boot: self.boot,
             since_boot: now.0,
             wall,
-            floor: self.saved_floor().max(self.proven(now)),
+            floor: self.saved.map_or(Time(0), |saved| saved.bounds.early).max(self.passed(now)),
             counts_from: self.saved.map(at_least),
         }
     }
@@ -304,9 +266,6 @@ impl Clock {
     }
 
     pub(crate) fn begin_recount(&self, now: BootTime) -> Recount {
-        if self.is_hearsay() {
-            return Recount::Floor(self.saved_floor());
-        }
         Recount::From { boot: self.boot, since_boot: now.0, era: self.era, forward: self.reading.at(now) }
     }
 
@@ -343,14 +302,8 @@ impl Clock {
             return None;
         }
         let back = self.count_back(now, now.0.checked_sub(since_boot)?);
-        (distance(self.narrowed(back), forward) <= DISAGREEMENT_MAX)
+        (distance(back, forward) <= DISAGREEMENT_MAX)
             .then(|| Recount::Done { queued_after: back.early.min(forward.early), era: self.era })
-    }
-
-    /// The bounds of a long outage would agree with any count, so their middle has to.
-    pub(crate) fn narrowed(&self, back: TimeBounds) -> TimeBounds {
-        let middle = back.early + back.width() / 2;
-        if self.is_hearsay() { TimeBounds { early: middle, late: middle } } else { back }
     }
 
     /// Whether the monotonic clock connects the moment to the present.
@@ -390,15 +343,6 @@ impl Clock {
     /// A time that has certainly passed, for deleting.
     pub(crate) fn passed(&self, now: BootTime) -> Time {
         if self.is_anchored() { self.reading.at(now).early } else { Time(0) }
-    }
-
-    /// The same, for showing that a bundle is newer than a revocation.
-    pub(crate) fn proven(&self, now: BootTime) -> Time {
-        if self.is_hearsay() { self.saved_floor() } else { self.passed(now) }
-    }
-
-    fn saved_floor(&self) -> Time {
-        self.saved.map_or(Time(0), |saved| saved.bounds.early)
     }
 
     /// Whether a bundle is too late to deliver. The gate has checked by the late bound already, and an
@@ -447,16 +391,6 @@ impl Anchor {
         let stepped = seen.min(signed.unwrap_or_default());
         let missed = Some(seen - stepped).filter(|it| *it > DISAGREEMENT_MAX).unwrap_or_default();
         Some(Correction { stepped, missed, offsets })
-    }
-
-    /// Whether a stale relay's lease and time can be from after this contact. Time never goes back.
-    pub(crate) fn may_precede(self, signed: TimeBounds, present: TimeBounds, steps: Steps) -> bool {
-        self.bounds.early <= signed.early
-            || self.bounds.early <= present.late && self.steps.is_none_or(|it| it == steps)
-    }
-
-    pub(crate) fn with_utc_offset(self, utc_offset: Duration) -> Self {
-        Self { steps: Some(Steps { utc_offset, ..self.steps.unwrap_or_default() }), ..self }
     }
 
     fn utc_offset(self) -> Duration {

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use postern_wire::{BootTime, Entropy, GrantId, pb};
 
 use crate::change_log::{ChangeLog, Rows};
-use crate::clock::{Clock, Correction};
+use crate::clock::Clock;
 use crate::directory::Directory;
 use crate::identity::Me;
 use crate::inbox::{Inbox, StoredFiles};
@@ -203,11 +203,10 @@ impl Parts {
         if has_lagged { self.follow_edges(&BTreeSet::new()) } else { Ok(()) }
     }
 
-    /// For after a Welcome, with the anchor and the clock's footing from before it.
-    pub(crate) fn follow_time(&mut self, old: Option<Anchor>, was_hearsay: bool) -> Result<()> {
+    /// For after a Welcome, with the anchor from before it.
+    pub(crate) fn follow_time(&mut self, old: Option<Anchor>) -> Result<()> {
         let anchors = self.directory.anchor().zip(old).filter(|(new, old)| new != old);
-        let by_hearsay = (self.tx.clock.is_hearsay() && !was_hearsay).then(Correction::default);
-        let Some(correction) = anchors.and_then(|(new, old)| new.correction_since(old)).or(by_hearsay) else {
+        let Some(correction) = anchors.and_then(|(new, old)| new.correction_since(old)) else {
             return Ok(());
         };
         outbox::follow_correction(&mut self.sender(), correction)

@@ -2,7 +2,7 @@
 
 Promise: P4: relays go on accepting.
 
-Cause: the phone believed a relay's time only if its wall clock bore that out, or the relay answered a challenge, which
+Cause: the phone believes a relay's time only if its wall clock bears that out, or the relay answers a challenge, which
 takes the authority (crates/device-core/src/clock.rs). Control: the phone connects once before the outage.
 """
 
@@ -13,7 +13,7 @@ import pytest
 from harness.machines import Machines, let_hours_pass
 
 
-@pytest.mark.bug("phone-760")
+@pytest.mark.open_bug("phone-760")
 def test_a_rebooted_phone_has_mail_accepted_in_an_outage_after_a_blackout(deploy, control):
     net = deploy(partitions=8)
     phone = Machines(net, "ana")

@@ -4,8 +4,6 @@
 //! an old lease and call it new. So what a relay says of the present must agree with the device's own clock. If it
 //! does not, one of the two is wrong, and the relay is *doubted* until it shows a lease that answers a challenge
 //! from this device. That takes up to a second, and no relay without the authority behind it can do it.
-//!
-//! Nor can any relay while the authority is out. A phone that has rebooted then sends by a time on which two relays agree.
 
 use std::time::Duration;
 
@@ -87,15 +85,6 @@ impl Directory {
         {
             self.known_mut().anchor = Some(anchor);
         }
-        let is_seconded = time.is_none()
-            && stale
-            && self.known.anchor.is_none_or(|it| it.may_precede(signed, present, steps))
-            && tx.clock.take_hearsay(relay, told, steps);
-        // The offset is signed, and all processes must turn deadlines by the same.
-        let turned = self.known.anchor.map(|it| it.with_utc_offset(utc_offset));
-        if is_seconded && turned != self.known.anchor {
-            self.known_mut().anchor = turned;
-        }
         if stale {
             tx.clock.resign(tx.now);
         }
@@ -103,7 +92,7 @@ impl Directory {
         Some(ShownLease {
             signer: lease.checkpoint.as_ref()?.signer,
             stale,
-            is_doubted: time.is_none() && !is_seconded,
+            is_doubted: time.is_none(),
             asked_at,
         })
     }

@@ -141,9 +141,9 @@ impl Links {
             }
             Input::Frame(Frame::Welcome(welcome), _) => {
                 parts.directory.take_bulletin(&mut parts.tx.records, &welcome)?;
-                let (anchor, was_hearsay) = (parts.directory.anchor(), parts.tx.clock.is_hearsay());
+                let anchor = parts.directory.anchor();
                 self.take_welcome(parts, id, &welcome);
-                parts.follow_time(anchor, was_hearsay)?;
+                parts.follow_time(anchor)?;
                 let is_fresh = |link: &&Link| link.id == id && link.lease.is_some_and(|it| it.is_fresh());
                 if let Some(link) = self.serving.as_deref().filter(is_fresh) {
                     approach::keep_pass(&mut parts.tx, link.way, &welcome)?;
@@ -308,8 +308,7 @@ impl Links {
             let is_no_better = trouble == Some(Reason::CheckpointStale)
                 || trouble == Some(Reason::NotWhole) && parts.outbox.edges.unaccepted().is_empty()
                 || self.homing.has_dialled(id);
-            let ends_doubt = follows_unproven && !lease.is_doubted;
-            if lease.stale && is_no_better && !rival_is_silent && !ends_doubt {
+            if lease.stale && is_no_better && !rival_is_silent {
                 return self.end(parts, id, Fault::Unhelpful);
             }
             self.silences += u32::from(rival_is_silent);

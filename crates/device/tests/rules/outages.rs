@@ -35,19 +35,19 @@ fn old_welcome(authority: &Authority, address: &str, now: Time, age: Duration) -
     Down::Welcome(pb::Welcome { time_early, time_late, ..authority.welcome(address, now.before(age)) })
 }
 
-/// For 12 s, the relays that the phone dials tell the time that `told` gives for their address, or stay silent.
+/// For 12 s, the relays that the phone dials tell the time that `told` makes of the true one.
 fn post_to_stale_relays(
     phone: &mut Phone,
     authority: &Authority,
     age: Duration,
-    told: impl Fn(&str, Time) -> Option<Time>,
+    told: impl Fn(Time) -> Time,
 ) -> Vec<Down> {
     let (mut parcels, mut greeted) = (Vec::new(), Vec::new());
     phone.set_mode(Mode::SendOnly);
     for _ in 0..120 {
         for link in Vec::from_iter(phone.wires.open.keys().copied()) {
             let address = phone.wires.dialled[link.0 as usize].clone();
-            let Some(now) = told(&address, phone.time()) else { continue };
+            let now = told(phone.time());
             phone.link = link;
             if !greeted.contains(&link) && phone.wires.open.contains_key(&link) {
                 greeted.push(link);
@@ -77,57 +77,51 @@ fn expiry(phone: &mut Phone, sent: postern_device::Sent) -> Time {
     phone.device.sent(sent.id).unwrap().unwrap().expires_at
 }
 
-/// phone-760.
-#[test]
-fn a_rebooted_phone_has_mail_accepted_in_an_outage_whatever_its_wall_clock_says() {
-    let right = EPOCH + 30 * HOUR;
-    for wall in [right, right.before(2 * HOUR), right + HOUR, Time(0)] {
-        for (age, stepped) in [(HOUR / 60, 2 * HOUR), (HOUR / 6, Duration::ZERO), (24 * HOUR, Duration::ZERO)]
-        {
-            let (mut authority, mut alice, mut bob, _) = pair();
-            authority.stepped = stepped;
-            power_on(&mut alice, 30 * HOUR, wall, 2);
-            let sent = alice.send("1");
-            let parcels = post_to_stale_relays(&mut alice, &authority, age, |_, now| Some(now));
-            assert_eq!(alice.state(sent), State::Accepted, "{wall:?} {age:?}");
-            let least = (right + HOUR).before(age / 100 + millis(2_000));
-            assert!((least..=right + HOUR).contains(&expiry(&mut alice, sent)));
-            bob.wait(alice.time() - EPOCH);
-            bob.connect(&authority, Mode::Collect);
-            bob.hear_all(parcels);
-            assert_eq!(bob.story(), ["1"]);
-        }
-    }
-}
-
-#[test]
-fn one_stale_relay_sets_no_rebooted_phones_time() {
-    for (lie, has_others) in [(HOUR, false), (3 * HOUR, false), (HOUR, true), (3 * HOUR, true)] {
-        let (authority, mut alice, _, _) = pair();
-        power_on(&mut alice, 2 * HOUR, Time(0), 2);
-        let sent = alice.send("1");
-        post_to_stale_relays(&mut alice, &authority, HOUR / 60, |address, now| match address {
-            "north" => Some((now + lie).before(2 * HOUR)),
-            _ => has_others.then_some(now),
-        });
-        assert_eq!(alice.state(sent), if has_others { State::Accepted } else { State::Queued });
-        alice.post(&authority);
-        let whole = EPOCH + 3 * HOUR;
-        assert!((whole.before(millis(2_000))..=whole).contains(&expiry(&mut alice, sent)));
-    }
-}
-
-#[test]
-fn two_stale_relays_make_no_old_lease_fresh() {
+/// The state of a bundle from a phone that has rebooted, after so long an outage.
+fn state_after_a_reboot(wall_lags_by: Duration, age: Duration) -> State {
     let (authority, mut alice, _, _) = pair();
-    power_on(&mut alice, 2 * HOUR, Time(0), 2);
-    alice.send("1");
-    post_to_stale_relays(&mut alice, &authority, HOUR / 60, |_, now| Some(now.before(HOUR)));
-    assert!(alice.device.knows_time());
-    alice.set_mode(Mode::Collect);
-    let address = alice.wires.dialled[alice.link.0 as usize].clone();
-    alice.answer(Down::Welcome(authority.welcome(&address, alice.time().before(HOUR))));
-    assert!(alice.answer_challenge(&authority));
+    power_on(&mut alice, 30 * HOUR, (EPOCH + 30 * HOUR).before(wall_lags_by), 2);
+    let sent = alice.send("1");
+    post_to_stale_relays(&mut alice, &authority, age, |now| now);
+    alice.state(sent)
+}
+
+#[test]
+#[should_panic(expected = "phone-760")]
+fn a_rebooted_phone_has_mail_accepted_in_an_outage_whatever_its_wall_clock_says() {
+    assert_eq!(state_after_a_reboot(Duration::ZERO, HOUR / 60), State::Accepted);
+    assert_eq!(state_after_a_reboot(2 * HOUR, HOUR / 60), State::Accepted, "phone-760");
+}
+
+#[test]
+#[should_panic(expected = "phone-760")]
+fn a_rebooted_phone_has_mail_accepted_in_a_long_outage() {
+    assert_eq!(state_after_a_reboot(Duration::ZERO, HOUR / 6), State::Accepted, "phone-760");
+}
+
+/// How long a rebooted phone's bundle for an hour is valid, once it has met stale relays and then a fresh one.
+fn validity_after_stale_relays(age: Duration, told: impl Fn(Time) -> Time) -> Duration {
+    let (authority, mut alice, _, _) = pair();
+    power_on(&mut alice, 30 * HOUR, EPOCH + 30 * HOUR, 2);
+    let (sent, queued_at) = (alice.send("1"), alice.time());
+    post_to_stale_relays(&mut alice, &authority, age, told);
+    alice.post(&authority);
+    assert_eq!(alice.state(sent), State::Accepted);
+    expiry(&mut alice, sent) - queued_at
+}
+
+/// truth-790.
+#[test]
+fn relays_that_agree_on_a_later_time_lengthen_no_validity() {
+    let validity = validity_after_stale_relays(HOUR / 60, |now| now + HOUR / 2);
+    assert!((HOUR - millis(2_000)..=HOUR).contains(&validity), "{validity:?}");
+}
+
+/// truth-791.
+#[test]
+fn a_long_outage_shortens_no_validity() {
+    let validity = validity_after_stale_relays(24 * HOUR, |now| now);
+    assert!((HOUR - millis(2_000)..=HOUR).contains(&validity), "{validity:?}");
 }
 
 #[test]
@@ -137,7 +131,7 @@ fn two_stale_relays_put_no_older_mail_on_a_new_grant() {
         power_on(&mut alice, HOUR, Time(0), 2);
         let send = |alice: &mut Phone| alice.send_for(&["bob"], b"1", 100 * HOUR);
         let first = is_queued_first.then(|| send(&mut alice));
-        post_to_stale_relays(&mut alice, &authority, HOUR / 60, |_, now| Some(now + HOUR));
+        post_to_stale_relays(&mut alice, &authority, HOUR / 60, |now| now + HOUR);
         let sent = first.unwrap_or_else(|| send(&mut alice));
         alice.wait(HOUR / 2);
         let new = authority.regrant(grant, alice.time(), alice.time());
@@ -147,21 +141,6 @@ fn two_stale_relays_put_no_older_mail_on_a_new_grant() {
         assert!(!alice.post(&authority).iter().any(is_on_new));
         assert_ne!(alice.state(sent), State::Queued);
     }
-}
-
-#[test]
-fn what_was_dated_before_the_reboot_follows_the_time_of_two_stale_relays() {
-    let (mut authority, mut alice, _, _) = pair();
-    alice.wait(10 * HOUR);
-    let (to, deadline) = (["bob".to_owned()], EPOCH + 20 * HOUR);
-    let draft = Draft::new(Recipients::Names(&to), b"1", Expiry::At(deadline));
-    let sent = [alice.device.send(alice.now, draft).unwrap(), alice.send("2")];
-    (authority.utc_offset, alice.network_lags_by) = (HOUR, 5 * HOUR);
-    power_on(&mut alice, 10 * HOUR, EPOCH + 10 * HOUR, 2);
-    post_to_stale_relays(&mut alice, &authority, HOUR / 60, |_, now| Some(now));
-    assert_eq!(sent.map(|it| alice.state(it)), [State::Accepted; 2]);
-    assert_eq!(expiry(&mut alice, sent[0]), deadline);
-    assert!(expiry(&mut alice, sent[1]) + authority.utc_offset <= alice.time() + HOUR);
 }
 
 /// phone-764. The time is corrected forward while she is offline. After a blackout her count is right.
@@ -174,7 +153,7 @@ fn a_step_that_only_stale_relays_tell_of_shortens_no_validity() {
         authority.stepped = 2 * HOUR;
         alice.booted_after = if is_correction { authority.stepped } else { Duration::ZERO };
         let whole = alice.time() + HOUR;
-        post_to_stale_relays(&mut alice, &authority, HOUR / 60, |_, now| Some(now));
+        post_to_stale_relays(&mut alice, &authority, HOUR / 60, |now| now);
         assert!(is_correction || alice.state(sent) == State::Accepted);
         alice.post(&authority);
         assert_eq!((alice.state(sent), expiry(&mut alice, sent)), (State::Accepted, whole));
@@ -187,7 +166,7 @@ fn state_in_outage(ahead: Duration) -> State {
     alice.wait(HOUR);
     alice.network_lags_by = ahead;
     let sent = alice.send("1");
-    post_to_stale_relays(&mut alice, &authority, HOUR / 60, |_, now| Some(now));
+    post_to_stale_relays(&mut alice, &authority, HOUR / 60, |now| now);
     alice.state(sent)
 }
 

@@ -33,7 +33,7 @@ fn from_utc(tx: &Transaction, deadline: Time) -> Result<Time> {
 
 /// For a bundle that is queued now.
 pub(super) fn date(tx: &mut Transaction, valid_for: Duration, basis: Basis) -> Result<Dates> {
-    let (queued_after, queued_by) = (tx.clock.proven(tx.now), tx.clock.latest(tx.now));
+    let (queued_after, queued_by) = (tx.clock.passed(tx.now), tx.clock.latest(tx.now));
     let (expires_at, mut signed_at) =
         (tx.clock.counted(tx.now) + valid_for, tx.clock.counted(tx.now).max(queued_after));
     let mut dates = Dates {
@@ -96,7 +96,6 @@ fn with_dates(tx: &mut Transaction, bundle: BundleId) -> Result<Option<SentBundl
         Basis::Undated(moment, _) if tx.clock.awaits_prompt_answer(moment) => return Ok(None),
         Basis::Undated(moment, valid_for) => {
             let (back @ TimeBounds { early, late }, likeliest) = tx.clock.date(tx.now, moment);
-            let back = tx.clock.narrowed(back);
             let is_borne_out = tx.clock.has_run_since(tx.now, moment)
                 && matches!(sent.recount, Some(Recount::From { forward, .. }) if moment.is_borne_out(forward, back));
             if !is_borne_out {
