@@ -13,3 +13,4 @@
 **Cost.** Each round of renewal also walks the receipts.
 
 **Review.** Only read. The test had read the receipts only once the disk had recovered. Now the old files stay unreadable, and it fails if a peer's copy does not replace the record.
+A second reader found that test stricter than before: it has the same assertions, and the last now holds without the disk's recovery.

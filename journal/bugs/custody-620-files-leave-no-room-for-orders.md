@@ -13,3 +13,5 @@
 **Test.** `orders_pile_up_beside_their_recipients_files_when_others_have_sent_as_much`, which failed without the fix.
 
 **Cost.** On such a disk, those orders can keep their sender's files for other phones waiting.
+
+**Review.** On real relays with small disks, 28 MiB of files waited for a phone, and another sender stored about 28 MiB. All 40 urgent orders were accepted, and 40 more after all relays were killed. It was not run without the fix.

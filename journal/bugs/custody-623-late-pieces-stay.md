@@ -13,3 +13,5 @@
 **Test.** `a_piece_that_comes_after_its_cancellation_goes_at_its_relays_next_merge`, which failed without the fix.
 
 **Cost.** One look-up for each note in a summary.
+
+**Review.** Only read. Such a merge also has the asker look for its cancelled bundles again, which keeps to the pace of [custody-692](custody-692-fence-without-a-position.md).

@@ -13,3 +13,6 @@ Rank 3. It is what custody-601 has left, and its fixer named it.
 **What is left.** By reading, a copy that comes after the last search keeps its payload until a restart, its expiry or its notice.
 
 **Test.** `a_cancellation_without_a_position_frees_the_payload`, which failed before.
+
+**Review.** On real processes, a standby cancelled two of five large orders, one of them for only one of its two recipients. Every other copy came whole, also after all relays were killed, and with one down meanwhile. `test_a_standbys_cancellation_frees_the_payload` fails without the fix.
+A repeat that has left has a position, and the primary's payload then stays: [custody-851](custody-851-standbys-cancellation-keeps-a-payload.md).

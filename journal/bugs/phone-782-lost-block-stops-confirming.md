@@ -12,3 +12,5 @@ A short block no longer takes in the next one if that is lost, which would have 
 **Test.** `a_block_within_the_inbox_that_is_lost_with_its_spare_costs_only_its_items`, for each such block, in steps and at once. It has no failover, and did not run on real processes.
 
 **Left.** The inbox's first and last blocks have other tables' records too, and are phone-207.
+
+**Review.** On real processes, 26 of 201 orders came as notices, each in its place, and all were confirmed in steps of 17. None went in silence. That is now `test_the_inbox_is_confirmed_past_a_lost_block`, which fails without the fix. With failover on, the device still fails: [phone-850](phone-850-lost-block-fails-a-gateway.md).

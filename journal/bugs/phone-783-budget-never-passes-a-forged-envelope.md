@@ -14,3 +14,7 @@ It had been held that this lets one seized relay keep mail back at all others. I
 **Cost.** A link on a budget reads one more record. If the sender cancels such a bundle, a budget hears of it only with the next one, and as `unopenable`.
 
 **Left.** The store keeps 8 for each relay, since a greeting has to name them. More are [phone-208](phone-208-tiny-budgets.md).
+
+**Review.** On real relays, with a budget of one byte and a faulty sender: `test_a_small_budget_gets_past_spoilt_envelopes`, which fails without the fix. Another sender's mail came whole, also after a restore of the phone, with a relay killed, and after the faulty edge was revoked.
+No faulty relay was tried. By reading, a dial is held to its relay's key, so no successor at that address is asked, and the gaps that are named stay within a relay's limit of 64.
+The stand-in's new rule is a real relay's, and no limit of an older test has changed.

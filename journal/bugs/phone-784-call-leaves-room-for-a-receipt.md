@@ -10,3 +10,5 @@ So it went only if the mail's credit came back before the custodians' answer.
 **Fix.** It waits only until that turn is had.
 
 **Tests.** `what_an_edges_last_receipts_leave_of_a_budget_asks_for_more`, and `test_each_call_brings_as_many_of_an_edges_last_receipts_as_fit`, which failed only now and then.
+
+**Review.** On real processes the 250 receipts took 86 calls in each of three runs, none of over 1,554 bytes. The scene is as strict as before. But its limit of 150 is above the usual count without the fix, so it is the Rust test that guards this.

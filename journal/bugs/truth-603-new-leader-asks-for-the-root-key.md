@@ -10,4 +10,4 @@
 
 **Test.** `a_new_leader_hears_the_relays_before_it_judges_a_write_off`.
 
-**Review.** Only read. Nothing was found.
+**Review.** On real processes, just after the leader was killed, a running relay was refused as running. A dead one was not tried.

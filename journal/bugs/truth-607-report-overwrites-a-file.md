@@ -12,4 +12,4 @@
 
 **Considered and dropped.** To refuse every file would break a script that fetches a report again once more relays have testified.
 
-**Review.** Only read. Nothing was found.
+**Review.** On real programs, it replaced an earlier report on the same number, and refused one on another, a text, an empty file and a link to a text.
