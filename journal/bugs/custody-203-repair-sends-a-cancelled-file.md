@@ -19,4 +19,4 @@ On real processes, `test_cancelled_file_keeps_a_relay_from_handing_off.py` and `
 
 **Cost.** A fast hash of each merged envelope and receipt.
 
-**Review.** Only read. No other kind of note can pass for the fence of a file at a start, and an answer that brings papers also brings records, so it does not count as empty.
+**Review.** Its four scenes passed again on real processes. By reading, no other kind of note can pass for the fence of a file at a start, and an answer that brings papers also brings records, so it does not count as empty.

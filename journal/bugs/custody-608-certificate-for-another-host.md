@@ -10,4 +10,4 @@
 
 **Test.** `test_status_misses_a_certificate_for_another_host.py`.
 
-**Review.** Only read. Nothing was found.
+**Review.** Read, and its scene played again. Nothing was found.

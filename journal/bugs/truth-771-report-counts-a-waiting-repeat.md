@@ -13,3 +13,5 @@
 **Cost.** Up to 1,000 reads for each device, and a second more for each revocation on a slow disk. One field in the evidence, which release 0.5.0 ignores.
 
 **Tests.** `of_the_bundles_that_no_clearance_covers_only_repeats_are_named` at the relay, which failed without the fix, and `a_repeat_that_waits_beyond_all_clearances_counts_once` at the authority. Neither runs real processes.
+
+**Review.** On real processes, three orders were sent, and two minutes later a fourth. A standby repeated three of those and sent a fifth. Each report counted five: with the first three collected, read by a thief who signed nothing, or unread. The thief's three were all *maybe handed*, also with a relay down. No custodian that lies was tried, and no relay of 0.5.0.
