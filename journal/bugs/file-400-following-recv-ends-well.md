@@ -11,3 +11,5 @@
 **Test.** `test_following_recv_ends_well_without_a_file.py`.
 
 **Cost.** Such a run exits with 3 if a file is on its way when the time is over.
+
+**Review.** On real programs, with a file that its sender had left half sent, it exited with 3 and `delayed`. Once the file was whole it saved it and exited with 0.

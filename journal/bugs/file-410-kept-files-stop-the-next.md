@@ -11,3 +11,5 @@
 **Cost.** `postern files` on an old application's folder lifts that one's bound too.
 
 **Test.** `test_the_next_file_comes`.
+
+**Review.** On real programs, an application on a disk of 100 MiB got a second file of 20 MiB at its next start, past the bound that it had met before asking. The third stayed `no_room`, which was not looked into.

@@ -9,3 +9,5 @@
 **Fix.** A link that lasts searches again after each pause. Its pauses grow even if the disk cannot note them.
 
 **Test.** `test_a_file_that_is_read_of_after_the_takeover_ends`.
+
+**Review.** On real programs, the file ended as `damaged` also when all relays crashed between the takeover and the phone's reading.

@@ -9,3 +9,5 @@
 **Fix.** A disk that has room for nobody's piece counts as short for files. It sends the device on if both others have more room.
 
 **Test.** `test_one_small_disk_stops_all_files.py`.
+
+**Review.** On real programs, after eight films and a crash of the relay with the small disk, two photos of 3 MiB were accepted and came.

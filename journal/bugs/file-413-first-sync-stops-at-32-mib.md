@@ -9,3 +9,5 @@
 **Fix.** The bound follows the disk: such files must leave as much room as they take. The proof still holds, but a program that follows 0.5.0 now meets the bound only if nearly half of its free disk comes in files before it first asks.
 
 **Test.** `test_its_first_sync_brings_all_files`.
+
+**Review.** On real programs, on a disk of 100 MiB, the first sync brought all four bundles and one of three files of 20 MiB. The others were `no_room`.

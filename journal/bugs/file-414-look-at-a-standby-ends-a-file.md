@@ -9,3 +9,5 @@
 **Fix.** Only a link that collects or has sent a bundle searches. A copy that does either has taken over.
 
 **Test.** `test_a_look_at_the_standby_leaves_the_primarys_file_alone`.
+
+**Review.** On real programs, `contacts`, `outbox`, `outbox --sync`, `files` and `settings` ran on the standby. The primary's half-sent file then came whole.

@@ -9,3 +9,5 @@
 **Fix.** That is rounded down. A file that is only just too large is refused once its own pieces fill the share.
 
 **Test.** `test_a_file_that_just_fits_waits_for_an_earlier_ones_room`.
+
+**Review.** On real programs, films of 24 MiB waited behind an unconfirmed one and came after its confirmation, in three runs.

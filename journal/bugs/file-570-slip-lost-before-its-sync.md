@@ -15,3 +15,5 @@
 **Not covered.** The slip is then on one disk. If the other two never sync it, and answer the phone's search before they have merged with that one, the phone misses it. That was only reasoned, and takes faults in two zones.
 
 **Tests.** `a_phone_that_is_reminded_of_a_bundle_finds_its_slip_after_a_power_cut`, `a_phone_whose_reminder_waits_for_the_disk_is_sent_on_and_gets_it_if_it_stays`.
+
+**Review.** On real programs, a phone that had not been restored got its mail within 0.4 s, with or without failover: with one disk hung, all hung, all at 3 s a sync, and only one relay up, on a hung disk. A restored one took 1 s with one hung, and 6 s at 3 s a sync. It got no mail in 25 s if every disk, or the last relay's, hung. With every disk hung it had got mail at once before the fix, though not its file.

@@ -11,3 +11,5 @@ The reviewer of [file-510](file-510-stalled-files-keep-all-others-out.md) found 
 **Cost.** After a release, a file that takes turns can show as `held` until its next turn is answered.
 
 **Tests.** `test_held_files_stay_held_until_their_release`, `held_files_that_take_turns_stay_held_until_the_relay_no_longer_says_so`. Both failed before the fix.
+
+**Review.** On real programs, 106 held files were all `held` 12 s after a crash of all relays, and all came after the release. The desk gave 216 events in between, about two a file, probably since the new link began by calling them `coming`.

@@ -13,3 +13,5 @@ The reviewer of [file-512](file-512-standby-never-tells-a-files-end.md) and [fil
 **Not chosen.** Signing for all of it frees the slip, which is file-512 again.
 
 **Tests.** `test_a_sender_on_the_last_release_is_told_though_the_file_is_not_removed`, which now also asks the standby, and `a_file_over_the_limit_is_declined_at_once_but_its_slip_stays_until_it_is_removed`.
+
+**Review.** On real programs, a sender on 0.5.0 had a film of 20 MiB accepted behind a refused one of 36 MiB, at a gateway without a consumer and at a library with failover. After a crash of all relays the standby had the first as `over_limit`, and got the second.

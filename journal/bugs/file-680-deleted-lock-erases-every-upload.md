@@ -9,3 +9,5 @@
 **Fix.** Before it looks, a client takes its lock again if the file is another. Another process that looks first can still erase the uploads of that moment. Their bundle is refused, and the next uploads last.
 
 **Test.** `test_uploads_outlast_their_lock_file`.
+
+**Review.** On real programs, the lock file was deleted or replaced six times among seven uploads. All seven were sent and came whole.

@@ -13,3 +13,5 @@
 **Cost.** Up to three more round trips for the slips of an earlier link.
 
 **Test.** `test_short_calls_on_a_slow_link_get_past_the_slips`, which now also asks for the receipt.
+
+**Review.** The change was only read.

@@ -13,3 +13,5 @@
 **Fix.** The scene's gateway has a consumer. Its sizes and limits are the same, and it still fails if any file waits or none comes. The relay's rule is unchanged: to refuse such a file would be file-415 again.
 
 **Tests.** `test_files_that_leave_each_other_no_room_do_not_all_wait`, and `a_file_that_lacks_only_a_whole_ones_room_waits_for_that_ones_receipt`, which shows the wait and its end.
+
+**Review.** A second reader agrees. `docs/limits.md` refuses only files that leave each other no room to finish, and `docs/http.md` frees a file at its confirmation, so the old scene asked for more than is promised. The new one has the same sizes, disks and timeout, and the same two checks. On real programs, with one whole film unconfirmed, one or two others waited for 15 s and all came once it was confirmed, in three runs. With a consumer none waited in three runs: twice all came, and once two ended as `over_limit`. The scene does not check that the gateway gets the accepted film, nor did the old one.

@@ -18,3 +18,5 @@ Two more ends rest on slips. Each was seen once, beside a recipient that read th
 The two other ends were not played again.
 
 **Test.** `test_file_read_of_before_the_update_is_lost_in_a_takeover.py`.
+
+**Review.** On real programs, a primary read three reports under 0.5.0, confirmed two, and was updated. Its standby got each file once, also if the primary had begun to fetch, or had connected only while two zones were down. It did not get the file of a sender that had been revoked.

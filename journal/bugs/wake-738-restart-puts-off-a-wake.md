@@ -13,3 +13,5 @@
 **Cost.** One more small write at each custodian for each wake that is heeded. It is not waited for, so a power cut can still lose it, along with the receipt.
 
 **Test.** `test_restart_of_every_custodian_puts_off_a_wake.py`, which failed before.
+
+**Review.** On real programs, a crash of all relays drew no second wake for mail that had had one. The fix held with one relay on 0.5.0, and with one that was down as the phone collected. Beside a relay on 0.5.0 a spare wake came in 2 of 6 runs, and in 1 of 6 before the fix; its cause was not traced. That the notes converge was only read: equal times can leave two relays with different notes until the next call, which costs a resent heap in each merge. Two older faults showed: [wake-860](wake-860-returning-relay-repeats-a-wake.md) and [wake-862](wake-862-restart-puts-off-a-failover-phones-wake.md).
