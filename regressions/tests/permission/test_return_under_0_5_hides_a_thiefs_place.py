@@ -13,13 +13,13 @@ import pytest
 
 from harness.command import need, released
 from harness.deployment import RELAYS
-from harness.missions import ANY_NUMBER, filled, order_gets_to, time_of_loss, undo_key
+from harness.missions import ANY_NUMBER, filled, members, order_gets_to, time_of_loss, undo_key
 
 OTHERS = ("device,mission,id,zone", "hq,base,E100,north", "ben,ridge,E341,north")
 ANA = "ana,ridge,E217,south"
 
 
-@pytest.mark.open_bug("permit-721")
+@pytest.mark.bug("permit-721")
 def test_a_thiefs_place_is_undone_after_a_night_off_the_roster(deploy, control):
     """Control: she is never off the roster."""
     net = deploy(released("0.5.0"), partitions=8)
@@ -37,3 +37,26 @@ def test_a_thiefs_place_is_undone_after_a_night_off_the_roster(deploy, control):
     undone = undo_key(net, "kim", lost)
     need(order_gets_to(net, "hq", "alerts", "ben", patience="30s"), "a member gets no order")
     assert not net.recv("ana").texts, undone
+
+
+@pytest.mark.bug("permit-721")
+def test_only_the_thiefs_places_are_undone_after_two_nights(deploy):
+    """The owners' roster has given cy the same kind of place, before the key was lost."""
+    net = deploy(released("0.5.0"), partitions=8)
+    cy = "cy,ridge,E218,south"
+    net.enrol(*OTHERS, ANA, cy)
+    filled(net, "alerts", "zone:north")
+    lent = [row.replace("ridge", "ridge; alerts") for row in (ANA, cy)]
+    net.sync(*OTHERS, ANA, lent[1], options=ANY_NUMBER)
+    kim = net.add_operator("kim", "admin")
+    lost = time_of_loss()
+    net.sync(*OTHERS, *lent, options=ANY_NUMBER, key=kim)
+    for _ in range(2):
+        net.sync(*OTHERS, options=ANY_NUMBER)
+        net.sync(*OTHERS, ANA, cy, options=ANY_NUMBER)
+    net.upgrade(RELAYS)
+    net.settle()
+    need({"ana", "cy"} <= members(net, "alerts"), "the returns gave no place back")
+
+    undone = undo_key(net, "kim", lost)
+    assert members(net, "alerts") == {"hq", "ben", "cy"}, undone

@@ -141,7 +141,7 @@ fn describe(state: &State, finder: &Finder, index: u32) -> AuditLine {
 }
 
 /// These name their devices themselves, in several entries that share one revocation.
-fn is_regrouping(entry: &AuditEntry) -> bool {
+pub(crate) fn is_regrouping(entry: &AuditEntry) -> bool {
     ["mission join", "mission leave", "mission move", "device sync", "device import"]
         .contains(&&*entry.action)
 }

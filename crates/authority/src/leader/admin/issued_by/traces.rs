@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use postern_wire::pb::{LeavingKind, MeasureKind};
 
 use super::old_zones;
-use crate::leader::admin::roster::origins::earlier_grounds;
+use crate::leader::admin::roster::origins::{earlier_grounds, earlier_listing};
 use crate::state::{ActId, DeviceIndex, Issue, MissionIndex, State, subjects};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,12 +28,15 @@ impl Trace {
         let grounds = state.all_noted_grounds().chain(unnoted).flat_map(|(device, mission, grounds)| {
             grounds.issues().map(move |it| (Self::Ground(device, mission), it))
         });
+        let listings = state.directory.leavings().reserved_by_release().filter_map(|(device, mission)| {
+            Some((Self::Ground(device, mission), earlier_listing(state, device, mission)?))
+        });
         let old_zones = old_zones::authors(state).into_iter().map(|(device, it)| (Self::Zone(device), it));
         let left = state.directory.devices().name_holders().flat_map(|device| {
             state.left_grounds(device).map(move |(mission, it)| (Self::Ground(device, mission), it))
         });
         let acts = zones.chain(liftings).map(|(trace, act)| (trace, state.issue_of(act)));
-        acts.chain(old_zones).chain(grounds).chain(left)
+        acts.chain(old_zones).chain(grounds).chain(listings).chain(left)
     }
 
     pub(super) fn device(self) -> DeviceIndex {

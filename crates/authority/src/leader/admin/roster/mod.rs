@@ -2,6 +2,7 @@
 
 pub(super) mod cut_row;
 pub(super) mod dead_invites;
+mod deeds;
 pub(super) mod leaver_notes;
 pub(super) mod listed;
 pub(super) mod newcomers;

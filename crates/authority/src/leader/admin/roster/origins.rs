@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use postern_wire::Time;
 
+use super::deeds::{self, last_giving};
 use crate::leader::admin::audit::{is_exact, plain_subject};
 use crate::leader::admin::quarantine::revoked_at;
 use crate::state::{DeviceIndex, Grounds, Issue, MissionIndex, Part, State};
@@ -121,27 +122,27 @@ pub(crate) fn earlier_grounds(state: &State, device: DeviceIndex, mission: Missi
     }
     let leads = directory.part(device, mission) == Part::Lead
         || directory.leavings().led_until_unlisted(device, directory.missions().tag(mission));
-    let joining = last_joining(state, device, mission);
     let is_by_name = |it: &(Issue, Part)| !Origins::default().is_roster(state, (device, mission), it.0);
-    let Some((issue, part)) = joining.filter(is_by_name) else { return noted };
-    Grounds { named: Some(issue), appointed: (leads && part == Part::Lead).then_some(issue) }
+    let joining = last_joining(state, device, mission).filter(is_by_name);
+    let giving = leads.then(|| last_giving(state, device, mission)).flatten();
+    let appointments = giving.into_iter().chain(joining).filter(|it| leads && it.1 == Part::Lead);
+    Grounds {
+        named: joining.map(|it| it.0),
+        appointed: appointments.map(|it| it.0).max_by_key(|it| directory.dates().moment(it.at)),
+    }
+}
+
+/// The roster that gave a place which release 0.5.0 then reserved for a leaver. It
+/// gave such a place back unasked, so the return that is its issue does not vouch for it.
+pub(crate) fn earlier_listing(state: &State, device: DeviceIndex, mission: MissionIndex) -> Option<Issue> {
+    state.directory.missions().membership(device, mission)?;
+    let is_named = earlier_grounds(state, device, mission).named.is_some();
+    Some((!is_named).then(|| last_giving(state, device, mission))??.0)
 }
 
 /// By name, as the audit trail tells it. Release 0.5.0 reserved all of a leaver's places, whoever had given them.
 fn last_joining(state: &State, device: DeviceIndex, mission: MissionIndex) -> Option<(Issue, Part)> {
     let (device, mission) = (&state.directory.devices()[device], &*state.directory.missions()[mission].name);
-    let part_in = |deeds: &str| {
-        let verbs = [
-            ("joins ", Part::Member),
-            ("leads ", Part::Lead),
-            ("stops leading ", Part::Member),
-            ("leaves ", Part::Outsider),
-        ];
-        verbs.into_iter().find_map(|(verb, part)| {
-            let rest = deeds.strip_prefix(verb)?.strip_prefix(mission)?;
-            (rest.is_empty() || rest.starts_with(", ") || rest.starts_with(" and ")).then_some(part)
-        })
-    };
     let (entry, part) = state.audit.newest_first().find_map(|(_, entry)| {
         let subject = plain_subject(entry);
         let part = match &*entry.action {
@@ -149,16 +150,13 @@ fn last_joining(state: &State, device: DeviceIndex, mission: MissionIndex) -> Op
                 (subject == &*device.name && &*device.added_to == mission).then_some(Part::Member)
             }
             "mission join" | "mission move" | "mission leave" => {
-                let mut starts = [0].into_iter().chain(subject.match_indices(", ").map(|it| it.0 + 2));
-                starts.find_map(|at| {
-                    let deeds = subject[at..].strip_prefix(&*device.name)?.strip_prefix(' ')?;
-                    let moved_to = || {
-                        deeds
-                            .split_once(" and ")
-                            .filter(|_| entry.action == "mission move" && deeds.starts_with("leaves "))
-                    };
-                    part_in(deeds).or_else(|| part_in(moved_to()?.1))
-                })
+                let deeds = deeds::of(state, entry, &device.name)?;
+                let moved_to = || {
+                    deeds
+                        .split_once(" and ")
+                        .filter(|_| entry.action == "mission move" && deeds.starts_with("leaves "))
+                };
+                deeds::first_part(deeds, mission).or_else(|| deeds::first_part(moved_to()?.1, mission))
             }
             _ => None,
         };
