@@ -1,4 +1,4 @@
-# permit-714: a mission's end is refused, and carried out (open)
+# permit-714: a mission's end is refused, and carried out
 
 **Found by** an independent tester of clients' histories, in a load with two relays cut off.
 
@@ -8,6 +8,6 @@
 
 **Wrong guess.** That a pending commit is enough. With one frozen relay, and also with a leader that was then killed, the answer was true.
 
-**Open.** No fix has been tried.
+**Fix.** A date that has passed is refused only if none of the named missions has that very end.
 
-**Test.** `test_missions_end_is_refused_and_carried_out.py` is expected to fail.
+**Test.** `test_missions_end_is_refused_and_carried_out.py`.

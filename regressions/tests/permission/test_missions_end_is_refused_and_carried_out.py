@@ -11,7 +11,7 @@ import pytest
 from harness.command import utc
 
 
-@pytest.mark.open_bug("permit-714")
+@pytest.mark.bug("permit-714")
 def test_a_missions_end_that_is_refused_is_not_carried_out(deploy, control):
     net = deploy(per_zone=3)
     net.team(*(f"phone{n}" for n in range(12)))

@@ -155,9 +155,14 @@ fn plan(call: &Call, set: &SetMissions) -> Result<(Rearrangement, Vec<MissionInf
     let &SetMissions { ref missions, talk, until, open_ended, term_ms, ref reason, .. } = set;
     check::reason(reason)?;
     let term = term_ms.map(|millis| check::validity(millis, GRANT_VALIDITY_MAX)).transpose()?;
+    // A repeat can come after the end that its first try has set, and must not say that nothing was changed.
+    let has_end_already = || {
+        let known = call.state().directory.missions();
+        missions.iter().filter_map(|name| known[known.by_name(name)?].rule).any(|rule| rule.until == until)
+    };
     if term.is_some_and(|term| term < RULE_TERM_MIN) {
         return Err(check::bad_input("a rule's grants must last a minute or more"));
-    } else if until.is_some_and(|until| until <= call.time().early) {
+    } else if until.is_some_and(|until| until <= call.time().early) && !has_end_already() {
         return Err(check::bad_input("the mission's end has passed; `--talk none` ends its edges now"));
     } else if missions.is_empty() {
         return Err(check::bad_input("no mission is named"));
