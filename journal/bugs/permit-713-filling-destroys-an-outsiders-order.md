@@ -1,4 +1,4 @@
-# permit-713: giving a mission `--members` destroys an outsider's accepted order (open)
+# permit-713: giving a mission `--members` destroys an outsider's accepted order
 
 **Found by** an independent tester of clients' histories.
 
@@ -6,6 +6,12 @@
 
 **Cause.** From reading: a grant lists a filled mission only if its sender leads it. `Gate::check_order` takes an order that its grant no longer lists for one whose joining a restore has lost. The fix of [permit-207](permit-207-change-of-lead-destroys-orders.md) saves only what was admitted as a member's order.
 
-**Open.** No fix has been tried.
+**Fix.** A grant that is older than the fill says in `joined` until when its sender could write to the mission from outside, if its recipient is still in it. The gate releases an outsider's order that a relay took before then. The recipient reads the same entry, and shows the order with no mission. The entry admits nothing, and saves no order that was admitted as a member's, so a lost joining ends those as before.
 
-**Test.** `test_filling_a_mission_destroys_an_outsiders_order.py` is expected to fail.
+**Not chosen.** `not_led` for outsiders. It would hide a sender's lost joining, and release a new order that a relay stores only to end it as a notice.
+
+**Tests.** `test_filling_a_mission_destroys_an_outsiders_order.py`, and `filling_a_mission_keeps_only_the_orders_that_an_outsider_gave_before`.
+
+**What is left, by reading.** The time is 5 s after the last `--members`. An order that a relay accepts later under the old edition still ends as `not_member`, and so do the pieces of a file that come later.
+
+**Cost.** About 22 bytes on each such grant, and 8 more in a relay's memory for each mission of a grant.

@@ -1,4 +1,4 @@
-# permit-722: the waiting orders of a lead who stepped down under 0.5.0 are lost (open)
+# permit-722: the waiting orders of a lead who stepped down under 0.5.0 are lost
 
 **Found by** an independent tester of the upgrade. Rank 2.
 
@@ -6,6 +6,10 @@
 
 **Cause.** permit-207's fix keeps such an order by its grant's `not_led`, which 0.5.0 never wrote. The upgrade does not issue a former lead's grants again.
 
-**Open.** No fix has been tried.
+**Fix.** The entry in which the authority first notes an inherited fill also issues anew the grants of that mission's named members, as a change of fill does.
 
-**Test.** `test_lead_changed_under_0_5_loses_its_waiting_orders.py` is expected to fail.
+**Test.** `test_lead_changed_under_0_5_loses_its_waiting_orders.py`.
+
+**What is left.** A member who collects before those grants have reached the relay still loses the order, as under 0.5.0.
+
+**Cost.** Once after the upgrade, a new edition of each grant from or to those members.

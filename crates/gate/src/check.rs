@@ -2,7 +2,7 @@ use std::marker::PhantomData;
 use std::time::Duration;
 
 use bytes::Bytes;
-use postern_wire::limits::EXIT_TIME_MAX;
+use postern_wire::limits::{EDITION_LAG_MAX, EXIT_TIME_MAX};
 use postern_wire::pb::to_device::Kind as ToDevice;
 use postern_wire::pb::{self, Reason};
 use postern_wire::{
@@ -13,9 +13,6 @@ use crate::{Acquaintance, Lease, LeaseError, RevocationList};
 
 /// Releases stop this long before an expiry, which leaves the fence half a second before the dead-man timer.
 pub const EXPIRY_MARGIN: Duration = EXIT_TIME_MAX.saturating_add(Duration::from_millis(500));
-
-/// An edition of a grant has reached every custodian in reach by then.
-const EDITION_LAG_MAX: Duration = Duration::from_secs(5);
 
 /// What a grant allows. It counts from when it was made, so its `not_before` can be ahead only if the time has been set back.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -34,8 +31,9 @@ pub struct Terms {
 #[derive(Debug, Clone)]
 pub struct Missions {
     /// The edge takes orders for the first `listed`. The sender is in the first `joined` of those, and writes to the
-    /// others from outside. The rest are the grant's `not_led`.
-    tags: Box<[MissionTag]>,
+    /// others from outside. The rest are the grant's `not_led`, and with a time, those that it could write to from
+    /// outside until then.
+    tags: Box<[(MissionTag, Time)]>,
     joined: u16,
     listed: u16,
     listing: pb::Listing,
@@ -48,12 +46,14 @@ impl Missions {
         let (own, others): (Vec<_>, Vec<_>) = MissionTag::list(grant.missions()).partition(is_joined);
         let [joined, listed] =
             [own.len(), own.len() + others.len()].map(|it| it.try_into().unwrap_or(u16::MAX));
-        let tags = own.into_iter().chain(others).chain(MissionTag::list(&grant.not_led)).collect();
+        let tags = own.into_iter().chain(others).chain(MissionTag::list(&grant.not_led));
+        let closed = grant.joinings().filter(|(tag, at)| *at > Time(0) && !grant.lists(*tag));
+        let tags = tags.map(|it| (it, Time(0))).chain(closed).collect();
         Self { tags, joined, listed, listing: grant.listing(), restored_at: Time(grant.restored_at) }
     }
 
     pub fn listed(&self) -> impl Iterator<Item = MissionTag> {
-        self.tags[..self.listed as usize].iter().copied()
+        self.tags[..self.listed as usize].iter().map(|it| it.0)
     }
 
     /// Those whose orders, or whose orders' pieces, are admitted. A former lead may finish the files of its accepted
@@ -64,7 +64,12 @@ impl Missions {
 
     /// Those that both ends are in, and that the sender does not lead.
     pub fn not_led(&self) -> impl Iterator<Item = MissionTag> {
-        self.tags[self.listed as usize..].iter().copied()
+        self.tags[self.listed as usize..].iter().filter(|it| it.1 == Time(0)).map(|it| it.0)
+    }
+
+    /// Whether that came from outside a mission that is filled now, while the edge still took such orders.
+    fn came_before_filling(&self, stamp: Stamp) -> bool {
+        self.tags.iter().any(|(tag, until)| Some(*tag) == stamp.mission && stamp.received_at < *until)
     }
 
     /// Whether it admits that as from one member to another. An edition of release 0.3.0 does not tell members from outsiders.
@@ -363,7 +368,8 @@ impl Gate {
     ///
     /// `is_from_member` is what [`Missions::shows_members`] said when the order was admitted. Every later edition has
     /// both ends in the mission too, however short it is and whoever leads, until one end leaves. One that does not has
-    /// lost the joining of either end.
+    /// lost the joining of either end. An outsider's order is unlisted too once its mission is filled. It goes if it came
+    /// before that, and the latest grant still has its recipient in the mission.
     pub fn check_order(
         &self,
         now: BootTime,
@@ -388,7 +394,7 @@ impl Gate {
             Verdict::Release(permit)
         } else if !(is_current && is_settled) {
             Verdict::Wait(Reason::DirectoryBehind)
-        } else if is_released {
+        } else if is_released || !is_from_member && missions.came_before_filling(stamp) {
             Verdict::Release(permit)
         } else {
             match (listing, stamp.received_at < missions.restored_at) {

@@ -126,6 +126,11 @@ impl MissionTag {
 }
 
 impl crate::pb::Grant {
+    /// Whether it takes new orders for the mission.
+    pub fn lists(&self, mission: MissionTag) -> bool {
+        MissionTag::list(self.missions()).any(|it| it == mission)
+    }
+
     /// The missions that its sender has first joined since it was made, and when.
     pub fn joinings(&self) -> impl Iterator<Item = (MissionTag, crate::Time)> {
         self.joined.iter().filter_map(crate::pb::Joining::parse)

@@ -107,6 +107,8 @@ pub const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(500);
 pub const CHECKPOINT_WIDTH_MAX: Duration = Duration::from_secs(2);
 /// At this checkpoint age a relay stops releasing and fences its connections.
 pub const LEASE_FENCE_AGE: Duration = Duration::from_secs(7);
+/// An edition of a grant has reached every custodian in reach by then.
+pub const EDITION_LAG_MAX: Duration = Duration::from_secs(5);
 /// How long a relay that the kernel has killed may take to let go of its sockets.
 pub const EXIT_TIME_MAX: Duration = Duration::from_millis(900);
 /// From when a leaving is issued until it has committed past a silent relay, and a sender that is online has heard.

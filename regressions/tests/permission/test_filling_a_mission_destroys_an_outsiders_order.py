@@ -10,9 +10,10 @@ import time
 import pytest
 
 from harness.command import need
+from harness.missions import order_gets_to
 
 
-@pytest.mark.open_bug("permit-713")
+@pytest.mark.bug("permit-713")
 def test_an_accepted_order_outlasts_the_filling_of_its_mission(net, control):
     net.add("desk", mission="staff")
     net.add("ben")
@@ -28,3 +29,22 @@ def test_an_accepted_order_outlasts_the_filling_of_its_mission(net, control):
 
     heard = net.recv("ben")
     assert heard.texts == ["Leave the valley"], f"ben hears {heard.of('skipped')}"
+
+
+@pytest.mark.bug("permit-713")
+def test_the_order_stays_an_outsiders_and_is_the_last(net):
+    """The two share another mission, so the grant does not call desk an outsider to all of ben's."""
+    net.enrol("device,mission,id,zone", "desk,staff,E100,south", "ben,staff,E341,north")
+    net.op("mission", "set", "valley", "--talk", "announce")
+    net.op("mission", "join", "valley", "ben")
+    net.grant("desk", "ben")
+    time.sleep(1)
+    net.recv("desk")
+    need(net.order("desk", "valley", "Leave the valley").last["state"] == "accepted", "the order was not accepted")
+
+    net.op("mission", "set", "valley", "--talk", "announce", "--members", "zone:north")
+    time.sleep(2)
+
+    heard = net.recv("ben")
+    assert heard.texts == ["Leave the valley"] and not heard.bundles[0].get("mission"), heard
+    assert not order_gets_to(net, "desk", "valley", "ben")

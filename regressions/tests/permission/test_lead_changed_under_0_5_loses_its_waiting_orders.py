@@ -16,7 +16,7 @@ from harness.missions import fleet
 STEP_DOWN = ("mission", "join", "everyone", "hq", "--no-lead", "--yes", "--timeout", "60s")
 
 
-@pytest.mark.open_bug("permit-722")
+@pytest.mark.bug("permit-722")
 def test_a_former_leads_order_outlasts_the_upgrade(deploy, control):
     """Control: hq stops leading only after the upgrade."""
     net = deploy(released("0.5.0"), partitions=8)

@@ -10,7 +10,7 @@ use postern_wire::{DeviceId, GrantId, IdMap, Message, MissionTag, Time, pb};
 
 use super::admin::REOPENING_GAP;
 use crate::helpers::Helpers;
-use crate::state::{DeviceIndex, GrantIndex, Issue, Item, LONG_LIST, Revocation, State};
+use crate::state::{DeviceIndex, Grant, GrantIndex, Issue, Item, LONG_LIST, MissionIndex, Revocation, State};
 
 /// Papers are kept in pages of neighbouring numbers, and made in buffers of as many. One by one, sending a kept paper
 /// would miss the processor's cache five times.
@@ -177,6 +177,11 @@ fn issued_by(state: &State, revocation: &Revocation, reopened_at: Time) -> Time 
     state.logged_by(revocation).max(latest)
 }
 
+/// If the edge may have taken an outsider's orders for the mission before that was filled.
+fn end_of_outside_orders(state: &State, grant: &Grant, mission: MissionIndex) -> Option<pb::Joining> {
+    state.directory.end_of_outside_orders(grant, mission, state.author_of_fill(mission)?.at)
+}
+
 fn grant(state: &State, index: GrantIndex) -> pb::Grant {
     let (grant, devices) = (&state.directory.grants()[index], state.directory.devices());
     let (sender, recipient) = (&devices[grant.sender], &devices[grant.recipient]);
@@ -205,8 +210,10 @@ fn grant(state: &State, index: GrantIndex) -> pb::Grant {
     let outside_of = named.iter().filter(|it| leavings.was_never_in(grant.sender, **it));
     let outside_of = Bytes::from_iter(outside_of.flat_map(|it| missions.tag(*it).0));
     let is_from_outsider = leavings.is_from_outsider(grant);
+    let joined = tags.iter().filter_map(|tag| state.directory.joining(grant, MissionTag(*tag)));
+    let unnamed = missions.filled().filter(|it| is_live && !named.contains(it));
     let joined =
-        Vec::from_iter(tags.iter().filter_map(|tag| state.directory.joining(grant, MissionTag(*tag))));
+        Vec::from_iter(joined.chain(unnamed.filter_map(|it| end_of_outside_orders(state, grant, it))));
     let arrived =
         Vec::from_iter(tags.iter().filter_map(|tag| state.directory.arrival(grant, MissionTag(*tag))));
     let latest =

@@ -113,6 +113,8 @@ impl State {
         let kept_out = self.directory.kept_out(&change.moves);
         self.directory.note_joinings(&change.moves, now);
         let outdated = self.directory.count_outdated();
+        // An earlier release's grants do not say which of their orders outlast a change of lead.
+        change.filling.inherited.iter().for_each(|mission| self.directory.outdate_grants_of_named(*mission));
         self.directory.regroup(&change.moves, order.issue);
         self.note_grounds(change);
         let left: BTreeSet<_> =

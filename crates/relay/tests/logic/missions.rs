@@ -144,6 +144,22 @@ fn a_members_order_ends_with_either_ends_lost_joining_and_an_outsiders_does_not(
 }
 
 #[test]
+fn filling_a_mission_keeps_only_the_orders_that_an_outsider_gave_before() {
+    for (is_member, end, expected) in
+        [(false, u64::MAX, "whole"), (false, 1, "not a member"), (true, u64::MAX, "not a member")]
+    {
+        let mut rig = rig();
+        let outside_of = if is_member { Default::default() } else { MISSION.to_bytes() };
+        reissue(&mut rig, |grant| (grant.listing, grant.outside_of) = (pb::Listing::All.into(), outside_of));
+        assert_eq!(submit(&mut rig, bundle(1, Some(MISSION))), Ok(()));
+        let joined = vec![pb::Joining { mission: MISSION.to_bytes(), at: end }];
+        reissue(&mut rig, |grant| (grant.missions, grant.joined) = (None, joined));
+        rig.run(1_000);
+        assert_handed(&mut rig, &[expected]);
+    }
+}
+
+#[test]
 fn an_order_from_before_a_restore_is_kept_while_its_grant_is_too_short_to_tell() {
     let mut rig = rig();
     assert_eq!(submit(&mut rig, bundle(1, Some(MISSION))), Ok(()));

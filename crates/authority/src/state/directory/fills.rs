@@ -5,7 +5,8 @@
 //! `dropouts` tells relays as they go and come back.
 
 use postern_admin::Fill;
-use postern_wire::{MissionTag, Time};
+use postern_wire::limits::EDITION_LAG_MAX;
+use postern_wire::{MissionTag, Time, pb};
 
 use super::holds::{Dropout, Leaving};
 use super::*;
@@ -184,12 +185,41 @@ impl Directory {
         self.announces_to(self.grants[index].sender).is_some() && self.is_only_for_announcements(index, now)
     }
 
+    /// For a grant that does not name the filled mission. See [`pb::Grant::joined`].
+    pub(crate) fn end_of_outside_orders(
+        &self,
+        grant: &Grant,
+        mission: MissionIndex,
+        filled_at: Time,
+    ) -> Option<pb::Joining> {
+        // Relays go on admitting by the earlier edition until this one comes.
+        let (leavings, tag, end) = (self.leavings(), self.missions.tag(mission), filled_at + EDITION_LAG_MAX);
+        let came_with_fill = || {
+            self.missions.membership(self.devices.holder(grant.recipient), mission).is_none()
+                && self.arrival(grant, tag).is_some_and(|it| Time(it.at) + EDITION_LAG_MAX > filled_at)
+        };
+        if grant.not_before >= end
+            || leavings.part(grant.recipient, mission) == Part::Outsider
+            || leavings.has_missed_suspension(grant.recipient, mission)
+            || came_with_fill()
+        {
+            return None;
+        }
+        let joined_at = self.joining(grant, tag).map(|it| Time(it.at).min(end));
+        let at = joined_at.or(leavings.was_never_in(grant.sender, mission).then_some(end))?;
+        Some(pb::Joining { mission: tag.to_bytes(), at: at.0 })
+    }
+
     pub(in crate::state) fn set_fill(&mut self, mission: MissionIndex, fill: Fill) {
         if *self.missions.fill(mission) != fill {
             self.missions.set_fill(mission, fill);
-            for named in self.missions.members(mission).all.clone() {
-                self.outdate_grants_of(named);
-            }
+            self.outdate_grants_of_named(mission);
+        }
+    }
+
+    pub(in crate::state) fn outdate_grants_of_named(&mut self, mission: MissionIndex) {
+        for named in self.missions.members(mission).all.clone() {
+            self.outdate_grants_of(named);
         }
     }
 

@@ -29,7 +29,8 @@ impl Directory {
     }
 
     pub(super) fn adopt_joinings(&mut self, sender: DeviceIndex, grant: &pb::Grant) {
-        for (mission, at) in grant.joinings() {
+        // The time of a mission that it does not list need not be a joining's.
+        for (mission, at) in grant.joinings().filter(|it| grant.lists(it.0)) {
             Arc::make_mut(&mut self.joinings.0).entry((self.devices[sender].line, mission)).or_insert(at);
         }
     }
