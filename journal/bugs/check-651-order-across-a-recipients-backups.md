@@ -11,3 +11,5 @@ The simulator showed it, with seed 5750009904 at `ee5c7626`, and a reviewer trac
 **Test.** `a_backup_may_show_what_it_held_after_a_later_bundle_that_it_never_had`.
 
 **Review.** By reading, the allowance hides one case that P5 forbids. A backup holds *x* unshown, an older one gets *m* and then *y*, and the first takes over and shows *m* and then *x*, unmarked. Only *y* is compared, which that backup never had. Now every earlier delivery is compared, and not only the youngest. Test: `a_backup_may_not_show_what_it_held_after_any_later_bundle_that_it_has_shown`.
+
+**Review.** A second reader has read the comparison with every earlier delivery. It is stricter than before: the conditions are the same, the youngest is still among those compared, and the shortcut by `last_sent` follows from the first condition. The planted story has both a passing and a failing order.

@@ -19,3 +19,5 @@ Seeds 9342000715 and 7730134 take other courses now, and were not replayed on th
 **Tests.** `a_sender_hears_of_an_awaited_file_though_its_link_has_first_cancelled_something`, `a_file_whose_receipt_is_lost_with_its_pieces_is_not_called_damaged`, `a_slip_says_if_a_leaving_has_stopped_its_file`, `a_restored_recipient_signs_off_a_forgotten_file_that_a_leaving_has_stopped`.
 
 **Review.** The fence and the slip were read in part. No seed was replayed.
+
+**Review.** A second reader has read the check's count of a signing off, and accepts it. It excuses only a file for which that recipient has sent a `not_member` receipt, and a restored one may know too little of the file to tell its application. It is wider than it need be, since it asks neither for a restore nor for a leaving. But the history's check of custody has no such allowance, and still requires each accepted file that may be released.

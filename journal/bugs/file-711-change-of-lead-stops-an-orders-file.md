@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `test_change_of_lead_stops_an_accepted_orders_file.py`, which failed before.
+
+**Review.** On real programs, a former lead with a stale directory sent a new order with a file. Both ended as `not_member`, and the member got only the notice. A backup from the middle of an accepted order's upload, restored twice after a demotion or a leaving, left the file to come whole. No modified client was tried.

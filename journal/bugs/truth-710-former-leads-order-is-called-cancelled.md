@@ -13,3 +13,5 @@
 **Cost.** Three bytes in each such block.
 
 **Test.** `test_former_leads_order_is_called_cancelled.py`, which failed before. It also has the sender lead again before the notice is collected.
+
+**Review.** On real programs, a former lead's queued order came as `not_member`, also after it led again. One that was half sent still comes as `cancelled`: [truth-831](truth-831-half-sent-order-is-called-cancelled.md).

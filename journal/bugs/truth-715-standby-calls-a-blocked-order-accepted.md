@@ -13,3 +13,5 @@
 **Cost.** None. A sender on 0.5.0 does not read the new field, and still says *accepted*.
 
 **Test.** `test_standby_calls_a_blocked_order_accepted.py`, which failed before.
+
+**Review.** On real programs, a backup repeated a blocked order after a demotion, a roster, and a leaving of either end. It heard *unknown*, and the order never came. Its file is still called *accepted* until the member signs for the notice. A half-sent order has no block, and was called *accepted*: [truth-832](truth-832-backup-calls-a-left-out-order-accepted.md).

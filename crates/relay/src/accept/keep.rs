@@ -154,12 +154,18 @@ impl Accepting<'_> {
         let Some(recipient) = self.custody.directory().edge(grant).map(|it| it.terms.recipient) else {
             return;
         };
+        // Another copy of the sender has filled the position of an order that its edge did not take then.
+        let is_left_out = || {
+            let held = self.custody.directory().queue(grant).and_then(|queue| queue.get(&header.place));
+            let now = self.view.gate.time(self.view.now).unwrap_or_default().late;
+            header.mission.is_some() && held.is_some_and(|it| it.is_shrunk() && !it.has_expired(now))
+        };
         if envelope.wrapped_key().is_none() {
             self.effects
                 .extend(submit.is_cancellation.then(|| Effect::CancelledHeaderKept(Box::new(*header))));
         } else if notes.is_cancellation(recipient, grant, bundle) {
             self.accepts.senders.tell_of_cancellation(route, ticket);
-        } else if header.file.is_none() && notes.is_cancelled(recipient, grant, bundle) {
+        } else if header.file.is_none() && (notes.is_cancelled(recipient, grant, bundle) || is_left_out()) {
             self.accepts.senders.tell_of_block(route, ticket);
         }
     }

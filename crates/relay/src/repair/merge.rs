@@ -436,7 +436,7 @@ impl Repairing<'_> {
             let sender = edge.map(|edge| edge.terms.sender);
             if edge.is_none_or(|edge| self.view.gate.ended(&edge.terms).is_none()) {
                 let arrival = Arrival { repeat: true, ..Arrival::of_copy(copy) };
-                if self.custody.mail_mut().take_earlier_arrival(envelope.header(), arrival.received_at) {
+                if self.custody.mail_mut().take_earlier_arrival(&envelope, arrival.received_at) {
                     self.effects.push_back(Effect::Reordered(envelope.header().grant));
                 }
                 match self.custody.mail_mut().keep_merged(

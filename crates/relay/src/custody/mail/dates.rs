@@ -14,7 +14,7 @@
 
 use bytes::Bytes;
 use postern_store::Room;
-use postern_wire::{GrantId, Header, Place, Time, TimeBounds, pb};
+use postern_wire::{Envelope, GrantId, Place, Time, TimeBounds, pb};
 
 use super::record::{self, Form, StoredBundle};
 use super::{Entry, Mail, MailWriter, ReadAhead, Reader};
@@ -61,11 +61,13 @@ impl MailWriter<'_> {
     }
 
     /// For a peer's copy of a bundle that has also come from its sender since the summary.
-    pub(crate) fn take_earlier_arrival(&mut self, header: &Header, received_at: TimeBounds) -> bool {
+    pub(crate) fn take_earlier_arrival(&mut self, envelope: &Envelope, received_at: TimeBounds) -> bool {
+        let header = envelope.header();
+        let time = Entry::sending_time(header, received_at, envelope.wrapped_key().is_none());
         let edge = self.mail.directory.edges.get_mut(&header.grant);
         let has_changed = edge
             .and_then(|edge| edge.queue.as_deref_mut())
-            .is_some_and(|queue| queue.date_back(&header.place, Entry::sending_time(header, received_at)));
+            .is_some_and(|queue| queue.date_back(&header.place, time));
         self.mail.dated_back.extend(has_changed.then_some((header.grant, header.place)));
         has_changed
     }

@@ -67,14 +67,22 @@ impl Entry {
         let queued_s = (header.queued_after.0 / 1000).try_into().unwrap_or(u32::MAX);
         let fingerprint = header.lineage().unwrap_or_default().into();
         let entry = Self { at, expires_s, queued_s, sent_apart: u32::MAX, packed, fingerprint };
-        entry.sent_by(Self::sending_time(header, received_at)).with_body(body)
+        entry.sent_by(Self::sending_time(header, received_at, shrunk)).with_body(body)
     }
 
     /// A relay's clock is the better one, and a lost phone's bundles all arrived before its replacement's.
-    pub(super) fn sending_time(header: &Header, received_at: TimeBounds) -> Time {
+    pub(super) fn sending_time(header: &Header, received_at: TimeBounds, shrunk: bool) -> Time {
         // Pieces are in no order. The gate is asked about their slips with this time.
         if header.file.is_some() {
             return received_at.late;
+        }
+        // After a leaving, a restored sender has only the header to send of an order that its original may have had
+        // accepted. A recipient goes by whichever it gets first, so that must be the order. The header can rank as early
+        // as its descendants, which may have been queued in the same millisecond.
+        if header.mission.is_some() && received_at.late < header.expires_at {
+            let queued_at = header.queued_at().filter(|_| !shrunk);
+            return queued_at
+                .map_or(received_at.early, |it| it.min(received_at.early).before(Duration::from_millis(1)));
         }
         let waited = header.queued_at().filter(|queued_at| received_at.early - *queued_at > PROMPT_ARRIVAL);
         waited.unwrap_or(received_at.early)
@@ -145,7 +153,7 @@ impl Entry {
         Time(u64::from(self.queued_s) * 1000)
     }
 
-    /// When it arrived, or when it was queued if it is known to have waited in its outbox.
+    /// When it arrived, or when it was queued if it is an order or is known to have waited in its outbox.
     pub(crate) fn sent_at(&self) -> Time {
         let (expiry, apart) = (self.expires_by().0, u64::from(self.sent_apart));
         Time(if self.packed & SENT_AFTER_EXPIRY != 0 { expiry + apart } else { expiry - apart })
