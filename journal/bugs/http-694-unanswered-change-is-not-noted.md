@@ -15,3 +15,5 @@
 **Tests.** `permissions::unanswered`, in the logic rig: after *pending*, a lost leader and a restore. The two for a later leaving and a next key failed without the fix. The other two guard that a repeat is still answered, and still does the rest.
 
 **Review.** On real programs, killed the admin API while a leaving and an operator's revocation waited for their commit. Their late repeats had been done again, and are now refused. Repeated 24 keyed changes amid another operator's, after *pending* and after kills of the leader and of the admin API. One met the cost: a sync of seven rows was refused with a new lead not yet appointed.
+
+A second review froze the relays for a joining's 503. After a leaving, its repeat was refused, also after an election and a restore, and after an unrelated change it got 200. Blackouts showed restore-840 and restore-841.

@@ -11,3 +11,5 @@
 **Test.** `test_a_slip_is_refused_in_a_name_that_has_both_zones`, which failed without the fix.
 
 **Cost.** None.
+
+**Review.** On real programs, five right names for zones passed, and two slips were refused.

@@ -13,3 +13,5 @@
 **Cost.** Once, a card for each device whose zone an earlier release has changed.
 
 **Test.** `issued_by_finds_an_old_imports_zone_after_a_restore`, on a log that 0.5.0 wrote. It failed without the fix.
+
+**Review.** On real programs, imported a zone under 0.5.0, upgraded, and restored an older backup. `revoke` and `suspend --issued-by` stopped its orders, and spared a good key's zone. A later zone by the thief was found too. The changed test keeps its assertion, and needs the new cards gone to reach its case.

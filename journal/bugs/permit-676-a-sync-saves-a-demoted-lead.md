@@ -11,3 +11,5 @@
 **Test.** `a_night_off_the_roster_that_overtakes_a_demotion_does_not_save_the_lead`.
 
 **Cost.** The demotion's audit entry says that she leaves.
+
+**Review.** On real programs, a roster overtook the demotion of 450 leads. Its leaver came back as a plain member.

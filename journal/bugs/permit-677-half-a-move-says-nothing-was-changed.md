@@ -9,3 +9,5 @@
 **Fix.** The refusal goes by the half moves in the log too, and no longer says that nothing, or all, is done. The first round confirms nothing.
 
 **Test.** `a_refused_move_that_is_half_done_says_so_also_to_a_new_leader_and_has_given_nothing`.
+
+**Review.** On real programs, a move that overtook a job was refused half way, and said so.

@@ -15,3 +15,5 @@ The other order was worse. If the phone was between missions first, `suspend --i
 **Cost.** A part of a roster has one measure for each mission and act that it ends, where it had one for each mission. A half move that was logged before 0.6.0 names no act.
 
 **Tests.** `a_refused_move_does_not_give_back_the_fleets_orders_that_issued_by_suspends` and `issued_by_finds_the_last_mission_of_a_phone_that_is_between_missions` failed without the fix. Each has a second phone, which another key had put in the same mission, and which keeps its orders. Both are in the logic rig only.
+
+**Review.** On real programs, stranded two phones between missions. `suspend` and `revoke --issued-by` stopped the fleet's orders for the thief's alone, and `resume` gave them back. The changed test is stricter than before.

@@ -13,3 +13,5 @@
 **Not bugs.** With such parts the model also objects that tending has closed some edges of a change of rules, ahead of the job's own part. With that check off, the same 450 plays now pass.
 
 **Test.** `a_roster_in_parts_reopens_the_edges_of_one_whose_leaving_a_restore_has_brought_back`, which failed without the fix. It also loses the leader after the first part.
+
+**Review.** On real programs, after a restore, a roster of 230 who all talk reopened the returning member's edges, and her held mail came.

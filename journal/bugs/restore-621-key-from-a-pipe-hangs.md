@@ -11,3 +11,5 @@
 **Test.** `test_command_hangs_on_a_key_from_a_pipe.py`, which failed without the fix.
 
 **Cost.** None.
+
+**Review.** On real programs, the key came by process substitution and by standard input, once with the leader dead. Each command ended with 0.

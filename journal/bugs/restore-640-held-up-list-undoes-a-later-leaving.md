@@ -22,3 +22,5 @@
 **Cost.** Such a list exits with 1 though it is logged, and its invites come with the next sync. An admin's leaving must be repeated once more.
 
 **Tests.** The scene marked restore-640 is heavy, and failed in all four ways. So did `a_held_up_list_opens_nothing_by_undoing_a_later_leaving`. `an_overtaken_list_is_not_to_be_repeated_and_earns_no_last_word` came with the fix. No test has two leaders' clocks differ.
+
+**Review.** On real programs, a leaving and a newer roster through the admin API had the last word. With a key they did not: restore-840.

@@ -9,3 +9,5 @@
 **Fix.** A list whose number is pending is still to be repeated. `status` names lists and leavings in their order, and says what to do if a job's file has changed.
 
 **Test.** `status_names_lists_in_their_order_and_calls_none_done`, which failed before.
+
+**Review.** On real programs, `status` named three keyed syncs of grants in their order, and called none done. One that had been repeated out of turn was then refused under its key, and told to sync again.

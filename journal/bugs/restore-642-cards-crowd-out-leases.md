@@ -19,3 +19,5 @@
 **Cost.** The mission's answer took 3.6, 12.3 and 13.8 s in those three runs, against 0.3, 1.7 and 3.5 s before restore-544. A relay whose feed is slower than that wait, or whose disk is full, may lack cards when the answer comes. Its phones get no mail all the same. A device's own state says *revoked* from the commit on.
 
 **Tests.** `a_stolen_phones_commit_waits_for_no_other_revocations_cards`, which failed before, also bounds what the lease link carries. `no_revocation_of_many_phones_commits_before_their_custodians_have_all_cards` now counts cards from either link.
+
+**Review.** On real programs, 2,000 devices at 128 kbit/s, after restore-770: the one phone took 4.8 s, the mission 44 s, and mail at most 1 s.

@@ -15,3 +15,5 @@ It took no failure if the phone was out already, and only the held-up roster wou
 **Cost.** Behind a held-up list, a sync that only moves devices into missions must be repeated too, and so must a leaving that changes nothing.
 
 **Tests.** `a_leaving_keeps_its_turn_if_its_leader_fails_just_after_logging_it`, for a leaving and a newer roster, and `so_does_a_leaving_of_one_who_is_out_until_the_held_up_list_is_repeated`. Both failed without the fix.
+
+**Review.** On real programs, a leaving had the last word when its phone was out already, and when the leader was killed after its first try. The kill was not timed to fall just after the entry. A keyed leaving showed restore-840.

@@ -15,3 +15,5 @@
 **Cost.** One kind of frame. Within that hour, a new leader calls the revocation *pending* until most relays have followed its feed.
 
 **Tests.** `a_revocation_of_many_phones_is_not_called_committed_before_slow_feeds_have_brought_the_cards`, which failed with the old wait, and `full_disks_hold_a_revocation_of_many_phones_up_for_one_lease`. Neither runs real processes.
+
+**Review.** On real programs, with a new leader in each case. With a dead relay, or relays on 0.5.0, 600 devices were called committed within 10.1 s. With two relays really full, or one full and one dead, 100 devices took 10.5 s. If those full relays ran 0.5.0, the answer was still *pending* after a minute, and by reading stays so for the hour. The documented upgrade takes relays first, and so avoids that.

@@ -287,8 +287,10 @@ impl Session {
         // A status says whose view it is, and must be there to look at while the log is stuck.
         let is_proven = !reign.opening().is_informed()
             || matches!(request, Request::Status | Request::ListRelays | Request::Intend(_));
-        let attempt =
-            self.once.zip(self.deed.as_ref()).map(|(id, deed)| Attempt::of(turn.state, self.key, id, deed));
+        let attempt = self.once.zip(self.deed.as_ref()).and_then(|(id, deed)| {
+            let is_behind_a_list = self.hold.is_behind_a_list(turn.state, reign);
+            Attempt::of(turn.state, self.key, id, deed).unless_behind(is_behind_a_list)
+        });
         let (once, precedence) = (self.once, self.hold.precedence());
         self.so_far = SoFar { is_proven, lane, once, attempt, precedence, ..SoFar::nothing(request.role()) };
         let operator = self.operator.ok_or_else(unknown_key);

@@ -14,7 +14,7 @@ mod overtaken;
 mod repeats;
 mod resumptions;
 mod steps_in_time;
-mod unanswered;
+pub(crate) mod unanswered;
 mod widenings;
 
 use postern_admin::*;

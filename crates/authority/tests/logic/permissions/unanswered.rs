@@ -14,7 +14,7 @@ fn send_once(rig: &mut Rig, id: u8, request: &Request) -> LinkId {
     link
 }
 
-fn ask_once(rig: &mut Rig, id: u8, request: &Request) -> Result<Response, Error> {
+pub(crate) fn ask_once(rig: &mut Rig, id: u8, request: &Request) -> Result<Response, Error> {
     let link = send_once(rig, id, request);
     let Some(Step::Finished(outcome)) = rig.answer(link, seconds(120)) else { panic!("no answer") };
     outcome

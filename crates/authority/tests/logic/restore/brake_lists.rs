@@ -5,6 +5,7 @@ use postern_wire::{RequestId, Time};
 
 use super::brake::{assert_closed, end_wait, network, old_backup, restore, revocations_in_first_lease};
 use super::brake_model::ask_briefly;
+use crate::permissions::unanswered::ask_once;
 use crate::requests::{DAY_MS, device, grant_rows};
 use crate::rig::{Rig, seconds};
 
@@ -291,6 +292,22 @@ fn so_does_a_leaving_of_one_who_is_out_until_the_held_up_list_is_repeated() {
     let admin = rig.operator;
     ask_briefly(&mut rig, admin, std::slice::from_ref(&leaving), seconds(1));
     assert_has_last_word(&mut rig, &older, leaving);
+}
+
+#[test]
+fn a_keyed_leaving_is_done_again_after_the_list_that_it_was_told_to_follow() {
+    for leaving in leavings() {
+        let (mut rig, older) = with_held_up_roster(None);
+        let admin = rig.operator;
+        assert_eq!(ask_once(&mut rig, 1, &leaving).unwrap_err().kind, ErrorKind::Unavailable);
+        ask_briefly(&mut rig, admin, &older, seconds(1));
+        assert_closed(&mut rig);
+        ask_once(&mut rig, 1, &leaving).expect("restore-840");
+        rig.await_ready();
+        assert_eq!(rig.show("phone-0").device.missions, []);
+        rig.ask(older[0].clone()).unwrap();
+        assert_eq!(ask_once(&mut rig, 1, &leaving).unwrap_err().kind, ErrorKind::Refused, "http-694");
+    }
 }
 
 #[test]

@@ -184,6 +184,16 @@ impl Hold {
         Some(Precedence { key: self.key, own, intent: self.intent.as_ref().map(|it| it.id) })
     }
 
+    /// Whether its caller will be told to repeat it after a list that is held up.
+    pub(crate) fn is_behind_a_list(&self, state: &State, reign: &Reign) -> bool {
+        let Some(own) = self.own.as_ref().filter(|own| own.has_a_turn()) else { return false };
+        let brake = reign.brake(state);
+        match brake.marks().find(|mark| mark.key == self.key && self.asks_same(mark)) {
+            Some(own) => brake.marks().any(|other| other.is_rival_before(own)),
+            None => brake.marks().any(|other| other.cutoff().can_undo(own)),
+        }
+    }
+
     /// For a request that is logged. A list can undo even a leaving that has found its devices out already.
     pub(crate) fn take_turn(&self, turn: &Turn, reign: &mut Reign) {
         if let Some(precedence) = self.precedence().filter(|_| !self.is_sync) {

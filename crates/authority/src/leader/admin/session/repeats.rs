@@ -27,6 +27,11 @@ impl Attempt {
             RequestId(Hash::of(&[b"postern/1/attempt-id", &key.0, &once.0, deed.as_bytes()]).first_half());
         Self { id, is_overtaken: state.is_overtaken(id) }
     }
+
+    /// A try behind a held-up list does not count. That list was asked for first, so it is no later change.
+    pub(crate) fn unless_behind(self, is_behind_a_list: bool) -> Option<Self> {
+        (self.is_overtaken || !is_behind_a_list).then_some(self)
+    }
 }
 
 /// Rows that are only staged have no line in the audit trail, and are dropped if the request fails.
