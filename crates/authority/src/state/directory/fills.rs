@@ -52,9 +52,10 @@ impl Leavings<'_> {
     }
 
     /// Whether the name has a reservation from before release 0.6.0, or its membership dates from a return with one.
+    /// In an ordinary mission only a lead's counts, since the return names the mission but need not name the part.
     pub(crate) fn was_reserved_by_release(self, device: DeviceIndex, mission: MissionIndex) -> bool {
         let tag = self.missions.tag(mission);
-        match self.missions.membership(device, mission) {
+        let is_reserved = match self.missions.membership(device, mission) {
             Some(own) => {
                 self.phones(device).any(|it| self.holds.reinstated.get(&(it, tag)) == Some(&own.issue.at))
             }
@@ -62,17 +63,23 @@ impl Leavings<'_> {
                 self.has_reservation(device, tag)
                     && self.standing(device, tag).is_some_and(|it| it.is_exception)
             }
-        }
+        };
+        is_reserved && (self.missions.is_filled(mission) || self.leads_or_led(device, mission))
     }
 
-    /// All of those in filled missions.
+    /// Whether the name leads the mission, or did until a roster left it out.
+    pub(crate) fn leads_or_led(self, device: DeviceIndex, mission: MissionIndex) -> bool {
+        self.part(device, mission) == Part::Lead
+            || self.led_until_unlisted(device, self.missions.tag(mission))
+    }
+
+    /// All of those.
     pub(crate) fn reserved_by_release(self) -> impl Iterator<Item = (DeviceIndex, MissionIndex)> {
         let all = self.holds.leavings().chain(self.holds.reinstated.keys().copied());
-        let filled =
-            all.filter(move |it| self.missions.is_filled_by_tag(it.1)).filter_map(move |(phone, tag)| {
-                Some((self.devices.holder(self.devices.by_id(phone)?), self.missions.by_tag(tag)?))
-            });
-        filled.filter(move |it| self.was_reserved_by_release(it.0, it.1))
+        let places = all.filter_map(move |(phone, tag)| {
+            Some((self.devices.holder(self.devices.by_id(phone)?), self.missions.by_tag(tag)?))
+        });
+        places.filter(move |it| self.was_reserved_by_release(it.0, it.1))
     }
 
     /// Those of them whose names were suspended there when they left the roster, and have yet to return.

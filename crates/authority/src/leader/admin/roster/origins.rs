@@ -114,20 +114,16 @@ impl Origins {
 /// Those besides a membership's own issue.
 pub(crate) fn earlier_grounds(state: &State, device: DeviceIndex, mission: MissionIndex) -> Grounds {
     let (noted, directory) = (state.noted_grounds(device, mission), &state.directory);
-    if noted != Grounds::default()
-        || !directory.missions().is_filled(mission)
-        || !directory.leavings().was_reserved_by_release(device, mission)
-    {
+    if noted != Grounds::default() || !directory.leavings().was_reserved_by_release(device, mission) {
         return noted;
     }
-    let leads = directory.part(device, mission) == Part::Lead
-        || directory.leavings().led_until_unlisted(device, directory.missions().tag(mission));
+    let leads = directory.leavings().leads_or_led(device, mission);
     let is_by_name = |it: &(Issue, Part)| !Origins::default().is_roster(state, (device, mission), it.0);
     let joining = last_joining(state, device, mission).filter(is_by_name);
     let giving = leads.then(|| last_giving(state, device, mission)).flatten();
     let appointments = giving.into_iter().chain(joining).filter(|it| leads && it.1 == Part::Lead);
     Grounds {
-        named: joining.map(|it| it.0),
+        named: joining.map(|it| it.0).filter(|_| directory.missions().is_filled(mission)),
         appointed: appointments.map(|it| it.0).max_by_key(|it| directory.dates().moment(it.at)),
     }
 }
