@@ -138,6 +138,31 @@ fn a_fresh_lease_on_the_same_link_confirms_it() {
 }
 
 #[test]
+fn what_waits_for_a_lease_does_not_greet_a_doubted_relay_once_each_round_trip() {
+    let (authority, mut alice, _, _) = pair();
+    alice.wait(millis(600_000));
+    alice.send("1");
+    alice.set_mode(Mode::SendOnly);
+    alice.answer(Down::Welcome(authority.stale_welcome("north", EPOCH, alice.time())));
+    let submits = alice.submits();
+    alice.stored(&submits);
+    let doubted = Down::Welcome(authority.welcome("north", EPOCH));
+    alice.hear(doubted.clone());
+    let challenge = alice.said().into_iter().find_map(|frame| match frame {
+        Up::Hello(hello) => Nonce::parse(&hello.challenge).ok(),
+        _ => None,
+    });
+    // The proof has to wait for the relay's next lease.
+    for _ in 0..5 {
+        alice.hear(doubted.clone());
+        assert!(!alice.said().iter().any(|frame| matches!(frame, Up::Hello(_))));
+    }
+    alice.hear(Down::Welcome(authority.proof(challenge.unwrap(), "north", alice.time())));
+    alice.set_mode(Mode::Offline);
+    assert!(alice.post(&authority).is_empty(), "the proof confirms what was stored");
+}
+
+#[test]
 fn a_stale_relay_cannot_end_an_edge() {
     let (authority, mut alice, _, _) = pair();
     alice.wait(millis(600_000));

@@ -188,3 +188,32 @@ fn a_header_that_comes_after_its_expiry_takes_no_ancestor_back_to_that_time() {
     rig.run(100);
     assert_eq!(parcels(&rig.told(recipient)), [(old, true), (new, true), (place(2), false)]);
 }
+
+#[test]
+fn no_merge_brings_back_the_ancestors_that_an_expired_header_stands_for() {
+    let mut rig = Rig::new();
+    let expires_at = rig.start + rig.now().0 + Duration::from_secs(5);
+    let in_own_run = |seq| Place { first: seq, run: seq, seq, parent: seq - 1 };
+    let bundle =
+        |place, horizon| signed(Header { horizon, ..*envelope(EDGE, place, BODY, expires_at).header() });
+    [1, 2].into_iter().for_each(|seq| submit(&mut rig, 0, bundle(in_own_run(seq), NEXT_DAY)));
+    rig.run(50);
+    // Relay 2 never gets the last, so it keeps the first two.
+    (rig.unanswered, rig.unreached) = (Some(2), Some(2));
+    submit(&mut rig, 0, bundle(in_own_run(3), Time(expires_at.0 - 1_000)));
+    [0, 1].into_iter().for_each(|relay| rig.sever(relay, 2));
+    rig.unreached = None;
+    rig.run(500);
+    assert_eq!([0, 1, 2].map(|relay| rig.report(relay).bundles), [1, 1, 2]);
+    let before = rig.report(0).repaired;
+    for _ in 0..3 {
+        let recipient = rig.connect(0, EDGE);
+        rig.send(recipient, collect(1));
+        rig.run(150);
+        let told = rig.told(recipient);
+        assert_eq!(rig.report(0).repaired, before);
+        assert_eq!(parcels(&told), [(in_own_run(3), false)]);
+        assert!(is_caught_up(&told, 1));
+        rig.hang_up(recipient);
+    }
+}

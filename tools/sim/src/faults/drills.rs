@@ -19,6 +19,8 @@ const AFTER_A_DEATH: Micros = 5 * SECOND;
 const AFTER_A_REBOOT: Micros = 10 * SECOND;
 const AFTER_A_CANCEL: Micros = 5 * SECOND;
 const PATIENCE: Micros = 15 * SECOND;
+/// A far relay with small socket buffers gets two chunks in 160 ms.
+const FOR_EACH_MIB: Micros = 5 * SECOND;
 
 /// Returns whether this seed has one, or `None` if the run has failed.
 pub(crate) fn drill(world: &mut World) -> Option<bool> {
@@ -70,7 +72,8 @@ pub(crate) fn restart_in_turn(world: &mut World) -> Option<()> {
             |world: &mut World| world.relay_report(relay).is_some_and(|it| it.checkpoint_age_ms.is_some());
         within(world, PATIENCE, "a restarted relay has no lease", has_lease)?;
         demand_service(world, AFTER_A_RESTART)?;
-        within(world, PATIENCE, "a restarted survivor is not whole", |world| is_whole(world, relay))?;
+        let bound = PATIENCE + time_to_copy_files(world);
+        within(world, bound, "a restarted survivor is not whole", |world| is_whole(world, relay))?;
         fill_mailboxes(world, 3 * SECOND)?;
     }
     Some(())
@@ -166,6 +169,12 @@ fn demand_service(world: &mut World, bound: Micros) -> Option<()> {
     within(world, left, "a bundle is not accepted", |world| world.observer.accepted.contains(&sent))?;
     trace::time("service in a drill", world.now() + bound - deadline);
     Some(())
+}
+
+/// For the fullest relay's whole MiB, which only the seeds with a large file have.
+fn time_to_copy_files(world: &mut World) -> Micros {
+    let held = world.relays().into_iter().filter_map(|relay| Some(world.relay_report(relay)?.bundle_bytes));
+    (held.max().unwrap_or(0) >> 20) * FOR_EACH_MIB
 }
 
 fn is_whole(world: &mut World, relay: HostId) -> bool {
