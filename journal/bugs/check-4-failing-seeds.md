@@ -43,3 +43,7 @@ The seeds about files are [file-341](file-341-files-across-rollbacks.md).
 Seeds 5710016188, 5730002083 and 5730002855 broke P5. A standby repeated an order and gave a copy to a joiner, ahead of a bundle that only the dead primary had queued. The product was right. The history called only the ticket's own recipients' copies repeats, so the checker put the joiner's on the primary's branch. It now names that one too.
 
 **Review.** By reading, both narrowed excuses pass only what the old ones did. The copy for a joiner is judged as the copies for those named in the ticket are: `a_joiners_copy_of_a_standbys_repeat_comes_once_and_is_marked_behind_something_newer`. When the simulator records it has no test. Two more seeds are [truth-650](truth-650-newer-backup-after-an-older-one.md) and [check-651](check-651-order-across-a-recipients-backups.md).
+
+## Later seeds
+
+Of 20,000 at `7d748a7e`, three failed: two are [repair-821](repair-821-merges-bring-back-dropped-headers.md), and one is [check-822](check-822-drill-ignores-large-files.md). Seed 10385 at `7804ef29` broke P5, with a sender that was rolled back between several backups. It looks like truth-650, and was not traced.

@@ -11,3 +11,5 @@
 **Test.** The seed, on its commit with this change. It takes the same course, the relay is whole after 16.1 s, and the run passes.
 
 **Left.** Chunks left in pairs one trip apart, which suggests small socket buffers. That wait counts as a queue, so the link's window stayed small after one cut. It only costs speed, and was not looked into.
+
+**Review.** A second reader has read the change. It accepts more: 5 s for each whole MiB, on the wait for a whole copy alone. No promise bounds that wait, and the bound on serving phones is as it was. In a seed with large files it would hide a stall of as long, but not a copy that never ends.

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+from pathlib import Path
 
 import pytest
 
@@ -65,4 +66,6 @@ def test_the_updated_app_has_all_and_sends_what_had_waited(deploy, tmp_path, mon
     ana.expect("Up to date.")
     heard = recv_files(net, "hq", "30s")
     assert sorted(heard.texts) == ["On our way", "Sent before", "With a photo", "Written offline"]
-    assert (net.root / "hq-saved" / "photo.bin").read_bytes() == photo.read_bytes()
+    assert [Path(it["path"]).read_bytes() for it in heard.of("file") if it["name"] == photo.name] == [
+        photo.read_bytes()
+    ]

@@ -296,18 +296,19 @@ fn so_does_a_leaving_of_one_who_is_out_until_the_held_up_list_is_repeated() {
 
 #[test]
 fn a_keyed_leaving_is_done_again_after_the_list_that_it_was_told_to_follow() {
-    for leaving in leavings() {
-        let (mut rig, older) = with_held_up_roster(None);
-        let admin = rig.operator;
-        assert_eq!(ask_once(&mut rig, 1, &leaving).unwrap_err().kind, ErrorKind::Unavailable);
-        ask_briefly(&mut rig, admin, &older, seconds(1));
-        assert_closed(&mut rig);
-        ask_once(&mut rig, 1, &leaving).expect("restore-840");
-        rig.await_ready();
-        assert_eq!(rig.show("phone-0").device.missions, []);
-        rig.ask(older[0].clone()).unwrap();
-        assert_eq!(ask_once(&mut rig, 1, &leaving).unwrap_err().kind, ErrorKind::Refused, "http-694");
-    }
+    // A move, since a roster without ids brings nobody back who is in no mission.
+    let [_, Request::ChangeMembers(out)] = leavings() else { unreachable!() };
+    let leaving = Request::ChangeMembers(ChangeMembers { join: Some("m".into()), ..out });
+    let (mut rig, older) = with_held_up_roster(None);
+    let admin = rig.operator;
+    assert_eq!(ask_once(&mut rig, 1, &leaving).unwrap_err().kind, ErrorKind::Unavailable);
+    ask_briefly(&mut rig, admin, &older, seconds(1));
+    assert_closed(&mut rig);
+    ask_once(&mut rig, 1, &leaving).expect("restore-840");
+    rig.await_ready();
+    assert!(rig.show("phone-0").device.missions.iter().all(|it| it.mission == "m"));
+    rig.ask(older[0].clone()).unwrap();
+    assert_eq!(ask_once(&mut rig, 1, &leaving).unwrap_err().kind, ErrorKind::Refused, "http-694");
 }
 
 #[test]

@@ -119,7 +119,7 @@ impl Expiry {
         if writer.mail.directory.is_for_files(grant) {
             writer.drop_expired_pieces(grant, &seen, early);
         }
-        let stand_ins = seen.iter().filter(|(_, entry)| entry.stands_in_at(early));
+        let stand_ins = seen.iter().filter(|(_, entry)| is_expired(entry) && entry.outlives_ancestors());
         let removed = writer.unindex(grant, |queue, removed| {
             queue.remove_ancestors(stand_ins.map(|(place, _)| *place), ANCESTORS_AT_ONCE, removed)
         });

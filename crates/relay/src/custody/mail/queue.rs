@@ -37,8 +37,6 @@ const PROMPT_ARRIVAL: Duration = Duration::from_secs(1);
 const CLOCKS_APART_MAX: Duration = Duration::from_secs(60);
 /// So few spans are looked through again at each arrival, in case a seeming fork has closed.
 const FEW_SPANS: usize = 8;
-/// Each branch of an edge has one.
-const STAND_INS_LISTED: usize = 64;
 const SPANS_MOVED_A_STEP: usize = 8;
 const ENTRIES_MOVED_A_STEP: usize = 16;
 const SHRUNK: u32 = 1 << 31;
@@ -140,11 +138,6 @@ impl Entry {
     /// Once it has expired, its header stands for all its ancestors.
     pub(crate) fn outlives_ancestors(&self) -> bool {
         self.packed & OUTLIVES_ANCESTORS != 0
-    }
-
-    /// Whether its ancestors are dropped, once `early` has surely come.
-    pub(super) fn stands_in_at(&self, early: Time) -> bool {
-        self.expires_by() <= early && self.outlives_ancestors()
     }
 
     pub(crate) fn envelope_version(&self) -> u8 {
@@ -630,43 +623,24 @@ impl Queue {
         mut count: u64,
         removed: &mut dyn FnMut(Entry),
     ) {
-        let ancestors = self.trace_back(of.map(|place| [place.run, place.seq - 1]));
-        if ancestors.is_empty() {
+        // For each run, the highest sequence number that is such an ancestor. The places come in order.
+        let mut through: BTreeMap<u64, u64> = BTreeMap::new();
+        of.for_each(|place| _ = through.insert(place.run, place.seq - 1));
+        if through.is_empty() {
             return;
         }
-        for (index, seq) in ancestors.into_iter().rev() {
-            count -= self.spans[index].remove_through(seq, count, removed);
-        }
-        self.spans.retain(|span| !span.entries.is_empty());
-    }
-
-    /// Takes pairs of run and sequence number. Returns the spans on the lines that lead there, the last one first:
-    /// each one's index, and the sequence number up to which its run is on such a line.
-    fn trace_back(&self, ends: impl Iterator<Item = [u64; 2]>) -> Vec<(usize, u64)> {
-        let mut through: BTreeMap<u64, u64> = BTreeMap::new();
-        for [run, seq] in ends {
-            through.entry(run).and_modify(|highest| *highest = seq.max(*highest)).or_insert(seq);
-        }
-        let (mut found, count) = (Vec::new(), if through.is_empty() { 0 } else { self.spans.len() });
-        for index in counted(0..count).rev() {
-            let Place { first, run, parent, .. } = self.spans[index].start;
+        let mut ancestors = Vec::new();
+        for span in counted(self.spans.iter_mut()).rev() {
+            let Place { first, run, parent, .. } = span.start;
             let Some(&seq) = through.get(&run) else { continue };
-            found.push((index, seq));
+            ancestors.push((span, seq));
             let of_parent = through.entry(parent).or_default();
             *of_parent = (first - 1).max(*of_parent);
         }
-        found
-    }
-
-    /// As a summary's `stood_for`. Without it, each merge would bring back what the expiry pass has dropped.
-    /// A header whose ancestors are gone is the first of its span.
-    pub(crate) fn stood_for(&self, early: Time) -> Vec<u64> {
-        let spans = counted(self.spans.iter()).filter(|span| span.entries[0].stands_in_at(early));
-        let ends = spans.take(STAND_INS_LISTED).flat_map(|&Span { start, .. }| {
-            let own = (start.seq > start.first).then(|| [start.run, start.seq - 1]);
-            own.into_iter().chain((start.first > 1).then(|| [start.parent, start.first - 1]))
-        });
-        ends.flatten().collect()
+        for (span, seq) in ancestors.into_iter().rev() {
+            count -= span.remove_through(seq, count, removed);
+        }
+        self.spans.retain(|span| !span.entries.is_empty());
     }
 
     /// Removes up to `count` entries from the front.
@@ -743,7 +717,7 @@ impl Queue {
         }
     }
 
-    /// The entries that the owner of `theirs` does not hold, and has neither a receipt nor a later expired header for.
+    /// The entries that the owner of `theirs` neither holds nor has a receipt for.
     pub(crate) fn missing_from(&self, theirs: &pb::EdgeSummary) -> impl Iterator<Item = (Place, Entry)> {
         self.gaps_in(theirs)
             .flat_map(|(span, gap)| counted(gap).map(|index| (span.place(index), span.entries[index])))
@@ -760,9 +734,7 @@ impl Queue {
     /// As indexes into their spans. None is empty.
     fn gaps_in(&self, theirs: &pb::EdgeSummary) -> impl Iterator<Item = (&Span, std::ops::Range<usize>)> {
         let acknowledged = theirs.acknowledged.as_chunks().0.iter().map(|&[run, seq]| [run, 0, seq]);
-        let stood_for = self.trace_back(theirs.stood_for.as_chunks().0.iter().copied());
-        let stood_for = stood_for.into_iter().map(|(index, seq)| [self.spans[index].start.run, 0, seq]);
-        let had = disjoint(theirs.held.as_chunks().0.iter().copied().chain(acknowledged).chain(stood_for));
+        let had = disjoint(theirs.held.as_chunks().0.iter().copied().chain(acknowledged));
         counted(self.spans.iter()).take_while(|_| !theirs.ended).flat_map(move |span| {
             let (mut gaps, mut next) = (Vec::new(), span.start.seq);
             for &[_, lowest, highest] in span.overlaps(&had) {
