@@ -8,6 +8,6 @@
 
 **Fix.** It also does so for the leads of other missions.
 
-**Test.** `test_return_under_0_5_hides_a_thiefs_lead.py`, with a return before the upgrade and one after it.
+**Test.** `test_return_under_0_5_hides_a_thiefs_lead.py`, with a return before the upgrade and one after it. Both failed before. She is taken out of the mission, and the answer says so.
 
 **Cost.** `--issued-by` reads the audit trail again for each such lead.

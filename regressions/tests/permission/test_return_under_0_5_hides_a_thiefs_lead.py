@@ -40,4 +40,4 @@ def test_a_thiefs_appointment_is_undone_after_a_night_off_the_roster(deploy, ret
     need(leads() == 2, "the return gave no part back")
 
     undone = undo_key(net, "kim", lost)
-    assert leads() == 1 and "ana" in undone.text, undone
+    assert leads() == 1 and "ana" in undone.errors, undone
