@@ -13,3 +13,5 @@
 **Cost.** Such a browser cannot send a photo without its location.
 
 **Review.** Only read, with no find.
+
+**Second review.** A hardened Firefox refused to redraw a large JPEG. Sent as it was, it arrived byte for byte.

@@ -11,3 +11,5 @@
 **Test.** `test_app_at_index_html_does_not_start_offline.py`.
 
 **Review.** Read, and its scene played.
+
+**Second review.** Joined at `index.html?x=1`, the app started offline at four addresses.

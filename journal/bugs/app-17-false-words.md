@@ -20,3 +20,5 @@ A notice without a header, as for mail that every relay has lost, is [app-780](a
 **Tests.** `test_listener_is_told_that_she_has_no_contacts.py`, `test_lost_orders_notice_is_not_in_its_mission.py`, and the tests of invites in `app/tests/joining.js`.
 
 **Review.** Only read.
+
+**Second review.** A listener's words stayed right as her mission went from `announce` to `leads` and back. The other cases were not tried.

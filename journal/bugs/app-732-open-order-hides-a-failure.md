@@ -9,3 +9,5 @@
 **Fix.** Other screens show a conversation's failures beside its most pressing call. Within it, a failure that is out of sight has a button beside an order's.
 
 **Test.** `test_open_order_hides_a_failed_message.py`.
+
+**Review.** In a browser, both signs showed in the list and in another conversation after a kill, and in their own at a height of 300 px.

@@ -9,3 +9,5 @@
 **Fix.** An entry is in sight only if its text is too. Where the text would not fit, the conversation scrolls past the name and the quote.
 
 **Test.** `test_reply_above_the_keyboard_is_read_unseen.py`.
+
+**Review.** In a browser, at six heights from 200 to 720 px, no unseen reply counted as read.

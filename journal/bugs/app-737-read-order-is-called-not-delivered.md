@@ -13,3 +13,5 @@ An order gets its position only once a relay has named the members, so the lost 
 **Cost.** If they cannot vouch, such a message reads "May or may not have arrived" even if it never left. The phone cannot tell the two apart.
 
 **Test.** `test_read_order_is_called_not_delivered.py`.
+
+**Review.** Only the cost was tried: a message that never left read "May or may not have arrived" after a restart and ten days.

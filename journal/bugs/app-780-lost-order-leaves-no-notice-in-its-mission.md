@@ -17,3 +17,5 @@ That covers lost and expired bundles, those collected before a restore, and dama
 **Tests.** `test_order_without_a_header_leaves_no_notice_in_its_mission.py`. No test has a restore, damage or a filled mission.
 
 **Cost.** One short record for each sender, only in the app. A direct message that is lost leaves an unread notice in the missions too.
+
+**Review.** In a browser, a filled mission's lost order left its notice there, also after a kill.

@@ -21,3 +21,5 @@ Only a record has its bundle's id. So a search reads the records whose expiry fi
 **Cost.** One more round trip between custodians before `not_member`. The word is *unknown*, and nothing is blocked, if the edge has over 16,384 bundles waiting or over 256 that fit, if two custodians are away, or if both peers run 0.5.0. A custodian on 0.5.0 that is asked still blocks the order.
 
 **Tests.** Both scenes of `test_takeover_destroys_a_held_order.py`, which failed before. `a_leaving_takes_back_no_bundle_that_another_copy_has_had_accepted` and the two after it. Two older tests played a cancellation by id without `is_cancellation`, which every sender since 0.4.0 sets. Their requests now have it.
+
+**Review.** On real programs, a standby's repeat kept the order with a relay down, paused or on 0.5.0, after a crash of all relays, with a sender on 0.5.0, and with a released quarantine. With two relays on 0.5.0 it was destroyed, as the cost says. All 1,210 copies for 121 members ended as `not_member`. A backup still lost the order: [custody-830](custody-830-repeats-header-hides-an-accepted-order.md). The first two relay tests fail without the search, the second also if one custodian's word is enough, and the third if the times alone count. The two older tests are right to set `is_cancellation`, as 0.4.0 and 0.5.0 do.

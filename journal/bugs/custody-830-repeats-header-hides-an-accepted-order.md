@@ -15,3 +15,5 @@
 **Not covered,** by reading: an order that is not closely timed ranks by its arrival. So a closely timed bundle that was queued behind it, before that arrival, can still bring the header ahead.
 
 **Test.** `test_restored_sender_hides_an_accepted_order.py`, which failed before.
+
+**Review.** On real programs, 16 orders and messages from four copies came in turn, also after all relays were killed. A release from quarantine freed only the good order. Wrong clocks and custodians on 0.5.0 were not tried.

@@ -13,3 +13,5 @@
 **Left.** A hold that begins during a connection is named only by the next verdict.
 
 **Test.** `test_gateway_names_a_hold_that_has_ended.py`.
+
+**Review.** On real programs, two holds ended in turn, one with a relay dead. `held` was right within about a second. A discard was not tried.

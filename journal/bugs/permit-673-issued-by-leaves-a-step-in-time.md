@@ -9,3 +9,5 @@
 Neither way is the safe one. A step forward cannot be taken back, since [the time never goes back](../time-never-goes-back.md) and what it has ended stays ended. A step back has moved no stamp and no end, but only the offset to UTC, and the time of a loss already counts by the earlier of its two readings.
 
 **Test.** `issued_by_takes_back_the_keys_step_in_time`, which is expected to fail.
+
+**Review.** A second reader agrees, by reading, that no automatic undoing is safe.

@@ -9,3 +9,5 @@
 **What failed.** We let every time that reads as before the founding count as the founding. The test then passed. But by the same line of code, restore-82's two scenes would free nothing without `--clocks-were-right`; we did not run those. An operator who has just confirmed the clocks gives that option, and has the same leak.
 
 **Test.** `nor_does_it_if_the_loss_reads_as_after_it_and_the_phone_is_revoked_only_then`, which is expected to fail.
+
+**Review.** A second reader agrees, by reading, that the records are the same in both cases.

@@ -9,3 +9,5 @@
 **What failed.** We let a sync end both. The test then passed, and so a phone that was set up by `device add hq --mission alerts` would drop out with the first nightly sync, which destroys its waiting orders. That is no safe default: a loss that nobody can undo takes the place of a membership that an operator gave, and that each sync names.
 
 **Test.** `a_sync_ends_what_an_import_of_one_row_has_given`, which is expected to fail.
+
+**Review.** A second reader agrees, by reading, that the records are the same in both cases.

@@ -15,3 +15,7 @@
 **What is left, by reading.** The time is 5 s after the last `--members`. An order that a relay accepts later under the old edition still ends as `not_member`, and so do the pieces of a file that come later.
 
 **Cost.** About 22 bytes on each such grant, and 8 more in a relay's memory for each mission of a grant.
+
+**Review.** On real programs, no new order of an outsider came: sent at once, after a repeated `--members`, from a stale device, or queued before the fill. The old one reached no leaver, dropout or newcomer. **One case is still lost,** in three runs of three: the recipient drops out by its zone and returns before it collects. By reading, `came_with_fill` takes that return for a first arrival. No fix was tried, and it has no test.
+
+Also by reading, a repeated `--members` moves the time. An outsider's later order that was stored only to end as a notice could then be handed over, with no mission.

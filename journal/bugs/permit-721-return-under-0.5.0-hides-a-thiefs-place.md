@@ -13,3 +13,5 @@
 **What cannot be told.** Whether the roster of the return listed the mission too. The place then counts as the thief's, as it does without a night off.
 
 **Cost.** `--issued-by` reads the trail again for each such place.
+
+**Review.** On real programs, the owners' places from before and after the loss stayed, with a night off or without. Replaced phones were not tried.

@@ -11,3 +11,5 @@
 **Test.** `test_return_under_0_5_hides_a_thiefs_lead.py`, with a return before the upgrade and one after it. Both failed before. She is taken out of the mission, and the answer says so.
 
 **Cost.** `--issued-by` reads the audit trail again for each such lead.
+
+**Review.** On real programs, the result is that of the same theft without the night off, and four good leads stayed. `suspend --issued-by` and restores were not tried.
