@@ -1,6 +1,7 @@
 """Partitions that have to move, and relays whose disks fill or hang."""
 
 import os
+import shutil
 import time
 
 import postern
@@ -214,10 +215,8 @@ def test_a_disk_that_turns_slow_is_not_taken_for_hung(deploy, control):
     assert not [relay for relay in relays if "does not finish a read" in net.nodes.log(relay).read_text()]
 
 
-@bug("truth-115")
-@pytest.mark.parametrize(("hanging", "others_down"), [("reads", 1), ("reads", 2), ("syncs", 2)])
-def test_status_counts_on_no_hung_disk_for_delivery(deploy, control, hanging, others_down):
-    net = deploy(partitions=4)
+def hang_on_an_order(net, control, hanging, others_down):
+    """Returns its recipient, or None if north has had the order in its memory, so that nothing hangs."""
     machine = give_own_machine(net, "north-0")
     net.pair("hq", "ana", zone="north")
     net.send("hq", "ana", "order")
@@ -245,8 +244,23 @@ def test_status_counts_on_no_hung_disk_for_delivery(deploy, control, hanging, ot
             return wait_for(lambda: "disk_stuck" in net.problems(), 15)
 
         if not wait_for(is_stuck, 60):
-            need(False, f"the disk does not hang, and she has {bundles(ana)}")
+            need(bundles(ana), "the disk does not hang, and she has nothing")
+            return None
         to_west.mend()
+    return ana
+
+
+@bug("truth-115")
+@pytest.mark.parametrize(("hanging", "others_down"), [("reads", 1), ("reads", 2), ("syncs", 2)])
+def test_status_counts_on_no_hung_disk_for_delivery(deploy, control, hanging, others_down):
+    for _ in range(3):
+        net = deploy(partitions=4)
+        if ana := hang_on_an_order(net, control, hanging, others_down):
+            break
+        net.close()
+        shutil.rmtree(net.root)
+        net.root.mkdir()
+    need(ana, "the disk has not hung in three networks")
     time.sleep(10)
     said = net.status()["diagnosis"]["delivering"]
     is_done = ana.sync(seconds(20)).is_done()
