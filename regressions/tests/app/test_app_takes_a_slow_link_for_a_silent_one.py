@@ -28,7 +28,7 @@ from harness.web import network_with_certificates
 BYTES, BYTES_PER_SECOND = 100_000, 600
 
 
-@pytest.mark.bug("app-15")
+@pytest.mark.open_bug("app-870")
 def test_the_order_comes_about_as_fast_as_the_link_allows(deploy, control):
     lock, free_at, dials = threading.Lock(), [0, 0], []
 
