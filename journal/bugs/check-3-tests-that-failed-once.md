@@ -12,6 +12,6 @@
 
 **Six on an overloaded host.** In one run of CI at loads of 100 to 260, these failed: `a_storm_on_slow_disks_costs_time_and_no_progress`, `a_minute_without_the_authority…`, `stalled_readers_and_a_flood…`, `a_namesakes_quarantine_opens_from_the_list`, and the set-ups of `test_no_order_under_a_recipients_lost_joining…` and `test_status_counts_on_no_hung_disk_for_delivery`. The first four showed lost leases or relays that answered late. None was traced further, or changed.
 
-**Two scenes of the app,** in a run of CI beside builds at a load of about 100. On a slow link, an order had not come after 250 s and 33 dials. On a full disk, the locked app found its store gone, as if the browser had evicted it. Each then passed three times on the same programs. Neither was traced.
+**Two scenes of the app,** in a run of CI beside builds at a load of about 100. On a slow link, an order had not come after 250 s and 33 dials. On a full disk, the locked app found its store gone, as if the browser had evicted it. Each then passed three times on the same programs. The first is [app-870](app-870-slow-link-is-dialled-again-and-again.md). The second was not traced.
 
 **The hung disk's set-up, again.** At a load of about 80 she got the order though north's reads hung, so it seems to have been in memory. Why is not known. The scene now sets a new network up in that case, three at most. It still needs a hung disk, and its assertion is unchanged.

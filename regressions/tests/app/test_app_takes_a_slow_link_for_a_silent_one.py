@@ -13,23 +13,59 @@ It takes about 5 minutes.
 """
 
 import contextlib
+import ctypes
+import subprocess
 import threading
 import time
+from pathlib import Path
 
 import postern
 import pytest
 
 from harness.browser import Phone
-from harness.command import wait_for
+from harness.command import need, wait_for
 from harness.library import bundles
 from harness.links import Proxy, shut
 from harness.web import network_with_certificates
 
 BYTES, BYTES_PER_SECOND = 100_000, 600
+CLONE_NEWNET = 0x4000_0000
+
+
+@pytest.fixture(autouse=True)
+def own_network():
+    """Other scenes add interfaces, and Chromium takes each for a change of the phone's network."""
+    libc = ctypes.CDLL(None)
+    with Path("/proc/thread-self/ns/net").open() as shared:
+        need(libc.unshare(CLONE_NEWNET) == 0, "there is no namespace to be had")
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+        yield
+        need(libc.setns(shared.fileno(), CLONE_NEWNET) == 0, "there is no way back")
+
+
+def change_network(index):
+    time.sleep(20)
+    for words in (
+        f"link add near{index} type veth peer name far{index}",
+        f"address add 10.77.{index}.1/24 dev near{index}",
+        f"link set near{index} up",
+        f"link set far{index} up",
+    ):
+        subprocess.run(["ip", *words.split()], check=True)
+
+
+@pytest.mark.bug("app-15")
+def test_the_order_comes_about_as_fast_as_the_link_allows(deploy, control):
+    play(deploy, control)
 
 
 @pytest.mark.open_bug("app-870")
-def test_the_order_comes_about_as_fast_as_the_link_allows(deploy, control):
+def test_so_it_does_after_the_phones_network_has_changed(deploy):
+    """The scene above is its control."""
+    play(deploy, control=False, changes=2)
+
+
+def play(deploy, control, changes=0):
     lock, free_at, dials = threading.Lock(), [0, 0], []
 
     class Radio(Proxy):
@@ -67,8 +103,10 @@ def test_the_order_comes_about_as_fast_as_the_link_allows(deploy, control):
     dials.clear()
     net.send_bytes("hq", "ana", BYTES)
     net.send("hq", "ana", "Leave now")
+    for index in range(changes):
+        change_network(index)
 
     def has_order():
         return any(it.payload == b"Leave now" for it in bundles(phone)) if control else "Leave now" in app.text()
 
-    assert wait_for(has_order, 1.5 * BYTES / BYTES_PER_SECOND, 1), f"it has dialled {len(dials)} times"
+    assert wait_for(has_order, 1.5 * BYTES / BYTES_PER_SECOND - 20 * changes, 1), f"it has dialled {len(dials)} times"
