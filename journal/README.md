@@ -150,6 +150,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Recording what really happened, from a busy driver](fleet-driver.md)
 - [Running real clusters for tests, the demo and the load driver](local-cluster.md)
 - [Making the tests dependable](dependable-tests.md)
+- [Quicker and steadier tests](quick-tests.md)
 - [Can the tests fail?](mutations.md)
 - [Checking the promises from outside](independent-check.md)
 - [The independent check of 0.5.0](independent-check-0.5.md)

@@ -1,5 +1,8 @@
 import contextlib
+import os
 import shutil
+import tempfile
+from pathlib import Path
 
 import pytest
 
@@ -14,6 +17,14 @@ def pytest_addoption(parser):
     parser.addoption(
         "--bug", action="append", default=[], help="only the scenes of this bug or kind, such as phone-3 or phone"
     )
+
+
+def pytest_ignore_collect(collection_path, config):
+    """With `--bug`, the files that do not name it are not even imported."""
+    if (wanted := config.getoption("bug")) and collection_path.match("test_*.py"):
+        source = collection_path.read_text()
+        return not any(f'"{it}' in source for it in wanted) or None
+    return None
 
 
 def pytest_generate_tests(metafunc):
@@ -45,6 +56,12 @@ def pytest_runtest_makereport(item, call):
         for log in sorted(item.funcargs["tmp_path"].glob("*.log")):
             report.sections.append((log.name, "\n".join(log.read_text(errors="replace").splitlines()[-12:])))
     return report
+
+
+@pytest.fixture
+def tmp_path():
+    """pytest's own numbers its folders, which scenes that start together would race for."""
+    return Path(tempfile.mkdtemp(prefix="scene-", dir=os.environ["POSTERN_SCRATCH"]))
 
 
 @pytest.fixture

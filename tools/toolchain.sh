@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# Sourced by the scripts that build for other machines. It installs what they need and lack.
+# Sourced by the scripts that build and test. It installs what they need and lack.
 
 cache=${XDG_CACHE_HOME:-$HOME/.cache}/postern
 
@@ -37,4 +37,12 @@ use_rust_source() {
     one_at_a_time rustup component add rust-src
   fi
   export RUSTC_BOOTSTRAP=1
+}
+
+# A push service that some scenes use. Without micromamba, it has to be on the PATH.
+use_ntfy() {
+  local ntfy=$cache/ntfy-2.21.0
+  PATH=$PATH:$ntfy/bin
+  command -v ntfy >/dev/null || ! command -v micromamba >/dev/null ||
+    one_at_a_time micromamba create -q -y -p "$ntfy" -c conda-forge "ntfy=${ntfy##*-}"
 }

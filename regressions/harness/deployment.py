@@ -29,9 +29,8 @@ class Deployment:
         self.mounts: list[Path] = []
         self.cleanups = contextlib.ExitStack()
         self.children: list[subprocess.Popen[Any]] = []
-        # A loopback address of its own, so that networks that run side by side never want one port.
-        worker = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
-        self.host, self.ports = f"127.{100 + worker}.{next(networks) % 250}.1", itertools.count(21000)
+        # A loopback address of its own, so that two networks of one scene never want one port.
+        self.host, self.ports = f"127.100.{next(networks)}.1", itertools.count(21000)
 
     def close(self) -> None:
         self.cleanups.close()

@@ -13,34 +13,20 @@ It takes about 5 minutes.
 """
 
 import contextlib
-import ctypes
 import subprocess
 import threading
 import time
-from pathlib import Path
 
 import postern
 import pytest
 
 from harness.browser import Phone
-from harness.command import need, wait_for
+from harness.command import wait_for
 from harness.library import bundles
 from harness.links import Proxy, shut
 from harness.web import network_with_certificates
 
 BYTES, BYTES_PER_SECOND = 100_000, 600
-CLONE_NEWNET = 0x4000_0000
-
-
-@pytest.fixture(autouse=True)
-def own_network():
-    """Other scenes add interfaces, and Chromium takes each for a change of the phone's network."""
-    libc = ctypes.CDLL(None)
-    with Path("/proc/thread-self/ns/net").open() as shared:
-        need(libc.unshare(CLONE_NEWNET) == 0, "there is no namespace to be had")
-        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-        yield
-        need(libc.setns(shared.fileno(), CLONE_NEWNET) == 0, "there is no way back")
 
 
 def change_network(index):
