@@ -56,9 +56,9 @@ fn a_folder_has_one_user_at_a_time() {
 #[test]
 fn another_format_is_refused_untouched() {
     let folder = tempfile::tempdir().unwrap();
-    std::fs::write(folder.path().join("4.format"), "").unwrap();
+    std::fs::write(folder.path().join("5.format"), "").unwrap();
     let opened = Store::open(Box::new(open(folder.path()).unwrap().0), Config::tiny(), |_, _| {});
-    assert!(matches!(opened, Err(OpenError::Format(4))));
+    assert!(matches!(opened, Err(OpenError::Format(5))));
     assert_eq!(folder.path().read_dir().unwrap().count(), 1);
 }
 
@@ -72,7 +72,7 @@ fn format_1_still_opens() {
     let (disk, woken) = open(folder.path()).unwrap();
     let mut owner = Owner::open(disk, &Config::tiny());
     assert!(owner.held.keys().copied().eq(0..6));
-    assert!(folder.path().join("3.format").exists(), "an earlier release must refuse it from now on");
+    assert!(folder.path().join("4.format").exists(), "an earlier release must refuse it from now on");
     (0..6).for_each(|key| owner.read(key));
     finish(&mut owner, &woken);
     assert_eq!((owner.lost.len(), owner.recovery.damaged), (0, 0));
