@@ -11,7 +11,7 @@ use crate::{FormatError, ListNumber, Reach};
 
 /// Postcard has no field names. So log entries only ever gain variants, at the ends of enums, and [`released`]
 /// keeps the layouts of earlier snapshots.
-const VERSION: u8 = 6;
+const VERSION: u8 = 7;
 
 /// One entry of the replicated log.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]

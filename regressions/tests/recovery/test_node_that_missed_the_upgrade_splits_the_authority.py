@@ -63,7 +63,7 @@ def test_two_nodes_serve_once_the_last_is_upgraded(deploy, control):
 
     net.nodes.start(late, program=CURRENT if control else old)
     if not control and wait_for(lambda: exited(net), 30):
-        need("has version 6" in net.nodes.log(late).read_text(), "it has not refused a later format")
+        need("has version 7" in net.nodes.log(late).read_text(), "it has not refused a later format")
         net.nodes.start(late, program=CURRENT)
     hand_lead_to(net, late)
     net.op("mission", "join", "ridge", "ana", "--timeout", "60s")

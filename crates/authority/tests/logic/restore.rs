@@ -83,8 +83,8 @@ fn damaged_and_newer_data_is_an_error() {
     let mut rig = network();
     let mut backup = rig.backup();
     (0..backup.len()).step_by(7).for_each(|length| assert!(Snapshot::read(&backup[..length]).is_err()));
-    backup[0] = 7;
-    assert!(matches!(Snapshot::read(&backup[..]), Err(FormatError::UnknownVersion(7))));
+    backup[0] = 8;
+    assert!(matches!(Snapshot::read(&backup[..]), Err(FormatError::UnknownVersion(8))));
     assert!(rig.authority.apply(rig.now, &Command(vec![1, 1].into())).is_err());
 }
 

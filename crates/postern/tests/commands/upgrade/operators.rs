@@ -128,7 +128,7 @@ fn nodes_that_are_put_back_on_the_last_release_harm_nothing() {
     site.install(Release::Last);
     site.restart_roughly(&desk.cluster().nodes());
     let refuses =
-        |node: &Node| std::fs::read_to_string(&node.log).unwrap().contains("version 6, which this release");
+        |node: &Node| std::fs::read_to_string(&node.log).unwrap().contains("version 7, which this release");
     // The last authority node has nobody to elect a leader with, so it may never apply its log.
     eventually("the authority refuses its folders", || {
         site.nodes(Role::Authority).iter().filter(|it| refuses(it)).count() >= 2
