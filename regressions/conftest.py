@@ -6,14 +6,16 @@ from pathlib import Path
 
 import pytest
 
-from harness.command import CURRENT
+from harness.command import CURRENT, released
 from harness.deployment import ZONES
 from harness.network import Network
+from harness.samples import SAMPLES, pack, unpack
 
 
 def pytest_addoption(parser):
     parser.addoption("--controls", action="store_true", help="also play each scene with its trigger left out")
     parser.addoption("--heavy", action="store_true", help="also play the scenes that take minutes or gigabytes")
+    parser.addoption("--write-samples", action="store_true", help="only write the samples that are missing")
     parser.addoption(
         "--bug", action="append", default=[], help="only the scenes of this bug or kind, such as phone-3 or phone"
     )
@@ -38,6 +40,8 @@ def pytest_collection_modifyitems(config, items):
     for item in items:
         ids = [mark.args[0] for mark in item.iter_markers() if mark.name in ("bug", "open_bug")]
         if wanted and not wanted & {*ids, *(it.rpartition("-")[0] for it in ids)}:
+            continue
+        if config.getoption("write_samples") and "left_by" not in item.fixturenames:
             continue
         kept.append(item)
         if item.get_closest_marker("heavy") and not config.getoption("heavy"):
@@ -85,3 +89,24 @@ def deploy(tmp_path):
 @pytest.fixture
 def net(deploy):
     return deploy()
+
+
+@pytest.fixture
+def left_by(deploy, request):
+    """Gives a stopped network, as a release left it after `history(net, *ways)`, and what `history` returned.
+
+    That is played only once, by tools/write-samples, and kept under the names of the history and its ways.
+    So delete the sample of a history that you change. The network's nodes start on the present programs.
+    """
+
+    def left_by(release, history, *ways, **options):
+        archive = SAMPLES / release / ("-".join(map(str, [history.__name__, *ways])) + ".tar.xz")
+        if request.config.getoption("write_samples"):
+            if not archive.exists():
+                net = deploy(released(release), **{"partitions": 8, **options})
+                pack(net, archive, history(net, *ways))
+            pytest.skip("its sample is written")
+        net = deploy(init=False)
+        return net, unpack(net, archive)
+
+    return left_by

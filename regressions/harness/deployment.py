@@ -217,13 +217,20 @@ class Deployment:
         shutil.rmtree(self.nodes[name].folder)
         shutil.copytree(self.root / "offline" / name, self.nodes[name].folder)
 
-    def upgrade(self, relays: list[str]) -> None:
+    def upgrade_stopped(self) -> None:
+        """As the manual has it for releases before the last: all nodes stop, and start on the present programs."""
+        self.nodes.stop(*self.nodes)
+        self.nodes.program = CURRENT
+        self.nodes.start(*self.nodes)
+        self.settle()
+
+    def upgrade(self, relays: list[str], program: Path = CURRENT) -> None:
         """Those relays one by one, and then the authority, as the changelog says."""
         for name in relays:
             self.nodes.stop(name)
-            self.nodes.start(name, program=CURRENT)
+            self.nodes.start(name, program=program)
             time.sleep(1)
             self.becomes_well(20)
         self.nodes.stop(*self.nodes.authorities)
-        self.nodes.program = CURRENT
+        self.nodes.program = program
         self.nodes.start(*self.nodes.authorities)

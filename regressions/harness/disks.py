@@ -27,6 +27,14 @@ def with_small_disks_at_the_nodes(deploy: Callable[..., Network], mib: int = 32)
     return net
 
 
+def move_to_small_disk(net: Network, folder: Path, mib: int) -> None:
+    """The copy has no holes, so a file that reserves room takes it."""
+    aside = folder.rename(net.root / "moving")
+    net.mount(folder, mib)
+    shutil.copytree(aside, folder, dirs_exist_ok=True)
+    shutil.rmtree(aside)
+
+
 def mount_ext4(net: Network, relay: str, mib: int) -> None:
     """Gives the relay's data a real disk. The loop device goes with the mount."""
     image, data = net.root / f"{relay}.image", net.nodes[relay].data

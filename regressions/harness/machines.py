@@ -9,15 +9,20 @@ from pathlib import Path
 from .deployment import Deployment
 
 
+def machine_library(net: Deployment) -> Path:
+    library = net.root / "machine.so"
+    if not library.exists():
+        source = Path(__file__).with_name("machine.c")
+        subprocess.run(["cc", "-Wall", "-Werror", "-shared", "-fPIC", source, "-o", library, "-ldl"], check=True)
+    return library
+
+
 class Machines:
     """It holds for the processes that start from now on. A new clock or disk speed reaches them while they run."""
 
     def __init__(self, net: Deployment, *names: str) -> None:
-        self.folder, library = net.root / f"machine-{names[0]}", net.root / "machine.so"
+        self.folder, library = net.root / f"machine-{names[0]}", machine_library(net)
         self.folder.mkdir()
-        if not library.exists():
-            source = Path(__file__).with_name("machine.c")
-            subprocess.run(["cc", "-Wall", "-Werror", "-shared", "-fPIC", source, "-o", library, "-ldl"], check=True)
         for name in names:
             net.nodes.environments[name] = {"LD_PRELOAD": str(library), "MACHINE": str(self.folder)}
 

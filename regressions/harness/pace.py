@@ -8,7 +8,7 @@ import pytest
 
 SLOWEST = Path(__file__).parents[1] / "slowest.txt"
 # Nodes lose their leases when they wait for a core, and running scenes have bursts. So much stays idle.
-MOST_BUSY = 0.6
+MOST_BUSY = 0.75
 SCENES_FOR_EACH_CORE = 3
 # A scene shows in the load only once its nodes have started, so each core admits one in this many seconds.
 SECONDS_BETWEEN_STARTS = 4

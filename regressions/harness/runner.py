@@ -5,11 +5,9 @@ thread or child with another, and leaves none behind. See journal/quick-tests.md
 """
 
 import collections
-import ctypes
 import gc
 import os
 import pickle
-import subprocess
 import tempfile
 import time
 import traceback
@@ -20,10 +18,9 @@ from typing import IO, NoReturn
 import pytest
 from _pytest.runner import runtestprotocol
 
+from .namespaces import isolate
 from .pace import Pace, slowest_first
 
-# From linux/sched.h.
-NEW_MOUNTS, NEW_IPC, NEW_PIDS, NEW_NETWORK = 0x2_0000, 0x800_0000, 0x2000_0000, 0x4000_0000
 REPORTS = pytest.StashKey[list[pytest.TestReport]]()
 
 
@@ -98,33 +95,6 @@ def play(scene: Running) -> NoReturn:
         scene.reports.flush()
     finally:
         os._exit(1)
-
-
-def isolate() -> None:
-    if ctypes.CDLL(None, use_errno=True).unshare(NEW_MOUNTS | NEW_IPC | NEW_PIDS | NEW_NETWORK):
-        raise OSError(ctypes.get_errno(), "scenes need root, for namespaces of their own")
-    # Linux may share the cores out among sessions first, and all scenes together would get one node's share.
-    os.setsid()
-    # The first child is the namespace's init. It reaps orphans, and all that is left ends with it.
-    go_on_as_a_child()
-    go_on_as_a_child()
-    steps = """
-        mount --make-rprivate /
-        mount -t proc proc /proc
-        mount -t tmpfs memory /dev/shm
-        mount -t tmpfs memory "$RUNTIME_DIRECTORY"
-        ip link set lo up
-    """
-    subprocess.run(["sh", "-ec", steps], check=True)
-
-
-def go_on_as_a_child() -> None:
-    """The parent waits, and exits as the child did."""
-    if child := os.fork():
-        while (ended := os.wait())[0] != child:
-            pass
-        code = os.waitstatus_to_exitcode(ended[1])
-        os._exit(code if code >= 0 else 128 - code)
 
 
 def reports_of(scene: Running, status: int) -> list[pytest.TestReport]:

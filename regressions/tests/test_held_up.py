@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from harness.command import CURRENT, need, released, wait_for
+from harness.command import CURRENT, need, wait_for
 from harness.deployment import ZONES
 from harness.links import route_to_authority
 
@@ -406,11 +406,8 @@ def test_a_restore_revives_no_request_that_only_a_dead_leader_has_logged(small, 
     assert {it["name"] for it in net.op("device", "list").records if it["state"] == "active"} >= set(names)
 
 
-@bug("restore-143")
-@pytest.mark.parametrize("source", ["log", "backup"])
-def test_a_request_that_release_0_4_0_has_kept_waits_for_its_repeat(deploy, source):
+def kept_request(net, source):
     """The log also has one that was kept and carried out."""
-    net = deploy(released("0.4.0"), partitions=8)
     net.pair("ana", "ben")
     net.add("cy")
     net.send("ana", "ben", "last night's orders")
@@ -419,9 +416,16 @@ def test_a_request_that_release_0_4_0_has_kept_waits_for_its_repeat(deploy, sour
     end_hearing(net)
     begin_hearing(net, net.backup(), relays_up=2)
     need("is kept" in repr(ask(net, "revoke", "--mission", "ridge")), "it is not kept")
-    backup = net.backup("later") if source == "backup" else None
-    net.nodes.program = CURRENT
-    begin_hearing(net, backup)
+    if source == "backup":
+        net.backup("later")
+    net.nodes.kill(*net.nodes)
+
+
+@bug("restore-143")
+@pytest.mark.parametrize("source", ["log", "backup"])
+def test_a_request_that_release_0_4_0_has_kept_waits_for_its_repeat(left_by, source):
+    net, _ = left_by("0.4.0", kept_request, source)
+    begin_hearing(net, net.root / "later" if source == "backup" else None)
     end_hearing(net)
     assert states(net) == {"ana": "active", "ben": "active", "cy": "revoked"}
     assert "revoke mission ridge" in net.advice()

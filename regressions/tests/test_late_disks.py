@@ -4,8 +4,10 @@ import subprocess
 
 import pytest
 
-from harness.command import CURRENT, released, wait_for
+from harness.command import wait_for
 from harness.deployment import ZONES
+from harness.disks import move_to_small_disk
+from harness.samples import no_devices
 
 bug = pytest.mark.bug
 
@@ -136,14 +138,13 @@ def test_a_revocation_that_is_made_before_the_nodes_disks_come_outlasts_them(dep
 
 
 @bug("custody-90")
-def test_upgraded_nodes_note_their_mounts_by_themselves(deploy):
-    net = deploy(released("0.4.0"), partitions=8, disks=dict.fromkeys(RELAYS, 200))
+def test_upgraded_nodes_note_their_mounts_by_themselves(left_by):
+    net, _ = left_by("0.4.0", no_devices)
+    for name in RELAYS:
+        move_to_small_disk(net, net.nodes[name].data, 200)
     set_disks_aside(net, *net.nodes.authorities)
     mount(net, *net.nodes.authorities)
-    net.nodes.stop(*RELAYS)
-    net.nodes.program = CURRENT
-    net.nodes.start(*net.nodes)
-    net.settle()
+    net.upgrade_stopped()
     unmount(net, *net.nodes)
     net.nodes.start(*net.nodes)
     await_start(net, "noted", *net.nodes)

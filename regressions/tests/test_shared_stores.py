@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from harness.command import MIB, need, released, wait_for
+from harness.command import CURRENT, MIB, need, released, wait_for
 from harness.machines import Machines
 from harness.network import side_by_side
 
@@ -31,43 +31,43 @@ def fill(folder):
             file.write(bytes(4096))
 
 
-def join_on_the_last_release(net, name):
-    net.dev(name, "join", net.invite(name), program=released("0.4.0"))
-
-
 @bug("phone-150")
-def test_a_folder_is_not_converted_under_a_process_of_the_last_release(net, control):
+def test_a_folder_is_not_converted_under_a_process_of_an_earlier_release(deploy, control):
     """Control: this release does not open it."""
-    old, log = released("0.4.0"), net.root / "log"
-    net.add("ana")
-    join_on_the_last_release(net, "hq")
+    net = deploy(released("0.4.0"))
+    log = net.root / "log"
+    net.add("ana", "hq")
     net.grant_all([("hq", "ana"), ("ana", "hq")])
-    net.dev("hq", "send", "--to", "ana", "--", "order", program=old)
+    net.dev("hq", "send", "--to", "ana", "--", "order")
     with log.open("w") as out:
-        follower = net.spawn("hq", old, "--home", net.home("hq"), "--json", "recv", "--follow", out=out)
+        follower = net.spawn_dev("hq", "recv", "--follow", out=out)
     need(wait_for(lambda: "caught_up" in log.read_text(), 30), "it does not follow")
-    answer = None if control else net.dev("hq", "outbox", must=False)
+    answer = None if control else net.dev("hq", "outbox", must=False, program=CURRENT)
     net.recv("ana")
     assert wait_for(lambda: "delivered" in log.read_text(), 20), log.read_text()
     assert control or "earlier release" in answer.errors
     follower.kill()
+    net.upgrade_stopped()
     side_by_side(lambda n: net.send("hq", "ana", str(n)), range(12), 12)
     assert len(net.recv("ana").texts) == 12
 
 
 @bug("phone-151")
-def test_a_folder_of_the_last_release_is_converted_on_a_nearly_full_disk(net, control):
-    old, home = released("0.4.0"), net.home("hq")
+def test_a_folder_of_an_earlier_release_is_converted_on_a_nearly_full_disk(deploy, control):
+    """As a sample, this outbox would take 20 MB."""
+    net = deploy(released("0.4.0"))
+    home = net.home("hq")
     net.mount(home, 64)
-    join_on_the_last_release(net, "hq")
+    net.add("hq")
     net.import_devices(*(f"member{n},ridge" for n in range(200)))
     net.grant_all(("hq", f"member{n}") for n in range(200))
     net.op("mission", "set", "ridge", "--talk", "all")
-    need(wait_for(lambda: len(net.dev("hq", "contacts", program=old).records) == 200, 30), "no members")
+    need(wait_for(lambda: len(net.dev("hq", "contacts").records) == 200, 30), "no members")
     for _ in range(30):
-        net.dev("hq", "send", "--mission", "ridge", "--timeout", "0s", "--", "hold", must=False, program=old)
-    before = net.dev("hq", "outbox", program=old).records
+        net.dev("hq", "send", "--mission", "ridge", "--timeout", "0s", "--", "hold", must=False)
+    before = net.dev("hq", "outbox").records
     need(len(before) == 6000, len(before))
+    net.upgrade_stopped()
     if not control:
         fill(home)
         os.truncate(home / "other", (home / "other").stat().st_size - MIB)

@@ -14,8 +14,7 @@ bug = pytest.mark.bug
 
 
 def upgraded(net):
-    net.upgrade(net.nodes.relays)
-    net.settle()
+    net.upgrade_stopped()
     wait_for(lambda: all((net.nodes[relay].folder / "nodes.toml").exists() for relay in net.nodes.relays), 10)
 
 
@@ -72,11 +71,15 @@ def test_a_seized_node_gives_no_lease_even_as_the_release_before(deploy, control
     assert wait_for(lambda: net.recv("ben", "8s").texts == ["last night's orders"], 60)
 
 
-def test_a_network_whose_nodes_were_replaced_under_0_4_0_upgrades_and_replaces_more(deploy):
-    net = deploy(released("0.4.0"), partitions=16)
+def replaced_node(net):
     net.pair("ana", "ben")
     net.replace_node("north")
-    backup, away = net.backup(), net.nodes.relays[0]
+    net.backup()
+
+
+def test_a_network_whose_nodes_were_replaced_under_0_4_0_upgrades_and_replaces_more(left_by):
+    net, _ = left_by("0.4.0", replaced_node, partitions=16)
+    backup, away = net.root / "backup", net.nodes.relays[0]
     upgraded(net)
     assert delivers(net)
     net.nodes.wipe(away)

@@ -11,32 +11,54 @@ a whole bundle, and the store's version was raised first. Control: the disk has 
 
 import pytest
 
-from harness.command import need, released
-from harness.disks import fill_phone
+from harness.command import CURRENT, need, released
+from harness.disks import fill_phone, free_bytes, move_to_small_disk
 from harness.network import Network
 
+DISK_MIB = 40
 
-def lead_with_orders(net: Network, release: str, members: int, orders: int) -> None:
-    old = released(release)
-    net.mount(net.home("lead"), 40)
-    net.dev("lead", "join", net.invite("lead"), program=old)
-    net.add("ana")
+
+def lead_with_orders(net: Network, members: int, orders: int) -> None:
+    net.mount(net.home("lead"), DISK_MIB)
+    net.add("lead", "ana")
     names = [f"p{n}" for n in range(members)]
     net.import_devices(*(f"{name},ridge" for name in names))
     net.grant_all([("lead", name) for name in ["ana", *names]] + [("ana", "lead")])
-    net.dev("lead", "recv", program=old)
+    net.dev("lead", "recv")
     for _ in range(orders):
-        net.dev("lead", "send", "--timeout", "300ms", "--to", *names, "--", "order", must=False, program=old)
+        net.dev("lead", "send", "--timeout", "300ms", "--to", *names, "--", "order", must=False)
+
+
+def full_phone(net, leave):
+    """Gives the bytes that are free at the end."""
+    lead_with_orders(net, members=1_000, orders=8)
+    fill_phone(net.home("lead"), leave=leave)
+    net.send("ana", "lead", "first")
+    need(net.dev("lead", "recv").texts == ["first"], "the old one fails on this disk")
+    free = free_bytes(net.home("lead"))
+    (net.home("lead") / "photos").unlink()
+    return free
 
 
 @pytest.mark.bug("phone-206")
-@pytest.mark.parametrize(("release", "leave"), [("0.4.0", 500_000), ("0.4.0", 0), ("0.5.0", 0)])
-def test_a_full_phone_goes_on_in_the_new_release(net, control, release, leave):
-    lead_with_orders(net, release, members=1_000, orders=8)
+@pytest.mark.parametrize("leave", [500_000, 0])
+def test_a_full_phone_of_0_4_0_goes_on_in_the_new_release(deploy, control, leave):
+    """As samples, these would take 2 MB each."""
+    net = deploy(released("0.4.0"))
+    assert_goes_on(net, control, full_phone(net, leave))
+
+
+@pytest.mark.bug("phone-206")
+def test_a_full_phone_of_0_5_0_goes_on_in_the_new_release(left_by, control):
+    net, free = left_by("0.5.0", full_phone, 0)
+    move_to_small_disk(net, net.home("lead"), DISK_MIB)
+    assert_goes_on(net, control, free)
+
+
+def assert_goes_on(net, control, free):
     if not control:
-        fill_phone(net.home("lead"), leave=leave)
-    net.send("ana", "lead", "first")
-    need(net.dev("lead", "recv", program=released(release)).texts == ["first"], "the old one fails on this disk")
+        fill_phone(net.home("lead"), leave=free)
+    net.upgrade_stopped()
     net.send("ana", "lead", "help")
     assert net.dev("lead", "recv", "--timeout", "30s").texts == ["help"]
     assert len(net.dev("lead", "outbox").records) == 8_000
@@ -45,10 +67,11 @@ def test_a_full_phone_goes_on_in_the_new_release(net, control, release, leave):
 
 
 @pytest.mark.bug("phone-206")
-def test_a_phone_with_no_room_for_a_step_opens_in_one_release(net, control):
-    lead_with_orders(net, "0.4.0", members=200, orders=3)
+def test_a_phone_with_no_room_for_a_step_opens_in_one_release(deploy, control):
+    net = deploy(released("0.4.0"))
+    lead_with_orders(net, members=200, orders=3)
     if not control:
         (net.home("lead") / "device.db.reserve").unlink()
         fill_phone(net.home("lead"), leave=100_000)
-    tries = [net.dev("lead", "outbox", must=False, program=it) for it in (None, released("0.4.0"))]
+    tries = [net.dev("lead", "outbox", must=False, program=it) for it in (CURRENT, released("0.4.0"))]
     assert any(len(it.records) == 600 for it in tries)

@@ -14,24 +14,27 @@ import time
 
 import pytest
 
-from harness.command import CURRENT, need, released
+from harness.command import need, released
 from harness.deployment import RELAYS
 from harness.machines import Machines
 from harness.outages import PENDING
 
 
-@pytest.mark.bug("phone-201")
-def test_updating_a_phone_drops_its_bundle_for_a_replaced_phone(deploy, control):
-    """Control: the phone stays on 0.4.0."""
-    old = released("0.4.0")
-    net = deploy(old, partitions=8)
-    net.pair("ana", "ben")
-    net.upgrade(RELAYS)
-    net.settle()
-    net.nodes.kill(*net.nodes)
+def boot_anew(net):
     Machines(net, *net.nodes).boot("after the power cut")
-    net.nodes.start(*net.nodes)
+
+
+def bundle_for_a_replaced_phone(net, past):
+    """The nodes go on to 0.6.0, which has eras and still serves the phone."""
+    old = net.nodes.program
+    net.pair("ana", "ben")
+    net.upgrade(RELAYS, released("0.6.0"))
     net.settle()
+    if past == "power-cut":
+        net.nodes.kill(*net.nodes)
+        boot_anew(net)
+        net.nodes.start(*net.nodes)
+        net.settle()
     time.sleep(5)
     net.dev("ana", "recv", program=old)
 
@@ -44,5 +47,14 @@ def test_updating_a_phone_drops_its_bundle_for_a_replaced_phone(deploy, control)
     need(sent.code == PENDING, "it is not queued")
     net.settle()
 
-    told = net.dev("ana", "recv", "--follow", "--timeout", "8s", must=False, program=old if control else CURRENT)
+
+@pytest.mark.bug("phone-201")
+def test_updating_a_phone_drops_its_bundle_for_a_replaced_phone(left_by, control):
+    """Control: there was no power cut."""
+    net, _ = left_by("0.4.0", bundle_for_a_replaced_phone, "calm" if control else "power-cut")
+    if not control:
+        boot_anew(net)
+    net.upgrade_stopped()
+
+    told = net.dev("ana", "recv", "--follow", "--timeout", "8s", must=False)
     assert net.recv("new-ben").texts == ["hello"], told

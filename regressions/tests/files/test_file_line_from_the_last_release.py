@@ -10,46 +10,48 @@ import json
 
 import pytest
 
-from harness.command import need, released, wait_for
+from harness.command import need, wait_for
 from harness.files import attach, make_file
 from harness.servers import TOKEN, Caller
 
 
-def desk_on_the_last_release(net):
-    net.add("ana")
-    net.dev("desk", "join", net.invite("desk"), program=released("0.5.0"))
-    net.grant("ana", "desk")
-    net.dev("desk", "recv", program=released("0.5.0"))
+def saved_file(net, read_by):
+    """Gives the line that `recv --save` has printed."""
+    net.pair("ana", "desk")
+    net.dev("desk", "recv")
     attach(net, "ana", "desk", make_file(net))
-
-
-def save_on_the_last_release(net):
-    saved = net.dev("desk", "recv", "--confirm", "reader", "--save", net.root / "saved", program=released("0.5.0"))
+    if read_by == "gateway":
+        let_a_gateway_number_it(net)
+    saved = net.dev("desk", "recv", "--confirm", "reader", "--save", net.root / "saved")
     need(saved.of("file"), "the file did not come")
-    return saved.of("file")[0]
+    return {key: value for key, value in saved.of("file")[0].items() if key != "path"}
 
 
-@pytest.mark.bug("file-781")
-def test_recv_of_the_last_release_leaves_no_file_line_to_come_again(net):
-    desk_on_the_last_release(net)
-    assert "number" not in save_on_the_last_release(net)
-    assert not net.dev("desk", "recv", "--confirm", "reader", "--save", net.root / "saved").of("file")
-
-
-@pytest.mark.open_bug("file-781")
-def test_a_line_that_its_gateway_has_numbered_comes_again_without_the_folder(net, control):
-    """Control: `recv` is given the folder."""
-    desk_on_the_last_release(net)
+def let_a_gateway_number_it(net):
     api, tokens = Caller(net, net.address()), net.root / "tokens"
     tokens.touch(0o600)
     tokens.write_text(TOKEN + "\n")
-    words = ("--home", net.home("desk"), "gateway", "--listen", api.address, "--token-file", tokens)
-    gateway = net.spawn("desk", released("0.5.0"), "--json", *words)
+    gateway = net.spawn_dev("desk", "gateway", "--listen", api.address, "--token-file", tokens)
     need("url" in json.loads(gateway.stdout.readline()), "the gateway did not start")
     need(wait_for(lambda: any(it["event"] == "file" for it in api.must("/v1/events?wait=1")["events"]), 30), "no file")
     gateway.kill()
     gateway.wait()
-    need("number" in save_on_the_last_release(net), "the line has no number")
+
+
+@pytest.mark.bug("file-781")
+def test_recv_of_the_last_release_leaves_no_file_line_to_come_again(left_by):
+    net, line = left_by("0.5.0", saved_file, "recv")
+    net.upgrade_stopped()
+    assert "number" not in line
+    assert not net.dev("desk", "recv", "--confirm", "reader", "--save", net.root / "saved").of("file")
+
+
+@pytest.mark.open_bug("file-781")
+def test_a_line_that_its_gateway_has_numbered_comes_again_without_the_folder(left_by, control):
+    """Control: `recv` is given the folder."""
+    net, line = left_by("0.5.0", saved_file, "gateway")
+    net.upgrade_stopped()
+    need("number" in line, "the line has no number")
 
     save = ("--save", net.root / "saved") if control else ()
     assert net.dev("desk", "recv", "--confirm", "reader", *save).of("file")

@@ -10,21 +10,22 @@ update (crates/device-core/src/released/mod.rs) owes none for the files that the
 
 import pytest
 
-from harness.command import need, released, wait_for
-from harness.deployment import RELAYS
+from harness.command import need, wait_for
 from harness.files import file_states, make_file, recv_files
 from harness.servers import desk_with_standby
 
 
-@pytest.mark.bug("file-720")
-def test_a_standby_gets_a_file_that_its_updated_primary_has_waited_for(deploy, control):
-    """Control: the server reads the report only after its update."""
-    net = deploy(released("0.5.0"), partitions=8)
+def report_with_a_file(net, report):
     desk_with_standby(net, "ana")
     net.send("ana", "desk", "The photo is attached", "--attach", make_file(net))
-    read = [] if control else net.recv("desk").texts
-    net.upgrade(RELAYS)
-    net.settle()
+    return net.recv("desk").texts if report == "read" else []
+
+
+@pytest.mark.bug("file-720")
+def test_a_standby_gets_a_file_that_its_updated_primary_has_waited_for(left_by, control):
+    """Control: the server reads the report only after its update."""
+    net, read = left_by("0.5.0", report_with_a_file, "unread" if control else "read")
+    net.upgrade_stopped()
     read += net.dev("desk", "recv", "--follow", "--timeout", "5s").texts
     need(read, "the report did not come")
 

@@ -9,24 +9,24 @@ never wrote. The upgrade (crates/authority/src/leader/tending.rs) does not issue
 
 import pytest
 
-from harness.command import released
-from harness.deployment import RELAYS
 from harness.missions import fleet
 
 STEP_DOWN = ("mission", "join", "everyone", "hq", "--no-lead", "--yes", "--timeout", "60s")
 
 
-@pytest.mark.bug("permit-722")
-def test_a_former_leads_order_outlasts_the_upgrade(deploy, control):
-    """Control: hq stops leading only after the upgrade."""
-    net = deploy(released("0.5.0"), partitions=8)
+def leads_order(net, lead):
     net.team("hq", "ana")
     fleet(net, "hq")
     net.order("hq", "everyone", "Leave the valley")
-    if not control:
+    if lead == "steps-down":
         net.op(*STEP_DOWN)
-    net.upgrade(RELAYS)
-    net.settle()
+
+
+@pytest.mark.bug("permit-722")
+def test_a_former_leads_order_outlasts_the_upgrade(left_by, control):
+    """Control: hq stops leading only after the upgrade."""
+    net, _ = left_by("0.5.0", leads_order, "stays" if control else "steps-down")
+    net.upgrade_stopped()
     net.op(*STEP_DOWN)
 
     came = net.recv("ana", "60s")

@@ -12,40 +12,43 @@ her (`take_leaving`, crates/authority/src/state/directory/holds.rs). Her return 
 
 import pytest
 
-from harness.command import released
-from harness.deployment import RELAYS
 from harness.missions import ANY_NUMBER, filled, order_gets_to
 
 OTHERS = ("device,mission,zone,lead,employee id", "hq,base,north,,E71", "ben,ridge,north,,E52")
 PLAIN = (*OTHERS, "ana,ridge,south,,E93")
+LEADING, LISTED = (*PLAIN, "ana,alerts,south,yes,E93"), (*PLAIN, "ana,alerts,south,,E93")
+PASTS = {
+    "leads": [LEADING],
+    "led-and-left": [LEADING, OTHERS],
+    "listed": [LISTED],
+    "left-and-returned": [LISTED, OTHERS, LISTED],
+}
 
 
-def history(deploy, before, after):
-    """Syncs those rosters before and after the upgrade."""
-    net = deploy(released("0.5.0"), partitions=8)
+def sync_each(net, rosters):
+    for roster in rosters:
+        net.sync(*roster, options=ANY_NUMBER)
+
+
+def rosters_place(net, past):
     net.enrol(*PLAIN)
     filled(net, "alerts", "zone:north")
-    for roster in before:
-        net.sync(*roster, options=ANY_NUMBER)
-    net.upgrade(RELAYS)
-    net.settle()
-    for roster in after:
-        net.sync(*roster, options=ANY_NUMBER)
-    return net
+    sync_each(net, PASTS[past])
 
 
 @pytest.mark.bug("permit-320")
-def test_a_rehired_leaver_does_not_lead_again(deploy, control):
+def test_a_rehired_leaver_does_not_lead_again(left_by, control):
     """Control: she leaves after the upgrade."""
-    rosters = [(*PLAIN, "ana,alerts,south,yes,E93"), OTHERS, PLAIN, PLAIN]
-    old = 1 if control else 2
-    net = history(deploy, rosters[:old], rosters[old:])
+    net, _ = left_by("0.5.0", rosters_place, "leads" if control else "led-and-left")
+    net.upgrade_stopped()
+    sync_each(net, [OTHERS, PLAIN, PLAIN] if control else [PLAIN, PLAIN])
     assert not order_gets_to(net, "ana", "alerts", "ben")
 
 
 @pytest.mark.bug("permit-320")
-def test_a_roster_ends_the_place_of_one_who_was_once_off_it(deploy, control):
+def test_a_roster_ends_the_place_of_one_who_was_once_off_it(left_by, control):
     """Control: she was never off the roster."""
-    listed = (*PLAIN, "ana,alerts,south,,E93")
-    net = history(deploy, [listed] if control else [listed, OTHERS, listed], [PLAIN, PLAIN])
+    net, _ = left_by("0.5.0", rosters_place, "listed" if control else "left-and-returned")
+    net.upgrade_stopped()
+    sync_each(net, [PLAIN, PLAIN])
     assert not order_gets_to(net, "hq", "alerts", "ana")

@@ -11,38 +11,37 @@ not to a roster.
 
 import pytest
 
-from harness.command import need, released
-from harness.deployment import RELAYS
+from harness.command import need
 from harness.missions import ANY_NUMBER, filled, members, order_gets_to, time_of_loss, undo_key
 
 OTHERS = ("device,mission,id,zone", "hq,base,E100,north", "ben,ridge,E341,north")
 ANA = "ana,ridge,E217,south"
 
 
-@pytest.mark.bug("permit-721")
-def test_a_thiefs_place_is_undone_after_a_night_off_the_roster(deploy, control):
-    """Control: she is never off the roster."""
-    net = deploy(released("0.5.0"), partitions=8)
+def thiefs_place(net, ana):
     net.enrol(*OTHERS, ANA)
     filled(net, "alerts", "zone:north")
     kim = net.add_operator("kim", "admin")
     lost = time_of_loss()
     net.sync(*OTHERS, "ana,ridge; alerts,E217,south", options=ANY_NUMBER, key=kim)
-    if not control:
+    if ana == "off-for-a-night":
         net.sync(*OTHERS, options=ANY_NUMBER)
     net.sync(*OTHERS, ANA, options=ANY_NUMBER)
-    net.upgrade(RELAYS)
-    net.settle()
+    return lost
+
+
+@pytest.mark.bug("permit-721")
+def test_a_thiefs_place_is_undone_after_a_night_off_the_roster(left_by, control):
+    """Control: she is never off the roster."""
+    net, lost = left_by("0.5.0", thiefs_place, "never-off" if control else "off-for-a-night")
+    net.upgrade_stopped()
 
     undone = undo_key(net, "kim", lost)
     need(order_gets_to(net, "hq", "alerts", "ben", patience="30s"), "a member gets no order")
     assert not net.recv("ana").texts, undone
 
 
-@pytest.mark.bug("permit-721")
-def test_only_the_thiefs_places_are_undone_after_two_nights(deploy):
-    """The owners' roster has given cy the same kind of place, before the key was lost."""
-    net = deploy(released("0.5.0"), partitions=8)
+def thiefs_and_owners_places(net):
     cy = "cy,ridge,E218,south"
     net.enrol(*OTHERS, ANA, cy)
     filled(net, "alerts", "zone:north")
@@ -54,8 +53,14 @@ def test_only_the_thiefs_places_are_undone_after_two_nights(deploy):
     for _ in range(2):
         net.sync(*OTHERS, options=ANY_NUMBER)
         net.sync(*OTHERS, ANA, cy, options=ANY_NUMBER)
-    net.upgrade(RELAYS)
-    net.settle()
+    return lost
+
+
+@pytest.mark.bug("permit-721")
+def test_only_the_thiefs_places_are_undone_after_two_nights(left_by):
+    """The owners' roster has given cy the same kind of place, before the key was lost."""
+    net, lost = left_by("0.5.0", thiefs_and_owners_places)
+    net.upgrade_stopped()
     need({"ana", "cy"} <= members(net, "alerts"), "the returns gave no place back")
 
     undone = undo_key(net, "kim", lost)

@@ -10,23 +10,23 @@ crates/authority/src/state/directory/holds.rs), although the audit says that a s
 
 import pytest
 
-from harness.command import released
-from harness.deployment import RELAYS
 from harness.missions import ANY_NUMBER, filled, order_gets_to
 
 OTHERS = ("device,mission,zone", "hq,base,north", "ben,staff,north")
 MOVED = (*OTHERS, "ana,ridge,north")
 
 
-@pytest.mark.bug("permit-321")
-def test_a_fill_takes_in_one_whom_an_old_roster_had_moved(deploy, control):
-    """Control: she is moved after the upgrade."""
-    net = deploy(released("0.5.0"), partitions=8)
+def member_of_staff(net, ana):
     net.enrol(*OTHERS, "ana,staff,north")
-    if not control:
+    if ana == "moved":
         net.sync(*MOVED, options=ANY_NUMBER)
-    net.upgrade(RELAYS)
-    net.settle()
+
+
+@pytest.mark.bug("permit-321")
+def test_a_fill_takes_in_one_whom_an_old_roster_had_moved(left_by, control):
+    """Control: she is moved after the upgrade."""
+    net, _ = left_by("0.5.0", member_of_staff, "stays" if control else "moved")
+    net.upgrade_stopped()
     net.sync(*MOVED, options=ANY_NUMBER)
 
     filled(net, "staff", "zone:north")

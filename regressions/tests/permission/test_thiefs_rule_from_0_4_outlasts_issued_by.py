@@ -16,25 +16,28 @@ import time
 
 import pytest
 
-from harness.command import need, released, utc
+from harness.command import need, utc
 from harness.missions import time_of_loss, undo_key
 
 DAY = 86_400
 
 
-@pytest.mark.bug("permit-215")
-def test_issued_by_closes_a_rule_from_before_the_upgrade(deploy, control):
-    net = deploy(released("0.4.0"), partitions=8)
+def thiefs_rule(net, end):
     net.add("ana", "eve")
     net.op("mission", "set", "ridge", "--talk", "leads", "--until", utc(time.time() + 10 * DAY))
     kim = net.add_operator("kim", "admin")
     lost = time_of_loss()
     net.invite("spare", key=kim)
     net.op("mission", "set", "ridge", "--talk", "all", key=kim)
-    if not control:
+    if end == "end-moved":
         net.op("mission", "set", "ridge", "--until", utc(time.time() + 20 * DAY))
-    net.upgrade(net.nodes.relays)
-    net.settle()
+    return lost
+
+
+@pytest.mark.bug("permit-215")
+def test_issued_by_closes_a_rule_from_before_the_upgrade(left_by, control):
+    net, lost = left_by("0.4.0", thiefs_rule, "untouched" if control else "end-moved")
+    net.upgrade_stopped()
 
     undone = undo_key(net, "kim", lost)
     need(undone.last.get("state") == "committed", undone)

@@ -8,18 +8,14 @@ Cause: the upgrade suspended only the acts behind memberships on record (crates/
 
 import pytest
 
-from harness.command import need, released
-from harness.deployment import RELAYS
+from harness.command import need
 from harness.missions import ANY_NUMBER, filled, order_gets_to, time_of_loss, undo_key
 
 OTHERS = ("device,mission,id,zone", "hq,ridge,E100,north")
 EVE = "eve,harbour,E217,south"
 
 
-@pytest.mark.bug("permit-460")
-def test_a_suspension_outlasts_an_upgrade_off_the_roster(deploy, control):
-    """Control: the phone leaves the roster only after the upgrade."""
-    net = deploy(released("0.5.0"), partitions=8)
+def suspended_joining(net, eve):
     net.enrol(*OTHERS, EVE)
     filled(net, "alerts", "zone:north")
     kim = net.add_operator("kim", "admin")
@@ -27,10 +23,16 @@ def test_a_suspension_outlasts_an_upgrade_off_the_roster(deploy, control):
     net.op("mission", "join", "alerts", "eve", key=kim)
     undone = undo_key(net, "kim", lost, "suspend")
     need(undone.last.get("state") == "committed", undone)
-    if not control:
+    if eve == "off-the-roster":
         net.sync(*OTHERS, options=ANY_NUMBER)
-    net.upgrade(RELAYS)
-    net.settle()
+    return lost
+
+
+@pytest.mark.bug("permit-460")
+def test_a_suspension_outlasts_an_upgrade_off_the_roster(left_by, control):
+    """Control: the phone leaves the roster only after the upgrade."""
+    net, lost = left_by("0.5.0", suspended_joining, "listed" if control else "off-the-roster")
+    net.upgrade_stopped()
     net.sync(*OTHERS, options=ANY_NUMBER)
     net.sync(*OTHERS, EVE, options=ANY_NUMBER)
     assert not order_gets_to(net, "hq", "alerts", "eve")

@@ -10,24 +10,25 @@ crates/authority/src/leader/tending.rs). Nothing but a leaving stops a replaced 
 
 import pytest
 
-from harness.command import need, released
-from harness.deployment import RELAYS
+from harness.command import need
 from harness.missions import fleet, members
 
 NARROW = ("mission", "set", "everyone", "--members", "named", "--talk", "announce", "--timeout", "60s")
 
 
-@pytest.mark.bug("permit-322")
-def test_one_who_was_put_out_before_the_upgrade_gets_no_order(deploy, control):
-    """Control: the mission is narrowed only after the upgrade."""
-    net = deploy(released("0.5.0"), partitions=8)
+def fleets_order(net, mission):
     net.team("hq", "ana")
     fleet(net, "hq")
     net.order("hq", "everyone", "last night's orders")
-    if not control:
+    if mission == "narrowed":
         net.op(*NARROW)
-    net.upgrade(RELAYS)
-    net.settle()
+
+
+@pytest.mark.bug("permit-322")
+def test_one_who_was_put_out_before_the_upgrade_gets_no_order(left_by, control):
+    """Control: the mission is narrowed only after the upgrade."""
+    net, _ = left_by("0.5.0", fleets_order, "filled" if control else "narrowed")
+    net.upgrade_stopped()
     net.op(*NARROW)
     need("ana" not in members(net, "everyone"), "she is still a member")
 

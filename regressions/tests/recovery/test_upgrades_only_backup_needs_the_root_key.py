@@ -10,15 +10,15 @@ Cause: the order in docs/upgrading.md. The scene follows that page.
 
 import pytest
 
-from harness.command import ROOT, released
+from harness.command import ROOT
+from harness.samples import no_devices
 
 
 @pytest.mark.bug("restore-222")
-def test_the_backup_of_step_5_restores_unaided(deploy, control):
+def test_the_backup_of_step_5_restores_unaided(left_by, control):
     """Control: the backup is taken last."""
-    net = deploy(released("0.4.0"), partitions=8)
-    net.upgrade(net.nodes.relays)
-    net.settle()
+    net, _ = left_by("0.4.0", no_devices)
+    net.upgrade_stopped()
     backup = net.backup()
     folders = [net.root / "offline" / name for name in net.nodes.authorities]
     net.op("authority", "rotate-key", "--root-key", net.root_key, "--vouch-for", *folders)

@@ -12,29 +12,26 @@ import shutil
 
 import pytest
 
-from harness.command import CURRENT, released
-from harness.disks import fill_phone
+from harness.disks import fill_phone, move_to_small_disk
+
+
+def waiting_order(net):
+    net.pair("hq", "ana")
+    net.send("hq", "ana", "hold the bridge")
 
 
 @pytest.mark.bug("custody-471")
-def test_the_relay_goes_on_releasing(deploy, control):
+def test_the_relay_goes_on_releasing(left_by, control):
     """Control: the disk has room."""
-    net = deploy(program=released("0.5.0"), partitions=8, start=False)
-    net.found()
-    node = net.invite_relay("north-0")
-    shutil.copytree(node.folder, net.root / "folder")
-    net.mount(node.folder, 1)
-    shutil.copytree(net.root / "folder", node.folder, dirs_exist_ok=True)
+    net, _ = left_by("0.5.0", waiting_order, disks={"north-0": 256})
+    node = net.nodes["north-0"]
+    data = node.data.rename(net.root / "data")
+    move_to_small_disk(net, node.folder, 1)
     net.mount(node.data, 256)
+    shutil.copytree(data, node.data, dirs_exist_ok=True)
     # The inner mount must go first.
     net.mounts.reverse()
-    net.nodes.start("north-0")
-    net.first_relays(["south-0", "west-0"])
-    net.pair("hq", "ana")
-    net.send("hq", "ana", "hold the bridge")
     if not control:
         fill_phone(node.folder, 0)
-    net.nodes.stop("north-0")
-    net.nodes.start("north-0", program=CURRENT)
-    net.nodes.restart(*net.nodes.authorities)
+    net.nodes.start(*net.nodes)
     assert net.becomes_well(40), net.nodes.log("north-0").read_text().splitlines()[-1]
