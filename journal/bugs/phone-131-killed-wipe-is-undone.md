@@ -12,4 +12,4 @@
 
 **Cost.** A read of 11 cached bytes at each of those points.
 
-**Left.** Emptying the log takes no lock that a wipe holds. If another process does that just as the mark is written, and the wipe is then killed before its next write, the mark is lost. This is known by reading.
+**Later.** Another process could still write over the mark. [A marker file](../a-devices-folder.md#a-wipes-marker-phone-131) ends that.

@@ -1,11 +1,15 @@
 """A phone's disk that changes the store's log, or cannot read a block."""
 
+import contextlib
 import os
+import shutil
+import sqlite3
+import subprocess
 
 import pytest
 from postern import PosternError
 
-from harness.command import MIB, need
+from harness.command import MIB, need, wait_for
 from harness.library import HOUR, load, seconds
 from harness.machines import Machines
 
@@ -192,6 +196,32 @@ def test_nor_does_a_running_application(net, control, end):
         assert not list(net.home("ana").glob("device.db*"))
     else:
         assert net.recv("ana").texts == (["new order"] if control else [])
+
+
+@bug("phone-131")
+def test_nor_does_a_write_on_a_disk_with_no_room_for_the_wipes_marker(net, control):
+    net.team("hq", "ana")
+    net.send("hq", "ana", "secret")
+    disk = net.root / "few-files"
+    disk.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "nr_inodes=40", "none", disk], check=True)
+    net.mounts.append(disk)
+    home = shutil.move(net.home("ana"), disk)
+    net.home("ana").symlink_to(home)
+    net.app("ana", COLLECT + "\nd.close()")
+    with contextlib.closing(sqlite3.connect(net.home("ana") / "device.db")) as writer:
+        writer.execute("BEGIN IMMEDIATE")
+        with contextlib.suppress(OSError):
+            for number in range(0 if control else 40):
+                (disk / str(number)).touch()
+        # The wipe looks inside for two seconds, then waits five for the writer, and is killed meanwhile.
+        wipe = net.spawn_dev("ana", "wipe", "--yes", "--timeout", "0s")
+        wait_for((net.home("ana") / "device.db.wiping").exists, 5)
+        wipe.kill()
+        wipe.wait()
+    for filler in disk.glob("[0-9]*"):
+        filler.unlink()
+    assert net.recv("ana").texts == []
 
 
 @bug("phone-133")

@@ -2,10 +2,11 @@
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
+use postern_sys::open_beside;
 use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
 
@@ -15,6 +16,8 @@ use crate::{Error, Result};
 /// What is never filled with bundles, so that the transactions that free space can still be written.
 pub(super) const MARGIN_BYTES: u64 = 256 << 10;
 const RESERVE_BYTES: u64 = 2 * MARGIN_BYTES;
+/// A file system that tells no size, as ramfs and some FUSE mounts do, has room until a write fails.
+const UNTOLD_FREE_BYTES: u64 = 1 << 40;
 /// The unit of `st_blocks`.
 const BLOCK_BYTES: u64 = 512;
 /// How a disk reports a lost block, and a file system a wrong checksum.
@@ -52,7 +55,7 @@ impl Disk {
     }
 
     pub(super) fn renew_identity(&self) -> io::Result<()> {
-        open_to_write(&self.stamp)?.set_modified(SystemTime::now())
+        open_to_write(&self.store, &self.stamp)?.set_modified(SystemTime::now())
     }
 
     /// For once SQLite has opened its log. No other SQLite removes that for as long as this one has it open.
@@ -116,8 +119,12 @@ impl Disk {
 
     /// Gives up the reserve if the disk is full.
     pub(super) fn free_bytes(&self) -> io::Result<u64> {
-        let free =
-            || rustix::fs::statvfs(&self.store).map(|disk| disk.f_bavail.saturating_mul(disk.f_frsize));
+        let free = || {
+            rustix::fs::statvfs(&self.store).map(|disk| match disk.f_blocks.saturating_mul(disk.f_frsize) {
+                0 => UNTOLD_FREE_BYTES,
+                _ => disk.f_bavail.saturating_mul(disk.f_frsize),
+            })
+        };
         match free()? {
             ..MARGIN_BYTES if self.give_up_reserve() => Ok(free()?),
             bytes => Ok(bytes),
@@ -159,12 +166,13 @@ impl Disk {
     }
 
     fn open_reserve(&self) -> io::Result<File> {
-        open_to_write(&self.reserve)
+        open_to_write(&self.store, &self.reserve)
     }
 }
 
-fn open_to_write(path: &Path) -> io::Result<File> {
-    OpenOptions::new().write(true).create(true).truncate(false).mode(OWNER_ONLY).open(path)
+/// Creates the file if need be, for the store's owner.
+pub(super) fn open_to_write(store: &Path, path: &Path) -> io::Result<File> {
+    open_beside(store, path, OpenOptions::new().read(true).write(true).create(true).truncate(false))
 }
 
 fn is_gone(path: &Path, inode: u64) -> bool {

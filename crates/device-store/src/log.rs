@@ -158,7 +158,7 @@ impl Log {
     }
 
     fn twin(&self) -> Result<Option<Twin<'_>>> {
-        Twin::take(&self.path, kept_open(&self.store, || File::open(&self.store_path))?)
+        Twin::take(&self.path, &self.store_path, kept_open(&self.store, || File::open(&self.store_path))?)
     }
 
     fn index(&self) -> io::Result<&File> {

@@ -6,15 +6,15 @@
 //! happened. One that has returned is [pinned](Twin::pin) to the whole file.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi};
 use rustix::fs::{FlockOperation, flock};
 
-use super::disk::{OWNER_ONLY, PAGE_BYTES, folder, followed_by, remove};
+use super::disk::{PAGE_BYTES, folder, followed_by, open_to_write, remove};
 use super::log_format::{self, Sound};
 use super::wipe::{fill_with_zeros, fill_with_zeros_unsynced};
 use crate::{Error, Result};
@@ -38,6 +38,7 @@ type Before = BTreeMap<u32, SectorSums>;
 pub(super) struct Twin<'a> {
     file: File,
     log: &'a Path,
+    store_path: &'a Path,
     store: &'a File,
 }
 
@@ -72,13 +73,10 @@ fn head(twin: &File) -> Option<[u64; 4]> {
 
 impl<'a> Twin<'a> {
     /// `None` if there can be none, as on a full disk.
-    pub(super) fn take(log: &'a Path, store: &'a File) -> Result<Option<Self>> {
-        let mut options = OpenOptions::new();
-        options.read(true).write(true).create(true).truncate(false).mode(OWNER_ONLY);
-        options.custom_flags(rustix::fs::OFlags::NOFOLLOW.bits().cast_signed());
-        let Ok(file) = options.open(path_of(log)) else { return Ok(None) };
+    pub(super) fn take(log: &'a Path, store_path: &'a Path, store: &'a File) -> Result<Option<Self>> {
+        let Ok(file) = open_to_write(store_path, &path_of(log)) else { return Ok(None) };
         flock(&file, FlockOperation::NonBlockingLockExclusive).map_err(|_| Error::Busy)?;
-        let twin = Self { file, log, store };
+        let twin = Self { file, log, store_path, store };
         // Its last holder may have removed it.
         if twin.file.metadata()?.nlink() == 0 { Err(Error::Busy) } else { Ok(Some(twin)) }
     }
@@ -86,9 +84,7 @@ impl<'a> Twin<'a> {
     /// Puts back what the log has lost. Returns how many bytes of the log the twin has.
     pub(super) fn mend(&self) -> io::Result<usize> {
         let Some(frames) = self.of_this_log() else { return Ok(0) };
-        let mut options = OpenOptions::new();
-        let log =
-            options.read(true).write(true).create(true).truncate(false).mode(OWNER_ONLY).open(self.log)?;
+        let log = open_to_write(self.store_path, self.log)?;
         for (at, block) in (0..).step_by(PAGE_BYTES).zip(frames.chunks(PAGE_BYTES)) {
             if !has(&log, at, block) {
                 log.write_all_at(block, at as u64)?;
@@ -101,8 +97,8 @@ impl<'a> Twin<'a> {
     pub(super) fn replace_log(&self) -> io::Result<()> {
         let Some(frames) = self.of_this_log() else { return Ok(()) };
         let draft = followed_by(self.log, ".draft");
-        let mut file =
-            OpenOptions::new().write(true).create(true).truncate(true).mode(OWNER_ONLY).open(&draft)?;
+        let mut file = open_to_write(self.store_path, &draft)?;
+        file.set_len(0)?;
         file.write_all(&frames)?;
         file.sync_all()?;
         fs::rename(draft, self.log)?;

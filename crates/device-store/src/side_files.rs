@@ -7,17 +7,18 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions};
 use std::io;
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock, Weak};
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use bytes::Bytes;
+use postern_sys::open_beside;
 use rustix::fs::{FlockOperation, flock};
 use serde::{Deserialize, Serialize};
 
 use super::KeyBytes;
-use super::disk::{OWNER_ONLY, folder, followed_by, is_lost_block, remove};
+use super::disk::{folder, followed_by, is_lost_block, remove};
 use crate::{Error, Result};
 
 /// A file costs two syncs, which less than this does not repay.
@@ -125,7 +126,8 @@ impl SideFiles {
 
     fn create(&self) -> Result<Arc<SideFile>> {
         let (number, mut options) = (FileNumber::from_le_bytes(random()?), OpenOptions::new());
-        let handle = options.write(true).create_new(true).mode(OWNER_ONLY).open(path(&self.store, number));
+        let handle =
+            open_beside(&self.store, &path(&self.store, number), options.write(true).create_new(true));
         let handle = handle.map_err(failure)?;
         // `File`'s own locks always fail on Android.
         flock(&handle, FlockOperation::LockExclusive).map_err(io::Error::from)?;

@@ -27,8 +27,7 @@ const WRITER_WAIT_MAX: Duration = Duration::from_secs(5);
 /// Overwrites and removes the store's files, and returns whether there were any. One that fails does not keep
 /// the others from going.
 pub fn wipe(store: &Path) -> io::Result<bool> {
-    // On a disk with no room for it, the mark in the store has to do.
-    if store.symlink_metadata().is_ok() && File::create_new(marker(store)).is_ok() {
+    if store.symlink_metadata().is_ok() && leave_marker(store) {
         File::open(folder(store))?.sync_all().ok();
     }
     let lock = keep_writers_out(store);
@@ -65,6 +64,16 @@ pub fn wipe(store: &Path) -> io::Result<bool> {
 /// A file that says that a wipe has begun. A commit that is under way can overwrite the mark in the store, but not this.
 pub(super) fn marker(store: &Path) -> PathBuf {
     followed_by(store, ".wiping")
+}
+
+/// Returns whether that worked. A disk with no room for another file can still rename one that holds no records.
+fn leave_marker(store: &Path) -> bool {
+    let real = store.canonicalize().unwrap_or_else(|_| store.into());
+    let stand_ins =
+        [followed_by(&real, ".stamp"), followed_by(store, ".reserve"), followed_by(&real, "-shm")];
+    marker(store).exists()
+        || File::create_new(marker(store)).is_ok()
+        || stand_ins.iter().any(|file| fs::rename(file, marker(store)).is_ok())
 }
 
 pub(super) fn cut_short() -> Error {

@@ -32,7 +32,7 @@ pub use boot::boot_id;
 pub use erasing_vfs::{
     REQUIRE_NO_READERS, erasing_vfs, sqlite_syncs, with_unreadable_pages_as_zeros, without_leftovers,
 };
-pub use folder::create_folder;
+pub use folder::{create_folder, open_beside};
 #[cfg(target_os = "linux")]
 pub use kill_timer::KillTimer;
 pub use lock_file::{Lock, LockFile, Process};

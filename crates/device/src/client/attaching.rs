@@ -2,29 +2,28 @@
 //!
 //! A client that attaches locks one byte of a file, and that byte's number is the [`Attacher`] of its files.
 
-use std::fs::OpenOptions;
 use std::ops::Range;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use postern_sys::{Lock, LockFile};
 use postern_wire::{BootTime, Entropy};
 
+use super::open_lock;
 use crate::{Attacher, Device, Error, FileSealer, Result};
 
 pub(super) const LOCK_FILE: &str = "attachers.lock";
 const LOOK_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(super) struct Attaching {
-    path: PathBuf,
+    home: PathBuf,
     own: Option<(Attacher, LockFile)>,
     look_at: BootTime,
 }
 
 impl Attaching {
     pub(super) fn new(home: &Path) -> Self {
-        Self { path: home.join(LOCK_FILE), own: None, look_at: BootTime::default() }
+        Self { home: home.into(), own: None, look_at: BootTime::default() }
     }
 
     pub(super) fn begin_file(
@@ -56,7 +55,7 @@ impl Attaching {
     }
 
     fn open(&self) -> std::io::Result<LockFile> {
-        LockFile::open(OpenOptions::new().write(true).create(true).truncate(false).mode(0o600), &self.path)
+        open_lock(&self.home, LOCK_FILE)
     }
 
     /// Erases the files of the processes that have ended.

@@ -10,7 +10,6 @@ mod worker;
 
 use std::collections::BTreeMap;
 use std::fs::OpenOptions;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, MutexGuard};
 use std::thread::JoinHandle;
@@ -550,11 +549,7 @@ impl Client {
         if state.device.is_wiped() {
             return Err(Error::NotJoined);
         } else if state.collector_lock.is_none() {
-            let path = self.home.join(COLLECTOR_LOCK_FILE);
-            let file = LockFile::open(
-                OpenOptions::new().write(true).create(true).truncate(false).mode(0o600),
-                &path,
-            )?;
+            let file = open_lock(&self.home, COLLECTOR_LOCK_FILE)?;
             if !file.try_lock_whole()? {
                 return Err(Error::AlreadyCollecting);
             }
@@ -654,6 +649,14 @@ fn take_events(device: &mut Device, count: usize) -> Result<Vec<(Option<u64>, Ev
         }
     }
     Ok(events)
+}
+
+/// Creates the file if need be, for the store's owner.
+fn open_lock(home: &Path, name: &str) -> std::io::Result<LockFile> {
+    let (path, mut options) = (home.join(name), OpenOptions::new());
+    postern_sys::open_beside(&home.join(STORE_FILE), &path, options.write(true).create(true).truncate(false))
+        .and_then(|_| LockFile::open(&options, &path))
+        .map_err(|error| std::io::Error::new(error.kind(), format!("{}: {error}", path.display())))
 }
 
 fn store(home: &Path, options: &Options, patience: Duration) -> Result<Box<SqliteStore>> {

@@ -8,6 +8,7 @@ mod draft;
 pub(crate) mod files;
 pub(crate) mod gateway;
 pub(crate) mod join;
+mod log_file;
 pub(crate) mod outbox;
 pub(crate) mod prepare;
 mod reader;

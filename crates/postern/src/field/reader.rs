@@ -1,9 +1,8 @@
 //! Whoever reads standard output. What has only reached a buffer on the way there is not taken yet.
 
-use std::fs::File;
+use std::cell::RefCell;
 use std::io::{self, Write};
 use std::os::fd::{AsFd, AsRawFd};
-use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -11,6 +10,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{FileType, OFlags};
 use rustix::io::retry_on_intr;
 
+use super::log_file::LogFile;
 use crate::exit::unfinished;
 
 /// No event says that a pipe is empty, so it is looked at ever more rarely.
@@ -22,27 +22,38 @@ const NOT_READ: &str = "the output is not being read; what is unread will come a
 
 pub(super) struct Reader {
     kind: FileType,
+    /// Absent for a temporary file that has no name.
+    file: Option<RefCell<LogFile>>,
     /// How long it may take over one line.
     patience: Option<Duration>,
 }
 
 impl Reader {
     pub(super) fn of_stdout(patience: Option<Duration>) -> Result<Self> {
-        let kind = FileType::from_raw_mode(rustix::fs::fstat(io::stdout())?.st_mode);
-        if kind == FileType::RegularFile && follows_torn_line()? {
-            writeln!(io::stdout())?;
-        }
-        Ok(Self { kind, patience })
+        let stdout = rustix::fs::fstat(io::stdout())?;
+        let kind = FileType::from_raw_mode(stdout.st_mode);
+        // A parent's temporary file has no name either, but only a log is appended to.
+        let is_log = stdout.st_nlink > 0 || rustix::fs::fcntl_getfl(io::stdout())?.contains(OFlags::APPEND);
+        let file = (kind == FileType::RegularFile && is_log).then(LogFile::of_stdout).transpose()?;
+        Ok(Self { kind, file: file.map(RefCell::new), patience })
+    }
+
+    /// Whether only the reader knows what it has stored. A file without a name lasts no longer than a pipe does.
+    pub(super) fn is_fleeting(&self) -> bool {
+        self.is_pipe() || self.kind == FileType::RegularFile && self.file.is_none()
     }
 
     /// Many languages give a child a socket for its output.
-    pub(super) fn is_pipe(&self) -> bool {
+    fn is_pipe(&self) -> bool {
         matches!(self.kind, FileType::Fifo | FileType::Socket)
     }
 
     /// For a line that may be longer than the buffer on the way, where a plain write would wait for ever.
     pub(super) fn print(&self, line: String) -> Result<()> {
         let (stdout, line) = (io::stdout(), line + "\n");
+        if let Some(file) = &self.file {
+            return file.borrow_mut().write(line.as_bytes());
+        }
         let Some(patience) = self.patience.filter(|_| self.is_pipe()) else {
             return Ok(stdout.lock().write_all(line.as_bytes())?);
         };
@@ -87,24 +98,6 @@ impl Reader {
 
     /// A file has taken what would outlast a power cut.
     pub(super) fn save(&self) -> Result<()> {
-        if self.kind == FileType::RegularFile {
-            rustix::fs::fsync(io::stdout())?;
-        }
-        Ok(())
+        self.file.as_ref().map_or(Ok(()), |file| file.borrow_mut().save())
     }
-}
-
-/// Whether the file that is standard output has an unfinished line where the next would go, as after a kill or a full
-/// disk. That line's bundle comes again, and must not be glued to it.
-fn follows_torn_line() -> Result<bool> {
-    let stdout = io::stdout();
-    let end = if rustix::fs::fcntl_getfl(&stdout)?.contains(OFlags::APPEND) {
-        rustix::fs::fstat(&stdout)?.st_size as u64
-    } else {
-        rustix::fs::tell(&stdout)?
-    };
-    let mut last = [0];
-    // The descriptor is only for writing. If the file cannot be read, an empty line is the lesser harm.
-    let mut read = || File::open("/dev/stdout")?.read_exact_at(&mut last, end - 1);
-    Ok(end > 0 && (read().is_err() || last != *b"\n"))
 }

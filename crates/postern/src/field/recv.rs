@@ -73,7 +73,7 @@ fn collect(options: &Options, context: &Context) -> Result<()> {
     device.follow()?;
     let endless = options.follow && context.chosen_timeout.is_none();
     let reader = Reader::of_stdout((!endless).then(|| context.timeout().max(READER_TIME_MIN)))?;
-    let reader_confirms = reader.is_pipe() && options.confirm == Confirmation::Reader;
+    let reader_confirms = reader.is_fleeting() && options.confirm == Confirmation::Reader;
     let teller = Teller {
         device: &device,
         saver,
