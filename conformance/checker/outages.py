@@ -7,6 +7,7 @@ from .history import NEVER, History
 ZONES = ("north", "south", "west")
 Period = tuple[int, int]
 
+# A relay may keep its lease and store bundles under `cut_direct` and `throttle`, so those are no cause.
 CAUSES = {"kill": "dead", "wipe": "dead", "rollback": "dead", "corrupt": "dead"}
 CAUSES |= {"pause": "paused", "cut": "cut", "cut_authority": "no authority"}
 CURES = {"start": {"dead"}, "resume": {"paused"}, "heal": {"cut", "no authority"}}

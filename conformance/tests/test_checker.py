@@ -204,6 +204,10 @@ PLANTED = {
     "read before any grant": ("P3", {"more": [handed(1, 0.5) | {"read_at": SECOND // 2}]}),
     "lapsed grant": ("P3", {"grant": [granted(1, expires_at=20.5)]}),
     "cut off": ("P4", {"more": [fault(10.5, "cut_authority", "relay:north:0")]}),
+    "cut off, and no longer throttled": (
+        "P4",
+        {"more": [fault(10.5, "cut_authority", "relay:north:0"), fault(11, "unthrottle", "all")]},
+    ),
     "no quorum": ("P4", {"more": [fault(5, "pause", "authority:south"), fault(9, "kill", "zone:west")]}),
     "booted closed": (
         "P4",
@@ -247,6 +251,8 @@ ALLOWED = {
     "handed while the revocation is pending": {"more": request("revoke", 20.5, devices=["b"])},
     "resumed": {"more": [*request("suspend", 10, **EDGE), *request("resume", 15, **EDGE)]},
     "healed in time": {"more": [fault(5, "cut", "relay:north:0"), fault(19, "heal", "relay:north:0")]},
+    "cut, with a way through a peer": {"more": [fault(5, "cut_direct", "relay:north:0")]},
+    "throttled": {"more": [fault(5, "throttle", "all") | {"cpu": 0.1}]},
     "again after a restore": {"more": [fault(25, "rollback", "device:b"), delivered(3, 26)]},
     "branches by time": branched(4, 5),
     "asked before it was accepted": {"more": [event("caught_up", 10, asked_at=1.5)]},

@@ -1,12 +1,12 @@
 //! Freezes a process group by cgroup, as `docker pause` does. It needs root.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 
-use crate::threads;
+use crate::cgroup::{self, Hierarchy};
 
 /// A thread that a dead disk holds never freezes.
 const FREEZE_TIME_MAX: Duration = Duration::from_secs(10);
@@ -22,26 +22,18 @@ pub enum Freezer {
 pub struct Frozen {
     freezer: Freezer,
     cgroup: PathBuf,
-    /// Where the processes were before.
-    home: PathBuf,
 }
 
 impl Freezer {
     /// Whether this host has mounted it.
     pub fn is_mounted(self) -> bool {
-        self.mount_point().is_ok()
+        self.hierarchy().mount_point().is_ok()
     }
 
     /// Returns once no process of the group runs a further instruction.
     pub fn freeze(self, group: u32) -> Result<Frozen> {
-        let home = self.mount_point()?.join(self.cgroup_of(group)?);
-        let cgroup = home.join(format!("postern-{group}"));
-        fs::create_dir_all(&cgroup).with_context(|| format!("making {}", cgroup.display()))?;
-        let frozen = Frozen { freezer: self, cgroup, home };
-        for member in threads::members(group) {
-            let pid = member.file_name().context("a process has a number")?;
-            fs::write(frozen.cgroup.join("cgroup.procs"), pid.as_encoded_bytes())?;
-        }
+        let frozen = Frozen { freezer: self, cgroup: self.hierarchy().make_for(group)? };
+        cgroup::adopt(&frozen.cgroup, group)?;
         frozen.set(true)?;
         let deadline = Instant::now() + FREEZE_TIME_MAX;
         while !frozen.has_settled()? && Instant::now() < deadline {
@@ -50,31 +42,12 @@ impl Freezer {
         Ok(frozen)
     }
 
-    fn mount_point(self) -> Result<PathBuf> {
-        let point = |line: &str| match line.split(' ').collect::<Vec<_>>()[..] {
-            [_, point, "cgroup", options, ..] if self == Self::CgroupV1 && has_freezer(options) => {
-                Some(point.into())
-            }
-            [_, point, "cgroup2", ..] if self == Self::CgroupV2 => Some(point.into()),
-            _ => None,
-        };
-        let mounts = fs::read_to_string("/proc/self/mounts")?;
-        mounts.lines().find_map(point).with_context(|| format!("this host has not mounted {self:?}"))
+    fn hierarchy(self) -> Hierarchy {
+        match self {
+            Self::CgroupV1 => Hierarchy::V1("freezer"),
+            Self::CgroupV2 => Hierarchy::V2,
+        }
     }
-
-    fn cgroup_of(self, process: u32) -> Result<PathBuf> {
-        let path = |line: &str| {
-            let (controllers, path) = line.split_once(':')?.1.split_once(":/")?;
-            let is_mine =
-                if self == Self::CgroupV1 { has_freezer(controllers) } else { controllers.is_empty() };
-            is_mine.then(|| path.into())
-        };
-        fs::read_to_string(format!("/proc/{process}/cgroup"))?.lines().find_map(path).context("no cgroup")
-    }
-}
-
-fn has_freezer(list: &str) -> bool {
-    list.split(',').any(|name| name == "freezer")
 }
 
 impl Frozen {
@@ -98,17 +71,6 @@ impl Frozen {
 impl Drop for Frozen {
     fn drop(&mut self) {
         let _ = self.set(false);
-        // Processes that are exiting cannot be moved, and a supervisor may start another meanwhile.
-        let deadline = Instant::now() + FREEZE_TIME_MAX;
-        while fs::remove_dir(&self.cgroup).is_err() && Instant::now() < deadline {
-            move_all(&self.cgroup, &self.home);
-            std::thread::sleep(Duration::from_millis(1));
-        }
-    }
-}
-
-fn move_all(from: &Path, to: &Path) {
-    for pid in fs::read_to_string(from.join("cgroup.procs")).unwrap_or_default().lines() {
-        let _ = fs::write(to.join("cgroup.procs"), pid);
+        cgroup::dissolve(&self.cgroup);
     }
 }

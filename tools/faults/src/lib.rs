@@ -1,7 +1,9 @@
 //! What can befall a node, done from outside it.
 
+mod cgroup;
 mod freezer;
 mod threads;
+mod throttle;
 mod tree;
 
 use std::fs::File;
@@ -16,6 +18,7 @@ use rustix::process::Signal;
 
 pub use crate::freezer::{Freezer, Frozen};
 use crate::threads::{AWAKE, AWAKE_OR_WRITING, STOPPED};
+pub use crate::throttle::{Throttle, Throttled};
 use crate::tree::{copy, remove};
 
 const FLIPPED_BITS: usize = 4;

@@ -1,5 +1,6 @@
 //! All the shards of one driver, and which of them plays which device.
 
+use std::collections::HashMap;
 use std::io::BufReader;
 use std::process::{Child, Command, Stdio};
 use std::sync::Mutex;
@@ -7,9 +8,9 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use postern_workload::Workload;
+use postern_workload::{Target, Workload};
 
-use crate::order::{Brief, Goal, Habits, Note, Order, Slot};
+use crate::order::{Brief, Goal, Habits, Invited, Note, Order, Slot};
 use crate::report::Figures;
 use crate::worker::Mailbox;
 use crate::{Options, lock, message};
@@ -44,7 +45,7 @@ impl Crew {
         workload: &Workload,
         track_delivery: bool,
         relays: &[(String, String)],
-        devices: Vec<(String, String)>,
+        devices: Vec<Invited>,
     ) -> Result<Self> {
         let share = options.share();
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
@@ -54,6 +55,7 @@ impl Crew {
         let brief = |shard| Brief {
             history_file: options.history_dir().join(format!("devices-{}-{shard}.jsonl", share.index)),
             relays: relays.into(),
+            round_trips: round_trips_to(relays, options, workload),
             habits: Habits { track_delivery, restart_after: options.restart_after },
             homes: options.sqlite.then(|| options.homes_dir().join(format!("{}-{shard}", share.index))),
             devices: devices.iter().skip(shard).step_by(threads).cloned().collect(),
@@ -77,7 +79,7 @@ impl Crew {
         };
         let batches = (0..threads).map(|_| Mutex::default()).collect();
         let mut places = vec![None; workload.devices.len()];
-        for (place, index) in devices.iter().filter_map(|(name, _)| workload.index_of(name)).enumerate() {
+        for (place, index) in devices.iter().filter_map(|it| workload.index_of(&it.name)).enumerate() {
             places[index as usize] = Some(place);
         }
         Ok(Self { places, batches, route, notes: Mutex::new(Notes { incoming, token: 0 }) })
@@ -191,6 +193,27 @@ impl Notes {
             Err(RecvTimeoutError::Disconnected) => bail!("the shards have ended"),
         }
     }
+}
+
+/// A phone is as far from a relay as its zone is.
+fn round_trips_to(
+    relays: &[(String, String)],
+    options: &Options,
+    workload: &Workload,
+) -> HashMap<String, HashMap<String, Duration>> {
+    let mut by_zone = HashMap::<String, HashMap<_, _>>::new();
+    for ([one, other], round_trip) in options.zones_apart(&workload.layout) {
+        for (here, there) in [(one, other), (other, one)] {
+            let is_there =
+                |name: &str| matches!(name.parse(), Ok(Target::Relay { zone, .. }) if zone == there);
+            let far = relays.iter().filter(|(_, name)| is_there(name));
+            by_zone
+                .entry(here.into())
+                .or_default()
+                .extend(far.map(|(address, _)| (address.clone(), round_trip)));
+        }
+    }
+    by_zone
 }
 
 fn spawn_worker(command: &mut Command, briefs: &[Brief], notes: Sender<Note>) -> Result<Child> {

@@ -44,8 +44,8 @@ pub use cache::trim_cache;
 pub use options::{Options, Share, Stage};
 pub use payload::MARKER;
 pub use report::{
-    Latency, NodeUse, Outcome, PhaseReport, Report, RevocationTime, Sample, Setup, SlowReconnect, Step, Tail,
-    Wait,
+    Latency, NodeUse, Outcome, PhaseReport, Report, RevocationTime, Sample, Served, Setup, SlowReconnect,
+    Step, Tail, Wait,
 };
 pub use run::Run;
 pub use search::search_into;

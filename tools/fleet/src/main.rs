@@ -115,7 +115,7 @@ struct RunArgs {
     /// Where share 0 listens and the others connect, to keep in step.
     #[arg(long, value_name = "HOST:PORT", requires = "share")]
     meet: Option<String>,
-    /// Delays what nodes send between the first and second zone, the second and third, and the third and first.
+    /// Delays what nodes and phones send between the first and second zone, the second and third, and the third and first.
     #[arg(long, value_name = "TIME", num_args = 3, value_parser = parse_duration, conflicts_with = "admin")]
     round_trips: Option<Vec<Duration>>,
     /// Restart each sender's application after this many bundles, as a phone would.

@@ -4,7 +4,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use postern_faults::Freezer;
-use postern_workload::{Device, Workload};
+use postern_workload::{Device, Layout, Workload};
 
 #[derive(Debug, Clone)]
 pub struct Options {
@@ -13,7 +13,7 @@ pub struct Options {
     /// In place of `history/`.
     pub history: Option<PathBuf>,
     pub stage: Stage,
-    /// In its own cluster, from each zone's nodes to those of the next, and from the last to the first.
+    /// In its own cluster, from each zone's nodes and phones to the nodes of the next, and from the last to the first.
     pub round_trips: Option<[Duration; 3]>,
     /// Each sender's application restarts after this many bundles.
     pub restart_after: Option<NonZeroU32>,
@@ -84,6 +84,15 @@ impl Options {
             Stage::Own { .. } => Share::WHOLE,
             Stage::Running { share, .. } => share,
         }
+    }
+
+    /// Each pair of zones once, with the round trip between them.
+    pub(crate) fn zones_apart<'l>(
+        &self,
+        layout: &'l Layout,
+    ) -> impl Iterator<Item = ([&'l str; 2], Duration)> {
+        let pair = |zone: usize| [zone, (zone + 1) % 3].map(|zone| &layout.zones[zone][..]);
+        (0..3).map(pair).zip(self.round_trips.into_iter().flatten())
     }
 
     pub(crate) fn homes_dir(&self) -> PathBuf {

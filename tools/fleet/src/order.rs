@@ -1,7 +1,9 @@
 //! What a run tells its shards, and what they answer.
 
+use std::collections::HashMap;
 use std::num::NonZeroU32;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use postern_workload::{FaultAction, HostileMode, Lane};
 use serde::{Deserialize, Serialize};
@@ -25,8 +27,17 @@ pub(crate) struct Brief {
     pub habits: Habits,
     /// Gets a folder for each device's store, by slot. Without it they are in memory.
     pub homes: Option<PathBuf>,
-    /// By slot: a name and an invite.
-    pub devices: Vec<(String, String)>,
+    /// By a zone and a relay's address: the round trip, if that relay is in another zone.
+    pub round_trips: HashMap<String, HashMap<String, Duration>>,
+    /// By slot.
+    pub devices: Vec<Invited>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Invited {
+    pub name: String,
+    pub zone: String,
+    pub invite: String,
 }
 
 /// How every device's application behaves.

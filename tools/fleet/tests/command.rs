@@ -7,6 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use postern_cluster::{Cluster, Plan, reserve_address};
 use postern_faults::Freezer;
+use postern_fleet::{Options, Run};
 use postern_history::Event;
 use postern_workload::{Builder, FaultAction, HostileMode, Layout};
 use rustix::process::{Pid, Signal, kill_process};
@@ -275,6 +276,48 @@ fn between_distant_zones_an_accept_waits_for_a_second_zone() {
     let report = answer(start(dir, "run work --out out --round-trips 40ms 80ms 120ms"), 0);
     let accept = &report["phases"][1]["accept"];
     assert!(accept["p50_ms"].as_f64().unwrap() >= 40.0, "{accept}");
+}
+
+#[test]
+fn a_phone_is_served_in_its_own_zone_and_else_pays_for_the_distance() {
+    let (dir, _) = (tempfile::tempdir().unwrap(), postern());
+    let dir = dir.path();
+    let mut work = Builder::create(&dir.join("work"), Layout::new("far", 1, 1)).unwrap();
+    work.mission("m", &["north", "south", "west"]).untimed_phase("fill").send("north", &["west"], 50, 20);
+    work.phase("near").online(&["west"]).settle(60);
+    work.phase("death").offline(&["west"]).fault(FaultAction::Kill, "relay:west:0");
+    work.phase("far").online(&["west"]).settle(60);
+    work.finish().unwrap();
+    let report = answer(start(dir, "run work --out out --round-trips 2ms 400ms 400ms"), 0);
+    let (near, far) = (&report["phases"][1], &report["phases"][3]);
+    assert_eq!(near["by_relay"]["relay:west:0"]["delivered_bytes"], 1_000, "{near}");
+    // One round trip to connect, and one for the call and its answer.
+    assert!(far["reconnect"]["p50_ms"].as_f64().unwrap() >= 800.0, "{far}");
+}
+
+#[test]
+#[ignore = "needs root, and the cpu controller of cgroup v1"]
+fn a_throttle_outlasts_a_restart_and_ends_with_the_run() {
+    let dir = tempfile::tempdir().unwrap();
+    let (dir, relay) = (dir.path(), "relay:north:0");
+    let mut work = Builder::create(&dir.join("work"), Layout::new("throttled", 1, 1)).unwrap();
+    work.mission("m", &["a", "b"]).phase("slow").throttle(relay, 0.5, Some(0.2)).online(&["a", "b"]);
+    work.phase("restart").fault(FaultAction::Kill, relay).fault(FaultAction::Start, relay);
+    work.phase("quick").fault(FaultAction::Unthrottle, relay);
+    work.phase("again").throttle("all", 0.5, None).send("a", &["b"], 50, 5).settle(60);
+    let work = work.finish().unwrap();
+    let mut run = Run::start(&work, Options::new(dir.join("out"), postern())).unwrap();
+    let cluster = run.cluster();
+    let cgroups =
+        |zone| std::fs::read_to_string(format!("/proc/{}/cgroup", cluster.relay(zone, 0).unwrap().pid));
+    for (until, is_held) in [("restart", true), ("quick", true), ("again", false)] {
+        run.play_until(until).unwrap();
+        assert_eq!(cgroups("north").unwrap() != cgroups("south").unwrap(), is_held, "before {until}");
+    }
+    let outcome = run.finish().unwrap();
+    outcome.assert_passed();
+    let last_fault = outcome.history().unwrap().into_iter().rfind(|it| matches!(it, Event::Fault { .. }));
+    assert!(matches!(last_fault, Some(Event::Fault { action, .. }) if action == "unthrottle"));
 }
 
 /// The proxy answers each connect at once, and the chunk takes over a minute.

@@ -128,6 +128,8 @@ pub enum Event<S = String> {
         target: S,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         ms: Option<i64>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        cpu: Option<f64>,
         /// For a device's rollback: when the snapshot was taken, unless it is the newest.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         to: Option<Micros>,

@@ -11,6 +11,9 @@ struct Plight {
     dead: bool,
     paused: bool,
     cut: bool,
+    /// These two may keep a relay from news, but need not.
+    detoured: bool,
+    throttled: bool,
 }
 
 impl Plight {
@@ -21,13 +24,20 @@ impl Plight {
             "pause" => self.paused = !self.dead,
             "resume" => self.paused = false,
             "cut" | "cut_authority" => self.cut = true,
-            "heal" => self.cut = false,
+            "cut_direct" => self.detoured = true,
+            "heal" => (self.cut, self.detoured) = (false, false),
+            "throttle" => self.throttled = true,
+            "unthrottle" => self.throttled = false,
             _ => {}
         }
     }
 
     fn is_out(self) -> bool {
         self.dead || self.paused || self.cut
+    }
+
+    fn is_troubled(self) -> bool {
+        self.is_out() || self.detoured || self.throttled
     }
 }
 
@@ -64,7 +74,7 @@ pub(crate) fn troubled(faults: &[NodeFault]) -> Vec<Range<Micros>> {
         if target == "all" {
             targets.values_mut().for_each(|plight| plight.suffer(action));
         }
-        extend(&mut spans, *at, targets.values().any(|plight| plight.is_out()));
+        extend(&mut spans, *at, targets.values().any(|plight| plight.is_troubled()));
     }
     spans
 }

@@ -160,7 +160,15 @@ fn custody_after_a_regrant() {
     let regranted = || Story::new().revoke(9.0, json!({"edges": [["a", "b"]]})).grant(11.0, FAR);
     regranted().sent(12.0, "x", FAR).breaks(&["P1"]);
     // Relays that were cut off may have accepted it under the old grant.
-    regranted().fault(8.0, "cut_authority", "zone:north").sent(12.0, "x", FAR).passes();
+    for (action, undo) in [("cut_authority", "heal"), ("cut_direct", "heal"), ("throttle", "unthrottle")] {
+        regranted().fault(8.0, action, "zone:north").sent(12.0, "x", FAR).passes();
+        let is_over = Story::new().fault(2.0, action, "zone:north").fault(3.0, undo, "zone:north");
+        is_over
+            .revoke(19.0, json!({"edges": [["a", "b"]]}))
+            .grant(21.0, FAR)
+            .sent(22.0, "x", FAR)
+            .breaks(&["P1"]);
+    }
 }
 
 #[test]
@@ -287,6 +295,15 @@ fn freshness() {
     {
         waiting().fault(6.0, action, target).got(16.1, "x").breaks(&["P4"]);
         waiting().fault(6.0, action, target).got(15.9, "x").passes();
+    }
+    for (action, undo) in [("cut_direct", "heal"), ("throttle", "unthrottle")] {
+        waiting().fault(6.0, action, "relay:north:0").got(30.0, "x").passes();
+        let hindered = waiting().fault(5.5, action, "all").fault(5.6, undo, "all");
+        hindered
+            .fault(6.0, "cut_authority", "relay:north:0")
+            .fault(7.0, action, "all")
+            .got(16.1, "x")
+            .breaks(&["P4"]);
     }
     let one_down = || waiting().fault(6.0, "kill", "authority:west");
     one_down().got(30.0, "x").passes();

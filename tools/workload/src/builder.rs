@@ -161,11 +161,15 @@ impl Builder {
 
     /// `target` is as in the file, such as `relay:north:0`.
     pub fn fault(&mut self, action: FaultAction, target: &str) -> &mut Self {
-        self.any_fault(action, target, None)
+        self.any_fault(action, target, |_| {})
     }
 
     pub fn skew(&mut self, target: &str, ms: i64) -> &mut Self {
-        self.any_fault(FaultAction::Skew, target, Some(ms))
+        self.any_fault(FaultAction::Skew, target, |fault| fault.ms = Some(ms))
+    }
+
+    pub fn throttle(&mut self, target: &str, cpu: f64, thread_cpu: Option<f64>) -> &mut Self {
+        self.any_fault(FaultAction::Throttle, target, |it| (it.cpu, it.thread_cpu) = (Some(cpu), thread_cpu))
     }
 
     pub fn settle(&mut self, timeout_s: u64) -> &mut Self {
@@ -181,9 +185,18 @@ impl Builder {
         Workload::open(&self.dir)
     }
 
-    fn any_fault(&mut self, action: FaultAction, target: &str, ms: Option<i64>) -> &mut Self {
+    fn any_fault(
+        &mut self,
+        action: FaultAction,
+        target: &str,
+        fill_in: impl FnOnce(&mut Fault),
+    ) -> &mut Self {
         match target.parse::<Target>() {
-            Ok(target) => self.event(&Event::Fault(Fault { t: self.t, action, target, ms })),
+            Ok(target) => {
+                let mut fault = Fault::new(self.t, action, target);
+                fill_in(&mut fault);
+                self.event(&Event::Fault(fault))
+            }
             Err(problem) => {
                 self.failure.get_or_insert(io::Error::new(io::ErrorKind::InvalidInput, problem));
                 self

@@ -125,6 +125,12 @@ pub struct Fault {
     /// For `skew` alone.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ms: Option<i64>,
+    /// For `throttle` alone: the cores that the node's whole process tree may use.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cpu: Option<f64>,
+    /// For `throttle` alone: the share of a core that each of its threads may use.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub thread_cpu: Option<f64>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -140,8 +146,11 @@ pub enum FaultAction {
     Corrupt,
     Cut,
     CutAuthority,
+    CutDirect,
     Heal,
     Skew,
+    Throttle,
+    Unthrottle,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -166,6 +175,12 @@ impl Event {
             | Self::Send(Send { t, .. })
             | Self::Fault(Fault { t, .. }) => Some(*t),
         }
+    }
+}
+
+impl Fault {
+    pub fn new(t: u64, action: FaultAction, target: Target) -> Self {
+        Self { t, action, target, ms: None, cpu: None, thread_cpu: None }
     }
 }
 

@@ -1,5 +1,6 @@
 use std::fs::File;
 use std::io::{BufRead, BufReader};
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use foldhash::HashMap;
@@ -9,6 +10,9 @@ use crate::{
     DEVICES_FILE, Device, EVENTS_FILE, Edge, Event, Fault, FaultAction, GRANTS_FILE, Grant, LAYOUT_FILE,
     Layout, Target, WorkloadError,
 };
+
+/// What a throttle may leave a node. The kernel can hold it to no less.
+const CORES: RangeInclusive<f64> = 0.001..=1_000.0;
 
 /// A workload's folder, with everything but its events in memory.
 pub struct Workload {
@@ -94,7 +98,18 @@ impl Workload {
         if fault.action == FaultAction::Skew && fault.ms.is_none() {
             return Err("skew needs ms".into());
         }
+        if fault.action == FaultAction::Throttle && fault.cpu.is_none() {
+            return Err("throttle needs cpu".into());
+        }
+        if [fault.cpu, fault.thread_cpu].iter().flatten().any(|cores| !CORES.contains(cores)) {
+            return Err(format!("cpu and thread_cpu must be between {} and {}", CORES.start(), CORES.end()));
+        }
         match &fault.target {
+            Target::Authority(_) | Target::AuthorityLeader | Target::AuthorityAll
+                if fault.action == FaultAction::CutDirect =>
+            {
+                Err("cut_direct applies only to relays".into())
+            }
             Target::Relay { index, .. } if *index >= self.layout.relays_per_zone => Err(format!(
                 "there is no {}: each zone has relays 0 to {}",
                 fault.target,

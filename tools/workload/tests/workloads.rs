@@ -35,6 +35,9 @@ fn bad_input_is_named_with_its_line() {
         (r#"{"op":"fault","t":9,"action":"kill","target":"relay:north:2"}"#, "relays 0 to 1"),
         (r#"{"op":"fault","t":9,"action":"cut","target":"device:a"}"#, "cut does not apply"),
         (r#"{"op":"fault","t":9,"action":"skew","target":"all"}"#, "skew needs ms"),
+        (r#"{"op":"fault","t":9,"action":"throttle","target":"all"}"#, "throttle needs cpu"),
+        (r#"{"op":"fault","t":9,"action":"throttle","target":"all","cpu":0}"#, "must be between"),
+        (r#"{"op":"fault","t":9,"action":"cut_direct","target":"authority:all"}"#, "only to relays"),
     ] {
         let error = error_with(dir.path(), "events.jsonl", &format!("{first}{line}"));
         assert!(error.contains("events.jsonl, line 3: ") && error.contains(problem), "{error}");
@@ -139,7 +142,7 @@ fn chaos_loses_disks_in_one_zone_between_repairs() {
 }
 
 #[test]
-fn smoke_has_every_operation_and_fault() {
+fn smoke_has_every_operation_and_every_fault_that_needs_no_root() {
     let dir = tempfile::tempdir().unwrap();
     let events = events(&generate(Recipe::Smoke, dir.path(), Size::scaled(1.0), 1).unwrap());
     let operations: HashSet<_> = events.iter().map(std::mem::discriminant).collect();
@@ -147,7 +150,7 @@ fn smoke_has_every_operation_and_fault() {
         .iter()
         .filter_map(|e| if let Event::Fault(fault) = e { Some(fault.action) } else { None })
         .collect();
-    assert_eq!((operations.len(), actions.len()), (11, 12));
+    assert_eq!((operations.len(), actions.len()), (11, 13));
 }
 
 #[test]

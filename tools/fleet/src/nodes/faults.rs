@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use postern_faults::{Faults as _, Freezer, Frozen};
+use postern_faults::{Faults as _, Freezer, Frozen, Throttled};
 use postern_history::Event;
 use postern_wire::Entropy;
 use postern_workload::FaultAction::{self, *};
@@ -32,6 +32,9 @@ struct State {
     freezer: Option<Freezer>,
     /// Before the nodes, since a frozen process may not die.
     frozen: HashMap<usize, Frozen>,
+    throttled: HashMap<usize, Throttled>,
+    /// A node that starts again is throttled as before.
+    throttles: HashMap<usize, postern_faults::Throttle>,
     nodes: Nodes,
     entropy: Entropy,
     /// The faults in force, by the node and the action that undoes them, and since when.
@@ -48,6 +51,8 @@ impl Faults {
             shared,
             freezer,
             frozen: HashMap::new(),
+            throttled: HashMap::new(),
+            throttles: HashMap::new(),
             nodes,
             entropy,
             in_force,
@@ -85,14 +90,12 @@ impl Faults {
         for (name, status) in &ended {
             state.shared.warn(format!("{name} ended by itself ({status})"));
         }
-        for action in [Skew, Heal, Resume, Start] {
+        for action in [Skew, Unthrottle, Heal, Resume, Start] {
             if state.in_force.keys().any(|(_, undo)| *undo == action) || action == Start && !ended.is_empty()
             {
                 state.apply(&Fault {
-                    t: 0,
-                    action,
-                    target: Target::All,
                     ms: (action == Skew).then_some(0),
+                    ..Fault::new(0, action, Target::All)
                 })?;
             }
         }
@@ -110,8 +113,9 @@ impl Faults {
 
 impl State {
     fn apply(&mut self, fault: &Fault) -> Result<()> {
-        let Fault { t, action, target, ms } = fault;
-        let undoes = matches!(action, Start | Resume | Heal) || *action == Skew && *ms == Some(0);
+        let Fault { t, action, target, ms, cpu, .. } = fault;
+        let undoes =
+            matches!(action, Start | Resume | Heal | Unthrottle) || *action == Skew && *ms == Some(0);
         let hit = match target {
             // A rollback needs the node of the snapshot.
             Target::AuthorityLeader if undoes || *action == Rollback => vec![self.last_leader_hit],
@@ -122,7 +126,15 @@ impl State {
         let shared = self.shared.clone();
         let record = || {
             let (action, target) = (action.to_string(), target.to_string());
-            shared.record(Event::Fault { at: clock::now(), t: *t as f64, action, target, ms: *ms, to: None });
+            shared.record(Event::Fault {
+                at: clock::now(),
+                t: *t as f64,
+                action,
+                target,
+                ms: *ms,
+                cpu: *cpu,
+                to: None,
+            });
         };
         shared.say(format_args!("{action} {target}"));
         if undoes {
@@ -140,10 +152,23 @@ impl State {
     fn act(&mut self, fault: &Fault, hit: &[usize]) -> Result<()> {
         self.thaw(fault.action, hit)?;
         match fault.action {
+            Throttle => {
+                let cores = fault.cpu.context("throttle needs cpu")?;
+                let throttle = postern_faults::Throttle { cores, cores_a_thread: fault.thread_cpu };
+                self.throttles.extend(hit.iter().map(|node| (*node, throttle)));
+                let is_dead = |node: &usize| self.in_force.contains_key(&(*node, Start));
+                let living = Vec::from_iter(hit.iter().copied().filter(|node| !is_dead(node)));
+                living.into_iter().try_for_each(|node| self.throttle(node))
+            }
+            Unthrottle => {
+                self.throttles.retain(|node, _| !hit.contains(node));
+                self.throttled.retain(|node, _| !hit.contains(node));
+                Ok(())
+            }
             Pause if let Some(freezer) = self.freezer => {
                 hit.iter().try_for_each(|node| self.freeze(freezer, *node))
             }
-            Cut | CutAuthority => {
+            Cut | CutAuthority | CutDirect => {
                 let pairs = self.nodes.pairs_parted(fault.action, hit, fault.target == Target::All);
                 pairs.into_iter().try_for_each(|pair| self.nodes.cuts.cut(pair))
             }
@@ -174,9 +199,20 @@ impl State {
                     let threads: Vec<_> =
                         hit.iter().map(|node| scope.spawn(|| act(*node, &nodes[*node].name))).collect();
                     threads.into_iter().try_for_each(|thread| thread.join().expect("faults do not panic"))
-                })
+                })?;
+                hit.iter().filter(|_| action == Start).try_for_each(|node| self.throttle(*node))
             }
         }
+    }
+
+    /// Does nothing to a node that is under no throttle.
+    fn throttle(&mut self, node: usize) -> Result<()> {
+        if let Some(throttle) = self.throttles.get(&node) {
+            self.throttled.remove(&node);
+            let group = self.nodes.cluster.node(&self.nodes.nodes[node].name)?.pid;
+            self.throttled.insert(node, throttle.hold(group)?);
+        }
+        Ok(())
     }
 
     fn freeze(&mut self, freezer: Freezer, node: usize) -> Result<()> {
@@ -207,8 +243,9 @@ impl State {
             Snapshot => {}
             Pause if self.in_force.contains_key(&(node, Start)) => {}
             Pause => _ = self.in_force.entry((node, Resume)).or_insert(at),
-            Cut | CutAuthority => _ = self.in_force.entry((node, Heal)).or_insert(at),
+            Cut | CutAuthority | CutDirect => _ = self.in_force.entry((node, Heal)).or_insert(at),
             Skew => _ = self.in_force.insert((node, Skew), at),
+            Throttle => _ = self.in_force.insert((node, Unthrottle), at),
             _ => {
                 self.end(node, Resume);
                 self.in_force.entry((node, Start)).or_insert(at);
@@ -217,7 +254,8 @@ impl State {
     }
 
     fn end(&mut self, node: usize, undo: FaultAction) {
-        if let Some(from) = self.in_force.remove(&(node, undo)).filter(|_| undo != Skew) {
+        if let Some(from) = self.in_force.remove(&(node, undo)).filter(|_| !matches!(undo, Skew | Unthrottle))
+        {
             self.outages.push(Outage {
                 node: self.nodes.targets[node].to_string(),
                 from,

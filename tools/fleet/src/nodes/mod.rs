@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use postern_cluster::{Cluster, Node, Plan, Role};
+use postern_faults::Throttle;
 use postern_skew::WallClock;
 use postern_workload::{Event, FaultAction, Layout, Target, Workload};
 
@@ -82,9 +83,7 @@ impl Nodes {
         }
         let clocks = nodes.iter().map(|_| None).collect();
         let mut this = Self { cluster, cuts: Cuts::new(nodes.len())?, nodes, targets, clocks };
-        for (zone, round_trip) in options.round_trips.into_iter().flatten().enumerate() {
-            this.set_apart([zone, (zone + 1) % 3].map(|zone| &layout.zones[zone][..]), round_trip);
-        }
+        options.zones_apart(layout).for_each(|(zones, round_trip)| this.set_apart(zones, round_trip));
         for (action, target) in &foresight.faults {
             this.prepare(out, *action, target)?;
         }
@@ -109,7 +108,8 @@ impl Nodes {
     fn prepare(&mut self, out: &Path, action: FaultAction, target: &Target) -> Result<()> {
         let hit = self.covered_by(target);
         match action {
-            FaultAction::Cut | FaultAction::CutAuthority => {
+            FaultAction::Throttle => Throttle::check_host().context("the workload throttles a node")?,
+            FaultAction::Cut | FaultAction::CutAuthority | FaultAction::CutDirect => {
                 // Any authority node may be the leader by then, so each may be parted from the others.
                 let each_alone = matches!(target, Target::All | Target::AuthorityLeader);
                 self.pairs_parted(action, &hit, each_alone)
@@ -144,11 +144,13 @@ impl Nodes {
 
     /// Each pair starts with the node that was hit. Those that are cut off together still reach each other.
     fn pairs_parted(&self, action: FaultAction, hit: &[usize], each_alone: bool) -> Vec<(usize, usize)> {
-        let parted = |other: usize| match action {
-            FaultAction::CutAuthority => self.nodes[other].role == Role::Authority,
+        let is_authority = |node: usize| self.nodes[node].role == Role::Authority;
+        let parted = |node: usize, other: usize| match action {
+            FaultAction::CutAuthority => is_authority(other),
+            FaultAction::CutDirect => is_authority(other) && !is_authority(node),
             _ => each_alone || !hit.contains(&other),
         };
         let pairs = hit.iter().flat_map(|node| (0..self.nodes.len()).map(move |other| (*node, other)));
-        pairs.filter(|(node, other)| node != other && parted(*other)).collect()
+        pairs.filter(|(node, other)| node != other && parted(*node, *other)).collect()
     }
 }

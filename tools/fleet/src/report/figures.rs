@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
-use super::{Delay, Latency, Step};
+use super::{Delay, Latency, Served, Step};
 use crate::clock::Micros;
 
 pub(crate) const SECOND: Micros = 1_000_000;
@@ -39,6 +39,7 @@ pub(crate) struct PhaseFigures {
     pub accept_by_zone: BTreeMap<String, Waits>,
     pub live_delivery: Waits,
     pub lag: Waits,
+    pub by_relay: BTreeMap<String, Served>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -97,11 +98,20 @@ impl Figures {
             }
             own.live_delivery.extend(other.live_delivery.into());
             own.lag.extend(other.lag.into());
+            other.by_relay.iter().for_each(|(relay, served)| own.served_by(relay).absorb(served));
         }
     }
 }
 
 impl PhaseFigures {
+    pub(crate) fn served_by(&mut self, relay: &str) -> &mut Served {
+        // `entry` would copy the name for each bundle.
+        if !self.by_relay.contains_key(relay) {
+            self.by_relay.insert(relay.into(), Served::default());
+        }
+        self.by_relay.get_mut(relay).expect("it is there by now")
+    }
+
     pub(crate) fn count_slow_accept(&mut self, due: Micros, sender: &str, relay: &str) {
         *self.slow_accepts.entry(due / SECOND).or_default() += 1;
         *self.slow_accepts_by_sender.entry(sender.into()).or_default() += 1;

@@ -4,6 +4,7 @@ mod delays;
 mod figures;
 mod nodes;
 mod phases;
+mod served;
 mod summary;
 mod tail;
 
@@ -19,6 +20,7 @@ pub(crate) use self::figures::{Figures, PhaseFigures, Reconnect, SECOND, Waits};
 pub(crate) use self::nodes::Outage;
 pub use self::nodes::{NodeUse, Sample};
 pub(crate) use self::phases::{Phase, phase_reports};
+pub use self::served::Served;
 pub use self::tail::{Step, Tail};
 use crate::clock::Micros;
 
@@ -91,6 +93,9 @@ pub struct PhaseReport {
     pub delayed: Latency,
     pub delayed_with_two_custodians_up: Latency,
     pub driver_lag: Latency,
+    pub by_relay: BTreeMap<String, Served>,
+    /// When its last event was due. An untimed phase has no such time.
+    pub scheduled_s: f64,
     pub waits: Vec<Wait>,
     pub relay_rss_bytes_max: u64,
     pub relay_disk_bytes_at_end: u64,

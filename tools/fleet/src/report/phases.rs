@@ -11,6 +11,7 @@ pub(crate) struct Phase {
     pub name: String,
     pub timed: bool,
     pub start: Micros,
+    pub last_due: Micros,
     pub waits: Vec<Wait>,
 }
 
@@ -87,6 +88,8 @@ pub(crate) fn phase_reports(
             delayed: delayed.latency(),
             delayed_with_two_custodians_up: needlessly.latency(),
             driver_lag: own.lag.latency(),
+            by_relay: own.by_relay,
+            scheduled_s: (phase.last_due - phase.start) as f64 / 1e6,
             waits: phase.waits.clone(),
             relay_rss_bytes_max: samples.iter().map(|it| it.relay_rss_bytes_max).max().unwrap_or(0),
             relay_disk_bytes_at_end: samples.last().map_or(0, |it| it.relay_disk_bytes),

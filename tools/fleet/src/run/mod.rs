@@ -67,7 +67,7 @@ impl Run<'_> {
     /// Does a fault now, and records it. A cut or a node's skew must also occur in the workload.
     pub fn fault(&mut self, action: FaultAction, target: &str) -> Result<()> {
         let target = target.parse().map_err(|problem: String| anyhow!(problem))?;
-        self.dispatch(Event::Fault(Fault { t: 0, action, target, ms: None }), Some(clock::now()))?;
+        self.dispatch(Event::Fault(Fault::new(0, action, target)), Some(clock::now()))?;
         self.await_dispatched()
     }
 

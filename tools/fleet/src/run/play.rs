@@ -52,7 +52,7 @@ impl Run<'_> {
         self.shared.say(format_args!("phase {name}"));
         self.shared.record(Line::Phase { at: start, name: &name, timed });
         self.shared.crew.tell_all(|| Order::Phase(start));
-        self.phases.push(Phase { name, timed, start, waits: vec![] });
+        self.phases.push(Phase { name, timed, start, last_due: start, waits: vec![] });
         self.latest_due = start;
         Ok(())
     }
@@ -77,10 +77,10 @@ impl Run<'_> {
         if self.phases.is_empty() {
             self.begin_phase("main".into(), true)?;
         }
-        let phase = self.phases.last().expect("a phase has begun");
+        let phase = self.phases.last_mut().expect("a phase has begun");
         let due = event.t().filter(|_| phase.timed).map(|t| phase.start + t * 1_000);
         if let Some(due) = due {
-            self.latest_due = due;
+            (self.latest_due, phase.last_due) = (due, due);
             while due > clock::now() + 2 * LEAD {
                 self.shared.crew.flush();
                 self.shared.check()?;
@@ -138,7 +138,7 @@ impl Run<'_> {
                 };
                 self.operator.submit(at(), Errand::Revoke(revocation), self.errands.issue());
             }
-            Event::Fault(Fault { t, action, target: Target::Device(name), ms }) => {
+            Event::Fault(Fault { t, action, target: Target::Device(name), ms, .. }) => {
                 self.assign(&[name], due, Action::Fault { t, action, ms })?;
             }
             Event::Fault(fault) => match &self.own {

@@ -14,7 +14,7 @@ use crate::crew::Crew;
 use crate::meeting::Meeting;
 use crate::nodes::{Faults, Foresight, Nodes, Sampler};
 use crate::operator::{self, Operator};
-use crate::order::{Action, Goal, Order};
+use crate::order::{Action, Goal, Invited, Order};
 use crate::recorder::Recorder;
 use crate::report::Setup;
 use crate::shared::{Shared, say};
@@ -121,14 +121,14 @@ fn running_relays(admin: &mut Client) -> Result<Vec<(String, String)>> {
     Ok(relays.into_iter().map(name).collect())
 }
 
-/// Returns this share's names and invites. Share 0 adds all devices at once, so that missions are
+/// Returns this share's devices. Share 0 adds all devices at once, so that missions are
 /// placed as wholes. The others repeat their part of that request, which gives the same invites.
 fn invite(
     workload: &Workload,
     options: &Options,
     meeting: &Meeting,
     admin: &mut Client,
-) -> Result<Vec<(String, String)>> {
+) -> Result<Vec<Invited>> {
     let share = options.share();
     let own = || share.devices(workload);
     let mut add = |devices: Vec<&postern_workload::Device>| {
@@ -158,7 +158,8 @@ fn invite(
                     device.name
                 )
             };
-            invites.remove_entry(&device.name).with_context(problem)
+            let (name, invite) = invites.remove_entry(&device.name).with_context(problem)?;
+            Ok(Invited { name, zone: device.zone.clone(), invite })
         })
         .collect()
 }

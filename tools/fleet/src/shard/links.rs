@@ -2,16 +2,18 @@
 
 use std::cell::RefCell;
 use std::collections::{HashMap, VecDeque};
+use std::io;
 use std::net::{TcpStream, ToSocketAddrs};
 use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Result;
-use postern_net::{Dial, Identity, Reactor};
+use postern_net::{Dial, Event, Identity, Reactor};
 use postern_proxy::{Exchange, Line, Speed};
 use postern_wire::limits::DEVICE_SILENCE_MAX;
 use postern_wire::{Approach, BootTime, IdMap, LinkId, Network, PublicKey, Service, Unpacker};
 
+use super::distance::{Distances, Step};
 use super::trail::Trail;
 use super::{arrivals, source};
 use crate::clock::{self, Micros};
@@ -31,7 +33,13 @@ pub(super) struct Links {
     keys: HashMap<String, PublicKey>,
     ghosts: VecDeque<(BootTime, TcpStream)>,
     exchange: Option<Exchange>,
+    distances: Distances,
+    /// The link that the reactor is reading, and since when. The frames of one read arrive together.
+    reading: Option<(LinkId, BootTime)>,
 }
+
+/// By a relay's address, unless it is near.
+pub(super) type RoundTrips = Rc<HashMap<String, Duration>>;
 
 #[derive(Clone)]
 pub(super) struct Link {
@@ -47,7 +55,10 @@ pub(super) struct Radio {
     slot: Slot,
     identity: Identity,
     line: Option<Line>,
+    round_trips: RoundTrips,
     links: Vec<LinkId>,
+    /// The relay that the latest frame came from.
+    pub last_heard: Rc<str>,
     /// While a reconnect is measured.
     pub trail: Option<Trail>,
 }
@@ -68,7 +79,36 @@ impl Links {
             keys: HashMap::new(),
             ghosts: VecDeque::new(),
             exchange: None,
+            distances: Distances::default(),
+            reading: None,
         }
+    }
+
+    /// As [`Reactor::wait`], but also for what is under way between zones.
+    pub(super) fn wait(&mut self, until: BootTime) -> io::Result<()> {
+        self.reading = None;
+        self.distances.pass_on(BootTime::now(), &mut self.reactor);
+        self.reactor.wait(self.distances.next_due().map_or(until, |due| due.min(until)))?;
+        self.distances.pass_on(self.reactor.turn_began(), &mut self.reactor);
+        self.reactor.flush();
+        Ok(())
+    }
+
+    /// The next event of this turn that has reached its phone.
+    pub(super) fn next_event(&mut self) -> Option<Event> {
+        while let Some(event) = self.reactor.next_event() {
+            self.reading.take_if(|(link, _)| *link != event.link());
+            let (_, since) = *self.reading.get_or_insert_with(|| (event.link(), BootTime::now()));
+            if let Some(event) = self.distances.delay(event, since) {
+                return Some(event);
+            }
+        }
+        self.distances.next_arrival(self.reactor.turn_began())
+    }
+
+    /// How long a frame of this link is held after it has reached this host.
+    pub(super) fn distance(&self, link: LinkId) -> Micros {
+        clock::micros(self.distances.one_way(link))
     }
 
     pub(super) fn owner(&self, link: LinkId) -> Option<Slot> {
@@ -105,8 +145,21 @@ impl Links {
 }
 
 impl Radio {
-    pub(super) fn new(slot: Slot, identity: Identity) -> Self {
-        Self { slot, identity, line: None, links: vec![], trail: None }
+    pub(super) fn new(slot: Slot, identity: Identity, round_trips: RoundTrips) -> Self {
+        Self {
+            slot,
+            identity,
+            line: None,
+            round_trips,
+            links: vec![],
+            last_heard: Rc::default(),
+            trail: None,
+        }
+    }
+
+    /// For links that are dialled from now on. Distance would only slow a thief down.
+    pub(super) fn move_next_to_all(&mut self) {
+        self.round_trips = RoundTrips::default();
     }
 
     /// That of its oldest link.
@@ -144,6 +197,7 @@ impl Air<'_> {
 
     pub(super) fn forget(&mut self, link: LinkId) {
         self.links.open.remove(&link);
+        self.links.distances.forget(link);
         self.radio.links.retain(|own| *own != link);
     }
 }
@@ -179,29 +233,32 @@ impl Network for Air<'_> {
             read_bytes_max: READ_BYTES_MAX,
             ..dial
         });
+        if let Some(round_trip) = self.radio.round_trips.get(address) {
+            self.links.distances.add(link, *round_trip, &mut self.links.reactor);
+        }
         self.links.open.insert(link, record);
         self.radio.links.push(link);
         link
     }
 
     fn hold(&mut self, link: LinkId) {
-        self.links.reactor.hold(link);
+        self.links.distances.hold(link, &mut self.links.reactor);
     }
 
     fn release(&mut self, link: LinkId) {
-        self.links.reactor.release(link);
+        self.links.distances.act(link, Step::Release, &mut self.links.reactor);
     }
 
     fn heard_at(&self, link: LinkId) -> Option<BootTime> {
-        self.links.reactor.heard_at(link)
+        self.links.distances.heard_at(link, &self.links.reactor)
     }
 
     fn send(&mut self, link: LinkId, frame: &[u8]) {
-        self.links.reactor.send(link, frame);
+        self.links.distances.send(link, frame, &mut self.links.reactor);
     }
 
     fn send_early(&mut self, link: LinkId, frame: &[u8]) {
-        self.links.reactor.send_early(link, frame);
+        self.links.distances.send_early(link, frame, &mut self.links.reactor);
     }
 
     fn backlog(&self, link: LinkId) -> usize {
@@ -217,12 +274,12 @@ impl Network for Air<'_> {
     }
 
     fn close(&mut self, link: LinkId) {
+        self.links.distances.act(link, Step::Close, &mut self.links.reactor);
         self.forget(link);
-        self.links.reactor.close(link);
     }
 
     fn reset(&mut self, link: LinkId) {
+        self.links.distances.act(link, Step::Reset, &mut self.links.reactor);
         self.forget(link);
-        self.links.reactor.reset(link);
     }
 }

@@ -1,6 +1,7 @@
 //! One thread that plays many devices over one reactor.
 
 mod arrivals;
+mod distance;
 mod files;
 mod links;
 mod observer;
@@ -14,8 +15,9 @@ mod trail;
 mod undated;
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BinaryHeap, HashMap, VecDeque};
 use std::ops::ControlFlow;
+use std::rc::Rc;
 use std::sync::mpsc::{Receiver, Sender, TryRecvError};
 use std::time::Duration;
 
@@ -30,7 +32,7 @@ use self::phone::Phone;
 use self::tap::Tap;
 use self::tasks::{Job, Task};
 use crate::clock::{self, Micros};
-use crate::order::{Brief, Goal, Note, Order, Orphan, Slot};
+use crate::order::{Brief, Goal, Invited, Note, Order, Orphan, Slot};
 
 /// Beyond this many waiting tasks the shard takes no more orders.
 const TASKS_MAX: usize = 16_384;
@@ -91,9 +93,12 @@ impl Shard {
             boot: clock::boot(),
             untold_orphans: vec![],
         };
-        let phone = |(slot, (name, invite)): (Slot, (String, String))| {
+        let round_trips =
+            HashMap::<_, _>::from_iter(brief.round_trips.into_iter().map(|(zone, it)| (zone, Rc::new(it))));
+        let phone = |(slot, Invited { name, zone, invite }): (Slot, Invited)| {
+            let round_trips = round_trips.get(&zone).cloned().unwrap_or_default();
             let home = brief.homes.as_ref().map(|homes| homes.join(slot.to_string()));
-            Phone::create(slot, &name, &invite, home, brief.habits, &mut world)
+            Phone::create(slot, &name, &invite, home, round_trips, brief.habits, &mut world)
                 .with_context(|| format!("making {name}"))
         };
         let phones = (0..).zip(brief.devices).map(phone).collect::<Result<_>>()?;
@@ -127,10 +132,7 @@ impl Shard {
 
             let alarm = self.alarms.peek().map(|Reverse((at, _))| *at);
             let goal = self.awaited.as_ref().map(|awaited| awaited.look_at);
-            self.world
-                .links
-                .reactor
-                .wait([alarm, goal].into_iter().flatten().fold(tasks_due, BootTime::min))?;
+            self.world.links.wait([alarm, goal].into_iter().flatten().fold(tasks_due, BootTime::min))?;
             self.read_sockets()?;
         }
     }
@@ -139,7 +141,7 @@ impl Shard {
     fn read_sockets(&mut self) -> Result<()> {
         self.world.boot = clock::boot();
         let mut visited = None;
-        while let Some(event) = self.world.links.reactor.next_event() {
+        while let Some(event) = self.world.links.next_event() {
             if visited.replace(event.link()).is_some_and(|link| link != event.link()) {
                 self.poll_phones()?;
             }

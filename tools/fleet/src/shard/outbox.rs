@@ -195,13 +195,18 @@ impl Outbox {
     }
 
     /// Takes what one poll of the device brought. Returns when each send was due that took over a second to be accepted.
-    pub(super) fn hear(&mut self, mut news: Vec<Delivery>, observer: &mut Observer) -> Vec<Micros> {
+    pub(super) fn hear(
+        &mut self,
+        mut news: Vec<Delivery>,
+        relay: &str,
+        observer: &mut Observer,
+    ) -> Vec<Micros> {
         let (at, mut slow) = (clock::now(), vec![]);
         // One line for all recipients of a bundle keeps the history small. The sort is stable.
         news.sort_by_key(|delivery| delivery.id);
         for alike in news.chunk_by(|a, b| (a.id, a.state) == (b.id, b.state)) {
             let (id, state) = (Hex::of(alike[0].id.0), alike[0].state);
-            let (id, to) = (id.as_str(), self.answer(alike, at, observer, &mut slow));
+            let (id, to) = (id.as_str(), self.answer(alike, at, relay, observer, &mut slow));
             match state {
                 _ if to.is_empty() => {}
                 State::Accepted => observer.record(Event::Accepted { at, id, to }),
@@ -223,6 +228,7 @@ impl Outbox {
         &mut self,
         alike: &'d [Delivery],
         at: Micros,
+        relay: &str,
         observer: &mut Observer,
         slow: &mut Vec<Micros>,
     ) -> Vec<&'d str> {
@@ -244,6 +250,7 @@ impl Outbox {
                 continue;
             }
             figures.accepted += 1;
+            figures.served_by(relay).count_accept(waiting.bytes, at);
             if waiting.measured {
                 figures.accept.record(waiting.due, at);
                 slow.extend((at > waiting.due + SECOND).then_some(waiting.due));

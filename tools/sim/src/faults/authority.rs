@@ -165,7 +165,7 @@ fn roll_back(world: &mut World, entries: usize) {
         undo_after(world, span, move |world| world.start(host));
     }
     let (at, action, target) = (unix(world.now()), "restore".into(), "authority".into());
-    world.observer.record(Event::Fault { at, t: 0.0, action, target, ms: None, to: None });
+    world.observer.record(Event::Fault { at, t: 0.0, action, target, ms: None, cpu: None, to: None });
     if !std::mem::replace(&mut world.trouble.has_restored_authority, true) {
         aftermath::keep_watch(world);
     }

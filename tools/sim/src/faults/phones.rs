@@ -243,7 +243,15 @@ pub(super) fn record(world: &mut World, host: HostId, action: &str) {
 
 fn record_fault(world: &mut World, host: HostId, action: &str, to: Option<Micros>) {
     let (at, target, to) = (unix(world.now()), format!("device:{}", world.name(host)), to.map(unix));
-    world.observer.record(Event::Fault { at, t: 0.0, action: action.into(), target, ms: None, to });
+    world.observer.record(Event::Fault {
+        at,
+        t: 0.0,
+        action: action.into(),
+        target,
+        ms: None,
+        cpu: None,
+        to,
+    });
 }
 
 pub(super) fn stall(world: &mut World) -> bool {

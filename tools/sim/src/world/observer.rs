@@ -414,7 +414,7 @@ impl World {
     /// Tells the checker only that some relays may be behind. The observer judges freshness itself.
     pub(crate) fn record_trouble(&mut self, action: &str) {
         let (at, action, target) = (unix(self.now()), action.into(), "all".into());
-        self.observer.record(Event::Fault { at, t: 0.0, action, target, ms: None, to: None });
+        self.observer.record(Event::Fault { at, t: 0.0, action, target, ms: None, cpu: None, to: None });
     }
 
     pub(crate) fn search_disks(&mut self) {

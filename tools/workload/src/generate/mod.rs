@@ -26,7 +26,7 @@ pub enum Recipe {
     Cold,
     /// Live traffic alone, with a small revocation now and then.
     Steady,
-    /// Every operation and fault once, on a handful of devices. It has one size.
+    /// Every operation, and every fault that needs no root, on a handful of devices. It has one size.
     Smoke,
     /// Random faults under load, within the fault model.
     Chaos,

@@ -1,9 +1,9 @@
-//! Every operation and every fault, on two relays a zone.
+//! Every operation and every fault but the throttle, which needs root, on two relays a zone.
 
 use std::path::Path;
 
 use crate::FaultAction::{
-    Corrupt, Cut, CutAuthority, Heal, Kill, Pause, Resume, Rollback, Snapshot, Start, Wipe,
+    Corrupt, Cut, CutAuthority, CutDirect, Heal, Kill, Pause, Resume, Rollback, Snapshot, Start, Wipe,
 };
 use crate::{Builder, HostileMode, Layout, Workload, WorkloadError};
 
@@ -45,6 +45,7 @@ pub(super) fn write(dir: &Path, seed: u64) -> Result<Workload, WorkloadError> {
         (Cut, Heal, "zone:west"),
         (CutAuthority, Heal, "relay:north:1"),
         (Pause, Resume, "authority:leader"),
+        (CutDirect, Heal, "relay:south:0"),
     ];
     for (turn, (action, undo, target)) in (0..).zip(outages) {
         chatter(work.at(turn * 600).fault(action, target)).at(turn * 600 + 500).fault(undo, target);

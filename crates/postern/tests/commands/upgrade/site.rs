@@ -259,7 +259,8 @@ impl Site {
     fn record_fault(&self, action: &str, node: &Node) {
         let Some(history) = &mut *self.history.borrow_mut() else { return };
         let (at, target) = (UNIX_EPOCH.elapsed().unwrap().as_micros() as Micros, node.name.replace('-', ":"));
-        let fault: Event = Event::Fault { at, t: 0.0, action: action.into(), target, ms: None, to: None };
+        let fault: Event =
+            Event::Fault { at, t: 0.0, action: action.into(), target, ms: None, cpu: None, to: None };
         history.write(&fault).unwrap();
         history.flush().unwrap();
     }

@@ -27,6 +27,7 @@ impl Phone {
             }
             Action::Hostile(mode) => {
                 self.hostile = Some(mode);
+                self.radio.move_next_to_all();
                 self.session.iter_mut().for_each(Session::stop_measuring);
                 self.lose_links(false, world);
                 self.arm_thief();
@@ -202,6 +203,7 @@ impl Phone {
             action: &name,
             target: &target,
             ms,
+            cpu: None,
             to: None,
         });
         if action == FaultAction::Start && self.device.is_none() {

@@ -79,6 +79,9 @@ impl Phone {
             session.custodians.iter().map(|address| world.links.relay_name(address).to_string()).collect();
         let (device, ended, bundles) = (self.name.to_string(), clock::now(), session.bundles);
         let steps = if ended >= due + TRACED_MIN { trail.end() } else { vec![] };
+        if finished {
+            world.observer.phase_of(due).served_by(&self.radio.last_heard).count_reconnect(ended);
+        }
         let shard = world.observer.shard.clone();
         world.observer.add_reconnect(Reconnect {
             device,
@@ -149,7 +152,7 @@ impl Phone {
         if read_through.is_some() || !deliveries.is_empty() {
             self.headway_at = BootTime::now();
         }
-        for due in self.outbox.hear(deliveries, &mut world.observer) {
+        for due in self.outbox.hear(deliveries, &self.radio.last_heard, &mut world.observer) {
             let relay = self.radio.relay(&world.links);
             world.observer.phase_of(due).count_slow_accept(due, &self.name, relay);
         }
@@ -175,12 +178,16 @@ impl Phone {
             lane: None,
         });
         self.coming_files.extend(bundle.files.iter().map(|file| file.id));
-        world.observer.phase_of(at).delivered += 1;
+        let figures = world.observer.phase_of(at);
+        figures.delivered += 1;
+        figures.served_by(&self.radio.last_heard).count_delivery(bundle.payload.len());
         let Some(session) = &mut self.session else { return };
         session.bundles += 1;
         let is_live = |due: &Micros| session.first_caught_up_at.is_some_and(|since| since <= *due);
         if let Some(due) = payload::due(&bundle.payload).filter(is_live) {
-            world.observer.phase_of(due).live_delivery.record(due, at);
+            let figures = world.observer.phase_of(due);
+            figures.live_delivery.record(due, at);
+            figures.served_by(&self.radio.last_heard).finish_no_sooner(at);
         }
     }
 }

@@ -22,7 +22,7 @@ use postern_workload::HostileMode;
 use self::inbox::Session;
 use self::storage::Storage;
 use super::World;
-use super::links::{Air, Radio};
+use super::links::{Air, Radio, RoundTrips};
 use super::outbox::{Batch, Outbox};
 use super::thief::Thief;
 use crate::clock::{self, Micros};
@@ -84,6 +84,7 @@ impl Phone {
         name: &str,
         invite: &str,
         home: Option<PathBuf>,
+        round_trips: RoundTrips,
         Habits { track_delivery, restart_after }: Habits,
         world: &mut World,
     ) -> Result<Self> {
@@ -103,7 +104,7 @@ impl Phone {
             Device::create(machine.storage.open()?, &invite, config, Entropy::from_os(), machine.clocks())?;
         Ok(Self {
             name: name.into(),
-            radio: Radio::new(slot, Identity::new(device.signing_key())),
+            radio: Radio::new(slot, Identity::new(device.signing_key()), round_trips),
             device: Some(device),
             machine,
             outbox: Outbox::default(),
@@ -242,8 +243,10 @@ impl Phone {
         if self.card.is_some() && self.hostile.is_none() {
             world.observer.count_setbacks(&kind, at);
         }
+        let came = at + world.links.distance(link);
         if let Some(link) = world.links.get(link) {
-            self.radio.trail.iter_mut().for_each(|trail| trail.see(&kind, &link.relay, at));
+            self.radio.last_heard.clone_from(&link.relay);
+            self.radio.trail.iter_mut().for_each(|trail| trail.see(&kind, &link.relay, came));
             world.tap.see(&kind, at, &self.name, link, &mut world.observer);
         }
         if let Some(thief) = &mut self.thief {
