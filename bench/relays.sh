@@ -17,7 +17,7 @@ if [ "\$1 \$2" = 'relay run' ] && [ -d "$groups" ]; then
     done
   fi
 fi
-exec "$(realpath "$programs/postern")" "\$@"
+exec "$(realpath "${postern:-$programs/postern}")" "\$@"
 END
 chmod +x "$dir/postern"
 mkdir "$groups" 2>/dev/null || true

@@ -58,6 +58,8 @@ def check(side_by_side: int) -> None:
     parts = sorted(GATHERED.iterdir())
     for part in parts:
         judge(part, "postern-fleet", "check", "--clock-error", "5ms", "--transit", "70ms")
+    if not side_by_side:
+        return
     second = "env", f"PYTHONPATH={CONFORMANCE}", sys.executable, "-m", "checker"
     with ThreadPoolExecutor(side_by_side) as pool:
         list(pool.map(lambda part: judge(part, *second, "--relays-per-zone", len(hosts("relay", ZONES[0]))), parts))

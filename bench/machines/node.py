@@ -1,6 +1,7 @@
 """This machine's relay or authority node, and the faults that befall it."""
 
 import json
+import math
 import os
 import shutil
 import signal
@@ -12,22 +13,29 @@ from layout import HERE, LOGS, METRICS_PORT, NODE, NODE_PORT, WORK, group, hosts
 
 RELAY_MEMORY = 4 << 30
 MEMORY_GROUP = Path("/sys/fs/cgroup/memory/postern-bench")
+CPU_GROUP = Path("/sys/fs/cgroup/cpu/postern-bench")
+PERIOD_US, QUOTA_US_MIN = 20_000, 1_000
 LIVE_DISK, OLD_DISK = NODE / "data", WORK / "old-disk"
 TARGET = f"relay:{HERE.zone}:{place_in_zone()}" if HERE.role == "relay" else f"authority:{HERE.zone}"
 
 
 def launch() -> None:
+    CPU_GROUP.mkdir(exist_ok=True)
     if HERE.role == "authority":
-        start("node", "postern", "authority", "run", "--dir", NODE)
+        start("node", *within(CPU_GROUP), "postern", "authority", "run", "--dir", NODE)
         return
     # The limit counts the page cache too.
     MEMORY_GROUP.mkdir(exist_ok=True)
     (MEMORY_GROUP / "memory.limit_in_bytes").write_text(str(RELAY_MEMORY))
-    limited = "sh", "-c", f'echo $$ >{MEMORY_GROUP}/cgroup.procs && exec "$@"', "-"
+    limited = *within(CPU_GROUP), *within(MEMORY_GROUP)
     start("node", *limited, "postern", "relay", "run", "--dir", NODE, "--metrics", f"127.0.0.1:{METRICS_PORT}")
 
 
-def suffer(action: str) -> None:
+def within(cgroup: Path) -> tuple[str, ...]:
+    return "sh", "-c", f'echo $$ >{cgroup}/cgroup.procs && exec "$@"', "-"
+
+
+def suffer(action: str, **fault: float) -> None:
     # The history wants an undoing dated before it begins, and a fault once it is in force.
     began = time.time()
     match action:
@@ -37,11 +45,15 @@ def suffer(action: str) -> None:
             kill_in_silence()
             LIVE_DISK.rename(WORK / "lost-disk")
             OLD_DISK.rename(LIVE_DISK)
-        case "cut_authority":
+        case "cut_authority" | "cut_direct":
             addresses = ",".join(socket.gethostbyname(host.name) for host in hosts("authority"))
             drop(f"ip saddr {{{addresses}}} tcp sport", f"ip daddr {{{addresses}}} tcp dport")
         case "heal":
             drop()
+        case "throttle":
+            throttle(fault)
+        case "unthrottle":
+            throttle({})
         case "start":
             drop()
             launch()
@@ -49,9 +61,17 @@ def suffer(action: str) -> None:
             os.killpg(group("node"), signal.SIGSTOP if action == "pause" else signal.SIGCONT)
         case _:
             raise SystemExit(f"there is no way to cause {action} here")
-    at = began if action in ("start", "heal", "resume") else time.time()
+    at = began if action in ("start", "heal", "resume", "unthrottle") else time.time()
     with (LOGS / "faults.jsonl").open("a") as lines:
-        print(json.dumps({"ev": "fault", "at": int(at * 1e6), "action": action, "target": TARGET}), file=lines)
+        print(json.dumps({"ev": "fault", "at": int(at * 1e6), "action": action, "target": TARGET} | fault), file=lines)
+
+
+def throttle(fault: dict[str, float]) -> None:
+    if "thread_cpu" in fault:
+        raise SystemExit("only a driver that starts the nodes itself can throttle each thread")
+    period_us = max(PERIOD_US, math.ceil(QUOTA_US_MIN / fault.get("cpu", 1)))
+    (CPU_GROUP / "cpu.cfs_period_us").write_text(str(period_us))
+    (CPU_GROUP / "cpu.cfs_quota_us").write_text(str(round(fault["cpu"] * period_us) if "cpu" in fault else -1))
 
 
 def kill_in_silence() -> None:

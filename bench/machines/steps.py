@@ -91,7 +91,7 @@ def chill() -> None:
         return
     # A night's mail has come in a minute or two, and is sorted more slowly.
     usage.await_quiet_disk()
-    if any(action == "snapshot" for _, _, action in own_faults()):
+    if any(action == "snapshot" for _, _, action, _ in own_faults()):
         node.copy_disk_aside()
     os.sync()
     Path("/proc/sys/vm/drop_caches").write_text("3")
@@ -109,10 +109,10 @@ def conduct(cued: str) -> None:
         began = meet()
         if HERE == CONDUCTOR and is_playing():
             CUES.write_text("\n")
-        for fault_phase, second, action in faults:
+        for fault_phase, second, action, shares in faults:
             if fault_phase == phase and action != "snapshot":
                 sleep_until(began + second)
-                node.suffer(action)
+                node.suffer(action, **shares)
     while HERE.role == "driver" and is_playing():
         time.sleep(1)
     meet()
@@ -124,7 +124,7 @@ def is_playing() -> bool:
     return False
 
 
-def own_faults() -> Iterator[tuple[str, float, str]]:
+def own_faults() -> Iterator[tuple[str, float, str, dict[str, float]]]:
     if HERE.role == "driver":
         return
     phase = ""
@@ -132,7 +132,9 @@ def own_faults() -> Iterator[tuple[str, float, str]]:
         if event["op"] == "phase":
             phase = event["name"]
         elif event["target"] in (node.TARGET, f"zone:{HERE.zone}"):
-            yield phase, event["t"] / 1000, event["action"]
+            shares = {key: event[key] for key in ("cpu", "thread_cpu") if event.get(key)}
+            if event["action"] != "cut_direct" or HERE.role == "relay":
+                yield phase, event["t"] / 1000, event["action"], shares
 
 
 def boot() -> None:
@@ -154,7 +156,7 @@ def gather(parts_each: str) -> None:
 
 
 def check(side_by_side: str) -> None:
-    """Runs both checkers on each part, so many at a time."""
+    """Runs both checkers on each part, so many at a time. With 0, only the fleet's."""
     if HERE.role == "driver":
         checks.check(int(side_by_side))
 
@@ -166,6 +168,8 @@ def clear() -> None:
             os.killpg(group(file.stem), signal.SIGKILL)
         file.unlink()
     node.drop()
+    if node.CPU_GROUP.exists():
+        node.throttle({})
     node.forget_boot()
     shutil.rmtree(WORK)
 

@@ -1,23 +1,36 @@
 """What this machine spends, once a second."""
 
 import json
+import os
 import re
 import time
+import timeit
 import urllib.request
 from contextlib import suppress
 from itertools import pairwise
 from pathlib import Path
 
 from layout import HERE, LOGS, METRICS_PORT, NODE, run
+from node import TARGET
+from threads import Threads
 
 TICKS, PAGE, SECTOR = 100, 4096, 512
+STEPS = 500_000
 QUIET_BYTES, QUIET_SECONDS = 20e6, 5
 
 
 def watch() -> None:
+    machine = {"role": HERE.role, "name": HERE.name if HERE.role == "driver" else TARGET}
+    (LOGS / "machine.json").write_text(json.dumps(machine | {"cores": os.cpu_count(), "speed": speed()}))
+    threads = Threads()
     while True:
-        print(json.dumps(sample()), flush=True)
-        time.sleep(1)
+        print(json.dumps({name: round(value, 2) for name, value in (sample() | threads.sample()).items()}), flush=True)
+        threads.watch_busiest(seconds=1)
+
+
+def speed() -> float:
+    """Millions of steps of one fixed loop for each second of CPU, to tell slow processors from quick ones."""
+    return STEPS / 1e6 / min(timeit.repeat(lambda: sum(range(STEPS)), timer=time.thread_time, number=1, repeat=20))
 
 
 def await_quiet_disk() -> None:
@@ -30,6 +43,8 @@ def await_quiet_disk() -> None:
 def sample() -> dict[str, float]:
     ticks = [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
     now = {"at": time.time(), "busy": sum(ticks[:3] + ticks[5:7]) / TICKS, "stolen": ticks[7] / TICKS}
+    now["interrupts"] = sum(ticks[5:7]) / TICKS
+    now["stalled"] = ticks[4] / TICKS
     now |= dict.fromkeys(("cpu", "memory", "reads", "read", "writes", "written", "disk", "turn"), 0)
     for pid in run("pgrep", "^postern", check=False).split():
         with suppress(OSError):

@@ -1,0 +1,52 @@
+"""What one machine has noted in its folder of logs, read back after the run."""
+
+import json
+from bisect import bisect_left, bisect_right
+from collections import defaultdict
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+WAITS = "for_one_thread", "for_messages", "for_a_batch", "for_a_thread", "for_the_disk", "for_a_fault", "for_other"
+
+
+class Machine:
+    def __init__(self, logs: Path) -> None:
+        described = json.loads((logs / "machine.json").read_text())
+        self.name: str = described["name"]
+        self.role: str = described["role"]
+        self.cores: int = described["cores"]
+        self.speed: float = described["speed"]
+        self._samples, self._faults = read_lines(logs / "usage.log"), read_lines(logs / "faults.jsonl")
+
+    def shares(self, since: float, until: float) -> dict[str, float]:
+        """Of all cores' time. The idle part is dealt out by what the busiest thread was doing."""
+        spent = self._spent(since, until)
+        whole = max(spent["at"], 1) * self.cores
+        # All else on such a machine moves packets: the kernel's interrupts and threads, and any tunnel.
+        sending = max(spent["socket_calls"], spent["busy"] - spent["computing"] - spent["disk_calls"])
+        disk = spent["disk_calls"] + spent["stalled"]
+        seconds = {"computing": spent["computing"], "sending": sending, "disk": disk, "stolen": spent["stolen"]}
+        idle, watched = max(0, whole - sum(seconds.values())), sum(spent[wait] for wait in WAITS) or 1
+        seconds |= {wait: idle * spent[wait] / watched for wait in WAITS}
+        return {name: part / whole for name, part in seconds.items()}
+
+    def busiest_share(self, since: float, until: float) -> float:
+        """The part of the time in which the busiest thread ran, or waited for a core."""
+        spent = self._spent(since, until)
+        return spent["for_one_thread"] / (sum(spent[wait] for wait in WAITS) or 1)
+
+    def faults(self, since: float, until: float) -> list[str]:
+        return [it["action"] for it in self._faults if since <= it["at"] / 1e6 <= until]
+
+    def _spent(self, since: float, until: float) -> dict[str, float]:
+        first = max(0, bisect_right(self._samples, since, key=lambda it: it["at"]) - 1)
+        last = min(len(self._samples) - 1, bisect_left(self._samples, until, key=lambda it: it["at"]))
+        early, late = self._samples[first], self._samples[last]
+        return defaultdict(float, {name: value - early.get(name, 0) for name, value in late.items()})
+
+
+def read_lines(file: Path) -> list[Json]:
+    """The last line may have been copied while it was written."""
+    lines = file.read_text().splitlines(keepends=True) if file.exists() else []
+    return [json.loads(line) for line in lines if line.startswith("{") and line.endswith("\n")]

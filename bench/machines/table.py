@@ -1,0 +1,149 @@
+"""Prints where the time of a run on separate machines went, as Markdown. `bench/README.md` says how it counts."""
+
+import argparse
+import json
+from collections import Counter
+from collections.abc import Iterable
+from pathlib import Path
+from statistics import mean, median
+
+from records import WAITS, Json, Machine
+
+# The least CPU that a request could take, in seconds, and the disk that a relay is given.
+LIVE_BUNDLE, RECONNECT, DRAINED_BUNDLE, DISK_BYTES_A_SECOND, COPIES = 35e-6, 150e-6, 4.7e-6, 125 << 20, 3
+# How far a relay must be from the median one, for that to count as a cause.
+STOLEN_MIN, SLOWER_MAX, MORE_WORK_MIN, ONE_THREAD_MIN = 0.2, 0.75, 1.5, 0.85
+LAST_SECONDS, LAST_SHOWN, STEPS_SHOWN = 30, 6, 5
+BUSY = {"computing": "computing", "sending": "sending", "disk": "disk", "stolen": "stolen"}
+COLUMNS = BUSY | {wait: "idle, " + wait.replace("_", " ") for wait in WAITS}
+
+
+class Phase:
+    def __init__(self, report: Json, machines: dict[str, Machine]) -> None:
+        self.report, self.name, self.machines = report, report["name"], machines
+        self.start, self.seconds = report["started_at"] / 1e6, report["seconds"]
+        self.served: dict[str, Json] = {name: it for name, it in report["by_relay"].items() if name in machines}
+        ends = ((it["finished_at"] / 1e6 - self.start, name) for name, it in self.served.items() if it["finished_at"])
+        self.ends = sorted(ends)
+
+    def finished(self, percent: int) -> float:
+        """When so many of the relays that served any request had finished. With no requests, when the phase ended."""
+        return float(self.ends[-(-len(self.ends) * percent // 100) - 1][0] if self.ends else self.seconds)
+
+    def total(self, name: str) -> int:
+        return sum(it[name] for it in self.served.values())
+
+    def hardware_limit(self) -> tuple[float, float]:
+        """The seconds that all relays' cores would need, and those that their disks would."""
+        relays = [it for it in self.machines.values() if it.role == "relay"]
+        delivered = max(1, self.total("delivered"))
+        drained = max(0, delivered - self.report["live_delivery"]["count"])
+        cpu = self.total("accepted") * LIVE_BUNDLE + self.total("reconnects") * RECONNECT + drained * DRAINED_BUNDLE
+        disk = COPIES * self.total("accepted_bytes") + self.total("delivered_bytes") * drained / delivered
+        return cpu / sum(it.cores for it in relays), disk / DISK_BYTES_A_SECOND / len(relays)
+
+    def limit(self) -> float:
+        return float(max(self.report["scheduled_s"], *self.hardware_limit()))
+
+    def why_last(self, name: str, end: float) -> list[str]:
+        def work(served: Json) -> int:
+            return int(served["accepted"] + served["delivered"])
+
+        machine, since = self.machines[name], self.start + max(0, end - LAST_SECONDS)
+        shares = machine.shares(since, self.start + end)
+        more_work = work(self.served[name]) / max(1, median(map(work, self.served.values())))
+        speed = machine.speed / median(it.speed for it in self.machines.values() if it.role == "relay")
+        one_thread = machine.busiest_share(since, self.start + end)
+        faults = machine.faults(self.start, self.start + end)
+        causes = {
+            f"a fault ({', '.join(faults)})": bool(faults),
+            "a slower machine": shares["stolen"] >= STOLEN_MIN or speed <= SLOWER_MAX,
+            "more work": more_work >= MORE_WORK_MIN,
+            "one thread was full": one_thread >= ONE_THREAD_MIN,
+        }
+        cause = "; ".join(cause for cause, holds in causes.items() if holds) or "waiting for others"
+        return [f"{more_work:.1f}", f"{speed:.2f}", f"{shares['stolen']:.0%}", f"{one_thread:.0%}", cause]
+
+
+def show(title: str, head: Iterable[str], rows: Iterable[Iterable[object]]) -> None:
+    head = list(head)
+    print(f"### {title}\n")
+    for row in head, ["---"] * len(head), *rows:
+        print("|", " | ".join(map(str, row)), "|")
+    print()
+
+
+def show_times(phases: list[Phase], set_up: float) -> None:
+    def row(phase: Phase) -> list[object]:
+        times = phase.seconds, phase.limit(), phase.report["scheduled_s"], *phase.hardware_limit()
+        ends = [f"{phase.finished(percent):.1f}" if phase.ends else "" for percent in (50, 90, 100)]
+        tail = f"{phase.finished(100) - phase.finished(90):.1f}" if phase.ends else ""
+        return [f"`{phase.name}`", *(f"{it:.1f}" for it in times), *ends, tail]
+
+    head = "phase", "took", "limit", "by its schedule", "by the cores", "by the disks"
+    sums = f"{sum(it.seconds for it in phases):.0f}", f"{sum(it.limit() for it in phases):.0f}"
+    rows = [["Set-up", f"{set_up:.0f}", *[""] * 8], *map(row, phases), ["All phases", *sums, *[""] * 7]]
+    show("Time, in seconds", (*head, "half of the relays done", "90%", "the last", "the tail"), rows)
+
+
+def show_requests(phases: list[Phase]) -> None:
+    def cell(waits: Json) -> str:
+        return "; ".join(f"{waits[key] / 1e3:.2f}" for key in ("p50_ms", "p99_ms", "max_ms")) if waits["count"] else ""
+
+    def steps(phase: Phase) -> str:
+        longest = Counter(phase.report["tail"]["by_step"]).most_common(STEPS_SHOWN)
+        return ", ".join(f"{step} {ms / 1e3:.2f}" for step, ms in longest)
+
+    kinds = "reconnect", "accept", "live_delivery", "driver_lag"
+    head = "phase", *(kind.replace("_", " ") for kind in kinds), "the slowest 1% of reconnects waited for, in the mean"
+    rows = ([f"`{it.name}`", *(cell(it.report[kind]) for kind in kinds), steps(it)] for it in phases)
+    show("Requests, in seconds: the median; the p99; the longest", head, rows)
+
+
+def show_shares(title: str, spans: list[tuple[str, float, float]], machines: list[Machine]) -> None:
+    def row(name: str, since: float, until: float) -> list[str]:
+        shares = [machine.shares(since, until) for machine in machines]
+        busiest = sorted(machine.busiest_share(since, until) for machine in machines)
+        means = (f"{mean(it[column] for it in shares):.0%}" for column in COLUMNS)
+        return [name, *means, f"{median(busiest):.0%}; {busiest[-1]:.0%}"]
+
+    head = "phase", *COLUMNS.values(), "the busiest thread ran: median; most"
+    show(f"{title}: shares of all cores, until 90% of the relays were done", head, (row(*span) for span in spans))
+
+
+def show_last(phases: list[Phase]) -> None:
+    def rows(phase: Phase) -> Iterable[list[str]]:
+        last = [(end, name) for end, name in phase.ends[-LAST_SHOWN:] if end > max(phase.finished(90), 1)]
+        late = [(end, name) for end, name in last if end > phase.report["scheduled_s"] + 1]
+        return ([f"`{phase.name}`", f"`{name}`", f"{end:.1f}", *phase.why_last(name, end)] for end, name in late[::-1])
+
+    head = "phase", "relay", "done at, s", "bundles, over the median", "processor, over the median"
+    head_end = f"stolen, in its last {LAST_SECONDS} s", "its busiest thread ran", "why"
+    show("The last relays, if over a second late", (*head, *head_end), (row for it in phases for row in rows(it)))
+
+
+def main(logs: Path) -> None:
+    machines = {it.name: it for it in map(Machine, (file.parent for file in logs.rglob("machine.json")))}
+    reports = [json.loads(file.read_text()) for file in logs.rglob("report.json")]
+    if not machines or not reports:
+        raise SystemExit(f"{logs} must hold the folder of logs of every machine, with the first driver's report.json")
+    # Only the first driver's report covers all shares.
+    report = max(reports, key=lambda it: sum(phase["delivered"] for phase in it["phases"]))
+    phases = [Phase(it, machines) for it in report["phases"]]
+    by_role = {role: [it for it in machines.values() if it.role == role] for role in ("relay", "authority", "driver")}
+    sizes = ", ".join(f"{role} {len(all)} of {all[0].cores} cores" for role, all in by_role.items() if all)
+    print(f"`{report['workload']}`, seed {report['seed']}, {report['devices']:,} phones. Machines: {sizes}.\n")
+    set_up = sum(report["setup"].values())
+    show_times(phases, set_up)
+    show_requests(phases)
+    spans = [("Set-up", phases[0].start - set_up, phases[0].start)]
+    spans += [(f"`{it.name}`", it.start, it.start + it.finished(90)) for it in phases]
+    for title, role in ("Relays", "relay"), ("Authority nodes", "authority"), ("Drivers", "driver"):
+        show_shares(title, spans, by_role[role])
+    show_last(phases)
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(prog="bench/machines/run table", description=__doc__)
+    parser.add_argument("logs", type=Path, help="holds a copy of each machine's BENCH_LOGS")
+    main(parser.parse_args().logs)
