@@ -1,5 +1,7 @@
 # One floor: programs talk to 0.4.0 and later
 
+[The floor is now 0.6.0](floor-at-0.6.md). The ways of telling an old program still hold.
+
 **The problem.** Relays served every library since 0.1.0, and some wrong answers could be mended only in the sender. One on 0.2.0 that is rolled back with its memory
 loses a bundle and hears *delivered* ([truth-80](bugs/truth-80-rolled-back-sender-on-0.2.0.md)), and it hears *withheld* of a bundle that was read. The checker had an option to excuse that.
 CI built three old releases, and nothing upgraded a network of 0.4.0, the one that users run.

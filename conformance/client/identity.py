@@ -78,7 +78,7 @@ class Identity:
             signing_key=self.signing_key.public_key().public_bytes_raw(),
             sealing_key=self.sealing_key.public_key().public_bytes_raw(),
             suite=1,
-            reads=5,
+            reads=6,
         ).SerializeToString()
         signature = self.network.sign(Ed25519PrivateKey.from_private_bytes(self.invite.secret), "enrolment", payload)
         return pb.FromDevice(join=pb.Join(enrolment=signed.Signed(payload=payload, signature=signature)))
@@ -88,7 +88,7 @@ class Identity:
         while signer + 1 in self.signers:
             signer += 1
         hello = pb.Hello(
-            version=5,
+            version=6,
             card=self.card if with_card else None,
             directory=self.through,
             signer=signer,

@@ -5,10 +5,10 @@ import pytest
 from harness.command import need, released, wait_for
 
 
-def texts_behind_a_lost_bundle(net, on_0_4_0):
+def texts_behind_a_lost_bundle(net, on_the_last_release):
     """Every relay is rolled back to before the first of two orders."""
     relays = net.nodes.relays
-    hq, ana = (released("0.4.0") if name in on_0_4_0 else None for name in ("hq", "ana"))
+    hq, ana = (released("0.6.0") if name in on_the_last_release else None for name in ("hq", "ana"))
     net.dev("hq", "join", net.invite("hq"), program=hq)
     net.dev("ana", "join", net.invite("ana"), program=ana)
     net.grant("hq", "ana")
@@ -26,11 +26,6 @@ def texts_behind_a_lost_bundle(net, on_0_4_0):
 @pytest.mark.bug("truth-141")
 def test_a_lost_bundle_does_not_block_a_phone_of_the_last_release(net, control):
     assert texts_behind_a_lost_bundle(net, [] if control else ["ana"]) == ["leave now"]
-
-
-@pytest.mark.open_bug("truth-564")
-def test_a_lost_bundle_does_not_block_the_mail_of_a_sender_on_0_4_0(net, control):
-    assert texts_behind_a_lost_bundle(net, [] if control else ["hq"]) == ["leave now"]
 
 
 @pytest.mark.bug("truth-190")

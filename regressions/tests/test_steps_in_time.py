@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from harness.command import need, released, utc, wait_for
+from harness.command import need, utc, wait_for
 from harness.library import load, seconds
 from harness.machines import Machines
 from harness.servers import Server
@@ -133,27 +133,6 @@ def test_a_standbys_new_order_after_a_correction_is_not_late(deploy, control):
     (third,) = net.recv("ana").bundles
     assert not third.get("late")
     assert abs(third["sent_at"] / 1000 - time.time()) < 30
-
-
-@bug("restore-33")
-def test_phones_and_relays_on_0_4_0_take_checkpoints_with_steps_and_an_offset(deploy):
-    net, old = deploy(partitions=8, start=False), released("0.4.0")
-    machines = Machines(net, *net.nodes, *RELAYS, "operator")
-    net.found()
-    for name in RELAYS:
-        net.invite_relay(name)
-    net.nodes.start(*RELAYS, program=old)
-    net.settle()
-    for name in ("hq", "ana"):
-        net.dev(name, "join", net.invite(name), program=old)
-    net.grant("hq", "ana")
-    correct(net, machines, 3600)
-    correct(net, machines)
-    net.dev("hq", "send", "--to", "ana", "orders", program=old)
-    assert net.dev("ana", "recv", program=old).texts == ["orders"]
-    net.recv("hq")
-    net.send("hq", "ana", "after the upgrade", "--valid-until", utc(time.time() + 600))
-    assert net.recv("ana").texts == ["after the upgrade"]
 
 
 @bug("restore-33")

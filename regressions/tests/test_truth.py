@@ -950,7 +950,7 @@ def test_a_lost_bundle_does_not_block_its_edge_in_silence(net, control, how):
 @bug("truth-17")
 def test_a_recipient_on_the_last_release_counts_what_expired_before_it_joined(net, control):
     """Its headers have marks, and the first stands for numbers that no envelope has had."""
-    program = None if control else released("0.4.0")
+    program = None if control else released("0.6.0")
     net.add("hq")
     invite = net.invite("ana")
     net.grant("hq", "ana")

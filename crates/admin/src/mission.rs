@@ -116,7 +116,7 @@ pub struct ChangeMembers {
     /// The joining comes from a file, and not by name. So a roster can end it.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_from_import: bool,
-    /// Only from a command of release 0.5.0, which leaves this out and never says the above.
+    /// True only for a command from before release 0.6.0, which leaves this out and never says the above.
     #[serde(default = "is_unsaid")]
     pub may_be_from_import: bool,
 }

@@ -305,7 +305,10 @@ impl Device {
     /// Whether a relay has sent all that it had at some moment after this one. If its lease was stale, a ticket stays open
     /// for those whom it has missed.
     pub fn knows_members(&self, since: BootTime) -> bool {
-        self.has_current_cards() && self.links.has_lease_since(since)
+        self.links.is_synced()
+            && !self.must_hang_up
+            && !self.parts.directory.lags()
+            && self.links.has_lease_since(since)
     }
 
     /// Fixes a bundle's id, time and recipients, and queues nothing. It needs [failover](Settings::failover) on, and
@@ -381,7 +384,6 @@ impl Device {
     }
 
     fn queue<T: InUtc>(&mut self, now: BootTime, queue: impl Fn(&mut Sender) -> Result<T>) -> Result<T> {
-        self.parts.outbox.files.has_current_cards = self.has_current_cards();
         let queue = |parts: &mut Parts| queue(&mut parts.sender());
         let sent = match self.parts.transact(now, queue) {
             // The store's log may be what takes the room.

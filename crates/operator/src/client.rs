@@ -227,19 +227,7 @@ impl Client {
             self.release = release::of_leader(&expected(status)?);
             release::check(self.release, needed)?;
         }
-        let is_note = matches!(request, Request::NoteAnswer { .. });
-        let without_key = self.once.filter(|_| request.needs_note()).map(|_| request.clone());
-        match self.send(request, closure, progress, part) {
-            // A leader of release 0.5.0 keeps no notes, and a revocation cannot wait for its upgrade.
-            Err(error) if error.is_unreadable_request() && (is_note || without_key.is_some()) => {
-                (self.leader, self.once) = (None, None);
-                match without_key {
-                    Some(request) => self.send(request, closure, progress, part),
-                    None => Ok((Response::Done, Vec::new())),
-                }
-            }
-            outcome => outcome,
-        }
+        self.send(request, closure, progress, part).map_err(release::explain)
     }
 
     fn send(
@@ -387,10 +375,6 @@ impl Client {
                     (herald, exchange) = (None, Exchange::default());
                     link.send(&call.frames)?;
                     continue;
-                }
-                Step::Finished(Err(error)) if herald.is_some() && error.kind == ErrorKind::BadInput => {
-                    call.closure.go_without_intent();
-                    return Err(io::Error::other("the leader runs an earlier release"));
                 }
                 Step::Part(Response::HeldUp(_)) => {
                     call.closure.note_mark();

@@ -49,11 +49,6 @@ impl Closure {
         Some(Request::Intend(cutoff.clone()).into_frames())
     }
 
-    /// A leader before release 0.6.0 cannot read those.
-    pub(crate) fn go_without_intent(&mut self) {
-        self.intent = Some(Intent::ClosesNothing);
-    }
-
     /// The one short request that a leader reads from a key that it doubts.
     pub(crate) fn offer(&self, frames: &[Vec<u8>]) -> Option<Vec<Vec<u8>>> {
         match frames {

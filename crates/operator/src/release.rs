@@ -1,37 +1,23 @@
-//! Which requests an earlier release's authority would misunderstand.
+//! Turns away an authority that is older than the floor.
 //!
-//! It ignores the fields that it does not know, and does what it always did. The command would then report what this
-//! release does. So such a request is refused, while all that an upgrade or an emergency needs goes through.
+//! Such a leader ignores the fields that it does not know, and the command would then report what this release does.
 
 use postern_admin::{Action, Error, ErrorKind, NodeRequest, NodeState, Request, Restrict, Role, Status};
 use postern_wire::Release;
 
-const THIS: Release = Release([0, 5, 0]);
+const ADVICE: &str = "nothing was changed. Upgrade the authority first, or use its own release's `postern`";
 
-/// The first release that does what this one means by the request, unless any does.
+/// The first release that does what this one means by the request. `None` spares the question for the leader's release:
+/// the request changes no permission, cannot wait, or is served where `status` is not.
 pub(crate) fn needed_for(request: &Request) -> Option<Release> {
     match request {
-        Request::ResumeDeliveries { .. } => Some(THIS),
-        // It would send its secrets unencrypted.
-        Request::Node(NodeRequest::Backup) => Some(THIS),
-        // Relays would then demand signatures that its nodes do not make.
-        Request::RotateSigner { signer, .. } if signer.names_nodes() => Some(THIS),
-        Request::Audit(query) if query.after.is_some() => Some(THIS),
-        // It would move the time back all the same.
-        Request::ReleaseQuarantine(release) if release.clocks_were_right => Some(THIS),
-        Request::Restrict(restrict) if restrict.selection.clocks_were_right => Some(THIS),
-        // It would destroy the mail of edges that this one only withdraws, and suspend others unsaid.
-        Request::Restrict(Restrict { action: Action::Revoke, selection, .. })
-            if selection.issued_by.is_some() =>
-        {
-            Some(THIS)
-        }
         Request::Restrict(Restrict { action: Action::Revoke | Action::Suspend, selection, .. })
-            if selection.issued_by.is_none() =>
+            if selection.issued_by.is_none() && !selection.clocks_were_right =>
         {
             None
         }
-        // These cut off, or mend the nodes and relays. Some are served where `status` is not.
+        Request::Node(NodeRequest::Backup) => Some(Release::FLOOR),
+        Request::RotateSigner { signer, .. } if signer.names_nodes() => Some(Release::FLOOR),
         Request::RevokeOperator { .. }
         | Request::AddRelays(_)
         | Request::ChangeRelay { .. }
@@ -44,6 +30,17 @@ pub(crate) fn needed_for(request: &Request) -> Option<Release> {
         | Request::Node(_) => None,
         _ => (request.role() != Role::Viewer).then_some(Release::FLOOR),
     }
+}
+
+/// Says what to do about a request that the leader could not read.
+pub(crate) fn explain(error: Error) -> Error {
+    if !error.is_unreadable_request() {
+        return error;
+    }
+    Error::new(
+        ErrorKind::Refused,
+        format!("the authority runs an earlier release, and cannot read this request; {ADVICE}"),
+    )
 }
 
 pub(crate) fn of_leader(status: &Status) -> Release {
@@ -61,8 +58,7 @@ pub(crate) fn check(leader: Release, needed: Release) -> Result<(), Error> {
         return Ok(());
     }
     let message = format!(
-        "the authority runs a release before {needed}, and might do something else by this; nothing was changed. \
-         Upgrade the authority first, or use its own release's `postern`"
+        "the authority runs a release before {needed}, and might do something else by this; {ADVICE}"
     );
     Err(Error::new(ErrorKind::Refused, message))
 }

@@ -122,7 +122,7 @@ fn a_repeat_answers_with_the_counts_of_the_attempt_that_did_the_work() {
         let edges = EdgesChanged { ended, ..Default::default() };
         Response::MembersChanged(MembersChanged { left, edges, revocation, ..Default::default() })
     };
-    let (zone, address, version) = (String::new(), String::new(), Some("0.5.0".to_owned()));
+    let (zone, address, version) = (String::new(), String::new(), Some("0.6.0".to_owned()));
     let authority = vec![AuthorityNode { zone, address, state: NodeState::Leading, version }];
     let replies = move |frames| match frames {
         0 | 1 => {
@@ -153,7 +153,7 @@ fn an_earlier_release_is_not_asked_what_it_would_misunderstand() {
         let reply = Reply::Done(Response::Status(Status { authority, ..Default::default() }));
         client_of(reply).ask::<Response>(request).is_ok()
     };
-    let takers = |request: Request| ["0.1.0", "0.3.0", "0.4.0", "0.5.0"].map(|it| ask(it, request.clone()));
+    let takers = |request: Request| ["0.1.0", "0.4.0", "0.5.0", "0.6.0"].map(|it| ask(it, request.clone()));
     let restrict =
         |action, selection| Request::Restrict(Restrict { action, selection, ..Default::default() });
     let of_key = || Selection { issued_by: Some("kim".into()), ..Default::default() };
@@ -167,10 +167,6 @@ fn an_earlier_release_is_not_asked_what_it_would_misunderstand() {
         Request::ReleaseQuarantine(Default::default()),
         restrict(Action::Resume, Selection::default()),
         restrict(Action::Suspend, of_key()),
-    ] {
-        assert_eq!(takers(request), [false, false, true, true]);
-    }
-    for request in [
         restrict(Action::Revoke, of_key()),
         restrict(Action::Suspend, Selection { clocks_were_right: true, ..of_key() }),
         Request::ReleaseQuarantine(ReleaseQuarantine { clocks_were_right: true, ..Default::default() }),

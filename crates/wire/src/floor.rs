@@ -6,22 +6,14 @@ use crate::pb;
 
 /// Of the device protocol and its formats. It is raised with a release that sends or reads something new.
 pub const DEVICE_VERSION: u32 = 6;
-/// The first that heeds [`Header::is_called_late`](crate::Header::is_called_late).
-pub const CALLED_LATE_VERSION: u32 = 6;
-/// The first that gives up a file which relays refuse for good.
-pub const OVER_LIMIT_VERSION: u32 = 6;
-/// The first that takes files.
-pub const FILES_VERSION: u32 = 5;
-/// The first that passes a lost bundle on its sender's word.
-pub const LOSSES_VERSION: u32 = 5;
-/// That of release 0.4.0, which states none.
-pub const UNSTATED_DEVICE_VERSION: u32 = 4;
+/// That of [`Release::FLOOR`]. A device that states less is turned away, so every recipient reads at least this.
+pub const OLDEST_DEVICE_VERSION: u32 = 6;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Release(pub [u32; 3]);
 
 impl Release {
-    pub const FLOOR: Self = Self([0, 4, 0]);
+    pub const FLOOR: Self = Self([0, 6, 0]);
 
     /// From a node's own word. Release 0.1.0 says nothing, and 0.2.0 calls itself 0.1.0.
     pub fn parse(version: &str) -> Self {
@@ -43,9 +35,8 @@ impl pb::Hello {
         Self { version: DEVICE_VERSION, card, ..Self::default() }
     }
 
-    /// Only `wants_ends` tells release 0.4.0 from earlier ones.
     pub fn is_below_floor(&self) -> bool {
-        self.version < UNSTATED_DEVICE_VERSION && !self.wants_ends
+        self.version < OLDEST_DEVICE_VERSION
     }
 }
 

@@ -45,10 +45,7 @@ pub use call::{Admission, Approach, CALL_PAYLOAD_BYTES, Call, CallTime, EARLY_BY
 pub use entropy::Entropy;
 pub use envelope::{Envelope, OPENING_BYTES, Proof, TAG_BYTES, WRAPPED_KEY_BYTES};
 pub use error::WireError;
-pub use floor::{
-    CALLED_LATE_VERSION, DEVICE_VERSION, FILES_VERSION, LOSSES_VERSION, OVER_LIMIT_VERSION, Release,
-    UNSTATED_DEVICE_VERSION,
-};
+pub use floor::{DEVICE_VERSION, OLDEST_DEVICE_VERSION, Release};
 pub use header::{
     AttachedFile, CLOSE_SPAN, ENVELOPE_VERSION, Header, Lane, STRETCH_BUNDLES, SUITE, chunk_count,
     is_unsure_time, unsure_time,

@@ -95,8 +95,6 @@ pub const EDGE_RECEIPTS_ASSURED: usize = 1_024;
 /// No bundle that has been accepted is valid for longer than this from now.
 pub const RECEIPT_VALIDITY_MAX: Duration = VALIDITY_MAX.saturating_add(VALIDITY_CLOCK_SLACK);
 pub const RECEIPT_SKIPS_MAX: usize = 64;
-/// In one `Acceptance`.
-pub const STAND_INS_MAX: usize = 32;
 
 /// Bundles that a custodian names for a revocation's report: for one device, and for all together.
 pub const REPORT_BUNDLES_A_DEVICE_MAX: usize = 1_000;

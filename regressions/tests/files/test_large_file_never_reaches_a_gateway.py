@@ -73,26 +73,6 @@ def test_a_file_that_just_fits_waits_for_an_earlier_ones_room(deploy, control):
     assert ends == ["delivered"]
 
 
-@pytest.mark.bug("file-571")
-def test_the_gateway_declines_it_for_a_sender_on_the_last_release(deploy):
-    net, old = small_relays(deploy), released("0.5.0")
-    net.add("desk")
-    net.dev("ana", "join", net.invite("ana"), program=old)
-    net.grant("ana", "desk")
-    desk, film = Gateway(net, "desk"), make_file(net, "film.mp4", 36 * MIB)
-    sent = net.dev("ana", "send", "--to", "desk", "--attach", film, "--timeout", "1s", "film", must=False, program=old)
-    told, ends = [sent.text], []
-
-    def has_ended():
-        ends.extend(event["state"] for event in desk.consume(1) if event.get("name") == "film.mp4")
-        told.append(net.dev("ana", "outbox", "--sync", "--timeout", "10s", must=False, program=old).text)
-        told.append(net.dev("ana", "files", program=old).text)
-        return "declined" in "".join(told)
-
-    assert wait_for(has_ended, 60), told[-2:]
-    assert ends == ["over_limit"]
-
-
 @pytest.mark.bug("file-511")
 def test_a_file_that_the_gateway_has_read_of_on_the_last_release_is_refused_too(deploy):
     net, old = small_relays(deploy), released("0.5.0")

@@ -1,7 +1,6 @@
-"""An application that was written for 0.4.0 confirms each bundle, and knows nothing of files. On a later library its
-store keeps every file that anyone sends it, for good.
+"""An application confirms each bundle, and never asks about files. They must not fill its disk.
 
-Promise: a program that follows an earlier manual keeps working, and "Confirming makes room."
+Promise: files that an application does not handle take at most half of the free disk.
 
 Cause: a device fetches files unless it has called `put_files_off` (crates/device-core/src/device/files.rs), and only
 `remove_file` erases one. Such an application calls neither.
@@ -12,28 +11,6 @@ import pytest
 from harness.command import MIB, need, wait_for
 from harness.files import attach, make_file
 from harness.library import bundles, load, seconds
-
-COUNT = 3
-
-
-@pytest.mark.open_bug("file-393")
-def test_an_application_that_confirms_all_its_mail_keeps_a_small_store(net, control):
-    """Control: the same bytes come as payloads."""
-    net.team("hq", "ana")
-    for _ in range(COUNT):
-        if control:
-            net.send_bytes("hq", "ana", 2 * MIB, "--timeout", "120s")
-        else:
-            attach(net, "hq", "ana", make_file(net, size=2 * MIB), "--timeout", "120s")
-    ana = load(net, "ana")
-    need(wait_for(lambda: ana.sync(seconds(60)).is_done(), 180), "the mail was not collected")
-    got = bundles(ana)
-    need(len(got) == COUNT, f"{len(got)} bundles came")
-    ana.confirm(got[-1].number)
-    ana.close()
-
-    kept = sum(file.stat().st_size for file in net.home("ana").rglob("*"))
-    assert kept < 2 * MIB, f"all is confirmed, and the store has {kept} bytes"
 
 
 @pytest.mark.bug("file-19")

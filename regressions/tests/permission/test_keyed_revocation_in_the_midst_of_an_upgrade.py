@@ -13,9 +13,9 @@ from harness.servers import Server
 
 
 @pytest.mark.bug("http-691")
-def test_keyed_revocations_reach_an_authority_on_0_5(deploy, control):
+def test_keyed_revocations_reach_an_authority_on_the_last_release(deploy, control):
     """Control: they have no key."""
-    net = deploy(released("0.5.0"), partitions=8)
+    net = deploy(released("0.6.0"), partitions=8)
     net.add("ana", "ben", mission="ridge")
     net.add_operator("kim", "admin")
     net.nodes.program = CURRENT

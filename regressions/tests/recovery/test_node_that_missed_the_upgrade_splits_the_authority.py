@@ -41,7 +41,7 @@ def hand_lead_to(net, late):
 @pytest.mark.heavy
 def test_two_nodes_serve_once_the_last_is_upgraded(deploy, control):
     """Control: the late node boots with the new release."""
-    old = released("0.5.0")
+    old = released("0.6.0")
     net = deploy(old, partitions=8)
     net.team("ana", "ben")
     net.add("hq", mission="base")

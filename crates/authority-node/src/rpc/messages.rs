@@ -81,13 +81,13 @@ pub(crate) struct ProbeAnswer {
     pub checkpoint: u64,
     /// The voters that did not answer its last probes.
     pub misses: Vec<PublicKey>,
-    /// It has caught up, and follows a leader that has heard the relays. Release 0.4.0 ends its answer before this.
+    /// It has caught up, and follows a leader that has heard the relays.
     #[serde(deserialize_with = "or_default")]
     pub is_sure: bool,
     /// What a sync of its log takes.
     #[serde(deserialize_with = "or_default")]
     pub sync_time: Duration,
-    /// By how much its log can still grow, if its disk is full. Release 0.5.0 ends its answer before this.
+    /// By how much its log can still grow, if its disk is full.
     #[serde(deserialize_with = "or_default")]
     pub last_bytes: Option<u64>,
     /// Whether it reads [`Request::TradeMarks`].

@@ -237,12 +237,6 @@ fn grant(state: &State, index: GrantIndex) -> pb::Grant {
     let (stepped_before, stepped) = follows
         .map(|_| (state.steps.sum_forward_by(follows_at), state.steps.sum_forward()))
         .unwrap_or_default();
-    // The time may have been that far behind the sender's count.
-    let unread_steps = if state.directory.reads_steps(grant.sender) {
-        Default::default()
-    } else {
-        state.steps.lags_since(follows_at)
-    };
     pb::Grant {
         not_led: not_led.flat_map(|it| missions.tag(it).0).collect(),
         explicit_until: state
@@ -265,7 +259,7 @@ fn grant(state: &State, index: GrantIndex) -> pb::Grant {
         issuer: state.operators.id(grant.issue.by).to_bytes(),
         issued_at: grant.issue.at.0,
         follows: follows.map(|(_, grant)| grant.to_bytes()).unwrap_or_default(),
-        follows_at: (follows_at + unread_steps).0,
+        follows_at: follows_at.0,
         stepped_before_ms: stepped_before.as_millis() as u64,
         stepped_ms: stepped.as_millis() as u64,
         missions: (!named.is_empty()).then(|| tags.concat().into()),

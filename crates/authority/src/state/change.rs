@@ -297,7 +297,7 @@ pub(crate) enum Change {
     NoteAnswer(PublicKey, RequestId, Proto<pb::AnswerDossier>),
     /// What was held up under these has been repeated or given up.
     Settle(Vec<Stamp>),
-    /// The time has stepped forward, so grants that tell senders on release 0.4.0 of a revocation's time are issued again.
+    /// Only in logs of release 0.6.0, which issued regrants again for senders on 0.4.0 when the time stepped forward.
     RedateRegrants,
     NotePlan(Proto<pb::PlanDossier>),
     /// This and the next enclose the changes of a request that is to be done once.

@@ -120,7 +120,7 @@ fn slow_disks_are_named_and_two_relays_a_zone_are_called_few() {
 fn a_relay_that_runs_but_saves_nothing_counts_as_failed() {
     let stuck = pb::RelayReport { sync_wait_ms: 6_000, ..Default::default() };
     let sound = pb::RelayReport::default();
-    for (report, version, code) in [(stuck, "0.4.0", "disk_stuck"), (sound, "0.3.0", "relay_outdated")] {
+    for (report, version, code) in [(stuck, "0.6.0", "disk_stuck"), (sound, "0.5.0", "relay_outdated")] {
         let mut rig = Rig::new(1);
         rig.relays[0].version = version;
         live_on_with(&mut rig, 5, &report);
@@ -135,7 +135,7 @@ fn a_relay_that_runs_but_saves_nothing_counts_as_failed() {
 
 #[test]
 fn a_relay_below_the_floor_is_told_why_it_gets_no_lease_until_it_is_upgraded() {
-    for version in ["", "0.1.0", "0.3.0"] {
+    for version in ["", "0.1.0", "0.5.0"] {
         let mut rig = Rig::new(1);
         rig.relays[0].version = version;
         rig.run(seconds(3));
@@ -145,7 +145,7 @@ fn a_relay_below_the_floor_is_told_why_it_gets_no_lease_until_it_is_upgraded() {
         assert!(rig.relays[0].refusal.starts_with("upgrade this relay"));
         assert!(advice(&mut rig).contains("upgrade relay r0: "));
 
-        rig.relays[0].version = "0.4.0";
+        rig.relays[0].version = "0.6.0";
         rig.relays[0].restart();
         rig.run(seconds(15));
         assert!(rig.relays[0].leased_at > leased_at);

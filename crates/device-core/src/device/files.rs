@@ -1,7 +1,7 @@
 //! A device's calls for files. The platform gives and takes their bytes a piece at a time.
 
 use bytes::Bytes;
-use postern_wire::{BundleId, FILES_VERSION};
+use postern_wire::BundleId;
 
 use super::Device;
 use crate::inbox::{ReceivedFiles, add_file_outcome};
@@ -147,15 +147,6 @@ impl Device {
     /// The same for one file, until the next call for all.
     pub fn put_file_off(&mut self, number: u64, is_put_off: bool) {
         self.parts.inbox.files.wishes.set_one(number, is_put_off);
-    }
-
-    /// False while a contact that took no files may have been updated since. It then lists files to all of them.
-    pub fn has_current_contacts(&self) -> bool {
-        self.has_current_cards() || !self.parts.directory.has_peer_below(FILES_VERSION)
-    }
-
-    pub(super) fn has_current_cards(&self) -> bool {
-        self.links.is_synced() && !self.must_hang_up && !self.parts.directory.lags()
     }
 
     /// A piece of a delivered file, from 0. `None` past the last. If the disk has damaged a file that is not signed for,

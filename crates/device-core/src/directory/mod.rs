@@ -11,8 +11,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use postern_wire::{
-    DEVICE_VERSION, DeviceId, GrantId, IdMap, KeyRing, Message, PublicKey, Signable, Time,
-    UNSTATED_DEVICE_VERSION, pb,
+    DEVICE_VERSION, DeviceId, GrantId, IdMap, KeyRing, Message, OLDEST_DEVICE_VERSION, PublicKey, Signable,
+    Time, pb,
 };
 
 use index::EdgeIndex;
@@ -177,13 +177,10 @@ impl Directory {
         &self.peers[&id]
     }
 
-    pub(crate) fn has_peer_below(&self, version: u32) -> bool {
-        self.peers.values().any(|peer| peer.keys.is_some() && !peer.revoked && peer.reads < version)
-    }
-
-    /// The newest version of the formats that an outgoing edge's recipient reads.
+    /// The newest version of the formats that an outgoing edge's recipient reads. A card may say less until its phone
+    /// connects, but no relay serves that phone before it is updated.
     pub(crate) fn version_read_on(&self, grant: GrantId) -> u32 {
-        self.find_peer(self.edge(grant).recipient).map_or(0, |peer| peer.reads).max(UNSTATED_DEVICE_VERSION)
+        self.find_peer(self.edge(grant).recipient).map_or(0, |peer| peer.reads).max(OLDEST_DEVICE_VERSION)
     }
 
     pub(crate) fn sender_of(&self, grant: GrantId) -> Option<&str> {

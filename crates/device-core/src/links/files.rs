@@ -6,7 +6,7 @@ use postern_wire::pb::to_device::Kind as Frame;
 use crate::Result;
 use crate::inbox::{Fetcher, Inbox};
 use crate::outbox::Outbox;
-use crate::outbox::files::{Inquirer, Orphans, Uploader, follow_cards};
+use crate::outbox::files::{Inquirer, Orphans, Uploader};
 use crate::parts::Parts;
 use crate::scheduler::{Demand, Source};
 use crate::timing::earliest;
@@ -23,7 +23,6 @@ pub(super) struct FileTraffic {
 impl FileTraffic {
     /// Returns when to be called again.
     pub(super) fn send(&mut self, parts: &mut Parts, uplink: &mut Uplink) -> Result<Option<BootTime>> {
-        follow_cards(&mut parts.sender())?;
         let retry_at = self.uploader.pump(&mut parts.sender(), uplink)?;
         // A piece needs a question first, so requests for receipts would take each of its turns.
         let has_lead = uplink.scheduler.leads(Source::Files)

@@ -4,8 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use postern_wire::limits::STAND_INS_MAX;
-use postern_wire::{Envelope, GrantId, LOSSES_VERSION, Time, pb};
+use postern_wire::{Envelope, GrantId, Time, pb};
 
 use super::bundles::{forget, sent_bundle};
 use super::copies::{self, change, or_unknown, settle};
@@ -50,14 +49,7 @@ pub(super) fn accept_next(s: &mut Sender, grant: GrantId) -> Result<()> {
     let Sending { settled, accepted, .. } = *s.edges.get(grant);
     let is_tracked = s.tx.config.track_delivery || settled < accepted;
     s.edges.accept_next(grant);
-    let entry = s.tx.records.get(&entry_key(grant, accepted + 1))?;
-    let envelope = match s.directory.version_read_on(grant) {
-        ..LOSSES_VERSION => {
-            Envelope::parse(entry.envelope).map(|it| it.shrunk().bytes().clone()).unwrap_or_default()
-        }
-        _ => Bytes::new(),
-    };
-    let entry = Entry { envelope, ..entry };
+    let entry = Entry { envelope: Bytes::new(), ..s.tx.records.get(&entry_key(grant, accepted + 1))? };
     let accept = |state| if state == State::Queued { State::Accepted } else { state };
     if !is_tracked {
         return settle_entries(s, grant, &[entry], accept);
@@ -75,22 +67,11 @@ pub(super) fn accept_unconfirmed(s: &mut Sender, grant: GrantId, seq: u64) -> Re
 }
 
 /// Signs that all ancestors of the position are accepted, if they are and it still awaits its receipt.
-/// A recipient that ignores this word needs their headers.
-pub(crate) fn affirm(
-    s: &mut Sender,
-    asked: pb::Acceptance,
-    has_budget: bool,
-) -> Result<Option<pb::Acceptance>> {
+pub(crate) fn affirm(s: &mut Sender, asked: pb::Acceptance) -> Result<Option<pb::Acceptance>> {
     let Ok(grant) = GrantId::parse(&asked.grant) else { return Ok(None) };
     let is_true = asked.seq <= s.edges.get(grant).accepted + 1
         && s.tx.records.find(&entry_key(grant, asked.seq))?.is_some_and(|entry| entry.run == asked.run);
-    if !is_true {
-        return Ok(None);
-    }
-    let count = if has_budget { 1 } else { STAND_INS_MAX as u64 };
-    let ancestors = entries(s.tx, grant, asked.seq.saturating_sub(count)..=asked.seq - 1)?;
-    let stand_ins = ancestors.into_iter().map(|it| it.envelope).filter(|it| !it.is_empty()).collect();
-    Ok(Some(pb::Acceptance { stand_ins, ..asked }.signed(s.tx.me.network, &s.tx.me.signing)))
+    Ok(is_true.then(|| asked.signed(s.tx.me.network, &s.tx.me.signing)))
 }
 
 /// A relay has refused the edge for good. What it has not accepted may yet go under a newer grant.

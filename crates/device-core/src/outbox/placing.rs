@@ -2,7 +2,7 @@
 
 use postern_seal::{PayloadKey, SealingPublicKey};
 use postern_wire::limits::VALIDITY_MAX;
-use postern_wire::{CALLED_LATE_VERSION, GrantId, Header, MissionTag, Time};
+use postern_wire::{GrantId, Header, MissionTag, Time};
 
 use super::bundles::{envelop, sent_bundle};
 use super::copies::{self, change, settle};
@@ -315,12 +315,6 @@ fn decide(
             }
         }
         None if !is_queued => Go(grant),
-        // That recipient would take it for the last word.
-        None if directory.version_read_on(grant) < CALLED_LATE_VERSION
-            && may_come_unmarked(s.tx, sent, grant)? =>
-        {
-            GiveUp(State::Unknown)
-        }
         // A copy that this store is taking back gets a fence on that grant.
         None if has_expired || copy.take_back.is_pending() => Go(grant),
         None if waiting.meant_for == Some(grant)

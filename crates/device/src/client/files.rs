@@ -82,12 +82,6 @@ impl Client {
         }
     }
 
-    /// Connects, stays so, and waits until the device [knows who takes files](Device::has_current_contacts).
-    pub fn wait_contacts(&self, timeout: Duration) -> Result<()> {
-        self.stay(Mode::SendOnly)?;
-        self.shared.wait_for(timeout, |state| Ok(state.device.has_current_contacts().then_some(()))).map(drop)
-    }
-
     /// Attaches these for `send`, and discards those that it does not queue. Each has the type that its name suggests.
     pub fn with_files<T>(
         &self,

@@ -128,25 +128,6 @@ fn word_on(alice: &mut Phone, submit: &pb::Submit, amend: fn(Place) -> Place) ->
     alice.drain().into_iter().find_map(|it| if let Up::Acceptance(word) = it { Some(word) } else { None })
 }
 
-/// truth-141.
-#[test]
-fn only_a_recipient_on_0_4_0_is_sent_the_lost_bundles_header() {
-    for (reads, story) in [(0, &["1 abandoned", "2"][..]), (5, &[])] {
-        let (mut authority, mut alice, mut bob, _) = pair();
-        authority.change_card(bob.device.id(), |card| card.reads = reads);
-        alice.connect(&authority, Mode::SendOnly);
-        ["1", "2"].into_iter().for_each(|text| _ = alice.send(text));
-        alice.connect(&authority, Mode::SendOnly);
-        let submits = alice.submits();
-        alice.stored(&submits);
-        let stand_ins = word_on(&mut alice, &submits[1], |it| it).unwrap().stand_ins.into_iter();
-        bob.connect(&authority, Mode::Collect);
-        bob.hear_all(stand_ins.map(|envelope| Down::Parcel(pb::Parcel { envelope, ..Default::default() })));
-        bob.hear(parcel(&submits[1]));
-        assert_eq!(bob.story(), story);
-    }
-}
-
 #[test]
 fn a_bundle_that_left_before_the_lost_one_was_accepted_does_not_wait_for_another() {
     let (authority, mut alice, mut bob, _) = pair();

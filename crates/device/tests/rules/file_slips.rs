@@ -426,24 +426,3 @@ fn small_budgets_get_to_the_receipt_at_a_relay_that_alone_has_the_slips() {
         assert_eq!(again.iter().map(|it| it.slips.len()).sum::<usize>(), 40, "two zones must still get them");
     }
 }
-
-#[test]
-fn a_file_over_the_limit_is_declined_at_once_but_its_slip_stays_until_it_is_removed() {
-    let (authority, mut alice, mut bob, _) = pair();
-    send_files(&mut alice, &["bob"], 1, PIECE_BYTES + 1);
-    let (left, _) = read(&authority, &mut bob, post_without_files(&authority, &mut alice));
-    bob.device.sign_once_confirmed();
-    bob.connect(&authority, Mode::Collect);
-    bob.drain();
-    let declined = |bob: &mut Phone| {
-        let receipts = bob.receipts().receipts.into_iter().map(|it| Receipt::parse(&it).unwrap());
-        let skips = receipts.flat_map(|it| it.skips).filter(|it| it.reason == SkipReason::Declined);
-        skips.map(|it| it.to).max()
-    };
-    bob.hear(news_of(&left.slips[0], pb::FileNews { is_over_limit: true, ..Default::default() }));
-    assert_eq!(declined(&mut bob), Some(1));
-    let number = bob.device.files().unwrap()[0].number;
-    bob.device.remove_file(number).unwrap();
-    bob.poll();
-    assert_eq!(declined(&mut bob), Some(2));
-}

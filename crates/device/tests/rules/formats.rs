@@ -33,7 +33,7 @@ fn a_phone_signs_what_it_reads_until_its_card_says_so() {
 #[test]
 fn a_sender_knows_what_each_recipient_reads_also_offline() {
     let (mut authority, mut alice, bob, _) = pair();
-    for (stated, reads) in [(0, 4), (5, 5)] {
+    for (stated, reads) in [(0, 6), (5, 6), (9, 9)] {
         authority.change_card(bob.device.id(), |card| card.reads = stated);
         alice.connect(&authority, Mode::SendOnly);
         alice.restart();

@@ -377,13 +377,7 @@ fn queue_between_reboots(alice: &mut Phone) {
 }
 
 #[test]
-fn a_repeat_does_not_follow_a_bundle_that_may_be_newer_if_its_recipient_would_not_mark_it() {
-    assert_eq!(repeat_behind(5, queue_between_reboots), (vec![(b"stay".to_vec(), false)], State::Unknown));
-}
-
-#[test]
-#[should_panic(expected = "truth-550")]
-fn a_valid_repeat_comes_behind_such_a_bundle_to_a_phone_on_release_0_5_0_too() {
+fn a_valid_repeat_comes_behind_such_a_bundle_though_the_recipients_card_is_from_before_its_update() {
     assert_eq!(repeat_behind(5, queue_between_reboots).1, State::Accepted, "truth-550");
 }
 
@@ -409,7 +403,7 @@ fn a_primarys_question_covers_whatever_time_its_standby_signs() {
         alice.restore(primary);
         alice.connect(&authority, Mode::SendOnly);
         let [asked] = &questions(alice.answer_watches())[..] else { panic!("one bundle has expired") };
-        assert!(bob_reads == 5 || repeats.len() == 1);
+        assert!(repeats.len() == 1);
         for repeat in repeats {
             let Down::Parcel(repeat) = repeat else { panic!("not a parcel") };
             let signed = Header::parse(&repeat.envelope).unwrap().queued_after;

@@ -14,8 +14,6 @@ use crate::output::progress;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 const CAUSES_SHOWN_MAX: usize = 1_000;
-/// After that, a recipient that takes no files gets their list behind the text.
-const CONTACTS_TIME_MAX: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 #[command(
@@ -59,9 +57,6 @@ pub(crate) fn run(Options { draft, idempotency_key, ticket }: Options, context: 
         let to = mission.as_deref().map_or(Recipients::Names(&to), Recipients::Mission);
         let plain =
             postern_device::Draft::new(to, payload, deadline.map_or(Expiry::After(valid_for), Expiry::At));
-        if !paths.is_empty() {
-            device.wait_contacts(timeout.min(CONTACTS_TIME_MAX))?;
-        }
         let _sealing = (!paths.is_empty()).then(|| progress("Sealing", None));
         let draft = postern_device::Draft { idempotency_key, urgent, ..plain };
         let sent = device.send_with_files(draft, &paths);

@@ -48,7 +48,7 @@ fn seized(mut tale: Tale) -> (Desk, mpsc::Receiver<pb::SignerCard>) {
     let mut answer = move |request| match request {
         Request::Node(_) => Reply::Done(Response::Members(members.to_vec())),
         Request::Status => {
-            let (zone, address, version) = ("north".into(), String::new(), Some("0.5.0".into()));
+            let (zone, address, version) = ("north".into(), String::new(), Some("0.6.0".into()));
             let authority = vec![AuthorityNode { zone, address, state: NodeState::Leading, version }];
             let (signer, oldest_signer) = (tale.signer, Some(tale.oldest_signer));
             let signer_card = newest.as_ref().map(SignerCard::of);

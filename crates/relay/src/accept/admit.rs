@@ -107,7 +107,6 @@ impl Accepting<'_> {
         }
         self.view.gate.admit(&edge.terms)?;
         self.replicas.get(edge.partition).ok_or(Reason::NotCustodian)?;
-        self.custody.directory().is_in_service(edge).then_some(()).ok_or(Reason::DirectoryBehind)?;
         let time = self.view.gate.time(self.view.now).ok_or(Reason::Starting)?;
         if let Write::Envelope(envelope) | Write::Repeat(envelope) = write {
             check_header(edge, envelope, time)?;

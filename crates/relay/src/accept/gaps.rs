@@ -4,12 +4,11 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
-use postern_wire::limits::{STAND_INS_MAX, VALIDITY_MAX};
+use postern_wire::limits::VALIDITY_MAX;
 use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::peer_request::Kind as Request;
 use postern_wire::pb::to_device::Kind as ToDevice;
-use postern_wire::{DeviceId, Envelope, GrantId, Header, Message, Pace, Place, WireError, pb};
+use postern_wire::{DeviceId, GrantId, Message, Pace, Place, WireError, pb};
 
 use super::Accepting;
 use crate::custody::NO_BUNDLE;
@@ -32,17 +31,6 @@ impl Accepting<'_> {
         }
     }
 
-    /// For a bundle that has just been kept. Its mark is of no use to some recipients, and its sender may not come again.
-    pub(super) fn ask_for_stand_ins(&mut self, net: &mut Sockets, route: Route, header: &Header) {
-        let directory = self.custody.directory();
-        if header.is_marked
-            && directory.edge(header.grant).is_some_and(|it| directory.needs_stand_ins(it.terms.recipient))
-            && self.awaiting_word(header.grant) == Some(header.place)
-        {
-            self.ask_about_gap(net, route, header.grant);
-        }
-    }
-
     pub(super) fn take_acceptance(
         &mut self,
         net: &mut Sockets,
@@ -51,19 +39,7 @@ impl Accepting<'_> {
         word: pb::Acceptance,
     ) -> Result<(), WireError> {
         let grant = GrantId::parse(&word.grant)?;
-        let is_stand_in = |bytes: &Bytes| {
-            Envelope::parse(bytes.clone()).is_ok_and(|it| {
-                let Header { place, file, .. } = it.header();
-                it.wrapped_key().is_none()
-                    && it.header().grant == grant
-                    && place.seq < word.seq
-                    && file.is_none()
-            })
-        };
-        if word.signature.len() != SIGNATURE_BYTES
-            || word.stand_ins.len() > STAND_INS_MAX
-            || !word.stand_ins.iter().all(is_stand_in)
-        {
+        if word.signature.len() != SIGNATURE_BYTES {
             return Err(WireError::Malformed("acceptance"));
         }
         match self.way_to(net, route, sender, grant) {
@@ -83,9 +59,6 @@ impl Accepting<'_> {
     ) -> Option<()> {
         let (view, edge) = (self.view, self.custody.directory().edge(grant)?);
         self.awaiting_word(grant).filter(|place| (place.run, place.seq) == (word.run, word.seq))?;
-        let stand_ins =
-            self.custody.directory().needs_stand_ins(edge.terms.recipient).then(|| word.stand_ins.clone());
-        let word = pb::Acceptance { stand_ins: stand_ins.unwrap_or_default(), ..word.clone() };
         self.accepts.words.spend(sender, WORDS, view.now).then_some(())?;
         let note = pb::Note {
             device: edge.terms.recipient.to_bytes(),

@@ -81,7 +81,7 @@ impl Accepting<'_> {
                     if self.is_hopeless(key, envelope.header()) {
                         self.custody.mail_mut().abandon_body(&key);
                     }
-                    let reason = self.refusal_of_piece(net, envelope.header(), reason);
+                    let reason = self.refusal_of_piece(envelope.header(), reason);
                     self.turn_away(route, *ticket, envelope.header().grant, reason);
                     continue;
                 }
@@ -114,7 +114,6 @@ impl Accepting<'_> {
                     } else {
                         self.watch_for(route, envelope.header().grant, None, later);
                         self.charge_for_order(envelope.header());
-                        self.ask_for_stand_ins(net, route, envelope.header());
                     }
                     if self.turns_to_edge(route, envelope.header()) {
                         self.tell_of_awaited_files(route, envelope.header().grant, later);

@@ -93,8 +93,7 @@ impl Accepting<'_> {
             clear_the_way(&mut link.bulk, sender, envelopes.iter().map(|(it, _)| it.header().grant));
         }
         let is_inline = bulky.is_none() || chunk_count(header.body_bytes) == 1;
-        let waits =
-            |key: &BodyKey| if is_inline { link.answers_marks() } else { link.bulk.has_chunks_of(key) };
+        let waits = |key: &BodyKey| is_inline || link.bulk.has_chunks_of(key);
         let Some(key) = sender.filter(|_| is_paced).map(|sender| (sender, header.bundle())).filter(waits)
         else {
             quorum.await_signals(peer, acceptances);
@@ -145,7 +144,6 @@ impl Accepting<'_> {
             clear_the_way(&mut link.bulk, sender, submitted(&kind).map(|header| header.grant));
         }
         let waits = !link.is_in_zone()
-            && link.answers_marks()
             && match &kind {
                 // One without a body must stay behind its chunks.
                 FromDevice::Submit(submit) => {

@@ -45,7 +45,6 @@ impl Accepting<'_> {
             if edges.next().is_some() {
                 digest = self.unrepeated_digest();
             }
-            // A relay of an earlier release takes it for a plain Watch.
             after = vec![u64::MAX; grants.len()];
         }
         let count = PART_RECEIPTS_MAX.min(receipts_max as usize);

@@ -5,12 +5,10 @@ use std::collections::BTreeMap;
 
 use postern_wire::limits::PIECE_BYTES;
 use postern_wire::pb::Reason;
-use postern_wire::pb::peer_request::Kind as Request;
-use postern_wire::{Header, Lane, OVER_LIMIT_VERSION, pb};
+use postern_wire::{Header, Lane};
 
 use super::Accepting;
 use crate::custody::{BegunFile, Budget, Claim, Held, run_key};
-use crate::fence::Sockets;
 
 const LOOKED_AT_MAX: usize = 1_024;
 /// With the records of its chunks, rounded up.
@@ -18,26 +16,9 @@ const PIECE_COST: u64 = (PIECE_BYTES + PIECE_BYTES / 32) as u64;
 
 impl Accepting<'_> {
     /// Makes a piece's refusal final, if waiting would make no room for it.
-    pub(super) fn refusal_of_piece(&mut self, net: &mut Sockets, header: &Header, reason: Reason) -> Reason {
+    pub(super) fn refusal_of_piece(&mut self, header: &Header, reason: Reason) -> Reason {
         let is_final = reason == Reason::QuotaExceeded && self.must_give_way(header) == Some(true);
-        if !is_final {
-            return reason;
-        }
-        self.have_recipient_decline(net, header);
-        Reason::PayloadTooLarge
-    }
-
-    /// For a sender that would go on trying. A receipt is the only word on which it stops.
-    fn have_recipient_decline(&mut self, net: &mut Sockets, header: &Header) -> Option<()> {
-        let directory = self.custody.directory();
-        let lane = directory.edge(header.grant)?;
-        directory.card(lane.terms.sender).filter(|card| card.reads < OVER_LIMIT_VERSION)?;
-        let note = self.custody.over_limit_note(lane, header.file?.id)?;
-        self.custody.keep_note(&note).ok()?;
-        for peer in self.view.co_custodians(note.partition) {
-            self.peers.tell(net, peer, Request::Notes(pb::Notes { notes: vec![note.clone()] }));
-        }
-        Some(())
+        if is_final { Reason::PayloadTooLarge } else { reason }
     }
 
     /// Whether the file is too large for an empty disk, or is the largest of several that leave each other no room.

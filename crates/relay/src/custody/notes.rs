@@ -286,12 +286,6 @@ impl Notes {
         self.get(device, Subject::Cancelled(lane, file)).map_or(0, |note| note.file_fault)
     }
 
-    pub(crate) fn acceptances(&self, device: DeviceId) -> impl Iterator<Item = pb::Acceptance> {
-        let [first, last] = [0, u8::MAX].map(|byte| Subject::Acceptance(GrantId([byte; 16])));
-        let notes = self.mailboxes.get(&device).into_iter().flat_map(move |it| it.notes.range(first..=last));
-        notes.filter_map(|(_, note)| pb::Acceptance::decode(&*note.acceptance).ok())
-    }
-
     pub(crate) fn acceptance(&self, device: DeviceId, grant: GrantId) -> Option<pb::Acceptance> {
         pb::Acceptance::decode(&*self.get(device, Subject::Acceptance(grant))?.acceptance).ok()
     }

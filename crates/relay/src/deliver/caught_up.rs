@@ -15,9 +15,7 @@ use postern_wire::FrameBudget;
 use postern_wire::limits::PARTIALS_MAX;
 use postern_wire::pb::to_device::Kind as ToDevice;
 use postern_wire::pb::{self, Reason};
-use postern_wire::{
-    BootTime, BundleId, DeviceId, Envelope, GrantId, IdSet, LinkId, Partition, RelayId, WireError,
-};
+use postern_wire::{BootTime, BundleId, DeviceId, GrantId, IdSet, LinkId, Partition, RelayId, WireError};
 
 use super::Delivering;
 use super::comparing::{Finding, Round};
@@ -51,7 +49,6 @@ pub(super) struct Request {
     /// Whether the last look at it ended with the wait for a checkpoint from after `asked_at`.
     awaits_checkpoint: bool,
     told_to_stay_at: BootTime,
-    stand_ins: Vec<Envelope>,
 }
 
 enum Progress {
@@ -128,7 +125,7 @@ impl Delivering<'_> {
                 self.fence.tell(net, other, ToDevice::Verdict(verdict));
             }
         }
-        let (care, stand_ins) = (self.sessions.cutoffs.care_for(device), self.stand_ins_for(device));
+        let care = self.sessions.cutoffs.care_for(device);
         self.sessions.wake(link);
         let Some(session) = self.sessions.all.get_mut(&link) else { return Ok(()) };
         let leads = &self.sessions.leads;
@@ -158,7 +155,6 @@ impl Delivering<'_> {
             told: None,
             awaits_checkpoint: false,
             told_to_stay_at: self.view.now,
-            stand_ins,
         });
         Ok(())
     }
@@ -349,7 +345,6 @@ impl Delivering<'_> {
                 Finding::Conclusive => {
                     request.round = None;
                     if let Progress::Uncompared { .. } = request.progress {
-                        self.keep_stand_ins(mailbox, std::mem::take(&mut request.stand_ins));
                         let unseen = self.custody.directory().list_incoming(device);
                         let owed = Box::new(Owed { unseen, ..Owed::default() });
                         request.progress =

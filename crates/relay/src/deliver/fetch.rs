@@ -142,11 +142,8 @@ impl WantedFiles {
             let Some(edge) = custody.directory().edge(lane) else { return false };
             let news = want.news(view, custody, edge);
             want.next.seq = want.next.seq.max(news.signed_through + 1);
-            let has_ended = news.cancelled
-                || news.is_over_limit
-                || news.not_member
-                || news.is_withheld
-                || want.next.seq > want.pieces;
+            let has_ended =
+                news.cancelled || news.not_member || news.is_withheld || want.next.seq > want.pieces;
             let state = (news.is_held, news.is_stranded);
             let has_changed = std::mem::replace(&mut want.told, state) != state;
             // A receipt may have freed the piece at which the stream was.
@@ -195,10 +192,6 @@ impl Want {
             not_member: has_left || !cancelled && notes.is_cancelled(recipient, lane, self.file),
             is_held,
             is_withheld,
-            // The refusal may have been that of a stale frame, whose sender has finished since. But a last piece can also
-            // be on its way when the recipient declines the others.
-            is_over_limit: custody.slip_of(edge, self.file).is_some_and(|it| it.is_over_limit)
-                && (!has(self.pieces) || receipt.is_some_and(|it| it.seq + 1 == self.pieces)),
             is_stranded: is_held
                 && view.gate.revocations.is_device_revoked(edge.terms.sender)
                 && !(is_here && has(self.pieces)),

@@ -130,7 +130,7 @@ impl Delivering<'_> {
         }
     }
 
-    /// The authority may be away, too old or deposed before it has logged this, and a server may not greet again for
+    /// The authority may be away or deposed before it has logged this, and a server may not greet again for
     /// months. So it is repeated until the card shows it.
     pub(super) fn pass_on_formats(&mut self, link: LinkId) {
         let Some(session) = self.sessions.all.get_mut(&link) else { return };

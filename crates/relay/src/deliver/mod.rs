@@ -7,7 +7,7 @@
 //!    `cutoffs` keeps bundles that are about to expire from ending each of the device's links.
 //!    `fetch` adds the pieces of the files that it asks for, and `leads` bounds what urgent edges gain.
 //! 4. `caught_up` says when nothing is missing, by `comparing` the mailbox with the co-custodians.
-//!    On a full disk, that may end in a `shortfall`. `stand_ins` fill the positions that it shows to be lost.
+//!    On a full disk, that may end in a `shortfall`.
 //! 5. `receipts` frees what it has acknowledged, and tells the co-custodians. `seconding` learns when one has a file's.
 
 mod beats;
@@ -33,7 +33,6 @@ mod seconding;
 mod serving;
 mod session;
 mod shortfall;
-mod stand_ins;
 mod stranded;
 mod stream;
 

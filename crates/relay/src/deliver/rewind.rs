@@ -54,12 +54,7 @@ impl Delivering<'_> {
             return Ok(());
         }
         if let Some(word) = self.custody.notes().acceptance(device, grant) {
-            // Headers go only through the gate.
-            self.fence.tell(
-                net,
-                link,
-                ToDevice::Acceptance(pb::Acceptance { stand_ins: Vec::new(), ..word }),
-            );
+            self.fence.tell(net, link, ToDevice::Acceptance(word));
         }
         let Some(session) = self.sessions.wake(link) else { return Ok(()) };
         let (edge, mut unwanted) = (&self.custody.directory()[grant], Box::<Unwanted>::default());

@@ -279,12 +279,6 @@ impl Delivering<'_> {
             (Stage::New, _) | (Stage::Served { .. }, FromDevice::Join(_)) => {
                 return Err(WireError::Malformed("greeting"));
             }
-            // A server on release 0.4.0 asks whether it is repeating a bundle, which no relay can tell any more.
-            (Stage::Served { .. }, FromDevice::GiveUps(asked))
-                if asked.give_ups.iter().any(|it| it.attempted_after > 0) =>
-            {
-                self.dismiss_for(net, link, pb::Reason::UpdateNeeded)
-            }
             (
                 Stage::Served { device, .. },
                 frame @ (FromDevice::Submit(_)

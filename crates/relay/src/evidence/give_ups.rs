@@ -99,10 +99,6 @@ impl Recording<'_> {
     pub(crate) fn take_give_ups(&mut self, asker: Option<Caller>, mut asked: pb::PeerGiveUps) -> Option<()> {
         let (view, device) = (self.view, DeviceId::parse(&asked.device).ok()?);
         let partition = self.custody.directory().card(device)?.partition;
-        // A peer on release 0.4.0 would take any vote on an attempt for "this is the first".
-        if asked.give_ups.iter().any(|it| it.attempted_after > 0) {
-            return None;
-        }
         let only_keeps =
             asked.give_ups.iter().all(|it| it.until > 0) && asked.slips.iter().all(|it| it.wanted == 0);
         let (coverage, _) = self.replicas.get(partition).and(self.replicas.coverage(view, partition))?;
@@ -164,7 +160,6 @@ impl Recording<'_> {
             give_up.is_kept = if give_up.until > 0 { keepers == votes.len() } else { keepers > 0 };
         }
         if let Some(slips) = &mut answer.slips {
-            // A custodian of an earlier release has none.
             self.unite_slips(device, slips, votes.into_values().map(|it| it.slips.unwrap_or_default()))?;
         }
         self.effects.push_back(Effect::GiveUpsAnswered(session, Box::new(answer)));

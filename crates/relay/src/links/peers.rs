@@ -93,7 +93,6 @@ pub(crate) struct Outbound {
     usage: Option<pb::Usage>,
     has_skipped: bool,
     is_in_zone: bool,
-    answers_marks: bool,
     pub(crate) bulk: Bulk,
 }
 
@@ -127,11 +126,6 @@ impl Outbound {
 
     pub(crate) fn is_in_zone(&self) -> bool {
         self.is_in_zone
-    }
-
-    /// If not, only chunks can be paced.
-    pub(crate) fn answers_marks(&self) -> bool {
-        self.answers_marks
     }
 
     fn has_room(&self, net: &Sockets, for_bulk: bool) -> bool {
@@ -430,7 +424,6 @@ impl Peers {
                 usage: None,
                 has_skipped: true,
                 is_in_zone,
-                answers_marks: false,
                 bulk: Bulk::default(),
             });
             link.ping(net, view.now, self.shown.as_ref());
@@ -608,7 +601,7 @@ impl Peers {
     }
 
     pub(crate) fn take_pong(&mut self, now: BootTime, relay: RelayId, pong: pb::Pong, effects: &mut Effects) {
-        if !pong.keeps_give_ups {
+        if !pong.answers_marks {
             return tracing::error!(?relay, "upgrade this peer: it runs a release before {}", Release::FLOOR);
         }
         let Some(link) = self.link(relay) else { return };
@@ -618,7 +611,7 @@ impl Peers {
         link.round_trip = (now - link.pinged_at).min(known + known / 4 + Duration::from_millis(1));
         link.is_refusing = pong.refusing() != Reason::Unspecified;
         link.bulk.window.note_ping(now, link.pings[0]);
-        (link.is_blank, link.answers_marks) = (pong.is_blank, pong.answers_marks);
+        link.is_blank = pong.is_blank;
         link.is_full = pong.refusing() == Reason::DiskFull;
         link.placement_epoch = link.placement_epoch.max(pong.placement_epoch);
         (link.usage, link.has_slack, link.awaits_pong) = (pong.usage, pong.has_slack, false);

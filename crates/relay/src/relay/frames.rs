@@ -141,12 +141,9 @@ impl Relay {
             PeerRequest::Fence(fence) => self.record().take_fence(caller, &fence),
             PeerRequest::GiveUps(asked) => _ = self.record().take_give_ups(Some(caller), asked),
             PeerRequest::Notes(part) => self.record().take_notes(&part.notes)?,
-            PeerRequest::WokenForADay(device) => {
-                self.wake().woken(DeviceId::parse(&device)?, crate::WAKE_LIFE, None)
-            }
             PeerRequest::Woken(told) => {
                 let (life, took) =
-                    (Duration::from_secs(told.seconds.into()), told.took_ms.map(Duration::from_millis));
+                    (Duration::from_secs(told.seconds.into()), Duration::from_millis(told.took_ms()));
                 self.wake().woken(DeviceId::parse(&told.device)?, life, took)
             }
             PeerRequest::IsWaking(_) => self.wake().peer_is_waking(caller.relay),

@@ -217,7 +217,7 @@ impl Repairing<'_> {
                 matches!(purpose, Purpose::Receipts) || self.view.gate.ended(&edge.terms).is_some();
             let listed = listed.get(&grant).copied().unwrap_or(RECENT_RUNS);
             let is_long = |queue: &&Queue| listed.min(queue.receipts.len()) > SIFTED_AT_ONCE || from > (0, 0);
-            let in_parts = edge.queue.as_deref().filter(is_long).filter(|_| link.answers_marks());
+            let in_parts = edge.queue.as_deref().filter(is_long);
             if let Some((acknowledged, next)) = in_parts.map(|queue| queue.receipts.list_some(from)) {
                 bytes += size_of_val(&acknowledged[..]);
                 edges.push(pb::EdgeSummary { grant: grant.to_bytes(), acknowledged, ..Default::default() });

@@ -96,7 +96,7 @@ impl Merges {
 
     /// See [`crate::links::Window::rate_if_full`].
     pub(crate) fn rate_if_full(&self, link: ServerLink, now: BootTime) -> Option<u64> {
-        self.serving.get(&link)?.window.as_ref()?.rate_if_full(now)
+        self.serving.get(&link)?.window.rate_if_full(now)
     }
 
     pub(crate) fn caller_left(&mut self, link: ServerLink) {

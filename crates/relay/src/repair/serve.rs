@@ -84,8 +84,7 @@ pub(super) struct Serving {
     sent_bodies: IdMap<Partition, BTreeSet<BodyKey>>,
     /// The long bodies of answers that have ended here, but may not have reached the asker.
     on_the_way: BTreeMap<u64, BTreeSet<BodyKey>>,
-    /// Absent if the asker answers no marks.
-    pub(super) window: Option<Window>,
+    pub(super) window: Window,
     /// A slice ended while the link had room for more, and the next turn goes on.
     is_cut_short: bool,
 }
@@ -162,9 +161,6 @@ impl Repairing<'_> {
         mut summary: pb::Summary,
     ) -> Result<(), WireError> {
         let serving = self.merges.serving.entry(link).or_default();
-        if summary.answers_marks {
-            serving.window.get_or_insert_default();
-        }
         let mut theirs = serving.partial.remove(&summary.merge).unwrap_or_default();
         theirs.bytes += summary.encoded_len();
         theirs.edges.reserve(summary.edges.len());
@@ -376,9 +372,7 @@ impl Repairing<'_> {
     }
 
     pub(crate) fn mark_seen(&mut self, net: &mut Sockets, link: ServerLink) {
-        if let Some(Serving { window: Some(window), first_at_window, .. }) =
-            self.merges.serving.get_mut(&link)
-        {
+        if let Some(Serving { window, first_at_window, .. }) = self.merges.serving.get_mut(&link) {
             window.note_answer(self.view.now);
             *first_at_window ^= usize::from(window.room(self.view.now) > 0);
             self.serve_merges(net, link);
@@ -399,7 +393,7 @@ impl Repairing<'_> {
         };
         serving.short.iter_mut().for_each(|line| serve(line, None));
         for line in [serving.first_at_window, 1 - serving.first_at_window] {
-            serve(&mut serving.long[line], serving.window.as_mut());
+            serve(&mut serving.long[line], Some(&mut serving.window));
         }
         serving.is_cut_short = slice.is_over();
         let carriers = finished.iter_mut().filter(|answer| !(answer.has_failed || answer.carried.is_empty()));

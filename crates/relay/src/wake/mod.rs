@@ -413,7 +413,7 @@ impl Waking<'_> {
         // It has come since the call began.
         let has_urgent =
             self.wakes.sleepers.get_mut(&device).is_some_and(|it| std::mem::take(&mut it.has_urgent));
-        self.woken(device, life, Some(took));
+        self.woken(device, life, took);
         self.note_urgency(device, has_urgent);
     }
 
@@ -444,15 +444,15 @@ impl Waking<'_> {
         Some(())
     }
 
-    /// By this custodian, or by another. A relay on 0.5.0 does not say how long its call took, but keeps to its shift.
-    pub(crate) fn woken(&mut self, device: DeviceId, life: Duration, took: Option<Duration>) {
+    /// Notes a call that this custodian or another has made.
+    pub(crate) fn woken(&mut self, device: DeviceId, life: Duration, took: Duration) {
         let now = self.view.now;
         self.wakes.endpoint.knew_a_token(now);
         // The call has also told of what the next round would have found.
         self.review(device);
         // A phone can collect, and get more mail, before the call is answered. The call has not told of that.
         let sleeper = self.wakes.sleepers.get(&device);
-        let call_age = took.map_or(SHIFT, |took| took + NEWS_TRAVEL);
+        let call_age = took + NEWS_TRAVEL;
         let is_since_call = |at: Option<BootTime>| at.is_some_and(|at| now - at <= call_age);
         let is_overtaken = sleeper.is_some_and(|it| is_since_call(it.collected_at));
         let has_come = is_overtaken || sleeper.is_some_and(|it| is_since_call(it.visited_at));

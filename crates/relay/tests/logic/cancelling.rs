@@ -540,19 +540,6 @@ fn a_socket_that_holds_other_mail_too_may_drain_for_a_while_and_the_answer_waits
     }
 }
 
-/// Any answer would make a standby on release 0.4.0 take its repeat for a new order.
-#[test]
-fn a_question_about_a_first_attempt_is_refused() {
-    let mut rig = Rig::new();
-    let (sender, until) = (rig.connect(0, SENDER), rig.start.0 + 3_600_000);
-    let give_ups = vec![pb::GiveUp { mark: vec![1; 16].into(), until, attempted_after: 500, is_kept: false }];
-    rig.send(sender, FromDevice::GiveUps(pb::GiveUps { give_ups, slips: None }));
-    rig.run(600);
-    let told = rig.told(sender);
-    assert!(!told.iter().any(|frame| matches!(frame, ToDevice::GiveUps(_))));
-    assert!(matches!(told.last(), Some(ToDevice::Dismissal(it)) if it.reason() == pb::Reason::UpdateNeeded));
-}
-
 #[test]
 fn a_false_receipt_at_any_custodian_holds_up_the_answer_only_for_some_seconds() {
     for relay in [0, 1] {

@@ -155,7 +155,6 @@ fn hostile(kind: &FromDevice, device: u8, count: u64, entropy: &mut Entropy) -> 
             run: 100 + any(4),
             seq: 2,
             signature: vec![count as u8; 64].into(),
-            ..Default::default()
         }),
         FromDevice::GiveUps(_) => {
             let mark = |index: u64| u128::from(64 * count + index).to_be_bytes().to_vec().into();

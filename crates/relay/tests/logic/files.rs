@@ -4,11 +4,9 @@ use postern_store::{Config, MemoryDisk};
 use postern_wire::limits::{CHUNK_BYTES, PIECE_BYTES};
 use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::to_device::Kind as ToDevice;
-use postern_wire::{
-    AttachedFile, BundleId, FILES_VERSION, GrantId, Header, Lane, Place, Receipt, Signable, pb,
-};
+use postern_wire::{AttachedFile, BundleId, GrantId, Header, Lane, Place, Receipt, pb};
 
-use crate::authority::{MISSION, RECIPIENTS, SENDER, card, sign};
+use crate::authority::{MISSION, RECIPIENTS, SENDER};
 use crate::rig::{
     Device, NEXT_DAY, Rig, acknowledge, collect, envelope, is_caught_up, place, signed, signed_receipt,
 };
@@ -18,8 +16,6 @@ const MAP: &[u8] = b"map";
 
 fn rig_with(store: Config) -> Rig {
     let mut rig = Rig::cold(MemoryDisk::new(0), store);
-    let old = pb::DeviceCard::unverified(&card(EDGE)).unwrap();
-    rig.directory.cards[1] = sign(pb::DeviceCard { reads: FILES_VERSION, ..old });
     rig.run(100);
     rig
 }
@@ -285,15 +281,6 @@ fn a_merge_that_keeps_bringing_nothing_slows_down_and_is_reported() {
     rig.loses_notes = false;
     rig.run(7_000);
     assert!(held(rig) == [0; 3] && rig.report(1).stuck_merges.is_empty());
-}
-
-#[test]
-fn nothing_is_kept_on_a_lane_whose_recipient_is_not_known_to_take_files() {
-    let rig = &mut Rig::new();
-    submit(rig, sole_piece(MAP), MAP);
-    rig.run(50);
-    assert_eq!(held(rig), [0; 3]);
-    assert!(!sign_for_map(rig));
 }
 
 #[test]
@@ -675,10 +662,6 @@ fn rig_for_two_gateways() -> Rig {
         MemoryDisk::new(0),
         Config { disk_bytes_max: 32 << 20, segment_bytes: 1 << 20, ..Config::default() },
     );
-    for (index, device) in (1..).zip(RECIPIENTS) {
-        let old = pb::DeviceCard::unverified(&card(device)).unwrap();
-        rig.directory.cards[index] = sign(pb::DeviceCard { reads: FILES_VERSION, ..old });
-    }
     rig.run(100);
     rig
 }

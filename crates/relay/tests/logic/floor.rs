@@ -28,10 +28,10 @@ fn with_mail() -> Rig {
 
 #[test]
 fn an_old_library_is_told_only_to_update_and_its_mail_waits() {
-    let of_0_4_0 = pb::Hello { wants_ends: true, ..Default::default() };
-    for updated in [of_0_4_0, pb::Hello::new(None)] {
+    for version in [0, 5] {
         let mut rig = with_mail();
-        let told = told_after(&mut rig, pb::Hello::default());
+        let told = told_after(&mut rig, pb::Hello { wants_ends: true, version, ..Default::default() });
+        let updated = pb::Hello { version: 6, ..Default::default() };
         assert!(
             matches!(&told[..], [ToDevice::Dismissal(it)] if it.reason() == Reason::UpdateNeeded),
             "{told:?}"

@@ -56,48 +56,15 @@ fn only_a_gap_brings_a_question_and_its_answer_outlasts_a_restart_at_every_custo
     }
 }
 
-/// truth-141. The rig's cards state no version, as those of 0.4.0.
-#[test]
-fn a_header_stands_in_only_for_a_bundle_that_no_custodian_has() {
-    for is_lost in [true, false] {
-        let mut rig = Rig::new();
-        let sender = rig.connect(2, SENDER);
-        submit(&mut rig, sender, 2);
-        let first = envelope(EDGE, place(1), b"order", NEXT_DAY);
-        let asked = questions(&mut rig, sender).remove(0);
-        let stand_ins = vec![first.shrunk().bytes().clone()];
-        rig.send(
-            sender,
-            FromDevice::Acceptance(pb::Acceptance { signature: vec![1; 64].into(), stand_ins, ..asked }),
-        );
-        rig.run(300);
-        rig.stop(0);
-        if !is_lost {
-            submit(&mut rig, sender, 1);
-        }
-        rig.restart(0);
-        rig.run(20);
-        let recipient = rig.connect(0, EDGE);
-        rig.send(recipient, collect(1));
-        rig.run(300);
-        let firsts = rig.told(recipient).into_iter().filter_map(|frame| match frame {
-            ToDevice::Parcel(it) => Envelope::parse(it.envelope).ok().filter(|it| it.header().place.seq == 1),
-            _ => None,
-        });
-        assert_eq!(Vec::from_iter(firsts.map(|it| it.wrapped_key().is_none())), [is_lost]);
-    }
-}
-
 /// Two custodians had the first bundle, and one of those has lost its disk. The other is away when the phone first asks.
 #[test]
-fn no_header_stands_in_while_the_last_copy_is_away() {
+fn a_senders_word_does_not_cost_a_bundle_whose_last_copy_is_away() {
     for asked_relay in [0, 1] {
         let mut rig = Rig::new();
         let sender = rig.connect(2, SENDER);
         submit(&mut rig, sender, 2);
-        let stand_ins = vec![envelope(EDGE, place(1), b"order", NEXT_DAY).shrunk().bytes().clone()];
         let word = questions(&mut rig, sender).remove(0);
-        let word = pb::Acceptance { signature: vec![1; 64].into(), stand_ins, ..word };
+        let word = pb::Acceptance { signature: vec![1; 64].into(), ..word };
         rig.send(sender, FromDevice::Acceptance(word));
         rig.run(300);
         rig.stop(0);

@@ -4,9 +4,9 @@ use postern_store::{Config, MemoryDisk};
 use postern_wire::limits::CHUNK_BYTES;
 use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::to_device::Kind as ToDevice;
-use postern_wire::{AttachedFile, FILES_VERSION, Header, Lane, Message, Place, Receipt, Signable, pb};
+use postern_wire::{AttachedFile, Header, Lane, Message, Place, Receipt, pb};
 
-use crate::authority::{RECIPIENTS, SENDER, card, key, root, sign};
+use crate::authority::{RECIPIENTS, SENDER, key, root};
 use crate::rig::{
     NEXT_DAY, Rig, acknowledge, collect, envelope, is_caught_up, place, signed, signed_receipt,
 };
@@ -109,8 +109,6 @@ fn complete(frame: &mut FromDevice) {
 /// No relay may panic, and each must open what it has stored and serve again. Returns whether the map was handed over.
 pub(crate) fn play(script: &[u8]) -> bool {
     let mut rig = Rig::cold(MemoryDisk::new(0), Config::tiny());
-    let old = pb::DeviceCard::unverified(&card(EDGE)).unwrap();
-    rig.directory.cards[1] = sign(pb::DeviceCard { reads: FILES_VERSION, ..old });
     rig.run(100);
     let mut links = [[None; 3]; 2];
     for (lead, mut frame) in frames(script) {

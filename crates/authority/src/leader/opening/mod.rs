@@ -254,10 +254,6 @@ impl Opening {
         if !changes.is_empty() {
             self.step = log.next_ticket();
         }
-        // A gap is nearly always an outage, through which phones have counted.
-        if matches!(changes[..], [Change::NoteLag(_)]) {
-            changes.extend(turn.state.directory.regrants_to_redate().next().map(|_| Change::RedateRegrants));
-        }
         timekeeping.set(clock);
         if is_first {
             let (checkpoint, directory) =

@@ -3,9 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use postern_wire::{PublicKey, UNSTATED_DEVICE_VERSION};
+use postern_wire::PublicKey;
 
-use super::{DeviceIndex, Directory, Grant, GrantIndex, Item};
+use super::{DeviceIndex, Directory, Grant, Item};
+
+/// That of release 0.4.0, which states none.
+const UNSTATED_DEVICE_VERSION: u32 = 4;
 
 /// Only devices that have stated more than [`UNSTATED_DEVICE_VERSION`].
 pub(crate) type VersionsRead = Arc<BTreeMap<DeviceIndex, u32>>;
@@ -16,23 +19,18 @@ impl Directory {
         self.versions_read.get(&device).copied().unwrap_or(0)
     }
 
-    /// Release 0.4.0 compares its count with a revocation's time, whatever steps lie between them.
-    pub(crate) fn reads_steps(&self, device: DeviceIndex) -> bool {
-        self.stated_version(device) > UNSTATED_DEVICE_VERSION || self.devices()[device].keys.is_none()
-    }
-
-    /// The live grants whose revocation's time must follow each step, since their senders read none.
-    pub(crate) fn regrants_to_redate(&self) -> impl Iterator<Item = GrantIndex> {
+    /// For logs of release 0.6.0, which issued a regrant again after a step in the time if its sender stated no version.
+    pub(in crate::state) fn redate_regrants(&mut self) {
         let is_concerned = |index, grant: &Grant| {
-            !self.reads_steps(grant.sender)
+            self.stated_version(grant.sender) == 0
+                && self.devices()[grant.sender].keys.is_some()
                 && !self.edges().is_dead(grant)
                 && self.predecessor(index).is_some()
         };
-        self.grants().indexed().filter_map(move |(index, grant)| is_concerned(index, grant).then_some(index))
-    }
-
-    pub(in crate::state) fn redate_regrants(&mut self) {
-        Vec::from_iter(self.regrants_to_redate()).into_iter().for_each(|it| self.republish(Item::Grant(it)));
+        let concerned = self.grants().indexed().filter(|&(index, grant)| is_concerned(index, grant));
+        for index in Vec::from_iter(concerned.map(|(index, _)| index)) {
+            self.republish(Item::Grant(index));
+        }
     }
 
     /// Whether that word of the phone with this key is news.

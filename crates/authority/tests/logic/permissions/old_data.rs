@@ -140,15 +140,13 @@ fn a_sync_names_what_an_import_of_one_row_may_have_given_until_that_is_confirmed
 }
 
 #[test]
-fn a_lead_counts_as_an_imports_also_if_an_old_command_appoints_her_after_the_upgrade() {
+fn an_old_command_appoints_nobody_since_it_does_not_say_whether_an_import_does() {
     let old = br#"{"change_members":{"names":["max"],"join":"alerts","leads":true}}"#;
-    let new = regroup("max", None, Some(("alerts", true))).into_frames().remove(0);
-    for (frame, stays) in [(&old[..], false), (&new, true)] {
-        let mut rig = upgraded();
-        rig.obey(Request::decode(frame).unwrap());
-        sync(&mut rig, &[]);
-        assert_eq!(place(&mut rig, "max", "alerts").is_some(), stays, "permit-531");
-    }
+    let mut rig = upgraded();
+    assert!(rig.ask(Request::decode(old).unwrap()).unwrap_err().message.contains("update it"), "permit-531");
+    rig.obey(Request::decode(&regroup("max", None, Some(("alerts", true))).into_frames()[0]).unwrap());
+    sync(&mut rig, &[]);
+    assert!(place(&mut rig, "max", "alerts").is_some());
 }
 
 #[test]

@@ -1,11 +1,10 @@
 //! What cards say of the formats that devices read.
 
-use postern_admin::{AddGrants, Request};
 use postern_wire::*;
 
 use super::dossiers::with_each_loss;
 use super::network;
-use crate::requests::{device, edge, enrolment, grant_rows};
+use crate::requests::{device, enrolment};
 use crate::rig::{Rig, seconds};
 
 /// Joins with that word.
@@ -93,42 +92,5 @@ fn no_raise_revives_a_card_whose_revocation_a_restore_has_lost() {
         rig.await_ready();
         raise(&mut rig, ana, &key, 5);
         assert_revoked(&rig);
-    }
-}
-
-/// Every machine boots with the time of its shutdown, and nobody has corrected it yet.
-#[test]
-#[should_panic(expected = "restore-361")]
-fn a_sender_that_reads_no_steps_is_never_told_too_early_a_time_of_a_revocation() {
-    let mut rig = network();
-    ["ana", "ben"].into_iter().for_each(|name| _ = phone(&mut rig, name, 0));
-    rig.grant(&[("ana", "ben")]);
-    rig.run(seconds(1));
-    let log = rig.backup();
-    rig.now = rig.now + seconds(600);
-    rig.shift_clocks(-600_000);
-    rig.relays.iter_mut().for_each(|relay| relay.restart());
-    rig.take_over(Some(&log));
-    rig.await_ready();
-    let revoked_at = rig.true_time();
-    rig.revoke(edge("ana", "ben"));
-    rig.ask(Request::AddGrants(AddGrants { regrant: true, ..grant_rows(&[("ana", "ben")]) })).unwrap();
-    rig.run(seconds(2));
-    assert!(rig.relays[0].grants.values().any(|it| it.1.follows_at >= revoked_at.0), "restore-361");
-}
-
-#[test]
-fn a_revocations_time_follows_a_step_only_for_a_sender_that_reads_none() {
-    for (reads, moved_s) in [(0, 60), (DEVICE_VERSION, 0)] {
-        let mut rig = network();
-        ["ana", "ben"].into_iter().for_each(|name| _ = phone(&mut rig, name, reads));
-        rig.grant(&[("ana", "ben")]);
-        rig.revoke(edge("ana", "ben"));
-        rig.ask(Request::AddGrants(AddGrants { regrant: true, ..grant_rows(&[("ana", "ben")]) })).unwrap();
-        rig.run(seconds(2));
-        let follows_at = |rig: &Rig| rig.relays[0].grants.values().map(|it| it.1.follows_at).max().unwrap();
-        let first = follows_at(&rig);
-        rig.step_time(60_000);
-        assert_eq!((follows_at(&rig) - first) / 1_000, moved_s);
     }
 }

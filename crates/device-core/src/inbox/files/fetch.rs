@@ -471,8 +471,6 @@ impl Fetcher {
                 inbox.end_file(tx, number, news.fault().into())?;
             } else if news.is_withheld {
                 inbox.end_file(tx, number, FileState::Withheld)?;
-            } else if news.is_over_limit {
-                inbox.end_file_over_limit(tx, number)?;
             } else if news.not_member {
                 inbox.end_file(tx, number, FileState::NotMember)?;
             } else if news.signed_through >= next.into() {

@@ -370,17 +370,6 @@ impl Inbox {
         }
     }
 
-    /// Its sender stops only on a receipt. One for all but the last piece does that, and leaves the slip to a standby.
-    fn end_file_over_limit(&mut self, tx: &mut Transaction, number: u64) -> Result<()> {
-        let whole = self.files.stored.coming.get(&number).map(ReceivedFile::whole);
-        self.end_file(tx, number, FileState::OverLimit)?;
-        let Some(whole) = whole.filter(|it| it.pieces > 1 && tx.signs_late()) else { return Ok(()) };
-        // The file's own number is for the receipt that follows its removal.
-        tx.counters.files += 1;
-        let part = Prefix { pieces: whole.pieces - 1, ..whole };
-        self.files.keep_receipt(tx, tx.counters.files, &part, Some(SkipReason::Declined))
-    }
-
     /// For when no more of it will come. One that has come whole is checked all the same.
     fn cut_file_off(&mut self, tx: &mut Transaction, number: u64, state: FileState) -> Result<()> {
         if self.files.lacks_pieces(number) { self.end_file(tx, number, state) } else { Ok(()) }

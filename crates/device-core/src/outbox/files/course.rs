@@ -1,7 +1,7 @@
 //! When a file's copy starts, and what stops it.
 
+use postern_wire::GrantId;
 use postern_wire::limits::FILE_RECIPIENTS_MAX;
-use postern_wire::{FILES_VERSION, GrantId};
 
 use super::{add, change, end};
 use crate::outbox::edges::entry_key;
@@ -158,16 +158,6 @@ fn follow_edge(s: &mut Sender, id: FileCopyId, Passage { grant, .. }: Passage) -
     } else {
         Ok(())
     }
-}
-
-/// For a link that has brought the directory. A recipient that is updated later still reads the list, so a fence tells it.
-pub(crate) fn follow_cards(s: &mut Sender) -> Result<()> {
-    let is_too_old =
-        |it: &Passage| !s.directory.lags() && s.directory.version_read_on(it.grant) < FILES_VERSION;
-    let copies = s.files.under_way().filter(|(copy, passage)| copy.is_uploading() && is_too_old(passage));
-    Vec::from_iter(copies.map(|(copy, _)| copy.id))
-        .into_iter()
-        .try_for_each(|id| stop(s, id, FileState::Unsupported))
 }
 
 pub(crate) fn follow_time(s: &mut Sender) -> Result<()> {

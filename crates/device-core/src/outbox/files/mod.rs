@@ -16,8 +16,8 @@ mod upload;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+pub(crate) use course::follow_time;
 pub(super) use course::{follow_bundle, follow_edges, follow_request};
-pub(crate) use course::{follow_cards, follow_time};
 pub(crate) use inquiry::Inquirer;
 pub(crate) use orphans::Orphans;
 use postern_wire::limits::FILES_MAX;
@@ -35,7 +35,8 @@ use crate::transaction::Transaction;
 use crate::uplink::Uplink;
 use crate::{Event, FileDelivery, FileState, Result};
 
-/// None of it has left, so this is sure before the custodians have answered. Those of release 0.4.0 never do.
+/// Release 0.6.0 stored this for a recipient that took no files. None of it has left, so it is sure before the custodians
+/// have answered.
 const NOT_TAKEN: Course = Course::Stopping(FileState::Unsupported);
 /// Twice a file's id in a frame, so that those leave half of a share.
 const ID_BYTES: u64 = 40;
@@ -51,8 +52,6 @@ pub(crate) struct SentFiles {
     refused: BTreeSet<FileCopyId>,
     /// Those whose pieces are refused since one end has left the mission. No answer to a piece brings their receipts.
     left_behind: BTreeSet<FileCopyId>,
-    /// A link keeps the directory current, while a bundle is being queued.
-    pub has_current_cards: bool,
 }
 
 impl SentFiles {

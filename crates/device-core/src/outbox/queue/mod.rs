@@ -23,7 +23,7 @@ use postern_seal::PayloadKey;
 use postern_wire::limits::{
     CHUNK_BYTES, FILE_RECIPIENTS_MAX, PAYLOAD_BYTES_MAX, RECIPIENTS_MAX, VALIDITY_MAX,
 };
-use postern_wire::{FILES_VERSION, Hash, MissionTag};
+use postern_wire::{Hash, MissionTag};
 pub use tickets::Ticket;
 pub(crate) use tickets::{prepare, queue_prepared};
 
@@ -76,15 +76,14 @@ pub(crate) fn queue(
     if !files.is_empty() && names.len() > FILE_RECIPIENTS_MAX {
         return Err(Error::BadInput("a bundle with files has 1,000 recipients at most"));
     }
-    let lists_files = !files.is_empty() && names.iter().any(|name| may_take_files(s, name));
-    let (key, body) = match lists_files {
+    let (key, body) = match !files.is_empty() {
         true => listing::seal(payload, files.iter().map(|it| &it.listed), &mut s.tx.entropy)?,
         false => PayloadKey::seal(payload, &mut s.tx.entropy),
     };
     let dates = dating::date(s.tx, valid_for, basis)?;
     let mut sent = store(s, (&key, &body), dates, (mission, names.len()), keys.zip(intent), urgent)?;
     if !files.is_empty() {
-        (sent.files, sent.lists_files) = (files.len() as u16, lists_files);
+        (sent.files, sent.lists_files) = (files.len() as u16, true);
         staging::give_to(s.tx, sent.id(), files)?;
         save(s.tx, &sent)?;
     }
@@ -103,15 +102,6 @@ pub(crate) fn queue(
         place_or_wait(s, &sent, CopyId { bundle: sent.id(), index }, &name)?;
     }
     Ok(sent.summary())
-}
-
-/// Only a device that has joined is known not to, and only until it may have been updated.
-fn may_take_files(s: &Sender, name: &str) -> bool {
-    !s.files.has_current_cards
-        || s.live_grant_to(name).is_none_or(|grant| {
-            s.directory.peer(s.directory.edge(grant).recipient).keys.is_none()
-                || s.directory.version_read_on(grant) >= FILES_VERSION
-        })
 }
 
 fn check(s: &Sender, to: Recipients, payload: &[u8], valid_for: Duration) -> Result<()> {

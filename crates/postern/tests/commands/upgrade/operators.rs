@@ -6,9 +6,8 @@ use serde_json::Value;
 use super::site::{Release, Site};
 use crate::support::eventually;
 
-/// Each command of an ordinary day and of a bad one, given by that release's program. Those that begin as one of
-/// `misread` must be refused and change nothing, and the authority's own program then gives them.
-fn work_a_day(site: &Site, release: Release, misread: &[&str]) {
+/// Each command of an ordinary day and of a bad one, given by that release's program.
+fn work_a_day(site: &Site, release: Release) {
     site.desk.write("roster.csv", "device,mission\nhq,red\nana,red\ncy,red\ndee,blue\neve,blue\n");
     site.desk.write("grants.csv", "from,to,valid_for\nhq,dee,1d\n");
     let lines = [
@@ -47,14 +46,7 @@ fn work_a_day(site: &Site, release: Release, misread: &[&str]) {
         "audit",
     ];
     for line in lines {
-        if misread.iter().any(|start| line.starts_with(start)) {
-            let before = site.desk.list("audit");
-            site.run(release, line).exits(1).says("nothing was changed");
-            assert_eq!(site.desk.list("audit"), before, "{line}");
-            site.desk.run(line).exits(0);
-        } else {
-            site.run(release, line).exits(0);
-        }
+        site.run(release, line).exits(0);
     }
     site.desk.run("--home cy recv").exits(1).says("revoked");
 }
@@ -64,27 +56,13 @@ fn work_a_day(site: &Site, release: Release, misread: &[&str]) {
 fn the_last_releases_command_works_after_the_upgrade() {
     let site = Site::found(&["hq", "ana", "cy"]);
     site.upgrade_stopped();
-    work_a_day(&site, Release::Last, &[]);
+    work_a_day(&site, Release::Last);
 }
 
 #[test]
 #[ignore = "needs the last release"]
 fn the_present_command_works_before_the_upgrade() {
-    work_a_day(&Site::found(&["hq", "ana", "cy"]), Release::Present, &[]);
-}
-
-#[test]
-#[ignore = "needs release 0.4.0"]
-fn the_present_command_works_with_0_4_0_but_for_what_would_be_misread() {
-    let site = Site::found_on(Release::Fourth, &["hq", "ana", "cy"]);
-    work_a_day(&site, Release::Present, &["revoke --issued-by", "authority backup"]);
-    for line in [
-        "authority resume-deliveries --yes",
-        "suspend --issued-by kim --since 1m --clocks-were-right --yes",
-        "quarantine release --device cy --before now --clocks-were-right --yes",
-    ] {
-        site.run(Release::Present, line).exits(1).says("a release before 0.5.0");
-    }
+    work_a_day(&Site::found(&["hq", "ana", "cy"]), Release::Present);
 }
 
 #[test]

@@ -5,8 +5,6 @@ use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use postern_cluster::{Role, files_under};
-use postern_device::{Config, Device, SqliteStore, machine_clocks};
-use postern_wire::{DEVICE_VERSION, Entropy};
 use serde_json::{Value, json};
 
 use super::site::{Release, Site};
@@ -36,73 +34,6 @@ fn a_phone_on_the_last_release_talks_to_updated_ones_and_loses_nothing_by_its_up
 
     old("recv").exits(1);
     desk.send("phone", "hq", "unharmed");
-}
-
-#[test]
-#[ignore = "needs release 0.4.0"]
-fn a_sender_learns_which_recipients_have_been_updated_even_those_before_itself() {
-    let site = Site::found_on(Release::Fourth, &["hq", "early", "late"]);
-    let desk = &site.desk;
-    let reads = |name| {
-        desk.collect("hq");
-        let store = Box::new(SqliteStore::open(&desk.path("hq/device.db"), None).unwrap());
-        let mut hq = Device::open(store, Config::default(), Entropy::from_os(), machine_clocks()).unwrap();
-        hq.version_read_by(name).unwrap()
-    };
-    site.upgrade_stopped();
-    desk.copy("hq", "hq-of-0.4.0");
-    desk.collect("early");
-    eventually("its card says so", || reads("early") == Some(DEVICE_VERSION));
-
-    // Release 0.4.0 takes that card, and keeps only what it knows of.
-    std::fs::remove_dir_all(desk.path("hq")).unwrap();
-    desk.copy("hq-of-0.4.0", "hq");
-    site.run(Release::Fourth, "--home hq recv").exits(0);
-    assert_eq!([reads("early"), reads("late")], [Some(DEVICE_VERSION), Some(4)]);
-}
-
-#[test]
-#[ignore = "needs release 0.4.0"]
-fn a_phone_on_0_4_0_gets_the_text_and_the_sender_hears_that_it_takes_no_files() {
-    let site = Site::found_on(Release::Fourth, &["hq", "old", "new"]);
-    let desk = &site.desk;
-    site.upgrade_stopped();
-    desk.collect("new");
-    desk.write("photo", pattern(300_000));
-    let states = |line: &str| {
-        let sent = desk.run(&format!("--json --home hq send {line}")).exits(1).object();
-        column(sent["files"].as_array().unwrap(), "state").join(" ")
-    };
-    assert_eq!(states("--to old --attach photo alone"), "unsupported");
-    eventually("its card says so", || states("--to new old --attach photo both") == "accepted unsupported");
-
-    let events = site.run(Release::Fourth, "--json --home old recv").exits(0).objects();
-    let texts = Vec::from_iter(events.iter().filter_map(payload));
-    assert!(texts[0] == b"alone" && texts[1].starts_with(b"both\n\n300000 application/octet-stream "));
-
-    // It is updated before it reads the next list. Its sender has been offline since.
-    assert_eq!(states("--to new old --attach photo late"), "accepted unsupported");
-    let events = desk.list("--home old recv --save in");
-    assert!(events.iter().any(|it| it["event"] == "file_skipped" && it["state"] == "unsupported"));
-    eventually("relays have its new card", || {
-        desk.collect("new");
-        desk.run("--json --home new send --to old --attach photo probe").object()["files"][0]["state"]
-            == "accepted"
-    });
-    assert_eq!(desk.json("--home hq send --to old --attach photo again")["files"][0]["state"], "accepted");
-}
-
-#[test]
-#[ignore = "needs release 0.4.0"]
-fn relays_and_phones_on_0_4_0_carry_an_urgent_bundle() {
-    let site = Site::found_on(Release::Fourth, &["hq", "old", "new"]);
-    for words in ["advance", "--urgent halt", "rest"] {
-        site.run(Release::Present, &format!("--home hq send --to old --to new {words}")).exits(0);
-    }
-    let events = site.run(Release::Fourth, "--json --home old recv").exits(0).objects();
-    assert_eq!(told(&events, "hq"), ["advance", "halt", "rest"]);
-    let events = site.run(Release::Present, "--json --home new recv").exits(0).objects();
-    assert_eq!(Vec::from_iter(events[..3].iter().map(|event| event["urgent"] == true)), [false, true, false]);
 }
 
 #[test]
@@ -258,19 +189,9 @@ fn an_encrypted_store_of_0_2_0_keeps_everything() {
 }
 
 #[test]
-#[ignore = "needs release 0.4.0"]
-fn an_encrypted_store_of_0_4_0_keeps_everything() {
-    an_encrypted_store_keeps_everything(Release::Fourth);
-}
-
-#[test]
 #[ignore = "needs the last release"]
 fn an_encrypted_store_of_the_last_release_keeps_everything() {
-    an_encrypted_store_keeps_everything(Release::Last);
-}
-
-fn an_encrypted_store_keeps_everything(release: Release) {
-    let site = Site::found_on(release, &[]);
+    let site = Site::found(&[]);
     use_an_encrypted_store(&site);
     site.upgrade_live();
     assert_keeps_its_settings_its_keys_and_what_it_waits_to_hear(&site, ["cancelled", "expired", "withheld"]);

@@ -25,8 +25,8 @@ pub(super) enum Release {
     First,
     Second,
     Third,
-    /// The oldest whose programs talk to the present ones.
     Fourth,
+    /// The oldest whose programs talk to the present ones.
     Last,
     Present,
 }
@@ -51,7 +51,7 @@ impl Release {
             Self::Second => "../releases/0.2.0",
             Self::Third => "../releases/0.3.0",
             Self::Fourth => "../releases/0.4.0",
-            Self::Last => "../releases/0.5.0",
+            Self::Last => "../releases/0.6.0",
             Self::Present => ".",
         };
         let program = Path::new(POSTERN).with_file_name(folder).join(name);

@@ -31,7 +31,6 @@ impl MailWriter<'_> {
         let is_in_quota =
             || self.mail.directory.devices[&edge.terms.recipient].receipts < RECIPIENT_RECEIPTS_MAX;
         receipt.lane == edge.lane
-            && self.mail.directory.is_in_service(edge)
             && receipt.expires_at <= Some(now_at_latest + RECEIPT_VALIDITY_MAX + VALIDITY_CLOCK_SLACK)
             && (is_assured || frees() && is_in_quota())
             && (self.store.room() == Room::Plenty || frees())

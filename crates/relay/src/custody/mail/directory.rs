@@ -199,11 +199,6 @@ impl Directory {
         self.edges.get(&grant)?.queue.as_deref()
     }
 
-    /// Whether the device gets past a lost bundle only by that bundle's own header.
-    pub(crate) fn needs_stand_ins(&self, device: DeviceId) -> bool {
-        self.card(device).is_some_and(|card| card.reads < postern_wire::LOSSES_VERSION)
-    }
-
     pub(crate) fn card(&self, device: DeviceId) -> Option<&Card> {
         self.devices.get(&device)?.card.as_ref()
     }
@@ -291,13 +286,6 @@ impl Directory {
             self.shelves.entry(main.partition).or_default().edges.push(id);
             self.edges.insert(id, main.lane_for_files().into());
         }
-    }
-
-    /// Whether devices may write to it. A relay of release 0.4.0 could finish no merge that brings anything of a lane for
-    /// files. No card allows those until the authority is upgraded, which is after all relays.
-    pub(crate) fn is_in_service(&self, edge: &Edge) -> bool {
-        edge.lane == Lane::Main
-            || self.card(edge.terms.recipient).is_some_and(|card| card.reads >= postern_wire::FILES_VERSION)
     }
 
     pub(crate) fn is_for_files(&self, id: GrantId) -> bool {

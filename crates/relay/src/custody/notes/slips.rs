@@ -84,15 +84,6 @@ impl Custody {
         self.notes.mailboxes.get(&device).is_some_and(|it| it.slips_synced_at > self.store.durable())
     }
 
-    /// The note that replaces a file's slip with one that says it is over the limit, unless it does already.
-    pub(crate) fn over_limit_note(&self, lane: &Edge, file: BundleId) -> Option<pb::Note> {
-        let (device, subject) = (lane.terms.recipient, Subject::Slip(lane.id(), file));
-        let note = self.notes.get(device, subject)?;
-        let slip = pb::Slip { is_over_limit: true, ..*note.slip.clone().filter(|it| !it.is_over_limit)? };
-        let old = note.to_wire(device, lane.partition, subject);
-        Some(pb::Note { until: old.until.saturating_add(1), slip: slip.encode_to_vec().into(), ..old })
-    }
-
     fn slips(&self, device: DeviceId, among: impl RangeBounds<Subject>) -> impl Iterator<Item = &pb::Slip> {
         let notes = self.notes.mailboxes.get(&device).map(|mailbox| mailbox.notes.range(among));
         counted(notes.into_iter().flatten()).filter_map(|(_, note)| note.slip.as_deref())

@@ -141,8 +141,6 @@ pub(crate) struct SoFar {
     /// It is gone once it has been claimed.
     pub precedence: Option<Precedence>,
     pub is_resumption: bool,
-    /// See [`postern_admin::ChangeMembers::may_be_from_import`].
-    pub may_be_from_import: bool,
     pub owes_plan: bool,
     /// The preview that it has been checked against.
     pub shown: Option<Hash>,
@@ -165,7 +163,6 @@ impl SoFar {
             attempt: None,
             precedence: None,
             is_resumption: false,
-            may_be_from_import: false,
             owes_plan: false,
             shown: None,
             gist: None,
@@ -310,9 +307,7 @@ impl<'t> Call<'_, 't> {
         self.so_far.is_proven = true;
         self.so_far.is_unconfirmed = self.so_far.role != Role::Viewer;
         crate::leader::admin::audit::note_missions(self.state(), &mut changes);
-        if !self.so_far.may_be_from_import {
-            crate::leader::admin::audit::mark_as_exact(&mut changes);
-        }
+        crate::leader::admin::audit::mark_as_exact(&mut changes);
         super::repeats::note_progress(self, &mut changes);
         let may_revoke = changes.iter().any(|it| matches!(it, Change::Audit(_, Some(_))));
         if let Some(precedence) = self.so_far.precedence.take_if(|_| may_revoke) {

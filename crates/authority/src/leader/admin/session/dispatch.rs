@@ -36,10 +36,14 @@ pub(crate) fn dispatch(call: &mut Call, mut request: Request, rows: &mut RowsAhe
     super::repeats::recall(call, &mut request)?;
     call.so_far.owes_plan = request.wants_plan().is_some_and(|wanted| *wanted);
     call.so_far.is_resumption = matches!(&request, Request::Restrict(it) if it.action == Action::Resume);
-    call.so_far.may_be_from_import = matches!(&request, Request::ChangeMembers(it) if it.may_be_from_import);
+
     let (state, operator) = (call.state(), call.operator);
     match request {
         Request::Status => done(Response::Status(status::status(call))),
+        // No roster could take back a place that an import gave, if that passed for one given by name.
+        Request::ChangeMembers(change) if change.may_be_from_import && change.join.is_some() => {
+            Err(super::check::refused("this `postern` is from before release 0.6.0; update it, and repeat"))
+        }
         Request::WhoAmI => done(Response::Operator(operators::describe(state, operator))),
         Request::DeviceRows(more) => {
             rows.devices.extend(call, more);
