@@ -51,6 +51,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Where the lane for files was not just a second edge](files-at-relays.md)
 - [Upgrading a live network](upgrade.md)
 - [One floor: programs talk to 0.4.0 and later](floor.md)
+- [Nodes where people run them](where-nodes-run.md)
 - [The floor rises to 0.6.0](floor-at-0.6.md)
 
 ## The authority

@@ -58,9 +58,10 @@ pub fn run(dir: &Path) -> Result<(), Error> {
         reactor.accept_wss(postern_net::Certificate::watch(files.under(dir), || {})?);
     }
     let services = [Service::Raft, Service::Lease, Service::Feed, Service::Admin, Service::Device];
-    let address = reactor
-        .listen(config.listen, &services)
-        .map_err(about(format!("cannot listen on {}", config.listen)))?;
+    let address = reactor.listen(config.listen, &services).map_err(about(format!(
+        "cannot listen on {}, which `listen` in authority.toml names",
+        config.listen
+    )))?;
     let monitor = health::open(config.metrics)?;
     tracing::info!(%address, %key, "authority node started");
 

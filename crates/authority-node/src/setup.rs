@@ -1,7 +1,7 @@
 //! Making and restoring nodes' folders.
 
 use std::collections::BTreeSet;
-use std::net::{Ipv6Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use postern_admin::limits::NAME_BYTES_MAX;
@@ -165,9 +165,9 @@ fn create(folder: &Folder) -> Result<(), Error> {
 impl NewNode {
     fn config(&self) -> Result<Config, Error> {
         check_name("zone", &self.zone)?;
-        let everywhere = SocketAddr::new(Ipv6Addr::UNSPECIFIED.into(), port_of(&self.address)?);
+        let usual = listen_address_for(&self.address)?;
         Folder::check_vacant(&self.dir)?;
-        let listen = self.listen.or_else(|| self.address.parse().ok()).unwrap_or(everywhere);
+        let listen = self.listen.unwrap_or(usual);
         Ok(Config {
             _version: Default::default(),
             listen,
@@ -183,11 +183,10 @@ impl NewNode {
     }
 }
 
-fn port_of(address: &str) -> Result<u16, Error> {
-    let parts =
-        address.rsplit_once(':').filter(|(host, _)| !host.is_empty() && !host.contains(char::is_whitespace));
-    let port = parts.and_then(|(_, port)| port.parse().ok()).filter(|port| *port != 0);
-    port.ok_or_else(|| Error::BadInput(format!("{address:?} is not of the form host:port")))
+fn listen_address_for(address: &str) -> Result<SocketAddr, Error> {
+    let has_host = !address.starts_with(':') && !address.contains(char::is_whitespace);
+    let listen = postern_net::listen_address(address).filter(|it| has_host && it.port() != 0);
+    listen.ok_or_else(|| Error::BadInput(format!("{address:?} is not of the form host:port")))
 }
 
 fn check_name(kind: &str, name: &str) -> Result<(), Error> {

@@ -12,6 +12,7 @@ mod handshakes;
 mod helpers;
 mod line;
 mod link;
+mod listen_address;
 mod listener;
 #[cfg(target_os = "linux")]
 mod owner;
@@ -32,6 +33,7 @@ pub use client::Client;
 pub use descriptors::grow_descriptor_table;
 pub use dial::{Arrivals, Dial, Routes};
 pub use helpers::{Errands, Haste, Helpers};
+pub use listen_address::listen_address;
 #[cfg(target_os = "linux")]
 pub use owner::as_owner_of;
 pub use reactor::{Callers, Event, Reactor};

@@ -43,11 +43,31 @@ pub fn write_key(path: &Path, key: &SigningKey) -> io::Result<()> {
 
 /// Refuses a file that other users can read or change. The error does not name it.
 pub fn check_private(path: &Path) -> io::Result<()> {
-    if fs::metadata(path)?.permissions().mode() & 0o077 == 0 {
+    let mode = fs::metadata(path)?.permissions().mode();
+    if mode & 0o077 == 0 || mode & 0o007 == 0 && is_listed_for_this_user_alone(path) {
         return Ok(());
     }
     let advice = "other users have access to this secret; run `chmod 600` on it";
     Err(io::Error::new(io::ErrorKind::PermissionDenied, advice))
+}
+
+/// Whether the file has an access list that lets nobody in but its owner and this process's user, as systemd gives to a
+/// service's credentials. The mode then has the list's mask in the place of the group's bits: see acl(5).
+fn is_listed_for_this_user_alone(path: &Path) -> bool {
+    const OWNER: u16 = 0x01;
+    const USER: u16 = 0x02;
+    const MASK: u16 = 0x10;
+    let mut list = [0; 1_024];
+    let Ok(length) = rustix::fs::getxattr(path, "system.posix_acl_access", &mut list) else { return false };
+    // A version, and then entries of a kind, rights and an id, all little-endian.
+    let [2, 0, 0, 0, entries @ ..] = &list[..length] else { return false };
+    entries.as_chunks::<8>().0.iter().all(|&[low, high, rights, _, ref id @ ..]| {
+        match u16::from_le_bytes([low, high]) {
+            OWNER | MASK => true,
+            USER if u32::from_le_bytes(*id) == rustix::process::geteuid().as_raw() => true,
+            _ => rights == 0,
+        }
+    })
 }
 
 /// Refuses a key that is not [private](check_private).

@@ -10,6 +10,7 @@ mod nodes;
 mod operate;
 mod options;
 mod output;
+mod signals;
 mod table;
 
 use std::io::Write;
@@ -133,6 +134,7 @@ fn main() {
 }
 
 fn run(command: Command, context: &Context) -> Result<()> {
+    signals::prepare_for(&command)?;
     match command {
         Command::Demo => local::demo::run(context),
         Command::Dev(options) => local::dev::run(options, context),

@@ -1,7 +1,7 @@
 //! A relay's folder: what says who it is and where it listens, beside its `data` folder.
 
 use std::fs;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -81,7 +81,9 @@ pub fn init(dir: &Path, invite: &str, listen: Option<SocketAddr>, metrics: Optio
     ensure!(!invite.authorities.is_empty(), "this is a device's invite; `postern relay add` makes a relay's");
     let new_key = SigningKey::generate(&mut Entropy::from_os());
     Identity::from_invite(&invite, new_key.public())?;
-    let listen = listen.map_or_else(|| listen_address(&invite.own_address), Ok)?;
+    let listen = listen
+        .or_else(|| postern_net::listen_address(&invite.own_address))
+        .with_context(|| format!("the invite's address {:?} has no port", invite.own_address))?;
 
     create_folder(dir).context("cannot make the relay's folder")?;
     let known = read_invite(dir).ok();
@@ -120,20 +122,6 @@ fn read_invite(dir: &Path) -> Result<pb::Invite> {
     let path = dir.join(INVITE_FILE);
     let read = || anyhow::Ok(pb::Invite::from_text(&fs::read_to_string(&path)?)?);
     read().with_context(|| format!("cannot read {}", path.display()))
-}
-
-/// The advertised port on every interface, since the advertised host may be a NAT's. Loopback stays loopback.
-fn listen_address(advertised: &str) -> Result<SocketAddr> {
-    let (host, port) = advertised.rsplit_once(':').unwrap_or_default();
-    let port = port.parse().with_context(|| format!("the invite's address {advertised:?} has no port"))?;
-    let ip = match advertised.parse().map(|address: SocketAddr| address.ip()) {
-        Ok(ip) if ip.is_loopback() => ip,
-        Ok(IpAddr::V4(_)) => Ipv4Addr::UNSPECIFIED.into(),
-        _ if host == "localhost" => Ipv4Addr::LOCALHOST.into(),
-        // Both families, since a name may have addresses of either.
-        _ => Ipv6Addr::UNSPECIFIED.into(),
-    };
-    Ok(SocketAddr::new(ip, port))
 }
 
 #[cfg(test)]

@@ -6,20 +6,17 @@ use std::time::Duration;
 use std::{fmt, io, thread};
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
 use rustls::crypto::aws_lc_rs::Ticketer;
 use rustls::crypto::aws_lc_rs::kx_group::{SECP256R1, SECP384R1, X25519};
 use rustls::crypto::{CryptoProvider, verify_tls12_signature, verify_tls13_signature};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::{ClientHello, NoServerSessionStorage, ParsedCertificate, ResolvesServerCert};
+use rustls::server::{ClientHello, NoServerSessionStorage, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
-use rustls::{
-    CertificateError, ClientConfig, DigitallySignedStruct, Error, RootCertStore, ServerConfig,
-    SignatureScheme,
-};
+use rustls::{ClientConfig, DigitallySignedStruct, Error, ServerConfig, SignatureScheme};
 use serde::{Deserialize, Serialize};
 
+use super::chain;
 use super::wss::ALPN;
 use crate::transport::tls::PROVIDER;
 
@@ -101,7 +98,7 @@ impl Certificate {
         of_files.or_else(|| {
             let pair = self.latest.pair.lock().unwrap_or_else(PoisonError::into_inner).clone()?;
             let host = address?.rsplit_once(':')?.0.trim_matches(['[', ']']);
-            is_for_another(&pair, host).then(|| format!("the certificate is not for {host}"))
+            chain::is_for_another_host(&pair.cert, host).then(|| format!("the certificate is not for {host}"))
         })
     }
 }
@@ -111,10 +108,9 @@ fn follow(files: &CertificateFiles, latest: &Weak<Latest>, has_read: impl Fn()) 
     while let Some(latest) = latest.upgrade() {
         let complaint = match files.read() {
             Ok(pair) => {
-                let expired =
-                    has_expired(&pair).then(|| format!("{} has expired", files.certificate.display()));
+                let flaw = chain::flaw(&pair.cert, &chain::MACHINES_ROOTS);
                 latest.set(pair);
-                expired
+                flaw.map(|flaw| format!("phones refuse {}: {flaw}", files.certificate.display()))
             }
             Err(error) => Some(error.to_string()),
         };
@@ -128,20 +124,6 @@ fn follow(files: &CertificateFiles, latest: &Weak<Latest>, has_read: impl Fn()) 
         has_read();
         thread::sleep(RELOAD_INTERVAL);
     }
-}
-
-/// rustls checks a certificate's dates before it looks for an issuer, so this needs no roots.
-fn has_expired(pair: &CertifiedKey) -> bool {
-    let verdict = pair.end_entity_cert().and_then(ParsedCertificate::try_from).and_then(|leaf| {
-        verify_server_cert_signed_by_trust_anchor(&leaf, &RootCertStore::empty(), &[], UnixTime::now(), &[])
-    });
-    matches!(verdict, Err(Error::InvalidCertificate(CertificateError::ExpiredContext { .. })))
-}
-
-fn is_for_another(pair: &CertifiedKey, host: &str) -> bool {
-    let leaf = pair.end_entity_cert().and_then(ParsedCertificate::try_from).ok();
-    leaf.zip(ServerName::try_from(host).ok())
-        .is_some_and(|(leaf, host)| verify_server_name(&leaf, &host).is_err())
 }
 
 #[derive(Debug, Default)]
@@ -217,21 +199,5 @@ impl ServerCertVerifier for AnyCertificate {
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
         PROVIDER.signature_verification_algorithms.supported_schemes()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_certificate_has_expired_after_its_last_day() {
-        let ends_in = |year| {
-            let (mut draft, key) = (rcgen::CertificateParams::default(), rcgen::KeyPair::generate().unwrap());
-            draft.not_after = rcgen::date_time_ymd(year, 1, 1);
-            let chain = vec![draft.self_signed(&key).unwrap().der().clone()];
-            CertifiedKey::from_der(chain, key.serialize_der().try_into().unwrap(), &PROVIDER).unwrap()
-        };
-        assert!(has_expired(&ends_in(2020)) && !has_expired(&ends_in(3020)));
     }
 }

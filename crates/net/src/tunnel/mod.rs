@@ -3,6 +3,7 @@
 //! The link inside is unchanged, so neither end rests its trust on a tunnel.
 
 mod certificate;
+mod chain;
 mod frames;
 mod http;
 mod proxy;
