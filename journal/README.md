@@ -108,6 +108,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The gateway: one commit for many callers, and the store as the only truth](gateway.md)
 - [A damaged file, a late repeat, and errors that name their cause](last-wrong-answers.md)
 - [The device's shape: three parts over one transaction](device-shape.md)
+- [Unsent mail is kept, and can be sent again](unsent-mail.md)
 - [What a device assumes of its folder and its output](a-devices-folder.md)
 - [The device's store: an ordered map that is the only truth](device-store.md)
 - [A device's records in blocks](device-blocks.md)

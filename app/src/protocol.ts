@@ -108,6 +108,7 @@ export interface Shown {
   files: ShownFile[];
   can_ack: boolean;
   can_dismiss: boolean;
+  is_kept: boolean;
 }
 
 export interface ShownFile {

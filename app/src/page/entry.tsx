@@ -56,8 +56,8 @@ export function EntryView(props: { draft: Draft; shown: Shown; onReply?: (entry:
   const isSetAside = isOwn && fates.some(({ state }) => state === "set_aside");
   const hasFailed = shown.can_dismiss || (isOwn && !entry.files && fates.every(isMissed));
   const dismiss = () => ask({ dismiss: { chat, number } });
-  // The device keeps the files only of what it has set aside.
-  const lacksFiles = entry.files && !isSetAside;
+  // The device keeps the files only of what relays never took.
+  const lacksFiles = entry.files && !isSetAside && !shown.is_kept;
   const again = () => (lacksFiles ? draft.takeUp(entry).then(dismiss) : ask({ send_again: { chat, number } }));
   const againLabel = lacksFiles ? "entry.write_again" : fates.every(isMissed) ? "entry.again" : "entry.again_to_rest";
   const acknowledge = (event: Event) => {

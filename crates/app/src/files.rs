@@ -25,7 +25,7 @@ struct Drafted {
 pub(crate) struct Attached {
     pub stored: Vec<Attachment>,
     /// Each with its thumbnail, which may be empty.
-    pub named: Vec<(File, Vec<u8>)>,
+    pub named: NamedFiles,
 }
 
 impl Drafts {
@@ -105,3 +105,6 @@ impl Session {
         })
     }
 }
+
+/// Each with its thumbnail.
+pub(crate) type NamedFiles = Vec<(File, Vec<u8>)>;

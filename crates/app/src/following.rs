@@ -4,7 +4,7 @@ use postern_device_core::{Cancelled, Delivery, Device, FileDelivery, FileState, 
 use postern_wire::{BundleId, Time};
 
 use crate::history::{Entry, History, Mark, Place, Recipient};
-use crate::sending::{drop_set_aside, note_recipients};
+use crate::sending::{drop_set_aside, note_recipients, too_old};
 use crate::view::is_missed;
 
 /// Whether the copy has ended, and is not known to have arrived.
@@ -22,7 +22,7 @@ pub(crate) fn follow_deliveries(
     let miss = events.iter().find(|it| is_miss(it.state) && it.state != State::Cancelled);
     let is_hidden = history.is_hidden(id)?;
     let copies = if miss.is_some() || is_hidden { device.deliveries(id)? } else { Vec::new() };
-    let is_set_aside = miss.is_some() && device.set_aside()?.contains(&id);
+    let is_set_aside = miss.is_some() && too_old(device)?.contains(&id);
     let mark = miss.and_then(|_| mark_for(events, if copies.is_empty() { events } else { &copies }));
     if is_hidden && (is_set_aside || mark.is_some()) {
         // She was told that it would still go.
@@ -45,6 +45,18 @@ pub(crate) fn follow_deliveries(
         }
         Some((place, _)) => update_mark(device, history, (id, place), mark),
     }
+}
+
+/// For after [`follow_deliveries`]. The device keeps an unsent bundle only while that calls her, or may come to.
+pub(crate) fn drop_unless_calling(device: &mut Device, history: &mut History, id: BundleId) -> Result<()> {
+    if device.unsent_of(id)?.is_empty()
+        || too_old(device)?.contains(&id)
+        || device.deliveries(id)?.iter().any(|it| it.state == State::Queued)
+    {
+        return Ok(());
+    }
+    let mark = history.place_of(id)?.map(|place| history.mark(place)).transpose()?.flatten();
+    if mark.is_some_and(|it| it != Mark::Stopped) { Ok(()) } else { drop_set_aside(device, id) }
 }
 
 /// A file can fail after its message has arrived.

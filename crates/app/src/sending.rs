@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use postern_device_core::{Device, Draft, Expiry, Recipients, Result};
+use postern_device_core::{Device, Draft, Expiry, Recipients, Resend, Result, State};
 use postern_message::Message;
-use postern_wire::BundleId;
 use postern_wire::limits::FILE_RECIPIENTS_MAX;
+use postern_wire::{BootTime, BundleId};
 
-use crate::files::Attached;
+use crate::files::NamedFiles;
 use crate::history::{Chat, Entry, History, Kind, Place, TEXT_CHARS_MAX, Written};
 use crate::protocol::{Answer, Refusal};
 use crate::session::Session;
@@ -27,13 +27,14 @@ impl Session {
         }
         let files = draft.map(|draft| self.drafts.take(draft)).unwrap_or_default();
         let stored = files.stored.clone();
-        self.queue(chat, None, message, !stored.is_empty(), |_, history| {
-            history.transact(|history| history.keep_written(chat, &Written::default())).map(|()| files)
+        self.queue(chat, None, message, !stored.is_empty(), |device, history, now, draft| {
+            history.transact(|history| history.keep_written(chat, &Written::default()))?;
+            Ok((device.send(now, Draft { files: &files.stored, ..draft })?.id, files.named))
         })
         .inspect_err(|_| self.discard(&stored))
     }
 
-    /// One that was set aside never left, so the new entry takes its place. It leaves out those who are known to have it.
+    /// One that may be too old never left, so the new entry takes its place. It leaves out those who are known to have it.
     pub(crate) fn send_again(&mut self, chat: &Chat, number: u64) -> Answer<()> {
         let conversation = self.conversation(chat)?;
         let Some(entry) = self.history.entry(&conversation, number)?.filter(|it| !it.is_sent_again) else {
@@ -43,38 +44,59 @@ impl Session {
         let copies = self.history.copies(conversation.id, id)?;
         let missed = copies.iter().filter(|it| is_missed(it) && !it.is_sent_again);
         let missed = Vec::from_iter(missed.map(|it| it.to.clone()));
-        let is_for_some =
-            entry.is_for_some || missed.len() < copies.len() && !self.device.set_aside()?.contains(&id);
+        let (is_too_old, kept) = (too_old(&mut self.device)?.contains(&id), self.device.unsent_of(id)?.len());
+        let is_for_some = entry.is_for_some || missed.len() < copies.len() && !is_too_old;
         let mut names = self.reach(chat)?;
         names.retain(|name| missed.contains(name));
         if is_for_some && names.is_empty() {
             return if missed.is_empty() { Ok(()) } else { Err(Refusal::NobodyThere) };
         }
         let only = is_for_some.then_some(&names[..]);
-        self.queue(chat, only, entry.message.clone(), !entry.files.is_empty(), |device, history| {
-            let Some(stored) = device.take_set_aside(id)? else {
-                // Another recipient may yet miss it.
-                let entry = Entry { is_sent_again: copies.iter().all(is_missed), ..entry };
-                history.transact(|history| {
-                    history.note_sent_again((conversation.id, number), &entry, &missed)
-                })?;
-                return Ok(Attached::default());
-            };
-            let mut named = Vec::new();
-            for (index, file) in (0..).zip(entry.files) {
-                named.push((
-                    file,
-                    history.thumbnail(&conversation, number, index)?.unwrap_or_default().into(),
-                ));
-            }
-            history.transact(|history| history.remove(conversation, &[number]))?;
-            Ok(Attached { stored, named })
-        })
+        self.queue(
+            chat,
+            only,
+            entry.message.clone(),
+            !entry.files.is_empty(),
+            |device, history, now, draft| {
+                let earlier_files = device.take_set_aside_earlier(id)?;
+                let mut named = Vec::new();
+                for (index, file) in (0..).zip(&entry.files).filter(|_| kept > 0 || earlier_files.is_some()) {
+                    let thumbnail = history.thumbnail(&conversation, number, index)?.unwrap_or_default();
+                    named.push((file.clone(), thumbnail.into()));
+                }
+                let sent = if kept > 0 {
+                    let to = if is_for_some || kept < copies.len() { &names[..] } else { &[] };
+                    // She has seen why it failed.
+                    device.resend(
+                        now,
+                        id,
+                        Resend { to, expiry: Some(draft.expiry), despite_revocation: true },
+                    )?
+                } else {
+                    device.send(now, Draft { files: &earlier_files.unwrap_or_default(), ..draft })?
+                };
+                drop_set_aside(device, id)?;
+                if is_too_old {
+                    history.transact(|history| history.remove(conversation, &[number]))?;
+                } else {
+                    // Another recipient may yet miss it.
+                    let entry = Entry { is_sent_again: copies.iter().all(is_missed), ..entry };
+                    history.transact(|history| {
+                        history.note_sent_again((conversation.id, number), &entry, &missed)
+                    })?;
+                }
+                Ok((sent.id, named))
+            },
+        )
     }
 
     pub(crate) fn dismiss(&mut self, chat: &Chat, number: u64) -> Answer<()> {
         let place = (self.conversation(chat)?.id, number);
-        Ok(self.history.transact(|history| history.set_mark(place, None))?)
+        Ok(self.change(|device, history| {
+            let id = history.entry_at(place)?.and_then(|entry| entry.sent());
+            id.map(|id| drop_set_aside(device, id)).transpose()?;
+            history.transact(|history| history.set_mark(place, None))
+        })?)
     }
 
     /// It goes to the entry's sender alone.
@@ -92,7 +114,7 @@ impl Session {
         })?)
     }
 
-    /// `take` removes the message from where it has been, in the same write, and returns its files.
+    /// `send` gives the draft to the device with its files, and removes the message from where it has been, in one write.
     /// One that asks to be acknowledged is urgent.
     fn queue(
         &mut self,
@@ -100,18 +122,17 @@ impl Session {
         only: Option<&[String]>,
         message: Message,
         has_files: bool,
-        take: impl FnOnce(&mut Device, &mut History) -> Result<Attached>,
+        send: impl FnOnce(&mut Device, &mut History, BootTime, Draft) -> Result<(BundleId, NamedFiles)>,
     ) -> Answer<()> {
         self.check_reach(chat, has_files)?;
         let (payload, now, time) = (message.to_payload(), self.at.now, self.time());
         Ok(self.change(|device, history| {
-            let Attached { stored, named } = take(device, history)?;
-            let draft = Draft { urgent: message.ask_ack, files: &stored, ..draft_to(chat, &payload) };
+            let draft = Draft { urgent: message.ask_ack, ..draft_to(chat, &payload) };
             let to = match (draft.to, only) {
                 (Recipients::Mission(mission), Some(names)) => Recipients::Members(mission, names),
                 (to, _) => to,
             };
-            let id = device.send(now, Draft { to, ..draft })?.id;
+            let (id, named) = send(device, history, now, Draft { to, ..draft })?;
             let (urgent, is_for_some) = (message.ask_ack, only.is_some());
             let entry = Entry { at: time, id: Some(id), message, urgent, is_for_some, ..Entry::default() };
             history.transact(|history| history.add_sent(chat, entry, named))?;
@@ -153,7 +174,7 @@ pub(crate) fn note_recipients(device: &mut Device, history: &mut History, id: Bu
 /// The entries for which a message or an acknowledgement has not left, since it may be too old.
 pub(crate) fn set_aside_places(device: &mut Device, history: &mut History) -> Result<BTreeSet<Place>> {
     let mut places = BTreeSet::new();
-    for id in device.set_aside()? {
+    for id in too_old(device)? {
         // She could do nothing about an acknowledgement for someone whom she no longer reaches.
         if let Some(sender) = history.entry_of(id)?.and_then(|entry| entry.from)
             && !device.contacts()?.iter().any(|contact| contact.name == sender)
@@ -165,8 +186,17 @@ pub(crate) fn set_aside_places(device: &mut Device, history: &mut History) -> Re
     Ok(places)
 }
 
-/// Returns whether it was set aside.
-pub(crate) fn drop_set_aside(device: &mut Device, id: BundleId) -> Result<bool> {
-    let Some(files) = device.take_set_aside(id)? else { return Ok(false) };
-    files.into_iter().try_for_each(|file| device.discard_file(file.staging)).map(|()| true)
+/// The bundles that have not left, since their age is unknown.
+pub(crate) fn too_old(device: &mut Device) -> Result<BTreeSet<BundleId>> {
+    let undated = device.unsent()?.into_iter().filter(|it| it.is_undated && it.state == State::Expired);
+    Ok(undated.map(|it| it.id).chain(device.set_aside_earlier()?).collect())
+}
+
+/// Erases what the device keeps for sending the bundle again.
+pub(crate) fn drop_set_aside(device: &mut Device, id: BundleId) -> Result<()> {
+    if device.sent(id)?.is_some() {
+        device.discard_unsent(id, &[])?;
+    }
+    let files = device.take_set_aside_earlier(id)?.unwrap_or_default();
+    files.into_iter().try_for_each(|file| device.discard_file(file.staging))
 }

@@ -11,7 +11,7 @@ use postern_wire::{BootId, BootTime, Entropy, Time, pb};
 
 use crate::conversation::Conversation;
 use crate::files::Drafts;
-use crate::following::{follow_deliveries, follow_file_end, repeat_barred_stops};
+use crate::following::{drop_unless_calling, follow_deliveries, follow_file_end, repeat_barred_stops};
 use crate::history::{Chat, History};
 use crate::lookout::Lookout;
 use crate::protocol::{Answer, Refusal};
@@ -253,6 +253,7 @@ impl Session {
             for id in BTreeSet::from_iter(outcomes.iter().map(|it| it.id)) {
                 let events = Vec::from_iter(outcomes.iter().filter(|it| it.id == id).cloned());
                 follow_deliveries(device, history, (id, &events), time)?;
+                drop_unless_calling(device, history, id)?;
             }
             device.confirm_file_outcomes(&file_outcomes)?;
             through.map(|number| device.confirm(number)).transpose()?;
@@ -362,7 +363,12 @@ fn open_device(
     clocks: Clocks,
 ) -> Result<Device> {
     let store: Box<dyn Store> = Box::new(vault.shelf(DEVICE_SHELF));
-    let config = Config { sets_aside: true, keeps_senders_missions: true, ..Config::default() };
+    let config = Config {
+        sets_aside: true,
+        is_never_restored: true,
+        keeps_senders_missions: true,
+        ..Config::default()
+    };
     let mut device = match invite {
         Some(invite) => Device::create(store, invite, config, Entropy::from_os(), clocks),
         None => Device::open(store, config, Entropy::from_os(), clocks),

@@ -122,6 +122,8 @@ struct Shown {
     can_ack: bool,
     /// It has failed, and calls her until she sends it again or leaves it.
     can_dismiss: bool,
+    /// The device still has its files, to send them again.
+    is_kept: bool,
 }
 
 /// The recipients that are in one state.
@@ -379,7 +381,22 @@ impl<'s> Viewer<'s> {
             && fates.iter().all(|fate| fate.tone <= Tone::Unsure);
         let is_unread = conversation.is_unread(number);
         let can_dismiss = self.history.mark((conversation.id, number))?.is_some_and(|it| it != Mark::Stopped);
-        Ok(Shown { number, entry, is_unread, follows_gap, quote, fates, files, can_ack, can_dismiss })
+        let is_kept = match entry.id.filter(|_| can_dismiss) {
+            Some(id) => !self.device.unsent_of(id)?.is_empty(),
+            None => false,
+        };
+        Ok(Shown {
+            number,
+            entry,
+            is_unread,
+            follows_gap,
+            quote,
+            fates,
+            files,
+            can_ack,
+            can_dismiss,
+            is_kept,
+        })
     }
 
     /// Of a sent bundle, and of each of its files. It has got only as far as the last of them.

@@ -384,13 +384,7 @@ impl Device {
     }
 
     fn queue<T: InUtc>(&mut self, now: BootTime, queue: impl Fn(&mut Sender) -> Result<T>) -> Result<T> {
-        let queue = |parts: &mut Parts| queue(&mut parts.sender());
-        let sent = match self.parts.transact(now, queue) {
-            // The store's log may be what takes the room.
-            Err(Error::DiskFull) if self.parts.tx.records.0.scrub() => self.parts.transact(now, queue),
-            result => result,
-        };
-        sent.map(|sent| self.in_utc(sent))
+        self.with_room(now, |parts| queue(&mut parts.sender())).map(|sent| self.in_utc(sent))
     }
 
     fn in_utc<T: InUtc>(&self, value: T) -> T {
@@ -852,7 +846,9 @@ impl Node for Device {
                 Some(now + STORE_RETRY)
             }
         };
-        self.has_lacked_room |= self.links.delay() == Some(Delay::DiskFull);
+        if self.links.delay() == Some(Delay::DiskFull) && !self.has_lacked_room {
+            self.has_lacked_room = !self.give_up_confirmed_unsent();
+        }
         let is_spent =
             self.mode != Mode::Offline && self.budget.is_limited() && self.links.has_spent(&self.budget, now);
         let cut_short_by = is_spent.then(|| self.unfinished()).flatten();

@@ -28,6 +28,18 @@ pub enum Expiry {
     At(Time),
 }
 
+/// How an [unsent](crate::Unsent) bundle is to go again. Start from the default, so that a new option breaks no program.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Resend<'a> {
+    /// Any of its recipients who have missed it. If empty, all for whom it is unsent, but for the
+    /// [revoked](crate::Unsent::is_revoked) ones. An order that is unsent for everyone then goes to its mission as that is now.
+    pub to: &'a [String],
+    /// By default its validity counts anew, and a deadline stays.
+    pub expiry: Option<Expiry>,
+    /// An operator may have revoked the edge to stop this very mail, so have a person decide.
+    pub despite_revocation: bool,
+}
+
 impl<'a> Draft<'a> {
     pub fn new(to: Recipients<'a>, payload: &'a [u8], expiry: Expiry) -> Self {
         Self { to, payload, expiry, idempotency_key: None, files: &[], urgent: false }

@@ -62,6 +62,13 @@ impl Error {
     pub const NOT_ATTACHED: Self = Self::BadInput("this is no repeat, so its files have to be attached");
     pub const NO_SUCH_BUNDLE: Self =
         Self::BadInput("this device has sent no such bundle, or has forgotten it");
+    pub const NOT_KEPT: Self = Self::BadInput(
+        "nothing of that bundle is unsent: it is still queued, relays have accepted it, or it was let go of",
+    );
+    pub const ENDED_BY_REVOCATION: Self = Self::BadInput(
+        "a revocation or a leaving has ended that bundle, or may have, so it goes again only if you ask for that \
+         despite the revocation",
+    );
     pub const NOT_SHOWN: Self =
         Self::BadInput("this store has shown no item with that number, so nothing is erased");
 

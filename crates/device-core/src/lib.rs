@@ -31,7 +31,7 @@ mod utc;
 mod words;
 
 pub use device::{Device, Errand, Page, Served};
-pub use draft::{Draft, Expiry};
+pub use draft::{Draft, Expiry, Resend};
 pub use error::{Error, Result};
 #[doc(hidden)]
 pub use files::listing::split as split_listing;
@@ -45,5 +45,5 @@ pub use postern_wire::{BundleId, DeviceId, Time};
 pub use store::{MemoryStore, Store};
 pub use types::{
     Bundle, Cancellation, Cancelled, Clocks, Config, Contact, Delay, Delivery, Event, Mode, Outgoing,
-    Pending, Recipients, Sent, Settings, Skip, Skipped, State, Status, ToMission, Wait,
+    Pending, Recipients, Sent, Settings, Skip, Skipped, State, Status, ToMission, Unsent, Wait,
 };

@@ -37,12 +37,17 @@ pub struct Config {
     /// How long the bundles of a catch-up may wait for the rest, so that one sync serves them all. A
     /// [`Client`](crate::Client) allows a second. A store in memory has nothing to gain.
     pub gather_time: Duration,
-    /// Whether to [set aside](crate::Device::set_aside) a bundle whose age is unknown after two reboots, and may be more
-    /// than its validity. If not, it ends as `Unknown`, and its recipient gets a notice.
+    /// Whether [unsent](crate::Device::unsent) bundles stay until they are sent again or discarded. If not, they go after
+    /// `remember_sent`, or for want of room once their outcomes are confirmed.
     ///
-    /// Off, since it takes a person to ask, and a store that is never restored: a backup's original may have sent the
-    /// bundle. See `journal/bugs/app-4-dropped-after-a-week-offline.md`.
+    /// Off, since an application that makes neither call would fill its disk. See `journal/unsent-mail.md`.
     pub sets_aside: bool,
+    /// Lets a bundle that has never left end as `Expired` at once, with no custodian's word and no notice. That includes
+    /// one whose age is unknown after two reboots, and may be more than its validity.
+    ///
+    /// Off, since a backup's original may have sent the bundle. Turn it on where no backup can be made. See
+    /// `journal/bugs/app-4-dropped-after-a-week-offline.md`.
+    pub is_never_restored: bool,
     /// Keeps what [`missions_from`](crate::Device::missions_from) needs. Off, since it costs a record for each sender.
     pub keeps_senders_missions: bool,
 }
@@ -58,6 +63,7 @@ impl Default for Config {
             seal_threads: 1,
             gather_time: Duration::ZERO,
             sets_aside: false,
+            is_never_restored: false,
             keeps_senders_missions: false,
         }
     }
@@ -205,6 +211,22 @@ pub struct Delivery {
     pub id: BundleId,
     pub to: String,
     pub state: State,
+}
+
+/// A bundle that has ended for one recipient before relays accepted it, and can be sent again.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Unsent {
+    pub id: BundleId,
+    pub to: String,
+    /// With `Unknown` the recipient may have it all the same.
+    pub state: State,
+    /// How many it has.
+    pub files: u16,
+    /// The edge was revoked after it was queued, or may have been, or one end has left its mission. It goes again only
+    /// [despite that](crate::Resend::despite_revocation).
+    pub is_revoked: bool,
+    /// The device has never learnt when it was queued, so it may still be valid.
+    pub is_undated: bool,
 }
 
 /// A bundle that one recipient has not signed for yet.

@@ -18,7 +18,7 @@ use handle::Handle;
 pub use listening::{Listener, Listening};
 pub use types::{
     Cancellation, Cancelled, Contact, Delivery, Event, Outgoing, Pending, PosternError, Sent, Settings,
-    State, Status, Synced, Ticket,
+    State, Status, Synced, Ticket, Unsent,
 };
 
 uniffi::setup_scaffolding!("postern");
@@ -166,6 +166,39 @@ impl Device {
     #[uniffi::method(default(to = []))]
     pub fn cancel(&self, id: String, timeout: Duration, to: Vec<String>) -> Result<Vec<Cancellation>> {
         Ok(list(self.call(|client| client.cancel(bundle_id(&id)?, &to, timeout))?))
+    }
+
+    /// The copies that have ended before relays accepted them, and whose payload and files are still kept. Oldest first.
+    pub fn unsent(&self) -> Result<Vec<Unsent>> {
+        Ok(list(self.call(device::Client::unsent)?))
+    }
+
+    /// Queues a new bundle with an unsent one's payload, files, mission and urgency, for the recipients in `to` or for all
+    /// for whom it is unsent. Its validity counts anew and a deadline stays, unless you give either. A copy that
+    /// `is_revoked` goes only with `despite_revocation`. A repeat returns the first call's bundle.
+    #[uniffi::method(default(to = [], valid_for = None, deadline = None, despite_revocation = false))]
+    pub fn resend(
+        &self,
+        id: String,
+        to: Vec<String>,
+        valid_for: Option<Duration>,
+        deadline: Option<u64>,
+        despite_revocation: bool,
+    ) -> Result<Sent> {
+        let expiry = match (valid_for, deadline) {
+            (Some(_), Some(_)) => Err(device::Error::BadInput("give `valid_for` or `deadline`, not both"))?,
+            (span, at) => {
+                span.map(device::Expiry::After).or(at.map(|at| device::Expiry::At(device::Time(at))))
+            }
+        };
+        let terms = device::Resend { to: &to, expiry, despite_revocation };
+        Ok(self.call(|client| client.resend(bundle_id(&id)?, terms))?.into())
+    }
+
+    /// Lets go of an unsent bundle for the recipients in `to`, or for all if that is empty. Safe to repeat.
+    #[uniffi::method(default(to = []))]
+    pub fn discard_unsent(&self, id: String, to: Vec<String>) -> Result<()> {
+        self.call(|client| client.discard_unsent(bundle_id(&id)?, &to))
     }
 
     /// Connects, sends and collects within the limits, and then hangs up unless the device follows.

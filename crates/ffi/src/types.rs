@@ -113,6 +113,25 @@ pub struct Delivery {
     pub state: State,
 }
 
+/// A bundle that has ended for one recipient before relays accepted it, and can be sent again.
+#[derive(uniffi::Record)]
+pub struct Unsent {
+    pub id: String,
+    pub recipient: String,
+    /// With `Unknown` the recipient may have it all the same.
+    pub state: State,
+    /// How many it has.
+    pub files: u16,
+    /// The edge was revoked after it was queued, or may have been, or one end has left its mission.
+    pub is_revoked: bool,
+}
+
+impl From<device::Unsent> for Unsent {
+    fn from(device::Unsent { id, to, state, files, is_revoked, .. }: device::Unsent) -> Self {
+        Self { id: id.to_string(), recipient: to, state, files, is_revoked }
+    }
+}
+
 #[derive(uniffi::Record)]
 pub struct Pending {
     pub sent: Sent,

@@ -20,6 +20,7 @@ use tokio::sync::{Semaphore, oneshot};
 use crate::dispatcher::Dispatcher;
 pub use crate::lines::{FileRow, Line, Numbered, WholeFile};
 use crate::problems::problem;
+pub use crate::routes::UnsentRow;
 use crate::routes::{Counters, Uploads};
 
 /// Each takes a thread while it waits, and must leave others for the rest.
@@ -31,6 +32,7 @@ struct Gateway {
     uploads: Uploads,
     cancellations: Arc<Semaphore>,
     member_waits: Arc<Semaphore>,
+    resendings: Arc<Semaphore>,
     counters: Counters,
     wait_max: Duration,
 }
@@ -49,6 +51,7 @@ pub fn serve(
         uploads: Uploads::default(),
         cancellations: Semaphore::new(WAITS_AT_ONCE).into(),
         member_waits: Semaphore::new(WAITS_AT_ONCE).into(),
+        resendings: Semaphore::new(WAITS_AT_ONCE).into(),
         counters: Counters::default(),
         wait_max,
     };

@@ -161,15 +161,7 @@ impl NewBundle {
             (None, Some(message)) => postern_message::Message::from(message).to_payload(),
             _ => return Err(Problem::bad_input("give one of `payload_base64` and `message`")),
         };
-        let expiry = match (valid_for_seconds.map(|it| Duration::from_secs(it.0)), expires_at) {
-            (Some(_), Some(_)) => {
-                return Err(Problem::bad_input("give `valid_for_seconds` or `expires_at`, not both"));
-            }
-            (Some(time), _) if time.is_zero() || time > VALIDITY_MAX => {
-                return Err(Problem::bad_input("a bundle is valid for 1 second to 30 days"));
-            }
-            (time, at) => time.map(Expiry::After).or(at.map(|at| Expiry::At(postern_wire::Time(at.0)))),
-        };
+        let expiry = expiry_of(valid_for_seconds, expires_at)?;
         let (names, mission) = match (to, mission, ticket) {
             (Some(names), None, None) if !names.is_empty() => {
                 (names.into_iter().map(|it| it.0).collect(), None)
@@ -191,6 +183,19 @@ impl NewBundle {
             payload,
             terms: Terms::Given(Given { names, mission, expiry, is_urgent, idempotency_key, files }),
         })
+    }
+}
+
+pub(crate) fn expiry_of(
+    valid_for_seconds: Option<Whole>,
+    expires_at: Option<Whole>,
+) -> Result<Option<Expiry>, Problem> {
+    match (valid_for_seconds.map(|it| Duration::from_secs(it.0)), expires_at) {
+        (Some(_), Some(_)) => Err(Problem::bad_input("give `valid_for_seconds` or `expires_at`, not both")),
+        (Some(time), _) if time.is_zero() || time > VALIDITY_MAX => {
+            Err(Problem::bad_input("a bundle is valid for 1 second to 30 days"))
+        }
+        (time, at) => Ok(time.map(Expiry::After).or(at.map(|at| Expiry::At(postern_wire::Time(at.0))))),
     }
 }
 

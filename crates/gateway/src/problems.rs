@@ -19,6 +19,8 @@ pub(crate) fn problem(error: Error) -> Problem {
         it if *it == Error::KEY_TAKEN => return refusal("key_taken", error),
         it if *it == Error::PAST_DEADLINE => return refusal("expired", error),
         it if *it == Error::NOT_ATTACHED => return unknown_upload(),
+        it if *it == Error::NOT_KEPT => return refusal("not_kept", error),
+        it if *it == Error::ENDED_BY_REVOCATION => return refusal("ended_by_revocation", error),
         it if *it == Error::NOT_SHOWN => return refusal("not_shown", error),
         it if *it == Error::NEEDS_TICKET => {
             let why = "with failover on, a standby could not know an idempotency key: use `POST /v1/tickets`";

@@ -103,6 +103,10 @@ enum Command {
     Contacts,
     /// Take back a bundle that has not been collected
     Cancel(field::cancel::Options),
+    /// List the bundles that could not be sent and are still kept, or discard one
+    Unsent(field::unsent::Options),
+    /// Send such a bundle again, with its files
+    Resend(field::resend::Options),
     /// Print what has come, until caught up
     Recv(field::recv::Options),
     /// Erase what `recv` has printed into a pipe, up to a number
@@ -161,6 +165,8 @@ fn run(command: Command, context: &Context) -> Result<()> {
         Command::Prepare(options) => field::prepare::run(options, context),
         Command::Contacts => field::contacts::run(context),
         Command::Cancel(options) => field::cancel::run(options, context),
+        Command::Unsent(options) => field::unsent::run(options, context),
+        Command::Resend(options) => field::resend::run(options, context),
         Command::Recv(options) => field::recv::run(options, context),
         Command::Confirm(options) => field::confirm::run(options, context),
         Command::Outbox(options) => field::outbox::run(options, context),

@@ -49,13 +49,10 @@ def test_it_comes_or_she_is_told_that_it_did_not(deploy, control, kind):
         ana.delete_conversation()
         assert ana.shows(f"Not sent: {chat}"), ana.text()
         ana.open(chat)
-        ana.tap({"text": "Send again", "order": "Send to those who missed it", "file": "Write it again"}[kind])
-        if kind == "file":
-            ana.expect("Add these files again: patients.txt")
-            ana.attach(file)
-            ana.tap("Send")
+        ana.tap("Send to those who missed it" if kind == "order" else "Send again")
         need(wait_for(lambda: len(ana.messages()) == 2 and not ana.text(".own .tone-waiting"), 60), ana.text())
-    assert [it.get("urgent") for it in net.recv("new-hq").bundles] == [True]
+    bundles = net.recv("new-hq").bundles
+    assert [(it.get("urgent"), len(it.get("files", []))) for it in bundles] == [(True, kind == "file")]
     assert len(net.recv("ben").bundles) == (kind == "order")
     ana.back()
     assert "Not sent" not in ana.text()

@@ -21,7 +21,7 @@ impl Device {
 
     /// All or none, in one transaction.
     pub fn store_pieces(&mut self, pieces: &[SealedPiece]) -> Result<()> {
-        self.change(|Parts { tx, .. }| {
+        self.with_room(self.parts.tx.now, |Parts { tx, .. }| {
             pieces.iter().try_for_each(|piece| {
                 staging::park_piece(tx, piece).and_then(|it| staging::store_piece(tx, &it))
             })
@@ -30,7 +30,8 @@ impl Device {
 
     /// With [`Self::store_parked`] it does the same, for more pieces than memory should hold.
     pub fn park_piece(&mut self, parked: &mut ParkedPieces, piece: &SealedPiece) -> Result<()> {
-        self.change(|Parts { tx, .. }| staging::park_piece(tx, piece)).map(|piece| parked.0.push(piece))
+        self.with_room(self.parts.tx.now, |Parts { tx, .. }| staging::park_piece(tx, piece))
+            .map(|piece| parked.0.push(piece))
     }
 
     pub fn store_parked(&mut self, parked: &mut ParkedPieces) -> Result<()> {

@@ -58,6 +58,7 @@ pub(super) fn envelop_on(
 pub(super) fn forget(tx: &mut Transaction, sent: &SentBundle) -> Result<()> {
     sent.keys.iter().try_for_each(|hash| tx.records.delete(&records::idempotency().id(&hash.0)))?;
     tx.needs_scrub = true;
+    tx.records.delete(&records::resent().id(&sent.id().0))?;
     tx.records.delete(&records::copies().id(&sent.id().0))?;
     tx.records.delete(&records::sent_bundles().id(&sent.id().0))?;
     tx.records.unfile(sent.id())

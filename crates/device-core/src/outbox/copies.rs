@@ -3,9 +3,11 @@
 
 use std::mem::discriminant;
 
+use postern_wire::BundleId;
+
 use super::bundles::{forget, save, sent_bundle};
 use super::queue::{awaits_joiners, close_to_joiners};
-use super::{Sender, edges, files};
+use super::{Sender, edges, files, set_aside};
 use crate::records::{
     self, Basis, Caveat, CopyId, InLine, SentBundle, SentCopy, Stage, Subject, TakeBack, Topic,
 };
@@ -46,6 +48,7 @@ pub(super) fn change(s: &mut Sender, id: CopyId, edit: impl FnOnce(&mut SentCopy
     if copy.state != before.state {
         follow_state(&sent, &mut copy);
     }
+    let is_released = set_aside::follow(s, &sent, id, [&before, &copy])?;
     write(s, &sent, id, &before, &copy)?;
     tell(s, id, &before, &copy)?;
     let has_left_queue = before.state == State::Queued && copy.state != State::Queued;
@@ -61,7 +64,11 @@ pub(super) fn change(s: &mut Sender, id: CopyId, edit: impl FnOnce(&mut SentCopy
     let has_settled = before.stage != Stage::Settled && copy.stage == Stage::Settled;
     sent.queued -= u32::from(has_left_queue);
     sent.unsettled -= u32::from(has_settled);
-    if has_left_queue || has_settled { let_go(s, sent) } else { Ok(()) }
+    match (has_left_queue || has_settled, is_released) {
+        (true, _) => let_go(s, sent),
+        (false, true) => let_go_of_set_aside(s, sent),
+        (false, false) => Ok(()),
+    }
 }
 
 /// Saves the bundle's counts, and erases what no copy needs any more.
@@ -69,22 +76,41 @@ pub(super) fn let_go(s: &mut Sender, mut sent: SentBundle) -> Result<()> {
     if awaits_joiners(s, &sent) {
         return save(s.tx, &sent);
     }
-    let bundle = sent.id();
-    if sent.queued == 0 && sent.key.take().is_some() {
-        s.tx.needs_scrub = true;
-        s.tx.records.delete(&records::bodies().id(&bundle.0))?;
-        if s.lines.is_unaddressed(sent.number) {
-            close_to_joiners(s, &sent)?;
-        }
-    }
+    erase_unless_needed(s, &mut sent)?;
     if sent.unsettled == 0 {
-        if s.tx.config.remember_sent.is_zero() {
+        if s.tx.config.remember_sent.is_zero() && sent.key.is_none() {
             return forget(s.tx, &sent);
         }
-        let until = s.tx.clock.counted(s.tx.now) + s.tx.config.remember_sent;
-        s.tx.records.put(&records::finished().number(until.0).id(&bundle.0), &bundle)?;
+        forget_later(s, sent.id())?;
     }
     save(s.tx, &sent)
+}
+
+/// For a bundle of which fewer copies are set aside than before.
+pub(super) fn let_go_of_set_aside(s: &mut Sender, mut sent: SentBundle) -> Result<()> {
+    if !awaits_joiners(s, &sent) {
+        erase_unless_needed(s, &mut sent)?;
+    }
+    save(s.tx, &sent)
+}
+
+fn erase_unless_needed(s: &mut Sender, sent: &mut SentBundle) -> Result<()> {
+    if sent.queued > 0 || sent.key.is_none() {
+        return Ok(());
+    } else if s.lines.is_unaddressed(sent.number) {
+        close_to_joiners(s, sent)?;
+    }
+    if set_aside::is_kept(s.tx, sent)? {
+        return Ok(());
+    }
+    (sent.key, s.tx.needs_scrub) = (None, true);
+    s.tx.records.delete(&records::bodies().id(&sent.id().0))?;
+    files::erase_unneeded(s, sent)
+}
+
+pub(super) fn forget_later(s: &mut Sender, bundle: BundleId) -> Result<()> {
+    let until = s.tx.clock.counted(s.tx.now) + s.tx.config.remember_sent;
+    s.tx.records.put(&records::finished().number(until.0).id(&bundle.0), &bundle)
 }
 
 /// Weakens a word that the custodians cannot back, and drops what the new state makes pointless.

@@ -108,6 +108,7 @@ pub(crate) fn follow_edges(s: &mut Sender, grants: &BTreeSet<GrantId>) -> Result
     if directory.is_revoked() {
         // No relay tells a revoked device anything more.
         fate::stop_asking(s, Time(u64::MAX))?;
+        set_aside::discard_all(s)?;
         s.lines.look_at_all();
     } else if !directory.lags() {
         s.lines.look_at_those_awaiting_checkpoint();
@@ -189,12 +190,17 @@ fn settle_entries(s: &mut Sender, grant: GrantId, oldest: &[Entry], word: fn(Sta
 
 /// Forgets finished bundles, and stops waiting for receipts and answers that are long overdue.
 pub(crate) fn sweep(s: &mut Sender) -> Result<()> {
+    set_aside::sweep(s)?;
     let due = records::finished().number(s.passed().0);
-    for bundle in s.tx.records.between(&records::finished(), &due, usize::MAX)? {
-        let sent = sent_bundle(s.tx, bundle)?;
-        forget(s.tx, &sent)?;
-    }
+    let finished = s.tx.records.between(&records::finished(), &due, usize::MAX)?;
     s.tx.records.delete_between(&records::finished(), &due)?;
+    for bundle in finished {
+        let sent = sent_bundle(s.tx, bundle)?;
+        match set_aside::is_kept(s.tx, &sent)? {
+            true => copies::forget_later(s, bundle)?,
+            false => forget(s.tx, &sent)?,
+        }
+    }
     s.outcomes.sweep(s.tx)?;
     let expired_by = s.passed().before(s.tx.config.remember_sent.max(RECEIPT_WAIT_MIN));
     fate::stop_asking(s, expired_by)?;

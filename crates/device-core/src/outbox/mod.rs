@@ -5,7 +5,7 @@
 //! 3. [`submit`] sends it, and [`custody`] follows what relays and the authority say of its edge.
 //! 4. [`fate`] learns what became of it, from a receipt or from the custodians.
 //!
-//! Its [`files`] follow it.
+//! Its [`files`] follow it. One that relays never took is [`set_aside`], and the application can [`resend`] it.
 //!
 //! A part's state is private. The steps are functions that borrow the parts through a [`Sender`].
 
@@ -22,6 +22,7 @@ mod outcomes;
 mod placing;
 mod progress;
 mod queue;
+pub(crate) mod resend;
 mod rota;
 pub(crate) mod set_aside;
 mod stepping;

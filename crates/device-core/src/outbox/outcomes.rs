@@ -141,6 +141,11 @@ impl Outcome {
     }
 }
 
+pub(super) fn is_unconfirmed(tx: &mut Transaction, bundle: BundleId, to: &str) -> Result<bool> {
+    let index = outcome_index(tx, bundle, to);
+    Ok(tx.records.find(&index)?.is_some())
+}
+
 fn outcome_index(tx: &Transaction, bundle: BundleId, to: &str) -> Key<u64> {
     records::outcome_numbers().id(&bundle.0).id(&tx.me.blind(to).first_half())
 }

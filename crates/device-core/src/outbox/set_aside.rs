@@ -1,65 +1,167 @@
-//! Bundles that may be too old to send, for a person to decide on.
+//! Keeps the payload and files of a bundle that could not be sent, for [resending](super::resend).
 //!
-//! No copy of one has had a position, so each ends without a header, and holds up no later mail. The application
-//! has the payload. The files stay here, for a new bundle to take.
+//! A copy gets a row as it leaves the queue, unless relays have taken it whole. Its bundle is neither erased nor forgotten
+//! while it has a row. The row goes when the application sends the copy again or discards it, or a receipt comes after all.
+//! Many applications do neither, so a row also goes once it is old, or needs room and its outcome is confirmed.
 
+use std::time::Duration;
+
+use postern_names::name_key;
 use postern_wire::{BundleId, GrantId};
 
 use super::bundles::sent_bundle;
-use super::queue::may_be_too_old;
-use super::{Sender, copies};
-use crate::records::{self, CopyId, SetAside, Staged};
+use super::queue::{COPY_BYTES, may_be_too_old};
+use super::{Sender, copies, outcomes};
+use crate::records::{self, Caveat, CopyId, Key, SentBundle, SentCopy, SetAside, TakeBack};
 use crate::transaction::Transaction;
-use crate::{Attachment, Result, Staging, State};
+use crate::{Error, Result, State};
 
-/// Returns whether it has ended the copy.
+/// Twice the largest file.
+const KEPT_BYTES_MAX: u64 = 2 << 30;
+/// Copying a bundle's files needs room, and must not get it from that bundle.
+const RESENDING_TIME_MAX: Duration = Duration::from_secs(3600);
+
+/// For each change of a copy, before its files follow. Returns whether a row has gone.
+pub(super) fn follow(
+    s: &mut Sender,
+    sent: &SentBundle,
+    id: CopyId,
+    [before, copy]: [&SentCopy; 2],
+) -> Result<bool> {
+    let is_with_relays = |it: &SentCopy| it.state.is_in_custody() && it.caveat != Some(Caveat::Lapsed);
+    let is_done = matches!(copy.state, State::Delivered | State::Unopenable | State::Cancelled);
+    if copy.state == before.state || is_with_relays(before) {
+        Ok(false)
+    } else if before.state != State::Queued {
+        let has_row = is_done && s.tx.records.find(&key(sent.number, id))?.is_some();
+        if has_row { remove(s.tx, sent.number, id).map(|()| true) } else { Ok(false) }
+    } else if is_done
+        || is_with_relays(copy)
+        || before.take_back.may_have_blocked()
+        || s.directory.is_revoked()
+    {
+        Ok(false)
+    } else {
+        add(s.tx, sent, id).map(|()| false)
+    }
+}
+
+pub(crate) fn add(tx: &mut Transaction, sent: &SentBundle, copy: CopyId) -> Result<()> {
+    if tx.config.remember_sent.is_zero() || sent.key.is_none() {
+        return Ok(());
+    }
+    let files = tx.records.all(&records::sent_files().id(&copy.bundle.0))?;
+    let bytes = u64::from(sent.body_bytes) + files.iter().map(|it| it.listed.info.bytes).sum::<u64>();
+    let row =
+        SetAside { copy, number: sent.number, bytes, at: tx.clock.counted(tx.now), resending_since: None };
+    tx.records.put(&key(sent.number, copy), &row)
+}
+
+/// Whoever removes a bundle's rows must then [let go](copies::let_go_of_set_aside) of it.
+pub(super) fn remove(tx: &mut Transaction, number: u64, copy: CopyId) -> Result<()> {
+    tx.records.delete(&key(number, copy))
+}
+
+fn key(number: u64, copy: CopyId) -> Key<SetAside> {
+    records::set_aside().number(number).number(copy.index)
+}
+
+pub(super) fn rows_of(tx: &mut Transaction, sent: &SentBundle) -> Result<Vec<SetAside>> {
+    tx.records.all(&records::set_aside().number(sent.number))
+}
+
+pub(super) fn is_kept(tx: &mut Transaction, sent: &SentBundle) -> Result<bool> {
+    let rows = records::set_aside().number(sent.number);
+    Ok(!tx.records.between(&rows, &rows, 1)?.is_empty())
+}
+
+pub(super) fn note_resending(tx: &mut Transaction, sent: &SentBundle) -> Result<()> {
+    let resending_since = Some(tx.clock.counted(tx.now));
+    let mut rows = rows_of(tx, sent)?.into_iter();
+    rows.try_for_each(|row| tx.records.put(&key(row.number, row.copy), &SetAside { resending_since, ..row }))
+}
+
+/// For the recipients in `to`, or all if that is empty.
+pub(crate) fn discard(s: &mut Sender, id: BundleId, to: &[String]) -> Result<()> {
+    let sent = s.tx.records.find(&records::sent_bundles().id(&id.0))?.ok_or(Error::NO_SUCH_BUNDLE)?;
+    let mut rows = Vec::new();
+    for row in rows_of(s.tx, &sent)? {
+        let name = copies::get(s, row.copy)?.name;
+        rows.extend((to.is_empty() || to.iter().any(|it| name_key(it) == name_key(&name))).then_some(row));
+    }
+    release(s, &rows)
+}
+
+/// A revoked device can send nothing again, and may be in a thief's hands.
+pub(super) fn discard_all(s: &mut Sender) -> Result<()> {
+    let rows = s.tx.records.all(&records::set_aside())?;
+    rows.chunk_by(is_same_bundle).try_for_each(|rows| release(s, rows))
+}
+
+/// The rows are one bundle's.
+fn release(s: &mut Sender, rows: &[SetAside]) -> Result<()> {
+    let Some(first) = rows.first() else { return Ok(()) };
+    rows.iter().try_for_each(|row| remove(s.tx, row.number, row.copy))?;
+    let sent = sent_bundle(s.tx, first.copy.bundle)?;
+    copies::let_go_of_set_aside(s, sent)
+}
+
+fn is_same_bundle(one: &SetAside, other: &SetAside) -> bool {
+    one.number == other.number
+}
+
+pub(super) fn sweep(s: &mut Sender) -> Result<()> {
+    let room = s.tx.records.0.room()?;
+    trim(s, room.min(KEPT_BYTES_MAX)).map(drop)
+}
+
+/// Erases the old bundles, and then the first whose ends the application has confirmed, until the rest have so many
+/// bytes at most. Returns whether any has gone.
+pub(crate) fn trim(s: &mut Sender, bytes_max: u64) -> Result<bool> {
+    if s.tx.config.sets_aside {
+        return Ok(false);
+    }
+    let (rows, passed) = (s.tx.records.all(&records::set_aside())?, s.passed());
+    let bytes_of = |rows: &[SetAside]| rows[0].bytes + (rows.len() * COPY_BYTES) as u64;
+    let (mut bytes, mut has_erased) = (rows.chunk_by(is_same_bundle).map(bytes_of).sum::<u64>(), false);
+    for rows in rows.chunk_by(is_same_bundle) {
+        let is_in_use = rows[0].resending_since.is_some_and(|since| passed < since + RESENDING_TIME_MAX);
+        let is_old = rows.iter().all(|row| row.at + s.tx.config.remember_sent <= passed);
+        if !is_in_use && (is_old || bytes > bytes_max && are_confirmed(s, rows)?) {
+            (bytes, has_erased) = (bytes - bytes_of(rows), true);
+            release(s, rows)?;
+        }
+    }
+    Ok(has_erased)
+}
+
+fn are_confirmed(s: &mut Sender, rows: &[SetAside]) -> Result<bool> {
+    for row in rows {
+        let copy = copies::get(s, row.copy)?;
+        if copy.is_open() || outcomes::is_unconfirmed(s.tx, row.copy.bundle, &copy.name)? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// Ends a copy that may be too old to send, and returns whether it did. No copy of this device has given it a position,
+/// so it needs no header, and holds up no later mail.
 pub(super) fn put_if_too_old(s: &mut Sender, id: CopyId) -> Result<bool> {
-    if !s.tx.config.sets_aside {
+    if !s.tx.config.is_never_restored {
         return Ok(false);
     }
     let dates = sent_bundle(s.tx, id.bundle)?.dates;
     if !may_be_too_old(s.tx, &dates) {
         return Ok(false);
     }
-    let is_taken_back = copies::get(s, id)?.take_back != records::TakeBack::No;
-    if !is_taken_back {
-        keep(s.tx, id.bundle)?;
-    }
+    let is_taken_back = copies::get(s, id)?.take_back != TakeBack::No;
     copies::settle(s, id, |_| if is_taken_back { State::Cancelled } else { State::Expired }).map(|()| true)
 }
 
 /// A store that is never restored needs no custodian's word for that. It may lose its last writes, and a receipt for
 /// the position then shows it. But a copy that had to wait for its position may have left under another.
 pub(super) fn has_never_left(s: &mut Sender, id: CopyId, (grant, seq): (GrantId, u64)) -> Result<bool> {
-    let is_unsubmitted = s.tx.config.sets_aside && seq > s.edges.get(grant).submitted;
+    let is_unsubmitted = s.tx.config.is_never_restored && seq > s.edges.get(grant).submitted;
     Ok(is_unsubmitted && copies::get(s, id).map(|it| it.state == State::Queued && !it.is_inherited)?)
-}
-
-fn keep(tx: &mut Transaction, bundle: BundleId) -> Result<()> {
-    let (key, mut files) = (records::set_aside().id(&bundle.0), Vec::new());
-    if tx.records.find(&key)?.is_some() {
-        return Ok(());
-    }
-    for mut file in tx.records.all(&records::sent_files().id(&bundle.0))? {
-        files.extend(file.staging.take().map(|staging| (staging, file.listed.clone())));
-        tx.records.put(&records::sent_files().id(&bundle.0).number(file.index), &file)?;
-    }
-    tx.records.put(&key, &SetAside { bundle, files })
-}
-
-pub(crate) fn all(tx: &mut Transaction) -> Result<Vec<BundleId>> {
-    Ok(tx.records.all(&records::set_aside())?.into_iter().map(|it| it.bundle).collect())
-}
-
-pub(crate) fn take(tx: &mut Transaction, bundle: BundleId) -> Result<Option<Vec<Attachment>>> {
-    let key = records::set_aside().id(&bundle.0);
-    let Some(SetAside { files, .. }) = tx.records.find(&key)? else { return Ok(None) };
-    tx.records.delete(&key)?;
-    let mut attachments = Vec::new();
-    for (staging, listed) in files {
-        let staged = Staged { staging, pieces: listed.info.pieces(), idle_since: None };
-        tx.records.put(&records::staged_files().number(staging), &staged)?;
-        attachments.push(Attachment { staging: Staging(staging), listed });
-    }
-    Ok(Some(attachments))
 }

@@ -120,12 +120,15 @@ pub(crate) enum Joiners {
     Barred,
 }
 
-/// A bundle that never left, since it may have been too old.
+/// A copy that relays never took, for which its bundle's body and files are kept.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct SetAside {
-    pub bundle: BundleId,
-    /// Each with the number under which its pieces are still stored.
-    pub files: Vec<(u64, crate::files::listing::Listed)>,
+    pub copy: CopyId,
+    /// The bundle's, and the size of its body and files.
+    pub number: u64,
+    pub bytes: u64,
+    pub at: Time,
+    pub resending_since: Option<Time>,
 }
 
 /// What a send with an idempotency key asked for.

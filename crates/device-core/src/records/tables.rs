@@ -110,8 +110,10 @@ tables! {
     lines = b"@": InLine;
     /// By the bundle's number, the copy's index and the topic, each with when a link last had no answer.
     questions = b"6": (Subject, Option<Time>);
-    /// By bundle.
-    set_aside = b"/z": super::SetAside;
+    /// By the bundle's number and the copy's index.
+    set_aside = b"/y": super::SetAside;
+    /// By bundle and the copy's index: the number and id of the bundle that has been sent in its place.
+    resent = b"/Y": (u64, BundleId);
     /// By the key's hash.
     idempotency = b"y": BundleId;
     /// No copy that has a position and may still come expires before this.

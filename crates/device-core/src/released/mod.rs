@@ -1,6 +1,7 @@
 //! Brings an earlier release's records up to date, before the store is used.
 
 mod outbox;
+pub(crate) mod set_aside;
 
 use outbox::Gathering;
 

@@ -107,7 +107,7 @@ impl Client {
     }
 
     /// The `earlier` ones are kept for as long as this takes.
-    fn attach_after(
+    pub(super) fn attach_after(
         &self,
         earlier: &[Attachment],
         mut content: impl Read,

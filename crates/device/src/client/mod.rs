@@ -3,6 +3,7 @@
 mod attaching;
 mod dials;
 mod files;
+mod resending;
 mod serving;
 mod syncs;
 mod tickets;

@@ -285,17 +285,23 @@ fn a_bundle_of_unknown_age_is_called_unsent_unless_the_custodians_have_had_more_
     }
 }
 
+/// truth-763. No clock can tell its age, so the application decides.
 #[test]
-#[should_panic(expected = "truth-763")]
-fn a_bundle_that_was_queued_just_now_is_sent_after_two_reboots() {
-    let state_in_boot = |boot| {
+fn a_bundle_that_was_queued_just_now_goes_after_one_reboot_and_can_be_sent_again_after_two() {
+    for boot in [2, 3] {
         let (authority, mut alice, sent, _) = queued_after_a_reboot();
         power_on(&mut alice, 2 * HOUR, EPOCH + 2 * HOUR, boot);
         alice.post(&authority);
-        alice.state(sent)
-    };
-    assert_eq!(state_in_boot(2), State::Accepted);
-    assert_eq!(state_in_boot(3), State::Accepted, "truth-763");
+        assert_eq!(alice.state(sent), if boot == 2 { State::Accepted } else { State::InDoubt });
+        let again = alice.device.resend(alice.now, sent.id, Default::default());
+        if boot == 2 {
+            assert_eq!(again, Err(postern_device::Error::NOT_KEPT));
+            continue;
+        }
+        let again = again.unwrap();
+        assert_eq!((alice.post(&authority).len(), alice.state(again)), (1, State::Accepted));
+        assert!((HOUR - millis(3_000)..HOUR + millis(1_000)).contains(&(again.expires_at - alice.time())));
+    }
 }
 
 /// Alice reboots, and queues a bundle for an hour. Only the test knows when: her wall clock says `wall`.

@@ -11,7 +11,7 @@ use crate::stage::*;
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
 fn open_setting_aside(phone: &mut Phone, wall: Time, boot: u8) {
-    let config = Config { sets_aside: true, ..Config::default() };
+    let config = Config { sets_aside: true, is_never_restored: true, ..Config::default() };
     let clocks = Clocks { now: BootTime::default(), wall, boot: Some(BootId([boot; 16])) };
     phone.device =
         Device::open(Box::new(phone.store.clone()), config, Entropy::from_seed(1), clocks).unwrap();
@@ -28,7 +28,8 @@ fn whatever_the_wall_clock_says_a_bundle_goes_within_its_validity_or_is_kept() {
             power_on(&mut alice, connected * DAY, wall, 3);
             open_setting_aside(&mut alice, wall, 3);
             alice.send("2");
-            let (parcels, set_aside) = (alice.post(&authority), alice.device.set_aside().unwrap());
+            let parcels = alice.post(&authority);
+            let set_aside = Vec::from_iter(alice.device.unsent().unwrap().into_iter().map(|it| it.id));
             if connected < 7 {
                 assert_eq!((parcels.len(), set_aside), (2, vec![]));
                 assert!(

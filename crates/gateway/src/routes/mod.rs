@@ -4,6 +4,7 @@ mod bundles;
 mod device;
 mod events;
 mod files;
+mod unsent;
 mod uploads;
 
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 pub(crate) use self::device::Counters;
+pub use self::unsent::UnsentRow;
 pub(crate) use self::uploads::Uploads;
 use crate::Gateway;
 use crate::order::NewBundle;
@@ -45,6 +47,9 @@ pub(crate) fn all(gateway: Arc<Gateway>, tokens: Tokens<()>) -> Router {
         .routes(routes!(bundles::show_bundle))
         .routes(routes!(bundles::list_recipients))
         .routes(routes!(bundles::cancel))
+        .routes(routes!(unsent::list_unsent))
+        .routes(routes!(unsent::resend))
+        .routes(routes!(unsent::discard_unsent))
         .routes(routes!(events::read_events))
         .routes(routes!(events::confirm))
         .routes(routes!(uploads::upload))

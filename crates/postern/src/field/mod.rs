@@ -13,10 +13,12 @@ pub(crate) mod outbox;
 pub(crate) mod prepare;
 mod reader;
 pub(crate) mod recv;
+pub(crate) mod resend;
 mod saver;
 pub(crate) mod send;
 mod sent_files;
 pub(crate) mod settings;
+pub(crate) mod unsent;
 pub(crate) mod wipe;
 mod words;
 
@@ -92,7 +94,7 @@ fn failure(state: State) -> Option<&'static str> {
         State::NoGrant => Some("no grant leads to that name"),
         State::InDoubt => Some(
             "it may be from before a revocation, be too old or come out of order, so this device does not send it; send it \
-             anew, unless this is a restored backup whose original has sent it",
+             anew with `postern resend`, unless this is a restored backup whose original has sent it",
         ),
     }
 }

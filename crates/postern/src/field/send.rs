@@ -1,7 +1,9 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use postern_device::{Client, Delivery, Expiry, Pending, Recipients, State, SyncLimits, Synced, Ticket};
+use postern_device::{
+    Client, Delivery, Expiry, Pending, Recipients, Sent, State, SyncLimits, Synced, Ticket,
+};
 use postern_wire::limits::PAYLOAD_BYTES_MAX;
 use serde_json::json;
 
@@ -65,10 +67,21 @@ pub(crate) fn run(Options { draft, idempotency_key, ticket }: Options, context: 
         }
         sent.map_err(|error| refusal(error, deadline))?
     };
+    see_off(&device, sent, has_earlier, timeout, context)
+}
+
+/// Waits for a new bundle's acceptance, and tells what became of it. `has_earlier` if others were queued before it.
+pub(super) fn see_off(
+    device: &Client,
+    sent: Sent,
+    has_earlier: bool,
+    timeout: Duration,
+    context: &Context,
+) -> Result<()> {
     let began = Instant::now();
     let deliveries = device.wait_accepted(sent.id, timeout)?;
     let time_left = || timeout.saturating_sub(began.elapsed());
-    let files = sent_files::await_accepted(&device, sent.id, &deliveries, time_left(), context)?;
+    let files = sent_files::await_accepted(device, sent.id, &deliveries, time_left(), context)?;
     let sent = device.sent(sent.id)?.unwrap_or(sent);
 
     // Relays keep what is held, so it is no failure: sending it again would double it.
@@ -91,7 +104,7 @@ pub(crate) fn run(Options { draft, idempotency_key, ticket }: Options, context: 
     }
     context.out.result(&outcome, format!("{} {state}", sent.id))?;
     // Its own end is told already, whatever becomes of these.
-    if has_earlier && send_earlier(&device, sent.number, time_left) == Ok(false) && waiting.is_none() {
+    if has_earlier && send_earlier(device, sent.number, time_left) == Ok(false) && waiting.is_none() {
         context.out.hint(super::STILL_QUEUED);
     }
     if !failed.is_empty() {
@@ -118,8 +131,8 @@ pub(crate) fn run(Options { draft, idempotency_key, ticket }: Options, context: 
             "held for {to}, since nothing permits the edge at present; relays keep it, and deliver it if that \
              changes before it expires"
         ))),
-        Some(delivery) => Err(unfinished(why_queued(&device, delivery))),
-        None => sent_files::check(&device, &files),
+        Some(delivery) => Err(unfinished(why_queued(device, delivery))),
+        None => sent_files::check(device, &files),
     }
 }
 

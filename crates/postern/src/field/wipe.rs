@@ -69,7 +69,11 @@ fn look_inside(context: &Context) -> Result<Contents> {
     Ok(Contents {
         files: unsent_files.len() + collected_files.count(),
         name: device.status().name.unwrap_or_default(),
-        unsent: queued.map(|pending| pending.sent.number).collect::<BTreeSet<_>>().len(),
+        unsent: queued
+            .map(|it| it.sent.id)
+            .chain(device.unsent()?.iter().map(|it| it.id))
+            .collect::<BTreeSet<_>>()
+            .len(),
         unread: device.unconfirmed()?,
     })
 }

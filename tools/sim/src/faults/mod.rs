@@ -13,6 +13,7 @@ mod permissions;
 mod phones;
 mod placement;
 mod processes;
+mod resending;
 mod standby;
 
 pub(crate) use authority::watch_openings;
@@ -76,6 +77,7 @@ pub(crate) const ALL: &[Fault] = &[
     Fault("seized relay forges receipts", forgeries::seize_relay),
     Fault("phone syncs on byte budgets", phones::meter),
     Fault("send repeated under its key", keys::repeat_send),
+    Fault("unsent mail sent again", resending::expire_and_resend),
     Fault("standby takes over", standby::take_over),
     Fault("bundle cancelled", cancelling::cancel),
     Fault("earlier bundle or order cancelled", cancelling::cancel_any),

@@ -14,6 +14,7 @@ pub(crate) struct Cancellations {
     open: Vec<Request>,
     /// With the recipient: what its sender has heard that relays hand over no more.
     blocked: IdSet<(BundleId, String)>,
+    asked: Vec<BundleId>,
     /// Each request of which its sender has heard that nothing is blocked.
     refused: Vec<(HostId, BundleId, String)>,
 }
@@ -34,6 +35,10 @@ impl Cancellations {
         self.refused.iter().filter(|(_, bundle, to)| *bundle == id && to == recipient).count()
     }
 
+    pub(crate) fn was_asked(&self, id: BundleId) -> bool {
+        self.asked.contains(&id)
+    }
+
     pub(crate) fn pending(&self, sender: HostId) -> Option<BundleId> {
         self.open.iter().find(|it| it.sender == sender).map(|it| it.id)
     }
@@ -48,6 +53,7 @@ impl Cancellations {
 impl World {
     /// From all recipients, if `to` is empty.
     pub(crate) fn take_back(&mut self, sender: HostId, id: BundleId, to: Vec<String>) {
+        self.cancellations.asked.push(id);
         let (at, is_running) = (self.phone_time(), self.is_running(sender));
         let cancel = || self.act(sender, |device| device.cancel(id, &to));
         match is_running.then(cancel).flatten() {

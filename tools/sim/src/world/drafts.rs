@@ -124,6 +124,9 @@ impl World {
         match self.try_call(host, draft, send)? {
             Ok((sent, files)) => {
                 self.files.note_sent(sent.id, &files, &contents);
+                if draft.audience != Audience::Mission {
+                    self.observer.drafts.insert(sent.id, draft.clone());
+                }
                 let line = self.observer.history.len();
                 self.record_sent(host, draft, sent, self.phone_time());
                 if draft.audience == Audience::Mission {

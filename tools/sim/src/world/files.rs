@@ -102,6 +102,13 @@ impl Files {
         self.sent.extend((!files.is_empty()).then_some((bundle, files)));
     }
 
+    /// The new files must be what the `first` bundle's were.
+    pub(super) fn note_resent(&mut self, first: BundleId, bundle: BundleId, ids: &[BundleId]) {
+        let files =
+            self.sent.get(&first).map(|old| ids.iter().zip(old).map(|(id, old)| (*id, old.1)).collect());
+        self.sent.extend(files.map(|files| (bundle, files)));
+    }
+
     fn listed(&self, bundle: BundleId, index: u16) -> (BundleId, Hash) {
         self.sent[&bundle][usize::from(index)]
     }

@@ -15,6 +15,7 @@ mod operator;
 pub(crate) mod orders;
 mod phone;
 mod relay;
+mod resending;
 pub(crate) mod thief;
 mod traffic;
 pub(crate) mod trouble;

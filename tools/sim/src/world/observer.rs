@@ -39,6 +39,10 @@ pub(crate) struct Observer {
     pub(crate) fingerprint: u64,
     pub(crate) device_ids: IdMap<HostId, DeviceId>,
     pub(crate) senders: IdMap<BundleId, HostId>,
+    /// What each bundle for names was made from.
+    pub(crate) drafts: IdMap<BundleId, super::drafts::Draft>,
+    /// The bundles that a device has submitted with their keys.
+    pub(crate) offered_whole: IdSet<BundleId>,
     pub(crate) accepted: IdSet<(BundleId, String)>,
     /// The last state that each sender's application saw for each recipient.
     pub(crate) states: IdMap<(BundleId, String), State>,
@@ -200,6 +204,11 @@ impl World {
                         for pb::Ticketed { ticket, envelope } in submit.envelopes {
                             let header = Header::parse(&envelope).expect("a device submits sound envelopes");
                             let place = (header.grant, header.place.run, header.place.seq);
+                            if postern_wire::Envelope::parse(envelope)
+                                .is_ok_and(|it| it.wrapped_key().is_some())
+                            {
+                                observer.offered_whole.insert(header.bundle());
+                            }
                             observer.submitted_places.insert(place);
                             observer.submitted_places.extend(passed_over(&header));
                             if *observer.lineages.entry(place).or_insert(header.lineage()) != header.lineage()

@@ -26,6 +26,7 @@ pub(crate) struct Phone {
     pub(crate) mode: Mode,
     pub(crate) joined: bool,
     pub(crate) has_small_disk: bool,
+    pub(crate) has_had_small_disk: bool,
     pub(crate) intake: crate::delays::Intake,
     pub(crate) caught_up_at: Option<Micros>,
     /// Until the first start.
@@ -48,6 +49,7 @@ impl Phone {
 
     pub(crate) fn leave_free(&mut self, bytes: Option<u64>) {
         self.has_small_disk = bytes.is_some();
+        self.has_had_small_disk |= self.has_small_disk;
         self.twin.take_if(|twin| !twin.is_frozen);
         self.store.leave_free(bytes);
     }
@@ -69,6 +71,7 @@ impl World {
             mode: Mode::Offline,
             joined: false,
             has_small_disk: false,
+            has_had_small_disk: false,
             intake: Default::default(),
             caught_up_at: None,
             invite: Some(invite),

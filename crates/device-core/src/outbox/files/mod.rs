@@ -270,17 +270,18 @@ pub(super) fn erase_unneeded(s: &mut Sender, sent: &SentBundle) -> Result<()> {
 
 fn erase_if_unneeded(s: &mut Sender, id: FileCopyId, mut file: SentFile) -> Result<()> {
     if s.files.of_same_file(id).all(|it| it.accepted == it.pieces || it.course == NOT_TAKEN)
-        && !s
-            .tx
-            .records
-            .find(&records::sent_bundles().id(&file.bundle.0))?
-            .is_some_and(|it| awaits_joiners(s, &it))
+        && !may_go_to_others(s, file.bundle)?
         && let Some(staging) = file.staging.take()
     {
         staging::erase_pieces(s.tx, staging)?;
         s.tx.records.put(&id.file_key(), &file)?;
     }
     Ok(())
+}
+
+fn may_go_to_others(s: &mut Sender, bundle: BundleId) -> Result<bool> {
+    let Some(sent) = s.tx.records.find(&records::sent_bundles().id(&bundle.0))? else { return Ok(false) };
+    Ok(awaits_joiners(s, &sent) || super::set_aside::is_kept(s.tx, &sent)?)
 }
 
 fn end(s: &mut Sender, id: FileCopyId, word: FileState) -> Result<()> {

@@ -150,7 +150,7 @@ pub(crate) fn may_be_judged_otherwise(dates: &Dates, edge: &Edge) -> bool {
 pub(crate) fn may_be_too_old(tx: &Transaction, dates: &Dates) -> bool {
     let Basis::Undated(moment, valid_for) = &dates.basis else { return false };
     let greatest_age = || tx.clock.latest(tx.now) - tx.clock.date(tx.now, moment).1;
-    tx.config.sets_aside
+    tx.config.is_never_restored
         && tx.clock.can_date()
         && greatest_age() >= *valid_for - *valid_for / USELESS_REST_DIVISOR
 }
@@ -162,7 +162,7 @@ pub(crate) fn is_too_old(s: &Sender, sent: &SentBundle) -> bool {
 
 /// Whether another copy of this device can have found it [so](is_too_old), and have told its application.
 pub(crate) fn may_have_been_too_old(tx: &Transaction, sent: &SentBundle) -> bool {
-    !tx.config.sets_aside && sent.least_expiry.is_some_and(|at| at <= tx.clock.latest(tx.now))
+    !tx.config.is_never_restored && sent.least_expiry.is_some_and(|at| at <= tx.clock.latest(tx.now))
 }
 
 /// The time for the edge's next header. A ticket that follows a newer bundle gets one by which the recipient marks it late.

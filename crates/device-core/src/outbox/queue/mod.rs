@@ -36,7 +36,7 @@ use crate::records::{self, Basis, CopyId, Dates, Intent, Joiners, SentBundle};
 use crate::{Attachment, Draft, Error, Expiry, Reason, Recipients, Result, Sent};
 
 /// The records that each recipient's copy takes.
-const COPY_BYTES: usize = 1_024;
+pub(super) const COPY_BYTES: usize = 1_024;
 const NO_REPEATS_FOR_SOME: Error =
     Error::BadInput("an order for some members takes no idempotency key and no ticket");
 
