@@ -147,10 +147,8 @@ def test_only_listed_services_are_called_and_their_answers_concern_one_token(dep
     assert unlisted.pushes.empty()
     assert impostor.pushes.empty()
 
-    told = {410: 410, 404: 404, 429: 429, 503: 429, 403: 502, 507: 404, 500: 502, 307: 502}
+    told = {410: 410, 404: 404, 429: 429, 503: 429, 400: 404, 401: 404, 403: 404, 507: 404, 500: 502, 307: 502}
     answers = {status: bridge.wake(Subscription(f"{listed.origin}/{status}").token) for status in told}
     assert {status: answer.status for status, answer in answers.items()} == told
     assert answers[503].headers["Retry-After"] == "120"
     assert listed.pushes.qsize() == len(told)
-    # Once the service has taken the bridge's word, a 403 speaks of that one subscription.
-    assert [bridge.wake(Subscription(f"{listed.origin}/{status}").token).status for status in (201, 403)] == [201, 404]

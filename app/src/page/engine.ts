@@ -51,6 +51,7 @@ export function start(takesOver: boolean): void {
   if (!(
     isSecureContext &&
     "locks" in navigator &&
+    "storage" in navigator &&
     "getDirectory" in navigator.storage &&
     "DecompressionStream" in window
   )) {

@@ -6,7 +6,7 @@ import { Watched } from "./watched";
 /** The bridge's public key, in base64url. Empty if the network has no bridge, or the app's server is out of reach. */
 export const pushKey = new Watched("");
 
-fetch("config.json")
+const configured = fetch("config.json", { cache: "no-cache" })
   .then((answer) => answer.json())
   .then((config: { pushKey?: string }) => pushKey.set(config.pushKey ?? ""))
   .catch(() => {});
@@ -14,16 +14,29 @@ fetch("config.json")
 const manager = async () => (await navigator.serviceWorker?.getRegistration())?.pushManager;
 const subscription = async () => (await manager())?.getSubscription();
 
-function tokenOf(made: PushSubscription): string {
-  const keys = (["p256dh", "auth"] as const).flatMap((name) => [...new Uint8Array(made.getKey(name)!)]);
-  const base64 = btoa(String.fromCharCode(...keys) + made.endpoint);
-  return base64.replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "");
+const base64url = (bytes: string) => btoa(bytes).replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "");
+const bytesOf = (buffer: ArrayBuffer) => String.fromCharCode(...new Uint8Array(buffer));
+
+const tokenOf = (made: PushSubscription) =>
+  base64url(bytesOf(made.getKey("p256dh")!) + bytesOf(made.getKey("auth")!) + made.endpoint);
+
+/** Push services refuse the bridge's pushes for a subscription that was made under another key. */
+function isOutdated(made: PushSubscription): boolean {
+  const key = made.options?.applicationServerKey;
+  return !!key && !!pushKey.value && base64url(bytesOf(key)) !== pushKey.value.replaceAll("=", "");
+}
+
+/** In the place of an outdated one. Gives nothing if the browser refuses. */
+async function makeSubscription(): Promise<PushSubscription | void> {
+  const current = await subscription();
+  if (current && isOutdated(current)) await current.unsubscribe();
+  const options = { userVisibleOnly: true, applicationServerKey: pushKey.value };
+  return (await manager())?.subscribe(options).catch(() => {});
 }
 
 export async function subscribe(): Promise<void> {
   if ((await Notification.requestPermission()) !== "granted") throw new Refusal("push_denied");
-  const options = { userVisibleOnly: true, applicationServerKey: pushKey.value };
-  const made = await (await manager())?.subscribe(options).catch(() => {});
+  const made = await makeSubscription();
   if (!made) throw new Refusal("push_failed");
   await ask({ wake: { token: tokenOf(made) } });
 }
@@ -33,9 +46,11 @@ export async function unsubscribe(): Promise<void> {
   await dropSubscription();
 }
 
-/** A browser may have changed or ended it. */
+/** A browser may have changed or ended it, and the bridge may have a new key. Without one, notifications show as off. */
 export function renewSubscription(): void {
-  subscription()
+  configured
+    .then(subscription)
+    .then((current) => (current && isOutdated(current) ? makeSubscription() : current))
     .then((current) => ask({ wake: { token: current ? tokenOf(current) : null } }))
     .catch(console.error);
 }

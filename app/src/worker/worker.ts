@@ -114,6 +114,9 @@ async function compile(): Promise<WebAssembly.Module> {
   return WebAssembly.compile(await unpacked.arrayBuffer());
 }
 
+/** What the standard calls a file that is in use, and what WebKit does. */
+const IN_USE = ["NoModificationAllowedError", "InvalidStateError"];
+
 /** The browser lets one worker have a file at a time. Another tab's may take a moment to end. */
 async function openFile(name: string): Promise<FileSystemSyncAccessHandle> {
   const file = await (await navigator.storage.getDirectory()).getFileHandle(name, { create: true });
@@ -121,7 +124,8 @@ async function openFile(name: string): Promise<FileSystemSyncAccessHandle> {
     try {
       return await file.createSyncAccessHandle();
     } catch (error) {
-      if (tries === FILE_TRIES || (error as Error).name !== "NoModificationAllowedError") throw error;
+      if (!IN_USE.includes((error as Error).name)) throw error;
+      if (tries === FILE_TRIES) throw new DOMException(name, IN_USE[0]);
       await new Promise((resume) => setTimeout(resume, 50));
     }
   }

@@ -22,7 +22,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 
 pub use crate::origin::Origin;
-use crate::standing::Standing;
+use crate::standing::{Standing, is_refusal};
 pub use crate::subscription::Subscription;
 use crate::turns::Turns;
 pub use crate::vapid::{Contact, VapidKey};
@@ -75,9 +75,10 @@ impl Bridge {
         }
         let mut answer = request.send(subscription.encrypt(MESSAGE)?)?;
         // Only a connection whose answer is read can be used again.
-        answer.body_mut().with_config().limit(ANSWER_BYTES_MAX).read_to_vec().ok();
+        let reason =
+            answer.body_mut().with_config().limit(ANSWER_BYTES_MAX).read_to_string().unwrap_or_default();
         let mut standing = service.standing.lock().unwrap_or_else(PoisonError::into_inner);
-        standing.note(&subscription.endpoint.to_string(), answer.status());
+        standing.note(subscription.endpoint.to_string(), answer.status(), &reason);
         let status = status_for_relay(answer.status(), &standing);
         if !status.is_success() {
             tracing::warn!(service = %subscription.origin, answer = %answer.status(), "a push was refused");
@@ -121,7 +122,7 @@ fn status_for_relay(answer: StatusCode, standing: &Standing) -> StatusCode {
         StatusCode::NOT_FOUND | StatusCode::GONE => answer,
         // These too speak of one subscription: it was made under another key (RFC 8292, 4.2), or ntfy has not seen its
         // phone lately. A relay reports trouble if it hears that of many in a row.
-        StatusCode::FORBIDDEN if standing.is_good() => StatusCode::NOT_FOUND,
+        _ if is_refusal(answer) && !standing.is_bridge_refused() => StatusCode::NOT_FOUND,
         StatusCode::INSUFFICIENT_STORAGE => StatusCode::NOT_FOUND,
         // After a 503 a relay calls for no token, though the other services may be well.
         StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => StatusCode::TOO_MANY_REQUESTS,

@@ -1,28 +1,44 @@
-//! Whether a push service takes this bridge's word. Its 403 can mean that one subscription was made under another key,
-//! or that it refuses the bridge, as for a wrong clock (RFC 8292, 4.2). Only its other answers tell which.
+//! Whom a push service's refusal concerns. Services answer 400, 401 or 403 both for one subscription that was made under
+//! another key (RFC 8292, 4.2) and for a bridge that they do not believe, as on a wrong clock. A refusal concerns its
+//! subscription alone, unless there is evidence against the bridge. A subscription's key never changes, so the refusal of
+//! one that the service has accepted is such evidence.
+
+use std::collections::HashSet;
 
 use axum::http::StatusCode;
 
+/// Enough that some soon come again, if the service turns against the bridge.
+const REMEMBERED_MAX: usize = 4_096;
+/// Apple's reason for a token or a contact that it does not take.
+const BAD_TOKEN: &str = "BadJwtToken";
+
 #[derive(Default)]
 pub(crate) struct Standing {
-    has_accepted: bool,
-    /// The first endpoint that it has forbidden since it last accepted a push.
-    forbidden: Option<String>,
+    /// Endpoints that the service has accepted a push for, and has not refused since.
+    accepted: HashSet<String>,
+    /// Since the last accepted push.
+    is_bridge_refused: bool,
+}
+
+pub(crate) fn is_refusal(answer: StatusCode) -> bool {
+    matches!(answer, StatusCode::BAD_REQUEST | StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN)
 }
 
 impl Standing {
-    pub(crate) fn note(&mut self, endpoint: &str, answer: StatusCode) {
+    pub(crate) fn note(&mut self, endpoint: String, answer: StatusCode, reason: &str) {
         if answer.is_success() {
-            *self = Self { has_accepted: true, forbidden: None };
-        } else if answer == StatusCode::FORBIDDEN
-            && self.forbidden.get_or_insert_with(|| endpoint.into()) != endpoint
-        {
-            self.has_accepted = false;
+            if self.accepted.len() == REMEMBERED_MAX {
+                self.accepted.clear();
+            }
+            self.accepted.insert(endpoint);
+            self.is_bridge_refused = false;
+        } else if is_refusal(answer) {
+            self.is_bridge_refused |= self.accepted.remove(&endpoint) || reason.contains(BAD_TOKEN);
         }
     }
 
-    pub(crate) fn is_good(&self) -> bool {
-        self.has_accepted
+    pub(crate) fn is_bridge_refused(&self) -> bool {
+        self.is_bridge_refused
     }
 }
 
@@ -30,14 +46,30 @@ impl Standing {
 mod tests {
     use super::*;
 
-    #[test]
-    fn it_is_good_from_an_accepted_push_until_two_endpoints_are_forbidden() {
+    fn blames_bridge<const N: usize>(answers: [(&str, u16, &str); N]) -> [bool; N] {
         let mut standing = Standing::default();
-        let answers = [("a", 403), ("b", 201), ("a", 403), ("a", 403), ("b", 403), ("a", 403), ("b", 201)];
-        let verdicts = answers.map(|(endpoint, status)| {
-            standing.note(endpoint, StatusCode::from_u16(status).unwrap());
-            standing.is_good()
-        });
-        assert_eq!(verdicts, [false, true, true, true, false, false, true]);
+        answers.map(|(endpoint, status, reason)| {
+            standing.note(endpoint.into(), StatusCode::from_u16(status).unwrap(), reason);
+            standing.is_bridge_refused()
+        })
+    }
+
+    #[test]
+    fn subscriptions_that_never_worked_say_nothing_of_the_bridge() {
+        assert_eq!(
+            blames_bridge([("a", 403, ""), ("b", 401, ""), ("c", 201, ""), ("a", 400, "")]),
+            [false; 4]
+        );
+    }
+
+    #[test]
+    fn one_that_has_worked_counts_against_the_bridge_until_another_works() {
+        let answers = [("a", 201, ""), ("a", 403, ""), ("b", 403, ""), ("c", 201, ""), ("a", 403, "")];
+        assert_eq!(blames_bridge(answers), [false, true, true, false, false]);
+    }
+
+    #[test]
+    fn so_does_a_services_own_word() {
+        assert_eq!(blames_bridge([("a", 403, r#"{"reason":"BadJwtToken"}"#)]), [true]);
     }
 }

@@ -15,6 +15,8 @@ use crate::Origin;
 
 /// Services refuse one that is over or more than a day ahead, so this leaves the most room for a wrong clock.
 const SIGNATURE_LIFE: Duration = Duration::from_secs(12 * 3_600);
+/// Apple asks for at most one new token an hour. Signatures are deterministic, so all bridges send the same for this long.
+const TOKEN_PERIOD_S: u64 = 2 * 3_600;
 
 /// Its file holds the private key in base64url, as other tools for Web Push print it.
 pub struct VapidKey(SigningKey);
@@ -42,7 +44,7 @@ impl VapidKey {
     }
 
     pub(crate) fn authorization(&self, service: &Origin, contact: &Contact) -> Result<String> {
-        let expiry = (UNIX_EPOCH.elapsed()? + SIGNATURE_LIFE).as_secs();
+        let expiry = (UNIX_EPOCH.elapsed()? + SIGNATURE_LIFE).as_secs().next_multiple_of(TOKEN_PERIOD_S);
         let claims = json!({"aud": service.to_string(), "exp": expiry, "sub": contact.0});
         let signed =
             [json!({"typ": "JWT", "alg": "ES256"}), claims].map(|it| BASE64.encode(it.to_string())).join(".");
@@ -60,8 +62,35 @@ impl FromStr for Contact {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let rest = text.strip_prefix("mailto:").or(text.strip_prefix("https://"));
-        rest.filter(|rest| !rest.is_empty() && !rest.contains(char::is_whitespace))
-            .map(|_| Self(text.into()))
-            .ok_or("write it like mailto:ops@example.org or https://example.org")
+        let rest = rest.filter(|rest| !rest.is_empty() && !rest.contains(char::is_whitespace));
+        let rest = rest.ok_or("write it like mailto:ops@example.org or https://example.org")?;
+        if rest.split(['@', '/', ':']).any(|part| part.eq_ignore_ascii_case("localhost")) {
+            return Err("push services cannot reach localhost, and Apple's refuses every push that names it");
+        }
+        Ok(Self(text.into()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_contact_at_localhost_is_refused() {
+        let contacts = ["mailto:ops@localhost", "https://Localhost:8443/", "mailto:ops@example.org"];
+        assert_eq!(contacts.map(|it| it.parse::<Contact>().is_ok()), [false, false, true]);
+    }
+
+    #[test]
+    fn pushes_share_a_token() {
+        let key = VapidKey(SigningKey::generate());
+        let (service, contact) = ("https://push.example.org".parse().unwrap(), Contact("mailto:a@b".into()));
+        let token = |()| {
+            std::thread::sleep(Duration::from_secs(1));
+            key.authorization(&service, &contact).unwrap()
+        };
+        // A period may end between two of them.
+        let [first, second, third] = [(); 3].map(token);
+        assert!(first == second || second == third);
     }
 }
