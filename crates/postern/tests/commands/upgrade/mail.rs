@@ -172,3 +172,13 @@ fn stopped_folders_of_0_3_0_open_whole() {
 fn stopped_folders_of_0_4_0_open_whole() {
     nothing_is_lost_and_nothing_reopens(&Site::upgraded("mail-0.4.0"));
 }
+
+#[test]
+fn stopped_folders_of_0_5_0_open_whole() {
+    nothing_is_lost_and_nothing_reopens(&Site::upgraded("mail-0.5.0"));
+}
+
+#[test]
+fn stopped_folders_of_0_6_0_open_whole() {
+    nothing_is_lost_and_nothing_reopens(&Site::upgraded("mail-0.6.0"));
+}

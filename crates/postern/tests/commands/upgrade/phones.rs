@@ -181,11 +181,30 @@ fn assert_keeps_its_settings_its_keys_and_what_it_waits_to_hear(site: &Site, wor
     });
 }
 
-#[test]
-fn an_encrypted_store_of_0_2_0_keeps_everything() {
+fn assert_an_encrypted_sample_keeps_everything(sample: &str) {
     // After a power cut nobody vouches that a bundle was never handed over.
     let words = ["maybe", "unknown", "unknown"];
-    assert_keeps_its_settings_its_keys_and_what_it_waits_to_hear(&Site::upgraded("encrypted-0.2.0"), words);
+    assert_keeps_its_settings_its_keys_and_what_it_waits_to_hear(&Site::upgraded(sample), words);
+}
+
+#[test]
+fn an_encrypted_store_of_0_2_0_keeps_everything() {
+    assert_an_encrypted_sample_keeps_everything("encrypted-0.2.0");
+}
+
+#[test]
+fn an_encrypted_store_of_0_4_0_keeps_everything() {
+    assert_an_encrypted_sample_keeps_everything("encrypted-0.4.0");
+}
+
+#[test]
+fn an_encrypted_store_of_0_5_0_keeps_everything() {
+    assert_an_encrypted_sample_keeps_everything("encrypted-0.5.0");
+}
+
+#[test]
+fn an_encrypted_store_of_0_6_0_keeps_everything() {
+    assert_an_encrypted_sample_keeps_everything("encrypted-0.6.0");
 }
 
 #[test]

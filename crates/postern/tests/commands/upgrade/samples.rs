@@ -1,4 +1,4 @@
-//! Whole stopped networks with their phones, as releases before the last left them. `tools/write-samples` writes them.
+//! Whole stopped networks with their phones, as earlier releases left them. `tools/write-samples` writes them.
 //!
 //! Addresses and times in them are signed. So each has a loopback address of its own, at which tests take turns, and
 //! opens under a wall clock that is set back. To its programs the machine has been rebooted.
@@ -23,7 +23,7 @@ const STOPPED_MS: i64 = 10_000;
 type Recipe = (&'static str, Release, fn(&Site));
 
 /// A sample's place here gives its address, so a new one goes last.
-const RECIPES: [Recipe; 20] = [
+const RECIPES: [Recipe; 25] = [
     ("mail-0.1.0", Release::First, mail::leave_some_of_each),
     ("mail-0.1.0-then-0.2.0", Release::First, mail::leave_some_of_each_and_go_on_to_0_2_0),
     ("mail-0.2.0", Release::Second, mail::leave_some_of_each),
@@ -44,6 +44,11 @@ const RECIPES: [Recipe; 20] = [
     ("edges-0.3.0", Release::Third, restrictions::replace_phones_and_leave),
     ("extensions-0.3.0", Release::Third, restrictions::extend_with_a_lost_key),
     ("mail-0.4.0", Release::Fourth, mail::leave_some_of_each),
+    ("mail-0.5.0", Release::Fifth, mail::leave_some_of_each),
+    ("mail-0.6.0", Release::Last, mail::leave_some_of_each),
+    ("encrypted-0.4.0", Release::Fourth, phones::use_an_encrypted_store),
+    ("encrypted-0.5.0", Release::Fifth, phones::use_an_encrypted_store),
+    ("encrypted-0.6.0", Release::Last, phones::use_an_encrypted_store),
 ];
 
 impl Site {

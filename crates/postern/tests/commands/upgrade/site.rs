@@ -26,6 +26,7 @@ pub(super) enum Release {
     Second,
     Third,
     Fourth,
+    Fifth,
     /// The oldest whose programs talk to the present ones.
     Last,
     Present,
@@ -51,6 +52,7 @@ impl Release {
             Self::Second => "../releases/0.2.0",
             Self::Third => "../releases/0.3.0",
             Self::Fourth => "../releases/0.4.0",
+            Self::Fifth => "../releases/0.5.0",
             Self::Last => "../releases/0.6.0",
             Self::Present => ".",
         };
