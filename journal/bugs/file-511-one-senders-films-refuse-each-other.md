@@ -16,6 +16,6 @@ An independent tester of the clients found it.
 
 **Cost.** A round trip and a sync between two such files of one edge. It was not measured.
 
-**Tests.** `test_a_file_that_the_gateway_has_read_of_on_the_last_release_is_refused_too`, `test_films_that_fit_one_by_one_all_come`, `an_edges_long_file_does_not_begin_before_the_last_is_stored`, `long_files_go_once_for_recipients_that_are_answered_in_turn_and_pass_one_that_has_no_room`.
+**Tests.** `test_a_file_that_the_gateway_has_read_of_on_0_5_0_is_refused_too`, `test_films_that_fit_one_by_one_all_come`, `an_edges_long_file_does_not_begin_before_the_last_is_stored`, `long_files_go_once_for_recipients_that_are_answered_in_turn_and_pass_one_that_has_no_room`.
 
 **Review.** On real programs, with and without a byte budget, later files reached their other recipient past a first file whose edge was full, whose recipient was suspended or revoked, or that was cancelled. They do not pass pieces that get no answer at all, which is new: [file-861](file-861-unanswered-recipient-holds-up-files.md). Files of different missions were not tried.

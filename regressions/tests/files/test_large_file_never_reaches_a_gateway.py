@@ -10,6 +10,7 @@ Cause: crates/device-core/src/inbox/files/fetch.rs signs for no piece while the 
 always does (crates/postern/src/field/gateway.rs), so the relays free none.
 """
 
+import functools
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -74,15 +75,35 @@ def test_a_file_that_just_fits_waits_for_an_earlier_ones_room(deploy, control):
 
 
 @pytest.mark.bug("file-511")
-def test_a_file_that_the_gateway_has_read_of_on_the_last_release_is_refused_too(deploy):
-    net, old = small_relays(deploy), released("0.5.0")
-    net.add("ana")
-    net.dev("desk", "join", net.invite("desk"), program=old)
-    net.grant("ana", "desk")
-    net.dev("desk", "settings", "--failover", "on", program=old)
-    net.dev("desk", "recv", program=old)
+def test_a_file_that_the_gateway_has_read_of_on_0_5_0_is_refused_too(deploy):
+    """As a sample, the sealed film would take 36 MiB."""
+    net = small_relays(functools.partial(deploy, released("0.5.0")))
+    net.pair("ana", "desk")
+    net.dev("desk", "settings", "--failover", "on")
+    net.dev("desk", "recv")
     attach(net, "ana", "desk", make_file(net, "film.mp4", 36 * MIB), "--timeout", "3s", must=False)
-    need(net.dev("desk", "recv", "--timeout", "10s", must=False, program=old).texts, "the report did not come")
+    need(net.dev("desk", "recv", "--timeout", "10s", must=False).texts, "the report did not come")
+    net.upgrade_stopped()
+    desk = Gateway(net, "desk")
+
+    def is_refused():
+        net.dev("ana", "outbox", "--sync", "--timeout", "5s", must=False)
+        return any(event.get("state") == "over_limit" for event in desk.consume(1))
+
+    assert wait_for(is_refused, 40)
+
+
+@pytest.mark.open_bug("file-960")
+def test_its_sender_hears_of_the_refusal_though_the_relays_have_restarted(deploy, control):
+    """Control: they have not."""
+    net = small_relays(deploy)
+    net.pair("ana", "desk")
+    net.dev("desk", "settings", "--failover", "on")
+    attach(net, "ana", "desk", make_file(net, "film.mp4", 36 * MIB), "--timeout", "3s", must=False)
+    need(net.dev("desk", "recv", "--timeout", "10s", must=False).texts, "the report did not come")
+    if not control:
+        net.nodes.restart(*net.nodes.relays)
+        net.settle()
     Server(net, "desk")
 
     def is_refused():

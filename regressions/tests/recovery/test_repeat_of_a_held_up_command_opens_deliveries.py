@@ -56,8 +56,8 @@ def test_replacement_that_is_confirmed_in_the_console_keeps_deliveries_closed(de
 
 
 @pytest.mark.bug("restore-200")
-def test_such_commands_work_with_an_authority_that_knows_no_intent(deploy):
-    net = with_orders_for_ben(deploy, released("0.5.0"))
+def test_such_commands_work_with_the_authority_of_the_last_release(deploy):
+    net = with_orders_for_ben(deploy, released("0.6.0"))
     net.nodes.program = CURRENT
     assert ask(net, "device", "replace", "ben", timeout="60s").code == 0
     assert ask(net, "revoke", "--file", net.sheet("lost.txt", "Lost phones:", "- ana"), timeout="60s").code == 0
