@@ -2,7 +2,7 @@
 
 Each file records one design decision: the problem, the options with their numbers, and what failed. It tells of its own day, so a later file may replace its design. The [manual](../README.md#documentation) has the present.
 
-[`bugs/`](bugs) has a file for each bug, by its id. Those there whose names begin with `not-a-bug` are suspicions that proved wrong.
+[`bugs/`](bugs/README.md) has a file for each bug, by its id, and an index that `tools/index-bugs` writes. Those there whose names begin with `not-a-bug` are suspicions that proved wrong.
 
 ## Custody and the relay
 

@@ -82,7 +82,11 @@ def show_times(phases: list[Phase], set_up: float) -> None:
 
     head = "phase", "took", "limit", "by its schedule", "by the cores", "by the disks"
     sums = f"{sum(it.seconds for it in phases):.0f}", f"{sum(it.limit() for it in phases):.0f}"
-    rows = [["Set-up", f"{set_up:.0f}", *[""] * 8], *map(row, phases), ["All phases", *sums, *[""] * 7]]
+    rows: list[list[object]] = [
+        ["Set-up", f"{set_up:.0f}", *[""] * 8],
+        *map(row, phases),
+        ["All phases", *sums, *[""] * 7],
+    ]
     show("Time, in seconds", (*head, "half of the relays done", "90%", "the last", "the tail"), rows)
 
 

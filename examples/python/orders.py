@@ -1,11 +1,11 @@
 """Sends an order from "base" to "scout". Arguments: an empty folder, and an invite for each of the two."""
 
-import os
 import queue
 import secrets
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
+from pathlib import Path
 
 from postern import Cancelled, Device, Listener, Options, Outgoing, PosternError, State
 
@@ -41,7 +41,9 @@ assert base.outcomes() == []
 
 # A dispatch server queues many orders with one write to its disk.
 base.set_failover(True)
-batch = base.send_all([Outgoing(to=["scout"], payload=text, valid_for=timedelta(hours=1)) for text in (b"north", b"south")])
+batch = base.send_all(
+    [Outgoing(to=["scout"], payload=text, valid_for=timedelta(hours=1)) for text in (b"north", b"south")]
+)
 assert base.wait_accepted(batch[-1].id, patience)[0].state == State.ACCEPTED
 
 # It records a ticket with each order, from which its standby can send the very same bundle.
@@ -51,7 +53,11 @@ assert base.wait_accepted(ticket.id, patience)[0].state == State.ACCEPTED
 
 scout.set_ping_period(timedelta(seconds=100))
 assert scout.sync(patience).is_done()
-assert [event.payload for event in scout.next_events(timedelta(0)) if event.is_bundle()] == [b"north", b"south", b"west"]
+assert [event.payload for event in scout.next_events(timedelta(0)) if event.is_bundle()] == [
+    b"north",
+    b"south",
+    b"west",
+]
 
 # The scout is offline, so an order can still be taken back.
 mistake = base.send(["scout"], b"advance", timedelta(hours=1))
@@ -100,7 +106,7 @@ base = Device.load(f"{folder}/base")
 assert base.sync(patience).is_done()
 
 scout.wipe()
-assert os.listdir(f"{folder}/scout") == []
+assert not any(Path(folder, "scout").iterdir())
 
 try:
     base.send(["scout"], b"", timedelta(days=31))
