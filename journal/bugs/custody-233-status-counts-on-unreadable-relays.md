@@ -10,6 +10,6 @@
 
 **Test.** `test_status_does_not_count_on_a_relay_that_cannot_read`, seen to fail without the fix.
 
-**What is left.** A restarted relay says nothing of such a file until a phone or the scrub reads it.
+**After a restart.** A relay opens only its indexes, and the scrub reads 1 MiB/s, so it said nothing of such a file for up to hours. It now reads the first 4 KiB of each file with live records as it starts, one at a time in the background. A note on the disk was not chosen: that disk is the one in doubt, and a note knows nothing of files that went bad while the relay was down. A fault in only some blocks is still found by a read or the scrub, as under a running relay. The test is `a_restarted_relay_tells_of_a_file_that_it_cannot_read_before_anyone_asks_for_its_mail`.
 
 **Review.** Only read. With no sound reader delivery is *unknown*, and with one no failure is spare.

@@ -69,6 +69,7 @@ pub(crate) enum Job {
     Shred(Vec<FileName>),
     WipeSpare(Spare),
     WipeEnd(SegmentId),
+    Probe(SegmentId),
     Discard,
     Load(SegmentId),
     CheckIndex(SegmentId),

@@ -32,6 +32,7 @@ pub struct Store {
     eraser: Eraser,
     unshredded: Unshredded,
     cleaner: Cleaner,
+    probes: unreadable::Probes,
     sorter: Sorter,
     marking: Marking,
     first_segment: SegmentId,
@@ -66,6 +67,7 @@ impl Store {
             space.add_segment(&mut log, first);
         }
         let ((reads, eraser, cleaner), sorter) = (Default::default(), Sorter::new(&log));
+        let probes = unreadable::Probes::new(&log);
         let (writer, marking) = (Writer::after(mark, log.active()), Marking::new(recovery.is_old));
         let mut store = Self {
             log,
@@ -75,6 +77,7 @@ impl Store {
             eraser,
             unshredded: Unshredded::default(),
             cleaner,
+            probes,
             sorter,
             marking,
             first_segment: first,
@@ -118,6 +121,7 @@ impl Store {
                 self.tend_files();
                 self.unshredded.retry(&mut self.log);
                 unreadable::retry(&mut self.log);
+                self.probes.go_on(&mut self.log);
                 self.cleaner.choose_pass(&mut self.log, &self.space, &self.reads);
             } else if self.log.has_failed() || !self.cleaner.advance_pass(&mut self.log, &self.space) {
                 self.log.review_rush();
@@ -392,6 +396,7 @@ impl Store {
             Job::WipeSpare(spare) => space.spare_wiped(log, spare, outcome),
             Job::WipeEnd(segment) => eraser.end_wiped(log, segment, outcome),
             Job::Discard => outcome.map_or_else(|error| log.fail(&error), drop),
+            Job::Probe(segment) => self.probes.ended(log, segment, outcome),
             Job::Load(segment) => cleaner.loaded(log, segment, outcome),
             Job::CheckIndex(segment) => cleaner.index_checked(log, segment, outcome),
         }

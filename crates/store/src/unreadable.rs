@@ -17,6 +17,43 @@ use crate::segment::{Phase, Unreadable};
 /// Such an error has to last for one part in this many of the cleaner's patience.
 const PROOFS_A_PATIENCE: u32 = 3;
 
+const PROBE_BYTES: u64 = 4096;
+
+/// Reads the start of each file that the store has found, one at a time. Opening reads only their indexes, and a scrub
+/// takes hours, so a restart would otherwise hide a file that cannot be read.
+pub(crate) struct Probes {
+    unread: Vec<SegmentId>,
+    is_reading: bool,
+}
+
+impl Probes {
+    pub(crate) fn new(log: &Log) -> Self {
+        Self { unread: log.segments.keys().copied().collect(), is_reading: false }
+    }
+
+    pub(crate) fn go_on(&mut self, log: &mut Log) {
+        while !self.is_reading
+            && let Some(id) = self.unread.pop()
+        {
+            if let Some(segment) =
+                log.segments.get_mut(&id).filter(|it| it.phase == Phase::Sealed && it.live_bytes > 0)
+            {
+                let read = segment.read(0, segment.end.min(PROBE_BYTES));
+                (segment.pins, self.is_reading) = (segment.pins + 1, true);
+                log.submit(Lane::Bulk, Job::Probe(id), vec![read]);
+            }
+        }
+    }
+
+    pub(crate) fn ended(&mut self, log: &mut Log, id: SegmentId, outcome: Outcome) {
+        let segment = log.segment(id);
+        (segment.pins, self.is_reading) = (segment.pins - 1, false);
+        let probed = 0..segment.end.min(PROBE_BYTES);
+        judge(log, id, probed, outcome);
+        self.go_on(log);
+    }
+}
+
 /// The data of a read of that `range`, to be judged by its checksums. `None` if nothing is known of it.
 pub(crate) fn judge(log: &mut Log, id: SegmentId, range: Range<u64>, outcome: Outcome) -> Option<Bytes> {
     let (now, segment) = (log.now, log.segment(id));

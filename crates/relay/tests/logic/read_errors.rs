@@ -1,5 +1,6 @@
 //! A relay that cannot read keeps its mail, says so, and sends phones elsewhere.
 
+use postern_store::{Config, MemoryDisk};
 use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::to_device::Kind as ToDevice;
 use postern_wire::{GrantId, Place, pb};
@@ -44,6 +45,26 @@ fn errors_on_one_relay_or_on_all_cost_only_time() {
             assert_eq!((collected(rig, relay), rig.report(relay).read_fault), (Some(BUNDLES), None));
         }
     }
+}
+
+#[test]
+fn a_restarted_relay_tells_of_a_file_that_it_cannot_read_before_anyone_asks_for_its_mail() {
+    let store = Config { scrub_bytes_per_second: 1, ..Config::tiny() };
+    let (rig, body) = (&mut Rig::cold(MemoryDisk::new(0), store), [1; 2_000]);
+    rig.run(100);
+    let sender = rig.connect(0, SENDER);
+    for seq in 1..=5 * BUNDLES {
+        rig.submit(sender, &[envelope(EDGE, place(seq), &body, NEXT_DAY)], &body);
+        rig.run(5);
+    }
+    rig.run(1_000);
+    rig.restart(0);
+    let disk = rig.disk(0);
+    let mut logs = Vec::from_iter(disk.files().into_iter().map(|it| it.0).filter(|it| it.ends_with(".log")));
+    disk.spare_files_but(logs.swap_remove(logs.len() / 2));
+    disk.fail_reads(Some(EACCES));
+    rig.run(300);
+    assert!(rig.report(0).read_fault.is_some());
 }
 
 #[test]

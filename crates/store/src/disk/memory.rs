@@ -162,6 +162,11 @@ impl MemoryDisk {
         self.state().unreadable = Some(present);
     }
 
+    /// Only this file's reads fail, as [`Self::fail_reads`] says.
+    pub fn spare_files_but(&self, file: FileName) {
+        self.state().unreadable = Some(vec![file]);
+    }
+
     /// Every overwriting of a file fails with this `errno`.
     pub fn fail_wipes(&self, error: Option<i32>) {
         self.state().wipe_error = error;
