@@ -97,6 +97,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A roster's meaning is declared](declared-rosters.md)
 - [One order reaches the whole fleet](whole-fleet.md)
 - [One kind of membership](filled-missions.md)
+- [A relay stores why it admitted an order](stored-grounds.md)
 - [Acts and grounds](acts-and-grounds.md)
 - [The authority at ten times the fleet, and 1,000 relays](national-fleet.md)
 - [Long jobs, and what waits for them](long-jobs.md)

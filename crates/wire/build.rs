@@ -4,6 +4,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     prost_build::Config::new()
         .bytes(["."])
         .boxed(".postern.Welcome.directions")
+        .boxed(".postern.EdgeSummary.headers")
         .compile_fds(protox::compile(files, ["proto"])?)?;
     Ok(())
 }

@@ -17,3 +17,5 @@
 **Test.** `test_restored_sender_hides_an_accepted_order.py`, which failed before.
 
 **Review.** On real programs, 16 orders and messages from four copies came in turn, also after all relays were killed. A release from quarantine freed only the good order. Wrong clocks and custodians on 0.5.0 were not tried.
+
+**Since 0.7.0.** What was left is ended by [stored grounds](../stored-grounds.md).

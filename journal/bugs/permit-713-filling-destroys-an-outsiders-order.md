@@ -19,3 +19,5 @@
 **Review.** On real programs, no new order of an outsider came: sent at once, after a repeated `--members`, from a stale device, or queued before the fill. The old one reached no leaver, dropout or newcomer. **One case is still lost,** in three runs of three: the recipient drops out by its zone and returns before it collects. By reading, `came_with_fill` takes that return for a first arrival. No fix was tried, and it has no test.
 
 Also by reading, a repeated `--members` moves the time. An outsider's later order that was stored only to end as a notice could then be handed over, with no mission.
+
+**Since 0.7.0.** What was left is ended by [stored grounds](../stored-grounds.md).

@@ -13,3 +13,5 @@
 **What is left.** A member who collects before those grants have reached the relay still loses the order, as under 0.5.0.
 
 **Cost.** Once after the upgrade, a new edition of each grant from or to those members.
+
+**Since 0.7.0.** What was left is ended by [stored grounds](../stored-grounds.md).

@@ -1,4 +1,4 @@
-# repair-821: merges bring back the expired headers that a relay has dropped (open)
+# repair-821: merges bring back the expired headers that a relay has dropped
 
 **Found by** the simulator, seeds 6100001085 and 6100004267 of commit 7d748a7e, as "stuck on repair". It was not shown on real programs. Nothing was lost, and no answer was wrong.
 
@@ -13,6 +13,8 @@
 
 **Not chosen.** To turn the headers down on arrival: they would still be sent. To list the parent's run as held: the peer would send the runs before it, which the asker could then neither trace nor drop.
 
-**Why it is out.** Both seeds passed with it, and so did 6,000 fresh ones. But `a_revoked_recipient_buys_no_unbounded_work` then failed: 17.4 MB were allocated at once, where 16 MiB are allowed. We first blamed the walk over spans. More likely it is the new field's 24 bytes in each of 20,000 summaries, which was not tested. A smaller field may do.
+**Why it was out.** Both seeds passed with it, and so did 6,000 fresh ones. But `a_revoked_recipient_buys_no_unbounded_work` then failed: 17.4 MB were allocated at once, where 16 MiB are allowed. We first blamed the walk over spans. More likely it is the new field's 24 bytes in each of 20,000 summaries, which was not tested. A smaller field may do.
 
-**Test.** `no_merge_brings_back_the_ancestors_that_an_expired_header_stands_for`, which is expected to fail.
+**Fix.** The same design, with the list in a boxed message of its own that only edges with such headers have. A summary grows by 8 bytes in memory in place of 24, and that test passes. So the second guess was right. An edge with no header and nothing expired is not walked, since two more looks at each span broke `many_spans_are_summed_up_and_compared_in_many_steps`.
+
+**Tests.** `no_merge_brings_back_the_ancestors_that_an_expired_header_stands_for`, and `a_peer_leaves_out_the_ancestors_of_expired_headers_and_nothing_else`.

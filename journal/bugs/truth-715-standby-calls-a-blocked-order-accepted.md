@@ -15,3 +15,5 @@
 **Test.** `test_standby_calls_a_blocked_order_accepted.py`, which failed before.
 
 **Review.** On real programs, a backup repeated a blocked order after a demotion, a roster, and a leaving of either end. It heard *unknown*, and the order never came. Its file is still called *accepted* until the member signs for the notice. A half-sent order has no block, and was called *accepted*: [truth-832](truth-832-backup-calls-a-left-out-order-accepted.md).
+
+**Since 0.7.0.** What was left is ended by [stored grounds](../stored-grounds.md).

@@ -1,4 +1,4 @@
-# truth-831: a half-sent order is called *cancelled* (open)
+# truth-831: a half-sent order is called *cancelled*
 
 **Found by** an independent tester of clients' histories, once, in a load. The reviewer of [truth-710](truth-710-former-leads-order-is-called-cancelled.md) scripted it.
 
@@ -6,10 +6,12 @@
 
 **Cause.** The sender submits the header alone, and has nothing blocked. So no block says why. The relay guesses from its grant and its list of leavings, and in these two cases neither shows anything.
 
-**Open.** Three fixes were dropped on paper, and none was built.
+**At first.** Three fixes were dropped on paper, and none was built.
 
 - To call every header without a block a leaving. A cancelled header's copy reaches the other custodians ahead of its block, so a true cancellation could be called `not_member`.
 - To have the header bring a block. That would destroy an order that another copy of the sender has had accepted at that position.
 - To store the motive with the header and in its copies. That should work, and changes the record and the peers' protocol.
 
-**Tests.** The last two scenes of `test_half_sent_order_after_a_leaving.py` are expected to fail.
+**Tests.** The last two scenes of `test_half_sent_order_after_a_leaving.py`.
+
+**Since 0.7.0.** What was left is ended by [stored grounds](../stored-grounds.md).

@@ -2,7 +2,7 @@ use std::marker::PhantomData;
 use std::time::Duration;
 
 use bytes::Bytes;
-use postern_wire::limits::{EDITION_LAG_MAX, EXIT_TIME_MAX};
+use postern_wire::limits::EXIT_TIME_MAX;
 use postern_wire::pb::to_device::Kind as ToDevice;
 use postern_wire::pb::{self, Reason};
 use postern_wire::{
@@ -25,68 +25,6 @@ pub struct Terms {
     pub not_after: Time,
     /// As in [`pb::Grant`].
     pub after_revocation: u64,
-}
-
-/// What a grant says of orders.
-#[derive(Debug, Clone)]
-pub struct Missions {
-    /// The edge takes orders for the first `listed`. The sender is in the first `joined` of those, and writes to the
-    /// others from outside. The rest are the grant's `not_led`, and with a time, those that it could write to from
-    /// outside until then.
-    tags: Box<[(MissionTag, Time)]>,
-    joined: u16,
-    listed: u16,
-    listing: pb::Listing,
-    restored_at: Time,
-}
-
-impl Missions {
-    pub fn of(grant: &pb::Grant) -> Self {
-        let is_joined = |tag: &MissionTag| MissionTag::list(&grant.outside_of).all(|other| other != *tag);
-        let (own, others): (Vec<_>, Vec<_>) = MissionTag::list(grant.missions()).partition(is_joined);
-        let [joined, listed] =
-            [own.len(), own.len() + others.len()].map(|it| it.try_into().unwrap_or(u16::MAX));
-        let tags = own.into_iter().chain(others).chain(MissionTag::list(&grant.not_led));
-        let closed = grant.joinings().filter(|(tag, at)| *at > Time(0) && !grant.lists(*tag));
-        let tags = tags.map(|it| (it, Time(0))).chain(closed).collect();
-        Self { tags, joined, listed, listing: grant.listing(), restored_at: Time(grant.restored_at) }
-    }
-
-    pub fn listed(&self) -> impl Iterator<Item = MissionTag> {
-        self.tags[..self.listed as usize].iter().map(|it| it.0)
-    }
-
-    /// Those whose orders, or whose orders' pieces, are admitted. A former lead may finish the files of its accepted
-    /// orders. Pieces command nothing, since only a bundle can name them.
-    pub fn admitted_on(&self, lane: Lane) -> impl Iterator<Item = MissionTag> {
-        self.listed().chain(self.not_led().filter(move |_| lane == Lane::Files))
-    }
-
-    /// Those that both ends are in, and that the sender does not lead.
-    pub fn not_led(&self) -> impl Iterator<Item = MissionTag> {
-        self.tags[self.listed as usize..].iter().filter(|it| it.1 == Time(0)).map(|it| it.0)
-    }
-
-    /// Whether that came from outside a mission that is filled now, while the edge still took such orders.
-    fn came_before_filling(&self, stamp: Stamp) -> bool {
-        self.tags.iter().any(|(tag, until)| Some(*tag) == stamp.mission && stamp.received_at < *until)
-    }
-
-    /// Whether it admits that as from one member to another. An edition of release 0.3.0 does not tell members from outsiders.
-    pub fn shows_members(&self, mission: MissionTag, lane: Lane) -> bool {
-        self.listing != pb::Listing::Unsaid
-            && self.shared().any(|it| it == mission)
-            && self.admitted_on(lane).any(|it| it == mission)
-    }
-
-    fn joined(&self) -> impl Iterator<Item = MissionTag> {
-        self.listed().take(self.joined as usize)
-    }
-
-    /// Those that both ends are in, whether or not the edge takes new orders for them.
-    fn shared(&self) -> impl Iterator<Item = MissionTag> {
-        self.joined().chain(self.not_led())
-    }
 }
 
 /// What the gate needs to know of one bundle.
@@ -122,7 +60,7 @@ pub enum Motive {
     Wish,
     /// It is an order, and one end had left the mission, or the sender its lead.
     Leaving,
-    /// The notice then tells of any leaving since the order was queued, though that is over.
+    /// As for a header that release 0.6.0 has stored. The notice then tells of any leaving since the order was queued, though that is over.
     Unsaid,
 }
 
@@ -194,6 +132,11 @@ impl<'gate> Permit<'gate> {
         assert!(self.until.is_some(), "a notice has no body");
         let download = pb::Download { grant: self.grant.to_bytes(), bundle: bundle.to_bytes(), index, data };
         Permitted { permit: self, frame: ToDevice::Download(download) }
+    }
+
+    /// For the notice in an order's place, since one end is no member.
+    pub(crate) fn for_leaving(self) -> Self {
+        Self { until: None, is_for_leaving: true, ..self }
     }
 
     pub fn grant(&self) -> GrantId {
@@ -319,97 +262,6 @@ impl Gate {
             Err(Reason::Suspended)
         } else {
             Ok(())
-        }
-    }
-
-    /// Whether the edge takes an order for `mission`. `listed` are the missions that its grant takes orders for.
-    ///
-    /// Grants say who is in a mission, and revocations who has left. Both are needed. A grant travels slowly, so it
-    /// cannot stop an order: only a leaving, which commits, can. But a recipient that was never in the mission has never
-    /// left it, so an order for that one is turned away here, by the grant. Whatever is stored has passed this once, and so
-    /// [`Self::check`] asks only who has left since. [`Self::check_order`] has the exception.
-    pub fn admit_order(
-        &self,
-        terms: &Terms,
-        mission: MissionTag,
-        mut listed: impl Iterator<Item = MissionTag>,
-    ) -> Result<(), Reason> {
-        if [terms.sender, terms.recipient].iter().any(|end| self.revocations.has_left(*end, mission)) {
-            Err(Reason::NotMember)
-        } else if !listed.any(|known| known == mission) {
-            // The sender may have a later edition of the grant.
-            Err(Reason::DirectoryBehind)
-        } else {
-            Ok(())
-        }
-    }
-
-    /// Whether an order that its grant does not list is stored all the same, so that [`Self::check_order`] can end it as
-    /// a notice. A sender that still has the order after this long may have its edition of the grant from a lost log,
-    /// and would submit the order, ahead of all that follows, until it expires.
-    pub fn stores_unlisted_order(&self, missions: &Missions, queued_after: Time) -> bool {
-        missions.listing == pb::Listing::All && self.has_checkpoint_after(queued_after + EDITION_LAG_MAX)
-    }
-
-    fn has_checkpoint_after(&self, time: Time) -> bool {
-        self.lease().is_some_and(|lease| Time(lease.checkpoint().time_early) > time)
-    }
-
-    /// As [`Self::check`], for a stored order. `is_current` says whether the relay has all the grants that its checkpoint names.
-    ///
-    /// A restore of the authority can lose the joining under which the order was admitted. No roster then makes a
-    /// leaving, since the log knows of no member. Say that `ben` joins `ridge`, one relay hears of that and takes an order
-    /// for him, and that relay's disk is lost with the authority's. Another relay has the second copy, under a grant that
-    /// does not list `ridge`. So an order that its grant does not list waits until that grant is known to be the latest,
-    /// and ends as a notice if that lists all of the recipient's missions, or the order is from before a restore. If the
-    /// grant is too short to tell, such an order goes on waiting. What an operator has released then goes, since the
-    /// grant of a sender that is gone lists nothing. It too waits for the latest grant, by which its recipient tells
-    /// whether it is a member's order.
-    ///
-    /// `is_from_member` is what [`Missions::shows_members`] said when the order was admitted. Every later edition has
-    /// both ends in the mission too, however short it is and whoever leads, until one end leaves. One that does not has
-    /// lost the joining of either end. An outsider's order is unlisted too once its mission is filled. It goes if it came
-    /// before that, and the latest grant still has its recipient in the mission.
-    pub fn check_order(
-        &self,
-        now: BootTime,
-        terms: &Terms,
-        (stamp, is_from_member): (Stamp, bool),
-        missions: &Missions,
-        is_current: bool,
-    ) -> Verdict<'_> {
-        let (verdict, sets) = (self.check(now, terms, stamp), &self.revocations.sets);
-        let Verdict::Release(permit) = verdict else { return verdict };
-        let is_released =
-            sets.revoked_devices.contains(&terms.sender) || sets.held_grants.contains_key(&terms.grant);
-        // A return comes before the checkpoint that names the grants which follow from it.
-        let is_settled =
-            self.lease().is_some_and(|it| it.checkpoint().revocation == self.revocations.number());
-        let is_its_mission = |tag| Some(tag) == stamp.mission;
-        let (is_listed, listing) = match is_from_member {
-            true => (missions.shared().any(is_its_mission), pb::Listing::All),
-            false => (missions.listed().any(is_its_mission), missions.listing),
-        };
-        if is_listed {
-            Verdict::Release(permit)
-        } else if !(is_current && is_settled) {
-            Verdict::Wait(Reason::DirectoryBehind)
-        } else if is_released || !is_from_member && missions.came_before_filling(stamp) {
-            Verdict::Release(permit)
-        } else {
-            match (listing, stamp.received_at < missions.restored_at) {
-                // Another custodian may have admitted it under an edition that only the next checkpoint names.
-                (pb::Listing::All, false) if !self.has_checkpoint_after(stamp.received_at) => {
-                    Verdict::Wait(Reason::DirectoryBehind)
-                }
-                (pb::Listing::All, _) | (pb::Listing::Some | pb::Listing::Unsaid, true) => {
-                    Verdict::Notice(Permit { until: None, is_for_leaving: true, ..permit })
-                }
-                (pb::Listing::Shared, true) => Verdict::Wait(Reason::DirectoryBehind),
-                (pb::Listing::Shared | pb::Listing::Some | pb::Listing::Unsaid, false) => {
-                    Verdict::Release(permit)
-                }
-            }
         }
     }
 

@@ -5,10 +5,12 @@
 
 mod check;
 mod lease;
+mod orders;
 mod revocations;
 mod untagged;
 
-pub use check::{EXPIRY_MARGIN, Gate, Missions, Motive, Permit, Permitted, Stamp, Terms, Verdict};
+pub use check::{EXPIRY_MARGIN, Gate, Motive, Permit, Permitted, Stamp, Terms, Verdict};
 pub use lease::{EARLY_END_MAX, Lease, LeaseError, Renewal};
+pub use orders::Missions;
 pub use revocations::{OutOfOrder, RevocationList, subjects};
 pub use untagged::Acquaintance;

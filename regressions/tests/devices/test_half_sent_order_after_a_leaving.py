@@ -48,7 +48,7 @@ def test_an_order_that_a_backup_calls_accepted_comes(net, control):
     assert state != "ACCEPTED" or heard.bundles, f"it is {state}, and ben hears {heard.of('skipped')}"
 
 
-@pytest.mark.open_bug("truth-831")
+@pytest.mark.bug("truth-831")
 def test_it_is_not_called_cancelled_once_its_sender_leads_again(net, control):
     lose_and_regain_the_lead(net, connects=not control)
     net.dev("hq", "recv", "--follow", "--timeout", "3s", must=False)
@@ -59,7 +59,7 @@ def test_it_is_not_called_cancelled_once_its_sender_leads_again(net, control):
     assert "cancelled" not in reasons, f"ben hears {reasons} of an order that nobody cancelled"
 
 
-@pytest.mark.open_bug("truth-831")
+@pytest.mark.bug("truth-831")
 def test_nor_by_a_relay_that_has_yet_to_hear_of_the_leaving(net, control):
     lagging = ("north-0", "south-0")
     to_authority = route_to_authority(net, *lagging)

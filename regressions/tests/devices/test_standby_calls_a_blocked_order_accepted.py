@@ -9,6 +9,7 @@ import time
 import pytest
 
 from harness.command import need
+from harness.library import load
 
 ORDER = "Hold the bridge"
 
@@ -32,3 +33,24 @@ def test_an_order_that_a_standby_calls_accepted_comes(net, control):
     heard = net.recv("ben")
     need(not control or state == "accepted", f"the order is {state}")
     assert state != "accepted" or heard.texts == [ORDER], f"it is {state}, and ben hears {heard.of('skipped')}"
+
+
+@pytest.mark.bug("truth-715")
+def test_nor_does_a_backup_call_a_blocked_orders_file_accepted(net, control, tmp_path):
+    """Control: the original never connects while ben is out."""
+    net.team("hq", "ben")
+    net.recv("hq")
+    (file := tmp_path / "map").write_bytes(bytes(5_000))
+    offline = ("--proxy", f"http://{net.address()}", "--timeout", "1s")
+    order = net.order("hq", "ridge", ORDER, "--attach", file, *offline, must=False).last["id"]
+    net.copy("hq", "backup")
+
+    net.op("mission", "leave", "ridge", "ben", "--yes")
+    time.sleep(2)
+    need(control or "not_member" in net.outcomes("hq", order), "the order was not blocked")
+    net.op("mission", "join", "ridge", "ben")
+    time.sleep(2)
+
+    net.dev("backup", "recv", "--follow", "--timeout", "5s", must=False)
+    states = [it.state.name for it in load(net, "backup").file_deliveries(order)]
+    assert states == ["ACCEPTED" if control else "UNKNOWN"]

@@ -10,7 +10,7 @@ import time
 import pytest
 
 from harness.command import need
-from harness.missions import order_gets_to
+from harness.missions import ANY_NUMBER, order_gets_to
 
 
 @pytest.mark.bug("permit-713")
@@ -48,3 +48,24 @@ def test_the_order_stays_an_outsiders_and_is_the_last(net):
     heard = net.recv("ben")
     assert heard.texts == ["Leave the valley"] and not heard.bundles[0].get("mission"), heard
     assert not order_gets_to(net, "desk", "valley", "ben")
+
+
+@pytest.mark.bug("permit-713")
+def test_the_order_outlasts_its_recipients_time_in_another_zone(net, control):
+    """Control: ben stays in his zone."""
+    head, desk = "device,mission,id,zone", "desk,staff,E100,south"
+    net.enrol(head, desk, "ben,staff;valley,E341,north")
+    net.op("mission", "set", "valley", "--talk", "announce")
+    net.grant("desk", "ben")
+    time.sleep(1)
+    net.recv("desk")
+    need(net.order("desk", "valley", "Leave the valley").last["state"] == "accepted", "the order was not accepted")
+
+    net.op("mission", "set", "valley", "--talk", "announce", "--members", "zone:north")
+    for zone in ["north"] if control else ["north", "west", "north"]:
+        net.sync(head, desk, f"ben,staff,E341,{zone}", options=ANY_NUMBER)
+    time.sleep(2)
+
+    heard = net.recv("ben")
+    assert heard.texts == ["Leave the valley"], f"ben hears {heard.of('skipped')}"
+    assert not heard.bundles[0].get("mission")

@@ -207,13 +207,15 @@ fn grant(state: &State, index: GrantIndex) -> pb::Grant {
     let earlier_phones =
         state.directory.edges().earlier_phones_grant(index).map(GrantId::to_bytes).unwrap_or_default();
     let after_revocation = state.directory.holds().limits.last_number(grant.id);
-    let outside_of = named.iter().filter(|it| leavings.was_never_in(grant.sender, **it));
+    let unnamed = Vec::from_iter(missions.filled().filter(|it| is_live && !named.contains(it)));
+    let closed =
+        Vec::from_iter(unnamed.iter().filter_map(|it| Some((it, end_of_outside_orders(state, grant, *it)?))));
+    let outside_of = (named.iter().filter(|it| leavings.was_never_in(grant.sender, **it)))
+        .chain(closed.iter().map(|it| it.0).filter(|it| !leavings.is_or_was_in(grant.sender, **it)));
     let outside_of = Bytes::from_iter(outside_of.flat_map(|it| missions.tag(*it).0));
     let is_from_outsider = leavings.is_from_outsider(grant);
     let joined = tags.iter().filter_map(|tag| state.directory.joining(grant, MissionTag(*tag)));
-    let unnamed = missions.filled().filter(|it| is_live && !named.contains(it));
-    let joined =
-        Vec::from_iter(joined.chain(unnamed.filter_map(|it| end_of_outside_orders(state, grant, it))));
+    let joined = Vec::from_iter(joined.chain(closed.into_iter().map(|it| it.1)));
     let arrived =
         Vec::from_iter(tags.iter().filter_map(|tag| state.directory.arrival(grant, MissionTag(*tag))));
     let latest =
@@ -231,7 +233,9 @@ fn grant(state: &State, index: GrantIndex) -> pb::Grant {
         recipient: devices[it.recipient].id.to_bytes(),
         not_before: it.not_before.0,
     });
-    let not_led = leavings.shared_but_not_led(grant).filter(|_| is_live);
+    let is_shared = |it| [grant.sender, grant.recipient].iter().all(|end| leavings.is_or_was_in(*end, it));
+    let not_led =
+        missions.filled().filter(|it| is_live && !tags.contains(&missions.tag(*it).0) && is_shared(*it));
     let follows_at =
         state.revocations.get(revocation).map_or(Time(0), |it| issued_by(state, it, grant.not_before));
     let (stepped_before, stepped) = follows

@@ -349,6 +349,13 @@ impl State {
         })
     }
 
+    /// See [`pb::Checkpoint::is_reissuing`]. The entry that notes an inherited fill's author signs its leads' grants anew.
+    fn is_reissuing(&self) -> bool {
+        !self.has_tagged_grants
+            || self.directory.count_outdated() > 0
+            || self.directory.missions().filled().any(|it| self.author_of_fill(it).is_none())
+    }
+
     /// Means something only straight after a [`Change::Checkpoint`].
     pub(crate) fn checkpoint(&self) -> pb::Checkpoint {
         pb::Checkpoint {
@@ -363,6 +370,7 @@ impl State {
             nonce_root: self.lead.nonce_root.to_bytes(),
             rank: self.rank,
             pending: self.revocations.latest() - self.revocations.committed(),
+            is_reissuing: self.is_reissuing(),
             utc_offset_ms: self.steps.utc_offset().as_millis() as u64,
             stepped_ms: self.steps.sum_forward().as_millis() as u64,
         }

@@ -53,6 +53,7 @@ pub(crate) struct Relay {
     pub is_unfed: bool,
     pub deposit: bytes::Bytes,
     pub peers_checkpoint: Option<pb::Signed>,
+    pub reissuing_checkpoints: usize,
     /// Those of this boot that the authority has logged.
     clearances: Vec<pb::Clear>,
     /// Takes revocations, but no lease reaches it.
@@ -128,6 +129,7 @@ impl Relay {
             deposit: Default::default(),
             in_touch: Vec::new(),
             peers_checkpoint: None,
+            reissuing_checkpoints: 0,
             clearances: Vec::new(),
             misses_leases: false,
             dies_when_recalled: false,
@@ -339,6 +341,7 @@ impl Relay {
                     "the checkpoint forks from the relay's list"
                 );
                 assert!(checkpoint.placement_epoch <= self.epoch());
+                self.reissuing_checkpoints += usize::from(checkpoint.is_reissuing);
                 if let Some((_, placement)) = &self.placement {
                     let statement = Statement::Nonces(Hash::parse(&checkpoint.nonce_root).unwrap());
                     let (nodes, network) = (&placement.authorities, self.ring.network());

@@ -141,9 +141,12 @@ fn a_version_5_log_replays_and_relays_then_hear_who_had_dropped_out() {
         (include_str!("../samples/log-v5-filled"), include_bytes!("../samples/snapshot-v5-filled"));
     let replayed = replay_on_genesis(&mut rig, log, snapshot);
     rig.now = rig.now + seconds(20);
+    rig.relays[0].reissuing_checkpoints = 0;
     rig.take_over(Some(&replayed));
     rig.await_ready();
     rig.run(seconds(2));
+    // Relays end no order by the silence of the old editions until the new ones are named (permit-722).
+    assert!(rig.relays[0].reissuing_checkpoints > 0 && !rig.relays[0].checkpoint().is_reissuing);
     let (gate, tag) = (rig.relays[0].gate(), rig.tag_of("everyone"));
     let has_left = ["ana", "ben", "hq"].map(|it| gate.revocations.has_left(rig.show(it).device.id, tag));
     assert_eq!(has_left, [true, true, false]);

@@ -66,6 +66,7 @@ impl FileTraffic {
         match frame {
             Frame::Answers(answers) => {
                 Orphans::take_awaited(&mut parts.sender(), &answers.awaited);
+                self.uploader.take_blocks(&mut parts.sender(), &answers.blocked)?;
                 self.uploader.take_answers(&mut parts.sender(), &mut uplink.scheduler, answers)
             }
             Frame::Receipts(receipts) => Inquirer::take_receipts(&mut parts.sender(), &receipts.receipts)?,

@@ -133,13 +133,7 @@ impl Accepting<'_> {
         let Some(mission) = envelope.header().mission.filter(|_| envelope.wrapped_key().is_some()) else {
             return Ok(());
         };
-        let (gate, queued_after) = (self.view.gate, envelope.header().queued_after);
-        match gate.admit_order(&edge.terms, mission, edge.missions.admitted_on(edge.lane)) {
-            Err(Reason::DirectoryBehind) if gate.stores_unlisted_order(&edge.missions, queued_after) => {
-                Ok(())
-            }
-            verdict => verdict,
-        }
+        self.view.gate.admit_order(&edge.terms, mission, edge.missions.admitted_on(edge.lane))
     }
 
     /// Its first custodian has made the whole check. To turn it down here would only leave it to a merge.

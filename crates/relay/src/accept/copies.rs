@@ -71,7 +71,7 @@ impl Accepting<'_> {
                     for third in
                         self.view.co_custodians(partition).filter(|co_custodian| *co_custodian != asker)
                     {
-                        Batch::add(&mut onward, third, false, &envelope, None);
+                        Batch::add(&mut onward, (third, false, arrival.ground), &envelope, None);
                     }
                 }
                 None if !has_ended => self.effects.push_back(Effect::FellBehind { peer: asker, partition }),

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use postern_wire::pb::{self, Reason};
+use postern_wire::pb::{self, Ground, Reason};
 use postern_wire::{BundleId, DeviceId, Envelope, GrantId, Header, Partition, RelayId, WireError};
 use smallvec::SmallVec;
 
@@ -23,10 +23,11 @@ use crate::work;
 /// How long a new run waits for a signal to vouch for it, before its recipient's mailbox is compared.
 const SIGNAL_PATIENCE: Duration = Duration::from_millis(150);
 
-/// The envelopes of one submission that go to one peer.
+/// The envelopes of one submission that go to one peer, and share their ground.
 pub(super) struct Batch {
     pub(super) peer: RelayId,
     pub(super) pass_on: bool,
+    ground: Ground,
     pub(super) envelopes: SmallVec<[(Envelope, Option<u64>); 1]>,
 }
 
@@ -35,15 +36,17 @@ pub(super) type Batches = SmallVec<[Batch; 2]>;
 impl Batch {
     pub(super) fn add(
         batches: &mut Batches,
-        peer: RelayId,
-        pass_on: bool,
+        (peer, pass_on, ground): (RelayId, bool, Ground),
         envelope: &Envelope,
         acceptance: Option<u64>,
     ) {
         let item = (envelope.clone(), acceptance);
-        match batches.iter_mut().find(|batch| (batch.peer, batch.pass_on) == (peer, pass_on)) {
+        match batches
+            .iter_mut()
+            .find(|batch| (batch.peer, batch.pass_on, batch.ground) == (peer, pass_on, ground))
+        {
             Some(batch) => batch.envelopes.push(item),
-            None => batches.push(Self { peer, pass_on, envelopes: [item].into() }),
+            None => batches.push(Self { peer, pass_on, ground, envelopes: [item].into() }),
         }
     }
 }
@@ -66,13 +69,21 @@ impl Accepting<'_> {
                 .iter()
                 .fold(time, |time, (_, it)| self.custody.mail().arrival_time(time, it)),
             repeat: submit.repeat,
-            from_member: envelopes.iter().all(|(_, envelope)| self.is_members_order(envelope.header())),
+            ground: Ground::Unsaid,
         };
         let is_forwarded_again = submit.repeat && route.via.is_some();
         let mut batches = Batches::new();
-        for (ticket, envelope) in envelopes {
-            let shrunk = (envelope.header().expires_at <= time.early).then(|| envelope.shrunk());
-            let envelope = shrunk.as_ref().unwrap_or(envelope);
+        for (ticket, submitted) in envelopes {
+            let has_expired = submitted.header().expires_at <= time.early;
+            let is_barred = !has_expired && self.is_barred(sender, submitted, time.late);
+            if is_barred && submitted.header().file.is_some() {
+                self.accepts.senders.tell_of_block(route, *ticket);
+                self.accepts.senders.refuse(route, *ticket, Reason::NotMember, 0);
+                continue;
+            }
+            // A barred order's header fills its position, so that the edge goes on.
+            let shrunk = (has_expired || is_barred).then(|| submitted.shrunk());
+            let envelope = shrunk.as_ref().unwrap_or(submitted);
             let write = if is_forwarded_again { Write::Repeat(envelope) } else { Write::Envelope(envelope) };
             let partition = match self.admit(net, sender, write) {
                 Ok(partition) => partition,
@@ -93,6 +104,7 @@ impl Accepting<'_> {
             } else if queue.is_some_and(|queue| queue.is_signed_past(envelope.header())) {
                 self.accepts.senders.hasten_receipts(route);
             }
+            let arrival = Arrival { ground: self.ground(envelope, submit, time.late), ..arrival };
             match self.custody.mail_mut().keep(self.view.now, envelope, &arrival) {
                 Ok(kept) => {
                     if kept != Kept::Known
@@ -102,8 +114,15 @@ impl Accepting<'_> {
                     {
                         openings.await_signal(envelope.header().grant, envelope.header().place);
                     }
+                    if is_barred {
+                        self.accepts.senders.tell_of_block(route, *ticket);
+                    }
                     if envelope.header().file.is_none() {
-                        self.follow_cancellation((route, *ticket), submit, envelope);
+                        self.follow_cancellation(
+                            (route, *ticket),
+                            submit,
+                            if is_barred { submitted } else { envelope },
+                        );
                     }
                     self.await_copies((route, *ticket), partition, envelope, &arrival, &mut batches);
                     self.slow_if_filling(net, route, Way::Copies(partition));
@@ -182,13 +201,6 @@ impl Accepting<'_> {
         self.watch_for(route, grant, Some(Wanted::between(place.seq - 1, cut)), later);
     }
 
-    fn is_members_order(&self, header: &Header) -> bool {
-        let edge = self.custody.directory().edge(header.grant);
-        header
-            .mission
-            .is_some_and(|mission| edge.is_none_or(|edge| edge.missions.shows_members(mission, edge.lane)))
-    }
-
     /// The sender pays here for what its bundle will cost the recipient's stream.
     fn charge_for_order(&self, header: &Header) {
         let queue = self.custody.directory().queue(header.grant);
@@ -216,7 +228,12 @@ impl Accepting<'_> {
             if Some(custodian.relay) == spared {
                 continue;
             } else if custodian.relay != self.view.own {
-                Batch::add(batches, custodian.relay, pass_on, envelope, counts.then_some(number));
+                Batch::add(
+                    batches,
+                    (custodian.relay, pass_on, arrival.ground),
+                    envelope,
+                    counts.then_some(number),
+                );
             } else if counts {
                 self.accepts.quorum.await_own_copy(number, self.custody.sync_point());
             }
@@ -233,10 +250,10 @@ impl Accepting<'_> {
     }
 
     pub(super) fn send_copies(&mut self, net: &mut Sockets, batches: &[Batch], arrival: &Arrival) {
-        for &Batch { peer, pass_on, ref envelopes } in batches {
+        for &Batch { peer, pass_on, ground, ref envelopes } in batches {
             let on_one_line = envelopes.iter().all(|(envelope, _)| self.can_vouch_for(envelope.header()));
             let opens_run = envelopes.iter().any(|(envelope, _)| self.doubts(envelope.header()));
-            let Arrival { body, shared, received_at, repeat, from_member } = *arrival;
+            let Arrival { body, shared, received_at, repeat, .. } = *arrival;
             let copy = pb::Copy {
                 body_was_sent: false,
                 envelopes: envelopes.iter().map(|(envelope, _)| envelope.bytes().clone()).collect(),
@@ -248,7 +265,8 @@ impl Accepting<'_> {
                 shared,
                 on_one_line,
                 opens_run,
-                from_member,
+                from_member: ground == Ground::Member,
+                ground: ground.into(),
             };
             self.send_copy(net, peer, copy, envelopes);
         }

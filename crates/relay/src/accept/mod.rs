@@ -1,7 +1,7 @@
 //! A bundle's way in, from its sender's frame to the answer:
 //!
 //! 1. `forward` takes it to a custodian of the recipient, and `uploads` keeps a long body to one.
-//! 2. `admit` says whether it may go to the disk, and `outages` calls back those who found no second zone.
+//! 2. `admit` says whether it may go to the disk, `grounds` why an order may, and `outages` calls back those who found no second zone.
 //! 3. `keep` stores it there, and copies it to the co-custodians, unless `third_copy` holds one back. `transit` paces long bodies
 //!    and backlogs, and `slowing` their senders.
 //! 4. `copies` is their side: they store it, and signal when it is fsynced. `vouch` rides along.
@@ -15,6 +15,7 @@ mod awaited;
 mod copies;
 mod forward;
 mod gaps;
+mod grounds;
 mod keep;
 mod outages;
 mod pace;
@@ -74,6 +75,7 @@ pub(crate) struct Accepts {
     has_weighed_files: bool,
     words: Ration,
     outages: Outages,
+    refusals: grounds::Refusals,
 }
 
 /// Where an edge's two devices have last been seen.

@@ -6,6 +6,7 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use postern_wire::pb::Ground;
 use postern_wire::{BootTime, Envelope, GrantId, Partition, RelayId, TimeBounds};
 
 use super::Accepting;
@@ -25,7 +26,7 @@ struct Held {
     envelope: Envelope,
     body: Bytes,
     received_at: TimeBounds,
-    from_member: bool,
+    ground: Ground,
 }
 
 #[derive(Default)]
@@ -92,7 +93,7 @@ impl Accepting<'_> {
             envelope: envelope.clone(),
             body: arrival.body.clone(),
             received_at: arrival.received_at,
-            from_member: arrival.from_member,
+            ground: arrival.ground,
         };
         self.accepts.third_copies.held.push_back((now + HOLD_TIME, acceptance, Some(held)));
         self.accepts.third_copies.hedges.push(Reverse((hedge_at, acceptance)));
@@ -136,13 +137,9 @@ impl Accepting<'_> {
     }
 
     fn send_third_copy(&mut self, net: &mut Sockets, acceptance: u64, held: &Held) {
-        let Held { peer, ref envelope, ref body, received_at, from_member } = *held;
+        let Held { peer, ref envelope, ref body, received_at, ground } = *held;
         let mut batches = Batches::new();
-        Batch::add(&mut batches, peer, false, envelope, Some(acceptance));
-        self.send_copies(
-            net,
-            &batches,
-            &Arrival { body, shared: false, received_at, repeat: false, from_member },
-        );
+        Batch::add(&mut batches, (peer, false, ground), envelope, Some(acceptance));
+        self.send_copies(net, &batches, &Arrival { body, shared: false, received_at, repeat: false, ground });
     }
 }

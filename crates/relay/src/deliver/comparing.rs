@@ -230,6 +230,7 @@ impl Delivering<'_> {
     ) {
         self.effects.push_back(Effect::MailboxComplete { device, partition, began });
         (stream.is_paused, stream.wants_comparison) = (false, false);
+        stream.compared_at = Some(began);
         stream.unblock();
         self.sessions.wake(link);
     }

@@ -35,6 +35,7 @@ mod session;
 mod shortfall;
 mod stranded;
 mod stream;
+mod twins;
 
 use std::collections::{BTreeMap, VecDeque};
 

@@ -11,7 +11,7 @@ use postern_gate::{Motive, Stamp, Verdict};
 use postern_store::Prefetch;
 use postern_wire::limits::CHECKPOINT_WIDTH_MAX;
 use postern_wire::limits::CHUNK_BYTES;
-use postern_wire::pb::{self, Reason};
+use postern_wire::pb::{self, Ground, Reason};
 use postern_wire::{
     BootTime, BundleId, DeviceId, Envelope, GrantId, Header, IdMap, Lane, LinkId, Place, Time, TimeBounds,
 };
@@ -24,6 +24,7 @@ use super::order::{Order, Rank};
 use super::rewind::Unwanted;
 use super::rotation::Rotation;
 use super::shortfall::Shortfall;
+use super::twins::Twins;
 use crate::custody::run_key;
 use crate::custody::{Custody, Edge, Entry, Queue, ReadAhead, Reader, StoredBundle, chunk_data};
 use crate::effect::Effect;
@@ -79,6 +80,9 @@ pub(super) struct Flow {
     cancelled: usize,
     lane: Lane,
     unwanted: Option<Box<Unwanted>>,
+    /// When a header alone last arrived, and the search that one has called for. See `twins.rs`.
+    header_came_at: BootTime,
+    twins: Option<Box<Twins>>,
 }
 
 struct Piece {
@@ -90,6 +94,8 @@ struct Piece {
     is_last: bool,
     /// When the bundle was queued. A notice needs no clearance.
     queued_after: Option<Time>,
+    /// It is read only for its id, which [`Twins`] wants.
+    is_searched: bool,
 }
 
 pub(super) struct Stream {
@@ -131,6 +137,8 @@ pub(super) struct Stream {
     pub(super) shortfall: Option<Box<Shortfall>>,
     /// A new run waits, and no peer has vouched for it.
     pub(super) wants_comparison: bool,
+    /// When the last conclusive comparison began.
+    pub(super) compared_at: Option<BootTime>,
     /// The newest that the device can read.
     pub(super) envelope_version: u32,
     pub(super) care: Care,
@@ -279,6 +287,7 @@ impl Stream {
             complete_before: None,
             shortfall: None,
             wants_comparison: false,
+            compared_at: None,
             envelope_version: 1,
             care,
             frugal_from: 0,
@@ -496,6 +505,11 @@ impl Stream {
         let Some(edge) = context.custody.directory().edge(grant).filter(|_| flow.blocked.is_none()) else {
             return;
         };
+        if let Some((twins, queue)) = flow.twins.as_mut().zip(edge.queue.as_deref())
+            && let Some((place, entry)) = twins.next_to_read(queue)
+        {
+            return self.read_for_search(context, grant, place, entry);
+        }
         let next = |queue| match edge.lane {
             Lane::Main => flow.next(queue),
             Lane::Files => self.files.first_from(grant, queue, flow.planned),
@@ -570,6 +584,7 @@ impl Stream {
             chunk: chunk.map(|(index, body)| (body.key.1, index)),
             is_last,
             queued_after: (!entry.is_shrunk()).then(|| entry.queued_after()),
+            is_searched: false,
         };
         let hurries = |place| edge.queue.as_deref().is_some_and(|it| it.hurries(&place, context.time().late));
         let is_hurried = flow.is_hurried && hurries(rank.place);
@@ -605,6 +620,68 @@ impl Stream {
         } else if !(is_last && is_edges_last) {
             flow.join(&mut self.rotation, grant);
         }
+    }
+
+    /// The header that has called for the search is read again behind these records, and so finds the search done.
+    fn read_for_search(&mut self, context: &mut Context, grant: GrantId, place: Place, entry: Entry) {
+        let flow = self.flows.entry(grant).or_default();
+        flow.join(&mut self.rotation, grant);
+        if entry.is_shrunk() {
+            return;
+        }
+        let (rank, drains) = (Rank { place, ..Rank::default() }, flow.prompt_reads == 0);
+        let (rewinds, chunk, queued_after) = Default::default();
+        let piece = Piece { grant, rank, rewinds, chunk, is_last: true, queued_after, is_searched: true };
+        let reader = if drains { Reader::Drain(context.link) } else { Reader::Session(context.link) };
+        context.drained += u32::from(drains);
+        if self.reading.push(&mut context.custody.mail_mut(), reader, piece, entry.at, None) {
+            flow.prompt_reads = flow.prompt_reads.saturating_sub(1);
+        }
+    }
+
+    fn take_searched(&mut self, piece: &Piece, record: Option<Bytes>) -> Option<()> {
+        let flow = self.flows.get_mut(&piece.grant)?;
+        match record {
+            Some(record) => flow.twins.as_mut()?.note(StoredBundle::parse(record, None).envelope.header()),
+            None => flow.twins = None,
+        }
+        Some(())
+    }
+
+    /// Whether the order's header has to wait, since the order itself may be accepted. See `twins.rs`.
+    fn holds_back_header(&mut self, context: &mut Context, piece: &Piece, stored: &StoredBundle) -> bool {
+        let Piece { grant, rank, .. } = *piece;
+        let directory = context.custody.directory();
+        let Some(edge) = directory.edge(grant).filter(|edge| context.is_unaccounted_for(edge, stored)) else {
+            return false;
+        };
+        let flow = self.flows.entry(grant).or_default();
+        // Where no comparison can be conclusive, the header goes as any other mail does.
+        let is_compared = self.compared_at >= Some(flow.header_came_at)
+            || self.complete_before.is_some()
+            || self
+                .shortfall
+                .as_ref()
+                .is_some_and(|it| it.lets_go(directory, context.openings, edge, rank.place));
+        if !is_compared {
+            flow.rewind(rank);
+            self.wants_comparison = true;
+            self.block(grant, Reason::NotWhole);
+        } else if !matches!(flow.order, Some(Order::Tree(_))) {
+            return false;
+        } else if let Some(twins) = &mut flow.twins {
+            let order = (grant, stored.envelope.header().bundle());
+            if !twins.put_ahead(&mut context.custody.mail_mut(), order, rank.time) {
+                return false;
+            }
+            tracing::debug!("an order goes ahead of its header on another branch");
+            self.start(grant);
+        } else {
+            flow.twins = Some(Box::new(Twins::new()));
+            flow.rewind(rank);
+            self.include(grant, rank);
+        }
+        true
     }
 
     /// An edge runs between two names, so what a name's earlier phones have sent goes first. Mail that an operator has
@@ -653,16 +730,26 @@ impl Stream {
     }
 
     fn write(&mut self, context: &mut Context, piece: &Piece, records: Option<(Bytes, Option<Bytes>)>) {
+        if piece.is_searched {
+            self.take_searched(piece, records.map(|(record, _)| record));
+            return;
+        }
         let Some(flow) = self.flows.get_mut(&piece.grant).filter(|flow| flow.rewinds == piece.rewinds) else {
             return;
         };
         flow.pieces -= 1;
-        let Some(edge) = context.custody.directory().edge(piece.grant) else { return };
         let Some((record, body)) = records else {
             flow.rewind(piece.rank);
             return self.include(piece.grant, piece.rank);
         };
         let bundle = piece.chunk.is_none().then(|| StoredBundle::parse(record.clone(), body.as_ref()));
+        if bundle.as_ref().is_some_and(|it| {
+            it.envelope.wrapped_key().is_none() && self.holds_back_header(context, piece, it)
+        }) {
+            return;
+        }
+        let flow = self.flows.entry(piece.grant).or_default();
+        let Some(edge) = context.custody.directory().edge(piece.grant) else { return };
         let is_cancelled = bundle.as_ref().is_some_and(|it| context.is_cancelled(edge, &it.envelope));
         if let Some(StoredBundle { envelope, received_at, .. }) = &bundle {
             // A header alone also waits until it has surely expired, since it may be of a cancelled bundle.
@@ -686,7 +773,7 @@ impl Stream {
             gate.check_order(
                 now,
                 &edge.terms,
-                (stamp, order.is_from_member),
+                (stamp, order.ground),
                 &edge.missions,
                 context.has_current_directory,
             )
@@ -731,7 +818,7 @@ impl Stream {
             }
             (Verdict::Notice(permit), Some(bundle), _) => {
                 let notice = if is_cancelled {
-                    permit.cancellation(&bundle.envelope, context.motive(edge, &bundle.envelope), rank)
+                    permit.cancellation(&bundle.envelope, context.motive(edge, &bundle), rank)
                 } else {
                     permit.parcel(&bundle.envelope, bundle.body, rank)
                 };
@@ -790,6 +877,15 @@ impl Flow {
             Lane::Main if self.is_hurried => rotation.push_hurried(grant),
             Lane::Main => rotation.push(grant, self.prompt_reads > 0),
             Lane::Files => rotation.push_files(grant),
+        }
+    }
+
+    /// An arrival outdates the search for twins if it is a header, or may have changed other bundles' ranks.
+    fn renew_doubts(&mut self, queue: &Queue, place: Place, now: BootTime) {
+        if queue.shrunk_at(&place) {
+            (self.header_came_at, self.twins) = (now, None);
+        } else if self.twins.is_some() && !(queue.get(&place).is_some() && queue.merely_extends(&place)) {
+            self.twins = None;
         }
     }
 
@@ -853,12 +949,24 @@ impl Context<'_, '_> {
             || envelope.wrapped_key().is_none() && is_valid()
     }
 
-    fn motive(&self, edge: &Edge, envelope: &Envelope) -> Motive {
+    /// Whether it is a valid order's header alone, which neither a block nor a cancellation explains.
+    fn is_unaccounted_for(&self, edge: &Edge, StoredBundle { envelope, ground, .. }: &StoredBundle) -> bool {
+        let header = envelope.header();
+        header.mission.is_some()
+            && edge.lane == Lane::Main
+            && *ground != Ground::Cancelled
+            && !self.is_fenced(edge, header.bundle())
+            && self.is_cancelled(edge, envelope)
+    }
+
+    fn motive(&self, edge: &Edge, StoredBundle { envelope, ground, .. }: &StoredBundle) -> Motive {
         let (notes, header, device) = (self.custody.notes(), envelope.header(), edge.terms.recipient);
-        if fences(header).any(|(lane, id)| notes.is_cancellation(device, lane, id)) {
+        if *ground == Ground::Cancelled
+            || fences(header).any(|(lane, id)| notes.is_cancellation(device, lane, id))
+        {
             Motive::Wish
-        } else if fences(header).any(|(lane, id)| notes.is_for_leaving(device, lane, id))
-            || edge.missions.not_led().any(|it| Some(it) == header.mission)
+        } else if *ground == Ground::LeftOut
+            || fences(header).any(|(lane, id)| notes.is_for_leaving(device, lane, id))
         {
             Motive::Leaving
         } else {
@@ -900,6 +1008,7 @@ impl Delivering<'_> {
             edge.queue.as_deref().is_some_and(|it| it.hurries(&place, time))
                 && self.sessions.leads.has_some_left(edge)
         });
+        let now = self.view.now;
         let Some((stream, queue)) = self.stream_of(grant) else { return };
         if is_piece {
             return stream
@@ -909,6 +1018,7 @@ impl Delivering<'_> {
                 .for_each(|rank| stream.include_file(grant, rank));
         }
         stream.note_arrival(grant);
+        stream.flows.entry(grant).or_default().renew_doubts(queue, place, now);
         if is_hurried {
             stream.hurry(grant);
         }
@@ -922,8 +1032,10 @@ impl Delivering<'_> {
     /// Times have no say on an edge without branches.
     pub(crate) fn reorder(&mut self, grant: GrantId) {
         if let Some((stream, _)) = self.stream_of(grant)
-            && stream.flows.get(&grant).is_some_and(|flow| matches!(flow.order, Some(Order::Tree(_))))
+            && let Some(flow) = stream.flows.get_mut(&grant)
+            && matches!(flow.order, Some(Order::Tree(_)))
         {
+            flow.twins = None;
             stream.start(grant);
         }
     }

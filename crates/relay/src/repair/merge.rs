@@ -229,11 +229,14 @@ impl Repairing<'_> {
             let listed = if in_parts.is_some() { RECENT_RUNS } else { listed };
             let forged = self.merges.forged.get(&peer).and_then(|edges| edges.get(&grant));
             let blank = || forged.map(|_| pb::EdgeSummary { grant: grant.to_bytes(), ..Default::default() });
-            let renewed = edge.queue.as_deref().filter(|_| matches!(purpose, Purpose::Renewal));
+            let edge_queue = edge.queue.as_deref();
+            let renewed = edge_queue.filter(|_| matches!(purpose, Purpose::Renewal));
             if let Some(mut edge) = edge.summary(wants_no_bundles, listed, is_whole).or_else(blank) {
                 if let Some(queue) = renewed {
                     edge.held = self.custody.mail().readable_in(self.custody.store(), queue);
                     edge.unreadable_receipts = queue.receipts.list_unreadable(self.custody.store());
+                } else if let Some((queue, time)) = edge_queue.zip(self.view.gate.time(self.view.now)) {
+                    edge.headers = queue.headers(time.early);
                 }
                 edge.unwanted_receipts.extend(forged.into_iter().flatten().flat_map(|(run, seq)| [run, seq]));
                 if in_parts.is_some() {

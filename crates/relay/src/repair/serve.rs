@@ -493,14 +493,15 @@ impl Answer {
                     data: chunk_data(&record),
                 })),
                 (Read::Bundle { shared, body_was_sent }, _) => {
-                    let StoredBundle { envelope, received_at, received_after, is_from_member, body } =
+                    let StoredBundle { envelope, received_at, received_after, ground, body } =
                         StoredBundle::parse(record, body.as_ref());
                     parts.push(Part::Copy(pb::Copy {
                         envelopes: vec![envelope.bytes().clone()],
                         body,
                         received_at: received_at.0,
                         received_after: received_after.0,
-                        from_member: is_from_member,
+                        from_member: ground == pb::Ground::Member,
+                        ground: ground.into(),
                         shared,
                         body_was_sent,
                         ..Default::default()

@@ -80,6 +80,7 @@ pub(crate) fn directory() -> pb::Directory {
 pub(crate) struct Authority {
     /// How many of its revocations are not committed.
     pub pending: u64,
+    pub is_reissuing: bool,
     pub revocations: Vec<pb::Signed>,
     /// Signs with its second key, and has retired the first.
     pub has_retired: bool,
@@ -266,6 +267,7 @@ impl Authority {
         let checkpoint = pb::Checkpoint {
             rank: 0,
             pending: self.pending,
+            is_reissuing: self.is_reissuing,
             number: time + self.outbids_by,
             time_early: time,
             time_late: time + self.doubt,

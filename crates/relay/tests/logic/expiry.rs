@@ -190,7 +190,6 @@ fn a_header_that_comes_after_its_expiry_takes_no_ancestor_back_to_that_time() {
 }
 
 #[test]
-#[should_panic(expected = "repair-821")]
 fn no_merge_brings_back_the_ancestors_that_an_expired_header_stands_for() {
     let mut rig = Rig::new();
     let expires_at = rig.start + rig.now().0 + Duration::from_secs(5);
@@ -212,7 +211,7 @@ fn no_merge_brings_back_the_ancestors_that_an_expired_header_stands_for() {
         rig.send(recipient, collect(1));
         rig.run(150);
         let told = rig.told(recipient);
-        assert_eq!(rig.report(0).repaired, before, "repair-821");
+        assert_eq!(rig.report(0).repaired, before);
         assert_eq!(parcels(&told), [(in_own_run(3), false)]);
         assert!(is_caught_up(&told, 1));
         rig.hang_up(recipient);

@@ -1,9 +1,10 @@
 //! What a relay takes and hands over of a mission's orders, against a sender that has heard of nothing.
 
 use postern_store::{Config, MemoryDisk};
+use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::to_device::Kind as ToDevice;
 use postern_wire::pb::{self, MeasureKind, Reason};
-use postern_wire::{Envelope, Header, MissionTag, Time};
+use postern_wire::{AttachedFile, Envelope, Header, MissionTag, Place};
 
 use crate::authority::{MISSION, RECIPIENTS, SENDER, after_restore, reissued, taking_orders};
 use crate::rig::{NEXT_DAY, Rig, collect, envelope, is_caught_up, place, signed};
@@ -21,16 +22,42 @@ fn bundle(seq: u64, mission: Option<MissionTag>) -> Envelope {
     signed(Header { mission, ..*envelope(EDGE, place(seq), &[seq as u8], NEXT_DAY).header() })
 }
 
-fn submit(rig: &mut Rig, envelope: Envelope) -> Result<(), Reason> {
-    let (sender, body) = (rig.connect(0, SENDER), [envelope.header().place.seq as u8]);
-    let body = envelope.wrapped_key().map_or(&[][..], |_| &body);
-    rig.submit(sender, &[envelope], body);
+/// The only piece of a file of the first order.
+fn piece() -> Envelope {
+    let Header { grant, place: Place { run, seq, .. }, .. } = *bundle(1, Some(MISSION)).header();
+    let plain =
+        Header { body_hash: bundle(9, None).header().body_hash, ..*bundle(1, Some(MISSION)).header() };
+    let file = AttachedFile { id: plain.bundle(), bundle: bundle(1, None).header().bundle(), run, seq };
+    signed(Header {
+        grant: grant.other_lane(),
+        place: Place::of_piece(file.id, 1),
+        file: Some(file),
+        ..plain
+    })
+}
+
+fn submission(envelope: &Envelope) -> pb::Submit {
+    let body = envelope.wrapped_key().map(|_| envelope.header().place.seq as u8);
+    let envelopes = vec![pb::Ticketed { ticket: 1, envelope: envelope.bytes().clone() }];
+    pb::Submit { envelopes, body: body.into_iter().collect(), ..Default::default() }
+}
+
+/// Whether the sender was told of a block, and the answer.
+fn hand_in(rig: &mut Rig, submit: pb::Submit) -> (bool, Result<(), Reason>) {
+    let sender = rig.connect(0, SENDER);
+    rig.send(sender, FromDevice::Submit(submit));
     rig.run(100);
-    let answer = |frame| match frame {
-        ToDevice::Answers(answers) => Some(answers.refused.first().map_or(Ok(()), |it| Err(it.reason()))),
+    let answers = Vec::from_iter(rig.told(sender).into_iter().filter_map(|frame| match frame {
+        ToDevice::Answers(answers) => Some(answers),
         _ => None,
-    };
-    rig.told(sender).into_iter().find_map(answer).unwrap()
+    }));
+    let refusal = answers.iter().find_map(|it| it.refused.first());
+    assert!(refusal.is_some() || answers.iter().any(|it| !it.stored.is_empty()));
+    (answers.iter().any(|it| !it.blocked.is_empty()), refusal.map_or(Ok(()), |it| Err(it.reason())))
+}
+
+fn submit(rig: &mut Rig, envelope: Envelope) -> Result<(), Reason> {
+    hand_in(rig, submission(&envelope)).1
 }
 
 fn measure(rig: &mut Rig, kind: MeasureKind, subject: u8) {
@@ -82,9 +109,8 @@ fn a_leaving_stops_orders_that_wait_and_those_that_come_later() {
         measure(&mut rig, MeasureKind::ReturnToMission, leaver);
         assert_handed(&mut rig, &["whole", "whole", "not a member", "whole"]);
 
-        // One that is queued after the return can only have been cancelled.
-        let later = Header { queued_after: Time(1), ..*bundle(5, Some(MISSION)).header() };
-        assert_eq!(submit(&mut rig, signed(later).shrunk()), Ok(()));
+        let cancelled = submission(&bundle(5, Some(MISSION)).shrunk());
+        assert_eq!(hand_in(&mut rig, pb::Submit { is_cancellation: true, ..cancelled }).1, Ok(()));
         assert_handed(&mut rig, &["whole", "whole", "not a member", "whole", "header"]);
     }
 }
@@ -112,7 +138,9 @@ fn an_order_whose_joining_an_unnoticed_rollback_has_lost_is_not_handed_over_and_
     assert_eq!(submit(&mut rig, bundle(1, Some(MISSION))), Ok(()));
     reissue(&mut rig, |grant| (grant.missions, grant.listing) = (None, pb::Listing::All.into()));
     // Its sender still goes by the lost edition.
-    assert_eq!(submit(&mut rig, bundle(2, Some(MISSION))), Ok(()));
+    assert_eq!(submit(&mut rig, bundle(2, Some(MISSION))), Err(Reason::DirectoryBehind));
+    rig.run(1_000);
+    assert_eq!(hand_in(&mut rig, submission(&bundle(2, Some(MISSION)))), (true, Ok(())));
     assert_eq!(submit(&mut rig, bundle(3, None)), Ok(()));
     rig.run(1_000);
     assert_handed(&mut rig, &["not a member", "not a member", "whole"]);
@@ -143,20 +171,123 @@ fn a_members_order_ends_with_either_ends_lost_joining_and_an_outsiders_does_not(
     }
 }
 
+fn with_outsiders_grant() -> Rig {
+    let mut rig = rig();
+    reissue(&mut rig, |it| (it.listing, it.outside_of) = (pb::Listing::All.into(), MISSION.to_bytes()));
+    rig
+}
+
+/// Outsiders could write to the mission until that time.
+fn fill(rig: &mut Rig, until: u64) {
+    let joined = vec![pb::Joining { mission: MISSION.to_bytes(), at: until }];
+    reissue(rig, |grant| (grant.missions, grant.joined) = (None, joined));
+    rig.run(1_000);
+}
+
 #[test]
-fn filling_a_mission_keeps_only_the_orders_that_an_outsider_gave_before() {
-    for (is_member, end, expected) in
-        [(false, u64::MAX, "whole"), (false, 1, "not a member"), (true, u64::MAX, "not a member")]
-    {
-        let mut rig = rig();
-        let outside_of = if is_member { Default::default() } else { MISSION.to_bytes() };
-        reissue(&mut rig, |grant| (grant.listing, grant.outside_of) = (pb::Listing::All.into(), outside_of));
+fn filling_a_mission_keeps_an_outsiders_order_whenever_it_was_admitted_and_takes_its_file() {
+    for until in [1, u64::MAX] {
+        let mut rig = with_outsiders_grant();
         assert_eq!(submit(&mut rig, bundle(1, Some(MISSION))), Ok(()));
-        let joined = vec![pb::Joining { mission: MISSION.to_bytes(), at: end }];
-        reissue(&mut rig, |grant| (grant.missions, grant.joined) = (None, joined));
+        fill(&mut rig, until);
+        rig.wipe(1);
+        rig.restart(2);
         rig.run(1_000);
-        assert_handed(&mut rig, &[expected]);
+        assert_handed(&mut rig, &["whole"]);
+        assert_eq!(hand_in(&mut rig, submission(&piece())), (false, Ok(())));
     }
+}
+
+#[test]
+fn a_filled_mission_takes_no_new_order_of_an_outsider_however_late_it_was_filled() {
+    let mut rig = with_outsiders_grant();
+    fill(&mut rig, u64::MAX);
+    assert_eq!(submit(&mut rig, bundle(1, Some(MISSION))), Err(Reason::DirectoryBehind));
+    rig.run(1_000);
+    assert_eq!(hand_in(&mut rig, submission(&bundle(1, Some(MISSION)))), (true, Ok(())));
+    assert_handed(&mut rig, &["not a member"]);
+    assert_eq!(hand_in(&mut rig, submission(&piece())), (true, Err(Reason::NotMember)));
+}
+
+#[test]
+fn filling_a_mission_saves_no_order_whose_senders_joining_is_lost() {
+    let mut rig = rig();
+    reissue(&mut rig, |grant| grant.listing = pb::Listing::All.into());
+    assert_eq!(submit(&mut rig, bundle(1, Some(MISSION))), Ok(()));
+    fill(&mut rig, u64::MAX);
+    assert_handed(&mut rig, &["not a member"]);
+}
+
+#[test]
+fn a_grant_that_is_yet_to_be_signed_anew_ends_no_order() {
+    let mut rig = rig();
+    reissue(&mut rig, |grant| grant.listing = pb::Listing::All.into());
+    assert_eq!(submit(&mut rig, bundle(1, Some(MISSION))), Ok(()));
+    rig.authority.is_reissuing = true;
+    reissue(&mut rig, |grant| grant.missions = None);
+    rig.run(1_000);
+    let recipient = rig.connect(0, EDGE);
+    rig.send(recipient, collect(1));
+    rig.run(200);
+    assert!(!rig.told(recipient).iter().any(|frame| matches!(frame, ToDevice::Parcel(_))));
+    reissue(&mut rig, |grant| grant.not_led = MISSION.to_bytes());
+    assert_handed(&mut rig, &["whole"]);
+}
+
+#[test]
+fn a_header_keeps_its_motive_where_no_leaving_or_grant_shows_one() {
+    let mut rig = rig();
+    assert_eq!(submit(&mut rig, bundle(1, Some(MISSION)).shrunk()), Ok(()));
+    assert_eq!(hand_in(&mut rig, submission(&bundle(1, Some(MISSION)))), (true, Ok(())));
+    rig.wipe(1);
+    rig.restart(2);
+    rig.run(1_000);
+    assert_handed(&mut rig, &["not a member"]);
+}
+
+#[test]
+fn an_order_goes_ahead_of_its_header_on_another_branch() {
+    let mut rig = rig();
+    let order = *bundle(1, Some(MISSION)).header();
+    assert_eq!(submit(&mut rig, signed(order)), Ok(()));
+    // The backup knows when it queued its next bundle, which was long before the order arrived.
+    let on_branch = |it: Header| Header { place: Place { run: it.place.run + 1, ..it.place }, ..it };
+    let queued_after = rig.start.before(std::time::Duration::from_secs(60));
+    let next = Header { queued_after, is_closely_timed: true, ..*bundle(2, None).header() };
+    assert_eq!(submit(&mut rig, signed(on_branch(order)).shrunk()), Ok(()));
+    assert_eq!(submit(&mut rig, signed(on_branch(next))), Ok(()));
+    assert_handed(&mut rig, &["whole", "not a member", "whole"]);
+}
+
+#[test]
+fn an_order_replaces_its_header_at_a_custodian_that_had_only_that() {
+    for loses_copies in [false, true] {
+        let (mut rig, order) = (rig(), bundle(1, Some(MISSION)));
+        let [backup, original] = [0, 1].map(|relay| rig.connect(relay, SENDER));
+        rig.run(100);
+        rig.send(backup, FromDevice::Submit(submission(&order.shrunk())));
+        rig.send(original, FromDevice::Submit(submission(&order)));
+        for (from, to) in [(0, 1), (1, 0), (0, 2), (1, 2)].into_iter().filter(|_| loses_copies) {
+            rig.turn_alone(from);
+            rig.sever(from, to);
+        }
+        rig.run(1_000);
+        assert_handed(&mut rig, &["whole"]);
+    }
+}
+
+#[test]
+fn the_file_of_a_blocked_order_is_refused() {
+    let (mut rig, order) = (rig(), *bundle(1, Some(MISSION)).header());
+    let (sender, grant, bundle) = (rig.connect(0, SENDER), order.grant.to_bytes(), order.bundle().to_bytes());
+    let asked = pb::Cancel { grant, bundle, expires_at: NEXT_DAY.0, ..Default::default() };
+    let (take_back, is_for_leaving, expired_and_queued_after) = (true, true, Some(0));
+    rig.send(
+        sender,
+        FromDevice::Cancel(pb::Cancel { take_back, is_for_leaving, expired_and_queued_after, ..asked }),
+    );
+    rig.run(100);
+    assert_eq!(hand_in(&mut rig, submission(&piece())), (true, Err(Reason::NotMember)));
 }
 
 #[test]

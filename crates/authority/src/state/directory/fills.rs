@@ -118,7 +118,16 @@ impl Leavings<'_> {
             && !self.holds.is_suspended([id].into_iter(), tag)
     }
 
-    /// See [`postern_wire::pb::Grant::not_led`].
+    /// Whether the name is in the mission, or relays have been told that it has left. No leaving or return changes that,
+    /// so a grant that goes by it cannot lag behind one.
+    pub(crate) fn is_or_was_in(self, device: DeviceIndex, mission: MissionIndex) -> bool {
+        let tag = self.missions.tag(mission);
+        self.part(device, mission) != Part::Outsider
+            || self.has_left(device, tag)
+            || self.dropout(device, tag).is_some()
+    }
+
+    /// The filled missions that both ends are in, and that the sender does not lead.
     pub(crate) fn shared_but_not_led(self, grant: &Grant) -> impl Iterator<Item = MissionIndex> {
         let &Grant { sender, recipient, .. } = grant;
         self.missions.filled().filter(move |it| {
@@ -201,14 +210,9 @@ impl Directory {
     ) -> Option<pb::Joining> {
         // Relays go on admitting by the earlier edition until this one comes.
         let (leavings, tag, end) = (self.leavings(), self.missions.tag(mission), filled_at + EDITION_LAG_MAX);
-        let came_with_fill = || {
-            self.missions.membership(self.devices.holder(grant.recipient), mission).is_none()
-                && self.arrival(grant, tag).is_some_and(|it| Time(it.at) + EDITION_LAG_MAX > filled_at)
-        };
         if grant.not_before >= end
-            || leavings.part(grant.recipient, mission) == Part::Outsider
+            || !leavings.is_or_was_in(grant.recipient, mission)
             || leavings.has_missed_suspension(grant.recipient, mission)
-            || came_with_fill()
         {
             return None;
         }

@@ -10,7 +10,7 @@ use postern_wire::pb::{self, Reason};
 use postern_wire::{AttachedFile, BootTime, BundleId, Header, Place, chunk_count};
 
 use super::course::stop;
-use super::{SentFiles, change};
+use super::{SentFiles, change, end};
 use crate::outbox::Sender;
 use crate::outbox::bundles::envelop_on;
 use crate::outbox::rota::Rota;
@@ -303,6 +303,17 @@ impl Uploader {
             is_budgeted,
             ..Default::default()
         }));
+    }
+
+    /// The order of these pieces will not come from here, so they are not accepted. Another copy of this device may have
+    /// sent it all.
+    pub(crate) fn take_blocks(&mut self, s: &mut Sender, tickets: &[u64]) -> Result<()> {
+        for Ticket { copy, .. } in tickets.iter().filter_map(|it| self.tickets.get(it)) {
+            if s.files.open.get(copy).is_some_and(FileCopy::is_uploading) {
+                end(s, *copy, FileState::Unknown)?;
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn take_answers(&mut self, s: &mut Sender, scheduler: &mut Scheduler, answers: &pb::Answers) {

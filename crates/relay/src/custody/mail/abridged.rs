@@ -50,10 +50,11 @@ pub(in crate::custody) struct Abridging {
 
 impl Abridger for Abridging {
     fn abridge(&mut self, label: &[u8], out: &mut Vec<u8>) {
-        let Ok(Label::Envelope { form, header, received_at }) = Label::parse(label) else {
+        let Ok(Label::Envelope { form, ground, header, received_at }) = Label::parse(label) else {
             return out.put_slice(label);
         };
-        let entry = Entry::new(Location::default(), &header, received_at, None, form == Form::Shrunk);
+        let entry =
+            Entry::new(Location::default(), &header, received_at, None, form == Form::Shrunk).on(ground);
         let last = self.last.replace(Listed { grant: header.grant, place: header.place, entry });
         let fields = |Place { first, run, seq, parent }| [first, run, seq, parent];
         if last

@@ -63,12 +63,16 @@ impl MailWriter<'_> {
     /// For a peer's copy of a bundle that has also come from its sender since the summary.
     pub(crate) fn take_earlier_arrival(&mut self, envelope: &Envelope, received_at: TimeBounds) -> bool {
         let header = envelope.header();
-        let time = Entry::sending_time(header, received_at, envelope.wrapped_key().is_none());
-        let edge = self.mail.directory.edges.get_mut(&header.grant);
+        self.date_back(header.grant, header.place, Entry::sending_time(header, received_at))
+    }
+
+    /// Counts a bundle as sent no later than `time`.
+    pub(crate) fn date_back(&mut self, grant: GrantId, place: Place, time: Time) -> bool {
+        let edge = self.mail.directory.edges.get_mut(&grant);
         let has_changed = edge
             .and_then(|edge| edge.queue.as_deref_mut())
-            .is_some_and(|queue| queue.date_back(&header.place, time));
-        self.mail.dated_back.extend(has_changed.then_some((header.grant, header.place)));
+            .is_some_and(|queue| queue.date_back(&place, time));
+        self.mail.dated_back.extend(has_changed.then_some((grant, place)));
         has_changed
     }
 }
@@ -116,10 +120,10 @@ impl MailWriter<'_> {
 
     /// The late bound stays, since quarantines go by it.
     fn write_date(&mut self, entry: &Entry, bundle: &StoredBundle) {
-        let StoredBundle { envelope, received_at, received_after, is_from_member, body } = bundle;
+        let StoredBundle { envelope, received_at, received_after, ground, body } = bundle;
         let arrival = TimeBounds { early: entry.sent_at().min(*received_after), late: *received_at };
         let form = if entry.body().is_some() { Form::Apart } else { Form::Inline };
-        let at = record::append_envelope(self.store, form, arrival, *is_from_member, envelope, body);
+        let at = record::append_envelope(self.store, form, arrival, *ground, envelope, body);
         let header = envelope.header();
         self.replace(header.grant, header.place, Entry::new(at, header, arrival, entry.body(), false));
     }

@@ -119,7 +119,7 @@ impl Expiry {
         if writer.mail.directory.is_for_files(grant) {
             writer.drop_expired_pieces(grant, &seen, early);
         }
-        let stand_ins = seen.iter().filter(|(_, entry)| is_expired(entry) && entry.outlives_ancestors());
+        let stand_ins = seen.iter().filter(|(_, entry)| entry.stands_in_at(early));
         let removed = writer.unindex(grant, |queue, removed| {
             queue.remove_ancestors(stand_ins.map(|(place, _)| *place), ANCESTORS_AT_ONCE, removed)
         });
@@ -187,8 +187,7 @@ impl MailWriter<'_> {
         self.mail.directory.queue(grant)?.get(&place).filter(|entry| self.may_shrink(entry))?;
         let envelope = bundle.envelope.shrunk();
         let arrival = TimeBounds { early: bundle.received_after, late: bundle.received_at };
-        let at =
-            record::append_envelope(self.store, Form::Shrunk, arrival, bundle.is_from_member, &envelope, &[]);
+        let at = record::append_envelope(self.store, Form::Shrunk, arrival, bundle.ground, &envelope, &[]);
         self.replace(grant, place, Entry::new(at, envelope.header(), arrival, None, true));
         Some(())
     }

@@ -101,8 +101,7 @@ pub(crate) struct Arrival<'a> {
     pub(crate) received_at: TimeBounds,
     /// Some relay may have had it before.
     pub(crate) repeat: bool,
-    /// As in [`pb::Copy`].
-    pub(crate) from_member: bool,
+    pub(crate) ground: pb::Ground,
 }
 
 impl<'a> Arrival<'a> {
@@ -113,7 +112,7 @@ impl<'a> Arrival<'a> {
             shared: copy.shared,
             received_at,
             repeat: copy.repeat,
-            from_member: copy.from_member,
+            ground: if copy.from_member { pb::Ground::Member } else { copy.ground() },
         }
     }
 }
@@ -197,7 +196,9 @@ impl MailWriter<'_> {
         let edge = self.mail.directory.edges.get(&header.grant).ok_or(NotKept::UnknownGrant)?;
         let is_known =
             |queue: &Queue| queue.is_acknowledged(&header.place) || queue.get(&header.place).is_some();
-        let is_known = edge.queue.as_deref().is_some_and(is_known);
+        let replaces_header = envelope.wrapped_key().is_some()
+            && edge.queue.as_deref().is_some_and(|queue| queue.awaits_whole(header));
+        let is_known = !replaces_header && edge.queue.as_deref().is_some_and(is_known);
         if (is_known || envelope.wrapped_key().is_none()) && chunk_count(header.body_bytes) > 1 {
             self.mail.bodies.note_unneeded(now, &(edge.terms.sender, header.bundle()));
         }
@@ -230,16 +231,16 @@ impl MailWriter<'_> {
         };
         // Recovery drops an envelope whose grant it does not find.
         self.mail.directory.save(self.store, paper);
-        let at = record::append_envelope(
-            self.store,
-            form,
-            arrival.received_at,
-            arrival.from_member,
-            envelope,
-            inline,
-        );
-        let entry = Entry::new(at, header, arrival.received_at, body, form == Form::Shrunk);
-        self.index(header.grant, header.place, entry, arrival.repeat);
+        let at =
+            record::append_envelope(self.store, form, arrival.received_at, arrival.ground, envelope, inline);
+        let entry =
+            Entry::new(at, header, arrival.received_at, body, form == Form::Shrunk).on(arrival.ground);
+        if replaces_header {
+            self.date_back(header.grant, header.place, entry.sent_at());
+            self.replace(header.grant, header.place, entry);
+        } else {
+            self.index(header.grant, header.place, entry, arrival.repeat);
+        }
         Ok(if changes_run { Kept::Opening } else { Kept::New })
     }
 

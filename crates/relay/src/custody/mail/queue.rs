@@ -37,6 +37,10 @@ const PROMPT_ARRIVAL: Duration = Duration::from_secs(1);
 const CLOCKS_APART_MAX: Duration = Duration::from_secs(60);
 /// So few spans are looked through again at each arrival, in case a seeming fork has closed.
 const FEW_SPANS: usize = 8;
+/// Each branch of an edge has one.
+const STAND_INS_LISTED: usize = 64;
+/// Stretches of them. Later ones are listed once their turn is nearer.
+const LEFT_OUT_LISTED: usize = 1_024;
 const SPANS_MOVED_A_STEP: usize = 8;
 const ENTRIES_MOVED_A_STEP: usize = 16;
 const SHRUNK: u32 = 1 << 31;
@@ -47,6 +51,8 @@ const _: () = assert!(ENVELOPE_VERSION <= 3);
 /// An expiry is no bound on the time of sending: a phone that does not know the time counts from its last contact.
 const SENT_AFTER_EXPIRY: u32 = 1 << 27;
 const URGENT: u32 = 1 << 26;
+/// A header alone is never urgent, so the two flags together are free to mean this.
+const LEFT_OUT: u32 = SHRUNK | URGENT;
 const FLAGS: u32 = SHRUNK | OUTLIVES_ANCESTORS | VERSION | SENT_AFTER_EXPIRY | URGENT;
 
 impl Entry {
@@ -67,25 +73,27 @@ impl Entry {
         let queued_s = (header.queued_after.0 / 1000).try_into().unwrap_or(u32::MAX);
         let fingerprint = header.lineage().unwrap_or_default().into();
         let entry = Self { at, expires_s, queued_s, sent_apart: u32::MAX, packed, fingerprint };
-        entry.sent_by(Self::sending_time(header, received_at, shrunk)).with_body(body)
+        entry.sent_by(Self::sending_time(header, received_at)).with_body(body)
     }
 
     /// A relay's clock is the better one, and a lost phone's bundles all arrived before its replacement's.
-    pub(super) fn sending_time(header: &Header, received_at: TimeBounds, shrunk: bool) -> Time {
+    pub(super) fn sending_time(header: &Header, received_at: TimeBounds) -> Time {
         // Pieces are in no order. The gate is asked about their slips with this time.
         if header.file.is_some() {
             return received_at.late;
         }
-        // After a leaving, a restored sender has only the header to send of an order that its original may have had
-        // accepted. A recipient goes by whichever it gets first, so that must be the order. The header can rank as early
-        // as its descendants, which may have been queued in the same millisecond.
-        if header.mission.is_some() && received_at.late < header.expires_at {
-            let queued_at = header.queued_at().filter(|_| !shrunk);
-            return queued_at
-                .map_or(received_at.early, |it| it.min(received_at.early).before(Duration::from_millis(1)));
-        }
         let waited = header.queued_at().filter(|queued_at| received_at.early - *queued_at > PROMPT_ARRIVAL);
         waited.unwrap_or(received_at.early)
+    }
+
+    pub(crate) fn on(self, ground: pb::Ground) -> Self {
+        let is_left_out = self.is_shrunk() && ground == pb::Ground::LeftOut;
+        Self { packed: if is_left_out { self.packed | LEFT_OUT } else { self.packed }, ..self }
+    }
+
+    /// See [`pb::Ground::LeftOut`].
+    pub(crate) fn is_left_out(&self) -> bool {
+        self.packed & LEFT_OUT == LEFT_OUT
     }
 
     /// Those that differ least from one bundle to the next.
@@ -140,6 +148,11 @@ impl Entry {
         self.packed & OUTLIVES_ANCESTORS != 0
     }
 
+    /// Whether its ancestors are dropped, once `early` has surely come.
+    pub(super) fn stands_in_at(&self, early: Time) -> bool {
+        self.expires_by() <= early && self.outlives_ancestors()
+    }
+
     pub(crate) fn envelope_version(&self) -> u8 {
         ((self.packed & VERSION) >> VERSION_SHIFT) as u8
     }
@@ -153,7 +166,7 @@ impl Entry {
         Time(u64::from(self.queued_s) * 1000)
     }
 
-    /// When it arrived, or when it was queued if it is an order or is known to have waited in its outbox.
+    /// When it arrived, or when it was queued if it is known to have waited in its outbox.
     pub(crate) fn sent_at(&self) -> Time {
         let (expiry, apart) = (self.expires_by().0, u64::from(self.sent_apart));
         Time(if self.packed & SENT_AFTER_EXPIRY != 0 { expiry + apart } else { expiry - apart })
@@ -197,6 +210,7 @@ struct Span {
     checked_through: u64,
     /// Whether any of its entries [may have come before](Entry::may_have_come_before).
     may_have_repeats: bool,
+    may_have_left_out: bool,
 }
 
 /// What places are sorted by, in which the parent has no say.
@@ -247,6 +261,7 @@ impl Span {
             self.dips.push((self.last().seq + 1, entry.sent_at()));
         }
         self.may_have_repeats |= entry.may_have_come_before();
+        self.may_have_left_out |= entry.is_left_out();
         if self.entries.len() == self.entries.capacity() {
             self.entries.reserve_exact(growth(self.entries.len()));
         }
@@ -306,7 +321,7 @@ struct Urgent {
 
 impl Urgent {
     fn note(&mut self, seq: u64, entry: &Entry) {
-        if entry.packed & URGENT != 0 {
+        if entry.packed & URGENT != 0 && !entry.is_shrunk() {
             (self.through, self.until) = (self.through.max(seq), self.until.max(entry.expires_by()));
         }
     }
@@ -547,6 +562,7 @@ impl Queue {
                     dips: Vec::new(),
                     checked_through: 0,
                     may_have_repeats: entry.may_have_come_before(),
+                    may_have_left_out: entry.is_left_out(),
                 },
             ),
         }
@@ -623,24 +639,87 @@ impl Queue {
         mut count: u64,
         removed: &mut dyn FnMut(Entry),
     ) {
-        // For each run, the highest sequence number that is such an ancestor. The places come in order.
-        let mut through: BTreeMap<u64, u64> = BTreeMap::new();
-        of.for_each(|place| _ = through.insert(place.run, place.seq - 1));
-        if through.is_empty() {
+        let ancestors = self.trace_back(of.map(|place| [place.run, place.seq - 1]));
+        if ancestors.is_empty() {
             return;
         }
-        let mut ancestors = Vec::new();
-        for span in counted(self.spans.iter_mut()).rev() {
-            let Place { first, run, parent, .. } = span.start;
+        for (index, seq) in ancestors.into_iter().rev() {
+            count -= self.spans[index].remove_through(seq, count, removed);
+        }
+        self.spans.retain(|span| !span.entries.is_empty());
+    }
+
+    /// Takes pairs of run and sequence number. Returns the spans on the lines that lead there, the last one first:
+    /// each one's index, and the sequence number up to which its run is on such a line.
+    fn trace_back(&self, ends: impl Iterator<Item = [u64; 2]>) -> Vec<(usize, u64)> {
+        let mut through: BTreeMap<u64, u64> = BTreeMap::new();
+        for [run, seq] in ends {
+            through.entry(run).and_modify(|highest| *highest = seq.max(*highest)).or_insert(seq);
+        }
+        let (mut found, count) = (Vec::new(), if through.is_empty() { 0 } else { self.spans.len() });
+        for index in counted(0..count).rev() {
+            let Place { first, run, parent, .. } = self.spans[index].start;
             let Some(&seq) = through.get(&run) else { continue };
-            ancestors.push((span, seq));
+            found.push((index, seq));
             let of_parent = through.entry(parent).or_default();
             *of_parent = (first - 1).max(*of_parent);
         }
-        for (span, seq) in ancestors.into_iter().rev() {
-            count -= span.remove_through(seq, count, removed);
-        }
-        self.spans.retain(|span| !span.entries.is_empty());
+        found
+    }
+
+    /// `None` if no header changes what the peer is to send.
+    pub(crate) fn headers(&self, early: Time) -> Option<Box<pb::HeldHeaders>> {
+        (self.shrunk > 0 || self.expiry_due <= early).then_some(())?;
+        let headers = pb::HeldHeaders { stood_for: self.stood_for(early), left_out: self.left_out(early) };
+        (headers != pb::HeldHeaders::default()).then(|| Box::new(headers))
+    }
+
+    fn left_out(&self, early: Time) -> Vec<u64> {
+        let entries = counted(self.spans.iter()).filter(|span| span.may_have_left_out).flat_map(Span::iter);
+        let places = entries.filter(|(_, it)| it.is_left_out() && it.expires_by() > early).map(|it| it.0);
+        let mut stretches = stretches(places);
+        stretches.truncate(LEFT_OUT_LISTED);
+        stretches.into_flattened()
+    }
+
+    pub(crate) fn shrunk_at(&self, place: &Place) -> bool {
+        self.shrunk > 0 && self.get(place).is_some_and(|it| it.is_shrunk())
+    }
+
+    pub(crate) fn has_left_out(&self, run: u64, seq: u64) -> bool {
+        self.shrunk > 0 && self.find(run, seq).is_some_and(|it| it.is_left_out())
+    }
+
+    /// Whether the order's position holds its header, as that of one that was left out.
+    pub(crate) fn awaits_whole(&self, header: &Header) -> bool {
+        self.shrunk > 0
+            && self.get(&header.place).is_some_and(|it| it.is_left_out())
+            && !(self.is_acknowledged(&header.place) || self.has_rival(header))
+    }
+
+    /// The whole orders of which the owner of `theirs` has only the header.
+    fn left_out_of(&self, theirs: &pb::EdgeSummary) -> Vec<(Place, Entry)> {
+        let Some(headers) = theirs.headers.as_ref().filter(|it| !(theirs.ended || it.left_out.is_empty()))
+        else {
+            return Vec::new();
+        };
+        let wanted = disjoint(headers.left_out.as_chunks().0.iter().copied());
+        let entries = self
+            .stretches_in(&wanted)
+            .into_iter()
+            .flat_map(|(start, count)| self.iter_from(start).take(count as usize));
+        entries.filter(|(_, entry)| !entry.is_shrunk()).collect()
+    }
+
+    /// Without this list, each merge would bring back what the expiry pass has dropped.
+    /// A header whose ancestors are gone is the first of its span.
+    fn stood_for(&self, early: Time) -> Vec<u64> {
+        let spans = counted(self.spans.iter()).filter(|span| span.entries[0].stands_in_at(early));
+        let ends = spans.take(STAND_INS_LISTED).flat_map(|&Span { start, .. }| {
+            let own = (start.seq > start.first).then(|| [start.run, start.seq - 1]);
+            own.into_iter().chain((start.first > 1).then(|| [start.parent, start.first - 1]))
+        });
+        ends.flatten().collect()
     }
 
     /// Removes up to `count` entries from the front.
@@ -696,9 +775,13 @@ impl Queue {
 
     /// The stretches of held bundles whose times the owner of `theirs` wants: the first place of each, and its length.
     pub(crate) fn unchecked_in(&self, theirs: &pb::EdgeSummary) -> Vec<(Place, u64)> {
-        let wanted = disjoint(theirs.unchecked.as_chunks().0.iter().copied());
+        self.stretches_in(&disjoint(theirs.unchecked.as_chunks().0.iter().copied()))
+    }
+
+    /// `wanted` comes from [`disjoint`].
+    fn stretches_in(&self, wanted: &[[u64; 3]]) -> Vec<(Place, u64)> {
         let stretches = counted(self.spans.iter().take_while(|_| !wanted.is_empty())).flat_map(|span| {
-            span.overlaps(&wanted).map(|&[_, lowest, highest]| {
+            span.overlaps(wanted).map(|&[_, lowest, highest]| {
                 let seq = lowest.max(span.start.seq);
                 (Place { seq, ..span.start }, highest.min(span.last().seq) + 1 - seq)
             })
@@ -717,10 +800,11 @@ impl Queue {
         }
     }
 
-    /// The entries that the owner of `theirs` neither holds nor has a receipt for.
+    /// The entries that the owner of `theirs` does not hold, and has neither a receipt nor a later expired header for.
     pub(crate) fn missing_from(&self, theirs: &pb::EdgeSummary) -> impl Iterator<Item = (Place, Entry)> {
         self.gaps_in(theirs)
             .flat_map(|(span, gap)| counted(gap).map(|index| (span.place(index), span.entries[index])))
+            .chain(self.left_out_of(theirs))
     }
 
     /// The first of each stretch of those, with the time by which it was sent.
@@ -728,13 +812,18 @@ impl Queue {
         &self,
         theirs: &pb::EdgeSummary,
     ) -> impl Iterator<Item = (Time, Place)> {
-        self.gaps_in(theirs).map(|(span, gap)| (span.earliest_from(gap.start), span.place(gap.start)))
+        self.gaps_in(theirs)
+            .map(|(span, gap)| (span.earliest_from(gap.start), span.place(gap.start)))
+            .chain(self.left_out_of(theirs).into_iter().map(|(place, _)| (self.earliest_from(&place), place)))
     }
 
     /// As indexes into their spans. None is empty.
     fn gaps_in(&self, theirs: &pb::EdgeSummary) -> impl Iterator<Item = (&Span, std::ops::Range<usize>)> {
         let acknowledged = theirs.acknowledged.as_chunks().0.iter().map(|&[run, seq]| [run, 0, seq]);
-        let had = disjoint(theirs.held.as_chunks().0.iter().copied().chain(acknowledged));
+        let stood_for =
+            self.trace_back(theirs.headers.iter().flat_map(|it| it.stood_for.as_chunks().0).copied());
+        let stood_for = stood_for.into_iter().map(|(index, seq)| [self.spans[index].start.run, 0, seq]);
+        let had = disjoint(theirs.held.as_chunks().0.iter().copied().chain(acknowledged).chain(stood_for));
         counted(self.spans.iter()).take_while(|_| !theirs.ended).flat_map(move |span| {
             let (mut gaps, mut next) = (Vec::new(), span.start.seq);
             for &[_, lowest, highest] in span.overlaps(&had) {
@@ -772,6 +861,18 @@ impl ValidCount {
         }
         Some(self.valid)
     }
+}
+
+/// A summary's triples of run, lowest and highest sequence number, for places that come in order.
+pub(super) fn stretches(places: impl Iterator<Item = Place>) -> Vec<[u64; 3]> {
+    let mut all: Vec<[u64; 3]> = Vec::new();
+    for place in places {
+        match all.last_mut() {
+            Some([run, _, last]) if (*run, *last + 1) == (place.run, place.seq) => *last = place.seq,
+            _ => all.push([place.run, place.seq, place.seq]),
+        }
+    }
+    all
 }
 
 /// Sorts and joins a summary's triples of run, lowest and highest sequence number.

@@ -163,6 +163,26 @@ fn expired_headers_stand_in_for_their_ancestors_and_nothing_else() {
 }
 
 #[test]
+fn a_peer_leaves_out_the_ancestors_of_expired_headers_and_nothing_else() {
+    for seed in 0..400 {
+        let mut entropy = Entropy::from_seed(seed);
+        let places = history(&mut entropy);
+        let ((ours, all), (mut theirs, picked)) =
+            (some_of(&places, 10, &mut entropy), some_of(&places, 1, &mut entropy));
+        let missing = |theirs: &Queue, early| {
+            let mut summary = theirs.summary(GrantId::default(), 1, true);
+            summary.headers = theirs.headers(early);
+            BTreeSet::from_iter(ours.missing_from(&summary).map(|(place, _)| place))
+        };
+        assert_eq!(missing(&theirs, Time(0)), &all - &picked, "seed {seed}");
+
+        theirs.remove_ancestors(picked.iter().copied(), u64::MAX, &mut drop);
+        let covered = picked.iter().flat_map(|place| ancestors(&places, *place)).collect();
+        assert_eq!(missing(&theirs, any_entry().expires_by()), &all - &covered, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_lost_bundle_takes_no_other_along() {
     for seed in 0..200 {
         let mut entropy = Entropy::from_seed(seed);

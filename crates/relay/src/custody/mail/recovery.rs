@@ -286,7 +286,7 @@ impl FoundMail {
     pub(in crate::custody) fn add_envelope(
         &mut self,
         at: Location,
-        form: Form,
+        (form, ground): (Form, postern_wire::pb::Ground),
         header: &Header,
         received_at: TimeBounds,
     ) {
@@ -298,7 +298,7 @@ impl FoundMail {
             }
             bodies.len() - 1
         });
-        let entry = Entry::new(at, header, received_at, body, form == Form::Shrunk);
+        let entry = Entry::new(at, header, received_at, body, form == Form::Shrunk).on(ground);
         self.envelopes.add(Listed { grant: header.grant, place: header.place, entry });
     }
 

@@ -2,8 +2,10 @@
 //! pass, and may have struck every custodian.
 
 use postern_store::Store;
+use postern_wire::pb::Ground;
 use postern_wire::{Envelope, Place};
 
+use super::queue::stretches;
 use super::record::{self, BodyKey, Form};
 use super::{Arrival, Entry, Mail, MailWriter, Queue, run_key};
 
@@ -11,14 +13,8 @@ impl Mail {
     /// As a summary's `held`, but without the bundles of which any record is unreadable.
     pub(crate) fn readable_in(&self, store: &Store, queue: &Queue) -> Vec<u64> {
         let is_readable = |entry: &Entry| !self.records_of(entry).any(|at| store.is_unreadable(at));
-        let mut held: Vec<[u64; 3]> = Vec::new();
-        for (place, _) in queue.iter_from(Default::default()).filter(|(_, entry)| is_readable(entry)) {
-            match held.last_mut() {
-                Some([run, _, last]) if (*run, *last + 1) == (place.run, place.seq) => *last = place.seq,
-                _ => held.push([place.run, place.seq, place.seq]),
-            }
-        }
-        held.into_flattened()
+        let readable = queue.iter_from(Default::default()).filter(|(_, entry)| is_readable(entry));
+        stretches(readable.map(|(place, _)| place)).into_flattened()
     }
 }
 
@@ -56,7 +52,7 @@ impl MailWriter<'_> {
             self.store,
             form,
             arrival.received_at,
-            arrival.from_member,
+            if held.is_left_out() { Ground::LeftOut } else { arrival.ground },
             envelope,
             inline,
         );

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use postern_gate::{Gate, Missions, Stamp, Verdict};
-use postern_wire::{GrantId, Time, pb};
+use postern_wire::{DeviceId, GrantId, Time, pb};
 
 use super::Network;
 use super::command::{FILLABLE, NAMES};
@@ -15,16 +15,13 @@ use crate::model::{Agreement, agree, terms};
 pub(super) struct Orders {
     /// The first that each grant has admitted for each mission, with that edition. A relay's feed may lag without limit.
     first: BTreeMap<(GrantId, Name), Order>,
-    /// The first since either end was last out of the mission.
-    standing: BTreeMap<(GrantId, Name), Order>,
 }
 
-#[derive(Clone)]
 struct Order {
     ends: Ends,
     edition: pb::Grant,
     stamp: Stamp,
-    is_from_member: bool,
+    ground: pb::Ground,
 }
 
 impl Order {
@@ -35,7 +32,7 @@ impl Order {
         id: GrantId,
         edition: &pb::Grant,
     ) -> Verdict<'a> {
-        let order = (self.stamp, self.is_from_member);
+        let order = (self.stamp, self.ground);
         gate.check_order(network.rig.now, &terms(id, edition), order, &Missions::of(edition), true)
     }
 }
@@ -57,20 +54,24 @@ impl Orders {
         for (&(id, mission), order @ Order { ends: (from, to), .. }) in &self.first {
             for edition in [&order.edition, &relay.grants[&id].1] {
                 let is_released = matches!(order.verdict(network, &gate, id, edition), Verdict::Release(_));
-                let is_barred =
-                    !is_active((*to, mission)) || (order.is_from_member && !is_active((*from, mission)));
+                let is_barred = !is_active((*to, mission))
+                    || (order.ground == pb::Ground::Member && !is_active((*from, mission)));
                 agree(is_released && is_barred, false, || {
                     format!("edition {} lets {to} collect {from}'s order for {mission}", edition.number)
                 })?;
             }
         }
-        self.standing.retain(|(_, mission), it| {
-            [it.ends.0, it.ends.1].iter().all(|end| members.is_in((end, mission)))
-        });
-        for (&(id, mission), order) in &self.standing {
+        let is_between_members = |((_, mission), order): &(&(GrantId, Name), &Order)| {
+            let (from, to) = order.ends;
+            let has_left = |end| gate.revocations.has_left(end, network.tags[mission]);
+            let is_outsider = order.ground == pb::Ground::Outsider
+                && !has_left(DeviceId::parse(&order.edition.sender).unwrap());
+            members.is_in((to, mission)) && (is_outsider || members.is_in((from, mission)))
+        };
+        for (&(id, mission), order) in self.first.iter().filter(is_between_members) {
             let verdict = order.verdict(network, &gate, id, &relay.grants[&id].1);
             agree(matches!(verdict, Verdict::Notice(_)), false, || {
-                format!("the order for {mission} on {:?} is destroyed, though nobody has left", order.ends)
+                format!("the order for {mission} on {:?} is destroyed, though nobody is out", order.ends)
             })?;
         }
         Ok(())
@@ -102,17 +103,11 @@ impl Orders {
                 })?;
                 let (received_at, expires_at) = (network.rig.true_time(), Time(u64::MAX));
                 let stamp = Stamp { received_at, expires_at, mission: Some(tag), untagged_at: None };
-                let order = Order {
-                    ends,
-                    edition: edition.clone(),
-                    stamp,
-                    is_from_member: listed.shows_members(tag, postern_wire::Lane::Main),
-                };
+                let order = Order { ends, edition: edition.clone(), stamp, ground: listed.ground(tag) };
                 if let Verdict::Release(_) = order.verdict(network, gate, id, edition) {
                     flowing.insert((from, to, mission));
                 }
-                self.first.entry((id, mission)).or_insert_with(|| order.clone());
-                self.standing.entry((id, mission)).or_insert(order);
+                self.first.entry((id, mission)).or_insert(order);
             }
         }
         Ok(flowing)
