@@ -93,11 +93,8 @@ impl<'a> Edge<'a> {
                 missing.for_each(|parcel| parcel.withdrawn_at = notice.at);
             }
         }
-        // A sender that learns of a leaving takes its order back, which shows as a cancellation after a return.
-        let is_for_leaving = |it: &&Notice| {
-            matches!(it.kind, NoticeKind::NotMember | NoticeKind::Cancelled)
-                && !timeline.memberships.is_empty()
-        };
+        let is_for_leaving =
+            |it: &&Notice| it.kind == NoticeKind::NotMember && !timeline.memberships.is_empty();
         for notice in edge.notices.iter().rev().filter(is_for_leaving) {
             // A recipient that was restored cannot always name the bundle.
             // If it is restored once more, it forgets the notice, and may still get the bundle.

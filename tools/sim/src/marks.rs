@@ -35,6 +35,7 @@ const QUICK: &[&str] = &[
     "sim: expired",
     "sim: file delivered",
     "sim: key refused for another bundle",
+    "sim: member dropped out of a filled mission and returned",
     "sim: not_member",
     "sim: order pending on a lease holder",
     "sim: order repeated by a standby",

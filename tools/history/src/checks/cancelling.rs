@@ -30,9 +30,7 @@ fn each_edge(edge: &Edge, finding: &mut Finding) {
     }
     for notice in edge.notices.iter().filter(|notice| notice.kind == NoticeKind::Cancelled) {
         let mut named = notice.ids.iter().filter_map(|&id| edge.parcel(id));
-        if let Some(wrong) =
-            named.find(|it| !edge.may_be_cancelled(it, notice.at) && !edge.may_be_stopped(it, notice.at))
-        {
+        if let Some(wrong) = named.find(|it| !edge.may_be_cancelled(it, notice.at)) {
             finding.violation(|| {
                 format!("{} was skipped as cancelled, which nobody had asked for", edge.describe(wrong))
             });

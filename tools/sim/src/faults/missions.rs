@@ -3,9 +3,11 @@
 use postern_device::Mode;
 
 use super::permissions::near_relays;
-use super::{fault_span, links, processes, strike_after, undo_later};
+use super::{fault_span, links, phones, processes, strike_after, undo_after, undo_later};
 use crate::clock::{MS, Micros, SECOND};
+use crate::trace;
 use crate::world::World;
+use crate::world::drafts::Audience;
 use crate::world::hosts::{AUTHORITIES, HostId};
 use crate::world::orders::{Edge, LONG};
 
@@ -78,10 +80,105 @@ pub(super) fn spoil_roster(world: &mut World) -> bool {
     })
 }
 
+/// An outsider's orders wait while their mission begins to fill itself, and while their recipient drops out and returns.
+pub(super) fn fill_under_outsider(world: &mut World) -> bool {
+    let Some(edge) = any_open_edge(world) else { return false };
+    let give_orders = move |world: &mut World, span| {
+        for _ in 0..world.dice.within(1..4) {
+            let delay = world.dice.within(0..span);
+            strike_after(world, delay, move |world| {
+                let order = world.draft(Audience::Valley, LONG);
+                world.queue(edge.from, &order);
+            });
+        }
+    };
+    let finish = move |world: &mut World| {
+        trace::count("member dropped out of a filled mission and returned");
+        world.leave_valley_alone(edge.to);
+        world.set_mode(edge.to, Mode::Collect);
+    };
+    let drop_out = move |world: &mut World| {
+        let delay = world.dice.within(0..9 * SECOND);
+        world.after(delay, move |world| {
+            world.change_zone(edge.to, move |world| world.change_zone(edge.to, finish))
+        });
+    };
+    world.found_valley(edge, move |world| {
+        world.set_mode(edge.from, Mode::Collect);
+        world.set_mode(edge.to, Mode::Offline);
+        let delay = world.dice.within(SECOND..3 * SECOND);
+        give_orders(world, delay);
+        world.after(delay, move |world| {
+            // Its relays go on admitting by the earlier edition of the grant.
+            if world.dice.percent(30) {
+                let span = world.dice.within(6 * SECOND..15 * SECOND);
+                links::cut(world, links::both_ways(&near_relays(world, edge.from), &AUTHORITIES), span);
+                give_orders(world, span);
+            }
+            world.fill_valley(edge, drop_out);
+        });
+    })
+}
+
+/// A backup holds an order, which its original then has accepted. The backup is restored while one end is out of the
+/// mission, and the recipient comes only after that end's return.
+pub(super) fn repeat_after_leaving(world: &mut World) -> bool {
+    with_members(world, |world, edge| {
+        world.set_mode(edge.to, Mode::Offline);
+        // A phone that reboots offline cannot date its order closely. One that is online gives it a position at once.
+        let course = world.dice.within(0..3);
+        match course {
+            0 => near_relays(world, edge.from).into_iter().for_each(|relay| {
+                world.kill(relay);
+                let span = world.dice.within(2 * SECOND..6 * SECOND);
+                undo_after(world, span, move |world| world.start(relay));
+            }),
+            _ => world.set_mode(edge.from, Mode::Offline),
+        }
+        let reboot = move |world: &mut World| {
+            if course == 1 {
+                world.power_off(edge.from);
+                world.start(edge.from);
+            }
+        };
+        reboot(world);
+        let delay = world.dice.spread(MS..4 * SECOND);
+        strike_after(world, delay, move |world| {
+            world.send_order(edge.from, LONG);
+            reboot(world);
+            world.send(edge.from, &[edge.to], LONG);
+            if world.is_running(edge.from) && world.phone(edge.from).is_some_and(|it| it.joined) {
+                phones::back_up(world, edge.from);
+                let delay = world.dice.spread(MS..3 * SECOND);
+                strike_after(world, delay, move |world| send_then_restore(world, edge));
+            }
+        });
+    })
+}
+
+fn send_then_restore(world: &mut World, edge: Edge) {
+    world.set_mode(edge.from, Mode::Collect);
+    let leaver = world.dice.one_of([edge.to, edge.from]);
+    let restore = move |world: &mut World| {
+        if !world.trouble.is_over() && phones::roll_back_to_any(world, edge.from) {
+            world.start(edge.from);
+            world.set_mode(edge.from, Mode::Collect);
+        }
+        strike_after(world, 3 * SECOND, move |world| {
+            world.move_phone(leaver, move |world| world.set_mode(edge.to, Mode::Collect))
+        });
+    };
+    strike_after(world, 2 * SECOND, move |world| world.move_phone(leaver, restore));
+}
+
+fn any_open_edge(world: &mut World) -> Option<Edge> {
+    let open = world.roster.edges.iter().copied().filter(|edge| world.roster.is_open(edge.from, edge.to));
+    world.dice.pick(&Vec::from_iter(open))
+}
+
 /// Calls `then` with an edge whose ends have both joined the mission, and have had a moment to hear of it.
 pub(super) fn with_members(world: &mut World, then: fn(&mut World, Edge)) -> bool {
-    let open = world.roster.edges.iter().copied().filter(|edge| world.roster.is_open(edge.from, edge.to));
-    let Some(edge) = world.dice.pick(&Vec::from_iter(open)) else { return false };
+    let Some(edge) = any_open_edge(world) else { return false };
     join(world, edge.from, move |world| {
         join(world, edge.to, move |world| {
             world.set_mode(edge.from, Mode::Collect);

@@ -89,6 +89,8 @@ pub(crate) const ALL: &[Fault] = &[
     Fault("orders while members move", missions::reshuffle),
     Fault("leaving with bytes queued", missions::leave_with_bytes_queued),
     Fault("phone left off the roster", missions::spoil_roster),
+    Fault("outsider's orders while a mission is filled", missions::fill_under_outsider),
+    Fault("backup repeats an order after a leaving", missions::repeat_after_leaving),
     Fault("relay added", placement::add),
     Fault("relay drained", placement::drain),
     Fault("relay in maintenance", placement::maintain),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use postern_device::{Error, Recipients, Ticket};
+use postern_device::{Error, Ticket};
 use postern_history::Event;
 
 use crate::clock::Micros;
@@ -10,7 +10,6 @@ use crate::trace;
 use crate::world::World;
 use crate::world::drafts::{Audience, Draft, Term};
 use crate::world::hosts::HostId;
-use crate::world::missions::MISSION;
 
 #[derive(Default)]
 pub(crate) struct Server {
@@ -64,10 +63,7 @@ impl World {
     pub(crate) fn prepare_order(&mut self, host: HostId, audience: Audience, validity: Micros) -> Option<()> {
         let end = self.time_on(host)? + std::time::Duration::from_micros(validity);
         let draft = Draft { term: Term::Until(end), ..self.draft(audience, validity) };
-        let to = match &draft.audience {
-            Audience::Names(names) => Recipients::Names(names),
-            Audience::Mission => Recipients::Mission(MISSION),
-        };
+        let to = draft.audience.recipients();
         let ticket =
             match self.try_call(host, &draft, |device, now| device.prepare(now, to, &draft.payload, end))? {
                 Ok(ticket) => ticket.with_urgency(draft.urgent).to_string(),

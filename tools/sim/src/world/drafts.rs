@@ -11,6 +11,7 @@ use crate::clock::{MS, Micros};
 use crate::trace;
 use crate::world::World;
 use crate::world::files::attach;
+use crate::world::filling::VALLEY;
 use crate::world::hosts::HostId;
 use crate::world::missions::MISSION;
 use crate::world::observer::MARKER;
@@ -31,6 +32,18 @@ pub(crate) struct Draft {
 pub(crate) enum Audience {
     Names(Vec<String>),
     Mission,
+    /// The [second mission](super::filling).
+    Valley,
+}
+
+impl Audience {
+    pub(super) fn recipients(&self) -> Recipients<'_> {
+        match self {
+            Self::Names(names) => Recipients::Names(names),
+            Self::Mission => Recipients::Mission(MISSION),
+            Self::Valley => Recipients::Mission(VALLEY),
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -41,15 +54,11 @@ pub(crate) enum Term {
 
 impl Draft {
     fn give_to(&self, device: &mut Device, now: BootTime, files: &[Attachment]) -> Result<Sent, Error> {
-        let to = match &self.audience {
-            Audience::Names(names) => Recipients::Names(names),
-            Audience::Mission => Recipients::Mission(MISSION),
-        };
         let expiry = match self.term {
             Term::For(validity) => Expiry::After(Duration::from_micros(validity)),
             Term::Until(end) => Expiry::At(end),
         };
-        let plain = postern_device::Draft::new(to, &self.payload, expiry);
+        let plain = postern_device::Draft::new(self.audience.recipients(), &self.payload, expiry);
         device.send(
             now,
             postern_device::Draft {
@@ -135,7 +144,7 @@ impl World {
                 return Some(sent);
             }
             // It has not heard of any member yet.
-            Err(Error::BadInput(_)) if draft.audience == Audience::Mission => {}
+            Err(Error::BadInput(_)) if !matches!(draft.audience, Audience::Names(_)) => {}
             Err(error) => self.fail("device", format!("{} cannot send: {error}", self.name(host))),
         }
         None
@@ -172,8 +181,8 @@ impl World {
             Term::Until(end) if end == sent.expires_at => {}
             Term::Until(end) => self.fail("dates", format!("{sent:?} was to expire at {end:?}")),
         }
-        if draft.audience == Audience::Mission {
-            self.observer.record(Event::Ordered { at, id: sent.id.to_string(), mission: MISSION.into() });
+        if let Recipients::Mission(mission) = draft.audience.recipients() {
+            self.observer.record(Event::Ordered { at, id: sent.id.to_string(), mission: mission.into() });
         }
         self.wake(host);
     }

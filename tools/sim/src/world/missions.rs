@@ -14,11 +14,12 @@ use crate::trace;
 use crate::world::drafts::Audience;
 use crate::world::hosts::HostId;
 use crate::world::orders::{Edge, LONG, Subject};
+use crate::world::stops::Stops;
 use crate::world::{Call, World};
 
 pub(super) const MISSION: &str = "ridge";
 /// After this long, no relay that has a fresh lease still lacks a change to the directory.
-const SPREAD_TIME: Micros = 10 * SECOND;
+pub(super) const SPREAD_TIME: Micros = 10 * SECOND;
 
 #[derive(Default)]
 pub(crate) struct Mission {
@@ -37,6 +38,9 @@ pub(crate) struct Mission {
     /// The rows with which the phones were added.
     pub(crate) homes: Vec<DeviceRow>,
     orders: Vec<Order>,
+    /// The phone that writes to the [second mission](super::filling), once there is one.
+    pub(super) outsider: Option<HostId>,
+    pub(super) stops: Stops,
 }
 
 struct Order {
@@ -51,6 +55,11 @@ struct Order {
 impl Mission {
     pub(crate) fn is_member(&self, phone: HostId) -> bool {
         self.members.contains_key(&phone)
+    }
+
+    /// Whether nobody is moving, or off the roster.
+    pub(super) fn is_calm(&self) -> bool {
+        self.moving.is_empty() && self.unlisted.is_none()
     }
 
     /// Whether both have been in it, and one has left.
@@ -184,8 +193,10 @@ impl World {
     /// To the checker it is a suspension, so every accepted bundle must outlast it.
     pub(crate) fn leave_off_roster(&mut self, phone: HostId, then: impl FnOnce(&mut Self, Call) + 'static) {
         let subject = Subject::Device(phone);
-        let is_calm = self.mission.moving.is_empty() && self.mission.unlisted.is_none();
-        if !is_calm || self.roster.suspended.contains(&subject) || !self.roster.reserve(subject) {
+        if !self.mission.is_calm()
+            || self.roster.suspended.contains(&subject)
+            || !self.roster.reserve(subject)
+        {
             return;
         }
         self.mission.unlisted = Some(phone);
@@ -222,23 +233,53 @@ impl World {
         then: impl FnOnce(&mut Self) + 'static,
     ) {
         let finish = moves.then(|| self.begin_move(phone));
-        let members = self.mission.members.keys().copied().chain((is_listed && moves).then_some(phone));
+        let (joiner, unlisted) = ((is_listed && moves).then_some(phone), (!is_listed).then_some(phone));
+        let request = self.draw_up_roster(joiner, unlisted, None);
+        self.hold_moves();
+        let done = move |world: &mut Self| {
+            finish.into_iter().for_each(|finish| finish(world));
+            world.allow_moves();
+            then(world);
+        };
+        self.see_moved(phone, request, false, Box::new(done));
+    }
+
+    /// Syncs a roster with the homes as they are now, and perhaps a further place for the phone.
+    pub(super) fn sync_homes(
+        &mut self,
+        phone: HostId,
+        place: Option<DeviceRow>,
+        then: impl FnOnce(&mut Self) + 'static,
+    ) {
+        self.see_moved(phone, self.draw_up_roster(None, None, place), false, Box::new(then));
+    }
+
+    fn draw_up_roster(
+        &self,
+        joiner: Option<HostId>,
+        unlisted: Option<HostId>,
+        further: Option<DeviceRow>,
+    ) -> Request {
+        let members = self.mission.members.keys().copied().chain(joiner);
         let members = BTreeSet::from_iter(members.map(|member| self.name(member)));
-        let listed = self.mission.homes.iter().filter(|row| is_listed || row.name != self.name(phone));
+        let listed =
+            self.mission.homes.iter().filter(|row| unlisted.is_none_or(|it| row.name != self.name(it)));
         let in_mission = |row: &DeviceRow| DeviceRow { mission: MISSION.into(), ..row.clone() };
         let rows =
             listed.flat_map(|row| [Some(row.clone()), members.contains(&row.name).then(|| in_mission(row))]);
-        let rows = rows.flatten().map(|row| DeviceRow { is_vouched_for: true, ..row });
+        let rows = rows.flatten().chain(further).map(|row| DeviceRow { is_vouched_for: true, ..row });
         let rows = rows.map(|device| RosterRow { device, ..Default::default() }).collect();
-        let request =
-            SyncRoster { rows, leavers_max: Some(1), ended_max: Some(usize::MAX), ..Default::default() };
+        let (leavers_max, ended_max) = (Some(1), Some(usize::MAX));
+        Request::SyncRoster(SyncRoster { rows, leavers_max, ended_max, ..Default::default() })
+    }
+
+    /// A roster would undo any move that came after it was drawn up.
+    pub(super) fn hold_moves(&mut self) {
         self.mission.moving.extend(0..self.hosts.len());
-        let done = move |world: &mut Self| {
-            finish.into_iter().for_each(|finish| finish(world));
-            world.mission.moving.clear();
-            then(world);
-        };
-        self.see_moved(phone, Request::SyncRoster(request), false, Box::new(done));
+    }
+
+    pub(super) fn allow_moves(&mut self) {
+        self.mission.moving.clear();
     }
 
     /// The request is repeated once its revocation is committed, in case a restored authority has lost it meanwhile.

@@ -312,6 +312,9 @@ impl World {
         self.observer
             .handed
             .extend((parcel.cancelled || parcel.not_member).then(|| envelope.header().bundle()));
+        if parcel.not_member {
+            self.observe_stop(departure, envelope.header());
+        }
         if envelope.wrapped_key().is_some() || !parcel.body.is_empty() {
             let header = envelope.header();
             self.observer.handed_places.insert((header.grant, header.place.run, header.place.seq));

@@ -235,6 +235,9 @@ impl World {
             }
             Event::Skipped(Skipped { number, from, count, reason, ids, at_least, .. }) => {
                 trace::count(reason.code());
+                if reason == postern_device::Skip::NotMember {
+                    self.judge_stops(host, &ids);
+                }
                 let ids = ids.iter().map(BundleId::to_string).collect();
                 self.observer.record(Line::Skipped {
                     lane: None,
