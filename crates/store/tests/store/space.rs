@@ -216,6 +216,17 @@ fn files_that_empty_at_once_are_wiped_one_by_one() {
 }
 
 #[test]
+fn a_scattered_third_comes_back_in_ten_minutes_for_two_bytes_written_a_byte() {
+    let config = Config { clean_patience: Config::default().clean_patience, ..Config::tiny() };
+    let (disk, mut owner) = loaded(&config, 3000);
+    let before = disk.used_bytes() - IDLE_BYTES;
+    owner.free_where(|key| key % 3 == 0);
+    owner.pass(Duration::from_secs(600));
+    assert!(disk.used_bytes() - IDLE_BYTES <= before * 68 / 100);
+    assert!(owner.moved_bytes <= (2000 + 32) * RECORD_BYTES as u64);
+}
+
+#[test]
 #[should_panic(expected = "custody-580")]
 fn the_space_of_a_scattered_fifth_that_was_collected_comes_back_in_ten_minutes() {
     let config = Config { clean_patience: Config::default().clean_patience, ..Config::tiny() };
