@@ -48,6 +48,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [Version 3 of the envelope and the receipt](version-3.md)
 - [Files: a second lane that the recipient pulls](files.md)
 - [A file has its bundle's promises](files-follow-their-bundle.md)
+- [A bundle's receipt waits for its files' slips](receipts-wait-for-slips.md)
+- [A file ends only on what its recipient or its custodians have shown](ends-of-files.md)
 - [Where the lane for files was not just a second edge](files-at-relays.md)
 - [Upgrading a live network](upgrade.md)
 - [One floor: programs talk to 0.4.0 and later](floor.md)

@@ -15,3 +15,5 @@ The device notes that, and searches again at each start and every 30 s until non
 
 **Cost.** While one is withheld, a restored device reads all its waiting slips again each time. It does not list that file as *held*.
 After a release the check goes by the time of sending in the index, which can be earlier than the arrival. So the name can pass where the pieces still wait.
+
+What was left is in [the ends of files](../ends-of-files.md).

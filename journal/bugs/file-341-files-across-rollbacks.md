@@ -21,3 +21,5 @@ Seeds 9342000715 and 7730134 take other courses now, and were not replayed on th
 **Review.** The fence and the slip were read in part. No seed was replayed.
 
 **Review.** A second reader has read the check's count of a signing off, and accepts it. It excuses only a file for which that recipient has sent a `not_member` receipt, and a restored one may know too little of the file to tell its application. It is wider than it need be, since it asks neither for a restore nor for a leaving. But the history's check of custody has no such allowance, and still requires each accepted file that may be released.
+
+What was left is in [the ends of files](../ends-of-files.md).

@@ -1,5 +1,7 @@
 # file-570: a restored phone could miss a file whose slip no disk had synced
 
+The fix below now serves only phones on 0.6.0, since [receipts wait for slips](../receipts-wait-for-slips.md).
+
 **Found by** the simulator, in seed 5710010519 of 11,000 with a restored phone.
 
 **How it showed.** Every relay's disk hung. A phone read a bundle, left its slip and signed. It was restored, and reminded of that receipt. Then every relay lost power, and with it slip and receipt. The phone had passed the bundle for good and told of it as `restored`, so nobody asked for the file. Its sender shows it as *accepted* until it expires.

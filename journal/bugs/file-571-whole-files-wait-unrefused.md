@@ -19,3 +19,5 @@ Pieces that a plain `recv` has signed for no longer count against the file.
 **Tests.** `test_the_gateway_declines_it_for_a_sender_on_the_last_release`, `a_gateway_says_once_that_it_takes_a_file_whole_of_which_another_process_has_read`, `a_file_is_refused_for_good_once_a_later_slip_says_that_it_is_taken_whole`, `of_two_gateways_files_that_leave_each_other_no_room_one_is_refused_for_good`.
 
 **Review.** The stale frame was only read. A custodian that has the last piece ignores the mark. One that lags passes it on, so an accepted file could still be declined, which both ends would be told. See also [file-651](file-651-unremoved-end-keeps-an-old-sender-trying.md).
+
+What was left is in [the ends of files](../ends-of-files.md).

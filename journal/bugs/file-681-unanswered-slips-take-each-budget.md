@@ -20,3 +20,5 @@
 **Tests.** `test_a_budget_brings_mail_while_two_zones_are_down`, which now also asks for the receipt, `small_budgets_get_to_the_receipt_at_a_relay_that_alone_has_the_slips`, and `a_relay_says_that_it_alone_has_a_slip_only_while_no_other_answers_and_once_its_disk_has_it`.
 
 **Review.** On real programs with two zones down, five calls of 8,000 bytes brought six orders and the receipt for one with 60 files. After a crash of the third relay, a restored copy got all 60. **The cost is felt by senders too.** With two of six relays killed, so that the sender's own mailbox had no second zone, each call of 400,000 bytes lasted its whole 4 s, also under `not_whole`. Its file of 2 MiB was first accepted after 32 to 36 s, against 1 to 2 s before these changes, in six runs each. That this fix is the cause was only read.
+
+Every receipt now [waits for its slips](../receipts-wait-for-slips.md).

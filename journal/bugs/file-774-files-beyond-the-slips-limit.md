@@ -15,3 +15,5 @@
 **Test.** `no_bundle_is_signed_for_while_its_slips_may_be_beyond_the_relays_limit`, which failed without the fix.
 
 **Review.** On real processes, a phone put off 9,000 files, and another 17,000, in bundles of 100. They signed for all 90 bundles, and for 162 of 170. Another sender's order was *delivered* meanwhile. Each was then restored from an earlier backup, and listed every file. The files were not fetched, and no relay of 0.5.0 was tried.
+
+Every receipt now [waits for its slips](../receipts-wait-for-slips.md).

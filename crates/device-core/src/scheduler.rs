@@ -47,13 +47,15 @@ pub(crate) enum Source {
     Receipts,
     /// Pieces of files, and the questions about them.
     Files,
+    /// For the files that have been read of. Their bundles' receipts wait for these.
+    Slips,
     /// On edges whose last word from a relay was a refusal.
     Retries,
 }
 
 use Source::*;
 
-const SOURCES: [Source; 7] = [Mail, Questions, Short, Long, Receipts, Files, Retries];
+const SOURCES: [Source; 8] = [Mail, Questions, Short, Long, Receipts, Files, Slips, Retries];
 
 #[derive(Default, Clone, Copy)]
 pub(crate) struct Demand {

@@ -22,6 +22,11 @@ impl<T> Unsynced<T> {
         self.0.push_back((sync_point, item));
     }
 
+    /// For an item that waits for nothing.
+    pub(crate) fn push_durable(&mut self, item: T) {
+        self.0.push_front((SyncPoint::default(), item));
+    }
+
     /// For an item that says all that the earlier ones say, such as a count.
     pub(crate) fn supersede(&mut self, sync_point: SyncPoint, item: T) {
         self.0.pop_back_if(|(earlier, _)| *earlier == sync_point);

@@ -290,6 +290,12 @@ impl Store {
         self.space.reserve_after(&self.log, 0)
     }
 
+    /// Whether the reserve has room for a record that others can be freed after. That leaves some of
+    /// [`Reserve::Touched`] to what surely frees.
+    pub fn has_reserve_for_freeing(&self) -> bool {
+        self.space.reserve_after(&self.log, i64::from(self.log.config.segment_bytes / 4)) >= Reserve::Touched
+    }
+
     /// Why some records cannot be read for now.
     pub fn read_fault(&self) -> Option<String> {
         unreadable::lasting_error(&self.log).map(ToString::to_string)

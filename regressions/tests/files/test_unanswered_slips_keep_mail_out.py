@@ -3,8 +3,8 @@ each call leaves the same slips, and ends before any answer.
 
 Promise: docs/device-library.md, files "hold up no other bundle".
 
-Cause: `SlipClerk::leave` (crates/device-core/src/inbox/files/slips.rs) puts an earlier link's slips ahead of the
-request for mail, which `Link::plan` takes for met once the relay says `no_second_zone`.
+Cause: `SlipClerk::leave` (crates/device-core/src/inbox/files/slips.rs) put an earlier link's slips ahead of the
+request for mail, which `Link::plan` took for met once the relay says `no_second_zone`.
 Control: the order lists two photos.
 """
 
@@ -52,6 +52,10 @@ def test_a_budget_brings_mail_while_two_zones_are_down(net, control):
     need(any(call(net, 20, 1_000) for _ in range(5)), "the first order did not come")
 
     assert any(call(net, 20, 8_000) > 4 for _ in range(10))
+    assert any(call(net, 3, 8_000) == 11 for _ in range(10))
+    assert not is_signed_for()
+    net.nodes.start(*net.nodes.relays[1:])
+    net.settle()
     assert any(call(net, 3, 8_000) and is_signed_for() for _ in range(10))
 
 

@@ -3,7 +3,7 @@ sender for it until it expires or its notice is collected.
 
 Promise (docs/dispatch.md): "Relays free the payload within seconds, and keep its header for the notice."
 
-Cause: the fence has the repeat's position, and relays look only there (crates/relay/src/custody/mail/cancelled.rs).
+Cause: the fence has the repeat's position, and relays looked only there (crates/relay/src/custody/mail/cancelled.rs).
 If the repeat has not left, the fence has no position, and they search the edge.
 
 Control: the primary cancels.
@@ -24,7 +24,7 @@ SIZE = 900_000
     "has_left",
     [
         pytest.param(False, marks=pytest.mark.bug("custody-692")),
-        pytest.param(True, marks=pytest.mark.open_bug("custody-851")),
+        pytest.param(True, marks=pytest.mark.bug("custody-851")),
     ],
 )
 def test_a_standbys_cancellation_frees_the_payload(net, control, has_left):

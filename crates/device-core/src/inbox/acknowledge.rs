@@ -1,5 +1,5 @@
-//! Signs one receipt for each run that a batch of parcels has touched. With failover, that waits until the
-//! application has confirmed them.
+//! Signs one receipt for each run that a batch of parcels has touched. That waits until two zones have the slips of
+//! their files and, with failover, until the application has confirmed them.
 
 use std::collections::BTreeMap;
 
@@ -41,8 +41,9 @@ impl Unacknowledged {
         if inbox.lacks_names() {
             roll_call::note_answer(tx, &header)?;
         }
-        let (is_prompt, limits) = (!tx.signs_late() && !inbox.lacks_names(), inbox.receipt_limits(tx));
-        if is_prompt && !limits.contains_key(&header.grant) {
+        let (is_prompt, limit) =
+            (!tx.signs_late() && !inbox.lacks_names(), inbox.receipt_limit(tx, header.grant));
+        if is_prompt && limit.is_none() {
             self.make_due(header, None);
             return Ok(());
         }
@@ -50,7 +51,7 @@ impl Unacknowledged {
         // Drawn now, so that a restored device draws none before it has been reminded of those that it forgot.
         tx.counters.receipts += 1;
         let serial = tx.counters.receipts;
-        if number <= inbox.confirmed(tx)? && !is_beyond(&limits, &header) {
+        if number <= inbox.confirmed(tx)? && !is_beyond(limit, &header) {
             self.make_due(header, Some(serial));
             return Ok(());
         }
@@ -93,7 +94,7 @@ impl Unacknowledged {
         self.is_behind = false;
         for held in unsent {
             let header = held.header()?;
-            if is_beyond(&self.limits, &header) {
+            if is_beyond(self.limits.get(&header.grant).copied(), &header) {
                 continue;
             } else if uplink.has_budget() {
                 let receipts =
@@ -159,8 +160,8 @@ pub(super) fn held_headers(tx: &mut Transaction) -> Result<Vec<Header>> {
     tx.records.all(&records::held_receipts())?.iter().map(HeldReceipt::header).collect()
 }
 
-fn is_beyond(limits: &BTreeMap<GrantId, u64>, header: &Header) -> bool {
-    limits.get(&header.grant).is_some_and(|limit| header.place.seq >= *limit)
+fn is_beyond(limit: Option<u64>, header: &Header) -> bool {
+    limit.is_some_and(|limit| header.place.seq >= limit)
 }
 
 fn key(number: u64, header: &Header) -> Key<HeldReceipt> {

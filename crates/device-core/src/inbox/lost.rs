@@ -51,8 +51,16 @@ impl Inbox {
 
     /// By edge, the sequence number from which on nothing may be signed for.
     pub(super) fn receipt_limits(&self, tx: &Transaction) -> BTreeMap<GrantId, u64> {
+        least(self.unsignable(tx))
+    }
+
+    pub(super) fn receipt_limit(&self, tx: &Transaction, grant: GrantId) -> Option<u64> {
+        self.unsignable(tx).filter(|(edge, _)| *edge == grant).map(|(_, seq)| seq).min()
+    }
+
+    fn unsignable(&self, tx: &Transaction) -> impl Iterator<Item = (GrantId, u64)> {
         let lost = self.lost.values().filter_map(Lost::header).map(|it| (it.grant, it.place.seq));
-        least(lost.chain(self.files.kept_for_standby(tx)))
+        lost.chain(self.files.unsignable(tx))
     }
 
     /// By edge and run, the first sequence number that is to come again.

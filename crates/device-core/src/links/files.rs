@@ -4,7 +4,7 @@ use postern_wire::BootTime;
 use postern_wire::pb::to_device::Kind as Frame;
 
 use crate::Result;
-use crate::inbox::{Fetcher, Inbox};
+use crate::inbox::Fetcher;
 use crate::outbox::Outbox;
 use crate::outbox::files::{Inquirer, Orphans, Uploader};
 use crate::parts::Parts;
@@ -32,19 +32,9 @@ impl FileTraffic {
         Ok(earliest(retry_at, self.inquirer.pump(&mut parts.sender(), uplink, !has_lead)))
     }
 
-    /// With the inbox, if the link collects.
-    pub(super) fn demand(
-        &self,
-        now: BootTime,
-        Outbox { files, .. }: &Outbox,
-        inbox: Option<&Inbox>,
-    ) -> Demand {
-        let all = [
-            self.uploader.demand(now, files),
-            self.inquirer.demand(now, files),
-            self.orphans.demand(files),
-            inbox.map(|it| self.fetcher.slips.demand(it)).unwrap_or_default(),
-        ];
+    pub(super) fn demand(&self, now: BootTime, Outbox { files, .. }: &Outbox) -> Demand {
+        let all =
+            [self.uploader.demand(now, files), self.inquirer.demand(now, files), self.orphans.demand(files)];
         Demand {
             has_work: all.iter().any(|it| it.has_work),
             awaited_bytes: all.iter().map(|it| it.awaited_bytes).sum(),

@@ -572,11 +572,12 @@ impl Links {
 
     pub(crate) fn is_fetching(&self, Parts { inbox, .. }: &Parts) -> bool {
         inbox.files.is_busy()
-            || self
-                .serving
-                .as_ref()
-                .map(|link| &link.files.fetcher)
-                .is_some_and(|it| it.wants_pieces(inbox) || it.slips.awaits_answers())
+            || self.serving.as_ref().is_some_and(|link| {
+                let fetcher = &link.files.fetcher;
+                fetcher.wants_pieces(inbox)
+                    || fetcher.slips.holds_receipts(inbox)
+                    || link.collector.as_ref().is_some_and(|it| it.is_behind())
+            })
     }
 
     pub(crate) fn refusal(&self) -> Option<Reason> {

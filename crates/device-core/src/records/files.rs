@@ -121,6 +121,9 @@ pub(crate) struct ReceivedFile {
     /// The run and position of its bundle, while its slip does not say that the file is taken whole.
     #[serde(deserialize_with = "added_later")]
     pub slip_in_parts: Option<(u64, u64)>,
+    /// Its bundle's, or 0 if that is not known.
+    #[serde(deserialize_with = "added_later")]
+    pub queued_after: Time,
 }
 
 /// A receipt for all of a file. No parcel would draw it again, so it is kept until it has gone out on two links.
@@ -140,11 +143,10 @@ pub(crate) struct UnkeptSlip {
     pub grant: GrantId,
     pub run: u64,
     pub seq: u64,
-    /// Relays have had no room for it, or know of no slips. Only a gateway's receipt still waits for it.
+    /// Only release 0.6.0 has used this and the last field.
     pub was_refused: bool,
     /// It replaces one that two zones have, or release 0.5.0 has read its bundle. So no receipt waits for it.
     pub is_amendment: bool,
-    /// The last relay that has said that it has it. A receipt that goes there need not wait.
     pub kept_at: Option<PublicKey>,
 }
 
@@ -180,6 +182,11 @@ pub(crate) struct Orphan {
 }
 
 impl OrphanSearch {
+    /// When the store, which has this identity, was last found to be a copy. That is 0 if it never was.
+    pub(crate) fn copied_at(&self, identity: u64) -> Time {
+        if self.identity == identity { self.copied_at } else { Time(u64::MAX) }
+    }
+
     /// A new store needs none, and its first link puts the time right.
     pub(crate) fn of_new_store(identity: u64) -> Self {
         Self { identity, copied_at: Time(0), at: Time(u64::MAX), found: Vec::new() }

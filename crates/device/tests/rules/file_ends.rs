@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use postern_device::{Cancelled, Draft, Event, Expiry, FileState, Mode, Reason, Recipients, Sent};
+use postern_device::{Cancelled, Draft, Event, Expiry, FileState, Mode, Reason, Recipients, Sent, State};
 use postern_wire::limits::{FILE_RECIPIENTS_MAX, FILES_MAX, PIECE_BYTES};
 use postern_wire::{GrantId, Lane, Receipt, pb};
 
@@ -151,33 +151,42 @@ fn no_piece_leaves_while_a_cancellation_is_pending_and_one_that_comes_too_late_p
     assert_eq!(file_states(&mut alice, sent, "bob"), [FileState::Cancelled]);
 }
 
-fn order_with_a_file() -> (Authority, Phone, GrantId, Sent) {
-    let (mut authority, mut alice, _, grant) = pair();
+fn order_with_a_file() -> (Authority, Phone, Phone, GrantId, Sent) {
+    let (mut authority, mut alice, bob, grant) = pair();
     authority.name_missions(grant, &["ridge"]);
     alice.post(&authority);
     let files = &[attach(&mut alice, 10)];
     let draft = Draft { files, ..Draft::new(Recipients::Mission("ridge"), b"see", Expiry::After(HOUR)) };
     let sent = alice.device.send(alice.now, draft).unwrap();
-    (authority, alice, grant, sent)
+    (authority, alice, bob, grant, sent)
 }
 
 #[test]
-fn an_order_that_is_given_up_for_a_leaving_takes_its_file_along() {
-    let (mut authority, mut alice, grant, sent) = order_with_a_file();
-    alice.connect(&authority, Mode::SendOnly);
-    let submit = alice.submits().remove(0);
-    alice.refuse(&submit, Reason::NotMember, 0);
-    authority.name_missions(grant, &[]);
-    alice.hear_directory(&authority);
-    alice.restart();
-    alice.post(&authority);
-    assert_eq!(file_states(&mut alice, sent, "bob"), [FileState::Unknown]);
+fn the_file_of_an_order_that_is_given_up_for_a_leaving_goes_on_until_a_receipt_shows_no_delivery() {
+    for is_stored_whole in [true, false] {
+        let (mut authority, mut alice, mut bob, grant, sent) = order_with_a_file();
+        alice.connect(&authority, Mode::SendOnly);
+        let whole = parcel(&alice.submits()[0]);
+        authority.name_missions(grant, &[]);
+        alice.hear_directory(&authority);
+        alice.restart();
+        let header = alice.post(&authority).remove(0);
+        assert_eq!(alice.state(sent), State::Unknown);
+
+        bob.connect(&authority, Mode::Collect);
+        bob.hear(if is_stored_whole { whole } else { header });
+        alice.connect(&authority, Mode::SendOnly);
+        alice.hear(Down::Receipts(bob.receipts()));
+        let state = if is_stored_whole { FileState::Accepted } else { FileState::Unknown };
+        assert_eq!(file_states(&mut alice, sent, "bob"), [state]);
+        assert!(questions(&mut alice).iter().all(|it| !it.take_back));
+    }
 }
 
 #[test]
 fn a_leaving_has_no_accepted_orders_file_fenced() {
     for is_held in [false, true] {
-        let (mut authority, mut alice, grant, sent) = order_with_a_file();
+        let (mut authority, mut alice, _, grant, sent) = order_with_a_file();
         alice.post(&authority);
         authority.name_missions(grant, &[]);
         authority.hold(grant, is_held);
@@ -321,7 +330,7 @@ fn a_file_that_has_become_an_item_is_signed_for_once_that_is_confirmed() {
 
 #[test]
 fn joiners_beyond_the_limit_get_an_order_without_its_files() {
-    let (mut authority, mut alice, _, sent) = order_with_a_file();
+    let (mut authority, mut alice, _, _, sent) = order_with_a_file();
     for number in 0..FILE_RECIPIENTS_MAX {
         let joiner = Phone::join(&mut authority, &format!("joiner {number}"));
         let grant = authority.grant(alice.device.id(), joiner.device.id(), EPOCH);

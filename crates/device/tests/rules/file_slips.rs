@@ -17,16 +17,29 @@ fn answer(slips: pb::Slips) -> Down {
     Down::GiveUps(pb::GiveUps { slips: Some(slips), ..Default::default() })
 }
 
-/// Returns the request that leaves the bundle's slips, and its receipt, which must come behind that.
-fn read(authority: &Authority, bob: &mut Phone, bundle: Down) -> (pb::Slips, pb::Receipts) {
+fn signs(frames: &[Up]) -> bool {
+    frames.iter().any(|it| matches!(it, Up::Acknowledge(_)))
+}
+
+/// Returns the request that leaves the bundle's slips. Nothing answers it.
+fn leave(authority: &Authority, bob: &mut Phone, bundle: Down) -> pb::Slips {
     bob.leaves_marks_to_test = true;
     bob.connect(authority, Mode::Collect);
     bob.drain();
     bob.hear(bundle);
     let said = bob.drain();
-    let [Up::GiveUps(left), Up::Acknowledge(signed), ..] = &said[..] else { panic!("{said:?}") };
+    assert!(!signs(&said), "{said:?}");
+    slips_in(&said).remove(0)
+}
+
+/// Returns the request that leaves the bundle's slips, and its receipt.
+fn read(authority: &Authority, bob: &mut Phone, bundle: Down) -> (pb::Slips, pb::Receipts) {
+    let left = leave(authority, bob, bundle);
+    bob.hear(answer(pb::Slips { are_kept: true, ..left.clone() }));
+    let receipts = bob.receipts();
+    assert_eq!(receipts.receipts.len(), 1);
     bob.set_mode(Mode::Offline);
-    (left.slips.clone().unwrap(), pb::Receipts { receipts: signed.receipts.clone() })
+    (left, receipts)
 }
 
 #[test]
@@ -55,16 +68,44 @@ fn a_restored_recipient_fetches_each_file_once_whether_or_not_its_bundle_comes_a
 }
 
 #[test]
-fn a_slip_is_left_on_each_link_until_two_zones_have_it() {
+fn a_slip_is_left_on_each_link_and_no_later_bundle_signed_for_until_two_zones_have_it() {
     let (authority, mut alice, mut bob, _) = pair();
     send_files(&mut alice, &["bob"], 1, 10);
-    read(&authority, &mut bob, post_without_files(&authority, &mut alice));
-    for (count, are_kept) in [(1, false), (1, true), (0, true)] {
+    leave(&authority, &mut bob, post_without_files(&authority, &mut alice));
+    alice.send("more");
+    bob.hear(alice.post(&authority).remove(0));
+    assert!(!signs(&bob.drain()));
+    for (count, are_kept_here, are_kept) in
+        [(1, false, false), (1, true, false), (1, false, true), (0, false, false)]
+    {
         bob.restart();
         bob.connect(&authority, Mode::Collect);
-        let left = slips_in(&bob.drain());
-        assert_eq!(left.len(), count);
-        bob.hear_all(left.into_iter().map(|it| answer(pb::Slips { are_kept, ..it })));
+        let said = bob.drain();
+        let is_named = said.iter().any(|it| matches!(it, Up::Collect(it) if it.kept_through == [2]));
+        assert_eq!((slips_in(&said).len(), is_named, signs(&said)), (count, count > 0, false));
+        bob.hear_all(
+            slips_in(&said).into_iter().map(|it| answer(pb::Slips { are_kept, are_kept_here, ..it })),
+        );
+        let signed = bob.receipts().receipts.into_iter().map(|it| Receipt::parse(&it).unwrap().place.seq);
+        assert_eq!(signed.max(), are_kept.then_some(2));
+    }
+}
+
+#[test]
+fn a_call_stays_for_the_answer_to_its_slips_but_not_for_an_outage() {
+    for is_answered in [true, false] {
+        let (authority, mut alice, mut bob, _) = pair();
+        send_files(&mut alice, &["bob"], 1, 10);
+        bob.device.put_files_off(true);
+        let left = leave(&authority, &mut bob, post_without_files(&authority, &mut alice));
+        bob.verdict(Reason::Unspecified);
+        bob.device.flush();
+        bob.drain();
+        assert!(bob.device.unfinished().is_some() && !bob.device.is_flushed());
+        bob.hear_all(is_answered.then(|| answer(pb::Slips { are_kept: true, ..left })));
+        bob.wait(millis(if is_answered { 0 } else { 1_000 }));
+        assert_eq!(signs(&bob.drain()), is_answered);
+        assert!(bob.device.unfinished().is_none() && bob.device.is_flushed());
     }
 }
 
@@ -99,28 +140,34 @@ fn only_a_forgotten_file_that_two_custodians_lack_is_fenced() {
 }
 
 #[test]
-fn any_budget_leaves_all_slips_ahead_of_the_receipt_and_gets_to_that() {
-    for (budget, are_kept) in [(1, true), (1, false), (3_000, true), (8_000, true)] {
+fn any_budget_gets_to_the_receipt_once_two_zones_have_all_slips() {
+    for (budget, are_kept) in [(1, true), (1, false), (3_000, true), (8_000, true), (8_000, false)] {
         let (authority, mut alice, mut bob, _) = pair();
-        send_files(&mut alice, &["bob"], 10, 10);
+        send_files(&mut alice, &["bob"], 40, 10);
         let mut bundle = Some(post_without_files(&authority, &mut alice));
-        let mut left = BTreeSet::new();
-        let signs = (0..60).any(|_| {
+        let mut kept = BTreeSet::new();
+        let is_signed = (0..200).any(|_| {
             bob.restart();
             bob.leaves_marks_to_test = true;
             bob.device.set_budget(Some(budget));
             bob.device.put_files_off(true);
             bob.connect(&authority, Mode::Collect);
             bob.hear_all(bundle.take());
-            let said = [bob.verdict(Reason::Unspecified), bob.drain()].concat();
-            let receipt = said.iter().position(|it| matches!(it, Up::Acknowledge(_)));
-            for request in slips_in(&said[..receipt.unwrap_or(said.len())]) {
-                left.extend(request.slips.iter().map(|it| it.file.to_vec()));
-                bob.hear(answer(pb::Slips { are_kept, slips: Vec::new(), ..request }));
+            let mut said = [bob.verdict(Reason::Unspecified), bob.drain()].concat();
+            while !said.is_empty() && !signs(&said) {
+                for request in slips_in(&said) {
+                    kept.extend(request.slips.iter().filter(|_| are_kept).map(|it| it.file.to_vec()));
+                    bob.hear(answer(pb::Slips { are_kept, slips: Vec::new(), ..request }));
+                }
+                said = bob.drain();
             }
-            receipt.is_some()
+            assert!(
+                signs(&said) || !are_kept || bob.device.unfinished().is_some(),
+                "done before the receipt"
+            );
+            signs(&said)
         });
-        assert_eq!((signs, left.len()), (true, 10), "on {budget} bytes");
+        assert_eq!((is_signed, kept.len() == 40), (are_kept, are_kept), "on {budget} bytes");
     }
 }
 
@@ -212,6 +259,42 @@ fn a_file_whose_receipt_is_lost_with_its_pieces_is_not_called_damaged() {
     assert_eq!(bob.device.files().unwrap()[0].state, FileState::Restored);
 }
 
+#[test]
+fn a_recipient_that_knows_of_its_restore_cannot_tell_that_a_lost_file_never_came() {
+    for (is_restored_since, state) in [(false, FileState::Damaged), (true, FileState::Unknown)] {
+        let (authority, mut alice, mut bob, _) = pair();
+        bob.restore(bob.store.evident_copy());
+        call(&authority, &mut bob, None, &[]);
+        [&mut alice, &mut bob].into_iter().for_each(|phone| phone.wait(millis(60_000)));
+        send_files(&mut alice, &["bob"], 1, 10);
+        let (left, _) = read(&authority, &mut bob, post_without_files(&authority, &mut alice));
+        if is_restored_since {
+            bob.restore(bob.store.evident_copy());
+        }
+        bob.connect(&authority, Mode::Collect);
+        bob.drain();
+        let fault = pb::FileFault::Damaged.into();
+        bob.hear(news_of(&left.slips[0], pb::FileNews { cancelled: true, fault, ..Default::default() }));
+        assert_eq!(bob.device.files().unwrap()[0].state, state);
+    }
+}
+
+#[test]
+fn a_file_that_has_ended_for_one_recipient_is_an_orphan_though_another_has_yet_to_get_it() {
+    let (mut authority, mut alice, mut bob, _) = pair();
+    let cy = Phone::join(&mut authority, "cy");
+    let grant = authority.grant(alice.device.id(), cy.device.id(), EPOCH);
+    alice.post(&authority);
+    send_files(&mut alice, &["bob"], 1, 10);
+    let (left, _) = read(&authority, &mut bob, post_without_files(&authority, &mut alice));
+    alice.store = alice.store.evident_copy();
+    let for_cy = pb::Slip { lane: grant.other_lane().to_bytes(), ..left.slips[0].clone() };
+    assert_eq!(
+        call(&authority, &mut alice, None, &[left.slips[0].clone(), for_cy]),
+        [pb::FileFault::Damaged]
+    );
+}
+
 fn news_of(slip: &pb::Slip, news: pb::FileNews) -> Down {
     let news = vec![pb::FileNews { lane: slip.lane.clone(), file: slip.file.clone(), ..news }];
     Down::Fetched(pb::Fetched { request: 1, news, ..Default::default() })
@@ -276,7 +359,7 @@ fn a_revoked_senders_file_ends_once_its_slip_shows_a_lasting_hole() {
 fn a_gateway_says_once_that_it_takes_a_file_whole_of_which_another_process_has_read() {
     let (authority, mut alice, mut bob, _) = pair();
     send_files(&mut alice, &["bob"], 1, PIECE_BYTES + 1);
-    read(&authority, &mut bob, post_without_files(&authority, &mut alice));
+    leave(&authority, &mut bob, post_without_files(&authority, &mut alice));
     for (is_gateway, said) in [(false, &[false][..]), (true, &[true]), (true, &[])] {
         bob.restart();
         if is_gateway {
@@ -329,14 +412,16 @@ fn slips_leave_a_few_at_a_time_and_each_answer_counts() {
     let (mut said, mut requests) = (bob.said(), Vec::new());
     bob.device.flush();
     // Each batch takes 3 s to arrive, and the relay is late with its answers.
-    let files = loop {
+    loop {
         let batch = slips_in(&said);
         assert!(batch.iter().map(Message::encoded_len).sum::<usize>() < 10_000);
-        assert!(!bob.device.is_flushed());
+        assert!(requests.len() > 1 || !bob.device.is_flushed());
         assert!(requests.len() < 10);
+        assert!(!signs(&said));
         requests.extend(batch);
-        if said.iter().any(|it| matches!(it, Up::Acknowledge(_))) {
-            break BTreeSet::from_iter(requests.iter().flat_map(|it| &it.slips).map(|it| it.file.to_vec()));
+        let files = BTreeSet::from_iter(requests.iter().flat_map(|it| &it.slips).map(|it| it.file.to_vec()));
+        if files.len() == 100 {
+            break;
         }
         for _ in 0..30 {
             bob.wait(millis(100));
@@ -345,9 +430,7 @@ fn slips_leave_a_few_at_a_time_and_each_answer_counts() {
         let pings = said.into_iter().chain(bob.said());
         bob.hear_all(pings.filter_map(|it| if let Up::Ping(it) = it { Some(Down::Pong(it)) } else { None }));
         said = bob.said();
-    };
-    assert_eq!(files.len(), 100);
-    assert_eq!(bob.device.unfinished(), Some(Delay::Collecting), "a call would not stay for the answers");
+    }
     bob.hear_all(
         said.into_iter().filter_map(|it| if let Up::Ping(it) = it { Some(Down::Pong(it)) } else { None }),
     );
@@ -359,6 +442,7 @@ fn slips_leave_a_few_at_a_time_and_each_answer_counts() {
     assert!(repeats > 0 && bob.device.unfinished().is_none());
 
     bob.hear_all(requests.into_iter().map(|it| answer(pb::Slips { are_kept: true, ..it })));
+    assert!(signs(&bob.drain()));
     bob.restart();
     bob.connect(&authority, Mode::Collect);
     assert_eq!(slips_in(&bob.drain()), []);
@@ -393,36 +477,4 @@ fn no_bundle_is_signed_for_while_its_slips_may_be_beyond_the_relays_limit() {
     bob.hear(send());
     assert_eq!((0..3).map(|_| answer_all(&mut bob, false)).max(), Some(0));
     assert_eq!((0..40).map(|_| answer_all(&mut bob, true)).max(), Some(full + 1));
-}
-
-#[test]
-fn small_budgets_get_to_the_receipt_at_a_relay_that_alone_has_the_slips() {
-    for (budget, is_answered) in [(1, true), (3_000, true), (8_000, true), (8_000, false)] {
-        let (authority, mut alice, mut bob, _) = pair();
-        send_files(&mut alice, &["bob"], 40, 10);
-        let mut bundle = Some(post_without_files(&authority, &mut alice));
-        let mut left = BTreeSet::new();
-        let signs = (0..200).any(|_| {
-            bob.restart();
-            bob.leaves_marks_to_test = true;
-            bob.device.set_budget(Some(budget));
-            bob.device.put_files_off(true);
-            bob.connect(&authority, Mode::Collect);
-            bob.hear_all(bundle.take());
-            let said = [bob.verdict(Reason::Unspecified), bob.drain()].concat();
-            let receipt = said.iter().position(|it| matches!(it, Up::Acknowledge(_)));
-            for request in slips_in(&said[..receipt.unwrap_or(said.len())]) {
-                left.extend(request.slips.iter().map(|it| it.file.to_vec()));
-                let alone = pb::Slips { are_kept_here: true, slips: Vec::new(), ..request };
-                bob.hear_all(is_answered.then(|| answer(alone)));
-            }
-            receipt.is_some()
-        });
-        assert_eq!((signs, left.len() == 40), (is_answered, is_answered), "on {budget} bytes");
-
-        bob.restart();
-        bob.connect(&authority, Mode::Collect);
-        let again = slips_in(&bob.drain());
-        assert_eq!(again.iter().map(|it| it.slips.len()).sum::<usize>(), 40, "two zones must still get them");
-    }
 }

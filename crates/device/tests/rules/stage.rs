@@ -448,6 +448,7 @@ impl Phone {
         let frames = self.wires.open.get_mut(&self.link);
         if let Some(Up::GiveUps(mut asked)) = frames.and_then(|all| all.extract_if(.., is_for_marks).next()) {
             asked.give_ups.iter_mut().for_each(|it| it.is_kept = it.until > 0);
+            asked.slips.iter_mut().for_each(|it| it.are_kept = true);
             self.hear(Down::GiveUps(asked));
         }
     }

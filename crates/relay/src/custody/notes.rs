@@ -90,6 +90,8 @@ struct Mailbox {
     slips: usize,
     /// Where the last slip is durable.
     slips_synced_at: SyncPoint,
+    /// As its device has said with the last slips that it left.
+    holds_receipts: bool,
 }
 
 #[derive(Default)]
@@ -183,7 +185,8 @@ impl Notes {
             Room::Busy => {
                 matches!(subject, Subject::Cancelled(..) | Subject::FalseReceipt(_) | Subject::Slip(..))
             }
-            Room::Full => false,
+            // A bundle is freed only once its slips are saved.
+            Room::Full => subject.is_slip() && store.has_reserve_for_freeing(),
         };
         if known < Some((new.until, has_room, new.is_cancellation)) {
             let at = has_room.then(|| record::append_note(store, &new.encode_to_vec()));
@@ -193,6 +196,10 @@ impl Notes {
             }
         }
         Ok(self.get(device, subject).is_some_and(|note| note.at.is_some()))
+    }
+
+    pub(super) fn has_subject_of(&self, note: &pb::Note) -> Result<bool, WireError> {
+        parse(note).map(|(device, subject)| self.get(device, subject).is_some())
     }
 
     pub(super) fn take_newly_fenced(&mut self) -> BTreeSet<DeviceId> {
@@ -223,6 +230,7 @@ impl Notes {
             give_ups: 0,
             slips: 0,
             slips_synced_at: SyncPoint::default(),
+            holds_receipts: false,
         };
         let note = Note {
             until: Time(new.until),

@@ -1,8 +1,8 @@
 //! Shows a device its own receipts, which it may have forgotten in a restore. They go ahead of parcels and
 //! verdicts, so a device that is told *caught up* has had every proof that the comparison turned up.
 //!
-//! A reminder makes a device pass bundles for good, and only their slips then tell it of their files. So none goes while
-//! a power cut could still take those.
+//! A reminder makes a device pass bundles for good, and only their slips then tell it of their files. The library of
+//! release 0.6.0 signs before those are saved, so it gets no reminder while a power cut could still take them.
 
 use std::time::Duration;
 
@@ -36,7 +36,7 @@ impl Session {
             self.want_late_reminders();
         }
         let awaits_slips = !self.reminders.is_idle()
-            && self.served().is_some_and(|(device, _)| custody.has_unsynced_slips(device));
+            && self.served().is_some_and(|(device, _)| custody.may_lose_slips(device));
         self.awaits_slips_since = awaits_slips.then(|| self.awaits_slips_since.unwrap_or(now));
         while !awaits_slips
             && !self.reminders.is_idle()

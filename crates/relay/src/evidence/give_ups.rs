@@ -5,10 +5,14 @@
 //! zones' disks, and whoever seeks it hears one of those, which must be whole. While the third custodian is away
 //! a restarted one cannot become so, and it is enough that its disk seems intact. Otherwise no new edge could be used.
 //! Nothing of a poll is stored, and the device asks again.
+//!
+//! The library of release 0.6.0 signs for a bundle when one custodian has its slips. So its search waits a moment for
+//! all custodians. If one stays silent, the answer has a slip that seems withheld, which has it search again later.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use bytes::Bytes;
 use postern_wire::limits::{GIVE_UPS_A_FRAME_MAX, GIVE_UPS_MAX, SLIPS_A_FRAME_MAX, VALIDITY_MAX};
 use postern_wire::pb::peer_request::Kind as ToPeer;
 use postern_wire::{BootTime, BundleId, DeviceId, LinkId, Pace, Partition, RelayId, Time, pb};
@@ -22,7 +26,7 @@ use crate::links::{Caller, reply};
 use crate::pacing::{Paces, Ration};
 use crate::route::ServerLink;
 use crate::unsynced::Unsynced;
-use crate::work::counted;
+use crate::view::View;
 
 const POLLS_MAX: usize = 4_096;
 const POLLS: Paces = Paces {
@@ -32,8 +36,10 @@ const POLLS: Paces = Paces {
 /// A poll that is answered holds no more memory.
 const REFUND: Duration = Duration::from_millis(48);
 const PATIENCE: Duration = Duration::from_secs(5);
-/// How long after its own disk a relay waits for a second one, before it tells a device that it alone has its slips.
-const ALONE_AFTER: Duration = Duration::from_millis(200);
+/// How long a device that signs early waits for one more vote.
+const VOTE_PATIENCE: Duration = Duration::from_millis(200);
+/// As a lane and as a file, it follows all others.
+const LAST_ID: Bytes = Bytes::from_static(&[u8::MAX; 16]);
 
 struct Poll {
     session: LinkId,
@@ -52,8 +58,20 @@ pub(super) struct Polls {
     ration: Ration,
     /// This relay's votes, until their marks are on the disk, each with the link of the peer that asked.
     unsynced: Unsynced<(Option<ServerLink>, pb::PeerGiveUps)>,
-    /// The polls whose slips are on this relay's disk, each with when to say so if it is still open.
-    kept_here: VecDeque<(BootTime, u64)>,
+    /// The polls of devices that sign early, each with when to tell what is known by then.
+    overdue_at: VecDeque<(BootTime, u64)>,
+}
+
+impl Poll {
+    /// What a device that signs early has asked about slips.
+    fn of_early_signer(&self) -> Option<&pb::Slips> {
+        self.asked.slips.as_ref().filter(|it| !it.holds_receipts)
+    }
+
+    fn may_miss_slips(&self, view: View) -> bool {
+        self.of_early_signer().is_some_and(|it| it.wanted > 0)
+            && self.votes.len() <= view.co_custodians(self.partition).count()
+    }
 }
 
 impl Recording<'_> {
@@ -128,9 +146,8 @@ impl Recording<'_> {
             }
         }
         if let Some(slips) = &mut asked.slips {
+            slips.are_kept = self.custody.keep_slips(device, partition, slips, latest);
             let left = std::mem::take(&mut slips.slips);
-            let kept = left.iter().filter(|it| self.custody.keep_slip(device, partition, it, latest));
-            slips.are_kept = counted(kept).count() == left.len();
             slips.slips = self.custody.find_slips(view.gate, device, slips);
             for slip in &mut slips.slips {
                 let hole = is_whole.then(|| self.custody.lasting_hole(view.gate, slip));
@@ -138,20 +155,38 @@ impl Recording<'_> {
             }
             self.effects.extend((!left.is_empty()).then_some(Effect::FilesAwaited(device, left)));
         }
-        if can_vote {
-            self.evidence.polls.unsynced.push(self.custody.sync_point(), (asker.map(|it| it.link), asked));
+        // A short call cannot stay for a slow disk, and leaves the same slips as the last.
+        let is_saved = only_keeps && asked.give_ups.is_empty() && !self.custody.has_unsynced_slips(device);
+        let (unsynced, vote) = (&mut self.evidence.polls.unsynced, (asker.map(|it| it.link), asked));
+        match can_vote {
+            true if is_saved => unsynced.push_durable(vote),
+            true => unsynced.push(self.custody.sync_point(), vote),
+            false => {}
         }
         Some(())
     }
 
     pub(crate) fn take_vote(&mut self, custodian: RelayId, vote: pb::PeerGiveUps) -> Option<()> {
-        let open = &mut self.evidence.polls.open;
+        let Polls { open, overdue_at, .. } = &mut self.evidence.polls;
         let (request, poll) = (vote.request, open.get_mut(&vote.request)?);
+        let is_first_to_keep = poll.of_early_signer().is_some_and(|it| it.wanted == 0)
+            && poll.votes.is_empty()
+            && custodian == self.view.own
+            && vote.slips.as_ref().is_some_and(|it| it.are_kept);
         poll.votes.insert(custodian, vote);
-        if poll.votes.len() < ZONES_NEEDED || poll.epoch != self.view.layout.version(poll.partition) {
+        let has_enough = poll.votes.len() >= ZONES_NEEDED;
+        if is_first_to_keep || has_enough && poll.may_miss_slips(self.view) {
+            overdue_at.push_back((self.view.now + VOTE_PATIENCE, request));
             return None;
         }
-        let Poll { session, device, asked, votes, .. } = open.remove(&request)?;
+        has_enough.then(|| self.answer_poll(request))?
+    }
+
+    fn answer_poll(&mut self, request: u64) -> Option<()> {
+        let poll = self.evidence.polls.open.remove(&request)?;
+        (poll.epoch == self.view.layout.version(poll.partition)).then_some(())?;
+        let may_miss_slips = poll.may_miss_slips(self.view);
+        let Poll { session, device, asked, votes, .. } = poll;
         self.evidence.polls.ration.refund(device, REFUND);
         let mut answer = asked;
         for (index, give_up) in answer.give_ups.iter_mut().enumerate() {
@@ -161,6 +196,9 @@ impl Recording<'_> {
         }
         if let Some(slips) = &mut answer.slips {
             self.unite_slips(device, slips, votes.into_values().map(|it| it.slips.unwrap_or_default()))?;
+            if may_miss_slips && !slips.after.starts_with(&LAST_ID) {
+                slips.slips.insert(0, pb::Slip { lane: LAST_ID, file: LAST_ID, ..Default::default() });
+            }
         }
         self.effects.push_back(Effect::GiveUpsAnswered(session, Box::new(answer)));
         Some(())
@@ -202,22 +240,22 @@ impl Recording<'_> {
         while let Some((asker, vote)) = self.evidence.polls.unsynced.pop(self.custody.store().durable()) {
             match asker {
                 Some(link) => reply(net, link, pb::peer_reply::Kind::GiveUps(vote)),
-                None => {
-                    if vote.slips.as_ref().is_some_and(|it| it.wanted == 0 && it.are_kept) {
-                        self.evidence.polls.kept_here.push_back((self.view.now + ALONE_AFTER, vote.request));
-                    }
-                    self.take_vote(self.view.own, vote);
-                }
+                None => _ = self.take_vote(self.view.own, vote),
             }
         }
-        let Polls { open, kept_here, .. } = &mut self.evidence.polls;
-        while let Some((_, request)) = kept_here.pop_front_if(|(at, _)| *at <= self.view.now) {
-            let Some(Poll { session, asked, .. }) = open.get(&request) else { continue };
+        let now = self.view.now;
+        while let Some((_, request)) = self.evidence.polls.overdue_at.pop_front_if(|(at, _)| *at <= now) {
+            let Some(poll) = self.evidence.polls.open.get(&request) else { continue };
+            if poll.votes.len() >= ZONES_NEEDED {
+                self.answer_poll(request);
+                continue;
+            }
             let slips =
-                asked.slips.clone().map(|it| pb::Slips { are_kept: false, are_kept_here: true, ..it });
+                poll.asked.slips.clone().map(|it| pb::Slips { are_kept: false, are_kept_here: true, ..it });
             let answer = pb::GiveUps { give_ups: Vec::new(), slips };
-            self.effects.push_back(Effect::GiveUpsAnswered(*session, Box::new(answer)));
+            self.effects.push_back(Effect::GiveUpsAnswered(poll.session, Box::new(answer)));
         }
+        let open = &mut self.evidence.polls.open;
         while open.first_key_value().is_some_and(|(_, oldest)| self.view.now - oldest.began >= PATIENCE) {
             open.pop_first();
         }

@@ -697,3 +697,14 @@ fn a_cancellation_without_a_position_frees_the_payload() {
     rig.run(5_000);
     assert!(held_bytes(&rig).iter().all(|held| *held < 5_000));
 }
+
+#[test]
+fn a_repeats_cancellation_frees_the_payload_at_its_originals_position() {
+    let (mut rig, order) = with_large_order();
+    let repeat = Header { place: Place { run: order.place.run + 1, ..order.place }, ..order };
+    let sender = rig.connect(0, SENDER);
+    submit_in_chunks(&mut rig, sender, repeat, &[1; 10_000]);
+    assert!(answer_to(&mut rig, SENDER, pb::Cancel { is_cancellation: true, ..request(&repeat) }).is_some());
+    rig.run(5_000);
+    assert!(held_bytes(&rig).iter().all(|held| *held < 5_000));
+}

@@ -404,7 +404,8 @@ fn leave_slip(rig: &mut Rig) {
 }
 
 fn slips_at(rig: &mut Rig, relay: usize) -> Option<Vec<pb::Slip>> {
-    ask_about_slips(rig, relay, pb::Slips { wanted: 9, ..Default::default() }).map(|it| it.slips)
+    ask_about_slips(rig, relay, pb::Slips { wanted: 9, holds_receipts: true, ..Default::default() })
+        .map(|it| it.slips)
 }
 
 #[test]
@@ -713,11 +714,11 @@ fn a_file_that_lacks_only_a_whole_ones_room_waits_for_that_ones_receipt() {
     assert!((refused..=fitting).all(|seq| offer_piece(rig, later, seq).is_none()));
 }
 
-/// A phone leaves its slip and signs while every disk hangs. Returns the link of its restored backup.
-fn restore_while_disks_hang(rig: &mut Rig) -> Device {
+/// A phone leaves a slip and signs for a bundle while every disk hangs. Returns the link of its restored backup.
+fn restore_while_disks_hang(rig: &mut Rig, holds_receipts: bool) -> Device {
     (0..3).for_each(|relay| rig.disk(relay).stall(true));
     let (phone, slips) =
-        (rig.connect(0, EDGE), Some(pb::Slips { slips: vec![slip()], ..Default::default() }));
+        (rig.connect(0, EDGE), Some(pb::Slips { slips: vec![slip()], holds_receipts, ..Default::default() }));
     rig.send(phone, FromDevice::GiveUps(pb::GiveUps { slips, ..Default::default() }));
     rig.send(phone, acknowledge(EDGE, place(1)));
     rig.run(50);
@@ -741,7 +742,7 @@ fn a_phone_that_is_reminded_of_a_bundle_finds_its_slip_after_a_power_cut() {
     submit(rig, order(), b"orders");
     rig.run(50);
     let synced = [0, 1, 2].map(|relay| rig.disk(relay).snapshot());
-    let restored = restore_while_disks_hang(rig);
+    let restored = restore_while_disks_hang(rig, false);
     let is_reminded = has_reminder(&rig.told(restored));
     for (relay, disk) in synced.into_iter().enumerate() {
         rig.members[relay].disk = disk;
@@ -757,7 +758,7 @@ fn a_phone_whose_reminder_waits_for_the_disk_is_sent_on_and_gets_it_if_it_stays(
     let rig = &mut with_map();
     submit(rig, order(), b"orders");
     rig.run(50);
-    let restored = restore_while_disks_hang(rig);
+    let restored = restore_while_disks_hang(rig, false);
     rig.run(300);
     let told = rig.told(restored);
     assert!(
@@ -782,5 +783,96 @@ fn a_relay_says_that_it_alone_has_a_slip_only_while_no_other_answers_and_once_it
         let told = rig.told(phone).into_iter();
         let told = told.filter_map(|it| if let ToDevice::GiveUps(it) = it { it.slips } else { None });
         assert_eq!(Vec::from_iter(told.map(|it| (it.are_kept, it.are_kept_here))), answers);
+    }
+}
+
+#[test]
+fn a_phone_that_holds_its_receipts_is_reminded_while_every_disk_hangs() {
+    let rig = &mut with_map();
+    submit(rig, order(), b"orders");
+    rig.run(50);
+    let restored = restore_while_disks_hang(rig, true);
+    assert!(has_reminder(&rig.told(restored)));
+}
+
+#[test]
+fn a_phone_that_signs_early_is_to_search_again_until_every_custodian_has_answered() {
+    let rig = &mut with_map();
+    let search = |rig: &mut Rig, holds_receipts, after: &[u8]| {
+        let slips =
+            Some(pb::Slips { wanted: 1, holds_receipts, after: after.to_vec().into(), ..Default::default() });
+        let phone = rig.connect(1, EDGE);
+        rig.send(phone, FromDevice::GiveUps(pb::GiveUps { slips, ..Default::default() }));
+        rig.run(300);
+        let mut told = rig.told(phone).into_iter();
+        told.find_map(|it| if let ToDevice::GiveUps(it) = it { it.slips } else { None }).unwrap().slips
+    };
+    assert_eq!(search(rig, false, &[]), []);
+    rig.disk(0).stall(true);
+    submit(rig, order(), b"orders");
+    assert_eq!(search(rig, true, &[]), []);
+    let [withheld] = &search(rig, false, &[])[..] else { panic!("the search has ended for good") };
+    assert!(withheld.sealed.is_empty() && !withheld.not_member);
+    assert_eq!(search(rig, false, &[&withheld.lane[..], &withheld.file].concat()), []);
+}
+
+#[test]
+fn a_slip_that_is_saved_is_answered_for_without_waiting_for_the_disk() {
+    let rig = &mut with_map();
+    leave_slip(rig);
+    (0..3).for_each(|relay| rig.disk(relay).stall(true));
+    submit(rig, order(), b"orders");
+    rig.run(50);
+    leave_slip(rig);
+}
+
+#[test]
+fn full_disks_save_a_slip_but_leave_some_of_the_reserve() {
+    let rig = &mut rig_with(Config::tiny());
+    submit(rig, sole_piece(MAP), MAP);
+    rig.run(50);
+    crate::full_disks::fill_with_grants(rig);
+    assert!((0..3).all(|relay| rig.report(relay).disk_full));
+    leave_slip(rig);
+    let numbered =
+        |last| pb::Slip { file: [last; 16].to_vec().into(), sealed: vec![1; 1_000].into(), ..slip() };
+    let flood = pb::Slips { slips: (1..=u8::MAX).map(numbered).collect(), ..Default::default() };
+    assert!(!ask_about_slips(rig, 0, flood).unwrap().are_kept);
+    for relay in 0..3 {
+        rig.disk(relay).set_capacity(None);
+        rig.disk(relay).lose_power();
+        rig.restart(relay);
+    }
+    rig.run(1_000);
+    let all = pb::Slips { wanted: 256, holds_receipts: true, ..Default::default() };
+    assert!(ask_about_slips(rig, 1, all).unwrap().slips.contains(&slip()));
+}
+
+#[test]
+fn a_release_shows_no_slip_of_a_file_whose_first_piece_came_later_than_its_last() {
+    let rig = &mut rig_with(Config::default());
+    let last =
+        Header { place: Place { seq: 2, ..sole_piece(MAP).place }, horizon: NEXT_DAY, ..sole_piece(MAP) };
+    let body = vec![7; PIECE_BYTES];
+    let plain = *envelope(EDGE, place(1), &body, NEXT_DAY).header();
+    submit(rig, last, MAP);
+    rig.run(1_000);
+    submit(
+        rig,
+        Header { body_bytes: plain.body_bytes, body_hash: plain.body_hash, ..sole_piece(MAP) },
+        &body,
+    );
+    rig.run(500);
+    assert_eq!(held(rig), [2; 3]);
+    ask_about_slips(
+        rig,
+        0,
+        pb::Slips { slips: vec![pb::Slip { pieces: 2, ..slip() }], ..Default::default() },
+    );
+    rig.authority.order(pb::MeasureKind::RevokeDevice, SENDER);
+    for (released_ms, is_shown) in [(5_000, false), (15_000, true)] {
+        rig.authority.order_before(pb::MeasureKind::ReleaseQuarantine, EDGE, rig.start.0 + released_ms);
+        rig.run(50);
+        assert_eq!(!slips_at(rig, 0).unwrap()[0].sealed.is_empty(), is_shown, "{released_ms} ms");
     }
 }

@@ -31,12 +31,16 @@ fn import(rig: &mut Rig) {
     rig.run(100);
 }
 
+pub(crate) fn fill_with_grants(rig: &mut Rig) {
+    rig.members.iter().for_each(|member| member.disk.set_capacity(Some(0)));
+    import(rig);
+}
+
 #[test]
 fn grants_leave_the_reserve_to_deliveries_and_count_as_saved_only_once_they_are() {
     let mut rig = Rig::new();
     store(&mut rig, EDGE);
-    rig.members.iter().for_each(|member| member.disk.set_capacity(Some(0)));
-    import(&mut rig);
+    fill_with_grants(&mut rig);
     let phone = rig.connect(0, EDGE);
     rig.send(phone, collect(1));
     rig.run(100);

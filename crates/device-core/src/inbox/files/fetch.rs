@@ -468,7 +468,7 @@ impl Fetcher {
             let Some(next) = inbox.files.next_piece(number) else { continue };
             self.maybe_released.remove(&number);
             if news.cancelled {
-                inbox.end_file(tx, number, news.fault().into())?;
+                inbox.end_fenced_file(tx, number, news.fault())?;
             } else if news.is_withheld {
                 inbox.end_file(tx, number, FileState::Withheld)?;
             } else if news.not_member {

@@ -16,7 +16,7 @@ pub(crate) use fetch::Fetcher;
 use pieces::Arriving;
 use postern_wire::limits::VALIDITY_MAX;
 use postern_wire::{
-    BootTime, BundleId, GrantId, Header, Lane, Lineage, Place, Receipt, Skip, SkipReason, Time,
+    BootTime, BundleId, GrantId, Header, Lane, Lineage, Place, Receipt, Skip, SkipReason, Time, pb,
 };
 use slips::Slip;
 
@@ -31,8 +31,6 @@ use crate::{Error, Event, FileState, IncomingFile, Result};
 const NO_SUCH_FILE: Error = Error::BadInput("this device has no whole file with that number");
 /// In place of the position of an unsigned file's bundle.
 const HAS_SLIP: u64 = 0;
-/// Relays also count the slips of files that have only just ended.
-const SLIPS_SURELY_KEPT: usize = postern_wire::limits::SLIPS_MAX / 2;
 
 #[derive(Default)]
 pub(crate) struct ReceivedFiles {
@@ -40,8 +38,6 @@ pub(crate) struct ReceivedFiles {
     /// What this process has of coming files beyond their records.
     arriving: BTreeMap<u64, Arriving>,
     ends: Ends,
-    /// The edges and positions of the bundles whose slips wait for a budget, or for room on the link.
-    unleft_slips: Vec<(GrantId, u64)>,
     /// When to ask again for the slips that the gate has withheld. A new process asks at once.
     reread_at: Option<BootTime>,
     /// The files that a revoked sender may have left unfinished. Their slips tell.
@@ -153,10 +149,16 @@ impl ReceivedFiles {
             index,
             listed,
         };
-        (0..).zip(files).map(|file| self.add(tx, directory, slip(file))).collect()
+        (0..).zip(files).map(|file| self.add(tx, directory, slip(file), header.queued_after)).collect()
     }
 
-    fn add(&mut self, tx: &mut Transaction, directory: &Directory, slip: Slip) -> Result<IncomingFile> {
+    fn add(
+        &mut self,
+        tx: &mut Transaction,
+        directory: &Directory,
+        slip: Slip,
+        queued_after: Time,
+    ) -> Result<IncomingFile> {
         // A slip without a position can come ahead of its bundle.
         if tx.records.find(&slip.seen_key())?.is_some() {
             let is_same = |it: &IncomingFile| (it.id, it.bundle) == (slip.listed.id, slip.bundle);
@@ -181,6 +183,7 @@ impl ReceivedFiles {
             end: 0,
             item: 0,
             slip_in_parts: (!tx.signs_late()).then_some((run, seq)),
+            queued_after,
         };
         if tx.signs_late() {
             self.note_unsigned(tx, number, grant)?;
@@ -191,16 +194,13 @@ impl ReceivedFiles {
         Ok(self.stored.coming.entry(number).or_insert(file).shown.clone())
     }
 
-    /// The edges and positions of bundles that must not be signed for yet, since only they would tell a standby of their
-    /// files. Either the slips have yet to leave, or release 0.5.0 has received them. A gateway with a standby also waits
-    /// until two zones have the slips, since relays may refuse them. So does any device that has nearly too many.
-    pub(super) fn kept_for_standby(&self, tx: &Transaction) -> impl Iterator<Item = (GrantId, u64)> {
-        let are_wanted = tx.settings.failover && tx.signs_once_confirmed;
-        let old = self.stored.unsigned.values().take_while(move |(_, seq)| are_wanted && *seq != HAS_SLIP);
-        let waits = are_wanted || self.stored.coming.len() + self.stored.unsigned.len() > SLIPS_SURELY_KEPT;
-        let unkept =
-            self.stored.unkept_slips.values().take_while(move |_| waits).filter(|it| !it.is_amendment);
-        old.chain(&self.unleft_slips).copied().chain(unkept.map(|it| (it.grant, it.seq)))
+    /// The edges and positions of the bundles that must not be signed for yet, since only they would tell another copy of
+    /// this device of their files. Either two zones have yet to keep the slips, or release 0.5.0 has received the bundles.
+    pub(super) fn unsignable(&self, tx: &Transaction) -> impl Iterator<Item = (GrantId, u64)> {
+        let has_standby = tx.settings.failover && tx.signs_once_confirmed;
+        let old = self.stored.unsigned.values().take_while(move |(_, seq)| has_standby && *seq != HAS_SLIP);
+        let unkept = self.stored.unkept_slips.values().filter(|it| !it.is_amendment);
+        old.copied().chain(unkept.map(|it| (it.grant, it.seq)))
     }
 
     /// The numbers of those that are coming, and not put off.
@@ -368,6 +368,18 @@ impl Inbox {
         } else {
             self.files.sign_off(tx, &file)
         }
+    }
+
+    /// For one that its sender has taken back. Relays can lose a piece along with its receipt, and the sender can forget
+    /// both. So only a device that has forgotten nothing knows that it has never had the file.
+    fn end_fenced_file(&mut self, tx: &mut Transaction, number: u64, fault: pb::FileFault) -> Result<()> {
+        let Some(file) = self.files.stored.coming.get(&number) else { return Ok(()) };
+        let copied_at =
+            tx.records.find(&records::orphan_search())?.map(|it| it.copied_at(tx.records.0.identity()));
+        let restored_at =
+            self.receiving(file.lane.other_lane()).lateness.forgotten_by.max(copied_at.unwrap_or_default());
+        let is_in_doubt = fault == pb::FileFault::Damaged && restored_at > file.queued_after;
+        self.end_file(tx, number, if is_in_doubt { FileState::Unknown } else { fault.into() })
     }
 
     /// For when no more of it will come. One that has come whole is checked all the same.

@@ -57,10 +57,9 @@ impl ReceivedFiles {
         })
     }
 
-    /// Whether pieces wait to be stored, a file to be checked, or a slip to be left.
+    /// Whether pieces wait to be stored, or a file to be checked.
     pub(crate) fn is_busy(&self) -> bool {
         self.arriving.values().any(|it| it.save_at.is_some())
-            || !self.unleft_slips.is_empty()
             || self.stored.coming.keys().any(|number| !self.lacks_pieces(*number))
     }
 

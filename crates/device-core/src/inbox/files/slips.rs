@@ -1,14 +1,15 @@
-//! Only its bundle names a file, and a receipt frees that long before the file need have come. So ahead of the receipt
-//! the device leaves a *slip* for each file with its custodians, sealed to itself. A standby or a restored phone reads
-//! them once it is reminded of a receipt, and fetches the files that it would have missed.
+//! Only its bundle names a file, and a receipt frees that long before the file need have come. So the device
+//! leaves a *slip* for each file with its custodians, sealed to itself, and signs for the bundle only once two zones have
+//! those. A standby or a restored phone reads them once it is reminded of a receipt, and fetches the files that it would
+//! have missed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use postern_wire::limits::{SLIPS_A_FRAME_MAX, SLIPS_MAX, VALIDITY_MAX};
 use postern_wire::pb::from_device::Kind;
-use postern_wire::{BootTime, BundleId, GrantId, Message, MissionTag, PublicKey, SkipReason, Time, pb};
+use postern_wire::{BootTime, BundleId, GrantId, Message, MissionTag, SkipReason, Time, pb};
 use serde::{Deserialize, Serialize};
 
 use super::pace::Pace;
@@ -18,7 +19,7 @@ use crate::files::listing::Listed;
 use crate::identity::Me;
 use crate::inbox::{Inbox, seen};
 use crate::records::{self, Key, ReceivedFile, UnkeptSlip};
-use crate::scheduler::{Demand, Scheduler, Source};
+use crate::scheduler::{Demand, Source};
 use crate::timing::{backoff, earliest};
 use crate::transaction::Transaction;
 use crate::uplink::Uplink;
@@ -110,17 +111,6 @@ impl ReceivedFiles {
         }
     }
 
-    fn change_slips(&mut self, tx: &mut Transaction, change: impl Fn(u64, &mut UnkeptSlip)) -> Result<()> {
-        for (number, slip) in &mut self.stored.unkept_slips {
-            let before = *slip;
-            change(*number, slip);
-            if *slip != before {
-                tx.records.put(&records::unkept_slips().number(*number), &(*number, *slip))?;
-            }
-        }
-        Ok(())
-    }
-
     pub(super) fn owe_slip(&mut self, tx: &mut Transaction, number: u64, slip: UnkeptSlip) -> Result<()> {
         self.stored.unkept_slips.insert(number, slip);
         tx.records.put(&records::unkept_slips().number(number), &(number, slip))
@@ -166,7 +156,6 @@ impl ReceivedFiles {
 #[derive(Default)]
 pub(crate) struct SlipClerk {
     has_begun: bool,
-    relay: Option<PublicKey>,
     requests: u32,
     /// By the file's number: the requests that have had its slip, until that is kept. An answer to any of them counts.
     left: BTreeMap<u64, Vec<u32>>,
@@ -175,18 +164,15 @@ pub(crate) struct SlipClerk {
     /// The last request that is to be repeated after that pause, and the last that is to be now.
     timed_through: u32,
     overdue_through: u32,
-    /// The requests with new slips. A call stays for their answers, or the next would leave the same slips.
-    unanswered: BTreeSet<u32>,
+    /// Until when a call stays for the answer to slips that have arrived.
     stays_until: Option<BootTime>,
-    /// A call on a budget stays for its first answer, or the next would leave the same slips.
-    has_answer: bool,
+    /// The last answer was a refusal, or did not come in that time. That may last for days, so no call waits.
+    is_stalled: bool,
     /// The request for slips that has no answer yet.
     search: Option<u32>,
     search_again: Retry,
     /// The search is only for what the gate withheld a while ago, so it delays no verdict.
     is_rereading: bool,
-    /// The relay knows of no slips.
-    is_in_vain: bool,
 }
 
 #[derive(Default)]
@@ -230,74 +216,46 @@ impl Retry {
 }
 
 impl SlipClerk {
-    /// Leaves those that a receipt to this `relay` waits for. For before any receipts are sent.
+    /// Leaves those that the window takes and the budget pays for, new ones first. Returns when to be called again.
     pub(crate) fn leave(
         &mut self,
         tx: &mut Transaction,
-        inbox: &mut Inbox,
+        Inbox { files, .. }: &Inbox,
         uplink: &mut Uplink,
-        relay: Option<PublicKey>,
-    ) -> Result<()> {
-        let unkept = &inbox.files.stored.unkept_slips;
-        inbox.files.unleft_slips.clear();
+    ) -> Result<Option<BootTime>> {
+        let unkept = &files.stored.unkept_slips;
         if !std::mem::replace(&mut self.has_begun, true) {
             self.pace = Pace::new(!unkept.is_empty());
         }
-        self.relay = relay;
         self.pace.follow(uplink);
-        if unkept.is_empty() || self.is_in_vain {
-            (self.left, self.leave_again, self.unanswered, self.stays_until) = Default::default();
-            return Ok(());
-        } else if self.leave_again.is_due(tx.now, uplink) {
-            self.left.retain(|number, _| unkept.contains_key(number));
+        self.left.retain(|number, _| unkept.contains_key(number));
+        if self.left.is_empty() {
+            (self.leave_again, self.stays_until) = Default::default();
+        } else if self.pace.has_arrived() && !self.is_stalled {
+            self.stays_until.get_or_insert(tx.now + PATIENCE);
+        }
+        self.is_stalled |= self.stays_until.take_if(|until| *until <= tx.now).is_some();
+        self.is_stalled &= !unkept.is_empty();
+        if self.leave_again.is_due(tx.now, uplink) {
             self.overdue_through = self.timed_through;
         }
-        let awaited = unkept.iter().filter(|(number, it)| self.is_awaited(**number, it));
-        let awaited = Vec::from_iter(awaited.map(|(number, _)| *number));
-        let count = self.leave_some(tx, inbox, uplink, &awaited, |scheduler, bytes, is_first| {
-            // One that the mail's share does not pay for waits for a turn of its own, and its receipt waits for it.
-            bytes <= scheduler.share(Source::Mail) && scheduler.admits(Source::Mail, bytes)
-                || is_first && takes_turn(scheduler, bytes)
-        })?;
-        let unleft = awaited[count..].iter().map(|number| inbox.files.stored.unkept_slips[number]);
-        inbox.files.unleft_slips =
-            unleft.filter(|it| !it.is_amendment).map(|it| (it.grant, it.seq)).collect();
-        Ok(())
-    }
-
-    /// Leaves the others. They may get no answer for as long as an outage lasts, so this is for when all else has had
-    /// its share of the link and the budget. Returns when to be called again.
-    pub(crate) fn repeat(
-        &mut self,
-        tx: &mut Transaction,
-        inbox: &Inbox,
-        uplink: &mut Uplink,
-    ) -> Result<Option<BootTime>> {
-        if self.is_in_vain {
-            return Ok(None);
-        }
-        let unkept = &inbox.files.stored.unkept_slips;
-        let due =
-            unkept.iter().filter(|(number, it)| self.is_to_leave(**number) && !self.is_awaited(**number, it));
-        let mut due = Vec::from_iter(due.map(|(number, _)| *number));
-        due.sort_by_key(|number| (self.last_request(*number), unkept[number].was_refused));
-        self.leave_some(tx, inbox, uplink, &due, |scheduler, bytes, _| takes_turn(scheduler, bytes))?;
-        if self.leave_again.at.is_none() && unkept.keys().any(|number| !self.is_to_leave(*number)) {
+        let mut due = Vec::from_iter(unkept.keys().copied().filter(|number| self.is_to_leave(*number)));
+        due.sort_by_key(|number| self.last_request(*number));
+        self.leave_some(tx, files, uplink, &due)?;
+        if self.leave_again.at.is_none() && self.left.keys().any(|number| !self.is_to_leave(*number)) {
             self.leave_again.at = Some(tx.now + self.leave_again.pause(tx) + uplink.link_handshake());
             self.timed_through = self.requests;
         }
-        Ok(earliest(self.leave_again.wake_at(), self.limit_stay(tx.now)))
+        Ok(earliest(self.leave_again.wake_at(), self.stays_until))
     }
 
-    /// Those of the first of these files that the window takes and the budget `pays` for. Returns how many that are.
     fn leave_some(
         &mut self,
         tx: &mut Transaction,
-        Inbox { files: ReceivedFiles { stored, .. }, .. }: &Inbox,
+        ReceivedFiles { stored, .. }: &ReceivedFiles,
         uplink: &mut Uplink,
         numbers: &[u64],
-        pays: impl Fn(&mut Scheduler, u64, bool) -> bool,
-    ) -> Result<usize> {
+    ) -> Result<()> {
         let mut due = Vec::new();
         for number in numbers {
             if self.pace.is_full() {
@@ -308,35 +266,23 @@ impl SlipClerk {
                 removed.map_or_else(|| tx.records.get(&records::received_files().number(*number)), Ok)?;
             let slip = Slip::of(file, stored.unkept_slips[number]).seal(tx);
             let bytes = slip.encoded_len() as u64 + REQUEST_BYTES;
-            if !pays(&mut uplink.scheduler, bytes, due.is_empty()) {
+            if !uplink.scheduler.admits(Source::Slips, bytes) {
                 break;
             }
+            uplink.scheduler.note_turn(Source::Slips);
             uplink.scheduler.expect(bytes);
             self.pace.charge(slip.encoded_len() as u64);
             due.push((*number, slip));
         }
-        let are_new = due.iter().any(|(number, _)| self.is_new(*number, &stored.unkept_slips[number]));
         for part in due.chunks(SLIPS_A_FRAME_MAX) {
             let slips = part.iter().map(|(_, slip)| slip.clone()).collect();
             let request = self.send(uplink, pb::Slips { slips, ..Default::default() });
             part.iter().for_each(|(number, _)| self.left.entry(*number).or_default().push(request));
-            if are_new {
-                self.unanswered.insert(request);
-                self.stays_until = None;
-            }
         }
         if !due.is_empty() {
             self.pace.note_sent(uplink);
         }
-        Ok(due.len())
-    }
-
-    fn is_new(&self, number: u64, slip: &UnkeptSlip) -> bool {
-        !self.left.contains_key(&number) && !slip.was_refused
-    }
-
-    fn is_awaited(&self, number: u64, slip: &UnkeptSlip) -> bool {
-        self.is_new(number, slip) && slip.kept_at.is_none_or(|relay| Some(relay) != self.relay)
+        Ok(())
     }
 
     fn last_request(&self, number: u64) -> Option<u32> {
@@ -347,29 +293,16 @@ impl SlipClerk {
         self.last_request(number) <= Some(self.overdue_through)
     }
 
-    /// Patience counts from when the slips have arrived. Returns when it ends.
-    fn limit_stay(&mut self, now: BootTime) -> Option<BootTime> {
-        if self.unanswered.is_empty() || self.stays_until.is_some_and(|until| until <= now) {
-            (self.unanswered, self.stays_until) = Default::default();
-        } else if self.pace.has_arrived() {
-            self.stays_until.get_or_insert(now + PATIENCE);
-        }
-        self.stays_until
-    }
-
-    pub(crate) fn awaits_answers(&self) -> bool {
-        !self.unanswered.is_empty()
-    }
-
-    /// Whether receipts wait for slips that leave as soon as earlier ones have arrived.
+    /// Whether receipts wait for slips that two zones may soon have.
     pub(crate) fn holds_receipts(&self, Inbox { files, .. }: &Inbox) -> bool {
-        self.pace.is_full() && !files.unleft_slips.is_empty()
+        !self.is_stalled && !files.stored.unkept_slips.is_empty()
     }
 
     pub(crate) fn demand(&self, Inbox { files, .. }: &Inbox) -> Demand {
-        let is_awaited = !self.has_answer && self.leave_again.at.is_some() && self.leave_again.count == 0;
+        let unkept = || files.stored.unkept_slips.keys();
+        let is_awaited = !self.is_stalled && unkept().any(|it| self.left.contains_key(it));
         Demand {
-            has_work: !self.is_in_vain && files.stored.unkept_slips.keys().any(|it| self.is_to_leave(*it)),
+            has_work: unkept().any(|it| self.is_to_leave(*it)),
             awaited_bytes: if is_awaited { REQUEST_BYTES } else { 0 },
         }
     }
@@ -405,7 +338,6 @@ impl SlipClerk {
         }
         if let Some(after) = files.stored.slip_search.clone()
             && self.search.is_none()
-            && !self.is_in_vain
             && count > 0
         {
             let wanted = count.min(SLIPS_A_FRAME_MAX) as u32;
@@ -418,7 +350,7 @@ impl SlipClerk {
 
     fn send(&mut self, uplink: &mut Uplink, slips: pb::Slips) -> u32 {
         self.requests += 1;
-        let slips = Some(pb::Slips { request: self.requests, ..slips });
+        let slips = Some(pb::Slips { request: self.requests, holds_receipts: true, ..slips });
         uplink.send(Kind::GiveUps(pb::GiveUps { slips, ..Default::default() }));
         self.requests
     }
@@ -430,7 +362,7 @@ impl SlipClerk {
 
     /// The same, or the relay has yet to be asked.
     pub(super) fn wants_slips(&self, files: &ReceivedFiles) -> bool {
-        files.stored.slip_search.is_some() && self.search_again.count == 0 && !self.is_in_vain
+        files.stored.slip_search.is_some() && self.search_again.count == 0
     }
 
     pub(crate) fn take_answer(
@@ -438,13 +370,9 @@ impl SlipClerk {
         tx: &mut Transaction,
         directory: &Directory,
         inbox: &mut Inbox,
-        pb::GiveUps { give_ups, slips }: &pb::GiveUps,
+        pb::GiveUps { slips, .. }: &pb::GiveUps,
     ) -> Result<()> {
         match slips {
-            None if give_ups.is_empty() => {
-                (self.is_in_vain, self.search) = (true, None);
-                inbox.files.change_slips(tx, |_, slip| slip.was_refused = true)?;
-            }
             // On a slow link, the answer to an earlier request for the same ones comes first.
             Some(answer) if answer.wanted > 0 && self.search.is_some() => {
                 (self.search, self.search_again) = Default::default();
@@ -452,34 +380,17 @@ impl SlipClerk {
                     inbox.read_slips(tx, directory, answer)?;
                 }
             }
-            Some(answer) if answer.are_kept_here => inbox.files.change_slips(tx, |number, slip| {
-                if self.left.get(&number).is_some_and(|requests| requests.contains(&answer.request)) {
-                    slip.kept_at = self.relay;
-                }
-            })?,
-            Some(answer) if answer.wanted == 0 => {
-                self.has_answer = true;
-                self.unanswered.remove(&answer.request);
-                if !answer.are_kept {
-                    return inbox.files.change_slips(tx, |number, slip| {
-                        slip.was_refused |= self.last_request(number) == Some(answer.request)
-                    });
-                }
-                let mut kept = self.left.extract_if(.., |_, requests| requests.contains(&answer.request));
+            Some(answer) if answer.wanted == 0 && !answer.are_kept_here => {
+                (self.is_stalled, self.stays_until) = (!answer.are_kept, None);
+                let is_kept =
+                    |_: &u64, requests: &mut Vec<u32>| answer.are_kept && requests.contains(&answer.request);
+                let mut kept = self.left.extract_if(.., is_kept);
                 kept.try_for_each(|(number, _)| inbox.files.forget_slip(tx, number))?;
             }
             _ => {}
         }
         Ok(())
     }
-}
-
-fn takes_turn(scheduler: &mut Scheduler, bytes: u64) -> bool {
-    let is_admitted = scheduler.admits(Source::Files, bytes);
-    if is_admitted {
-        scheduler.note_turn(Source::Files);
-    }
-    is_admitted
 }
 
 impl Inbox {
@@ -494,7 +405,7 @@ impl Inbox {
                 && tx.records.find(&slip.seen_key())?.is_none()
             {
                 tracing::debug!("a slip tells of a file that another copy of this device has read of");
-                let file = self.files.add(tx, directory, slip)?;
+                let file = self.files.add(tx, directory, slip, Time(0))?;
                 tx.emit(Event::File(file));
             }
         }

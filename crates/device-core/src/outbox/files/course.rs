@@ -5,7 +5,6 @@ use postern_wire::limits::FILE_RECIPIENTS_MAX;
 
 use super::{add, change, end};
 use crate::outbox::edges::entry_key;
-use crate::outbox::placing::has_left;
 use crate::outbox::{Sender, copies};
 use crate::records::{Caveat, CopyId, Course, FileCopyId, Passage, SentBundle, SentCopy, Stage, TakeBack};
 use crate::{FileState, Result, State};
@@ -62,21 +61,28 @@ pub(in crate::outbox) fn follow_bundle(
         let has_gone = copy.state != State::Queued || copy.caveat == Some(Caveat::Unconfirmed);
         if has_gone && s.files.open.get(&id).is_some_and(|it| it.passage.is_none() || is_confirmed) {
             match (word_for_missed(copy.state), position) {
-                // The order was given up before it was accepted. Another copy of this device may have sent it all.
-                (None, Some((grant, _)))
-                    if copy.state == State::Unknown
-                        && !s.directory.lags()
-                        && has_left(s.tx, grant, sent.mission)? =>
-                {
-                    end(s, id, FileState::Unknown)?
-                }
                 (None, Some(position)) => start(s, sent, id, position)?,
                 (word, _) => end(s, id, word.unwrap_or(FileState::Unknown))?,
             }
         }
+        if is_passed_over(s, sent, [before, copy])
+            && s.files.open.get(&id).is_some_and(|it| it.course == Course::Going)
+        {
+            end(s, id, FileState::Unknown)?;
+        }
         steer(s, id, Cue::of(copy, before.take_back.is_pending() && copy.take_back == TakeBack::No))?;
     }
     Ok(())
+}
+
+/// Relays may have all of an order that its sender has given up for a leaving, so its files go on. They end with a
+/// receipt that shows no delivery, and with no fence, since the recipient may have read another copy of the order.
+fn is_passed_over(s: &Sender, sent: &SentBundle, [before, copy]: [&SentCopy; 2]) -> bool {
+    let was_given_up =
+        sent.mission.is_some() && before.state == State::Unknown && s.passed() < sent.dates.expires_at;
+    let is_signed_for = s.tx.config.track_delivery
+        && matches!((&before.stage, &copy.stage), (Stage::Placed { .. }, Stage::Settled));
+    was_given_up && is_signed_for && copy.state == State::Unknown
 }
 
 /// For a request to cancel, once the bundle's copy has taken it up or left it.

@@ -272,8 +272,10 @@ impl Inquirer {
             }
             None if answer.refusal != 0 => Ok(()),
             None if word == FileState::Unsupported => end(s, id, word),
-            // One who has read of the file signs for it, whichever way it has ended.
+            // One who has read of the file signs for it, whichever way it has ended. A leaving stops a file only
+            // once that receipt has come, and a power cut may have taken it since.
             None if took_back
+                && word != FileState::NotMember
                 && bundle == Some(State::Delivered)
                 && !s.directory.has_ended(passage.grant) =>
             {

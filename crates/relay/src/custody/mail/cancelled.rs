@@ -22,7 +22,7 @@ const PASSES_BETWEEN_SEARCHES: u64 = 60;
 /// The bundles that a record may be shrunk for.
 pub(super) type Ids = Arc<BTreeSet<BundleId>>;
 
-/// For an edge's fences that have no position.
+/// For an edge's fences that have no position, or whose bundles may also be at others.
 #[derive(Default)]
 struct Search {
     ids: Ids,
@@ -36,8 +36,16 @@ struct Search {
 type Sought = (GrantId, (u64, u64), BundleId);
 
 #[derive(Default)]
+struct Seeking {
+    passes_left: u16,
+    /// A standby's repeat is in another run than the primary's copy, of which its fence knows nothing. A search reads
+    /// the whole queue, so it is made only for a fence that is new to this process.
+    may_be_repeat: bool,
+}
+
+#[derive(Default)]
 pub(super) struct Cancelled {
-    passes_left: BTreeMap<Sought, u16>,
+    sought: BTreeMap<Sought, Seeking>,
     /// What the present pass has looked for last.
     last: Option<Sought>,
     is_in_pass: bool,
@@ -81,24 +89,31 @@ impl Cancelled {
     }
 
     fn next(&mut self) -> Option<Sought> {
-        let next = self.passes_left.range_mut((self.last.map_or(Unbounded, Excluded), Unbounded)).next();
+        let next = self.sought.range_mut((self.last.map_or(Unbounded, Excluded), Unbounded)).next();
         (self.last, self.is_in_pass) = (next.as_ref().map(|(sought, _)| **sought), next.is_some());
-        let (&sought, left) = next?;
-        *left -= 1;
-        if *left == 0 {
-            self.passes_left.remove(&sought);
+        let (&sought, seeking) = next?;
+        seeking.passes_left -= 1;
+        if seeking.passes_left == 0 {
+            self.sought.remove(&sought);
         }
         Some(sought)
     }
 }
 
 impl MailWriter<'_> {
-    pub(crate) fn note_cancelled_bundle(&mut self, grant: GrantId, position: (u64, u64), bundle: BundleId) {
+    pub(crate) fn note_cancelled_bundle(
+        &mut self,
+        grant: GrantId,
+        position: (u64, u64),
+        bundle: BundleId,
+        is_new: bool,
+    ) {
         if self.mail.directory.edge(grant).is_none() || self.mail.directory.is_for_files(grant) {
             return;
         }
         if position.1 > 0 {
-            self.mail.cancelled.passes_left.insert((grant, position, bundle), PASSES);
+            let seeking = self.mail.cancelled.sought.entry((grant, position, bundle)).or_default();
+            *seeking = Seeking { passes_left: PASSES, may_be_repeat: seeking.may_be_repeat || is_new };
         } else if bundle != NO_BUNDLE {
             self.mail.cancelled.search_for(grant, bundle);
         }
@@ -110,9 +125,15 @@ impl MailWriter<'_> {
             return self.search_on();
         }
         let sought @ (grant, (run, seq), bundle) = self.mail.cancelled.next()?;
-        let (place, entry) = self.mail.directory.queue(grant)?.locate(run, seq)?;
+        let queue = self.mail.directory.queue(grant)?;
+        let (place, entry) = queue.locate(run, seq)?;
+        if self.mail.cancelled.sought.get_mut(&sought).is_some_and(|it| std::mem::take(&mut it.may_be_repeat))
+            && queue.span_ends().any(|(first, _)| first.run != run)
+        {
+            self.mail.cancelled.search_for(grant, bundle);
+        }
         if entry.is_shrunk() || self.may_shrink(&entry) {
-            self.mail.cancelled.passes_left.remove(&sought);
+            self.mail.cancelled.sought.remove(&sought);
         }
         self.may_shrink(&entry).then(|| (grant, place, entry, Arc::new([bundle].into())))
     }

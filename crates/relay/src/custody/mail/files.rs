@@ -23,6 +23,15 @@ impl Queue {
         (signed, counted(later.take(PIECES_MAX)).take_while(is_stored).count())
     }
 
+    /// Of the file's pieces that are not signed for, unless one is missing. They can arrive in any order.
+    pub(crate) fn last_arrival_through(&self, last: Place) -> Option<Time> {
+        let signed = self.receipts.get((1, last.run)).map_or(0, |it| it.seq);
+        let mut unsigned =
+            counted((signed..last.seq).rev()).map(|before| self.get(&Place { seq: before + 1, ..last }));
+        let first = unsigned.next()??.sent_at();
+        unsigned.try_fold(first, |latest, piece| Some(latest.max(piece?.sent_at())))
+    }
+
     /// The files with a piece that is valid at `time`, and was sent before the other time.
     pub(crate) fn count_files(&self, time: Time, sent_before: Time) -> u64 {
         let counts = |(place, entry): &(Place, Entry)| {

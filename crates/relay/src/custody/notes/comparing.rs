@@ -75,7 +75,7 @@ impl Custody {
             return Vec::new();
         }
         // These will not come again, and a piece may have come after its file's cancellation.
-        saved.iter().for_each(|note| self.drop_what_is_fenced_by(note));
+        saved.iter().for_each(|note| self.drop_what_is_fenced_by(note, false));
         let count = saved.len().div_ceil(NOTES_A_HEAP).min(HEAPS_MAX);
         deal(saved, count).iter().map(|heap| digest(heap)).collect()
     }

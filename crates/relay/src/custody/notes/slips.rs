@@ -56,14 +56,23 @@ fn ended_edge(directory: &Directory, gate: &Gate, slip: &pb::Slip) -> Option<Gra
 }
 
 impl Custody {
-    /// It lasts until `latest` at most. Returns whether it is durable at the present sync point.
-    pub(crate) fn keep_slip(
+    /// They last until `latest` at most. Returns whether all are durable at the present sync point.
+    pub(crate) fn keep_slips(
         &mut self,
         device: DeviceId,
         partition: Partition,
-        slip: &pb::Slip,
+        left: &pb::Slips,
         latest: Time,
     ) -> bool {
+        let kept =
+            counted(left.slips.iter()).filter(|it| self.keep_slip(device, partition, it, latest)).count();
+        if let Some(mailbox) = self.notes.mailboxes.get_mut(&device).filter(|_| kept > 0) {
+            mailbox.holds_receipts = left.holds_receipts;
+        }
+        kept == left.slips.len()
+    }
+
+    fn keep_slip(&mut self, device: DeviceId, partition: Partition, slip: &pb::Slip, latest: Time) -> bool {
         let has_room = self.notes.mailboxes.get(&device).is_none_or(|mailbox| {
             mailbox.slips < SLIPS_MAX || subject(slip).is_ok_and(|it| mailbox.notes.contains_key(&it))
         });
@@ -82,6 +91,12 @@ impl Custody {
 
     pub(crate) fn has_unsynced_slips(&self, device: DeviceId) -> bool {
         self.notes.mailboxes.get(&device).is_some_and(|it| it.slips_synced_at > self.store.durable())
+    }
+
+    /// Whether the device may have signed for a bundle whose slips a power cut could still take.
+    pub(crate) fn may_lose_slips(&self, device: DeviceId) -> bool {
+        self.has_unsynced_slips(device)
+            && self.notes.mailboxes.get(&device).is_some_and(|it| !it.holds_receipts)
     }
 
     fn slips(&self, device: DeviceId, among: impl RangeBounds<Subject>) -> impl Iterator<Item = &pb::Slip> {
@@ -112,7 +127,7 @@ impl Custody {
         u32::try_from(signed.checked_add(stored as u64 + 1)?).ok().filter(|hole| *hole <= slip.pieces)
     }
 
-    /// A slip repeats a part of its bundle, so it passes the gate only if a piece of its file would.
+    /// A slip repeats a part of its bundle, so it passes the gate only if all of its file would.
     pub(crate) fn screen_slip(&self, now: BootTime, gate: &Gate, slip: &mut pb::Slip) {
         let verdict = self.verdict_on_slip(now, gate, slip);
         slip.not_member = matches!(verdict, Some(Verdict::Notice(_)));
@@ -123,15 +138,21 @@ impl Custody {
 
     fn verdict_on_slip<'g>(&self, now: BootTime, gate: &'g Gate, slip: &pb::Slip) -> Option<Verdict<'g>> {
         let (lane, last) = last_piece(slip)?;
-        // After a release, only a file whose last piece was sent by then can come whole.
-        let piece = self.directory().queue(lane).and_then(|queue| queue.get(&last));
-        let stamp = Stamp {
-            expires_at: Time(u64::MAX),
-            received_at: piece.map_or(Time(u64::MAX), |it| it.sent_at()),
-            mission: MissionTag::parse(&slip.mission).ok(),
-            untagged_at: None,
+        let terms = &self.directory().edge(lane.other_lane())?.terms;
+        let mission = MissionTag::parse(&slip.mission).ok();
+        let check = |received_at| {
+            gate.check(
+                now,
+                terms,
+                Stamp { expires_at: Time(u64::MAX), received_at, mission, untagged_at: None },
+            )
         };
-        Some(gate.check(now, &self.directory().edge(lane.other_lane())?.terms, stamp))
+        // After a release, only a file can come whole all of whose pieces had arrived by then.
+        let arrived_at = || self.directory().queue(lane)?.last_arrival_through(last);
+        Some(match check(Time(u64::MAX)) {
+            held @ (Verdict::Wait(_) | Verdict::Refuse(_)) => arrived_at().map_or(held, check),
+            verdict => verdict,
+        })
     }
 
     /// Those of the edge's files that its recipient waits for.
