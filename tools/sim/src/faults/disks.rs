@@ -30,7 +30,16 @@ pub(super) fn slow_authority(world: &mut World) -> bool {
 }
 
 pub(super) fn fill(world: &mut World) -> bool {
-    hamper(world, "FULL", |world, relay, full| world.relay(relay).disk.set_capacity(full.then_some(0)))
+    hamper(world, "FULL", set_full)
+}
+
+pub(super) fn fill_for(world: &mut World, relay: HostId, span: Micros) {
+    set_full(world, relay, true);
+    undo_after(world, span, move |world| set_full(world, relay, false));
+}
+
+fn set_full(world: &mut World, relay: HostId, full: bool) {
+    world.relay(relay).disk.set_capacity(full.then_some(0));
 }
 
 pub(super) fn fail_syncs(world: &mut World) -> bool {

@@ -5,6 +5,7 @@ mod calls;
 mod cancelling;
 mod disks;
 mod drills;
+mod files;
 mod forgeries;
 mod keys;
 mod links;
@@ -91,6 +92,9 @@ pub(crate) const ALL: &[Fault] = &[
     Fault("phone left off the roster", missions::spoil_roster),
     Fault("outsider's orders while a mission is filled", missions::fill_under_outsider),
     Fault("backup repeats an order after a leaving", missions::repeat_after_leaving),
+    Fault("leaving before a file's order is answered", files::leave_before_answer),
+    Fault("recipient forgets a file's bundle", files::forget_bundle),
+    Fault("both ends forget a delivered file", files::forget_delivery),
     Fault("relay added", placement::add),
     Fault("relay drained", placement::drain),
     Fault("relay in maintenance", placement::maintain),

@@ -217,9 +217,10 @@ pub(super) fn roll_back_to_any(world: &mut World, host: HostId) -> bool {
 }
 
 /// Passes over so many `newer` backups, and leaves the phone stopped. Returns false if it has none, or is a thief's.
-fn roll_back(world: &mut World, host: HostId, newer: usize) -> bool {
+pub(super) fn roll_back(world: &mut World, host: HostId, newer: usize) -> bool {
     // A file shows that it is a copy, unless its whole disk is rolled back.
-    let copy = if world.now().is_multiple_of(2) { MemoryStore::evident_copy } else { MemoryStore::snapshot };
+    let shows = world.now().is_multiple_of(2);
+    let copy = if shows { MemoryStore::evident_copy } else { MemoryStore::snapshot };
     let backup = world.phone(host).and_then(|phone| phone.backups.iter().nth_back(newer));
     let Some((taken_at, backup)) = backup.map(|(at, store)| (*at, copy(store))) else { return false };
     world.kill(host);
@@ -232,6 +233,7 @@ fn roll_back(world: &mut World, host: HostId, newer: usize) -> bool {
     if let Some(phone) = world.phone(host) {
         (phone.store, phone.restores) = (backup, phone.restores + 1);
     }
+    world.note_restore(host, shows);
     world.cancellations.forget(host);
     world.plan_repeats(host);
     true

@@ -32,6 +32,8 @@ pub(crate) struct Files {
     /// The percentage of bundles that have some.
     share: u64,
     large_left: u32,
+    /// A fault needs the next bundle to have some.
+    are_due: bool,
     /// By bundle: its files' ids and hashes.
     sent: IdMap<BundleId, Vec<(BundleId, Hash)>>,
     /// By a piece's id: its file's.
@@ -41,8 +43,9 @@ pub(crate) struct Files {
     missed: IdSet<(BundleId, String)>,
     last_handed: IdSet<(BundleId, String)>,
     accepted: IdSet<(BundleId, String)>,
-    /// Their senders have ended them as unknown before they were accepted.
-    given_up: IdSet<(BundleId, String)>,
+    delivered: IdSet<(BundleId, String)>,
+    /// The phones whose stores have shown their last restores.
+    evident_copies: IdSet<HostId>,
     /// Some copy of the recipient has been told of their ends.
     ended: IdSet<(BundleId, String)>,
     /// The edges on which a restored sender has written again, so as to hear of the files that it has forgotten.
@@ -54,7 +57,7 @@ impl Files {
         let mut dice = Dice::new(seed.rotate_left(32) ^ 0xf11e);
         let share = if may_have_any { dice.one_of([0, 0, 10, 50]) } else { 0 };
         let large_left = if share > 0 && dice.percent(15) { LARGE_FILES_MAX } else { 0 };
-        let (sent, pieces, declined, missed, last_handed, accepted, given_up, ended, revisited) =
+        let (sent, pieces, declined, missed, last_handed, accepted, delivered, ended, revisited) =
             Default::default();
         Self {
             dice,
@@ -66,7 +69,9 @@ impl Files {
             missed,
             last_handed,
             accepted,
-            given_up,
+            are_due: false,
+            delivered,
+            evident_copies: IdSet::default(),
             ended,
             revisited,
         }
@@ -85,7 +90,8 @@ impl Files {
 
     /// For a new bundle.
     pub(super) fn make_up(&mut self, may_be_large: bool) -> Vec<Vec<u8>> {
-        let count = if self.dice.percent(self.share) { self.dice.one_of([1, 1, 3]) } else { 0 };
+        let count =
+            if self.dice.percent(self.share) || self.are_due { self.dice.one_of([1, 1, 3]) } else { 0 };
         let content = |_| {
             let is_large = may_be_large && self.large_left > 0;
             self.large_left -= u32::from(is_large);
@@ -138,6 +144,22 @@ pub(super) fn attach<T>(
 }
 
 impl World {
+    pub(crate) fn with_a_file<T>(&mut self, send: impl FnOnce(&mut Self) -> T) {
+        self.files.are_due = true;
+        send(self);
+        self.files.are_due = false;
+    }
+
+    pub(crate) fn put_files_off(&mut self, host: HostId, are_put_off: bool) {
+        self.act(host, |device| device.put_files_off(are_put_off));
+        self.wake(host);
+    }
+
+    pub(crate) fn note_restore(&mut self, host: HostId, shows: bool) {
+        self.files.evident_copies.remove(&host);
+        self.files.evident_copies.extend(shows.then_some(host));
+    }
+
     /// Thieves ask for every file that there is.
     pub(super) fn observe_submitted_piece(&mut self, header: &Header) {
         let Some(file) = header.file.map(|file| file.id) else { return };
@@ -171,10 +193,7 @@ impl World {
                 self.after(delay, move |world| world.decline(host, number, bundle, id));
             } else if self.files.dice.percent(20) {
                 self.act(host, |device| device.put_files_off(true));
-                self.after(delay, move |world| {
-                    world.act(host, |device| device.put_files_off(false));
-                    world.wake(host);
-                });
+                self.after(delay, move |world| world.put_files_off(host, false));
             }
         }
     }
@@ -216,12 +235,17 @@ impl World {
             FileState::Withheld => self.was_ever_revoked(sender, host),
             FileState::NotMember => self.is_order(file.bundle),
             FileState::Restored => self.was_restored(host),
-            FileState::Damaged => self.may_be_orphan(sender, &copy),
+            FileState::Damaged => {
+                self.may_be_orphan(sender, &copy)
+                    && !(self.files.delivered.contains(&copy) && self.files.evident_copies.contains(&host))
+            }
+            FileState::Unknown => self.may_be_orphan(sender, &copy) && self.was_restored(host),
             _ => false,
         };
         if !is_true {
             self.fail("files", format!("{name} was wrongly told {file:?}"));
         }
+        self.files.delivered.extend((file.state == FileState::Delivered).then(|| copy.clone()));
         self.files.ended.insert(copy);
         self.act(host, |device| device.remove_file(file.number)).transpose()?;
         self.wake(host);
@@ -233,9 +257,6 @@ impl World {
         self.files.accepted.extend((told.state == FileState::Accepted).then(|| copy.clone()));
         let Some(outcome) = told.outcome else { return Ok(()) };
         tracing::trace!("{told:?}");
-        if told.state == FileState::Unknown && !self.files.accepted.contains(&copy) {
-            self.files.given_up.insert(copy.clone());
-        }
         // One that was queued undated can be dated and expire in one turn.
         self.review_dates(host);
         let has_cause = match told.state {
@@ -277,7 +298,6 @@ impl World {
     /// Whether its sender may have lost the file before it was accepted. A second restore can bring it back.
     fn may_be_orphan(&self, sender: HostId, copy: &(BundleId, String)) -> bool {
         self.restores(sender) > usize::from(self.files.accepted.contains(copy))
-            || self.files.given_up.contains(copy)
     }
 
     /// Unless each request was refused.
