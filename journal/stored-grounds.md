@@ -1,6 +1,6 @@
 # A relay stores why it admitted an order
 
-This ends permit-713, permit-722, custody-830, truth-831 and truth-715.
+This ends permit-713, permit-722, custody-830, truth-831, truth-715 and truth-900.
 
 ## The problem
 
@@ -36,6 +36,7 @@ A history knows only when an application read a notice, so the new check is in t
 - An order that its grant does not admit is never stored whole. It is refused. If it comes again once the relay has a checkpoint from after that refusal, with all its grants, the sender's edition is outdated or from a lost log. The relay then stores the header, and the sender hears *unknown* where it heard *accepted*. So there is no third ground, and nothing to leak.
 - A header that no block explains waits for a comparison, and for a search of the edge's other branches. An order with its id is dated back to just before it (`deliver/twins.rs`).
 - At one position, the whole order beats a header that was left out, in copies and merges. A summary lists such headers. We found this case by reading: a custodian that had missed the order took the backup's header, and every merge took the position for held.
+- A header that was left out leaves a trace, which outlasts its receipt. A backup that sends the order on another branch then hears *unknown*. It heard *accepted*, though a recipient that has had the notice drops the order (truth-900). The trace is a fence on an id that is derived from the order's. So it stops nothing, and spreads and expires as fences do, also at relays on 0.6.0. It counts towards the edge's limit of cancellations.
 - A piece is admitted under any mission that the grant names. If its order is blocked, or is only a header on an edge without branches, the piece is refused, and the sender calls the file *unknown*.
 
 The outbox has no new state or flag.

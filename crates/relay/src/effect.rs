@@ -79,8 +79,8 @@ pub(crate) enum Effect {
     ClearanceDue(DeviceId),
     /// An edge's sender takes a bundle back.
     CancelAsked(Route, Box<pb::Cancel>),
-    /// It has brought the header of a bundle that it takes back.
-    CancelledHeaderKept(Box<postern_wire::Header>),
+    /// A header alone has come from an edge's sender, and calls for this fence. With the header's expiry.
+    HeaderKept(Box<pb::Cancel>, Time),
     CancelAnswered(Route, Box<pb::CancelAnswer>),
     GiveUpsAnswered(LinkId, Box<pb::GiveUps>),
     /// The device has just left these.

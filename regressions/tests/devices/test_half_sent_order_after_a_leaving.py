@@ -84,3 +84,32 @@ def test_nor_by_a_relay_that_has_yet_to_hear_of_the_leaving(net, control):
 
     reasons = [event.reason for event in events(ben) if event.is_skipped()]
     assert "cancelled" not in reasons, f"ben hears {reasons} of an order that nobody cancelled"
+
+
+@pytest.mark.bug("truth-900")
+def test_nor_does_a_backup_that_sends_it_anew_after_the_notice_call_it_accepted(net, control):
+    """The backup is from before the order had left, and so has a branch of its own. Control: hq stays offline."""
+    net.team("hq", "ben")
+    fleet(net, "hq")
+    hq = load(net, "hq")
+    hq.sync(seconds(10))
+    sent = hq.send([], bytes(200_000), HOUR, mission="everyone")
+    hq.close()
+    net.copy("hq", "backup")
+    hq = load(net, "hq")
+    hq.sync(seconds(10), 30_000)
+    need(hq.deliveries(sent.id)[0].state.name == "QUEUED", "the order has left already")
+    hq.close()
+    net.op("mission", "join", "everyone", "hq", "--no-lead", "--yes")
+    time.sleep(2)
+    if not control:
+        net.dev("hq", "recv", "--follow", "--timeout", "3s", must=False)
+        need(net.recv("ben").of("skipped"), "ben has had no notice")
+    net.op("mission", "join", "everyone", "hq", "--lead", "--yes")
+    time.sleep(2)
+
+    hq = load(net, "backup")
+    hq.sync(seconds(20))
+    state = hq.deliveries(sent.id)[0].state.name
+    need(state == "ACCEPTED" if control else state != "QUEUED", f"the order is {state}")
+    assert state != "ACCEPTED" or net.recv("ben").bundles, "the order is accepted, and never comes"

@@ -1,16 +1,22 @@
 //! Why an order is stored, and what takes the place of one that can no longer be admitted.
 
 use postern_wire::pb::{self, Ground, Reason};
-use postern_wire::{BundleId, DeviceId, Envelope, GrantId, Header, IdMap, Time};
+use postern_wire::{BundleId, DeviceId, Envelope, GrantId, Hash, Header, IdMap, Time};
 
 use super::Accepting;
 use crate::custody::Edge;
+use crate::effect::Effect;
 
 /// Beyond this the list starts anew, which only makes those orders wait for one more checkpoint.
 const REFUSALS_MAX: usize = 1 << 16;
 
 /// When this relay first turned away each order, or file, whose mission its grant did not name.
 pub(super) type Refusals = IdMap<(GrantId, BundleId), Time>;
+
+/// The id under which custodians remember that an order was left out. No bundle has it, so its fence stops nothing.
+pub(super) fn trace_of(order: BundleId) -> BundleId {
+    BundleId(Hash::of(&[b"left out", &order.0]).first_half())
+}
 
 impl Accepting<'_> {
     /// For an envelope that is admitted.
@@ -23,6 +29,19 @@ impl Accepting<'_> {
             Some(_) => Ground::LeftOut,
             None => Ground::Unsaid,
         }
+    }
+
+    /// A recipient that has had the notice drops the order, so a backup that sends it on another branch must not hear that
+    /// it is accepted. The header will be gone by then, and a block would destroy an order that is accepted already.
+    pub(super) fn leave_trace(&mut self, header: &Header) -> Option<()> {
+        let Header { grant, place, expires_at, .. } = *header;
+        let (directory, notes) = (self.custody.directory(), self.custody.notes());
+        let is_blocked = notes.is_cancelled(directory.edge(grant)?.terms.recipient, grant, header.bundle());
+        directory.queue(grant)?.get(&place).filter(|it| it.is_left_out() && !is_blocked)?;
+        let (grant, bundle) = (grant.to_bytes(), trace_of(header.bundle()).to_bytes());
+        let fence = pb::Cancel { grant, bundle, run: place.run, seq: place.seq, ..Default::default() };
+        self.effects.push_back(Effect::HeaderKept(fence.into(), expires_at));
+        Some(())
     }
 
     /// Whether no retry would get this order, or this piece of an order's file, to its recipient.

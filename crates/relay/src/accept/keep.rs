@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 
 use super::Accepting;
 use super::admit::Write;
+use super::grounds::trace_of;
 use super::slowing::Way;
 use super::watchers::Later;
 use crate::custody::{Arrival, Kept, NotKept, Wanted};
@@ -114,6 +115,9 @@ impl Accepting<'_> {
                     {
                         openings.await_signal(envelope.header().grant, envelope.header().place);
                     }
+                    if arrival.ground == Ground::LeftOut {
+                        self.leave_trace(envelope.header());
+                    }
                     if is_barred {
                         self.accepts.senders.tell_of_block(route, *ticket);
                     }
@@ -172,15 +176,20 @@ impl Accepting<'_> {
         let Some(recipient) = self.custody.directory().edge(grant).map(|it| it.terms.recipient) else {
             return;
         };
-        // Another copy of the sender has filled the position of an order that its edge did not take then.
+        // Another copy of the sender has filled a position with the header of an order that its edge did not take then.
         let is_left_out = || {
             let held = self.custody.directory().queue(grant).and_then(|queue| queue.get(&header.place));
             let now = self.view.gate.time(self.view.now).unwrap_or_default().late;
-            header.mission.is_some() && held.is_some_and(|it| it.is_shrunk() && !it.has_expired(now))
+            header.mission.is_some()
+                && (held.is_some_and(|it| it.is_shrunk() && !it.has_expired(now))
+                    || notes.is_cancelled(recipient, grant, trace_of(bundle)))
         };
         if envelope.wrapped_key().is_none() {
-            self.effects
-                .extend(submit.is_cancellation.then(|| Effect::CancelledHeaderKept(Box::new(*header))));
+            let (grant, bundle) = (grant.to_bytes(), bundle.to_bytes());
+            let fence = || pb::Cancel { grant, bundle, is_cancellation: true, ..Default::default() };
+            self.effects.extend(
+                submit.is_cancellation.then(|| Effect::HeaderKept(fence().into(), header.expires_at)),
+            );
         } else if notes.is_cancellation(recipient, grant, bundle) {
             self.accepts.senders.tell_of_cancellation(route, ticket);
         } else if header.file.is_none() && (notes.is_cancelled(recipient, grant, bundle) || is_left_out()) {

@@ -33,7 +33,7 @@ use postern_wire::pb::feed_request::Kind as ToAuthority;
 use postern_wire::pb::peer_request::Kind as ToPeer;
 use postern_wire::pb::{self, Reason};
 use postern_wire::{
-    BootTime, BundleId, DeviceId, GrantId, Header, IdMap, Pace, Partition, Place, RelayId, SkipReason, Time,
+    BootTime, BundleId, DeviceId, GrantId, IdMap, Pace, Partition, Place, RelayId, SkipReason, Time,
     WireError,
 };
 
@@ -293,16 +293,19 @@ impl Recording<'_> {
     }
 
     /// For a header that has been admitted. Nobody is answered, so it needs no lease.
-    pub(crate) fn fence_for_header(&mut self, net: &mut Sockets, header: &Header) -> Option<()> {
-        let (grant, bundle) = (header.grant, header.bundle());
+    pub(crate) fn fence_for_header(
+        &mut self,
+        net: &mut Sockets,
+        cancel: pb::Cancel,
+        expires_at: Time,
+    ) -> Option<()> {
+        let (grant, bundle) = (GrantId::parse(&cancel.grant).ok()?, BundleId::parse(&cancel.bundle).ok()?);
         let edge = self.custody.directory().edge(grant)?;
         let (device, partition) = (edge.terms.recipient, edge.partition);
         if self.is_at_limit(device, grant) && !self.custody.notes().is_cancelled(device, grant, bundle) {
             return None;
         }
-        let (grant, bundle, until) =
-            (grant.to_bytes(), bundle.to_bytes(), (header.expires_at + FENCE_SLACK).0);
-        let cancel = Some(pb::Cancel { grant, bundle, is_cancellation: true, ..Default::default() });
+        let (cancel, until) = (Some(cancel), (expires_at + FENCE_SLACK).0);
         let fence = pb::Fence { inquiry: NO_INQUIRY, cancel, until, ..Default::default() };
         self.fence_everywhere(net, partition, &fence)
     }

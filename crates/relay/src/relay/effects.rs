@@ -62,7 +62,9 @@ impl Relay {
             }
             Effect::ClearanceDue(device) => self.sessions.wake_device(device),
             Effect::CancelAsked(route, cancel) => _ = self.record().open_inquiry(net, route, *cancel),
-            Effect::CancelledHeaderKept(header) => _ = self.record().fence_for_header(net, &header),
+            Effect::HeaderKept(fence, expires_at) => {
+                _ = self.record().fence_for_header(net, *fence, expires_at)
+            }
             Effect::CancelAnswered(route, answer) => {
                 self.accept().send_to_sender(net, route, ToDevice::CancelAnswer(*answer))
             }

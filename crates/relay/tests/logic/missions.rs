@@ -7,7 +7,7 @@ use postern_wire::pb::{self, MeasureKind, Reason};
 use postern_wire::{AttachedFile, Envelope, Header, MissionTag, Place};
 
 use crate::authority::{MISSION, RECIPIENTS, SENDER, after_restore, reissued, taking_orders};
-use crate::rig::{NEXT_DAY, Rig, collect, envelope, is_caught_up, place, signed};
+use crate::rig::{NEXT_DAY, Rig, acknowledge, collect, envelope, is_caught_up, place, signed};
 
 const EDGE: u8 = RECIPIENTS[0];
 
@@ -257,6 +257,19 @@ fn an_order_goes_ahead_of_its_header_on_another_branch() {
     assert_eq!(submit(&mut rig, signed(on_branch(order)).shrunk()), Ok(()));
     assert_eq!(submit(&mut rig, signed(on_branch(next))), Ok(()));
     assert_handed(&mut rig, &["whole", "not a member", "whole"]);
+}
+
+#[test]
+fn an_order_that_comes_on_another_branch_after_its_notice_is_not_called_accepted() {
+    let (mut rig, order) = (rig(), *bundle(1, Some(MISSION)).header());
+    assert_eq!(submit(&mut rig, signed(order).shrunk()), Ok(()));
+    let recipient = rig.connect(1, EDGE);
+    rig.send(recipient, acknowledge(EDGE, order.place));
+    rig.run(300);
+    rig.wipe(0);
+    rig.run(1_000);
+    let repeat = Header { place: Place { run: order.place.run + 1, ..order.place }, ..order };
+    assert_eq!(hand_in(&mut rig, submission(&signed(repeat))), (true, Ok(())));
 }
 
 #[test]
