@@ -15,3 +15,5 @@
 **Cost.** A program that adds people by name has to read `added`.
 
 **Review.** Read, and added one name twice from a script. No find.
+
+**Later.** A script that did not read `added` still passed the invite on. It is now refused: see [Doubt holds mail](../doubt-holds-mail.md).

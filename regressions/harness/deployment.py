@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import time
+from functools import cache
 from pathlib import Path
 from typing import IO, Any
 
@@ -15,7 +16,19 @@ from .nodes import Node, Nodes
 
 ZONES = ("north", "south", "west")
 RELAYS = [f"{zone}-0" for zone in ZONES]
+CONSENTS: dict[tuple[str, ...], list[str]] = {
+    ("mission", "set"): ["--yes"],
+    ("device", "sync"): ["--move-by-name", "--new-mission=*"],
+}
 networks = itertools.count(1)
+
+
+@cache
+def consents(program: Path, *command: str) -> list[str]:
+    """Those that this release's command knows."""
+    options = CONSENTS.get(command, [])
+    known = subprocess.run([program, *command, "--help"], capture_output=True, text=True).stdout if options else ""
+    return [it for it in options if it.split("=")[0] in known]
 
 
 def is_heard(relay: Record) -> bool:
@@ -75,9 +88,13 @@ class Deployment:
         self.children.append(child)
         return child
 
-    def op(self, *words: object, must: bool = True, key: Path | None = None, plain: bool = False) -> Answer:
+    def op(
+        self, *words: object, must: bool = True, key: Path | None = None, plain: bool = False, bare: bool = False
+    ) -> Answer:
+        """Unless it is `bare`, the command is told that the scene means what it says."""
         form = [] if plain else ["--json"]
-        return self.call("operator", ["--admin", key or self.admin, *form, *words], must, None)
+        consent = [] if bare else [it for it in consents(self.nodes.program, *map(str, words[:2])) if it not in words]
+        return self.call("operator", ["--admin", key or self.admin, *form, *words, *consent], must, None)
 
     def add_operator(self, name: str, role: str, *options: str) -> Path:
         key = self.root / f"{name}.toml"

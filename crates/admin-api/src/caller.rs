@@ -170,7 +170,11 @@ impl Desk {
         let mut hit: Restricted = if dry_run { self.ask(request)? } else { self.restrict_once(request)? };
         if !dry_run {
             let logged = hit.revocation.take().ok_or_else(|| Failure::refused(NOTHING_TO_DO))?;
-            hit.revocation = Some(self.commit(logged)?);
+            let committed = self.commit(logged)?;
+            if !hit.only_suspended.is_empty() {
+                return Err(Failure::only_suspended(&hit.only_suspended, committed.number));
+            }
+            hit.revocation = Some(committed);
         }
         Ok(Done { number: hit.revocation.as_ref().map(|it| it.number), ..self.conclude(None, dry_run, hit)? })
     }

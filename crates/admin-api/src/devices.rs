@@ -58,6 +58,9 @@ pub(crate) struct NewDevice {
     zone: Option<String>,
     /// 7 days by default, and 90 at most.
     invite_for_ms: Option<Whole>,
+    /// If the name exists and has not joined, it is this person's, so give its invite again.
+    #[serde(default)]
+    same_person: bool,
     /// The web app's address, for a link.
     app: Option<String>,
     #[serde(default)]
@@ -68,13 +71,14 @@ pub(crate) struct NewDevice {
 struct AddedDevice {
     #[serde(flatten)]
     invite: Invite,
-    /// False if the name was there before. Unless this is your repeat, the invite is another person's.
+    /// False if the name was there before.
     added: bool,
 }
 
 /// Add a device, and get its invite
 ///
-/// Until the device joins, a repeat gives the same invite, with `added: false`. Give a namesake another name.
+/// A name that exists is refused, since it may be a namesake's. Until the device joins, a repeat with the same
+/// `Idempotency-Key`, or with `same_person`, gives the same invite, with `added: false`.
 #[utoipa::path(post, path = "/v1/devices", params(Repeat), request_body = NewDevice, responses((status = 200, body = AddedDevice)))]
 pub(crate) async fn add_device(caller: Caller, Json(new): Json<NewDevice>) -> Response {
     caller
@@ -87,6 +91,15 @@ pub(crate) async fn add_device(caller: Caller, Json(new): Json<NewDevice>) -> Re
             let device =
                 desk.client.add_device(new.name.0, new.mission.0, new.zone, number(new.invite_for_ms))?;
             let device = device.ok_or_else(|| Failure::refused(taken))?;
+            if !(device.added || device.is_repeat || new.same_person) {
+                // Or else its own repeat would pass for that of the first addition.
+                desk.client.do_once(None);
+                return Err(Failure::refused(format!(
+                    "nothing was added: {:?} exists, and has not joined yet. Add another person under another name, \
+                     and for the same one set `same_person`",
+                    device.invite.name
+                )));
+            }
             Ok(Json(AddedDevice { invite: form.of(device.invite), added: device.added }))
         })
         .await
@@ -144,7 +157,8 @@ pub(crate) struct Replaced {
 
 /// Revoke a name's phone for good, and invite a new one with the same grants
 ///
-/// What waits for the old phone is dropped. After `pending`, repeat the request for the invite.
+/// What waits for the old phone is dropped. After `pending`, repeat the request for the invite. Without an
+/// `Idempotency-Key` or `phone`, a phone whose name has had an earlier one is only suspended, and the answer is `refused`.
 #[utoipa::path(
     post, path = "/v1/devices/{name}/replace", params(Named, Patience, Repeat), request_body = NewPhone,
     responses((status = 200, body = Done<Replaced>))
@@ -164,14 +178,24 @@ fn replace(desk: &mut Desk, name: String, new: NewPhone) -> Result<Done<Replaced
     desk.client.do_once(None);
     // The request itself checks `is_broken`, unless it is a repeat.
     let preview = Request::preview_replacement(name.clone(), false);
-    let request =
-        Request::ReplaceDevice { request: Default::default(), name, reason, shown: phone, is_broken };
+    let request = Request::ReplaceDevice {
+        request: Default::default(),
+        name,
+        reason: reason.clone(),
+        shown: phone,
+        is_broken,
+    };
     let (id, mut intended) = (desk.id_for(&request), request.clone());
     intended.set_id(id.unwrap_or_default());
     desk.client.intend(Some(&intended));
-    let DeviceDetail { device, slow_replacement, .. } = desk.ask(preview)?;
+    let DeviceDetail { device, slow_replacement, earlier_revocations, .. } = desk.ask(preview)?;
     let is_meant = again || phone == Some(device.id);
     let Some(earlier) = slow_replacement.filter(|it| !is_meant && Some(it.request) != id) else {
+        let is_revoked = matches!(device.state, DeviceState::Revoked | DeviceState::RevocationPending);
+        if id.is_none() && phone.is_none() && !earlier_revocations.is_empty() && !is_revoked {
+            // This fails with its own answer, unless the phone has been revoked meanwhile.
+            desk.restrict(revocation_that_may_be_late(&device, reason), false)?;
+        }
         let DeviceReplaced { invite, revocation, was_cut_off, is_outdated, .. } = desk.ask_once(request)?;
         if is_outdated {
             return Err(Failure::outdated(revocation));
@@ -189,6 +213,12 @@ fn replace(desk: &mut Desk, name: String, new: NewPhone) -> Result<Done<Replaced
         return Err(Failure::refused(replaced_already(&device, earlier, "set `again`")));
     };
     desk.conclude(Some(earlier.revocation), false, Replaced { invite: form.of(invite), quarantined: None })
+}
+
+fn revocation_that_may_be_late(device: &DeviceInfo, reason: String) -> Request {
+    let targets = vec![Target::Device { line: 0, name: device.id.to_string() }];
+    let selection = Selection { targets, may_be_late: true, ..Default::default() };
+    Request::Restrict(Restrict { action: Action::Revoke, selection, reason, ..Default::default() })
 }
 
 #[derive(Deserialize, ToSchema)]

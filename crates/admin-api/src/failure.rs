@@ -42,7 +42,8 @@ pub(crate) struct Failure {
     row_count: usize,
     #[serde(skip_serializing_if = "Option::is_none")]
     revocation: Option<Box<RevocationStatus>>,
-    /// What the first try with this `Idempotency-Key` was answered with, if that no longer holds.
+    /// What the first try with this `Idempotency-Key` was answered with, if that no longer holds. Or the number that has
+    /// only suspended a phone, for want of a key.
     #[serde(skip_serializing_if = "Option::is_none")]
     number: Option<u64>,
 }
@@ -60,6 +61,16 @@ impl Failure {
         let message = format!(
             "nothing was changed: the request with this `Idempotency-Key` was done as number {number}, which does NOT \
              hold for all that it names now, as after a new phone or a resumption. To do it again, use a new key"
+        );
+        Self { number: Some(number), ..Self::refused(message) }
+    }
+
+    pub(crate) fn only_suspended(names: &[String], number: u64) -> Self {
+        let message = format!(
+            "number {number} has cut off all that this names, but these phones are only suspended, and keep their mail: {}. \
+             Each name has had an earlier phone, and without an `Idempotency-Key` this may be a late repeat that meant \
+             that one. If you mean the present phone, send this again with a key. If not, resume it",
+            names.join(", ")
         );
         Self { number: Some(number), ..Self::refused(message) }
     }
@@ -101,10 +112,18 @@ impl From<Error> for Failure {
 }
 
 impl From<Problems> for Failure {
-    fn from(Problems(mut rows): Problems) -> Self {
-        let row_count = rows.len();
-        rows.truncate(LISTED_MAX);
-        Self { rows, row_count, ..Self::invalid("the list cannot be read, so nothing was changed") }
+    fn from(problems: Problems) -> Self {
+        unreadable(problems).into()
+    }
+}
+
+pub(crate) fn unreadable(Problems(mut rows): Problems) -> Error {
+    let row_count = rows.len();
+    rows.truncate(LISTED_MAX);
+    Error {
+        rows,
+        row_count,
+        ..Error::new(ErrorKind::BadInput, "the list cannot be read, so nothing was changed")
     }
 }
 

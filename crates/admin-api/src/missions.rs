@@ -64,7 +64,7 @@ pub(crate) async fn set_missions(caller: Caller, Json(rules): Json<Rules>) -> Re
         term_ms,
         reason,
         dry_run,
-        wants_plan: false,
+        ..Default::default()
     };
     caller
         .run(move |desk| {

@@ -46,6 +46,8 @@ pub(crate) struct Restriction {
 }
 
 /// Cut devices or edges off for good
+///
+/// Without an `Idempotency-Key` or `shown`, a phone whose name has had an earlier one is only suspended, and the answer is `refused`.
 #[utoipa::path(
     post, path = "/v1/revoke", params(Patience, Repeat), request_body = Restriction,
     responses((status = 200, body = Done<Restricted>))
@@ -85,8 +87,18 @@ impl Restriction {
         targets.extend(self.devices.into_iter().map(|Name(name)| Target::Device { line: 0, name }));
         targets.extend(self.missions.into_iter().map(|Name(name)| Target::Mission { line: 0, name }));
         let (since, shown) = (self.since.map(time), self.shown.map(|it| it.0));
-        let selection =
-            Selection { targets, issued_by, since, clocks_were_right, open_invites, open_end: None };
+        // A preview's fingerprint names the phones, so it does the work of a key.
+        let may_be_late =
+            action == Action::Revoke && desk.repeat.key.is_none() && shown.is_none() && !preview;
+        let selection = Selection {
+            targets,
+            issued_by,
+            since,
+            clocks_were_right,
+            open_invites,
+            open_end: None,
+            may_be_late,
+        };
         let mut restrict =
             Restrict { request: Default::default(), action, selection, reason, skip_unknown, preview, shown };
         let notes = self.list.map(|list| add_list(&mut restrict, &list, desk)).transpose()?;

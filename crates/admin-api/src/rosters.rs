@@ -1,12 +1,13 @@
 use axum::response::Response;
-use postern_admin::{AddDevices, DevicesAdded, Request, SyncRoster};
+use postern_admin::{AddDevices, DevicesAdded, Error, Request, SyncRoster};
 use postern_operator::sheet::Roster;
-use postern_operator::{Leads, check_none_kept_out};
+use postern_operator::{Client, Leads, check_none_kept_out};
 use postern_rest::{Json, Repeat, Whole};
 use serde::Deserialize;
 use utoipa::ToSchema;
 
 use crate::caller::{Caller, Done, Patience};
+use crate::failure::unreadable;
 use crate::input::{Shown, mapping, number};
 
 #[derive(Deserialize, ToSchema)]
@@ -62,6 +63,9 @@ pub(crate) struct RosterSync {
     max_leavers: Option<Whole>,
     /// More edges that end mean that the file is damaged. By default 10% of them.
     max_ended: Option<Whole>,
+    /// The missions that the file may make although they could be slips, or `*` for any.
+    #[serde(default)]
+    new_missions: Vec<String>,
     #[serde(default)]
     reason: String,
     #[serde(default)]
@@ -71,7 +75,8 @@ pub(crate) struct RosterSync {
 
 /// Make missions match a whole roster: add its joiners, move its movers, and end the edges of whoever it lacks
 ///
-/// If some rows would bring a leaver's phone back on a guess, the rest is committed, and the answer is `refused` with those rows.
+/// If some rows would bring a leaver's phone back or move a phone on a guess, the rest is committed, and the answer is
+/// `refused` with those rows. A file that is refused whole still suspends those of whom it surely says that they have left.
 #[utoipa::path(
     post, path = "/v1/roster/sync", params(Patience, Repeat), request_body = RosterSync,
     responses((status = 200, body = Done<DevicesAdded>))
@@ -81,20 +86,30 @@ pub(crate) async fn sync_roster(caller: Caller, Json(sync): Json<RosterSync>) ->
         .run(move |desk| {
             let (csv, mapping) = (sync.csv.as_bytes(), mapping(sync.mapping)?);
             let list = desk.client.intend_sync(csv, &mapping, !sync.dry_run);
-            let Roster { rows, ends_abruptly, .. } =
-                desk.client.read_roster(csv, mapping, sync.same_people)??;
-            let synced: DevicesAdded = desk.ask(Request::SyncRoster(SyncRoster {
-                rows,
-                list,
-                invite_valid_ms: number(sync.invite_for_ms),
-                leavers_max: sync.max_leavers.map(|it| it.0 as usize),
-                ended_max: sync.max_ended.map(|it| it.0 as usize),
-                ends_abruptly,
-                wants_plan: false,
-                reason: sync.reason,
-                dry_run: sync.dry_run,
-                shown: sync.shown.map(|it| it.0),
-            }))?;
+            let leavers_max = sync.max_leavers.map(|it| it.0 as usize);
+            // Whoever sends `shown` has agreed to that preview, and to nothing else.
+            let holds_leavers = !sync.dry_run && sync.shown.is_none();
+            let attempt = |client: &mut Client| -> Result<DevicesAdded, Error> {
+                let Roster { rows, ends_abruptly, .. } =
+                    client.read_roster(csv, mapping.clone(), sync.same_people)?.map_err(unreadable)?;
+                client.ask(Request::SyncRoster(SyncRoster {
+                    rows,
+                    list,
+                    invite_valid_ms: number(sync.invite_for_ms),
+                    leavers_max,
+                    ended_max: sync.max_ended.map(|it| it.0 as usize),
+                    meant_missions: Some(sync.new_missions),
+                    ends_abruptly,
+                    wants_plan: false,
+                    reason: sync.reason,
+                    dry_run: sync.dry_run,
+                    shown: sync.shown.map(|it| it.0),
+                }))
+            };
+            let synced = attempt(&mut desk.client).map_err(|failure| match holds_leavers {
+                true => desk.client.hold_leavers(failure, (csv, mapping), leavers_max),
+                false => failure,
+            })?;
             let done = desk.conclude(synced.members.revocation, sync.dry_run, synced)?;
             check_none_kept_out(&done.outcome, sync.dry_run)?;
             Ok(Json(done))

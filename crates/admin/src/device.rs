@@ -48,6 +48,9 @@ pub struct DeviceRow {
     /// The operator knows that a leaver's name, or an id with a new name, still means the same person.
     #[serde(skip_serializing_if = "Not::not")]
     pub is_vouched_for: bool,
+    /// Only the name says whose row this is, and the operator has not said that this is enough for a new mission.
+    #[serde(skip_serializing_if = "Not::not")]
+    pub may_be_namesake: bool,
     /// Other rows have ids, and this one has none.
     #[serde(skip_serializing_if = "Not::not")]
     pub lacks_id: bool,
@@ -97,6 +100,9 @@ pub struct DevicesAdded {
     /// Listed devices that have not joined, and whose invites are other operators'.
     #[serde(default)]
     pub others_invites: usize,
+    /// An earlier request has come under the same id.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub is_repeat: bool,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -109,12 +115,16 @@ pub struct PeopleMatched {
     pub renamed: Vec<(String, String)>,
     /// The same for new people whose names others have or had.
     pub namesakes: Vec<(String, String)>,
-    /// The same for rows that would have brought a leaver's phone back on a guess. The sync goes on without them.
+    /// The same for rows that would have brought a leaver's phone back, or given a phone a mission, on a guess. The sync
+    /// goes on without them.
     #[serde(default)]
     pub kept_out: Vec<RowError>,
     /// The same for phones that a row with no id gives a new mission. A namesake's row would look the same.
     #[serde(default)]
     pub moved_by_name: Vec<String>,
+    /// The same for phones that a refused roster had suspended, and that this one lists again.
+    #[serde(default)]
+    pub resumed: Vec<String>,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]

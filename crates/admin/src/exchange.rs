@@ -24,6 +24,7 @@ impl Request {
             Self::AddDevices(add) => leading_frames(&mut add.rows, Self::DeviceRows),
             Self::AddGrants(add) => leading_frames(&mut add.rows, Self::GrantRows),
             Self::SyncRoster(sync) => leading_frames(&mut sync.rows, Self::RosterRows),
+            Self::HoldLeavers(refused) => leading_frames(&mut refused.rows, Self::RosterRows),
             _ => Vec::new(),
         };
         frames.push(match once {

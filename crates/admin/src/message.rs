@@ -74,6 +74,8 @@ pub enum Request {
     ChangeMembers(ChangeMembers),
     /// `DevicesAdded`.
     SyncRoster(SyncRoster),
+    /// `Restricted`: suspends the rows' phones, and has `status` show the refusal, both until a sync succeeds.
+    HoldLeavers(RefusedRoster),
 
     /// `GrantsAdded`.
     AddGrants(AddGrants),
@@ -197,7 +199,7 @@ pub enum Request {
     DeviceRows(Vec<DeviceRow>),
     /// Not answered: rows that go before those of the next `AddGrants`.
     GrantRows(Vec<GrantRow>),
-    /// Not answered: rows that go before those of the next `SyncRoster`.
+    /// Not answered: rows that go before those of the next `SyncRoster` or `HoldLeavers`.
     RosterRows(Vec<RosterRow>),
 }
 
@@ -355,6 +357,7 @@ impl Request {
             Self::AddGrants(AddGrants { sync: Some(_), .. })
             | Self::SetMissions(_)
             | Self::SyncRoster(_)
+            | Self::HoldLeavers(_)
             | Self::RosterRows(_)
             | Self::ChangeMembers(ChangeMembers { join: Some(_), leave: Some(_), .. })
             | Self::ChangeMembers(ChangeMembers { leads: Some(false), .. })

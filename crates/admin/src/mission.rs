@@ -92,6 +92,9 @@ pub struct SetMissions {
     pub open_ended: bool,
     /// How long each of the rule's grants lasts until it is renewed.
     pub term_ms: Option<u64>,
+    /// It is refused if it would end more edges than the operator has agreed to.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ended_max: Option<usize>,
     pub reason: String,
     pub dry_run: bool,
     /// See [`crate::Request::ask_for_plan`].
@@ -135,8 +138,11 @@ pub struct SyncRoster {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub list: Option<crate::ListSummary>,
     pub invite_valid_ms: Option<u64>,
-    /// How many devices may lose a mission without gaining one. If absent, as many as on an ordinary day.
+    /// How many devices may be leavers. If absent, as many as on an ordinary day.
     pub leavers_max: Option<usize>,
+    /// The missions that it may make although they could be slips. If absent, it may make any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub meant_missions: Option<Vec<String>>,
     /// How many edges may end. If absent, as many as on an ordinary day.
     pub ended_max: Option<usize>,
     /// The file ends without a line break, so its last cell may be cut short.
@@ -147,6 +153,18 @@ pub struct SyncRoster {
     pub wants_plan: bool,
     /// As [`ChangeMembers::shown`].
     pub shown: Option<Hash>,
+}
+
+/// What still counts of a roster whose sync was refused.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct RefusedRoster {
+    /// Why it was refused, for `status`.
+    pub refusal: String,
+    /// The rows that surely say that someone has left.
+    pub rows: Vec<RosterRow>,
+    /// As [`SyncRoster::leavers_max`].
+    pub leavers_max: Option<usize>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -166,15 +184,15 @@ pub struct MembersChanged {
     /// Devices that leave a mission which they were not in. That stops their orders for it all the same.
     #[serde(default)]
     pub kept_out: usize,
-    /// Devices that lose a mission without gaining one.
+    /// Devices that lose a mission without gaining one. A sync counts only those that it does not list.
     pub leavers: usize,
     /// The first 1,000, departures first.
     pub changes: Vec<MemberChange>,
     /// An import's leads that keep their parts, since those may have changed after the file was written.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub passed_over: Vec<String>,
-    /// The places in filled missions that a sync does not list, and keeps, though an import from before release 0.6.0
-    /// may have given them. The first 1,000, as `DEVICE in MISSION`.
+    /// The places in filled missions that a sync does not list, and whose orders it holds, since an import from before
+    /// release 0.6.0 may have given them. The first 1,000, as `DEVICE in MISSION`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub kept_in_doubt: Vec<String>,
     /// Missions that nobody is in yet. One may be a slip of the pen.

@@ -24,6 +24,9 @@ impl Request {
             self.wants_plan().is_some_and(|wanted| *wanted || is_previewed).then(|| self.clone())?;
         gist.set_id(Default::default());
         gist.shown().into_iter().for_each(|it| *it = None);
+        if let Self::SetMissions(set) = &mut gist {
+            set.ended_max = None;
+        }
         Some(Hash::of(&[&gist.into_frames().concat()]))
     }
 

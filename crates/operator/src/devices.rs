@@ -63,6 +63,9 @@ pub struct AddedDevice {
     /// False if the name was there before. Only the caller knows whether this is a repeat, or a namesake who must not
     /// get that invite.
     pub added: bool,
+    /// The caller's id shows that it is a repeat.
+    #[serde(skip)]
+    pub is_repeat: bool,
 }
 
 impl Client {
@@ -76,8 +79,8 @@ impl Client {
     ) -> Result<Option<AddedDevice>, Error> {
         let rows = vec![DeviceRow { name, mission, zone: zone.unwrap_or_default(), ..Default::default() }];
         let add = AddDevices { rows, invite_valid_ms, corrects_nothing: true, ..Default::default() };
-        let DevicesAdded { mut invites, added, .. } = self.ask(Request::AddDevices(add))?;
-        Ok(invites.pop().map(|invite| AddedDevice { invite, added: added > 0 }))
+        let DevicesAdded { mut invites, added, is_repeat, .. } = self.ask(Request::AddDevices(add))?;
+        Ok(invites.pop().map(|invite| AddedDevice { invite, added: added > 0, is_repeat }))
     }
 
     /// For one that is confirmed, and begins with a look at the device.

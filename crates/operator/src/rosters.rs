@@ -9,6 +9,8 @@ use postern_names::name_key;
 use crate::Client;
 use crate::sheet::{self, Mapping, Problems, Reading, Roster};
 
+const HELD_NAMED_MAX: usize = 20;
+
 impl Client {
     /// For one that begins with [`Self::read_roster`].
     /// Returns the [`SyncRoster::list`].
@@ -38,12 +40,52 @@ impl Client {
         mapping: Mapping,
         has_same_people: bool,
     ) -> Result<Result<Roster, Problems>, Error> {
+        self.read_with(mapping, has_same_people, |reading| sheet::read_roster(bytes, reading))
+    }
+
+    /// For a sync that was confirmed, and has failed. If its file is at fault, this suspends those who have surely left
+    /// and has `status` show the refusal. Returns the failure with what has come of that.
+    pub fn hold_leavers(
+        &mut self,
+        failure: Error,
+        (bytes, mapping): (&[u8], Mapping),
+        leavers_max: Option<usize>,
+    ) -> Error {
+        let is_refusal = match failure.kind {
+            ErrorKind::BadInput | ErrorKind::Refused => true,
+            ErrorKind::Forbidden | ErrorKind::NotFound => !failure.rows.is_empty(),
+            ErrorKind::Unavailable => false,
+        };
+        if !is_refusal {
+            return failure;
+        }
+        let first_row = failure.rows.first().map(|it| format!("line {}: {}", it.line, it.message));
+        let refusal = first_row.unwrap_or_else(|| failure.message.clone());
+        let mut hold = || {
+            let rows =
+                self.read_with(mapping.clone(), false, |reading| sheet::sure_leavers(bytes, reading))?;
+            let refused = RefusedRoster { refusal: refusal.clone(), rows, leavers_max };
+            let mut held: Restricted = self.ask(Request::HoldLeavers(refused))?;
+            held.revocation =
+                held.revocation.map(|it| self.await_commit(it, self.timeout(), |_| {})).transpose()?;
+            Ok::<_, Error>(held)
+        };
+        let outcome =
+            hold().map_or_else(|error| format!(". Its leavers may NOT be suspended: {error}"), describe_hold);
+        Error { message: failure.message + &outcome, ..failure }
+    }
+
+    fn read_with<T>(
+        &mut self,
+        mapping: Mapping,
+        has_same_people: bool,
+        read: impl FnOnce(&Reading) -> T,
+    ) -> Result<T, Error> {
         let now = self.timestamp()?;
         let missions = LazyCell::new(|| self.mission_keys());
         let is_mission = |name: &str| missions.as_ref().is_ok_and(|all| all.contains(&*name_key(name)));
-        let roster =
-            sheet::read_roster(bytes, &Reading { mapping, has_same_people, now, is_mission: &is_mission });
-        LazyCell::get(&missions).and_then(|asked| asked.as_ref().err().cloned()).map_or(Ok(roster), Err)
+        let read = read(&Reading { mapping, has_same_people, now, is_mission: &is_mission });
+        LazyCell::get(&missions).and_then(|asked| asked.as_ref().err().cloned()).map_or(Ok(read), Err)
     }
 
     fn mission_keys(&mut self) -> Result<HashSet<String>, Error> {
@@ -56,13 +98,30 @@ impl Client {
     }
 }
 
+fn describe_hold(Restricted { devices, device_names, not_undone, revocation, .. }: Restricted) -> String {
+    let mut text = String::new();
+    if let Some(RevocationStatus { number, state, .. }) = revocation {
+        let names = device_names[..device_names.len().min(HELD_NAMED_MAX)].join(", ");
+        let more =
+            if devices > HELD_NAMED_MAX { format!(" and others, {devices} in all") } else { String::new() };
+        let state = if state == CommitState::Committed { "committed" } else { "NOT committed yet" };
+        text += &format!(
+            ". The one exception is that those who have surely left are suspended until a sync succeeds: \
+             {names}{more} (number {number}, {state})"
+        );
+    }
+    text.extend(not_undone.iter().take(HELD_NAMED_MAX).map(|it| format!(". NOT suspended: {it}")));
+    text
+}
+
 /// For a sync that is committed.
 pub fn check_none_kept_out(synced: &DevicesAdded, dry_run: bool) -> Result<(), Error> {
     let rows = synced.people.kept_out.clone();
     if rows.is_empty() || dry_run {
         return Ok(());
     }
-    let message = "these rows have brought no phone back, and the rest of the file is applied";
+    let message =
+        "these rows have brought no phone back or into a mission, and the rest of the file is applied";
     Err(Error { row_count: rows.len(), rows, ..Error::new(ErrorKind::Refused, message) })
 }
 

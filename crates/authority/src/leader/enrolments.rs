@@ -13,7 +13,7 @@ use super::proposer::{Proposer, Ticket};
 use super::raises::known_part;
 use super::signatures::signed_card;
 use super::turn::{Turn, audit};
-use crate::state::{Change, Device, DeviceIndex, DeviceKeys, State};
+use crate::state::{Change, Device, DeviceIndex, DeviceKeys, Doubt, State};
 
 /// Each takes about 100 µs of key derivation and checking.
 const CHECKS_A_POLL: usize = 64;
@@ -132,11 +132,20 @@ fn check(state: &State, signed: &pb::Signed, time: Time) -> Result<(DeviceIndex,
         Some(known) => known == keys,
         None => {
             time < device.invite_expiry
+                && !has_left_since_invite(state, index)
                 && state.keys.enrolled_key(signed, id.0, device.invite_expiry).is_some()
                 && SealingPublicKey(keys.sealing).is_strong()
         }
     };
     if is_allowed { Ok((index, keys, known_part(claim.reads))) } else { Err(Reason::InviteRefused) }
+}
+
+/// The invite may be in an account that was closed with her leaving. It works again if a roster brings her back.
+fn has_left_since_invite(state: &State, device: DeviceIndex) -> bool {
+    let (directory, leavings) = (&state.directory, state.directory.leavings());
+    let [left, invited] = [leavings.last_leaving(device), directory.devices()[device].issue.at];
+    state.hold_on(device, Doubt::HasLeft).is_some()
+        || leavings.is_leaver(device) && directory.dates().moment(invited) <= directory.dates().moment(left)
 }
 
 fn answer(turn: &mut Turn, link: LinkId, request: u64, outcome: Result<pb::Signed, Reason>) {

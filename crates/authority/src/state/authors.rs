@@ -83,7 +83,7 @@ impl State {
 
     pub(super) fn move_to_zone(&mut self, device: DeviceIndex, zone: &Arc<str>, issue: Issue) {
         let device = self.directory.devices().holder(device);
-        if self.directory.move_to_zone(device, zone) {
+        if self.directory.move_to_zone(device, zone) || self.directory.has_untraced_zone(device) {
             self.note_author(Of::Zone(self.directory.devices()[device].name.to_string()), issue);
         }
     }

@@ -303,6 +303,7 @@ pub(crate) enum Change {
     /// This and the next enclose the changes of a request that is to be done once.
     BeginPart(RequestId),
     EndPart(RequestId),
+    NoteRosterFault(Proto<pb::RosterFaultDossier>),
 }
 
 impl Change {

@@ -254,6 +254,7 @@ impl State {
             Some(Kind::Lag(_) | Kind::Offset(_) | Kind::Answer(_) | Kind::Grounds(_) | Kind::Plan(_)) => {
                 Some(())
             }
+            Some(Kind::RosterFault(_)) => Some(()),
             Some(Kind::LeftMission(name)) => {
                 self.directory.adopt_mission(name);
                 Some(())

@@ -12,6 +12,7 @@ mod brake;
 mod change;
 mod clearances;
 mod directory;
+mod doubts;
 mod grounds;
 mod held_up;
 mod keyless_cards;
@@ -43,6 +44,7 @@ pub(crate) use clearances::Clearance;
 use clearances::Clearances;
 pub(crate) use clearances::Lapse;
 pub(crate) use directory::*;
+pub(crate) use doubts::Doubt;
 pub(crate) use grounds::Grounds;
 pub(crate) use keyless_cards::commit_card_id;
 use keys::KeyRecords;
@@ -536,6 +538,7 @@ impl State {
             Change::EndPart(attempt) => self.end_part(*attempt),
             Change::RedateRegrants => directory.redate_regrants(),
             Change::NotePlan(plan) => self.note_plan(&plan.0),
+            Change::NoteRosterFault(fault) => self.note_roster_fault(&fault.0),
             Change::NoteGap(gap) => self.note_lag(gap.dossier(true)),
             Change::SetUtcOffset { at, offset, founded_at } => self.set_utc_offset(*at, *offset, *founded_at),
             Change::NoteLeavers(notes) => {

@@ -78,16 +78,17 @@ impl<'a> Sheet<'a> {
         let dated = columns.iter().filter(|it| it.field.is_some_and(Field::is_date) && it.form.is_none());
         let (dated, mut orders) = (Vec::from_iter(dated), DateOrders::default());
         if !dated.is_empty() {
-            text.read_rows(&layout, |_, _, row| {
+            // Whoever reads the rows reports their faults.
+            _ = text.read_rows(&layout, |_, _, row| {
                 let cells = dated.iter().map(|it| (it, row.cell(it.place)));
                 cells.filter(|(it, cell)| !it.has_no_date(cell)).for_each(|(_, cell)| orders.learn(cell));
                 Ok(())
-            })?;
+            });
         }
         Ok(Self { text, layout, kind, mapping, columns, orders })
     }
 
-    fn check_columns(&self) -> Result<(), Problems> {
+    pub(super) fn check_columns(&self) -> Result<(), Problems> {
         let (mut problems, header) = (Problems::default(), self.layout.line());
         let is_of_kind = |field| self.kind.headings().iter().any(|it| it.0 == field);
         for (key, (field, heading)) in self.mapping.columns.iter().filter(|it| it.1.0 != Field::Unread) {

@@ -118,7 +118,7 @@ pub(super) const DATE_FORMS: [(&str, DateForm); 5] = [
 ];
 
 /// By name keys. One between two `*` stands for every cell that contains it.
-#[derive(Debug, Default)]
+#[derive(Debug, Clone, Default)]
 pub(super) struct Words(BTreeMap<String, Verdict>);
 
 impl Words {
@@ -139,7 +139,7 @@ impl Words {
 }
 
 /// The empty one leaves a file to the documented headings and words.
-#[derive(Debug, Default)]
+#[derive(Debug, Clone, Default)]
 pub struct Mapping {
     /// These three are by [`heading_key`]. The first has the heading as it was written too.
     pub(super) columns: BTreeMap<String, (Field, String)>,
@@ -153,6 +153,8 @@ pub struct Mapping {
     pub date_order: Option<DateOrder>,
     /// An empty mission means that the person is in none, and is no error.
     pub skips_unassigned: bool,
+    /// No name ever passes to another person, so a row needs no id to give a phone another mission.
+    pub moves_by_name: bool,
     /// A person may have several rows, and one that says "left" ends only its own post.
     pub(super) has_row_per_post: bool,
     /// The files are known to be whole, though no line break ends them.
@@ -166,6 +168,7 @@ struct Saved {
     word: BTreeMap<String, BTreeMap<String, Spanned<String>>>,
     date: BTreeMap<String, Spanned<String>>,
     skip_unassigned: bool,
+    move_by_name: bool,
     row_per_post: bool,
     no_final_line_break: bool,
 }
@@ -186,6 +189,7 @@ impl Mapping {
         })?;
         let mut mapping = Self {
             skips_unassigned: saved.skip_unassigned,
+            moves_by_name: saved.move_by_name,
             has_row_per_post: saved.row_per_post,
             ends_open: saved.no_final_line_break,
             ..Self::default()

@@ -1,8 +1,8 @@
 use std::io::IsTerminal;
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use postern_admin::*;
-use postern_operator::sheet::Kind;
+use postern_operator::sheet::{Kind, Roster};
 use postern_operator::{Appointed, Leads};
 use serde_json::json;
 
@@ -28,6 +28,9 @@ pub(crate) enum Command {
         /// The zone nearest to the device
         #[arg(long)]
         zone: Option<String>,
+        /// If the name exists and has not joined, it is this person's, so print its invite again
+        #[arg(long)]
+        same_person: bool,
         #[command(flatten)]
         life: invites::Life,
         #[command(flatten)]
@@ -92,7 +95,7 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
     let (mut admin, out) = (context.admin()?, context.out);
     match command {
         Command::Mapping(_) => unreachable!("it needs no network, and is done above"),
-        Command::Add { name, mission, zone, life, display } => {
+        Command::Add { name, mission, zone, same_person, life, display } => {
             let taken = format!(
                 "{name} exists, and waits for no invite of yours. See `postern device show {0}`; \
                  `device invite {0}` or `device replace {0}` gives a new one",
@@ -105,8 +108,11 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
                     "Nothing was added: {name} exists, and has not joined yet. Whoever uses that invite becomes that \
                      device, so add another person under another name."
                 ));
-                // A script's repeat gets the answer that it missed.
-                out.confirm(&format!("Is this the same {name}?"), !std::io::stdin().is_terminal())?;
+                ensure!(
+                    same_person || std::io::stdin().is_terminal(),
+                    "this may be a namesake, so the invite is not shown; if it is the same {name}, pass --same-person"
+                );
+                out.confirm(&format!("Is this the same {name}?"), same_person)?;
             }
             display.show(&device.invite, &device, out)
         }
@@ -136,8 +142,9 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
 }
 
 fn import(Import { roster, dry_run }: Import, context: &Context) -> Result<()> {
-    let (leads, rows) =
-        roster.read(context, |_, _, _| {}, |roster| Ok((Leads::of(&roster), roster.into_devices()?)))?;
+    let (bytes, mapping) = roster.load()?;
+    let take = |roster: Roster| Ok((Leads::of(&roster), roster.into_devices()?));
+    let (leads, rows) = roster.read(&mut context.admin()?, (&bytes, mapping), take, context)?;
     let invites_file = roster.invites_file()?;
     let size = rows.len();
     let add = AddDevices { rows, invite_valid_ms: roster.life.invite_for, dry_run, ..Default::default() };

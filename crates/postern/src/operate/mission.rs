@@ -16,7 +16,7 @@ const CHANGES_SHOWN_MAX: usize = 40;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
-    /// Say who may send to whom within missions. Edges that nothing permits any longer end, and their mail is held
+    /// Say who may send to whom within missions. Edges that nothing permits any longer end, and their mail is held. It asks before that
     Set(Set),
     /// Put devices into a mission, beside those that they are in
     Join {
@@ -72,15 +72,8 @@ pub(crate) struct Set {
     /// How long each of the rule's grants lasts until it is renewed [default: 30d]
     #[arg(long, group = "change", value_name = "TIME", value_parser = duration_ms)]
     term: Option<u64>,
-    /// Why, for the audit trail
-    #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
-    reason: String,
-    /// Only show what would change
-    #[arg(long)]
-    dry_run: bool,
-    /// It never asks, so this changes nothing
-    #[arg(long, short, hide = true)]
-    yes: bool,
+    #[command(flatten)]
+    caution: Caution,
 }
 
 #[derive(clap::Args)]
@@ -122,26 +115,39 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
 }
 
 fn set(options: Set, context: &Context) -> Result<()> {
-    let Set { missions, talk, members, until, open_ended, term, reason, dry_run, .. } = options;
+    let Set { missions, talk, members, until, open_ended, term, caution: Caution { dry_run, consent } } =
+        options;
     let (mut admin, size) = (context.admin()?, missions.len());
-    let request = SetMissions {
+    let mut request = SetMissions {
         missions,
         talk,
         members,
         until,
         open_ended,
         term_ms: term,
-        reason,
+        reason: consent.reason,
         dry_run,
         ..Default::default()
     };
+    if !consent.yes && Request::SetMissions(request.clone()).cuts_off() {
+        let preview = Request::SetMissions(SetMissions { dry_run: true, ..request.clone() });
+        let preview: MissionsSet = ask_in_bulk(&mut admin, "Checking", size, preview)?;
+        if preview.edges.ended > 0 {
+            context.out.note(describe_rules(&preview));
+            context.out.confirm("Go ahead?", false)?;
+        }
+        request.ended_max = Some(preview.edges.ended);
+    }
     let set: MissionsSet = ask_in_bulk(&mut admin, "Granting", size, Request::SetMissions(request))?;
+    conclude(&mut admin, &set, describe_rules(&set), set.revocation, dry_run, context)
+}
+
+fn describe_rules(set: &MissionsSet) -> String {
     let mut text = table(HEADINGS, set.missions.iter().take(CHANGES_SHOWN_MAX).map(cells));
     if set.missions.len() > CHANGES_SHOWN_MAX {
         text += &format!("\n... {} in all.", count(set.missions.len(), "mission"));
     }
-    text += &endings(&set.edges);
-    conclude(&mut admin, &set, text, set.revocation, dry_run, context)
+    text + &endings(&set.edges)
 }
 
 fn change(request: ChangeMembers, caution: &Caution, context: &Context) -> Result<()> {
@@ -230,7 +236,7 @@ pub(super) fn describe(changed: &MembersChanged) -> String {
     if !changed.kept_in_doubt.is_empty() {
         let places = human::some_of(&changed.kept_in_doubt, changed.kept_in_doubt.len());
         text += &format!(
-            "\nNot listed, and KEPT, since a release before 0.6.0 did not note whether an import or a name put them \
+            "\nNot listed, so their orders are HELD, since a release before 0.6.0 did not note whether an import or a name put them \
              there: {places}. `postern mission leave` ends a place, and `postern mission join` confirms it."
         );
     }

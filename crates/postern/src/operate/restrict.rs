@@ -67,6 +67,7 @@ pub(crate) fn run(action: Action, options: Options, context: &Context) -> Result
     let read = |file: PathBuf| anyhow::Ok((code_page.read_sheet(&file, sheet::read_list)?, file));
     let list = selectors.file.map(read).transpose()?;
     let selection = Selection {
+        may_be_late: false,
         targets,
         issued_by: selectors.issued_by,
         since: since.map(|since| by_own_clock(since, context)).transpose()?,

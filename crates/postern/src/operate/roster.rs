@@ -1,7 +1,8 @@
 //! `device sync`.
 
 use anyhow::Result;
-use postern_admin::{DevicesAdded, Request, SyncRoster};
+use postern_admin::{DevicesAdded, Error, Request, SyncRoster};
+use postern_operator::Client;
 use postern_operator::sheet::Roster;
 use serde_json::json;
 
@@ -21,42 +22,63 @@ pub(crate) struct Options {
     /// More edges than this ending mean that the file is damaged [default: 10% of them]
     #[arg(long, value_name = "COUNT")]
     max_ended: Option<usize>,
+    /// A mission that the file may make although it could be a slip, or * for any. Repeat it for several
+    #[arg(long, value_name = "MISSION")]
+    new_mission: Vec<String>,
+    /// No name ever passes to another person, so a file without ids may give phones other missions
+    #[arg(long)]
+    move_by_name: bool,
     #[command(flatten)]
     caution: Caution,
 }
 
 pub(super) fn run(options: Options, context: &Context) -> Result<()> {
-    let Options { roster, max_leavers, max_ended, caution } = options;
+    let Options { roster, max_leavers, max_ended, new_mission, move_by_name, caution } = options;
     let is_confirmed = caution.consent.yes && !caution.dry_run;
-    let mut list = None;
-    let Roster { rows, ends_abruptly, .. } = roster.read(
-        context,
-        |admin, bytes, mapping| list = admin.intend_sync(bytes, mapping, is_confirmed),
-        Ok,
-    )?;
-    let (mut admin, invites_file, size) = (context.admin()?, roster.invites_file()?, rows.len());
-    let sync = SyncRoster {
-        wants_plan: true,
-        rows,
-        list,
-        invite_valid_ms: roster.life.invite_for,
-        leavers_max: max_leavers,
-        ended_max: max_ended,
-        ends_abruptly,
-        reason: caution.consent.reason.clone(),
-        ..Default::default()
+    let ((bytes, mut mapping), mut admin) = (roster.load()?, context.admin()?);
+    mapping.moves_by_name |= move_by_name;
+    let list = admin.intend_sync(&bytes, &mapping, is_confirmed);
+    let attempt = |admin: &mut Client| {
+        let Roster { rows, ends_abruptly, .. } =
+            roster.read(admin, (&bytes, mapping.clone()), Ok, context)?;
+        let (invites_file, size) = (roster.invites_file()?, rows.len());
+        let sync = SyncRoster {
+            wants_plan: true,
+            rows,
+            list,
+            invite_valid_ms: roster.life.invite_for,
+            leavers_max: max_leavers,
+            ended_max: max_ended,
+            meant_missions: Some(new_mission),
+            ends_abruptly,
+            reason: caution.consent.reason.clone(),
+            ..Default::default()
+        };
+        let ask = |dry_run, shown| {
+            let doing = if dry_run { "Checking" } else { "Syncing" };
+            ask_in_bulk(
+                admin,
+                doing,
+                size,
+                Request::SyncRoster(SyncRoster { dry_run, shown, ..sync.clone() }),
+            )
+        };
+        let synced = mission::with_consent(
+            ask,
+            true,
+            |it: &DevicesAdded| (&it.members, describe(it)),
+            &caution,
+            context,
+        )?;
+        anyhow::Ok((synced, invites_file))
     };
-    let ask = |dry_run, shown| {
-        let doing = if dry_run { "Checking" } else { "Syncing" };
-        ask_in_bulk(
-            &mut admin,
-            doing,
-            size,
-            Request::SyncRoster(SyncRoster { dry_run, shown, ..sync.clone() }),
-        )
-    };
-    let synced =
-        mission::with_consent(ask, true, |it: &DevicesAdded| (&it.members, describe(it)), &caution, context)?;
+    let (synced, invites_file) =
+        attempt(&mut admin).map_err(|error| match error.downcast_ref::<Error>() {
+            Some(failure) if is_confirmed => {
+                admin.hold_leavers(failure.clone(), (&bytes, mapping), max_leavers).into()
+            }
+            _ => error,
+        })?;
 
     let mut text = describe(&synced);
     let saved =

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use postern_admin::{DevicesAdded, PeopleMatched};
+use postern_operator::Client;
 use postern_operator::sheet::{Mapping, Problems, Roster};
 use serde_json::{Value, json};
 
@@ -23,7 +24,7 @@ pub(crate) struct RosterFile {
     /// Take a row with no mission for someone who is in none
     #[arg(long)]
     skip_unassigned: bool,
-    /// You have checked that each leaver's name that is listed again, and each id with a new name, is the same person
+    /// You have checked that each leaver's name that is listed again, each name with a new mission and no id, and each id with a new name, is the same person
     #[arg(long)]
     same_people: bool,
     /// Where the invites go, readable by you alone [default: NAME.invites.csv beside the file]
@@ -34,20 +35,22 @@ pub(crate) struct RosterFile {
 }
 
 impl RosterFile {
-    /// `intend` says what the reading leads up to, and `take` makes the request's rows.
-    pub(super) fn read<T>(
-        &self,
-        context: &Context,
-        intend: impl FnOnce(&mut postern_operator::Client, &[u8], &Mapping),
-        take: impl FnOnce(Roster) -> Result<T, Problems>,
-    ) -> Result<T> {
+    pub(super) fn load(&self) -> Result<(Vec<u8>, Mapping)> {
         let mut mapping = self.meaning.read()?;
         mapping.skips_unassigned |= self.skip_unassigned;
-        let bytes = self.code_page.read_text(&self.file)?;
+        Ok((self.code_page.read_text(&self.file)?, mapping))
+    }
+
+    /// `take` makes the request's rows of what was loaded.
+    pub(super) fn read<T>(
+        &self,
+        admin: &mut Client,
+        (bytes, mapping): (&[u8], Mapping),
+        take: impl FnOnce(Roster) -> Result<T, Problems>,
+        context: &Context,
+    ) -> Result<T> {
         let bad = |problems| bad_sheet(&self.file, problems);
-        let mut admin = context.admin()?;
-        intend(&mut admin, &bytes, &mapping);
-        let roster = admin.read_roster(&bytes, mapping, self.same_people)?.map_err(bad)?;
+        let roster = admin.read_roster(bytes, mapping, self.same_people)?.map_err(bad)?;
         let columns = roster.columns.iter().map(|(field, heading)| format!("{heading:?} as {field}"));
         if !roster.columns.is_empty() {
             context.out.hint(format!("Reading {}.", columns.collect::<Vec<_>>().join(", ")));
@@ -65,7 +68,8 @@ impl RosterFile {
 pub(super) fn describe_people(
     DevicesAdded { added, names, people, renewed_invites, others_invites, .. }: &DevicesAdded,
 ) -> String {
-    let PeopleMatched { identified, said_to_have_left, renamed, namesakes, moved_by_name, .. } = people;
+    let PeopleMatched { identified, said_to_have_left, renamed, namesakes, moved_by_name, resumed, .. } =
+        people;
     let pairs = |pairs: &[(String, String)], joint: &str| {
         let texts: Vec<_> =
             pairs.iter().map(|(person, device)| format!("{person} {joint} {device}")).collect();
@@ -83,6 +87,13 @@ pub(super) fn describe_people(
             format!(
                 "Given a mission by name alone: {}. If that may be a namesake, give the roster a column of ids",
                 human::some_of(moved_by_name, moved_by_name.len())
+            ),
+        ),
+        (
+            resumed.len(),
+            format!(
+                "Suspended by a refused roster, and now resumed: {}",
+                human::some_of(resumed, resumed.len())
             ),
         ),
         (*identified, format!("First given an id: {}", count(*identified, "device"))),

@@ -156,7 +156,8 @@ impl Month {
         self.desk.write("roster.csv", self.roster());
         let is_back = |name: &String| !self.members[name].is_empty();
         let flag = if self.unlisted.iter().any(is_back) { " --same-people" } else { "" };
-        let synced = self.desk.json(&format!("device sync roster.csv --yes --timeout 10m{flag}"));
+        let synced =
+            self.desk.json(&format!("device sync roster.csv --yes --move-by-name --timeout 10m{flag}"));
         self.unlisted =
             self.members.iter().filter(|(_, own)| own.is_empty()).map(|it| it.0.clone()).collect();
         assert_eq!(synced["state"], "committed");

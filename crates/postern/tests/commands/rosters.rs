@@ -9,7 +9,7 @@ use crate::support::{Desk, column, eventually, text};
 /// Syncs the roster, and has the phones of these names join, each in a folder of its name.
 pub(crate) fn sync(desk: &Desk, roster: &str, homes: &[&str]) -> Value {
     desk.write("roster.csv", roster);
-    let synced = desk.json("device sync roster.csv --yes");
+    let synced = desk.json("device sync roster.csv --yes --move-by-name");
     let invites = desk.read("roster.invites.csv");
     for home in homes {
         let mut rows = invites.lines().map(|line| line.split(',').collect::<Vec<_>>());
@@ -54,8 +54,8 @@ fn a_lead_and_her_members_move_together_and_keep_their_mail() {
     desk.json("--home hq send --to member-0 member-119 stayer -- climb");
 
     desk.write("roster.csv", roster("harbour"));
-    let preview = desk.json("device sync roster.csv --dry-run");
-    let done = desk.json("device sync roster.csv --yes");
+    let preview = desk.json("device sync roster.csv --move-by-name --dry-run");
+    let done = desk.json("device sync roster.csv --move-by-name --yes");
     assert_eq!(desk.list("grant list --state ended --all").len(), 2);
     assert_eq!([desk.collect("member-0"), desk.collect("member-119")], [["climb"]; 2]);
     assert_eq!(desk.collect("stayer"), [""; 0]);
@@ -91,7 +91,12 @@ fn a_damaged_roster_is_refused_whatever_the_damage_and_correcting_it_loses_nothi
         desk.run("device sync roster.csv --dry-run").exits(0).says(cause).says("(1 bundle)");
         assert_eq!(desk.list("grant list --state active --all").len(), 210);
 
-        assert_eq!(desk.json(&format!("device sync roster.csv --yes {insisting}"))["ended"], edges);
+        assert_eq!(
+            desk.json(&format!(
+                "device sync roster.csv --yes --move-by-name --new-mission rigde {insisting}"
+            ))["ended"],
+            edges
+        );
         assert_eq!(desk.collect("server"), [""; 0]);
         assert_eq!(mend(&desk, &whole)["reopened"], edges);
         assert_eq!(desk.collect("server"), ["report"]);
@@ -114,8 +119,10 @@ fn a_roster_whose_missions_have_slipped_is_refused_though_no_edge_would_end() {
     desk.json("mission set camp-0 camp-1 camp-2 camp-3 --talk leads");
     desk.send("server", "member-0-0", "waiting");
     desk.write("roster.csv", roster(1));
-    desk.run("device sync roster.csv --dry-run").exits(0).says("stay open (1 bundle)");
-    desk.run("device sync roster.csv --yes").exits(1).says("20 of 21 devices would change missions");
+    desk.run("device sync roster.csv --move-by-name --dry-run").exits(0).says("stay open (1 bundle)");
+    desk.run("device sync roster.csv --move-by-name --yes")
+        .exits(1)
+        .says("20 of 21 devices would change missions");
 }
 
 #[test]
@@ -183,8 +190,9 @@ fn a_sync_that_loses_its_leader_after_a_part_is_not_called_done_and_a_repeat_los
     assert!(error.exit_code() == 3 && error.message.contains("may be done in part"), "{error:?}");
 
     desk.write("roster.csv", file(1));
-    let insist =
-        |option: &str| desk.json(&format!("device sync roster.csv --max-ended 100000 --timeout 5m {option}"));
+    let insist = |option: &str| {
+        desk.json(&format!("device sync roster.csv --move-by-name --max-ended 100000 --timeout 5m {option}"))
+    };
     assert_eq!(insist("--yes")["state"], "committed");
     assert_eq!(insist("--dry-run")["unchanged"], 480);
     assert_eq!((desk.collect("d464"), desk.collect("d472")), (vec!["together".into()], vec![]));

@@ -113,7 +113,7 @@ fn thursday_syncs_the_roster(desk: &Desk, push_service: &Endpoint) {
     desk.write("cut.csv", &THURSDAY[..THURSDAY.find("ana").unwrap()]);
     desk.run("device sync cut.csv --yes").exits(1).says("cut short");
     desk.write("roster.csv", THURSDAY);
-    desk.run("device sync roster.csv --dry-run")
+    desk.run("device sync roster.csv --move-by-name --dry-run")
         .exits(0)
         .says("1 joiner, 1 leaver")
         .says("Nothing was changed");
@@ -164,7 +164,7 @@ fn the_weekend_tidies_up(desk: &Desk) {
     assert_eq!(desk.json("grant renew --expiring")["renewed"], 1);
     desk.write("grants.csv", "from,to,valid_for\nana,ben,30d\nben,zoë,30d\n");
     assert_eq!(desk.json("grant sync grants.csv --yes")["skipped_count"], 1);
-    assert_eq!(desk.json("mission set ridgeline --talk none")["state"], "committed");
+    assert_eq!(desk.json("mission set ridgeline --talk none --yes")["state"], "committed");
     assert_eq!(contacts(desk, "ben-2"), [""; 0]);
     assert_eq!(contacts(desk, "ana"), ["ben [ridgeline]", "hq [ridgeline,harbourside]"]);
     desk.json("--home ben wipe --yes");

@@ -6,6 +6,7 @@
 mod conditions;
 mod devices;
 pub(super) mod disks;
+mod doubts;
 mod ends;
 mod held_up;
 mod links;
@@ -115,6 +116,7 @@ pub(super) fn diagnose(view: View) -> Findings {
     if problems.is_empty() && survey.copies.known {
         problems.extend(relays::missed_copies(view, &survey));
     }
+    problems.extend(doubts::problems(view.state));
     notes.extend(mixed_versions(view, &authority));
     notes.extend(view.reign.lanes.jobs().map(|Standing { action, operator, done, total }| {
         let (name, percent) = (view.state.operators.name(operator), 100 * done / total.max(1));

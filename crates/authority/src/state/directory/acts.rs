@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use postern_admin::Fill;
 use postern_wire::pb::author_dossier::Of;
 use postern_wire::pb::dossier::Kind;
 use postern_wire::pb::{LeavingKind, MeasureKind};
@@ -24,6 +25,9 @@ pub(crate) struct Act {
 pub(crate) type ActId = [u8; 16];
 
 impl Act {
+    /// Stands for whatever has given a zone that a key in doubt may have given, where a restore has lost whether it did.
+    pub(crate) const UNTRACED: Self = Self { key: OperatorId([0; 16]), at: Time(0) };
+
     pub(crate) fn id(self) -> ActId {
         Hash::of(&[b"postern/1/act-id", &self.key.0, &self.at.0.to_be_bytes()]).first_half()
     }
@@ -91,6 +95,23 @@ impl Directory {
     pub(crate) fn liftings(&self) -> impl Iterator<Item = (DeviceIndex, MissionIndex, Act)> {
         self.holds.acts.liftings.iter().filter_map(|(&(phone, tag), act)| {
             Some((self.devices.holder(self.devices.by_id(phone)?), self.missions.by_tag(tag)?, *act))
+        })
+    }
+
+    pub(crate) fn has_untraced_zone(&self, device: DeviceIndex) -> bool {
+        self.rezoning(device) == Some(Act::UNTRACED)
+    }
+
+    /// The places that follow from an untraced zone alone, while those are suspended.
+    pub(crate) fn held_for_zones(&self) -> impl Iterator<Item = (DeviceIndex, MissionIndex)> {
+        let all = self.holds.acts.is_suspended(Act::UNTRACED).then(|| self.rezonings()).into_iter().flatten();
+        all.filter(|(_, act)| *act == Act::UNTRACED).flat_map(move |(device, _)| {
+            let is_by_zone = move |it: &MissionIndex| {
+                matches!(self.missions.fill(*it), Fill::Zone(_))
+                    && self.missions.membership(device, *it).is_none()
+                    && self.part(device, *it) != Part::Outsider
+            };
+            self.missions.filled().filter(is_by_zone).map(move |it| (device, it))
         })
     }
 

@@ -115,6 +115,12 @@ impl Leavings<'_> {
         )
     }
 
+    pub(crate) fn suspended_places(self) -> impl Iterator<Item = (DeviceIndex, MissionIndex)> {
+        self.holds.suspensions.iter().filter_map(move |&(phone, tag)| {
+            Some((self.devices.holder(self.devices.by_id(phone)?), self.missions.by_tag(tag)?))
+        })
+    }
+
     pub(crate) fn suspended_missions(self, device: DeviceIndex) -> impl Iterator<Item = MissionTag> {
         self.former_missions(device).filter(move |tag| self.holds.is_suspended(self.phones(device), *tag))
     }

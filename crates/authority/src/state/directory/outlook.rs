@@ -224,7 +224,9 @@ impl Outlook {
         mission: MissionIndex,
     ) -> impl Iterator<Item = Act> {
         let is_by_zone = matches!(self.fill(directory, mission), Fill::Zone(_))
-            && self.zones.get(&device).is_none_or(|it| *it == directory.devices()[device].zone);
+            && self.zones.get(&device).is_none_or(|it| {
+                *it == directory.devices()[device].zone && !directory.has_untraced_zone(device)
+            });
         let rezoning = is_by_zone.then(|| directory.rezoning(device)).flatten();
         rezoning.into_iter().chain(directory.lifting(device, mission))
     }

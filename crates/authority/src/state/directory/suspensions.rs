@@ -38,6 +38,11 @@ impl Suspensions {
         self.0.get(&subject)?.values().copied().min()
     }
 
+    /// The revocation that has suspended the subject for that cause, while that lasts.
+    pub(crate) fn number_for(&self, subject: Subject, cause: &[u8]) -> Option<u64> {
+        self.0.get(&subject)?.get(cause).copied()
+    }
+
     pub(crate) fn causes(&self, subject: Subject) -> impl Iterator<Item = &Bytes> {
         self.0.get(&subject).into_iter().flat_map(BTreeMap::keys)
     }

@@ -49,6 +49,10 @@ pub(super) enum Command {
         /// Whether it is to be done however unusual it is.
         insists: bool,
     },
+    /// The names of which it says that they have left.
+    RefusedRoster(Vec<Name>),
+    /// A revocation that may be a late repeat.
+    RevokeWithoutKey(Name),
     Renew {
         within_days: u64,
         until_day: u64,
@@ -149,6 +153,7 @@ impl Command {
             | Self::ChangeMembers { join: Some((_, None | Some(true))), leave: None, .. } => Role::Issuer,
             Self::ChangeMembers { join: None, .. }
             | Self::Restrict(..)
+            | Self::RevokeWithoutKey(_)
             | Self::Release { .. }
             | Self::Discard(_) => Role::Revoker,
             _ => Role::Admin,
@@ -233,6 +238,7 @@ pub(super) struct Dice {
     names: &'static [Name],
     mix: Vec<Draw>,
     events: Option<Events>,
+    has_doubts: bool,
 }
 
 #[derive(Default)]
@@ -248,8 +254,13 @@ const OVERLAPS_MAX: usize = 4;
 
 impl Dice {
     pub(super) fn new(seed: u64) -> Self {
-        let mut dice =
-            Self { entropy: Entropy::from_seed(seed), names: &NAMES, mix: Vec::new(), events: None };
+        let mut dice = Self {
+            entropy: Entropy::from_seed(seed),
+            names: &NAMES,
+            mix: Vec::new(),
+            events: None,
+            has_doubts: false,
+        };
         dice.names = &NAMES[..2 + dice.below(NAMES.len() - 1)];
         for (weight, draw) in KINDS {
             let times = weight * dice.pick(&[0, 1, 1, 3]);
@@ -268,6 +279,17 @@ impl Dice {
         dice.mix.extend(std::iter::repeat_n(set_end, share));
         dice.mix.extend(std::iter::repeat_n(outage, if has_outages { 3 * share } else { 0 }));
         Self { events: Some(Events { has_outages, ..Events::default() }), ..dice }
+    }
+
+    pub(super) fn with_doubts(mut self) -> Self {
+        let draws: [Draw; 3] = [
+            |dice, _| Command::RefusedRoster(dice.some(3, Dice::name)),
+            |dice, _| Command::RevokeWithoutKey(dice.name()),
+            |dice, _| dice.roster(),
+        ];
+        let share = 1 + self.mix.len() / 12;
+        self.mix.extend(draws.into_iter().flat_map(|it| std::iter::repeat_n(it, share)));
+        Self { has_doubts: true, ..self }
     }
 
     pub(super) fn is_eventful(&self) -> bool {
@@ -317,7 +339,9 @@ impl Dice {
         };
         let has_role = |(_, role): &(Name, Role)| role.covers(command.role());
         let is_anyone = step > 2 && self.one_in(5);
-        let operators = OPERATORS.into_iter().filter(|it| step > 2 || it.0 != LIMITED);
+        // The model does not say which holds a limited key's roster may settle.
+        let may_be_limited = step > 2 && !(self.has_doubts && matches!(command, Command::SyncRoster { .. }));
+        let operators = OPERATORS.into_iter().filter(|it| may_be_limited || it.0 != LIMITED);
         let operators: Vec<_> = operators.filter(|it| is_anyone || has_role(it)).collect();
         (self.pick(&operators).0, command)
     }

@@ -172,6 +172,11 @@ fn random_commands_agree_with_the_model_through_overlaps_repeats_and_outages() {
 }
 
 #[test]
+fn random_commands_agree_with_the_model_on_mail_that_is_held_for_a_doubt() {
+    play_seeds(|seed, story| play(Dice::new(seed).with_doubts(), seed, story));
+}
+
+#[test]
 fn a_repeated_revocation_by_issuer_waits_for_its_first_attempt_whatever_that_logged() {
     play(Dice::eventful(101_148), 101_148, &mut String::new());
 }

@@ -208,6 +208,21 @@ impl Network {
                     ..Default::default()
                 })
             }
+            Command::RefusedRoster(names) => {
+                let device = |name| DeviceRow { has_left: true, ..device_row((name, "")) };
+                let rows =
+                    names.into_iter().map(|it| RosterRow { device: device(it), leads: None }).collect();
+                Request::HoldLeavers(RefusedRoster { refusal: "a bad cell".into(), rows, leavers_max: None })
+            }
+            Command::RevokeWithoutKey(name) => {
+                let selection = Selection { may_be_late: true, ..self.selection(&[Selector::Device(name)]) };
+                Request::Restrict(Restrict {
+                    request,
+                    action: Action::Revoke,
+                    selection,
+                    ..Default::default()
+                })
+            }
             Command::Renew { within_days, until_day } => Request::RenewGrants(RenewGrants {
                 expiring_within_ms: within_days * DAY_MS,
                 skip_lapsed: false,

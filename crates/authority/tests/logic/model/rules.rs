@@ -38,6 +38,9 @@ fn cause(selector: Selector) -> Causes {
 }
 
 const BY_NAME: Causes = 1;
+/// This and the next are doubts.
+const HAS_LEFT: Causes = 1 << 30;
+const LATE_REPEAT: Causes = 1 << 31;
 /// All that a release frees has expired by then.
 const RELEASE_DAYS: u64 = 31;
 
@@ -655,6 +658,13 @@ impl Model {
                 }
             }
             Command::SyncRoster { rows, .. } => self.sync_roster(rows, issue)?,
+            Command::RefusedRoster(names) => self.hold_leavers(names, issue),
+            Command::RevokeWithoutKey(name) => match self.phone_of(name)? {
+                phone @ (_, 1..) if !self.status(phone).is_revoked() => {
+                    self.restrict_party(Party::Phone(phone), Action::Suspend, LATE_REPEAT, issue)
+                }
+                _ => self.restrict(Action::Revoke, &[Selector::Device(name)], issue)?,
+            },
             Command::Renew { within_days, until_day } => {
                 for (ends, edge) in self.edges.clone() {
                     let is_due = (1..=self.today + within_days).contains(&edge.explicit_day)
@@ -748,7 +758,33 @@ impl Model {
             self.add_person(name, issue);
             self.missions.list((name, mission), leads, earlier.led_until_unlisted(name, mission), issue);
         }
+        for phone in Vec::from_iter(self.phones().map(|it| it.0).filter(|it| self.is_held(*it))) {
+            if rows.iter().any(|row| row.0 == phone.0) || self.missions.of(phone.0).is_empty() {
+                self.restrict_party(Party::Phone(phone), Action::Resume, HAS_LEFT, issue);
+            }
+        }
         require(!rows.is_empty())
+    }
+
+    fn is_held(&self, phone: PhoneId) -> bool {
+        self.status(phone).causes() & HAS_LEFT != 0
+    }
+
+    /// Never more than two at a time in so small a network, and never everyone.
+    fn hold_leavers(&mut self, names: &[Name], issue: Issue) {
+        let is_limited = issue.by == LIMITED;
+        let is_in = |phone: &PhoneId| {
+            !self.status(*phone).is_revoked()
+                && self.missions.of(phone.0).iter().any(|it| !is_limited || *it == MISSIONS[0])
+        };
+        let mut phones = Vec::from_iter(self.phones().map(|it| it.0).filter(is_in));
+        let population = phones.len();
+        phones.retain(|it| names.contains(&it.0) && (!is_limited || self.missions.of(it.0) == MISSIONS[..1]));
+        let is_everyone = phones.len() == population;
+        phones.retain(|it| !self.is_held(*it));
+        for phone in phones.iter().filter(|_| phones.len() <= 2 && !is_everyone) {
+            self.restrict_party(Party::Phone(*phone), Action::Suspend, HAS_LEFT, issue);
+        }
     }
 
     fn replace(&mut self, old: PhoneId, issue: Issue) {

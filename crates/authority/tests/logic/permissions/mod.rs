@@ -1,6 +1,7 @@
 //! No command leaves a withdrawn permission in force. Each test asks a relay's own gate.
 
 mod causes;
+mod doubts;
 mod earlier_phones;
 mod ends;
 mod filled;
@@ -115,6 +116,11 @@ impl Rig {
     fn release(&mut self, name: &str) {
         let release = self.release_of(&[name], self.true_time());
         self.obey(Request::ReleaseQuarantine(release));
+    }
+
+    /// What `status` says under that code.
+    fn problem(&mut self, code: &str) -> Option<String> {
+        self.status().problems.into_iter().find(|it| it.code == code).map(|it| it.message)
     }
 
     fn explain(&mut self, from: &str, to: &str) -> Explanation {

@@ -79,11 +79,34 @@ fn restored_before_upgrade() -> Rig {
 }
 
 #[test]
-#[should_panic(expected = "permit-753")]
-fn issued_by_finds_an_old_imports_zone_after_a_restore_from_before_the_upgrade() {
+fn issued_by_holds_zones_whose_authors_a_restore_has_lost_until_a_roster_states_them() {
+    for action in [Action::Revoke, Action::Suspend] {
+        let mut rig = restored_before_upgrade();
+        let orders = ["ana", "ben"].map(|it| rig.admitted_order("hq", it, "alerts"));
+        rig.select_key(action).unwrap();
+        assert_eq!(orders.map(|it| rig.hands_over(it)), [false; 2], "permit-753");
+        assert!(rig.problem("mail_held").unwrap().contains("ana in alerts"));
+
+        let names = ["hq", "ana", "ben", "lea", "max", "cy", "dee"];
+        let mut request = roster(&names.map(|it| (it, "ridge", false)));
+        let Request::SyncRoster(sync) = &mut request else { unreachable!() };
+        for RosterRow { device, .. } in &mut sync.rows {
+            device.zone = if device.name == "ben" { "north" } else { "south" }.into();
+        }
+        rig.obey(request);
+        assert_eq!(orders.map(|it| rig.hands_over(it)), [false, true]);
+        assert_eq!(rig.problem("mail_held"), None);
+    }
+}
+
+#[test]
+fn resuming_the_key_frees_the_zones_that_may_be_its_own() {
     let mut rig = restored_before_upgrade();
-    rig.select_key(Action::Revoke).unwrap();
-    assert_eq!(place(&mut rig, "ana", "alerts"), None, "permit-753");
+    let order = rig.admitted_order("hq", "ana", "alerts");
+    rig.select_key(Action::Suspend).unwrap();
+    assert!(!rig.hands_over(order), "permit-753");
+    rig.select_key(Action::Resume).unwrap();
+    assert!(rig.hands_over(order));
 }
 
 #[test]
@@ -106,11 +129,27 @@ fn issued_by_finds_an_old_imports_zone_after_a_restore() {
 }
 
 #[test]
-#[should_panic(expected = "permit-675")]
-fn a_sync_ends_what_an_import_of_one_row_has_given() {
-    let mut rig = upgraded();
-    sync(&mut rig, &[]);
-    assert_eq!(place(&mut rig, "solo", "alerts"), None, "permit-675");
+fn a_sync_holds_what_an_import_of_one_row_may_have_given_until_that_is_settled() {
+    let listing = || {
+        let others = ["hq", "ana", "ben", "lea", "max", "solo", "cy", "dee"].map(|it| (it, "ridge", false));
+        roster(&[&others[..], &[("solo", "alerts", false)]].concat())
+    };
+    let (joining, leaving) =
+        (regroup("solo", None, Some(("alerts", false))), regroup("solo", Some("alerts"), None));
+    for (settlement, stays) in [(joining, true), (listing(), true), (leaving, false)] {
+        let mut rig = upgraded();
+        let order = rig.admitted_order("hq", "solo", "alerts");
+        for _ in 0..2 {
+            sync(&mut rig, &[]);
+            assert!(!rig.hands_over(order), "permit-675");
+            assert!(rig.problem("mail_held").unwrap().contains("solo in alerts"));
+            rig.take_over(None);
+            rig.run(seconds(15));
+            rig.await_ready();
+        }
+        rig.obey(settlement);
+        assert_eq!((rig.hands_over(order), rig.problem("mail_held")), (stays, None));
+    }
 }
 
 #[test]

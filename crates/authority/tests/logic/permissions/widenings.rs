@@ -69,6 +69,7 @@ fn reach(request: &Request) -> Reach {
         | NoteAnswer { .. }
         | RevokeOperator { .. }
         | RevokeRelay { .. }
+        | HoldLeavers(_)
         | DeviceRows(_)
         | GrantRows(_)
         | RosterRows(_) => Reach::Nothing,

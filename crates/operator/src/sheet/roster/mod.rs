@@ -3,6 +3,7 @@
 mod leaving;
 mod missions;
 mod people;
+mod refused;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
@@ -12,6 +13,7 @@ use postern_names::{id_key, is_same_name, lowercase, name_key};
 use postern_wire::Hash;
 
 pub(super) use self::leaving::may_hold_leavers;
+pub use self::refused::sure_leavers;
 use super::columns::{PLACES, Sheet};
 use super::documented::{GOOGLE_UNIT, Kind, MISSION, has_no_value, is_among, yes_or_no};
 use super::mapping::{Field, Mapping};
@@ -103,11 +105,7 @@ impl Listed {
 
 /// Reads a name and its missions and, if there, `zone`, `lead`, an id and a status. A repeated row counts once.
 pub fn read_roster(bytes: &[u8], reading: &Reading) -> Result<Roster, Problems> {
-    let sheet = Sheet::open(bytes, Kind::Roster, &reading.mapping)?;
-    let [name_heading, mission_heading] =
-        [Field::Device, Field::Mission].map(|it| letters(sheet.heading(it)));
-    let has_units = is_among(&mission_heading, GOOGLE_UNIT);
-    let reader = Reader { sheet, reading, name_heading, mission_heading, has_units };
+    let reader = Reader::new(Sheet::open(bytes, Kind::Roster, &reading.mapping)?, reading);
     let sheet = &reader.sheet;
     let last_cell = sheet.check_ending()?;
     let listed = sheet.text.read_rows(&sheet.layout, |line, cells, row| reader.read_row(line, cells, row))?;
@@ -115,6 +113,7 @@ pub fn read_roster(bytes: &[u8], reading: &Reading) -> Result<Roster, Problems> 
     let speaking = BTreeSet::from_iter(listed.iter().flat_map(|it| it.speaking.iter().copied()));
     let (last_line, has_ids) = (listed.last().map(|it| it.line), listed.iter().any(|it| !it.id.is_empty()));
     let may_count_rows = may_count_rows(sheet, listed.iter().filter_map(Listed::number).max(), last_line);
+    let has_only_names = !has_ids || (may_count_rows && counts_rows(&listed));
     let listed =
         people::tell_apart(reader.without_earlier_posts(listed)?, |one, other| reader.doubt(one, other))?;
     let mut rows = without_repeats(
@@ -128,6 +127,7 @@ pub fn read_roster(bytes: &[u8], reading: &Reading) -> Result<Roster, Problems> 
         if !row.has_left {
             row.columns.clone_from(&columns);
         }
+        row.may_be_namesake = has_only_names && !reading.mapping.moves_by_name;
         row.lacks_id = has_ids && row.person.is_empty();
         row.last_cell = match last_cell.filter(|_| Some(row.line) == last_line) {
             Some(Field::Device) => Some(LastCell::Name),
@@ -164,6 +164,11 @@ pub(super) fn may_count_rows(sheet: &Sheet, highest: Option<u64>, last_line: Opt
     id.is_some_and(|it| letters(&it.heading) == Field::Id.word() || highest <= last_line)
 }
 
+/// Whether the ids run from 0 or 1 with no gap, so that a namesake who takes a leaver's row takes her id too.
+fn counts_rows(listed: &[Listed]) -> bool {
+    (0..=1).any(|first| listed.iter().zip(first..).all(|(row, number)| row.number() == Some(number)))
+}
+
 struct Reader<'a> {
     sheet: Sheet<'a>,
     reading: &'a Reading<'a>,
@@ -174,8 +179,16 @@ struct Reader<'a> {
     has_units: bool,
 }
 
-impl Reader<'_> {
-    fn read_row(&self, line: u64, cells: [&str; PLACES], row: &Row) -> Result<Listed, String> {
+impl<'a> Reader<'a> {
+    fn new(sheet: Sheet<'a>, reading: &'a Reading<'a>) -> Self {
+        let [name_heading, mission_heading] =
+            [Field::Device, Field::Mission].map(|it| letters(sheet.heading(it)));
+        let has_units = is_among(&mission_heading, GOOGLE_UNIT);
+        Self { sheet, reading, name_heading, mission_heading, has_units }
+    }
+
+    /// Whose row it is, and whether a note behind the name says that she has left.
+    fn read_person(&self, line: u64, cells: [&str; PLACES]) -> Result<Listed, String> {
         let (sheet, cell) = (&self.sheet, |field: Field| cells[field as usize]);
         let filled = |field, cell: &str| filled(&[sheet.heading(field)], cell);
         let names =
@@ -190,13 +203,26 @@ impl Reader<'_> {
         let key = id_key(cell(Field::Id));
         let has_id = !has_no_value(&key) && !NO_ID.contains(&&*key);
         let id = if has_id { filled(Field::Id, cell(Field::Id))? } else { String::new() };
-        let written = cell(Field::Mission);
+        // A spreadsheet's errors have other words in each language, but all are capitals behind this mark.
+        if id
+            .strip_prefix('#')
+            .is_some_and(|it| !it.contains(|it: char| it.is_numeric() || it.is_lowercase()))
+        {
+            return Err(format!("{:?} holds the spreadsheet error {id:?}", sheet.heading(Field::Id)));
+        }
+        Ok(Listed { line, name, id, says_left: names.iter().any(|it| it.1), ..Default::default() })
+    }
+
+    fn read_row(&self, line: u64, cells: [&str; PLACES], row: &Row) -> Result<Listed, String> {
+        let (sheet, cell) = (&self.sheet, |field: Field| cells[field as usize]);
+        let Listed { name, id, says_left, .. } = self.read_person(line, cells)?;
+        let (has_id, written) = (!id.is_empty(), cell(Field::Mission));
         let missions = match written {
             _ if self.has_units => written.trim_matches('/'),
             _ if has_no_value(written) && !(self.reading.is_mission)(written) => "",
             _ => written,
         };
-        let is_gone = names.iter().any(|it| it.1) || self.is_gone(row, &name)?;
+        let is_gone = says_left || self.is_gone(row, &name)?;
         let says_left = is_gone || self.is_for_leavers(written, missions)?;
         let mut listed = Listed {
             line,
@@ -220,7 +246,8 @@ impl Reader<'_> {
             if missions.is_empty() && !written.is_empty() {
                 return Err(format!("{written:?} names no mission{advice}"));
             }
-            listed.missions = filled(Field::Mission, missions).map_err(|fault| fault + advice)?;
+            listed.missions =
+                filled(&[sheet.heading(Field::Mission)], missions).map_err(|fault| fault + advice)?;
             listed.zone = cell(Field::Zone).to_lowercase();
             listed.leads = sheet.first(Field::Lead).map(|_| self.leads(cell(Field::Lead))).transpose()?;
         }

@@ -23,6 +23,7 @@ use super::roster::listed::ListedPeople;
 use super::roster::newcomers::{NewMissions, Newcomers};
 use super::session::call::{BACKLOG_MAX, Call, Outcome, Step, done, repeat};
 use super::session::check::{self, Faults};
+use super::session::repeats::is_answered;
 use super::session::scope::Scope;
 use crate::state::{Change, Device, DeviceIndex, NewDevice, Part, State};
 
@@ -212,7 +213,8 @@ pub(super) fn add(call: &mut Call, mut rows: DeviceRows, add: AddDevices) -> Out
     rules::check_sizes(call.state(), new.iter().map(|it| (&it.mission, Part::Outsider, Part::Member)))?;
     let summary = people.summary();
     let unchanged = count - new.len() - corrected - summary.people.said_to_have_left;
-    let mut added = DevicesAdded { added: new.len(), corrected, unchanged, ..summary };
+    let mut added =
+        DevicesAdded { added: new.len(), corrected, unchanged, is_repeat: is_answered(call), ..summary };
     new.iter().for_each(|device| check::push_listed(&mut added.names, || device.name.to_string()));
     let audit = match &[&new[..], &repairs].concat()[..] {
         [] => Vec::new(),

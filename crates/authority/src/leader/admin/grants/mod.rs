@@ -435,6 +435,8 @@ impl Plan {
             };
             let population = call.state().directory.devices().unrevoked();
             let effects = Effects {
+                unproven_movers: 0,
+                doubtful_missions: Default::default(),
                 slip: None,
                 population,
                 leavers: 0,

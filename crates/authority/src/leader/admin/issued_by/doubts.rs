@@ -30,7 +30,7 @@ pub(super) fn of(state: &State, selection: &Selection) -> Vec<String> {
     });
     let zones = old_zones::untraced(state).filter(is_own).map(|it| {
         format!(
-            "its `{}` at {} may have changed zones ({}), and a restore has lost whose: sync a roster that has every zone",
+            "its `{}` at {} may have changed zones ({}), and a restore has lost whose, so orders that go by a zone with no known author are held: sync a roster that has every zone",
             it.action,
             check::date(state, it.at),
             it.subject

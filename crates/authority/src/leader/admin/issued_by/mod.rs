@@ -23,7 +23,7 @@ use super::session::call::Call;
 use super::session::check;
 use super::session::job::Job;
 use crate::proto::Proto;
-use crate::state::{Change, DeviceIndex, GrantIndex, State};
+use crate::state::{Act, Change, DeviceIndex, GrantIndex, State};
 use edges::TouchedEdges;
 use releases::Releases;
 use resumptions::Resumptions;
@@ -119,10 +119,11 @@ impl Restricting {
             call.reign.lanes.last_key_cut_off = call.serial();
             call.keep_out(undoing.memberships(state));
         }
-        let zone_authors = match action == Action::Suspend && selection.issued_by.is_some() {
+        let mut zone_authors = match action == Action::Suspend && selection.issued_by.is_some() {
             true => old_zones::cards(state, was_issued(state, &selection)),
             false => Vec::new(),
         };
+        zone_authors.extend(undoing.untraced.iter().map(|it| old_zones::card(state, *it, Act::UNTRACED)));
         let missions = RuleParts::new(call, change);
         Self {
             request,

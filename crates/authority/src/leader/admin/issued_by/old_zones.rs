@@ -9,7 +9,7 @@ use postern_wire::pb::author_dossier::Of;
 
 use crate::leader::admin::audit::is_exact;
 use crate::proto::Proto;
-use crate::state::{DeviceIndex, Issue, Issued, State};
+use crate::state::{Act, DeviceIndex, Issue, Issued, State};
 
 /// The newest first, each with how many devices it has added or corrected.
 fn imports(state: &State) -> impl Iterator<Item = (&AuditEntry, usize)> {
@@ -43,11 +43,24 @@ pub(super) fn authors(state: &State) -> BTreeMap<DeviceIndex, Issue> {
 
 /// A suspension of the act holds only for a zone whose card names it. And only a card outlasts a restore.
 pub(crate) fn cards(state: &State, is_hit: impl Fn(&Issue) -> bool) -> Vec<Proto<pb::AuthorDossier>> {
-    let card = |(device, Issue { by, at }): (DeviceIndex, Issue)| pb::AuthorDossier {
+    let own = authors(state).into_iter().filter(|it| is_hit(&it.1));
+    own.map(|(device, issue)| card(state, device, state.act(issue))).collect()
+}
+
+pub(super) fn card(state: &State, device: DeviceIndex, Act { key, at }: Act) -> Proto<pb::AuthorDossier> {
+    Proto(pb::AuthorDossier {
         of: Some(Of::Zone(state.directory.devices()[device].name.to_string())),
-        issue: Some(pb::Issue { issuer: state.operators.id(by).to_bytes(), at: at.0 }),
+        issue: Some(pb::Issue { issuer: key.to_bytes(), at: at.0 }),
+    })
+}
+
+/// The devices with zones of which nothing says who gave them, and which have no card yet that says so.
+pub(super) fn without_author(state: &State) -> Vec<DeviceIndex> {
+    let (devices, traced) = (state.directory.devices(), authors(state));
+    let lacks_author = |it: &DeviceIndex| {
+        !(devices[*it].zone.is_empty() || traced.contains_key(it) || state.has_author_of_zone(*it))
     };
-    authors(state).into_iter().filter(|it| is_hit(&it.1)).map(card).map(Proto).collect()
+    devices.name_holders().filter(lacks_author).collect()
 }
 
 /// The entries of which a restore has lost whom they touched.

@@ -10,12 +10,13 @@ use postern_wire::pb::MeasureKind::{LeaveMission, ReturnToMission};
 use postern_wire::pb::author_dossier::Of;
 use postern_wire::{DeviceId, MissionTag};
 
+use super::old_zones;
 use super::traces::{Trace, acts_resumed_by};
 use crate::leader::admin::missions::rule_parts::untraced_talks;
 use crate::leader::admin::restrict::selection::{is_entry_hit, was_issued};
 use crate::leader::admin::session::call::Call;
 use crate::state::{
-    ActId, DeviceIndex, Footing, Issue, Membership, MissionIndex, Move, Part, RULE, Rearrangement, Rule,
+    Act, ActId, DeviceIndex, Footing, Issue, Membership, MissionIndex, Move, Part, RULE, Rearrangement, Rule,
     State, subjects,
 };
 
@@ -34,6 +35,8 @@ pub(crate) struct Undoing {
     filled: BTreeSet<MissionIndex>,
     /// Only for a revocation, which leaves them in no zone. To move one back would give it that zone's orders.
     rezoned: BTreeSet<DeviceIndex>,
+    /// The key may have given these their zones, and they have no card yet that says so.
+    pub(super) untraced: Vec<DeviceIndex>,
     /// Those of a revocation's footings that need a leaving. The others have one, which becomes an exception.
     ended: BTreeSet<(DeviceIndex, MissionIndex)>,
     /// Where these memberships end, no fill is to bring them back.
@@ -95,6 +98,9 @@ impl Undoing {
                 Action::Resume => this.resume(state, trace, issue, &is_hit),
             }
         }
+        if old_zones::untraced(state).any(|it| is_entry_hit(state, &is_hit, it)) {
+            this.turn_untraced_zones(state);
+        }
         if action != Action::Resume {
             let resumed = acts_resumed_by(state, &is_hit);
             for (trace, issue) in others.into_iter().filter(|it| resumed.contains(&state.act(it.1).id())) {
@@ -131,6 +137,18 @@ impl Undoing {
         }
         self.footings.insert(footing);
         self.ended.extend((!is_lifting || !leavings.has_left(device, tag)).then_some((device, mission)));
+    }
+
+    /// Any zone without a known author may be the key's. Even a revocation only suspends those, since most are not.
+    fn turn_untraced_zones(&mut self, state: &State) {
+        let suspends = self.action != Action::Resume;
+        let turns = state.directory.holds().acts.is_suspended(Act::UNTRACED) != suspends;
+        self.untraced = if suspends { old_zones::without_author(state) } else { Vec::new() };
+        let known = state.directory.rezonings().filter(|(_, act)| turns && *act == Act::UNTRACED);
+        let zones =
+            Vec::from_iter(known.map(|it| it.0).chain(self.untraced.iter().copied()).map(Trace::Zone));
+        self.acts.extend((!zones.is_empty()).then(|| (Act::UNTRACED.id(), suspends)));
+        self.traces.extend(zones);
     }
 
     /// A membership stays suspended while it rests on another key's act that is.

@@ -41,6 +41,8 @@ pub(crate) struct Regrouping {
     kept_out_of: Option<Arc<str>>,
     /// By mission. Without a change of part, it joins by name where a roster had put it.
     pub carried: BTreeMap<Arc<str>, Carried>,
+    /// Its places that nobody is known to have given, each with whether it is to be held or is settled.
+    pub doubted: Vec<(MissionIndex, bool)>,
     /// This and the next two are as in [`Filling`].
     pub zone: Option<Arc<str>>,
     pub by_name: Vec<Arc<str>>,
@@ -131,6 +133,7 @@ impl Regrouping {
     ) {
         let Some(mission) = state.directory.missions().by_name(name) else { return };
         let old = origins.grounds(state, self.device, mission);
+        self.doubted.extend(origins.is_held(state, self.device, mission).then_some((mission, false)));
         // `resume --issued-by` must still find what it has suspended.
         let confirmed = |it| {
             let is_by_name = origins.of(state, (self.device, mission), it) == Origin::Name;
@@ -153,6 +156,7 @@ impl Regrouping {
             && self.zone.is_none()
             && self.by_name.is_empty()
             && self.carried.is_empty()
+            && self.doubted.is_empty()
             && self.moves().next().is_none()
     }
 
@@ -195,6 +199,10 @@ impl Regrouping {
         let confirmed =
             self.carried.keys().filter(|it| self.parts.iter().all(|(mission, ..)| mission != *it));
         let deeds = deeds.chain(confirmed.map(|mission| format!("stays in {mission}")));
+        let deeds = deeds.chain(self.doubted.iter().map(|(mission, is_held)| {
+            let fate = if *is_held { "has its mail held" } else { "gets its mail again" };
+            format!("{fate} in {}", state.directory.missions()[*mission].name)
+        }));
         let kept_out_of =
             self.kept_out_of.as_ref().or(self.by_name.first().filter(|_| self.parts.is_empty()));
         let zone = self.zone.as_deref().map(|zone| match zone {
@@ -505,9 +513,13 @@ pub(crate) fn without_moves(regroupings: &[Regrouping]) -> Rearrangement {
     let carried =
         || regroupings.iter().flat_map(|it| it.carried.iter().map(|(name, own)| (it.device, name, own)));
     let suspended = carried().filter(|(.., it)| it.is_suspended);
+    let doubted = regroupings.iter().flat_map(|it| {
+        it.doubted.iter().map(|(mission, is_held)| (Footing::Membership(it.device, *mission), *is_held))
+    });
     Rearrangement {
         suspensions: suspended
             .map(|(device, _, it)| (Footing::Membership(device, it.mission), true))
+            .chain(doubted)
             .collect(),
         filling: Filling {
             grounds: carried().map(|(device, name, it)| ((device, name.clone()), it.grounds)).collect(),

@@ -115,6 +115,11 @@ fn set_rules(call: &mut Call, set: SetMissions, lane: Lane) -> Outcome {
         if set.dry_run {
             return done(Response::MissionsSet(MissionsSet { missions, edges, revocation: None }));
         }
+        if set.ended_max.is_some_and(|most| edges.ended > most) {
+            return Err(check::refused(
+                "this would now end more edges than its preview did; nothing was changed",
+            ));
+        }
         // A long forecast has left the lane, and others may have changed the rules since.
         Call::enter_lane(lane, move |call| {
             let (change, missions) = plan(call, &set)?;

@@ -19,7 +19,7 @@ use super::session::call::{Call, Outcome, done, when};
 use super::session::check;
 use super::session::custodians::count_waiting;
 use super::session::job::Job;
-use crate::state::{Batch, GrantIndex, Rows, State, measure};
+use crate::state::{Batch, Doubt, GrantIndex, Rows, State, measure};
 use revocations::{describe, describe_request};
 use selection::{
     Selected, Subject, check_as_shown, check_none_revoked, check_subject_count, given_since, was_issued,
@@ -105,6 +105,9 @@ fn select_and_log(call: &mut Call, mut restrict: Restrict, mut edges: TouchedEdg
         selected.include_misdated();
     }
     selected.include_devices(movers.devices());
+    // A key's own phones are no successors that a late repeat could hit by mistake.
+    let may_be_late = selection.may_be_late && action == Action::Revoke && selection.issued_by.is_none();
+    let spared = if may_be_late { selected.take_successors(state) } else { Vec::new() };
     let pending = selected.last_pending(state);
     let revoked = if action == Action::Revoke { 0 } else { selected.leave_out_revoked(state) };
     let [devices, grants] = selected.subjects(state);
@@ -133,6 +136,7 @@ fn select_and_log(call: &mut Call, mut restrict: Restrict, mut edges: TouchedEdg
         ),
     };
     measures.push(measure(MeasureKind::SuspendDevice, misdated.iter().map(|it| it.id.0)));
+    measures.push(state.holding(&spared, Doubt::LateRepeat));
     measures.extend(movers.resumptions(state));
     let mut still_closed =
         if action == Action::Resume { selected.still_suspended(state, &measures) } else { Vec::new() };
@@ -155,6 +159,9 @@ fn select_and_log(call: &mut Call, mut restrict: Restrict, mut edges: TouchedEdg
         moved_back_ms: given_since(state, selection).map_or(0, |it| state.steps.doubt_ms(it)),
         undone_names: undone.iter().take(LISTED_MAX).cloned().collect(),
         not_undone: touched.doubts.iter().take(LISTED_MAX).cloned().collect(),
+        only_suspended: Vec::from_iter(
+            spared.iter().take(LISTED_MAX).map(|it| state.directory.devices()[*it].name.to_string()),
+        ),
         withdrawn: of_key.withdrawn,
         held: of_key.held,
         already: selected.count_as_wanted(state, action) + of_key.already,
@@ -190,7 +197,7 @@ fn select_and_log(call: &mut Call, mut restrict: Restrict, mut edges: TouchedEdg
         return answer(call, request, summary);
     }
 
-    let has_acts = !(undone.is_empty() && touched.doubts.is_empty());
+    let has_acts = !(undone.is_empty() && touched.doubts.is_empty() && spared.is_empty());
     let is_empty = devices.is_empty() && grants.is_empty() && of_key.edges == 0 && !has_acts;
     // A suspension goes on without the revoked: they get nothing anyway, and the others must not wait.
     if action == Action::Resume || is_empty {
@@ -249,6 +256,9 @@ fn select_and_log(call: &mut Call, mut restrict: Restrict, mut edges: TouchedEdg
     let mut subject = subject(&summary);
     if is_resumption && summary.already > 0 && summary.devices + summary.edges > 1 {
         subject += &format!(" ({} not suspended)", summary.already);
+    }
+    if !spared.is_empty() {
+        subject += &format!(", and only suspends {}", summary.only_suspended.join(", "));
     }
     let job = Restricting::new(call, Restrict { request, ..restrict }, subject, measures, touched);
     job.log(call, move |call, job, _| {

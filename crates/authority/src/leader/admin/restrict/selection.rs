@@ -66,6 +66,16 @@ impl Selected {
         self.devices.extend(devices);
     }
 
+    /// Takes out the phones that are not revoked, and whose names have had earlier ones.
+    pub(crate) fn take_successors(&mut self, state: &State) -> Vec<DeviceIndex> {
+        let devices = state.directory.devices();
+        self.devices
+            .extract_if(.., |it| {
+                devices.phones_of_name(*it).nth(1).is_some() && !devices[*it].restriction.is_revoked()
+            })
+            .collect()
+    }
+
     pub(crate) fn include_misdated(&mut self) {
         self.devices.append(&mut self.misdated);
     }

@@ -1,5 +1,7 @@
 //! What an import and a sync both do for the people whom they list, besides missions.
 
+use std::collections::BTreeMap;
+
 use postern_admin::{DeviceRow, DevicesAdded, Error, RowError};
 use postern_wire::Time;
 
@@ -14,13 +16,15 @@ use crate::state::DeviceIndex;
 #[derive(Default)]
 pub(crate) struct ListedPeople {
     people: People,
-    notes: LeaverNotes,
+    pub notes: LeaverNotes,
+    /// The phones that a row would have given a mission on a guess, each with those missions.
+    pub unproven_movers: BTreeMap<DeviceIndex, Vec<String>>,
     pub invites: DeadInvites,
 }
 
 impl ListedPeople {
     /// Gives the row its device's name, and returns that device if it exists. Where leavers `may_return`, a row
-    /// that leaves that in doubt is reported, and made a leaver's.
+    /// that leaves that in doubt, or whose phone it would move, is reported, and made a leaver's.
     pub(crate) fn take(
         &mut self,
         call: &Call,
@@ -29,9 +33,12 @@ impl ListedPeople {
         may_return: bool,
     ) -> Result<Option<DeviceIndex>, Error> {
         let known = self.people.place(call, row)?;
-        let doubt = known
-            .filter(|_| may_return)
-            .and_then(|it| people::doubt_of_return(call.state(), row, it, call.time().early));
+        let doubt = known.filter(|_| may_return).and_then(|it| {
+            people::doubt_of_return(call.state(), row, it, call.time().early).or_else(|| {
+                people::doubt_of_move(call.state(), row, it)
+                    .inspect(|_| self.unproven_movers.entry(it).or_default().push(row.mission.clone()))
+            })
+        });
         if let Some(message) = doubt {
             let (kept_out, line) = (&mut self.people.matched.kept_out, row.line);
             if kept_out.last().is_none_or(|last| last.line != line) {

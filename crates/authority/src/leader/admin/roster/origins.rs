@@ -4,7 +4,7 @@
 //! in the audit trail, which names the command. That outlasts restores, and is as true of what earlier releases made.
 //!
 //! Before 0.6.0 an import appointed its leads by `mission join`, and one of a single row was logged as `device add`.
-//! A lead whom an import can have appointed counts as a roster's. A single row is kept, and each sync names it.
+//! A lead whom an import can have appointed counts as a roster's. A single row's place is held until an operator settles it.
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -96,6 +96,13 @@ impl Origins {
 
     pub(crate) fn is_roster(&self, state: &State, place: (DeviceIndex, MissionIndex), issue: Issue) -> bool {
         self.of(state, place, issue) == Origin::Roster
+    }
+
+    /// Whether a sync has held the place, since either a roster or a name may have given it.
+    pub(crate) fn is_held(&self, state: &State, device: DeviceIndex, mission: MissionIndex) -> bool {
+        let is_either = |it| self.of(state, (device, mission), it) == Origin::Either;
+        state.is_place_held(device, mission)
+            && self.grounds(state, device, mission).named.is_some_and(is_either)
     }
 
     /// All that a membership on record rests on, or that a leaver's would at her return.

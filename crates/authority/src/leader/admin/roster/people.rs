@@ -25,7 +25,7 @@ use crate::leader::admin::restrict::names::NAMES_IN_A_ROW;
 use crate::leader::admin::session::call::{Call, Outcome, done};
 use crate::leader::admin::session::check;
 use crate::proto::Proto;
-use crate::state::{Change, DeviceIndex, Part, State};
+use crate::state::{Change, DeviceIndex, Doubt, Part, State};
 
 /// About 5 ms of work to apply.
 pub(crate) const PEOPLE_AN_ENTRY: usize = 1_024;
@@ -111,13 +111,14 @@ pub(crate) fn doubt_of_return(
     now: Time,
 ) -> Option<String> {
     let (directory, leavings) = (&state.directory, state.directory.leavings());
-    if row.has_left || row.is_vouched_for || !leavings.is_in_no_mission(known) {
+    let hold = state.hold_on(known, Doubt::HasLeft);
+    if row.has_left || row.is_vouched_for || !(leavings.is_in_no_mission(known) || hold.is_some()) {
         return None;
     }
     let phone = &directory.devices()[known];
-    let left_at = |mission| Some(state.revocations.get(leavings.number_of(known, mission)?)?.issue.at);
+    let numbers = leavings.former_missions(known).filter_map(|it| leavings.number_of(known, it)).chain(hold);
     let left_at =
-        leavings.former_missions(known).filter_map(left_at).map(|at| directory.dates().moment(at)).max();
+        numbers.filter_map(|it| Some(directory.dates().moment(state.revocations.get(it)?.issue.at))).max();
     let is_new_phone = left_at.is_some_and(|at| at < directory.dates().moment(phone.issue.at));
     let is_rehired = row.hired_at.zip(left_at).is_some_and(|(hired, left)| hired > left.at);
     let is_unused = phone.keys.is_none() && phone.invite_expiry < now;
@@ -145,6 +146,22 @@ pub(crate) fn doubt_of_return(
         "{:?} has left, and nothing shows that this row is about the same person; {advice}",
         phone.name
     ))
+}
+
+/// Why a row does not give a phone another mission.
+///
+/// Say that Ana Silva leaves ridge on the day on which another Ana Silva starts in harbour. Without ids, that file is
+/// the same as if she had moved. So her phone loses ridge, which is right either way, and does not get harbour.
+pub(crate) fn doubt_of_move(state: &State, row: &DeviceRow, known: DeviceIndex) -> Option<String> {
+    let phone = &state.directory.devices()[known];
+    (row.may_be_namesake && is_moved_by_name(state, row, known) && !phone.restriction.is_revoked()).then(|| {
+        format!(
+            "this row would put the phone of {:?} into {:?}, and no id shows that it is about the same person; if it \
+             is, pass --same-people, and if not, give the row another name. For later files, add employee numbers, \
+             or pass --move-by-name if a name never passes to another person",
+            phone.name, row.mission
+        )
+    })
 }
 
 pub(crate) fn is_proven(row: &DeviceRow) -> bool {
@@ -290,7 +307,10 @@ impl People {
         let listed_as = std::mem::replace(&mut row.name, name);
         self.matched.said_to_have_left += usize::from(row.has_left);
         let moved = &mut self.matched.moved_by_name;
-        if known.is_some_and(|it| is_moved_by_name(state, row, it)) && !moved.contains(&row.name) {
+        if !row.may_be_namesake
+            && known.is_some_and(|it| is_moved_by_name(state, row, it))
+            && !moved.contains(&row.name)
+        {
             check::push_listed(moved, || row.name.clone());
         }
         if !is_news {

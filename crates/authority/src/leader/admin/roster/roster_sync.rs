@@ -4,16 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use postern_admin::limits::ROWS_MAX;
-use postern_admin::{DevicesAdded, Error, Response, RosterRow, SyncRoster};
+use postern_admin::{DevicesAdded, Error, RefusedRoster, Response, RosterRow, SyncRoster};
 use postern_names::name_key;
 use postern_wire::Hash;
 
 use super::listed::ListedPeople;
 use super::newcomers::{NewMissions, Newcomers};
 use super::origins::{Origin, Origins};
-use super::people;
+use super::refusal::{self, Settlement};
 use super::slips::Slips;
 use super::unusual::{self, Allowance, Effects};
+use super::{new_missions, people};
 use crate::leader::admin::devices::{Zones, hand_out_invites, invite_expiry};
 use crate::leader::admin::missions::members::{self, Regrouping, Wanted};
 use crate::leader::admin::missions::parts::Parts;
@@ -25,7 +26,7 @@ use crate::leader::admin::session::check::{self, Faults};
 use crate::leader::admin::session::repeats::check_preview;
 use crate::leader::admin::session::scope::Scope;
 use crate::leader::lanes::{Lane, Place};
-use crate::state::{DeviceIndex, Grounds, MissionIndex, NewDevice, Part, State};
+use crate::state::{DeviceIndex, Doubt, Footing, Grounds, MissionIndex, NewDevice, Part, State};
 
 /// A few milliseconds of look-ups.
 const DEVICES_A_STEP: DeviceIndex = 4_096;
@@ -52,6 +53,10 @@ pub(crate) struct RosterRows {
     returning: BTreeSet<DeviceIndex>,
     /// The leavers whose rows may be namesakes'. Their old phones are out of use, and they inherit no place as a lead.
     unproven: BTreeSet<DeviceIndex>,
+    said_to_have_left: BTreeSet<DeviceIndex>,
+    /// This and the next are as in [`Settlement`].
+    read_after: Option<u64>,
+    staying: BTreeSet<DeviceIndex>,
     last: Option<RosterRow>,
     faults: Faults,
 }
@@ -59,6 +64,7 @@ pub(crate) struct RosterRows {
 impl RosterRows {
     pub(crate) fn extend(&mut self, call: &Call, rows: Vec<RosterRow>) {
         let (zones, scope) = (Zones::of(call.state()), Scope::of(call));
+        self.read_after.get_or_insert(call.state().revocations.latest());
         for mut row in rows {
             self.count += 1;
             if self.count <= ROWS_MAX
@@ -81,6 +87,7 @@ impl RosterRows {
         known: Option<DeviceIndex>,
     ) -> Result<(), Error> {
         if row.has_left {
+            self.said_to_have_left.extend(known);
             return Ok(());
         }
         let state = call.state();
@@ -98,6 +105,7 @@ impl RosterRows {
                     .then_some(known)
                     .filter(|it| state.directory.leavings().is_leaver(*it)),
             );
+            self.staying.extend(state.hold_on(known, Doubt::HasLeft).map(|_| known));
             self.slips.take(state, row.line, known, &mission);
             self.known.entry(state.directory.devices()[known].line).or_insert_with(blank)
         } else {
@@ -201,11 +209,18 @@ impl Comparison {
             )
         };
         // Where the file leaves a filled mission out, one who was named for it leads only if that was by name too.
+        let mut doubted = Vec::new();
         let named_part = |mission: MissionIndex| {
             let name = &missions[mission].name;
             let is_left_out = listed?.missions.iter().all(|(other, _)| other != name) && scope.has(mission);
             let Grounds { named, appointed } = is_left_out.then(|| grounds(mission))?;
-            if self.origins.of(state, (index, mission), named?) == Origin::Either {
+            let origin = self.origins.of(state, (index, mission), named?);
+            let part = missions.part(index, mission);
+            let rests_on_record =
+                part == Part::Lead || (part == Part::Member && !missions.fill(mission).covers(stated));
+            if rests_on_record && origin == Origin::Either {
+                let is_new = !directory.leavings().is_suspended(Footing::Membership(index, mission));
+                doubted.extend(is_new.then_some((mission, true)));
                 check::push_listed(&mut self.kept_in_doubt, || format!("{} in {name}", device.name));
             }
             let leads =
@@ -215,6 +230,9 @@ impl Comparison {
         let led = missions.filled().filter_map(named_part);
         let mut regrouping =
             Regrouping::of(state, index, dropped.chain(wanted.iter().map(as_before)).chain(led))?;
+        let vouched = wanted.iter().filter_map(|(name, _)| missions.by_name(name));
+        doubted.extend(vouched.filter(|it| self.origins.is_held(state, index, *it)).map(|it| (it, false)));
+        regrouping.doubted = doubted;
         regrouping.is_leaver = listed.is_none()
             && regrouping.parts.len() == missions.ordinary(index).count()
             && (!missions.memberships(index).is_empty()
@@ -242,7 +260,9 @@ impl Comparison {
                     && missions.fill(it).covers(zone)
                     && directory.leavings().may_be_readmitted(index, missions.tag(it))
             };
-            regrouping.zone = (is_new || missions.filled().any(is_kept_out)).then(|| stated.clone());
+            let is_settled = !zone.is_empty() && !scope.is_limited() && directory.has_untraced_zone(index);
+            regrouping.zone =
+                (is_new || is_settled || missions.filled().any(is_kept_out)).then(|| stated.clone());
             self.new_zones += usize::from(is_new);
         }
         regrouping.is_from_roster = true;
@@ -263,6 +283,12 @@ pub(crate) fn sync(call: &mut Call, mut rows: RosterRows, mut sync: SyncRoster) 
         rows.check_last_cell(call.state())?;
     }
     compare_all(Comparison { rows, ..Default::default() }, sync)
+}
+
+pub(crate) fn hold_leavers(call: &mut Call, mut rows: RosterRows, mut refused: RefusedRoster) -> Outcome {
+    // A row with a fault names no phone, and must not keep the others from being held.
+    rows.extend(call, std::mem::take(&mut refused.rows));
+    refusal::hold(call, rows.said_to_have_left, rows.people.notes, refused)
 }
 
 fn compare_all(mut comparison: Comparison, mut sync: SyncRoster) -> Outcome {
@@ -291,9 +317,27 @@ fn review(call: &mut Call, mut comparison: Comparison, sync: SyncRoster) -> Outc
         move |call, regroupings, mut summary, forecast| {
             summary.kept_in_doubt = std::mem::take(&mut comparison.kept_in_doubt);
             let Comparison { rows, population, new_zones, .. } = &comparison;
+            let devices = call.state().directory.devices();
+            let unlisted =
+                || regroupings.iter().filter(|it| !rows.known.contains_key(&devices[it.device].line));
+            let leavers = || unlisted().filter(|it| it.is_leaver || !it.parts.is_empty());
+            summary.leavers = leavers().count();
+            let listed = rows.known.values().chain(rows.joiners.values()).flat_map(|it| &it.missions);
+            let doubtful_missions = sync.meant_missions.as_ref().map(|meant| {
+                new_missions::in_doubt(
+                    call.state(),
+                    listed.map(|it| &*it.0),
+                    (&regroupings, &rows.people.unproven_movers),
+                    meant,
+                )
+            });
             let effects = Effects {
                 population: *population,
                 leavers: summary.leavers,
+                unproven_movers: leavers()
+                    .filter(|it| rows.people.unproven_movers.contains_key(&it.device))
+                    .count(),
+                doubtful_missions: doubtful_missions.unwrap_or_default(),
                 regroupings: &regroupings,
                 edges: &summary.edges,
                 ended_announcements: forecast.ended_announcements,
@@ -307,13 +351,10 @@ fn review(call: &mut Call, mut comparison: Comparison, sync: SyncRoster) -> Outc
             }
             let joiners: Vec<_> = rows.joiners.keys().map(String::as_str).collect();
             summary.fingerprint = Hash::of(&[&summary.fingerprint.0, joiners.join("\n").as_bytes()]);
-            let unlisted = regroupings
-                .iter()
-                .filter(|it| !rows.known.contains_key(&call.state().directory.devices()[it.device].line));
             let mut added = DevicesAdded {
                 added: joiners.len(),
                 corrected: *new_zones,
-                unchanged: rows.known.len() + unlisted.count() - regroupings.len(),
+                unchanged: rows.known.len() + unlisted().count() - regroupings.len(),
                 members: summary,
                 ..rows.people.summary()
             };
@@ -321,12 +362,14 @@ fn review(call: &mut Call, mut comparison: Comparison, sync: SyncRoster) -> Outc
                 .devices
                 .iter()
                 .for_each(|new| check::push_listed(&mut added.names, || new.name.to_string()));
+            for device in &rows.staying {
+                check::push_listed(&mut added.people.resumed, || devices[*device].name.to_string());
+            }
             if sync.dry_run {
                 return done(Response::DevicesAdded(added));
             }
             // A repeat finds nothing left to do, so it does nothing unseen.
             let has_work = !regroupings.is_empty() || added.added > 0;
-            let devices = call.state().directory.devices();
             let lines = BTreeSet::from_iter(regroupings.iter().map(|it| devices[it.device].line));
             match &comparison.ahead {
                 None => check_preview(
@@ -376,8 +419,14 @@ fn carry_out(
     sync: SyncRoster,
     mut added: DevicesAdded,
 ) -> Outcome {
-    let Comparison { rows: RosterRows { known, joiners, newcomers, people, .. }, ahead, .. } = comparison;
+    let Comparison {
+        rows: RosterRows { known, joiners, newcomers, people, read_after, staying, .. },
+        ahead,
+        ..
+    } = comparison;
     added = ahead.map_or(added, |it| it.added);
+    let kept_out = added.people.kept_out.clone();
+    let settlement = Settlement { read_after: read_after.unwrap_or_default(), staying, kept_out };
     let invite_expiry = invite_expiry(call, sync.invite_valid_ms)?;
     let only_roster = call.so_far.lane.as_mut().and_then(Place::take_roster);
     let (mut changed, deed): (Vec<_>, _) =
@@ -406,12 +455,15 @@ fn carry_out(
             changed.extend(rest.iter().map(|it| it.device));
             let listed = known.into_values().chain(joiners.into_values()).map(|listed| listed.name).collect();
             members::log(call, rest, (deed.0, &deed.1), move |call, later| {
-                drop(only_roster);
-                added.members.revocation = revocation.or(later).max(added.members.revocation);
-                // All of them: an earlier attempt may have changed devices that are no longer listed.
-                let (partitions, rows) = (0..call.state().directory.partitions(), added.members.edges.ended);
-                rules::await_grants(call, changed, move |call| {
-                    call.spread(partitions, rows, |call| hand_out_invites(call, listed, added))
+                settlement.log(call, move |call, last| {
+                    drop(only_roster);
+                    added.members.revocation = revocation.or(later).max(added.members.revocation).max(last);
+                    // All of them: an earlier attempt may have changed devices that are no longer listed.
+                    let (partitions, rows) =
+                        (0..call.state().directory.partitions(), added.members.edges.ended);
+                    rules::await_grants(call, changed, move |call| {
+                        call.spread(partitions, rows, |call| hand_out_invites(call, listed, added))
+                    })
                 })
             })
         };

@@ -13,6 +13,7 @@ use crate::leader::admin::session::call::Call;
 use crate::leader::admin::session::check;
 use crate::leader::admin::session::scope::Scope;
 use crate::leader::diagnosis::survey::copies;
+use crate::leader::wording::argument;
 use crate::state::Part;
 
 /// An ordinary day has no more leavers than one in so many devices, or than the second number.
@@ -29,6 +30,7 @@ const MOVERS_ALLOWED: usize = 10;
 const FEW_MOVERS_ONE_IN: usize = 3;
 /// So many missions may be disbanded or move as a whole on one day, however large they are.
 const MISSIONS_ALWAYS_ALLOWED: usize = 2;
+const NEW_MISSIONS_NAMED_MAX: usize = 10;
 
 /// What an operator has said to expect.
 #[derive(Clone, Copy, Default)]
@@ -43,6 +45,10 @@ pub(crate) struct Effects<'a> {
     /// The devices that it could have changed.
     pub population: usize,
     pub leavers: usize,
+    /// Those of the leavers whose names are listed, in rows that are kept out.
+    pub unproven_movers: usize,
+    /// The new missions that may be slips.
+    pub doubtful_missions: BTreeSet<&'a str>,
     /// The leavers who would come back without the operator's word.
     pub returning: usize,
     pub regroupings: &'a [Regrouping],
@@ -52,11 +58,22 @@ pub(crate) struct Effects<'a> {
     pub slip: Option<String>,
 }
 
+pub(super) fn usual_leavers(population: usize) -> usize {
+    (population / LEAVERS_ONE_IN).max(LEAVERS_ALWAYS_ALLOWED)
+}
+
 /// Why the sync is to be refused, and how to insist on it.
 pub(crate) fn objection(call: &Call, effects: &Effects, allowance: Allowance) -> Option<String> {
-    let Effects { population, leavers, returning, edges, .. } = *effects;
+    let Effects { population, returning, unproven_movers, edges, .. } = *effects;
+    let leavers = effects.leavers - unproven_movers;
     let (mut reasons, mut options) = (Vec::new(), Vec::new());
-    let usual = (population / LEAVERS_ONE_IN).max(LEAVERS_ALWAYS_ALLOWED);
+    let usual = usual_leavers(population);
+    for name in effects.doubtful_missions.iter().take(NEW_MISSIONS_NAMED_MAX) {
+        reasons.push(format!(
+            "{name:?} is no mission yet, and may be a slip that keeps its members from their orders"
+        ));
+        options.push(format!("--new-mission {}", argument(name)));
+    }
     if returning > usual {
         reasons.push(format!(
             "{returning} leavers would come back, and more than {usual} suggests an old file, or one that has lost its statuses"
@@ -64,6 +81,12 @@ pub(crate) fn objection(call: &Call, effects: &Effects, allowance: Allowance) ->
         options.push("--same-people".into());
     }
     let allowed = allowance.leavers.unwrap_or(usual);
+    if unproven_movers > allowed {
+        reasons.push(format!(
+            "{unproven_movers} phones would change missions by name alone, and without ids a namesake's row looks the same"
+        ));
+        options.push("--same-people".into());
+    }
     if leavers > allowed {
         let devices = check::count(leavers, "device");
         reasons.push(format!(
@@ -86,6 +109,7 @@ pub(crate) fn objection(call: &Call, effects: &Effects, allowance: Allowance) ->
     };
     options.extend(losses.is_some().then(|| format!("--max-ended {}", edges.ended)));
     reasons.extend(losses);
+    options.dedup();
     (!reasons.is_empty())
         .then(|| format!("{}. If that is right, pass {}", reasons.join("; "), options.join(" ")))
 }

@@ -80,6 +80,9 @@ pub(crate) fn dispatch(call: &mut Call, mut request: Request, rows: &mut RowsAhe
         Request::SetMissions(set) => missions::set(call, set),
         Request::ChangeMembers(change) => members::change(call, change),
         Request::SyncRoster(sync) => roster_sync::sync(call, std::mem::take(&mut rows.roster), sync),
+        Request::HoldLeavers(refused) => {
+            roster_sync::hold_leavers(call, std::mem::take(&mut rows.roster), refused)
+        }
         Request::RenewGrants(renew) => renew::renew(call, renew),
         Request::AddGrants(add) => grants::add(call, std::mem::take(&mut rows.grants), add),
         Request::ListGrants(query) => listing::grants(call, &query),

@@ -51,6 +51,7 @@ pub(crate) fn check_request(call: &Call, request: &Request) -> Result<(), Error>
         Request::AddDevices(add) => scope.check_device_rows(&add.rows),
         Request::RosterRows(rows) => scope.check_device_rows(rows.iter().map(|row| &row.device)),
         Request::SyncRoster(sync) => scope.check_device_rows(sync.rows.iter().map(|row| &row.device)),
+        Request::HoldLeavers(refused) => scope.check_device_rows(refused.rows.iter().map(|row| &row.device)),
         Request::GrantRows(rows) => scope.check_grant_rows(rows),
         Request::AddGrants(add) if add.sync.is_none() => {
             add.mission.iter().try_for_each(|it| scope.check_edges_within(&it.mission))?;
@@ -132,6 +133,10 @@ impl<'a> Scope<'a> {
     pub(crate) fn shares(&self, device: DeviceIndex) -> bool {
         let (missions, holder) = (self.state.directory.missions(), self.holder(device));
         !self.is_limited() || self.missions.iter().any(|own| missions.members(*own).all.contains(&holder))
+    }
+
+    pub(crate) fn may_suspend(&self, device: DeviceIndex) -> bool {
+        !self.is_limited() || self.check_own(device).is_ok()
     }
 
     pub(crate) fn may_invite(&self, device: DeviceIndex) -> bool {

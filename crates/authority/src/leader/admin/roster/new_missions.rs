@@ -1,0 +1,53 @@
+//! Notices a new mission that may be what a spreadsheet or a script has left in place of a value.
+//!
+//! Such a slip can be any word of any language, so no list has them all. But each does the same harm: it moves a phone
+//! to where no order comes. So a sync makes no mission unasked that takes a phone out of one with a rule. A joiner
+//! leaves none, and for her only the name's form can tell.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use postern_admin::Talk;
+use postern_names::is_same_name;
+
+use crate::leader::admin::missions::members::Regrouping;
+use crate::leader::admin::session::check;
+use crate::state::{DeviceIndex, Part, State};
+
+/// The marks that people put into the names of teams. Others are a program's, as in `#NV`, `Err:502` or `{{dept}}`.
+const NAMES_MARKS: &str = "-_./&',()+";
+/// How programs print a value that is no text.
+const LITERALS: [&str; 7] = ["undefined", "nil", "nan", "nat", "true", "false", "0"];
+/// Among the missions that are meant, this stands for all.
+const ANY: &str = "*";
+
+/// Those of the `listed` missions that are new, may be slips, and are not `meant`. A row that is `kept_out`
+/// counts too, since its phone loses the old mission all the same.
+pub(super) fn in_doubt<'a>(
+    state: &State,
+    listed: impl Iterator<Item = &'a str>,
+    (regroupings, kept_out): (&'a [Regrouping], &'a BTreeMap<DeviceIndex, Vec<String>>),
+    meant: &[String],
+) -> BTreeSet<&'a str> {
+    let missions = state.directory.missions();
+    let has_orders = |name: &str| {
+        missions.by_name(name).and_then(|it| missions[it].rule).is_some_and(|it| it.talk != Talk::None)
+    };
+    let loses_orders = |it: &&Regrouping| {
+        it.parts.iter().any(|(name, _, after)| *after == Part::Outsider && has_orders(name))
+    };
+    let moved_to = regroupings.iter().filter(loses_orders).flat_map(|it| {
+        let joined = it.parts.iter().filter(|(.., after)| *after != Part::Outsider).map(|(name, ..)| &**name);
+        joined.chain(kept_out.get(&it.device).into_iter().flatten().map(String::as_str))
+    });
+    let mut all = BTreeSet::from_iter(listed.filter(|it| looks_like_code(it)).chain(moved_to));
+    all.retain(|name| {
+        check::mission(state, name).is_err() && !meant.iter().any(|it| it == ANY || is_same_name(it, name))
+    });
+    all
+}
+
+fn looks_like_code(name: &str) -> bool {
+    name.starts_with(|it: char| it.is_ascii_punctuation())
+        || name.contains(|it: char| it.is_ascii_punctuation() && !NAMES_MARKS.contains(it))
+        || LITERALS.iter().any(|it| name.eq_ignore_ascii_case(it))
+}

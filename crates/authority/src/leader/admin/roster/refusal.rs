@@ -1,0 +1,144 @@
+//! What a roster that is refused still does, and how the next good one settles that.
+//!
+//! One bad cell must not keep that night's leavers reading. So the phones of those who have surely left are suspended.
+//! From then on they count as leavers: a later row brings one back only if it would bring a leaver back.
+
+use std::collections::BTreeSet;
+
+use postern_admin::limits::{LISTED_MAX, REASON_BYTES_MAX};
+use postern_admin::{RefusedRoster, Response, Restricted, RowError};
+use postern_wire::{RequestId, pb};
+
+use super::leaver_notes::LeaverNotes;
+use super::unusual::usual_leavers;
+use crate::leader::admin::restrict::{self, revocations};
+use crate::leader::admin::session::call::{Call, Outcome, done};
+use crate::leader::admin::session::check;
+use crate::leader::admin::session::scope::Scope;
+use crate::proto::Proto;
+use crate::state::{Change, DeviceIndex, Doubt, State};
+
+const HOLDING: &str = "a roster that was refused says that they have left";
+const SETTLING: &str = "a roster has gone in since the one that was refused";
+
+pub(super) fn hold(
+    call: &mut Call,
+    said_to_have_left: BTreeSet<DeviceIndex>,
+    notes: LeaverNotes,
+    refused: RefusedRoster,
+) -> Outcome {
+    let (state, scope, devices) = (call.state(), Scope::of(call), call.state().directory.devices());
+    let is_in = |it: &DeviceIndex| {
+        scope.shares(*it)
+            && !devices[*it].restriction.is_revoked()
+            && !state.directory.leavings().is_in_no_mission(*it)
+    };
+    let (mut leavers, shared): (Vec<_>, Vec<_>) =
+        said_to_have_left.into_iter().filter(is_in).partition(|it| scope.may_suspend(*it));
+    let mut new =
+        Vec::from_iter(leavers.iter().copied().filter(|it| state.hold_on(*it, Doubt::HasLeft).is_none()));
+    let mut not_undone = Vec::from_iter(shared.iter().take(LISTED_MAX).map(|it| {
+        format!("{} is in other missions too, so `postern mission leave` must take it out", devices[*it].name)
+    }));
+    let population = devices.name_holders().filter(is_in).count();
+    let allowed = refused.leavers_max.unwrap_or(usual_leavers(population));
+    if !new.is_empty() && (new.len() > allowed || leavers.len() == population) {
+        not_undone.push(format!(
+            "the file says that {} of {population} have left, and so many suggest that it is damaged",
+            check::count(new.len(), "device")
+        ));
+        leavers.retain(|it| state.hold_on(*it, Doubt::HasLeft).is_some());
+        new.clear();
+    }
+    let mut changes = Vec::from_iter(fault(call, &refused.refusal, true));
+    changes.extend(order(call, &new, state.holding(&new, Doubt::HasLeft), ("suspend", HOLDING)));
+    let notes = if new.is_empty() { LeaverNotes::default() } else { notes };
+    // The notes go first, or a crash could leave a hold that a file without statuses lifts.
+    notes.log(call, move |call| {
+        call.log(changes, move |call| {
+            let last = leavers.iter().filter_map(|it| call.state().hold_on(*it, Doubt::HasLeft)).max();
+            let revocation = last.map(|it| revocations::describe(call, it)).transpose()?;
+            done(Response::Restricted(Restricted { revocation, not_undone, ..named(call.state(), &leavers) }))
+        })
+    })
+}
+
+/// What a roster that goes in does about earlier ones.
+pub(super) struct Settlement {
+    /// The last revocation when its rows were read. It says nothing about later holds.
+    pub read_after: u64,
+    /// The held phones that it lists.
+    pub staying: BTreeSet<DeviceIndex>,
+    pub kept_out: Vec<RowError>,
+}
+
+impl Settlement {
+    /// Call it once the leavers have left. `then` gets the revocation to wait for.
+    pub(super) fn log(
+        self,
+        call: &mut Call,
+        then: impl FnOnce(&mut Call, Option<u64>) -> Outcome + Send + 'static,
+    ) -> Outcome {
+        let (state, scope) = (call.state(), Scope::of(call));
+        let mut settled = state.held_for(Doubt::HasLeft);
+        settled.retain(|it| {
+            (self.staying.contains(it) || state.directory.leavings().is_in_no_mission(*it))
+                && state.hold_on(*it, Doubt::HasLeft) <= Some(self.read_after)
+                && scope.may_invite(*it)
+        });
+        let first = self.kept_out.first().map(|it| format!("line {}: {}", it.line, it.message));
+        let mut changes = Vec::from_iter(fault(call, &first.unwrap_or_default(), false));
+        // A roster of the whole network has done the work of every other.
+        let others = state.roster_faults().filter(|it| !scope.is_limited() && !it.missions.is_empty());
+        changes.extend(others.map(|it| {
+            let mended = pb::RosterFaultDossier { missions: it.missions.clone(), ..Default::default() };
+            Change::NoteRosterFault(Proto(mended))
+        }));
+        changes.extend(order(call, &settled, state.settling(&settled, Doubt::HasLeft), ("resume", SETTLING)));
+        if changes.is_empty() {
+            return then(call, None);
+        }
+        call.log(changes, move |call| {
+            let latest = call.state().revocations.latest();
+            then(call, (!settled.is_empty()).then_some(latest))
+        })
+    }
+}
+
+/// Notes what is wrong with the caller's roster, or that nothing is, unless that is noted already.
+fn fault(call: &Call, fault: &str, is_refused: bool) -> Option<Change> {
+    let (missions, fault) = (
+        call.state().operators.missions(call.operator),
+        &fault[..fault.floor_char_boundary(REASON_BYTES_MAX)],
+    );
+    let noted = call.state().roster_fault(missions);
+    let since = noted.map_or(call.issue().at.0, |it| it.since);
+    let new = pb::RosterFaultDossier { missions: missions.to_vec(), fault: fault.into(), is_refused, since };
+    let is_news = noted.map_or(!fault.is_empty(), |it| (&*it.fault, it.is_refused) != (fault, is_refused));
+    is_news.then_some(Change::NoteRosterFault(Proto(new)))
+}
+
+fn order(
+    call: &mut Call,
+    devices: &[DeviceIndex],
+    measure: pb::Measure,
+    (action, reason): (&str, &str),
+) -> Vec<Change> {
+    if devices.is_empty() {
+        return Vec::new();
+    }
+    // A repeat needs no id to be known by: it finds nothing left to do.
+    let request = RequestId(call.turn.entropy.bytes());
+    call.order(
+        request,
+        vec![measure],
+        action,
+        restrict::subject(&named(call.state(), devices)),
+        reason.into(),
+    )
+}
+
+fn named(state: &State, devices: &[DeviceIndex]) -> Restricted {
+    let names = devices.iter().take(LISTED_MAX).map(|it| state.directory.devices()[*it].name.to_string());
+    Restricted { devices: devices.len(), device_names: names.collect(), ..Default::default() }
+}

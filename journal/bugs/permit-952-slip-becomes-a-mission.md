@@ -1,0 +1,3 @@
+# permit-952: a spreadsheet's error became a mission
+
+See [Doubt holds mail](../doubt-holds-mail.md).

@@ -1,0 +1,3 @@
+# permit-954: a leaver's unused invite still joined
+
+See [Doubt holds mail](../doubt-holds-mail.md).

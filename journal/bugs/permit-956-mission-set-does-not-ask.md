@@ -1,0 +1,3 @@
+# permit-956: `mission set` ended edges unasked
+
+See [Doubt holds mail](../doubt-holds-mail.md).
