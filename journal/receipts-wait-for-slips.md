@@ -47,4 +47,5 @@ An old phone can still lose a file if the one disk with its slip is lost, or eve
 
 ## Tests
 
-`test_receipt_outlives_its_slips.py` plays the second and the third course with both kinds of phone. The simulator's fault *recipient forgets a file's bundle* draws all three.
+`test_receipt_outlives_its_slips.py` plays the second and the third course with both kinds of phone. The simulator's fault *recipient forgets a file's bundle* draws all three. Before the fix, 3 of 176 such seeds ended with an accepted file that nobody fetched.
+The fault found nothing in its first 99 seeds. The recipient came and went as usual, and fetched the file before the trouble began, so it is now kept away until then.

@@ -161,7 +161,7 @@ The tests are the bug's scenes, or else those that its file names.
 | custody-500 | closed | [one offline phone stops its sender's larger mail to everyone else](custody-500-one-offline-phone-stops-mail-to-others.md) | [test_one_offline_phone_stops_its_senders_mail_to_others](../../regressions/tests/relays/test_one_offline_phone_stops_its_senders_mail_to_others.py) |
 | custody-501 | closed | [one sender's files and texts stop everyone else's files](custody-501-one-sender-stops-all-files.md) | [test_one_sender_takes_the_room_of_all_others](../../regressions/tests/relays/test_one_sender_takes_the_room_of_all_others.py) |
 | custody-502 | closed | [one sender's short queues stop everyone else's long bundles](custody-502-short-queues-pass-the-share.md) | [test_one_sender_takes_the_room_of_all_others](../../regressions/tests/relays/test_one_sender_takes_the_room_of_all_others.py) |
-| custody-580 | **open** | [thinly spread space does not come back in ten minutes (open)](custody-580-thinly-spread-space.md) | `the_space_of_a_scattered_fifth_that_was_collected_comes_back_in_ten_minutes` |
+| custody-580 | **open** | [thinly spread space does not come back in ten minutes (open)](custody-580-thinly-spread-space.md) | `a_scattered_third_comes_back_in_ten_minutes_for_two_bytes_written_a_byte`, `the_space_of_a_scattered_fifth_that_was_collected_comes_back_in_ten_minutes` |
 | custody-581 | closed | [receipts in a file that stayed unreadable were not fetched again](custody-581-unreadable-receipts.md) | `receipts_that_stay_unreadable_are_fetched_from_a_peer` |
 | custody-582 | **open** | [forwarded backlogs can be refused, and uploaded again (open)](custody-582-forwarded-backlogs-are-refused.md) | `nor_is_anything_refused_that_another_relay_forwards` |
 | custody-601 | closed | [cancelled payloads kept their space and their sender's share](custody-601-cancelled-payloads-stay.md) | `a_cancelled_payload_leaves_its_senders_share_for_good_and_its_neighbours_stay` |
@@ -171,8 +171,8 @@ The tests are the bug's scenes, or else those that its file names.
 | custody-623 | closed | [a piece that came after its file's cancellation outlasted merges](custody-623-late-pieces-stay.md) | `a_piece_that_comes_after_its_cancellation_goes_at_its_relays_next_merge` |
 | custody-692 | closed | [some cancelled payloads kept their space](custody-692-fence-without-a-position.md) | [test_standbys_cancellation_leaves_the_primarys_payload](../../regressions/tests/relays/test_standbys_cancellation_leaves_the_primarys_payload.py) |
 | custody-712 | closed | [a standby's repeat destroys an accepted order](custody-712-takeover-destroys-a-held-order.md) | [test_takeover_destroys_a_held_order](../../regressions/tests/devices/test_takeover_destroys_a_held_order.py) |
-| custody-830 | **open** | [a restored sender's header hides an accepted order](custody-830-repeats-header-hides-an-accepted-order.md) | [test_restored_sender_hides_an_accepted_order](../../regressions/tests/devices/test_restored_sender_hides_an_accepted_order.py) |
-| custody-851 | **open** | [a standby's cancellation leaves the primary's payload at the relays (open)](custody-851-standbys-cancellation-keeps-a-payload.md) | [test_standbys_cancellation_leaves_the_primarys_payload](../../regressions/tests/relays/test_standbys_cancellation_leaves_the_primarys_payload.py) |
+| custody-830 | closed | [a restored sender's header hides an accepted order](custody-830-repeats-header-hides-an-accepted-order.md) | [test_restored_sender_hides_an_accepted_order](../../regressions/tests/devices/test_restored_sender_hides_an_accepted_order.py) |
+| custody-851 | closed | [a standby's cancellation left the primary's payload at the relays](custody-851-standbys-cancellation-keeps-a-payload.md) | [test_standbys_cancellation_leaves_the_primarys_payload](../../regressions/tests/relays/test_standbys_cancellation_leaves_the_primarys_payload.py) |
 | file-1 | closed | [a leaving destroyed the accepted file of a held order](file-1-leaving-destroys-a-held-file.md) | [test_leaving_destroys_the_accepted_file_of_a_held_order](../../regressions/tests/files/test_leaving_destroys_the_accepted_file_of_a_held_order.py) |
 | file-2 | closed | [a barred cancellation destroyed the file](file-2-barred-cancellation-destroys-the-file.md) | [test_barred_cancellation_still_destroys_the_file](../../regressions/tests/files/test_barred_cancellation_still_destroys_the_file.py) |
 | file-3 | closed | [`quarantine discard` destroyed a released file](file-3-discard-destroys-a-released-file.md) | [test_discard_destroys_a_released_file](../../regressions/tests/files/test_discard_destroys_a_released_file.py) |
@@ -223,7 +223,7 @@ The tests are the bug's scenes, or else those that its file names.
 | file-514 | closed | [`recv` without `--save` hides an unconfirmed `file` line](file-514-plain-recv-hides-a-file-line.md) | [test_plain_recv_hides_an_unconfirmed_file_line](../../regressions/tests/files/test_plain_recv_hides_an_unconfirmed_file_line.py) |
 | file-515 | closed | [a restored phone on a slow link never finds its files](file-515-slow-link-finds-no-slips.md) | [test_restored_phone_on_a_slow_link_never_finds_its_files](../../regressions/tests/files/test_restored_phone_on_a_slow_link_never_finds_its_files.py) |
 | file-516 | closed | [slips fill a slow uplink without end](file-516-slips-fill-a-slow-uplink.md) | [test_slips_fill_a_slow_uplink](../../regressions/tests/files/test_slips_fill_a_slow_uplink.py) |
-| file-570 | **open** | [a restored phone could miss a file whose slip no disk had synced](file-570-slip-lost-before-its-sync.md) | `a_phone_that_is_reminded_of_a_bundle_finds_its_slip_after_a_power_cut`, `a_phone_whose_reminder_waits_for_the_disk_is_sent_on_and_gets_it_if_it_stays` |
+| file-570 | closed | [a restored phone could miss a file whose slip no disk had synced](file-570-slip-lost-before-its-sync.md) | [test_receipt_outlives_its_slips](../../regressions/tests/files/test_receipt_outlives_its_slips.py) |
 | file-571 | closed | [files that relays could never hold for a gateway still waited](file-571-whole-files-wait-unrefused.md) | `test_the_gateway_declines_it_for_a_sender_on_the_last_release`, `a_gateway_says_once_that_it_takes_a_file_whole_of_which_another_process_has_read`, `a_file_is_refused_for_good_once_a_later_slip_says_that_it_is_taken_whole`, `of_two_gateways_files_that_leave_each_other_no_room_one_is_refused_for_good` |
 | file-572 | closed | [on a full disk, `recv --save` into a pipe signed for a file at once](file-572-pipe-signs-on-a-full-disk.md) | [test_pipe_signs_on_a_full_disk](../../regressions/tests/files/test_pipe_signs_on_a_full_disk.py) |
 | file-573 | closed | [a backup that was written over its store left a half-sent file *coming*](file-573-restore-in-place-does-not-show.md) | `a_backup_that_is_written_over_its_store_shows_as_a_copy`, `a_restored_sender_ends_its_half_sent_file_on_any_budget` |
@@ -241,6 +241,7 @@ The tests are the bug's scenes, or else those that its file names.
 | file-774 | closed | [beyond 16,384 awaited files, a restore lost the further ones](file-774-files-beyond-the-slips-limit.md) | `no_bundle_is_signed_for_while_its_slips_may_be_beyond_the_relays_limit` |
 | file-781 | **open** | [a `file` line from 0.5.0 comes again only with its `--save` (open, and beyond a fix)](file-781-line-from-0-5-0-has-no-folder.md) | [test_file_line_from_the_last_release](../../regressions/tests/files/test_file_line_from_the_last_release.py) |
 | file-861 | **open** | [pieces that get no answer keep later files from other recipients (open)](file-861-unanswered-recipient-holds-up-files.md) | [test_unanswered_recipient_holds_up_others_files](../../regressions/tests/files/test_unanswered_recipient_holds_up_others_files.py) |
+| file-910 | closed | [an order came after a leaving and a return, but its sender had dropped the file](file-910-given-up-orders-file-is-dropped.md) | [test_returned_order_waits_for_a_dropped_file](../../regressions/tests/files/test_returned_order_waits_for_a_dropped_file.py) |
 | file-960 | **open** | [after the relays have restarted, a file that is too large for a gateway stays *queued*, and then ends as `declined`](file-960-refused-file-is-called-declined.md) | [test_large_file_never_reaches_a_gateway](../../regressions/tests/files/test_large_file_never_reaches_a_gateway.py) |
 | http-1 | closed | [the gateway reset a slow but steady reader](http-1-steady-reader-is-reset.md) | [test_event_stream_is_reset_under_a_steady_reader](../../regressions/tests/devices/test_event_stream_is_reset_under_a_steady_reader.py) |
 | http-2 | closed | [the event stream was mute behind nginx](http-2-stream-is-mute-behind-nginx.md) | [test_event_stream_is_mute_behind_nginx](../../regressions/tests/devices/test_event_stream_is_mute_behind_nginx.py) |
@@ -398,10 +399,10 @@ The tests are the bug's scenes, or else those that its file names.
 | permit-676 | closed | [a sync that overtook a demotion saved the lead](permit-676-a-sync-saves-a-demoted-lead.md) | `a_night_off_the_roster_that_overtakes_a_demotion_does_not_save_the_lead` |
 | permit-677 | closed | [a move that was half done said that nothing was changed](permit-677-half-a-move-says-nothing-was-changed.md) | `a_refused_move_that_is_half_done_says_so_also_to_a_new_leader_and_has_given_nothing` |
 | permit-678 | closed | [half a move keeps the fleet's orders that `--issued-by` suspends](permit-678-half-a-move-keeps-suspended-fleet-orders.md) | `a_refused_move_does_not_give_back_the_fleets_orders_that_issued_by_suspends`, `issued_by_finds_the_last_mission_of_a_phone_that_is_between_missions` |
-| permit-713 | **open** | [giving a mission `--members` destroys an outsider's accepted order](permit-713-filling-destroys-an-outsiders-order.md) | [test_filling_a_mission_destroys_an_outsiders_order](../../regressions/tests/permission/test_filling_a_mission_destroys_an_outsiders_order.py) |
+| permit-713 | closed | [giving a mission `--members` destroys an outsider's accepted order](permit-713-filling-destroys-an-outsiders-order.md) | [test_filling_a_mission_destroys_an_outsiders_order](../../regressions/tests/permission/test_filling_a_mission_destroys_an_outsiders_order.py) |
 | permit-714 | closed | [a mission's end is refused, and carried out](permit-714-missions-end-refused-and-carried-out.md) | [test_missions_end_is_refused_and_carried_out](../../regressions/tests/permission/test_missions_end_is_refused_and_carried_out.py) |
 | permit-721 | closed | [a return under 0.5.0 hides a thief's place from `--issued-by`](permit-721-return-under-0.5.0-hides-a-thiefs-place.md) | [test_return_under_0_5_hides_a_thiefs_place](../../regressions/tests/permission/test_return_under_0_5_hides_a_thiefs_place.py) |
-| permit-722 | **open** | [the waiting orders of a lead who stepped down under 0.5.0 are lost](permit-722-lead-changed-under-0.5.0-loses-its-orders.md) | [test_lead_changed_under_0_5_loses_its_waiting_orders](../../regressions/tests/permission/test_lead_changed_under_0_5_loses_its_waiting_orders.py) |
+| permit-722 | closed | [the waiting orders of a lead who stepped down under 0.5.0 are lost](permit-722-lead-changed-under-0.5.0-loses-its-orders.md) | [test_lead_changed_under_0_5_loses_its_waiting_orders](../../regressions/tests/permission/test_lead_changed_under_0_5_loses_its_waiting_orders.py) |
 | permit-751 | **open** | [a roster that is repeated over an hour after its commit counts as a new sync](permit-751-late-roster-counts-as-a-new-sync.md) | `a_pending_roster_keeps_its_counts_for_a_repeat_that_comes_hours_later`, `the_next_sync_of_the_same_file_reports_no_leaver_again` |
 | permit-753 | **open** | [a restore before the upgrade has lost who gave a zone](permit-753-old-restore-has-lost-a-zones-author.md) | `issued_by_finds_an_old_imports_zone_after_a_restore_from_before_the_upgrade`, `issued_by_names_an_import_whose_zones_a_restore_has_made_untraceable` |
 | permit-754 | closed | [after a restore, a roster in parts leaves a returning member's edges closed](permit-754-roster-in-parts-reopens-no-restored-hold.md) | `a_roster_in_parts_reopens_the_edges_of_one_whose_leaving_a_restore_has_brought_back` |
@@ -545,7 +546,7 @@ The tests are the bug's scenes, or else those that its file names.
 | phone-922 | closed | [disk that tells no size](phone-922-disk-that-tells-no-size.md) | [test_disk_that_tells_no_size_is_called_full](../../regressions/tests/devices/test_disk_that_tells_no_size_is_called_full.py) |
 | platform-1 | closed | [the library took Linux for granted](platform-1-linux-taken-for-granted.md) | [test_platforms](../../regressions/tests/test_platforms.py) |
 | platform-2 | closed | [Python's waits held back signals, and its records printed as `Pending()`](platform-2-python-holds-back-signals.md) | [test_bindings](../../regressions/tests/test_bindings.py) |
-| repair-821 | **open** | [merges bring back the expired headers that a relay has dropped (open)](repair-821-merges-bring-back-dropped-headers.md) | `no_merge_brings_back_the_ancestors_that_an_expired_header_stands_for` |
+| repair-821 | closed | [merges bring back the expired headers that a relay has dropped](repair-821-merges-bring-back-dropped-headers.md) | `no_merge_brings_back_the_ancestors_that_an_expired_header_stands_for`, `a_peer_leaves_out_the_ancestors_of_expired_headers_and_nothing_else` |
 | restore-1 | closed | [Stored folders opened as a new network](restore-1-stored-folders-open-as-new.md) | [test_recovery](../../regressions/tests/test_recovery.py) |
 | restore-2 | closed | [A restore or a rollback forgot that a node was replaced](restore-2-replacement-forgotten.md) | [test_recovery](../../regressions/tests/test_recovery.py) |
 | restore-3 | closed | [Restoring one node deadlocked all three, or rolled the others back](restore-3-terms-of-two-histories.md) | [test_recovery](../../regressions/tests/test_recovery.py) |
@@ -827,14 +828,14 @@ The tests are the bug's scenes, or else those that its file names.
 | truth-663 | **open** | [an unsent bundle of unknown age is *unknown* if later mail has passed it](truth-663-passed-bundle-of-unknown-age.md) | `a_bundle_of_unknown_age_is_called_unsent_after_an_outage_too` |
 | truth-664 | closed | [a restored phone's undated order was marked `late` for no cause](truth-664-undated-order-under-a-new-edition.md) | `a_new_edition_of_a_members_grant_makes_no_undated_order_late` |
 | truth-710 | closed | [a former lead's order is called *cancelled*](truth-710-former-leads-order-is-called-cancelled.md) | [test_former_leads_order_is_called_cancelled](../../regressions/tests/permission/test_former_leads_order_is_called_cancelled.py) |
-| truth-715 | **open** | [a standby calls an order *accepted* that its primary has had blocked](truth-715-standby-calls-a-blocked-order-accepted.md) | [test_standby_calls_a_blocked_order_accepted](../../regressions/tests/devices/test_standby_calls_a_blocked_order_accepted.py) |
+| truth-715 | closed | [a standby calls an order *accepted* that its primary has had blocked](truth-715-standby-calls-a-blocked-order-accepted.md) | [test_standby_calls_a_blocked_order_accepted](../../regressions/tests/devices/test_standby_calls_a_blocked_order_accepted.py) |
 | truth-762 | closed | [a backup could send an undated bundle behind the mail that had passed it](truth-762-backup-sends-a-passed-undated-bundle.md) | `no_backup_sends_an_undated_bundle_behind_what_has_passed_it` |
 | truth-763 | closed | [after two reboots, a valid bundle can end as `in_doubt`, unsent](truth-763-new-bundle-is-not-sent-after-two-reboots.md) | [test_unsent_bundle_cannot_be_sent_again](../../regressions/tests/devices/test_unsent_bundle_cannot_be_sent_again.py) |
 | truth-771 | closed | [a report counted a repeat that came after the phone had left](truth-771-report-counts-a-waiting-repeat.md) | `of_the_bundles_that_no_clearance_covers_only_repeats_are_named`, `a_repeat_that_waits_beyond_all_clearances_counts_once` |
 | truth-772 | **open** | [a repeat counts twice if its original is beyond the report's list (open)](truth-772-repeat-beyond-the-list.md) | `a_repeat_shows_though_a_thousand_handovers_have_followed_its_original` |
 | truth-790 | closed | [two seized relays could lengthen a rebooted phone's validities](truth-790-two-relays-lengthen-a-validity.md) | `relays_that_agree_on_a_later_time_lengthen_no_validity` |
 | truth-791 | closed | [after a long outage, a rebooted phone's mail expired early](truth-791-long-outage-shortens-a-validity.md) | [test_long_outage_shortens_a_validity](../../regressions/tests/devices/test_long_outage_shortens_a_validity.py) |
-| truth-831 | **open** | [a half-sent order is called *cancelled* (open)](truth-831-half-sent-order-is-called-cancelled.md) | [test_half_sent_order_after_a_leaving](../../regressions/tests/devices/test_half_sent_order_after_a_leaving.py) |
+| truth-831 | closed | [a half-sent order is called *cancelled*](truth-831-half-sent-order-is-called-cancelled.md) | [test_half_sent_order_after_a_leaving](../../regressions/tests/devices/test_half_sent_order_after_a_leaving.py) |
 | truth-832 | closed | [a backup calls an order *accepted* whose position holds only its header](truth-832-backup-calls-a-left-out-order-accepted.md) | [test_half_sent_order_after_a_leaving](../../regressions/tests/devices/test_half_sent_order_after_a_leaving.py) |
 | wake-1 | closed | [one hung push service delayed wakes through the others](wake-1-hung-service-delays-others.md) | [test_hung_push_service_delays_other_wakes](../../regressions/tests/devices/test_hung_push_service_delays_other_wakes.py) |
 | wake-2 | closed | [a slow push service made a phone buzz without end](wake-2-slow-service-buzzes-without-end.md) | [test_slow_push_service_makes_a_phone_buzz_without_end](../../regressions/tests/devices/test_slow_push_service_makes_a_phone_buzz_without_end.py) |

@@ -7,4 +7,6 @@ Once the gateway's consumer had confirmed that event, the sender saw `declined`.
 
 **Cause,** by reading. Relays that have restarted do not vouch that the last piece was never handed over. So `take_fate` (`crates/device-core/src/outbox/files/inquiry.rs`) waits for the recipient's receipt, and forgets why it had stopped the file.
 
+**Half fixed.** The sender keeps the reason, and says `over_limit` on that receipt: `a_refused_file_that_custodians_cannot_vouch_for_is_not_called_declined`. It still waits for it. To end the file at once would take a proof: a restored sender can be refused by one small disk while the other two have delivered its original's file.
+
 **Test.** `test_its_sender_hears_of_the_refusal_though_the_relays_have_restarted`.

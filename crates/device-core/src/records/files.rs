@@ -71,6 +71,9 @@ pub(crate) struct FileCopy {
     /// The same as `accepted`, on the word of a relay [without a fresh lease](super::Caveat::Unconfirmed).
     #[serde(deserialize_with = "added_later")]
     pub unconfirmed: u32,
+    /// It was stopped as over the limit, before its course became [`Course::Blocked`].
+    #[serde(deserialize_with = "added_later")]
+    pub was_refused: bool,
     /// Its bundle's cancellation awaits an answer. The bundle's record has that.
     #[serde(skip)]
     pub is_paused: bool,

@@ -293,6 +293,27 @@ fn a_file_that_relays_can_never_hold_is_given_up_and_its_recipient_is_told() {
 }
 
 #[test]
+fn a_refused_file_that_custodians_cannot_vouch_for_is_not_called_declined() {
+    let (authority, mut alice, mut bob, _) = pair();
+    let sent = send_files(&mut alice, &["bob"], 1, 10);
+    bob.connect(&authority, Mode::Collect);
+    bob.hear(post_without_files(&authority, &mut alice));
+    alice.connect(&authority, Mode::SendOnly);
+    alice.hear(Down::Receipts(bob.receipts()));
+    let submit = alice.submits().remove(0);
+    alice.refuse(&submit, Reason::PayloadTooLarge, 0);
+    answer(&mut alice, vouched(false));
+
+    alice.restart();
+    alice.connect(&authority, Mode::SendOnly);
+    let number = bob.device.files().unwrap()[0].number;
+    bob.device.remove_file(number).unwrap();
+    bob.poll();
+    alice.hear(Down::Receipts(bob.receipts()));
+    assert_eq!(file_states(&mut alice, sent, "bob"), [FileState::OverLimit]);
+}
+
+#[test]
 fn an_attachment_lasts_for_as_long_as_it_is_kept() {
     for is_kept in [true, false] {
         let (authority, mut alice, _, _) = pair();

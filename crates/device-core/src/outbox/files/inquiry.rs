@@ -279,7 +279,9 @@ impl Inquirer {
                 && bundle == Some(State::Delivered)
                 && !s.directory.has_ended(passage.grant) =>
             {
-                change(s, id, |it| it.course = Course::Blocked)
+                change(s, id, |it| {
+                    (it.course, it.was_refused) = (Course::Blocked, word == FileState::OverLimit)
+                })
             }
             None => end(s, id, FileState::Unknown),
         }
@@ -311,7 +313,7 @@ fn hole_in(s: &Sender, kept: &pb::KeptFile) -> Option<(FileCopyId, u32)> {
 
 fn judge(
     s: &mut Sender,
-    &FileCopy { id, pieces, course, is_paused, .. }: &FileCopy,
+    &FileCopy { id, pieces, course, is_paused, was_refused, .. }: &FileCopy,
     receipt: &Receipt,
 ) -> Result<()> {
     let seq = receipt.place.seq.min(pieces.into()) as u32;
@@ -319,7 +321,7 @@ fn judge(
         None if seq == pieces => end(s, id, FileState::Delivered),
         None => change(s, id, |it| it.received = it.received.max(seq)),
         // That is its recipient's answer to the fence.
-        Some(SkipReason::Declined) if course == Course::Stopping(FileState::OverLimit) => {
+        Some(SkipReason::Declined) if was_refused || course == Course::Stopping(FileState::OverLimit) => {
             end(s, id, FileState::OverLimit)
         }
         Some(SkipReason::Declined) => end(s, id, FileState::Declined),

@@ -229,6 +229,7 @@ fn add(s: &mut Sender, id: FileCopyId, name: &str) -> Result<()> {
         received: 0,
         course: Course::Going,
         unconfirmed: 0,
+        was_refused: false,
         is_paused: false,
     };
     s.tx.records.put(&copy.id.key(), &copy)?;
