@@ -16,13 +16,6 @@ pub(super) fn partition(world: &mut World) -> bool {
     true
 }
 
-pub(super) fn cut_from_authority(world: &mut World) -> bool {
-    let relays: Vec<_> = any_nodes(world).into_iter().filter(|host| !AUTHORITIES.contains(host)).collect();
-    let span = fault_span(world);
-    cut(world, both_ways(&relays, &AUTHORITIES), span);
-    !relays.is_empty()
-}
-
 pub(super) fn cut_paths(world: &mut World) -> bool {
     let (paths, span) = (any_paths(world), fault_span(world));
     cut(world, paths, span);

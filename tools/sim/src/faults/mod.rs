@@ -7,6 +7,7 @@ mod disks;
 mod drills;
 mod files;
 mod forgeries;
+mod hindrances;
 mod keys;
 mod links;
 mod missions;
@@ -42,7 +43,9 @@ pub(crate) const ALL: &[Fault] = &[
     Fault("every machine reboots", processes::reboot_all),
     Fault("partition", links::partition),
     Fault("partial or one-way cut", links::cut_paths),
-    Fault("cut from the authority", links::cut_from_authority),
+    Fault("cut from the authority", hindrances::cut_authority),
+    Fault("direct path to the authority cut", hindrances::cut_direct),
+    Fault("throttle", hindrances::throttle),
     Fault("delay", links::delay),
     Fault("large bodies on thin links", links::thin),
     Fault("link reset", links::reset),

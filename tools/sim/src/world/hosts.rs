@@ -7,6 +7,7 @@ pub(crate) use super::operator::Operator;
 pub(crate) use super::phone::{Phone, Start};
 pub(crate) use super::relay::RelayHost;
 pub(crate) use super::thief::Thief;
+use super::throttle::Throttle;
 use crate::clock::{Clock, Micros};
 use crate::net::Presence;
 pub(crate) use crate::net::{HostId, ZONES};
@@ -26,6 +27,7 @@ pub(crate) struct Host {
     /// Strikes when the logic has next queued something, before the shell writes it.
     pub(crate) freeze_before_write: Option<Call>,
     pub(crate) resumed_at: Micros,
+    pub(crate) throttle: Throttle,
 }
 
 pub(crate) enum Role {

@@ -19,6 +19,7 @@ mod relay;
 mod resending;
 mod stops;
 pub(crate) mod thief;
+mod throttle;
 mod traffic;
 pub(crate) mod trouble;
 pub(crate) mod twin;
@@ -155,6 +156,7 @@ impl World {
             next_turn: NEVER,
             freeze_before_write: None,
             resumed_at: 0,
+            throttle: Default::default(),
         });
         self.hosts.len() - 1
     }
@@ -180,6 +182,7 @@ impl World {
     }
 
     fn turn_by(&mut self, host: HostId, at: Micros) {
+        let at = self.hosts[host].throttle.put_off(at);
         if at < self.hosts[host].next_turn {
             self.hosts[host].next_turn = at;
             self.agenda.add(at, Task::Turn(host));
@@ -202,6 +205,7 @@ impl World {
         let Some(node) = host.role.node() else { return };
         for _ in 0..self.dice.one_of([1, 3, 64, 64, 64, 64]) {
             let Some(Reading { link, service, dialled, incoming }) = self.net.read(id) else { break };
+            host.throttle.charge_step(true_now);
             let port = &mut Port { net: &mut self.net, host: id, now };
             match incoming {
                 Incoming::Connected => node.connected(now, link),
@@ -223,6 +227,7 @@ impl World {
             }
         }
         let due = node.poll(&mut Port { net: &mut self.net, host: id, now }, now);
+        host.throttle.charge_step(true_now);
         let due = host.clock.when(due).max(true_now + 20);
         self.turn_by(id, due);
         if self.net.has_readable(id) {

@@ -1,0 +1,24 @@
+//! A process that gets little of a core.
+
+use crate::clock::{MS, Micros};
+
+/// A real shell ends a turn after its time slice, however slow the machine.
+const TURN_MAX: Micros = 500 * MS;
+
+#[derive(Default)]
+pub(crate) struct Throttle {
+    /// What each event and each poll costs. Faults overlap, so each adds its own cost, and takes it away again.
+    pub(crate) step_cost: Micros,
+    busy_until: Micros,
+}
+
+impl Throttle {
+    pub(super) fn charge_step(&mut self, turn_began: Micros) {
+        self.busy_until = (self.busy_until.max(turn_began) + self.step_cost).min(turn_began + TURN_MAX);
+    }
+
+    /// When a turn that is wanted then can begin.
+    pub(super) fn put_off(&self, at: Micros) -> Micros {
+        at.max(self.busy_until)
+    }
+}
