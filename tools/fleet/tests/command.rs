@@ -288,11 +288,11 @@ fn a_phone_is_served_in_its_own_zone_and_else_pays_for_the_distance() {
     work.phase("death").offline(&["west"]).fault(FaultAction::Kill, "relay:west:0");
     work.phase("far").online(&["west"]).settle(60);
     work.finish().unwrap();
-    let report = answer(start(dir, "run work --out out --round-trips 2ms 400ms 400ms"), 0);
+    let report = answer(start(dir, "run work --out out --round-trips 2ms 120ms 120ms"), 0);
     let (near, far) = (&report["phases"][1], &report["phases"][3]);
     assert_eq!(near["by_relay"]["relay:west:0"]["delivered_bytes"], 1_000, "{near}");
     // One round trip to connect, and one for the call and its answer.
-    assert!(far["reconnect"]["p50_ms"].as_f64().unwrap() >= 800.0, "{far}");
+    assert!(far["reconnect"]["p50_ms"].as_f64().unwrap() >= 240.0, "{far}");
 }
 
 #[test]
