@@ -26,7 +26,7 @@ use crate::{Error, Result};
 use postern_device_core::store::{BUSY_TIME_MAX, Parked, is_piece_of_file};
 
 /// Keeps earlier releases out. The records are brought up to date when a device opens them.
-pub(super) const VERSION: i64 = 6;
+pub(super) const VERSION: i64 = 7;
 const PAGE_BYTES: u64 = 4_096;
 /// A row's key in the index, and in both it and its spare the nonce, tag, checksums and SQLite's headers.
 const ROW_OVERHEAD_BYTES: u64 = 250;
