@@ -12,6 +12,6 @@
 
 **Cost.** A phone whose wall clock jumps across a reboot gives up, as `in_doubt`, what it queues before its next contact for an edge that was revoked meanwhile. It shows the same readings as one whose clock jumped further, and that was then paused.
 
-**Still open: phone-361.** If the pause is just as long as the clock was ahead, every reading equals that of a sound phone which was off for that much longer. To refuse that one would drop all that a rebooted phone writes for a replaced one, which was phone-200. `such_a_pause_leaves_every_reading_as_a_sound_phone_has_it` plays both courses, so no fix exists that keeps that mail. It takes a monotonic clock that stands still, which the promises rule out, and a second error of just that size.
+**What it left: phone-361,** which [a later design](../clocks-and-new-grants.md) ends. If the pause is just as long as the clock was ahead, every reading equals that of a sound phone which was off for that much longer. To refuse that one would drop all that a rebooted phone writes for a replaced one, which was phone-200. `such_a_pause_leaves_every_reading_as_a_sound_phone_has_it` plays both courses, so no fix exists that keeps that mail. It takes a monotonic clock that stands still, which the promises rule out, and a second error of just that size.
 
 **Review.** 12,000 random courses in simulated time mixed reboots, wrong wall clocks, pauses, slow and stale answers, blackouts and corrections. Seven revived old mail, each with a pause that matched a clock's error to within 3 s. In three of them that error was the network's, after a blackout, so phone-361 needs no reboot of the sender. A second reviewer read the proof for phone-361, and found no reading that differs.

@@ -1,6 +1,6 @@
 # truth-551: a backup says `in_doubt` of a bundle that a replaced phone has read
 
-**Found by** the author of the fix of [truth-231](truth-230-backup-says-will-not-reach.md), by reading. It is open.
+**Found by** the author of the fix of [truth-231](truth-230-backup-says-will-not-reach.md), by reading. [clocks-and-new-grants.md](../clocks-and-new-grants.md) has the fix, and what follows is from before it.
 
 **How it shows.** A phone queues a bundle after a reboot, is backed up, and delivers it. The relays crash at once, and the recipient's phone is then replaced. The restored backup says `in_doubt`.
 Without the crash, or with one after the replacement, it says *unknown*.

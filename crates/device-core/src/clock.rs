@@ -5,7 +5,7 @@ use std::time::Duration;
 use postern_wire::{BootId, BootTime, Entropy, Reading, Time, TimeBounds};
 
 use crate::Clocks;
-use crate::records::{Anchor, Basis, Dates, Era, Moment, Recount, Steps};
+use crate::records::{Anchor, Era, Moment, Steps};
 
 /// A relay's time may be this far from the device's own count. With the age at which a relay calls its lease
 /// stale, that makes the 10 s for which a lease holds.
@@ -17,13 +17,11 @@ const SAVE_INTERVAL: Duration = Duration::from_secs(2);
 /// A saved time that is off by less is not worth a write.
 const SAVED_ERROR_MAX: Duration = Duration::from_millis(100);
 /// A reading that is wider dates no bundle, since its early bound would shorten the validity by as much.
-const DOUBT_MAX: Duration = Duration::from_secs(300);
+pub(crate) const DOUBT_MAX: Duration = Duration::from_secs(300);
 /// A first answer that took longer may have waited in the socket, as while the application was suspended.
 const FIRST_LAG_MAX: Duration = Duration::from_secs(2);
 /// After so many slow answers in a row, the link is taken to be slow, and bundles wait for no better one.
 const SLOW_ANSWERS_MAX: u32 = 3;
-/// A wall clock that nobody sets is off by no more than such a part of the time for which it runs.
-const WALL_DRIFT_DIVISOR: u32 = 10_000;
 
 /// What a new anchor says of the bundles that were dated by the one before it.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -265,47 +263,6 @@ impl Clock {
         TimeBounds { early, late: self.latest(now).before(span.early - Time(0)) }
     }
 
-    pub(crate) fn begin_recount(&self, now: BootTime) -> Recount {
-        Recount::From { boot: self.boot, since_boot: now.0, era: self.era, forward: self.reading.at(now) }
-    }
-
-    /// The same for a bundle that an earlier release has queued, if the saved anchor is the one that it counted from.
-    pub(crate) fn infer_recount(&self, dates: &Dates) -> Option<Recount> {
-        let (saved, era) = (self.saved?, dates.era?);
-        match &dates.basis {
-            Basis::Undated(Moment { boot, since_boot, wall, floor, .. }, _) => {
-                let forward = saved.reading().at(BootTime(saved.since_boot)).later_by(*wall - saved.wall);
-                (saved.boot != Some(*boot) && saved.bounds.early <= *floor).then_some(Recount::From {
-                    boot: *boot,
-                    since_boot: *since_boot,
-                    era,
-                    forward,
-                })
-            }
-            Basis::Validity | Basis::Deadline if !dates.may_differ() => {
-                let since_boot = saved.since_boot + (dates.signed_at - saved.bounds.early);
-                let forward = TimeBounds { early: dates.queued_after, late: dates.queued_by };
-                (dates.queued_after > saved.bounds.late + saved.lag + DISAGREEMENT_MAX)
-                    .then_some(Recount::From { boot: saved.boot?, since_boot, era, forward })
-            }
-            _ => None,
-        }
-    }
-
-    /// Counts back to a moment once a new era has begun. The count forward to it is too late if the network's
-    /// time has stood still, and the count back is if this clock has. So it takes both, and they must agree.
-    pub(crate) fn finish_recount(&self, now: BootTime, recount: Recount) -> Option<Recount> {
-        let Recount::From { boot, since_boot, era, forward } = recount else { return None };
-        // Another era can also be an older one, if the process that queued it never stored the time that it had heard.
-        let has_heard_since = boot == self.boot && since_boot <= self.reading.answered.0;
-        if era == self.era || !has_heard_since || !self.can_date() {
-            return None;
-        }
-        let back = self.count_back(now, now.0.checked_sub(since_boot)?);
-        (distance(back, forward) <= DISAGREEMENT_MAX)
-            .then(|| Recount::Done { queued_after: back.early.min(forward.early), era: self.era })
-    }
-
     /// Whether the monotonic clock connects the moment to the present.
     pub(crate) fn has_run_since(&self, now: BootTime, moment: &Moment) -> bool {
         moment.boot == self.boot && moment.since_boot <= now.0
@@ -364,14 +321,6 @@ fn distance(one: TimeBounds, other: TimeBounds) -> Duration {
 
 fn is_loose(reading: Reading) -> bool {
     reading.at(reading.answered).width() > FIRST_LAG_MAX
-}
-
-impl Moment {
-    /// The count forward is late if the wall clock was ahead at the boot, and the count back if the machine was paused. If
-    /// they differ, one of the two has happened, and nothing shows that the other has not.
-    pub(crate) fn is_borne_out(&self, forward: TimeBounds, back: TimeBounds) -> bool {
-        distance(forward, back) <= DISAGREEMENT_MAX + (forward.early - self.floor) / WALL_DRIFT_DIVISOR
-    }
 }
 
 impl Anchor {

@@ -9,6 +9,8 @@ Promise (docs/device-library.md): `in_doubt` means that it is not sent. P5: a se
 Cause: each start of the app counts as a reboot, so the device cannot tell that the message is newer than the
 revocation, and ends it as `in_doubt`. The app has no text for that state, and treats it as `unknown`
 (crates/app/src/view.rs, `tone_of` and `calls`). Only a message that may be too old is set aside for her to send.
+
+Control: the app runs on from its last connection.
 """
 
 import time
@@ -26,11 +28,13 @@ def test_it_comes_or_she_is_told_that_it_did_not(deploy, control, kind):
     chat, file = "ridge" if kind == "order" else "hq", net.root / "patients.txt"
     file.write_text("names")
     ana.go_offline()
-    ana.lock()
+    if not control:
+        ana.lock()
     net.replace_phone("hq", "new-hq", "--broken")
     # Beyond any doubt that the clocks leave.
     time.sleep(8)
-    ana.unlock()
+    if not control:
+        ana.unlock()
     ana.open(chat)
     ana.type("We need a doctor")
     if kind == "file":

@@ -1,10 +1,9 @@
-"""A phone queues a bundle after a reboot, is backed up, and delivers it. The restored backup calls it `in_doubt`, if
-the recipient's phone was replaced since the sender's last contact. Release 0.5.0 said `unknown`.
+"""A phone queues a bundle and is backed up. It delivers the bundle, and the restored backup calls that `in_doubt`, if
+the recipient's phone was replaced since the sender's last contact.
 
-Promise: docs/device-library.md says of `in_doubt` that "a restored device's original may have sent it". The command
-said that it "will not reach" the recipient, and to "send it anew".
+Promise: `in_doubt` means that no copy of the device has sent the bundle (docs/device-library.md).
 
-Cause: the backup's store equals that of a phone that has rebooted twice, whose bundle has never left.
+Cause: the backup's store equals that of a phone whose bundle has never left.
 Control: the backup is made after the delivery.
 """
 
@@ -28,7 +27,6 @@ def backups_repeat(deploy, control):
     net.replace_phone("ben", "ben2")
     time.sleep(5)
 
-    phone.boot("second")
     queued = net.send("ana", *REPORT, "--proxy", f"http://{net.address()}", "--timeout", "1s", must=False)
     net.copy("ana", "backup")
     net.send("ana", *REPORT)
@@ -50,7 +48,7 @@ def test_a_bundle_that_the_original_delivered_is_not_in_doubt(deploy, control):
     assert backups_repeat(deploy, control).last["state"] in ("accepted", "unknown")
 
 
-@pytest.mark.open_bug("truth-551")
+@pytest.mark.bug("truth-551")
 def test_nor_is_one_that_it_delivered_to_a_phone_which_is_replaced_since(deploy, control):
     net = deploy(partitions=8)
     phone = Machines(net, "ana", "backup")

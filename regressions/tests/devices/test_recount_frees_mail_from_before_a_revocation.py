@@ -1,9 +1,8 @@
-"""A sender that has missed a power cut puts mail from before a revocation on the new grant.
+"""A sender that has rebooted or missed a power cut puts mail from before a revocation on the new grant.
 
 Promise: docs/promises.md: a revocation "is final, and a new grant revives nothing".
 
-Cause: `Clock::finish_recount` takes it for proof that a count forward and a count back agree. In these scenes both are
-the same count.
+Cause: the device took it for proof that a count forward and a count back agree. Both can be too late by as much.
 """
 
 import time
@@ -40,20 +39,21 @@ def revoke_and_grant_again(net):
     net.op("grant", "add", "ana", "ben", "--for", "1d", "--regrant")
 
 
-def assert_a_pause_frees_nothing(net, is_paused, has_power_cut):
+def assert_a_pause_frees_nothing(net, is_paused, has_power_cut, seconds_ahead=0):
     machine = Machines(net, "ana")
     machine.boot("first")
     net.pair("ana", "ben")
     net.send("ana", "ben", "hello")
     net.recv("ben")
     machine.boot("second")
+    machine.shift_clocks(seconds_ahead)
     queued = net.send("ana", "ben", ORDERS, *offline(net), must=False)
     need(queued.code == PENDING, queued)
     paused_at = time.monotonic()
     if has_power_cut:
         power_cut(net)
     revoke_and_grant_again(net)
-    time.sleep(6)
+    time.sleep(max(6, paused_at + seconds_ahead - time.monotonic()))
 
     pause = int(time.monotonic() - paused_at) if is_paused else 0
     clocks = ("unshare", "--time", "--fork", f"--boottime=-{pause}", f"--monotonic=-{pause}")
@@ -73,6 +73,12 @@ def test_a_pause_through_a_power_cut_frees_nothing(deploy, control):
 def test_a_pause_frees_nothing(deploy, control):
     """The same with no power cut, where the count back was believed by itself."""
     assert_a_pause_frees_nothing(deploy(partitions=8), is_paused=not control, has_power_cut=False)
+
+
+@pytest.mark.bug("phone-361")
+def test_nor_does_one_that_lasts_just_as_long_as_the_wall_clock_was_ahead(deploy, control):
+    """The same, after a boot with the wall clock 20 s ahead."""
+    assert_a_pause_frees_nothing(deploy(partitions=8), is_paused=not control, has_power_cut=False, seconds_ahead=20)
 
 
 @pytest.mark.bug("phone-231")

@@ -1,4 +1,4 @@
-"""A phone queues a backlog after a reboot, for someone whose phone has been replaced. Each `sync` has the smallest
+"""A phone queues a backlog for someone whose phone has been replaced, and reboots. Each `sync` has the smallest
 budget, and a device that is loaded anew. No bundle ever leaves or ends.
 
 Promise: "Any budget moves something" (docs/device-library.md).
@@ -36,8 +36,8 @@ print(*states)
 
 
 @pytest.mark.bug("phone-440")
-@pytest.mark.parametrize(("last_boot", "state"), [("second", "ACCEPTED"), ("third", "IN_DOUBT")])
-def test_the_smallest_budgets_decide_a_rebooted_phones_backlog(deploy, control, last_boot, state):
+@pytest.mark.parametrize(("queued_in", "state"), [("first", "ACCEPTED"), ("second", "IN_DOUBT")])
+def test_the_smallest_budgets_decide_a_rebooted_phones_backlog(deploy, control, queued_in, state):
     net = deploy(partitions=8)
     phone = Machines(net, "ana")
     phone.boot("first")
@@ -47,8 +47,8 @@ def test_the_smallest_budgets_decide_a_rebooted_phones_backlog(deploy, control, 
     net.replace_phone("ben", "ben2")
     time.sleep(6)
 
-    phone.boot("second")
+    phone.boot(queued_in)
     bundles = net.app("ana", QUEUE, f"http://{net.address()}", COUNT).split()
     need(len(bundles) == COUNT, "the backlog was not queued")
-    phone.boot(last_boot)
+    phone.boot("third")
     assert net.app("ana", SYNC, control, *bundles) == state

@@ -1,13 +1,7 @@
-"""Step 6 of the upgrade drops a queued bundle that either release alone would have delivered.
+"""A phone on 0.4.0 has queued a bundle for someone whose phone was replaced, and is then updated.
 
-The network has had a power cut at some time, and ana's phone, still on 0.4.0, has connected since. While she is
-offline, ben gets a new phone. Well after that she writes to him. Her phone is then updated, and connects. The
-bundle is never sent, and she hears *unknown*. It arrives if she stays on 0.4.0, or if she was updated before she
-wrote.
-
-Cause: the conversion puts every bundle in era 0 (crates/device-core/src/released/outbox.rs). In a network that has
-ever had a gap or a lag, that is no grant's era, so its time is not compared
-(crates/device-core/src/outbox/placing.rs).
+Release 0.4.0 kept no era. So in a network that has had a power cut, nothing proves that the bundle is newer than the
+revocation (phone-361). It must not go, and its sender must hear an end. Without a power cut it must go.
 """
 
 import time
@@ -57,4 +51,5 @@ def test_updating_a_phone_drops_its_bundle_for_a_replaced_phone(left_by, control
     net.upgrade_stopped()
 
     told = net.dev("ana", "recv", "--follow", "--timeout", "8s", must=False)
-    assert net.recv("new-ben").texts == ["hello"], told
+    assert net.recv("new-ben").texts == (["hello"] if control else []), told
+    assert control or [it["state"] for it in told.of("outcome")] == ["unknown"], told

@@ -170,16 +170,7 @@ fn write(s: &mut Sender, sent: &SentBundle, id: CopyId, before: &SentCopy, copy:
         s.questions.erase(s.tx, subject(topic))?;
     }
     if discriminant(&before.stage) != discriminant(&copy.stage) || before.is_open() && !copy.is_open() {
-        let found = [
-            Topic::Seek,
-            Topic::SeekJoiners,
-            Topic::MarkCarried,
-            Topic::SeekCarried,
-            Topic::SeekCarriedBacklog,
-            Topic::MarkPassed,
-            Topic::Vouch,
-            Topic::Overdue,
-        ];
+        let found = [Topic::Seek, Topic::SeekJoiners, Topic::MarkPassed, Topic::Vouch, Topic::Overdue];
         found.into_iter().for_each(|topic| s.questions.close(subject(topic)));
     }
     let mut raised = new.into_iter().flatten().filter(|it| !old.contains(&Some(*it)));

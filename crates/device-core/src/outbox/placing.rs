@@ -6,7 +6,7 @@ use postern_wire::{GrantId, Header, MissionTag, Time};
 
 use super::bundles::{envelop, sent_bundle};
 use super::copies::{self, change, settle};
-use super::fate::{give_up, has_noted_carrying, has_noted_passing, last_word, was_given_up};
+use super::fate::{give_up, has_noted_passing, last_word, was_given_up};
 use super::queue::{
     dated, follows_revocation, is_too_old, may_come_unmarked, may_have_been_too_old, note_turn, sign_in_turn,
 };
@@ -283,14 +283,10 @@ fn decide(
     let has_joined = directory.peer(edge.recipient).keys.is_some();
     // The ticket's maker may have known of a joining or a revocation that this copy of the device has yet to hear of.
     let disputes_ticket = dates.basis == Basis::Ticket && (has_left || waiting.known_dead == Some(grant));
-    // A grant can come before the Welcome that shows a step in the time, and with it how old the bundle is.
-    let awaits_era = s.tx.clock.era() != edge.era
-        && edge.follows.is_some_and(|(_, revoked_by)| directory.checkpoint_time() <= revoked_by);
     let for_news = if has_left && s.lines.has_stale_members { Cause::FreshRelay } else { Cause::Checkpoint };
     // A recipient marks only a ticket's bundle as late. Any other, and any notice, would come out of its turn.
     let has_lost_turn = copy.is_overtaken && (dates.basis != Basis::Ticket || has_expired || !is_queued);
     Ok(match bar(s, sent, waiting, edge) {
-        Some(_) if awaits_era && is_queued && !has_expired => Stay(Cause::Checkpoint),
         Some(word) => GiveUp(word),
         None if disputes_ticket && !is_newer_than_bundle => Stay(for_news),
         None if has_left && (directory.lags() || may_learn_more) => Stay(for_news),
@@ -330,9 +326,6 @@ fn decide(
                 GiveUp(State::Unknown)
             }
             Some(true) => GiveUp(State::InDoubt),
-            Some(false) if waiting.meant_for != Some(grant) && !has_noted_carrying(s, sent, id, grant) => {
-                Stay(Cause::Other)
-            }
             Some(false) => Go(grant),
         },
     })

@@ -41,7 +41,7 @@ pub(crate) struct SentBundle {
     #[serde(deserialize_with = "added_later")]
     pub is_urgent: bool,
     #[serde(deserialize_with = "added_later")]
-    pub recount: Option<Recount>,
+    pub floor: Option<Floor>,
     /// In UTC, as a keyed send has asked for it.
     #[serde(deserialize_with = "added_later")]
     pub deadline: Option<Time>,
@@ -56,16 +56,20 @@ pub(crate) struct SentBundle {
     pub directory_through: u64,
 }
 
-/// Dates a bundle in a later era than its [`Dates`] were counted from.
+/// A time that had surely passed when a bundle was queued.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) enum Recount {
-    /// When it was queued by the monotonic clock, and by the count `forward` from the last contact, which was in `era`.
-    /// Across a reboot, that count is the wall clock's.
-    From { boot: BootId, since_boot: Duration, era: Era, forward: wire::TimeBounds },
-    /// The earliest that it can have been queued, counted back from a time of that era.
-    Done { queued_after: Time, era: Era },
-    /// Its clocks have disagreed, so only this time had surely passed.
-    Floor(Time),
+pub(crate) enum Floor {
+    /// Release 0.6.0 stored these three in its place. They rest on clocks that can be ahead, and are not read.
+    Recounting(BootId, Duration, Era, TimeBounds),
+    Recounted(Time, Era),
+    Doubted(Time),
+    At(Time, Era),
+}
+
+impl Floor {
+    pub(crate) fn is_fixed(&self) -> bool {
+        matches!(self, Self::At(..))
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -279,11 +283,6 @@ pub(crate) enum Topic {
     Overdue,
     /// The same, after it has been called *unknown* for want of an answer.
     Unanswered,
-    /// To keep a mark that it goes on an edge on which a backup might not put it.
-    MarkCarried,
-    /// Whether they keep that mark, or one for the edge's whole backlog.
-    SeekCarried,
-    SeekCarriedBacklog,
     /// To keep a mark that it is given up, before later mail passes it.
     MarkPassed,
 }
@@ -426,15 +425,12 @@ impl TakeBack {
 }
 
 impl Topic {
-    pub(crate) const MARKS: [Self; 9] = [
+    pub(crate) const MARKS: [Self; 6] = [
         Self::MarkJoiners,
         Self::MarkCancelled,
         Self::MarkGivenUp,
         Self::Seek,
         Self::SeekJoiners,
-        Self::MarkCarried,
-        Self::SeekCarried,
-        Self::SeekCarriedBacklog,
         Self::MarkPassed,
     ];
 

@@ -216,7 +216,7 @@ fn convert(s: &mut Sender, lists: &Lists, old: &Bundle, copies: Range<u32>) -> R
         files: 0,
         lists_files: false,
         is_urgent: false,
-        recount: None,
+        floor: None,
         deadline: None,
         turn: None,
         least_expiry: None,

@@ -74,15 +74,18 @@ fn an_ended_edges_receipts_are_asked_for_though_the_others_take_every_budget() {
     assert_eq!(alice.state(sent), State::Withheld);
 }
 
-/// After one reboot the backlog goes to the new phone, and after two it is in doubt.
+/// Without a reboot the backlog goes to the new phone. After one, no clock proves that it is newer than the revocation.
 #[test]
 fn the_smallest_budgets_decide_a_rebooted_phones_backlog_though_each_has_its_own_process() {
-    for (reboots, state) in [(1, State::Accepted), (2, State::InDoubt)] {
+    for (reboots, state) in [(0, State::Accepted), (1, State::InDoubt), (2, State::InDoubt)] {
         let (mut authority, mut alice, _, grant) = pair();
         alice.post(&authority);
         let new_bob = Phone::join(&mut authority, "bob");
         authority.replace(grant, new_bob.device.id(), EPOCH + HOUR);
-        crate::bad_days::power_on(&mut alice, 2 * HOUR, EPOCH + 2 * HOUR, 2);
+        match reboots {
+            0 => alice.wait(2 * HOUR),
+            _ => crate::bad_days::power_on(&mut alice, 2 * HOUR, EPOCH + 2 * HOUR, 2),
+        }
         let backlog = Vec::from_iter((0..40).map(|_| alice.send_for(&["bob"], b"go", 24 * HOUR)));
         if reboots == 2 {
             crate::bad_days::power_on(&mut alice, 3 * HOUR, EPOCH + 3 * HOUR, 3);

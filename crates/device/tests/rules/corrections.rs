@@ -217,8 +217,9 @@ fn a_sender_that_has_heard_the_time_since_a_gap_tells_again_what_came_after_a_re
     assert_eq!(sent.map(|it| alice.state(it)), [State::Accepted; 2]);
 }
 
+/// Its count forward may be ahead of a time that has stood still, and its count back is late after a pause.
 #[test]
-fn a_sender_that_missed_an_outage_sends_just_what_it_queued_after_the_revocation() {
+fn a_sender_that_missed_an_outage_and_a_replacement_sends_nothing_to_the_new_phone() {
     for has_rebooted in [false, true] {
         let (mut authority, mut alice, _, grant) = pair();
         if has_rebooted {
@@ -234,7 +235,10 @@ fn a_sender_that_missed_an_outage_sends_just_what_it_queued_after_the_revocation
         let after = alice.send("after");
         alice.wait(MINUTE);
         expiries(&mut alice, &authority);
-        assert_eq!([before, after].map(|it| alice.state(it)), [State::InDoubt, State::Accepted]);
+        assert_eq!([before, after].map(|it| alice.state(it)), [State::InDoubt; 2]);
+        let anew = alice.send("anew");
+        expiries(&mut alice, &authority);
+        assert_eq!(alice.state(anew), State::Accepted);
     }
 }
 
@@ -284,27 +288,27 @@ fn a_pause_frees_nothing_though_the_wall_clock_was_ahead_at_the_boot() {
 }
 
 #[test]
-#[should_panic(expected = "phone-361")]
 fn nor_does_one_that_lasts_just_as_long_as_the_clock_was_ahead() {
     assert!(!revives_after_a_pause(10 * MINUTE, 10 * MINUTE), "phone-361");
 }
 
-/// Why no device can do better. One phone queues before the revocation and is paused. The other is off until after it,
-/// and its mail must go.
+/// Why a rebooted phone's mail cannot go. One phone queues before the revocation and is paused, and the other is off until
+/// after it.
 #[test]
 fn such_a_pause_leaves_every_reading_as_a_sound_phone_has_it() {
     let [paused, sound] = [MINUTE, 11 * MINUTE].map(|booted_after| {
         let (mut authority, mut alice, _, grant) = pair();
         crate::bad_days::power_on(&mut alice, booted_after, EPOCH + 11 * MINUTE, 2);
-        alice.send("1");
+        let sent = alice.send("1");
         authority.regrant(grant, EPOCH + 3 * MINUTE, EPOCH + 3 * MINUTE);
         alice.booted_after = 11 * MINUTE;
         alice.connect(&authority, Mode::SendOnly);
         let headers = Vec::from_iter(alice.submits().iter().map(|it| *envelope(it).header()));
-        assert!(headers.iter().any(|it| it.grant != grant));
-        headers
+        assert!(headers.iter().all(|it| it.grant == grant));
+        alice.answer_watches();
+        (headers, alice.device.sent(sent.id).unwrap().unwrap().expires_at, alice.state(sent))
     });
-    assert_eq!(paused, sound);
+    assert_eq!((&paused, sound.2), (&sound, State::InDoubt));
 }
 
 #[test]
@@ -325,13 +329,31 @@ fn nor_does_a_second_pause_once_the_bundle_is_dated() {
 }
 
 #[test]
-fn a_wall_clock_that_has_drifted_for_a_week_still_bears_out_mail_for_a_new_grant() {
+fn after_a_week_offline_only_the_monotonic_clock_bears_out_mail_for_a_new_grant() {
+    for (has_rebooted, state) in [(false, State::Accepted), (true, State::InDoubt)] {
+        let (mut authority, mut alice, _, grant) = pair();
+        authority.regrant(grant, EPOCH + 24 * HOUR, EPOCH + 24 * HOUR);
+        match has_rebooted {
+            true => crate::bad_days::power_on(&mut alice, 168 * HOUR, EPOCH + 168 * HOUR, 2),
+            false => alice.wait(168 * HOUR),
+        }
+        let sent = alice.send("after");
+        expiries(&mut alice, &authority);
+        assert_eq!(alice.state(sent), state);
+    }
+}
+
+/// The other course of phone-361: the network's time loses an outage, and the phone is then paused for just as long.
+#[test]
+fn a_pause_that_matches_an_unmeasured_outage_frees_nothing() {
     let (mut authority, mut alice, _, grant) = pair();
-    authority.regrant(grant, EPOCH + HOUR, EPOCH + HOUR);
-    crate::bad_days::power_on(&mut alice, 168 * HOUR, EPOCH + 168 * HOUR + MINUTE / 2, 2);
-    let sent = alice.send("after");
+    alice.wait(HOUR);
+    let before = alice.send("before");
+    (alice.network_lags_by, authority.stepped) = (HOUR / 2, millis(1));
+    authority.regrant(grant, alice.time() + MINUTE, alice.time() + MINUTE);
+    alice.booted_after = HOUR / 2;
     expiries(&mut alice, &authority);
-    assert_eq!(alice.state(sent), State::Accepted);
+    assert_eq!(alice.state(before), State::InDoubt);
 }
 
 #[test]

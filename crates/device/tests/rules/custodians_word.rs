@@ -611,8 +611,9 @@ fn a_backup_gives_a_joiner_no_order_that_its_original_has_cancelled_but_every_ot
 }
 
 #[test]
-fn an_undated_bundle_that_never_left_is_in_doubt_unless_custodians_have_seen_more_than_this_store_sent() {
-    for (highest, word) in [(0, State::InDoubt), (1, State::Unknown)] {
+fn an_undated_bundle_is_in_doubt_only_if_custodians_vouch_that_no_copy_has_sent_it() {
+    // Logs that begin an hour before the phone's last contact cover every date that a copy can have signed.
+    for (known_from, word) in [(EPOCH.before(HOUR), State::InDoubt), (EPOCH, State::Unknown)] {
         let (mut authority, mut alice, _, grant) = pair();
         let new_bob = Phone::join(&mut authority, "bob");
         authority.replace(grant, new_bob.device.id(), EPOCH + MINUTE);
@@ -624,8 +625,8 @@ fn an_undated_bundle_that_never_left_is_in_doubt_unless_custodians_have_seen_mor
         // They come together, so nothing is submitted on the old grant.
         let welcome = Down::Welcome(authority.welcome("north", alice.time()));
         alice.hear_all([welcome, authority.directory(), Down::Synced(pb::Synced {})]);
-        let handovers = Some(pb::Handovers { known_from: EPOCH.0, highest, latest: EPOCH.0 });
-        answer(&mut alice, pb::CancelAnswer { handovers, ..vouched(false) });
+        let handovers = Some(pb::Handovers { known_from: known_from.0, highest: 0, latest: 0 });
+        answer(&mut alice, pb::CancelAnswer { handovers, ..vouched(word == State::InDoubt) });
         assert_eq!(sent.map(|it| alice.state(it)), [word; 2]);
     }
 }

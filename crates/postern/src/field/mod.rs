@@ -93,8 +93,8 @@ fn failure(state: State) -> Option<&'static str> {
         State::Cancelled => Some("it was cancelled"),
         State::NoGrant => Some("no grant leads to that name"),
         State::InDoubt => Some(
-            "it may be from before a revocation, be too old or come out of order, so this device does not send it; send it \
-             anew with `postern resend`, unless this is a restored backup whose original has sent it",
+            "it may be from before a revocation, be too old or come out of order, so it is not sent; send it anew with \
+             `postern resend`",
         ),
     }
 }

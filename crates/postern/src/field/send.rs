@@ -112,7 +112,7 @@ pub(super) fn see_off(
         device.confirm_outcomes(&failed).ok();
         let causes =
             failed.iter().filter_map(|each| Some(format!("\n  {}: {}", each.to, failure(each.state)?)));
-        let is_sure = failed.iter().all(|each| !matches!(each.state, State::Unknown | State::InDoubt));
+        let is_sure = failed.iter().all(|each| each.state != State::Unknown);
         bail!(
             "it {} not reach {} of {} recipients:{}{}",
             if is_sure { "will" } else { "may" },

@@ -52,8 +52,6 @@ fn each_edge(edge: &Edge, finding: &mut Finding) {
 /// Every word counts, not only the last: an application acts on the first that it hears.
 fn falsehood(edge: &Edge, parcel: &Parcel, answer: &Answer) -> Option<&'static str> {
     let by = answer.at + edge.context.clock_error;
-    // *In doubt* is about when the bundle was queued, which a backup's original may have known better.
-    let was_in_backup = edge.was_brought_back(parcel, by);
     // A part of a file may have left when it is stopped.
     let has_come = parcel.is_delivered() || !edge.is_of_files && parcel.handed_at != NEVER;
     let orders = [&edge.sender.orders, &edge.recipient.orders, &edge.permission.orders];
@@ -62,9 +60,7 @@ fn falsehood(edge: &Edge, parcel: &Parcel, answer: &Answer) -> Option<&'static s
         Word::Delivered if !parcel.is_delivered() => Some("was not delivered, but its sender was told so"),
         Word::Expired if has_come => Some("was handed over, but its sender was told that it expired"),
         Word::Barred if has_come => Some("was handed over, but its sender was told that it was withheld"),
-        Word::Doubted if has_come && !was_in_backup => {
-            Some("was handed over, but its sender gave it up as in doubt")
-        }
+        Word::Doubted if has_come => Some("was handed over, but its sender gave it up as in doubt"),
         Word::NotMember if has_come => Some("was handed over, but its sender was told that one end had left"),
         Word::Barred | Word::Doubted if parcel.accepted_at < answer.at && !is_revoked() => {
             Some("was accepted and nothing was revoked, but its sender was told that it was withheld")

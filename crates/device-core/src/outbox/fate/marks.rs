@@ -6,9 +6,6 @@
 //! grant for which it was not queued.
 //!
 //! In an outage nothing is blocked either, so a copy gets its mark before later mail passes it.
-//!
-//! A backup may also date a bundle otherwise, and give up what its original has carried over to a new edge. A mark of
-//! that keeps it from calling the bundle unsent.
 
 use std::time::Duration;
 
@@ -20,29 +17,26 @@ use crate::outbox::Sender;
 use crate::outbox::bundles::{save, sent_bundle};
 use crate::outbox::copies::{self, change, settle};
 use crate::outbox::placing::has_left;
-use crate::outbox::queue::may_be_judged_otherwise;
+use crate::outbox::queue::may_have_been_carried;
 use crate::records::{Basis, CopyId, Joiners, SentBundle, Stage, Subject, TakeBack, Topic};
 use crate::transaction::Transaction;
 use crate::{Result, State};
 
 /// A backup may date the same bundle a little later.
 const MARK_SLACK: Duration = Duration::from_secs(24 * 3600);
-/// The copies of a longer backlog share their edge's mark, since cancellations need the device's marks too.
-const CARRIED_ONE_BY_ONE_MAX: u64 = 64;
-const GIVEN_UP: &str = "given up";
 
 /// It tells relays neither the bundle nor the name.
-fn mark(tx: &Transaction, kind: &str, bundle: BundleId, name: &str) -> [u8; 16] {
-    tx.me.blind(&format!("{kind}\0{bundle}\0{}", name_key(name))).first_half()
+fn mark(tx: &Transaction, bundle: BundleId, name: &str) -> [u8; 16] {
+    tx.me.blind(&format!("given up\0{bundle}\0{}", name_key(name))).first_half()
 }
 
 pub(crate) fn joiners_mark(tx: &Transaction, bundle: BundleId) -> [u8; 16] {
-    mark(tx, GIVEN_UP, bundle, "")
+    mark(tx, bundle, "")
 }
 
 /// What keeps a copy from a live edge keeps a backup's from that and all later ones, if it has the same dates.
 pub(super) fn needs_mark(s: &Sender, sent: &SentBundle, name: &str) -> bool {
-    let bars_all = |grant| !may_be_judged_otherwise(&sent.dates, s.directory.edge(grant));
+    let bars_all = |grant| !may_have_been_carried(sent, s.directory.edge(grant));
     let is_barred = s.live_grant_to(name).is_some_and(bars_all) && !sent.dates.may_differ();
     !is_barred && !s.directory.is_revoked() && sent.dates.latest_expiry() > s.passed()
 }
@@ -77,13 +71,6 @@ pub(crate) fn was_given_up(s: &mut Sender, sent: &SentBundle, id: CopyId, grant:
     Some(own? | orders?)
 }
 
-/// For a copy that is about to go under a grant for which it was not queued.
-pub(crate) fn has_noted_carrying(s: &mut Sender, sent: &SentBundle, id: CopyId, grant: GrantId) -> bool {
-    sent.dates.basis == Basis::Ticket
-        || !may_be_judged_otherwise(&sent.dates, s.directory.edge(grant))
-        || s.questions.answer_for(Subject::new(Topic::MarkCarried, sent, id), grant, false).is_some()
-}
-
 /// For a copy that a later one is about to pass. A ticket's needs no mark: it still goes, and comes marked `late`.
 pub(crate) fn has_noted_passing(s: &mut Sender, id: CopyId, grant: GrantId) -> Result<bool> {
     let (sent, mut copy) = (sent_bundle(s.tx, id.bundle)?, copies::get(s, id)?);
@@ -97,26 +84,18 @@ pub(crate) fn has_noted_passing(s: &mut Sender, id: CopyId, grant: GrantId) -> R
         || s.questions.answer_for(Subject::new(Topic::MarkPassed, &sent, id), grant, false) == Some(true))
 }
 
-/// Whether another copy of this device may have sent it under the grant. `None` until the custodians have answered.
-pub(super) fn was_carried(s: &mut Sender, sent: &SentBundle, id: CopyId, grant: GrantId) -> Option<bool> {
-    let [own, backlogs] = [Topic::SeekCarried, Topic::SeekCarriedBacklog]
-        .map(|topic| s.questions.answer_for(Subject::new(topic, sent, id), grant, false));
-    Some(own? | backlogs?)
-}
-
 fn is_search(topic: Topic) -> bool {
-    matches!(topic, Topic::Seek | Topic::SeekJoiners | Topic::SeekCarried | Topic::SeekCarriedBacklog)
+    matches!(topic, Topic::Seek | Topic::SeekJoiners)
 }
 
 /// Whether the answer is kept only in memory, until its copy is decided.
 pub(super) fn is_for_memo(topic: Topic) -> bool {
-    is_search(topic) || matches!(topic, Topic::MarkCarried | Topic::MarkPassed)
+    is_search(topic) || topic == Topic::MarkPassed
 }
 
 pub(super) fn word(s: &mut Sender, subject @ Subject { topic, copy: id, .. }: Subject) -> Result<Wording> {
     let Some(copy) = copies::find(s, id)? else { return Ok(Wording::Moot) };
-    let grant = s.questions.memo(subject).map(|memo| memo.grant);
-    if grant.is_none() && is_for_memo(topic) {
+    if s.questions.memo(subject).is_none() && is_for_memo(topic) {
         return Ok(Wording::Moot);
     }
     let until = if is_search(topic) {
@@ -124,14 +103,9 @@ pub(super) fn word(s: &mut Sender, subject @ Subject { topic, copy: id, .. }: Su
     } else {
         (sent_bundle(s.tx, id.bundle)?.dates.latest_expiry() + MARK_SLACK).0
     };
-    let carried = |bundle| mark(s.tx, "carried", bundle, &copy.name);
-    let backlog = BundleId(grant.unwrap_or_default().0);
     let mark = match topic {
         Topic::MarkJoiners | Topic::SeekJoiners => joiners_mark(s.tx, id.bundle),
-        Topic::MarkCarried if s.tx.counters.queued > CARRIED_ONE_BY_ONE_MAX => carried(backlog),
-        Topic::SeekCarriedBacklog => carried(backlog),
-        Topic::MarkCarried | Topic::SeekCarried => carried(id.bundle),
-        _ => mark(s.tx, GIVEN_UP, id.bundle, &copy.name),
+        _ => mark(s.tx, id.bundle, &copy.name),
     };
     let mark = mark.to_vec().into();
     Ok(Wording::Ask(Question::Mark(pb::GiveUp { mark, until, ..Default::default() })))

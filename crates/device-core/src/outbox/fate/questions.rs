@@ -38,7 +38,6 @@ pub(super) struct Memo {
     pub grant: GrantId,
     pub takes_back: bool,
     answer: Option<bool>,
-    has_left_no_trace: bool,
     shows_other_copy: Option<bool>,
 }
 
@@ -98,10 +97,7 @@ impl Questions {
         if self.memos.get(&subject).is_none_or(|memo| memo.grant != grant) {
             self.close(subject);
             self.raise(subject);
-            self.memos.insert(
-                subject,
-                Memo { grant, takes_back, answer: None, has_left_no_trace: false, shows_other_copy: None },
-            );
+            self.memos.insert(subject, Memo { grant, takes_back, answer: None, shows_other_copy: None });
         }
         self.memos[&subject].answer
     }
@@ -114,14 +110,6 @@ impl Questions {
         let memo = self.memo(subject);
         self.close(subject);
         self.memos.extend(memo.map(|memo| (subject, Memo { answer: Some(answer), ..memo })));
-    }
-
-    pub(super) fn note_no_trace(&mut self, subject: Subject) {
-        self.memos.entry(subject).and_modify(|memo| memo.has_left_no_trace = true);
-    }
-
-    pub(super) fn has_left_no_trace(&self, subject: Subject) -> bool {
-        self.memos.get(&subject).is_some_and(|memo| memo.has_left_no_trace)
     }
 
     pub(super) fn note_other_copy(&mut self, subject: Subject, is_shown: bool) {

@@ -1,5 +1,5 @@
-//! Has the custodians vouch that a copy was never handed over, before it is called *expired*, *withheld*, *replaced* or
-//! *not a member*. If they cannot, or do not answer, it is *unknown*.
+//! Has the custodians vouch that a copy was never handed over, before it is called *expired*, *withheld*, *replaced*,
+//! *in doubt* or *not a member*. If they cannot, or do not answer, it is *unknown*.
 //!
 //! An application that hears such a word is likely to send the order again, and nothing else proves it:
 //!
@@ -17,14 +17,13 @@ use std::time::Duration;
 use postern_wire::{GrantId, Time, pb};
 
 use super::asker::{Question, Wording};
-use super::marks::was_carried;
 use crate::outbox::Sender;
 use crate::outbox::bundles::sent_bundle;
 use crate::outbox::copies::{self, change, or_unknown, settle};
 use crate::outbox::custody::settle_ended;
 use crate::outbox::edges::{entries, entry_key};
-use crate::outbox::queue::{is_too_old, may_be_judged_otherwise};
-use crate::records::{self, Basis, CopyId, SentBundle, SentCopy, Stage, Subject, Topic, Waiting};
+use crate::outbox::queue::{earliest_signed, is_too_old, may_follow_revocation, may_have_been_carried};
+use crate::records::{self, CopyId, SentBundle, SentCopy, Stage, Subject, Topic, Waiting};
 use crate::{Result, State};
 
 /// For the receipt of a recipient that is connected, and for relays' clocks to agree that it is over.
@@ -58,7 +57,7 @@ pub(super) fn question(
         seq,
         bundle: sent.id().to_bytes(),
         expires_at: sent.dates.expires_at.0,
-        expired_and_queued_after: Some(if is_unsigned { 0 } else { sent.dates.earliest_signed().0 }),
+        expired_and_queued_after: Some(if is_unsigned { 0 } else { earliest_signed(s.tx, sent).0 }),
         // Custodians find the bundle under any number.
         needs_no_later_receipts: true,
         has_one_number: seq > 0 && !copy.is_inherited,
@@ -110,9 +109,6 @@ pub(super) fn take_answer(
         return Ok(());
     }
     tracing::debug!("custodians have answered about an expired bundle");
-    if let Some((asked, known)) = answer.cancel.as_ref().zip(answer.handovers) {
-        note_lack_of_trace(s, subject, asked, known);
-    }
     if let Some((memo, last)) = s.questions.memo(subject).zip(answer.last_position) {
         s.questions.note_other_copy(subject, last > s.edges.get(memo.grant).tip.seq);
     }
@@ -147,16 +143,6 @@ pub(super) fn take_silence(
     }
     let nothing = pb::Handovers { known_from: u64::MAX, highest: u64::MAX, latest: 0 };
     if expires_at > passed { decide_edge(s, asked, nothing, decided) } else { Ok(()) }
-}
-
-/// For custodians whose logs do not go back far enough to vouch, but show nothing beyond what this store has sent.
-fn note_lack_of_trace(s: &mut Sender, subject: Subject, asked: &pb::Cancel, known: pb::Handovers) {
-    if let Some(memo) = s.questions.memo(subject)
-        && asked_from(asked) < known.known_from
-        && known.highest <= s.edges.get(memo.grant).accepted
-    {
-        s.questions.note_no_trace(subject);
-    }
 }
 
 /// Custodians go by whole seconds.
@@ -215,7 +201,6 @@ fn decide_edge(
             && let Wording::Ask(Question::Fate(asked)) = word(s, subject)?
             && asked.grant == first.grant
         {
-            note_lack_of_trace(s, subject, &asked, known);
             match asked_from(&asked) {
                 queued_after if queued_after < known.known_from => conclude(s, subject, false)?,
                 _ if is_placed && asked.has_one_number => conclude(s, subject, known.highest < asked.seq)?,
@@ -265,18 +250,12 @@ pub(crate) fn last_word(
     word: State,
 ) -> Result<Option<State>> {
     let (directory, live) = (s.directory, s.live_grant_to(name).map(|grant| s.directory.edge(grant)));
-    // A backup's original may have dated the copy otherwise, found it newer than the revocation, and sent it on the new edge.
-    let is_in_doubt = matches!(word, State::Withheld | State::RecipientReplaced | State::InDoubt)
-        && live.is_some_and(|edge| may_be_judged_otherwise(&sent.dates, edge));
-    let word = match sent.dates.basis {
-        _ if !is_in_doubt => word,
-        Basis::Ticket => State::Unknown,
-        _ => State::InDoubt,
-    };
-    // This comes last, since all searches go ahead of all vouching, and a backlog's would take every small budget.
-    let unless_carried = |s: &mut Sender| match live.filter(|_| is_in_doubt) {
-        Some(edge) => was_carried(s, sent, id, edge.grant).map(|was| if was { State::Unknown } else { word }),
-        None => Some(word),
+    let is_barred = matches!(word, State::Withheld | State::RecipientReplaced | State::InDoubt);
+    let word = match live.filter(|_| is_barred) {
+        // On a live edge, custodians answer only by blocking the bundle, which would destroy an original's accepted copy.
+        Some(edge) if may_have_been_carried(sent, edge) => State::Unknown,
+        Some(edge) if may_follow_revocation(&sent.dates, edge) => State::InDoubt,
+        _ => word,
     };
     // A revoked device can ask nobody, and is not even told of the grants that came after its backup.
     if word == State::Unknown || directory.is_revoked() {
@@ -289,7 +268,7 @@ pub(crate) fn last_word(
         _ if word == State::Expired && !waiting.was_submitted && live.is_some_and(is_unjoined) => {
             return Ok(Some(if is_too_old(s, sent) { State::InDoubt } else { word }));
         }
-        [] => return Ok(unless_carried(s)),
+        [] => return Ok(Some(word)),
         [grant] => grant,
         _ => return Ok(Some(State::Unknown)),
     };
@@ -305,8 +284,6 @@ pub(crate) fn last_word(
         // The block stands even if its answer is lost, so a return to the mission must not revive the copy.
         change(s, id, |it| it.waiting_mut().into_iter().for_each(|it| it.is_left_behind = true))?;
     }
-    // That word speaks only for this store, so it needs no proof that no backup's original has sent the copy.
-    let is_unsent = is_in_doubt && !waiting.was_submitted && s.questions.has_left_no_trace(subject);
     let Some(never_handed) = answer else { return Ok(None) };
     if word == State::Expired && is_too_old(s, sent) {
         // Another copy of this device may have given it a later expiry, under which it is still to come.
@@ -316,7 +293,7 @@ pub(crate) fn last_word(
             && s.questions.shows_other_copy(subject) == Some(false);
         return Ok(Some(if is_unsent { State::InDoubt } else { State::Unknown }));
     }
-    Ok(if never_handed || is_unsent { unless_carried(s) } else { Some(State::Unknown) })
+    Ok(Some(if never_handed { word } else { State::Unknown }))
 }
 
 /// For each device that a backup's original may have sent the copy to, the newest edge that it may have used.

@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use postern_wire::{BundleId, CLOSE_SPAN, Envelope, GrantId, Header, Time, TimeBounds, unsure_time};
 
-use crate::clock::Correction;
+use crate::clock::{Correction, DOUBT_MAX};
 use crate::outbox::bundles::{save, sent_bundle};
 use crate::outbox::edges::entries;
 use crate::outbox::{Sender, copies};
-use crate::records::{self, Basis, Dates, Edge, Entry, LATE_BY, Recount, SentBundle};
+use crate::records::{self, Basis, Dates, Entry, Floor, LATE_BY, SentBundle};
 use crate::transaction::Transaction;
 use crate::{Error, Result};
 
@@ -73,34 +73,13 @@ pub(super) fn turn_of(tx: &Transaction, dates: &Dates) -> Option<Time> {
 
 /// A waiting bundle with its true dates, unless they are still unknown.
 pub(crate) fn dated(tx: &mut Transaction, bundle: BundleId) -> Result<Option<SentBundle>> {
-    let Some(mut sent) = with_dates(tx, bundle)? else { return Ok(None) };
-    if let Some(done) = sent.recount.and_then(|it| tx.clock.finish_recount(tx.now, it)) {
-        // It may wait on for its recipient to join, past a reboot.
-        sent.recount = Some(done);
-        save(tx, &sent)?;
-    }
-    Ok(Some(sent))
-}
-
-fn with_dates(tx: &mut Transaction, bundle: BundleId) -> Result<Option<SentBundle>> {
     let (mut sent, latest) = (sent_bundle(tx, bundle)?, tx.clock.latest(tx.now));
-    if sent.recount.is_none()
-        && let inferred @ Some(_) = tx.clock.infer_recount(&sent.dates)
-    {
-        sent.recount = inferred;
-        save(tx, &sent)?;
-    }
     let dates = &mut sent.dates;
     match &dates.basis {
         Basis::Undated(..) if !tx.clock.can_date() || may_be_too_old(tx, dates) => return Ok(None),
         Basis::Undated(moment, _) if tx.clock.awaits_prompt_answer(moment) => return Ok(None),
         Basis::Undated(moment, valid_for) => {
-            let (back @ TimeBounds { early, late }, likeliest) = tx.clock.date(tx.now, moment);
-            let is_borne_out = tx.clock.has_run_since(tx.now, moment)
-                && matches!(sent.recount, Some(Recount::From { forward, .. }) if moment.is_borne_out(forward, back));
-            if !is_borne_out {
-                sent.recount = Some(Recount::Floor(moment.floor));
-            }
+            let (TimeBounds { early, late }, likeliest) = tx.clock.date(tx.now, moment);
             // Another process may be a restored backup's, whose original has signed an earlier time.
             let signed_at = if tx.clock.is_from_this_process(moment) { likeliest.max(early) } else { early };
             sent.turn.take_if(|turn| *turn > late);
@@ -122,28 +101,15 @@ fn with_dates(tx: &mut Transaction, bundle: BundleId) -> Result<Option<SentBundl
     save(tx, &sent).map(|()| Some(sent))
 }
 
-/// Whether the clocks prove that it was queued after the revocation that the edge follows.
-pub(crate) fn follows_revocation(SentBundle { dates, recount, .. }: &SentBundle, edge: &Edge) -> bool {
-    let Some((_, revoked_by)) = edge.follows else { return false };
-    let is_after_by_dates = dates.era == Some(edge.era) && dates.queued_after > revoked_by;
-    match *recount {
-        // No time need have passed in the steps since the revocation.
-        Some(Recount::Done { queued_after, era }) => {
-            let stepped = era.0.max(edge.era.0).saturating_sub(edge.revoked_in.0);
-            is_after_by_dates || queued_after > revoked_by + Duration::from_millis(stepped)
+/// No copy of this device has signed an earlier time for the bundle. Each dates an undated one by a reading of its own,
+/// which is no wider than [`DOUBT_MAX`].
+pub(crate) fn earliest_signed(tx: &Transaction, sent: &SentBundle) -> Time {
+    match sent.floor {
+        Some(Floor::At(floor, era)) if sent.least_expiry.is_some() && era == tx.clock.era() => {
+            unsure_time(floor.before(DOUBT_MAX))
         }
-        // Dates that were counted back are too late if the machine was paused.
-        Some(Recount::From { forward, .. }) => is_after_by_dates && forward.early > revoked_by,
-        Some(Recount::Floor(floor)) => is_after_by_dates && floor > revoked_by,
-        // An earlier release may have counted back, and kept nothing to check that by.
-        None => is_after_by_dates && !dates.may_differ(),
+        _ => sent.dates.earliest_signed(),
     }
-}
-
-/// Whether another copy of this device can have answered that otherwise.
-pub(crate) fn may_be_judged_otherwise(dates: &Dates, edge: &Edge) -> bool {
-    edge.follows.is_some_and(|(_, revoked_by)| dates.queued_by > revoked_by)
-        && (dates.may_differ() || dates.era != Some(edge.era))
 }
 
 /// Whether an undated bundle is to be [set aside](crate::outbox::set_aside).
@@ -212,13 +178,9 @@ pub(crate) fn follow_correction(s: &mut Sender, correction: Correction) -> Resul
     for (bundle, count) in unsent.clone() {
         // A bundle has one expiry, which stays if a relay may hold one of its copies.
         let mut sent = sent_bundle(s.tx, bundle)?;
-        let queued_by = sent.dates.queued_by;
         if count >= sent.unsettled && date_anew(s.tx, &mut sent.dates, correction) {
-            // Dates that were fitted to the new time would agree with any count back from it.
-            if let Some(Recount::From { forward, .. }) = sent.recount
-                && sent.dates.queued_by != queued_by
-            {
-                sent.recount = Some(Recount::Floor(forward.early));
+            if let Some(Floor::At(floor, _)) = &mut sent.floor {
+                *floor = sent.dates.queued_after.min(*floor);
             }
             save(s.tx, &sent)?;
             s.edges.expect_expiry(s.tx, sent.dates.expires_at)?;

@@ -3,6 +3,7 @@
 mod dating;
 mod keys;
 mod orders;
+mod regrants;
 mod tickets;
 
 use std::borrow::Cow;
@@ -13,8 +14,8 @@ use bytes::Bytes;
 pub(crate) use dating::follow_correction;
 use dating::time_left;
 pub(super) use dating::{
-    dated, follows_revocation, is_too_old, may_be_judged_otherwise, may_be_too_old, may_come_unmarked,
-    may_have_been_too_old, sign_in_turn,
+    dated, earliest_signed, is_too_old, may_be_too_old, may_come_unmarked, may_have_been_too_old,
+    sign_in_turn,
 };
 pub(crate) use orders::{address_orders, let_orders_pass, missions};
 pub(super) use orders::{awaits_joiners, close_to_joiners, has_lapsed, note_turn};
@@ -24,6 +25,7 @@ use postern_wire::limits::{
     CHUNK_BYTES, FILE_RECIPIENTS_MAX, PAYLOAD_BYTES_MAX, RECIPIENTS_MAX, VALIDITY_MAX,
 };
 use postern_wire::{Hash, MissionTag};
+pub(super) use regrants::{follows_revocation, may_follow_revocation, may_have_been_carried};
 pub use tickets::Ticket;
 pub(crate) use tickets::{prepare, queue_prepared};
 
@@ -174,7 +176,7 @@ fn store(
         } else {
             Joiners::None
         },
-        recount: (dates.basis != Basis::Ticket).then(|| s.tx.clock.begin_recount(s.tx.now)),
+        floor: regrants::floor_of(&dates),
         turn: dating::turn_of(s.tx, &dates),
         least_expiry: None,
         directory_through: s.directory.through(),

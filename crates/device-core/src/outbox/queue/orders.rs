@@ -184,15 +184,12 @@ fn add_joiners(s: &mut Sender, bundle: BundleId) -> Result<()> {
         }
         let index = sent.recipients;
         (sent.recipients, sent.queued, sent.unsettled) = (index + 1, sent.queued + 1, sent.unsettled + 1);
-        let stage = if sent.dates.basis != Basis::Ticket && is_overtaken(s, &sent, grant)? {
-            // It would pass for its sender's last word, since a recipient marks only a ticket's bundle as late.
-            Stage::GivingUp(State::InDoubt)
-        } else {
-            // It was not queued for this grant, so it goes only if it followed the edge's last revocation.
-            Stage::Waiting(Waiting::default())
-        };
+        // It would pass for its sender's last word, since a recipient marks only a ticket's bundle as late.
+        let is_overtaken = sent.dates.basis != Basis::Ticket && is_overtaken(s, &sent, grant)?;
+        // It was not queued for this grant, so it goes only if it followed the edge's last revocation.
+        let stage = Stage::Waiting(Waiting::default());
         let take_back = if is_recalled { TakeBack::Asked } else { TakeBack::No };
-        let copy = SentCopy { take_back, ..SentCopy::new(name, State::Queued, stage) };
+        let copy = SentCopy { take_back, is_overtaken, ..SentCopy::new(name, State::Queued, stage) };
         copies::add(s, &sent, CopyId { bundle: sent.id(), index }, &copy)?;
     }
     save(s.tx, &sent)
