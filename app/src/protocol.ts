@@ -135,6 +135,7 @@ export interface Entry {
   files?: NamedFile[];
   notice?: { reason: string; count: number; at_least: boolean; may_be_elsewhere?: boolean };
   late?: true;
+  maybe_late?: true;
   urgent?: true;
   is_sent_again?: true;
   is_from_removed_phone?: true;

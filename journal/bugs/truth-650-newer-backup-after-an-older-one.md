@@ -1,6 +1,6 @@
 # truth-650: a newer backup's undated bundle comes unmarked behind an older backup's mail
 
-The simulator found it, with seed 5750007786 at `ee5c7626`, and a reviewer traced it. Rank 2. **It is open.**
+The simulator found it, with seed 5750007786 at `ee5c7626`, and a reviewer traced it. Rank 2. [words-for-doubt.md](../words-for-doubt.md) has the fix, and what follows is from before it.
 
 **How it showed.** A server queued a bundle at 7 s, without the time, and was lost before it could send it. A backup from 6.5 s took over, and sent orders at 25 s. Then one from 8.7 s took over, after a reboot, and sent the first bundle. It came behind those orders, and was not marked `late`.
 

@@ -76,6 +76,7 @@ export function EntryView(props: { draft: Draft; shown: Shown; onReply?: (entry:
         </p>
       )}
       {entry.late && <p class="flag">{t("entry.late")}</p>}
+      {entry.maybe_late && <p class="flag">{t("entry.maybe_late")}</p>}
       {entry.sent_after && <p class="flag">{t("entry.undated", { time: dateAndTimeOf(entry.sent_after) })}</p>}
       {entry.is_from_removed_phone && <p class="flag">{t("entry.removed_phone")}</p>}
       {(message.reply_to ?? message.ack) && <Quote entry={shown.quote} />}

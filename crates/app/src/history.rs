@@ -69,6 +69,8 @@ pub(crate) struct Entry {
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub late: bool,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub maybe_late: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub urgent: bool,
     /// The bundle with which this device has acknowledged it.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -296,7 +298,9 @@ impl History {
     }
 
     pub(crate) fn add_received(&mut self, bundle: Bundle, message: Option<Message>, now: Time) -> Result<()> {
-        let Bundle { id, from, payload, mission, sent_at, sent_after, late, urgent, files, .. } = bundle;
+        let Bundle {
+            id, from, payload, mission, sent_at, sent_after, late, maybe_late, urgent, files, ..
+        } = bundle;
         let files = Vec::from_iter(files.into_iter().map(File::from));
         let extension = match &message {
             None => Some(extension_of(&payload)),
@@ -317,7 +321,19 @@ impl History {
         let (at, id, from) = (sent_at.unwrap_or(now), Some(id), Some(from));
         let place = self.add(
             &chat,
-            &Entry { at, sent_after, id, from, message, attachment, files, late, urgent, ..Entry::default() },
+            &Entry {
+                at,
+                sent_after,
+                id,
+                from,
+                message,
+                attachment,
+                files,
+                late,
+                maybe_late,
+                urgent,
+                ..Entry::default()
+            },
         )?;
         extension.map_or(Ok(()), |_| self.0.put(&numbered(Table::Payloads, place), payload.into()))
     }

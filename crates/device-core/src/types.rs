@@ -163,8 +163,8 @@ pub enum State {
     /// No grant leads to that name.
     NoGrant,
     /// The edge was revoked and granted again, and the bundle may be from before that. Or it is an order that a later
-    /// bundle has passed in an outage. Or it has expired by the earliest date that it can have. Sending it anew works.
-    /// If this device was restored from a backup, its original may have sent it.
+    /// bundle has passed in an outage. Or it has expired by the earliest date that it can have. No copy of this
+    /// device has sent it, and sending it anew works.
     InDoubt,
     /// Every custodian has fenced it, and vouches that it was never handed over.
     Cancelled,
@@ -316,6 +316,9 @@ pub struct Bundle {
     /// The earliest that it can have been queued, if its sender could not tell the time. It may be days newer.
     #[serde(default, deserialize_with = "crate::added_later::added_later")]
     pub sent_after: Option<Time>,
+    /// In place of `late`, where its sender could not date it. It may be older than a bundle that has come, or the newest.
+    #[serde(default, deserialize_with = "crate::added_later::added_later")]
+    pub maybe_late: bool,
 }
 
 impl fmt::Debug for Bundle {

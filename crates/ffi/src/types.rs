@@ -181,6 +181,8 @@ pub enum Event {
         files: Vec<IncomingFile>,
         /// Its sender has marked it so. No relay can change that.
         urgent: bool,
+        /// In place of `late`, where its sender could not date it. It may be older than one that has come, or the newest.
+        maybe_late: bool,
     },
     /// Stands in the place of bundles that will not come, and is confirmed like one.
     Skipped {
@@ -243,6 +245,7 @@ impl Event {
                 files,
                 urgent,
                 sent_after: _,
+                maybe_late,
             }) => Self::Bundle {
                 number,
                 id: id.to_string(),
@@ -255,6 +258,7 @@ impl Event {
                 late,
                 files: list(files),
                 urgent,
+                maybe_late,
             },
             device::Event::Skipped(device::Skipped {
                 number, from, count, reason, ids, at_least, ..

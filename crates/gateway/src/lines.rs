@@ -43,6 +43,9 @@ pub enum Line<'a> {
         sent_after: Option<Time>,
         #[serde(skip_serializing_if = "std::ops::Not::not")]
         late: bool,
+        /// In place of `late`, where its sender could not date it. It may be older than one that has come, or the newest.
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        maybe_late: bool,
         #[serde(skip_serializing_if = "std::ops::Not::not")]
         urgent: bool,
         #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -92,6 +95,7 @@ impl<'a> Line<'a> {
                 sent_at: sent_at.filter(|_| mission.is_some()),
                 sent_after: bundle.sent_after.filter(|_| mission.is_some()),
                 late: bundle.late,
+                maybe_late: bundle.maybe_late,
                 urgent: bundle.urgent,
                 files: bundle.files.iter().map(FileRow::from).collect(),
             },

@@ -5,6 +5,8 @@
 //! delivered, and marked. A line holds its bundles in order, so only other branches count,
 //! but for a standby's repeat, which has the time of the first attempt.
 //!
+//! A bundle that its sender could not date may be on either side of another branch's mail, and is marked *maybe*.
+//!
 //! A name's earlier phone is such a branch too. Its mail comes behind its successor's if it was in quarantine, or out of reach.
 
 use postern_wire::{GrantId, Header, Time};
@@ -15,6 +17,13 @@ use super::tally::{QUEUED_AT_ERROR, leaves_line};
 use crate::directory::Directory;
 use crate::records::{Lateness, Receiving};
 use crate::transaction::Transaction;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Late {
+    No,
+    Maybe,
+    Yes,
+}
 
 /// A bundle that its sender could not date counts from its first arrival at a custodian.
 ///
@@ -34,6 +43,12 @@ impl Inbox {
         let receiving = self.receiving.get(header.grant);
         let may_be_forgotten = header.queued_after < receiving.lateness.forgotten_by;
         (if may_be_forgotten { header } else { dated }).queued_after < elsewhere(receiving, header)
+    }
+
+    /// By the earliest time that its sender has signed. An older backup, which has never had the bundle, can have run
+    /// between its queueing and its arrival.
+    pub(super) fn may_be_late(&self, header: &Header) -> bool {
+        header.queued_after < elsewhere(self.receiving.get(header.grant), header)
     }
 
     /// For a bundle that may be a repeat. One that was queued in its turn has a close time, or none well before the last.

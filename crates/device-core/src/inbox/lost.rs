@@ -16,6 +16,7 @@ use postern_wire::{GrantId, Header, Place};
 
 use super::Inbox;
 use super::items::{add_to_inbox, damage_notice, may_be_unsigned, put_label, stored_shown};
+use super::lateness::Late;
 use super::order::bundle_item;
 use crate::directory::Directory;
 use crate::records::{self, InboxItem, Label, Lost, Recovery};
@@ -107,9 +108,15 @@ impl Inbox {
             return Ok(());
         };
         label.late |= recovery == Recovery::Passed;
+        let late = match label.late {
+            true => Late::Yes,
+            // The label does not keep that mark.
+            false if header.may_outlast_expiry() && self.has_branched(header.grant) => Late::Maybe,
+            false => Late::No,
+        };
         let mut files = super::ReceivedFiles::all(tx)?;
         files.retain(|file| (file.bundle, &file.from) == (label.id, &label.from));
-        let bundle = bundle_item(tx, directory, header, (payload, files), label.late)?;
+        let bundle = bundle_item(tx, directory, header, (payload, files), late)?;
         if recovery == Recovery::Passed {
             add_to_inbox(tx, bundle)?;
             number = tx.counters.inbox;

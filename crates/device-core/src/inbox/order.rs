@@ -5,7 +5,7 @@ use postern_wire::{GrantId, Header, Place, Receipt, SkipReason, Time};
 
 use super::Inbox;
 use super::items::{add_to_inbox, mission_of, notice, put_label};
-use super::lateness::dated_by_arrival;
+use super::lateness::{Late, dated_by_arrival};
 use super::open::Content;
 use super::repeats::note_repeat_id;
 use super::seen::{Fate, has_seen, note_seen};
@@ -67,6 +67,11 @@ impl Inbox {
             }
             late = true;
         }
+        let late = match late {
+            true => Late::Yes,
+            false if self.may_be_late(header) => Late::Maybe,
+            false => Late::No,
+        };
         self.count_delivered(tx, header, is_new);
         self.move_to(tx, header, None)?;
         if !is_new {
@@ -80,11 +85,15 @@ impl Inbox {
             return Ok(());
         }
         self.overtake_earlier_phones(directory, grant);
-        if !late {
+        if late != Late::Yes {
             self.note_queueing(dated);
         }
         if tx.signs_late() || payload.len() >= LABELLED_BYTES_MIN {
-            put_label(tx, tx.counters.inbox + 1, &Label::of(directory, header, late, tx.signs_late()))?;
+            put_label(
+                tx,
+                tx.counters.inbox + 1,
+                &Label::of(directory, header, late == Late::Yes, tx.signs_late()),
+            )?;
         }
         let files = self.files.expect(tx, directory, header, files)?;
         let bundle = bundle_item(tx, directory, header, (payload, files), late)?;
@@ -333,7 +342,7 @@ pub(super) fn bundle_item(
     directory: &Directory,
     header: &Header,
     (payload, files): (Bytes, Vec<IncomingFile>),
-    late: bool,
+    late: Late,
 ) -> Result<impl FnOnce(u64) -> InboxItem + use<>> {
     let Header { grant, place: Place { seq, .. }, expires_at, .. } = *header;
     let (id, from) = (header.bundle(), directory.sender_of(grant).unwrap_or_default().to_owned());
@@ -351,10 +360,11 @@ pub(super) fn bundle_item(
             payload,
             mission,
             sent_at,
-            late,
+            late: late == Late::Yes,
             files,
             urgent,
             sent_after,
+            maybe_late: late == Late::Maybe,
         })
     })
 }

@@ -602,7 +602,7 @@ fn a_new_edition_of_a_members_grant_makes_no_undated_order_late() {
     assert_eq!(marks_of_an_undated_order(false, true), [false, false]);
 }
 
-/// Why no device can mend truth-650. Another copy sends at 3 minutes, so the first course's bundle is late, and the
+/// Why `late` needs a *maybe*. Another copy sends at 3 minutes, so the first course's bundle is late, and the
 /// second's is the last word.
 #[test]
 fn an_undated_bundle_from_before_another_copys_mail_and_one_from_after_it_look_the_same() {
@@ -623,8 +623,7 @@ fn an_undated_bundle_from_before_another_copys_mail_and_one_from_after_it_look_t
 }
 
 #[test]
-#[should_panic(expected = "truth-650")]
-fn an_undated_bundle_from_a_newer_backup_is_late_behind_those_of_an_older_one() {
+fn an_undated_bundle_from_a_newer_backup_is_maybe_late_behind_those_of_an_older_one() {
     let marks_of = |is_dated: bool| {
         let (authority, mut alice, mut bob, _) = pair();
         alice.post(&authority);
@@ -648,11 +647,16 @@ fn an_undated_bundle_from_a_newer_backup_is_late_behind_those_of_an_older_one() 
         bob.wait(6 * MINUTE);
         bob.connect(&authority, Mode::Collect);
         bob.hear_all(parcels);
-        crate::branches::marks(&mut bob)
+        let marks = |event| match event {
+            postern_device::Event::Bundle(it) => Some((it.payload, it.late, it.maybe_late)),
+            _ => None,
+        };
+        Vec::from_iter(bob.events().into_iter().filter_map(marks))
     };
-    let expected = [("retreat".to_owned(), false), ("advance".to_owned(), true)];
-    assert_eq!(marks_of(true), expected);
-    let marks = marks_of(false);
-    assert_eq!(marks.len(), 2);
-    assert_eq!(marks, expected, "truth-650");
+    assert_eq!(marks_of(true), [("retreat".into(), false, false), ("advance".into(), true, false)]);
+    assert_eq!(
+        marks_of(false),
+        [("retreat".into(), false, false), ("advance".into(), false, true)],
+        "truth-650"
+    );
 }

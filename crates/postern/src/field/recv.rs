@@ -422,7 +422,7 @@ fn render_delay(delay: Delay) -> (Line<'static>, String) {
 }
 
 fn describe(
-    Bundle { id, from, seq, payload, mission, sent_at, sent_after, late, files, urgent, .. }: &Bundle,
+    Bundle { id, from, seq, payload, mission, sent_at, sent_after, late, maybe_late, files, urgent, .. }: &Bundle,
     saved: bool,
 ) -> String {
     let message = Message::read(payload);
@@ -432,8 +432,13 @@ fn describe(
         None if saved => format!("({}, saved as {id})", count(payload.len(), "byte")),
         None => format!("(not text; in base64) {}", BASE64_STANDARD.encode(payload)),
     };
-    let seq =
-        if *late { format!("{seq} (late: it may be older than what came before)") } else { seq.to_string() };
+    let seq = match (late, maybe_late) {
+        (true, _) => format!("{seq} (late: it may be older than what came before)"),
+        (_, true) => {
+            format!("{seq} (maybe late: its sender could not tell whether it is older than what came before)")
+        }
+        _ => seq.to_string(),
+    };
     // Before the colon, where no text can pose as them.
     let mut marks = message.map(|message| describe_marks(&message, *id)).unwrap_or_default();
     if *urgent {

@@ -165,7 +165,7 @@ impl Phone {
     fn receive(&mut self, bundle: &Bundle, at: Micros, world: &mut World) {
         let (id, digest) = (Hex::of(bundle.id.0), Hex::of(payload::digest(&bundle.payload)));
         let (id, digest) = (id.as_str(), digest.as_str());
-        let (device, from, late) = (&*self.name, bundle.from.as_str(), bundle.late);
+        let (device, from, late) = (&*self.name, bundle.from.as_str(), bundle.late || bundle.maybe_late);
         world.observer.record(Event::Delivered {
             slow_since: self.turn_began.filter(|since| *since + SECOND < at),
             at,
