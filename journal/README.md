@@ -84,6 +84,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [A restriction outlives everything but its own undoing](restrictions.md)
 - [Which bundles a new grant may carry](regrants.md)
+- [Only a clock that cannot be ahead lets mail onto a new grant](clocks-and-new-grants.md)
 - [Missions](missions.md)
 - [A mission is an address that the gate checks](orders.md)
 - [A person is not a name](people.md)
@@ -91,6 +92,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [What `--issued-by` must do](issued-by.md)
 - [Following the runbook at full size](lost-laptop.md)
 - [When a report may say "never handed"](revocation-report.md)
+- [Every answer has a word for doubt](words-for-doubt.md)
 - [Reading spreadsheets without guessing](spreadsheets.md)
 - [Finding a person in the audit](audit-search.md)
 - [Finding the authority's leader from an operator's command](admin-client.md)

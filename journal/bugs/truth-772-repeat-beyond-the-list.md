@@ -1,4 +1,6 @@
-# truth-772: a repeat counts twice if its original is beyond the report's list (open)
+# truth-772: a repeat counts twice if its original is beyond the report's list
+
+[words-for-doubt.md](../words-for-doubt.md) has the fix, and what follows is from before it.
 
 **Found by** the author of [truth-203](truth-203-report-counts-a-repeat.md)'s fix, as what it left.
 

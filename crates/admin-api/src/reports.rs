@@ -88,7 +88,7 @@ fn fetch(
     Ok((SignedReport(signed), report.devices))
 }
 
-const DEVICE_HEADINGS: [&str; 9] = [
+const DEVICE_HEADINGS: [&str; 15] = [
     "device",
     "collected",
     "maybe collected",
@@ -98,11 +98,19 @@ const DEVICE_HEADINGS: [&str; 9] = [
     "no word from",
     "never handed but kept",
     "may have read more",
+    "may count repeats",
+    "files collected",
+    "files maybe collected",
+    "files unknown",
+    "files never handed",
+    "may have read more files",
 ];
 
 fn device_row(
-    DeviceAccount { name, total, at_least, silent_custodians, kept, .. }: &DeviceAccount,
-) -> [String; 9] {
+    DeviceAccount { name, total, at_least, at_most, files, silent_custodians, kept, .. }: &DeviceAccount,
+) -> [String; 15] {
+    let yes_or_no = |is_so: bool| if is_so { "yes" } else { "no" }.to_owned();
+    let of_files = |count: fn(Tally) -> u64| files.map(|it| count(it.total).to_string()).unwrap_or_default();
     [
         name.clone(),
         total.acknowledged.to_string(),
@@ -112,11 +120,17 @@ fn device_row(
         total.expired.to_string(),
         silent_custodians.join(" "),
         kept.to_string(),
-        if *at_least { "yes" } else { "no" }.into(),
+        yes_or_no(*at_least),
+        yes_or_no(*at_most),
+        of_files(|it| it.acknowledged),
+        of_files(|it| it.maybe_handed),
+        of_files(|it| it.unknown),
+        of_files(|it| it.never_handed),
+        yes_or_no(files.is_none_or(|it| it.at_least)),
     ]
 }
 
-const BUNDLE_HEADINGS: [&str; 6] = ["to", "from", "fate", "sent", "handed over", "bundle"];
+const BUNDLE_HEADINGS: [&str; 6] = ["to", "from", "fate", "sent before", "handed over before", "bundle"];
 
 fn bundle_row(device: &DeviceAccount, bundle: &ExposedBundle) -> [String; 6] {
     let fate = match bundle.fate {

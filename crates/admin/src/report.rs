@@ -33,6 +33,12 @@ pub struct DeviceAccount {
     /// Evidence may be gone, so that it has read more bundles than `total` and `edges` count.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub at_least: bool,
+    /// A standby or a restored sender may have sent a bundle again that relays cannot name, and that counts twice.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub at_most: bool,
+    /// Absent if a custodian has testified before release 0.7.0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub files: Option<FileAccount>,
     /// Of the never handed: those on edges that were only held, or stayed open. They may have been delivered since.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub kept: u64,
@@ -55,12 +61,35 @@ pub struct DeviceAccount {
     pub unnamed: u64,
 }
 
+/// A file counts as handed over, or as collected, once any part of it is. None counts as `expired`.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FileAccount {
+    pub total: Tally,
+    /// Evidence may be gone, so that more files were read than `total` counts.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub at_least: bool,
+}
+
+impl FileAccount {
+    pub fn plus(self, other: Self) -> Self {
+        Self { total: self.total.plus(other.total), at_least: self.at_least || other.at_least }
+    }
+
+    /// `None` unless files are counted for every device.
+    pub fn sum(devices: &[DeviceAccount]) -> Option<Self> {
+        devices.iter().try_fold(Self::default(), |sum, device| Some(sum.plus(device.files?)))
+    }
+}
+
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct EdgeAccount {
     pub from: String,
     #[schema(value_type = String)]
     pub grant: GrantId,
     pub tally: Tally,
+    /// Absent if no custodian has told of any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub files: Option<Tally>,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -68,10 +97,10 @@ pub struct ExposedBundle {
     #[schema(value_type = String)]
     pub id: BundleId,
     pub from: String,
-    /// When it reached a relay.
+    /// It had reached a relay by then. The true time is up to a few seconds earlier.
     #[schema(value_type = u64)]
     pub sent_at: Time,
-    /// Absent if no relay recalls a handover.
+    /// It had been handed over by then, and up to a few seconds earlier. Absent if no relay recalls a handover.
     #[schema(value_type = Option<u64>)]
     pub handed_at: Option<Time>,
     pub fate: Exposed,
@@ -86,7 +115,7 @@ pub enum Exposed {
     Unknown,
 }
 
-/// Counts of bundles. Each is in one of them.
+/// Counts of bundles, or of files. Each is in one of them.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Tally {
     /// The device signed that it had them.
@@ -116,6 +145,10 @@ impl Tally {
         }
     }
 
+    pub fn all(self) -> u64 {
+        self.exposed().saturating_add(self.never_handed).saturating_add(self.expired)
+    }
+
     /// Those that were or may have been read.
     pub fn exposed(self) -> u64 {
         self.acknowledged.saturating_add(self.maybe_handed).saturating_add(self.unknown)
@@ -130,7 +163,9 @@ impl DeviceAccount {
 
     /// Sets `at_least` where the other fields call for it. A report of release 0.4.0 has only those.
     pub fn mark_doubt(&mut self) {
-        self.at_least |= self.doubt_until.is_some() || self.lacks_testimony();
+        let may_lack_evidence = self.doubt_until.is_some() || self.lacks_testimony();
+        self.at_least |= may_lack_evidence;
+        self.files.iter_mut().for_each(|files| files.at_least |= may_lack_evidence);
     }
 }
 
@@ -140,6 +175,9 @@ pub struct Gaps {
     /// Devices whose counts are [`DeviceAccount::at_least`], for the reasons below or for too many branches.
     #[serde(default)]
     pub at_least: usize,
+    /// Devices whose counts are [`DeviceAccount::at_most`].
+    #[serde(default)]
+    pub at_most: usize,
     /// Bundles that were or may have been read, and that its list lacks.
     pub unnamed: u64,
     /// Devices for which too few custodians have vouched.
@@ -159,6 +197,7 @@ impl Gaps {
         let doubts = || devices.iter().filter_map(|device| device.doubt_until);
         Self {
             at_least: devices.iter().filter(|device| device.at_least).count(),
+            at_most: devices.iter().filter(|device| device.at_most).count(),
             unnamed: devices.iter().map(unnamed).fold(0, u64::saturating_add),
             unvouched: devices.iter().filter(|device| device.lacks_testimony()).count(),
             doubted: doubts().count(),
@@ -172,6 +211,9 @@ impl Gaps {
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Exposure {
     pub total: Tally,
+    /// Absent unless files are counted for every device.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub files: Option<FileAccount>,
     pub gaps: Gaps,
     pub devices: Page<ExposedDevice>,
 }

@@ -18,9 +18,23 @@ const COUNTED = "They are in the counts above, and the signed report says who se
 
 const READ = ["acknowledged", "maybe_handed", "unknown"];
 
-const figure = (tally, fate, atLeast) => `${atLeast && READ.includes(fate) ? "at least " : ""}${number(tally[fate] ?? 0)}`;
+function figure(tally, fate, atLeast, atMost) {
+  const value = tally[fate] ?? 0;
+  const [mayBeMore, mayBeFewer] = [atLeast && READ.includes(fate), atMost && value > 0];
+  const bound = mayBeMore ? (mayBeFewer ? "about " : "at least ") : mayBeFewer ? "at most " : "";
+  return `${bound}${number(value)}`;
+}
 
-const doubts = ({ at_least, unvouched, doubted, doubt_until, kept }) => [
+const FILE_FATES = [...READ, "never_handed"];
+const hasFiles = (files) => FILE_FATES.some((fate) => files?.total[fate] > 0);
+
+function describeFiles(files) {
+  if (!files) return "Not counted";
+  const counts = FILE_FATES.filter((fate) => files.total[fate] > 0);
+  return counts.map((fate) => `${figure(files.total, fate, files.at_least)} ${FATES[fate].toLowerCase()}`).join(", ") || "–";
+}
+
+const doubts = ({ at_least, at_most, unvouched, doubted, doubt_until, kept }) => [
   kept > 0 &&
     el(
       "p",
@@ -28,6 +42,7 @@ const doubts = ({ at_least, unvouched, doubted, doubt_until, kept }) => [
       "and may have been delivered since or be delivered later, on an edge that is open. Only revoking destroys mail.",
     ),
   at_least > 0 && el("p", `For ${count(at_least, "device")} evidence may be gone, so more may have been read than is counted.`),
+  at_most > 0 && el("p", `For ${count(at_most, "device")} a bundle that a standby or a restored sender has sent again may count twice.`),
   unvouched > 0 && el("p", `For ${count(unvouched, "device")} too few relays have vouched, so there may be more.`),
   doubted > 0 &&
     el(
@@ -42,18 +57,21 @@ export function showReport(page, section, revocation) {
   const devices = pagedList(page, {
     pause: PAUSE_MS,
     async load(_, paging) {
-      const { total, gaps, devices } = await get(`revocations/${revocation}/devices`, paging);
+      const { total, files, gaps, devices } = await get(`revocations/${revocation}/devices`, paging);
       const note = gaps.unvouched ? "bundles so far" : "bundles";
-      fill(totals, Object.entries(FATES).map(([fate, label]) => tile(label, figure(total, fate, gaps.at_least > 0), note)));
+      const ofBundles = (fate) => tile(FATES[fate], figure(total, fate, gaps.at_least > 0, gaps.at_most > 0), note);
+      const ofFiles = (fate) => tile(FATES[fate], figure(files.total, fate, files.at_least), "files, whole or in part");
+      fill(totals, Object.keys(FATES).map(ofBundles), hasFiles(files) && FILE_FATES.map(ofFiles));
       fill(caveats, doubts(gaps));
       fill(unnamed, gaps.unnamed > 0 && `Relays could not name ${number(gaps.unnamed)} more. ${COUNTED}`);
       return devices;
     },
-    headings: ["Device", ...Object.values(FATES), "No word from"],
+    headings: ["Device", ...Object.values(FATES), "No word from", "Files"],
     cells: (device) => [
       device.replaced ? `${device.name} (since replaced)` : link("devices", device.name),
-      ...Object.keys(FATES).map((fate) => figure(device.total, fate, device.at_least)),
+      ...Object.keys(FATES).map((fate) => figure(device.total, fate, device.at_least, device.at_most)),
       device.silent_custodians.join(", ") || "–",
+      describeFiles(device.files),
     ],
   });
   // The authority answers one at a time, so what is at the top is asked for first.
@@ -61,7 +79,7 @@ export function showReport(page, section, revocation) {
     after: devices.drawn,
     pause: PAUSE_MS,
     load: (_, paging) => get(`revocations/${revocation}/bundles`, paging),
-    headings: ["To", "From", "Fate", "Sent", "Handed over", "Bundle"],
+    headings: ["To", "From", "Fate", "Sent before", "Handed over before", "Bundle"],
     cells: ({ to, from, fate, sent_at, handed_at, id }) => [
       to,
       from,

@@ -98,6 +98,8 @@ pub const RECEIPT_SKIPS_MAX: usize = 64;
 
 /// Bundles that a custodian names for a revocation's report: for one device, and for all together.
 pub const REPORT_BUNDLES_A_DEVICE_MAX: usize = 1_000;
+/// Beyond it, a report counts files as *at least*.
+pub const REPORT_FILES_AN_EDGE_MAX: usize = 1_000;
 pub const REPORT_BUNDLES_MAX: usize = 100_000;
 
 pub const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(500);

@@ -1,5 +1,5 @@
 """A sender is offline through a short power cut of the network, and through its recipient's replacement, which comes
-after the cut. What it then writes is never sent, and its state was `unknown`: "It may have been delivered, or may yet be."
+after the cut. What it then writes is never sent, and its state was `unknown`, as if it may have been delivered.
 
 No clock can prove that such a bundle is newer than the revocation (phone-361), so it must come back as unsent, and go
 when it is sent anew. Relays can vouch for what is queued over a minute after the old phone was last heard.

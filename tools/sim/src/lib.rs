@@ -5,6 +5,7 @@ mod agenda;
 mod clock;
 mod delays;
 mod dice;
+mod doubts;
 mod faults;
 mod frames;
 mod marks;
@@ -20,6 +21,7 @@ use std::time::Duration;
 
 use postern_history::{Event, Options, Report, check_events};
 
+pub use doubts::too_vague;
 pub use marks::{QUICK_SEEDS, unreached};
 pub use scenes::Scene;
 pub use trace::{Counters, Timings};
@@ -57,10 +59,18 @@ pub fn faults_of(seed: u64) -> Vec<&'static str> {
 
 /// Runs one seed. With `trace`, prints every log line and observation as it happens.
 pub fn run(seed: u64, trace: bool) -> Outcome {
+    run_among(seed, |_| true, trace)
+}
+
+/// Like [`run`], but the seed draws only from the kinds of fault whose names are wanted.
+pub fn run_among(seed: u64, is_wanted: impl Fn(&str) -> bool, trace: bool) -> Outcome {
+    let kinds = Vec::from_iter(faults::ALL.iter().copied().filter(|it| is_wanted(it.name())));
     #[cfg(debug_assertions)]
     let _signatures =
         (!seed.is_multiple_of(FULL_ARITHMETIC_EVERY)).then(postern_wire::OwnSignatures::remember);
-    run_script(trace, || world::World::new(seed, faults::ALL, true), script::play)
+    let mut outcome = run_script(trace, || world::World::new(seed, &kinds, true), script::play);
+    outcome.failures.extend(doubts::without_cause(&outcome.counters));
+    outcome
 }
 
 /// Like [`run`], with a scene in place of the faults.

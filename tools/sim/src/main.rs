@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 
 use clap::builder::PossibleValuesParser;
 use clap::{ArgGroup, Parser};
-use postern_sim::{Counters, Outcome, Scene, Timings, fault_names, faults_of, run, run_scene, unreached};
+use postern_sim::{
+    Counters, Outcome, Scene, Timings, fault_names, faults_of, run_among, run_scene, too_vague, unreached,
+};
 use rayon::prelude::*;
 
 #[global_allocator]
@@ -27,6 +29,9 @@ struct Arguments {
     /// Run only the seeds that draw this kind of fault. Repeat it to ask for several together
     #[arg(long, value_name = "FAULT", conflicts_with = "seed", value_parser = PossibleValuesParser::new(fault_names()))]
     with: Vec<String>,
+    /// Draw no other kind of fault than this. Repeat it to allow several
+    #[arg(long, value_name = "FAULT", conflicts_with_all = ["with", "scene"], value_parser = PossibleValuesParser::new(fault_names()))]
+    only: Vec<String>,
     /// Play this in place of faults, and print what it times
     #[arg(long, conflicts_with = "with")]
     scene: Option<Scene>,
@@ -85,7 +90,10 @@ fn main() -> Result<ExitCode, rayon::ThreadPoolBuildError> {
     rayon::ThreadPoolBuilder::new().num_threads(arguments.jobs.unwrap_or(0)).build_global()?;
     let (started, totals) = (Instant::now(), Mutex::new(Totals::default()));
     let lock = || totals.lock().expect("no holder panics");
-    let run = |seed, trace| arguments.scene.map_or_else(|| run(seed, trace), |it| run_scene(it, seed, trace));
+    let is_allowed = |name: &str| arguments.only.is_empty() || arguments.only.iter().any(|it| it == name);
+    let run = |seed, trace| {
+        arguments.scene.map_or_else(|| run_among(seed, is_allowed, trace), |it| run_scene(it, seed, trace))
+    };
     if let Some(seed) = arguments.seed {
         let outcome = run(seed, true);
         println!("{}", outcome.report);
@@ -117,14 +125,22 @@ fn main() -> Result<ExitCode, rayon::ThreadPoolBuildError> {
         println!("{kind}: {} seeds, the lowest {}", seeds.len(), seeds.iter().min().unwrap_or(&0));
     }
     // A batch that presses on one corner, or was cut short, owes nothing elsewhere.
-    let is_whole =
-        arguments.with.is_empty() && arguments.scene.is_none() && totals.failed < arguments.max_failures;
+    let is_whole = arguments.with.is_empty()
+        && arguments.only.is_empty()
+        && arguments.scene.is_none()
+        && totals.failed < arguments.max_failures;
     let unreached = if is_whole { unreached(&totals.counters, totals.seeds) } else { Vec::new() };
     unreached.iter().for_each(|mark| println!("never ran: {mark}"));
+    let vague = if is_whole { too_vague(&totals.counters, totals.seeds) } else { Vec::new() };
+    vague.iter().for_each(|excess| println!("{excess}"));
     let (hours, seconds) = (totals.simulated.as_secs_f64() / 3600.0, started.elapsed().as_secs_f64());
     println!(
         "{} seeds, {} failed; {hours:.1} simulated hours in {seconds:.1} s",
         totals.seeds, totals.failed
     );
-    Ok(if totals.failed == 0 && unreached.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if totals.failed == 0 && unreached.is_empty() && vague.is_empty() {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    })
 }

@@ -34,6 +34,8 @@ const QUICK: &[&str] = &[
     "sim: drill: survivors restart in turn",
     "sim: expired",
     "sim: file delivered",
+    "sim: file reported as collected",
+    "sim: file reported as never handed",
     "sim: key refused for another bundle",
     "sim: member dropped out of a filled mission and returned",
     "sim: not_member",

@@ -1,4 +1,4 @@
-use postern_sim::{Counters, Outcome, QUICK_SEEDS, Scene, unreached};
+use postern_sim::{Counters, Outcome, QUICK_SEEDS, Scene, too_vague, unreached};
 use rayon::prelude::*;
 
 #[test]
@@ -10,12 +10,28 @@ fn a_quick_batch_of_seeds_keeps_every_promise() {
     let (failures, counters): (Vec<_>, Vec<_>) = outcomes.unzip();
     let failures = failures.concat();
     assert!(failures.is_empty(), "replay with `postern-sim --seed N`\n{}", failures.join("\n"));
-    let happened: Counters = counters.into_iter().flatten().filter(|(_, count)| *count > 0).collect();
+    let mut happened = Counters::new();
+    counters.into_iter().flatten().for_each(|(name, count)| *happened.entry(name).or_default() += count);
+    assert_eq!(too_vague(&happened, QUICK_SEEDS), [""; 0]);
     assert_eq!(unreached(&happened, QUICK_SEEDS), [""; 0], "these paths never ran");
 }
 
+/// Nearly every other seed has a fault that justifies some doubt.
 #[test]
-fn so_do_seeds_that_split_every_list_item_by_item() {
+fn no_answer_doubts_without_cause_where_only_operators_and_phones_act() {
+    let faults =
+        ["revocation", "phone stolen", "suspension", "grant or renewal", "orders while members move"];
+    (0..QUICK_SEEDS / 5).into_par_iter().for_each(|seed| {
+        assert_eq!(
+            postern_sim::run_among(seed, |it| faults.contains(&it), false).failures,
+            [""; 0],
+            "seed {seed}"
+        );
+    });
+}
+
+#[test]
+fn seeds_that_split_every_list_item_by_item_keep_every_promise() {
     (0..QUICK_SEEDS / 4).into_par_iter().map(|index| 10_003 + 4 * index).for_each(|seed| {
         assert_eq!(postern_sim::run(seed, false).failures, [""; 0], "seed {seed}");
     });

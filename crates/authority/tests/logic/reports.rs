@@ -76,7 +76,13 @@ fn testimony(
     let partitions = rig.relays[relay].partitions();
     let seats = pb::Seats { partitions, tenure: relay as u64 + 1, whole, ..Default::default() };
     let booted_by = if whole { 0 } else { rig.true_time().0 };
-    let evidence = pb::Evidence { seats: vec![seats], mailboxes: vec![mailbox], prompt: true, booted_by };
+    let evidence = pb::Evidence {
+        seats: vec![seats],
+        mailboxes: vec![mailbox],
+        prompt: true,
+        booted_by,
+        counts_files: true,
+    };
     pb::Testimony { revocation: 1, evidence: Some(evidence), ..Default::default() }
 }
 
@@ -111,6 +117,75 @@ fn never_handed_needs_two_whole_custodians_or_all_three() {
         let fates: Vec<_> = account(&mut rig).bundles.iter().map(|bundle| bundle.fate).collect();
         assert_eq!(fates, [Exposed::Acknowledged, Exposed::Acknowledged, Exposed::MaybeHanded]);
     }
+}
+
+fn account_by_all(cleared: u64, edge: impl Fn(&mut Rig, usize) -> pb::EdgeEvidence) -> (Rig, DeviceAccount) {
+    let mut rig = revoked(|_| {});
+    for relay in 0..3 {
+        let edge = edge(&mut rig, relay);
+        testify(&mut rig, relay, true, cleared, edge);
+    }
+    let account = account(&mut rig);
+    (rig, account)
+}
+
+#[test]
+fn counts_are_at_most_only_if_a_branch_may_hide_a_repeat_among_bundles_without_names() {
+    for (has_branches, singles, at_most) in [(false, 0, false), (true, 4, false), (true, 3, true)] {
+        let (_, account) =
+            account_by_all(1, |_, _| pb::EdgeEvidence { has_branches, singles, ..ten_bundles() });
+        assert_eq!((account.total.all(), account.at_most), (10, at_most), "truth-772");
+    }
+}
+
+#[test]
+fn files_count_once_each_in_the_first_row_that_fits() {
+    let waiting = |run, queued_after| pb::Stretch { run, queued_after, ..Default::default() };
+    let files = |relay| pb::FileEvidence {
+        collected: if relay == 2 { vec![1] } else { vec![1, 2] },
+        declined: vec![3, 4],
+        handed: if relay == 0 { vec![1, 2, 3, 5] } else { vec![] },
+        waiting: vec![waiting(2, 1), waiting(5, 1), waiting(6, 1), waiting(7, CLEARED_UNTIL)],
+        is_cut_short: false,
+    };
+    // No relay that testifies has the tenure 9.
+    for (cleared, unknown, never_handed) in [(1, 0, 3), (9, 2, 1)] {
+        let (_, account) = account_by_all(cleared, |_, relay| pb::EdgeEvidence {
+            files: Some(files(relay)),
+            ..ten_bundles()
+        });
+        let total = Tally { acknowledged: 2, maybe_handed: 2, unknown, never_handed, expired: 0 };
+        assert_eq!(account.files, Some(FileAccount { total, at_least: unknown > 0 }));
+        assert_eq!(account.edges[0].files, Some(total));
+    }
+}
+
+#[test]
+fn files_are_not_counted_as_none_where_an_earlier_release_has_testified() {
+    let mut rig = revoked(|_| {});
+    let mut said = testimony(&mut rig, 0, true, 1, ten_bundles());
+    said.evidence.as_mut().unwrap().counts_files = false;
+    rig.relays[0].ask_feed(feed_request::Kind::Testimony(said));
+    (1..3).for_each(|relay| testify(&mut rig, relay, true, 1, ten_bundles()));
+    assert_eq!(account(&mut rig).files, None);
+}
+
+#[test]
+fn a_handover_is_dated_after_the_commit_only_if_no_relays_clock_explains_that() {
+    let committed_at = |rig: &mut Rig| {
+        let signed = ask!(rig, Request::RevocationReport { number: 1 } => Report);
+        signed.verify(rig.root.public()).unwrap().committed_at.0
+    };
+    let (mut rig, account) = account_by_all(1, |rig, _| {
+        let (mut edge, at) = (ten_bundles(), committed_at(rig));
+        for (bundle, time) in edge.named.iter_mut().zip([at - 500, at + 428, at + 60_000]) {
+            (bundle.received_at, bundle.handed_at) = (time, time);
+        }
+        edge
+    });
+    let at = committed_at(&mut rig);
+    let times = Vec::from_iter(account.bundles.iter().map(|it| [it.sent_at.0, it.handed_at.unwrap().0]));
+    assert_eq!(times, [[at - 500; 2], [at; 2], [at + 60_000; 2]]);
 }
 
 #[test]

@@ -54,7 +54,7 @@ fn testify(rig: &mut Rig, at: usize) {
     };
     let mailboxes = ended.map(mailbox).collect();
     let seats = vec![pb::Seats { partitions, whole: true, ..Default::default() }];
-    let evidence = Some(pb::Evidence { seats, mailboxes, prompt: true, booted_by: 0 });
+    let evidence = Some(pb::Evidence { seats, mailboxes, prompt: true, booted_by: 0, counts_files: true });
     relay.ask_feed(pb::feed_request::Kind::Testimony(pb::Testimony {
         revocation: 1,
         evidence,

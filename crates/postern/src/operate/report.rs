@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
-use postern_admin::{Attested, DeviceAccount, Exposed, Gaps, Request, RevocationReport, Tally};
+use postern_admin::{Attested, DeviceAccount, Exposed, FileAccount, Gaps, Request, RevocationReport, Tally};
 use postern_operator::Client;
 use postern_wire::PublicKey;
 use serde::Serialize;
@@ -147,35 +147,72 @@ fn describe(report: &RevocationReport, all: bool) -> String {
         );
     }
     let shown = if all { usize::MAX } else { ROWS_SHOWN };
-    let parts = [Some(devices(report, shown)), bundles(report, shown), Some(summary(report, shown))];
+    let parts = [
+        Some(devices(report, shown)),
+        files(report, shown),
+        bundles(report, shown),
+        Some(summary(report, shown)),
+    ];
     parts.into_iter().flatten().collect::<Vec<_>>().join("\n\n")
 }
 
-/// A count of bundles that were or may have been read.
-fn read(bundles: u64, at_least: bool) -> String {
-    format!("{}{}", if at_least { "at least " } else { "" }, number(bundles))
+/// The five counts, each with the word that bounds it. Only what may have been read can be counted short.
+fn figures(tally: Tally, at_least: bool, at_most: bool) -> [String; 5] {
+    let figure = |count, at_least| {
+        let bound = match (at_least, at_most && count > 0) {
+            (true, true) => "about ",
+            (true, false) => "at least ",
+            (false, true) => "at most ",
+            (false, false) => "",
+        };
+        format!("{bound}{}", number(count))
+    };
+    let Tally { acknowledged, maybe_handed, unknown, never_handed, expired } = tally;
+    [
+        figure(acknowledged, at_least),
+        figure(maybe_handed, at_least),
+        figure(unknown, at_least),
+        figure(never_handed, false),
+        figure(expired, false),
+    ]
 }
 
 fn devices(report: &RevocationReport, shown: usize) -> String {
     let mut devices: Vec<_> = report.devices.iter().collect();
     devices.sort_by_key(|device| (Reverse(device.total.exposed()), &device.name));
     let rows = devices.iter().take(shown).map(
-        |DeviceAccount { name, total, at_least, silent_custodians, .. }| {
-            [
-                name.clone(),
-                read(total.acknowledged, *at_least),
-                read(total.maybe_handed, *at_least),
-                read(total.unknown, *at_least),
-                number(total.never_handed),
-                number(total.expired),
-                human::or_dash(Some(silent_custodians.join(", "))),
-            ]
+        |DeviceAccount { name, total, at_least, at_most, silent_custodians, .. }| {
+            let [collected, maybe, unknown, never, expired] = figures(*total, *at_least, *at_most);
+            let silent = human::or_dash(Some(silent_custodians.join(", ")));
+            [name.clone(), collected, maybe, unknown, never, expired, silent]
         },
     );
     table(
         ["device", "collected", "maybe collected", "unknown", "never handed", "expired", "no word from"],
         rows,
     )
+}
+
+fn files(report: &RevocationReport, shown: usize) -> Option<String> {
+    let with_files = report.devices.iter().filter_map(|device| Some((&device.name, device.files?)));
+    let mut devices = Vec::from_iter(with_files.filter(|(_, files)| files.total.all() > 0));
+    devices.sort_by_key(|(name, files)| (Reverse(files.total.exposed()), *name));
+    let rows = devices.iter().take(shown).map(|(name, files)| {
+        let [collected, maybe, unknown, never, _] = figures(files.total, files.at_least, false);
+        [(*name).clone(), collected, maybe, unknown, never]
+    });
+    (!devices.is_empty())
+        .then(|| table(["files for", "collected", "maybe collected", "unknown", "never handed"], rows))
+}
+
+fn summarize_files(report: &RevocationReport) -> Option<String> {
+    let Some(FileAccount { total, at_least }) = FileAccount::sum(&report.devices) else {
+        return Some("Files are not counted, since relays gave their word before release 0.7.0. Treat them as their bundles.".into());
+    };
+    let [collected, maybe, unknown, never, _] = figures(total, at_least, false);
+    (total.all() > 0).then(|| {
+        format!("Files, whole or in part: {collected} collected, {maybe} maybe collected, {unknown} unknown, {never} never handed over.")
+    })
 }
 
 /// The newest first, since a thief can have read only those.
@@ -193,13 +230,16 @@ fn bundles(report: &RevocationReport, shown: usize) -> Option<String> {
         let (sent, handed) = (human::time(bundle.sent_at), human::or_dash(bundle.handed_at.map(human::time)));
         [bundle.id.to_string(), bundle.from.clone(), device.name.clone(), sent, handed, fate.to_owned()]
     });
-    (!all.is_empty()).then(|| table(["bundle", "from", "to", "sent", "handed over", "fate"], rows))
+    (!all.is_empty())
+        .then(|| table(["bundle", "from", "to", "sent before", "handed over before", "fate"], rows))
 }
 
 fn summary(report: &RevocationReport, shown: usize) -> String {
     let devices = || report.devices.iter();
     let total = devices().map(|device| device.total).fold(Tally::default(), Tally::plus);
-    let Gaps { at_least, unnamed, unvouched, doubted, doubt_until, kept } = Gaps::of(&report.devices);
+    let Gaps { at_least, at_most, unnamed, unvouched, doubted, doubt_until, kept } =
+        Gaps::of(&report.devices);
+    let [collected, maybe, unknown, never, expired] = figures(total, at_least > 0, at_most > 0);
     let mut lines = vec![
         format!(
             "Revocation {} by {}, committed at {}. Reason: {}",
@@ -209,15 +249,12 @@ fn summary(report: &RevocationReport, shown: usize) -> String {
             inert(&human::or_dash(Some(&report.reason))),
         ),
         format!(
-            "Bundles for {}: {} collected, {} maybe collected, {} unknown, {} never handed over, {} expired unread.",
+            "Bundles for {}: {collected} collected, {maybe} maybe collected, {unknown} unknown, {never} never handed over, \
+             {expired} expired unread.",
             count(report.devices.len(), "device"),
-            read(total.acknowledged, at_least > 0),
-            read(total.maybe_handed, at_least > 0),
-            read(total.unknown, at_least > 0),
-            number(total.never_handed),
-            number(total.expired),
         ),
     ];
+    lines.extend(summarize_files(report));
     let named: usize = devices().map(|device| device.bundles.len()).sum();
     if report.devices.len().max(named) > shown {
         lines.push(format!("The tables stop at the {shown} most exposed devices and newest bundles. For the rest, pass --all."));
@@ -237,6 +274,12 @@ fn summary(report: &RevocationReport, shown: usize) -> String {
         let devices = count(at_least, "device");
         lines
             .push(format!("For {devices} evidence may be gone, so more may have been read than is counted."));
+    }
+    if at_most > 0 {
+        let devices = count(at_most, "device");
+        lines.push(format!(
+            "For {devices} a bundle that a standby or a restored sender has sent again may count twice."
+        ));
     }
     if let Some(until) = doubt_until {
         lines.push(format!(

@@ -139,6 +139,8 @@ pub(super) struct Examined {
 /// such a bundle would count neither as collected nor as waiting.
 pub(super) struct Tally {
     next: Place,
+    /// The highest sequence number of the bundles so far.
+    highest: u64,
     folded: Folded,
     /// As in [`Examined`], with the waiting bundles whose numbers a receipt has passed.
     shared: u64,
@@ -220,8 +222,14 @@ impl Examined {
     ) -> (pb::EdgeEvidence, Tally) {
         let Settling { settled, highest, .. } = self.settling;
         let may_lack_branches = self.shared >= SHARED_IN_DOUBT;
-        let mut evidence =
-            pb::EdgeEvidence { settled: Some(settled), highest, may_lack_branches, ..Default::default() };
+        let has_branches = self.shared > 0;
+        let mut evidence = pb::EdgeEvidence {
+            settled: Some(settled),
+            highest,
+            may_lack_branches,
+            has_branches,
+            ..Default::default()
+        };
         let ranges = numbers.into_iter().flat_map(|numbers| numbers.ranges(scope.stretches_max));
         evidence.skips = Some(pb::SkipEvidence {
             handed: ranges.map(|(from, to)| stretch(0, from, to)).collect(),
@@ -239,6 +247,7 @@ impl Examined {
             evidence,
             Tally {
                 next: Place::default(),
+                highest: 0,
                 folded: Folded::new(highest, self.shared > 0),
                 shared: self.shared,
             },
@@ -291,6 +300,9 @@ impl Tally {
                 continue;
             }
             self.shared = self.shared.saturating_add((place.seq <= evidence.highest).into());
+            // Runs come in the order of their first numbers, so a line's numbers only rise.
+            evidence.has_branches |= place.seq <= evidence.highest.max(self.highest);
+            self.highest = self.highest.max(place.seq);
             let held = match expired {
                 true if entry.outlives_ancestors() => Held::StandIn,
                 true => Held::Expired,

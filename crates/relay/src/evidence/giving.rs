@@ -71,9 +71,15 @@ impl Giving {
 impl Position {
     /// Also returns whether more is left.
     fn take_part(&mut self, all: &pb::Evidence, mut budget: FrameBudget) -> (pb::Evidence, bool) {
-        let pb::Evidence { seats, mailboxes, prompt, booted_by } = all;
+        let pb::Evidence { seats, mailboxes, prompt, booted_by, counts_files } = all;
         let seats = if self.part == 0 { seats.clone() } else { Vec::new() };
-        let mut part = pb::Evidence { seats, mailboxes: Vec::new(), prompt: *prompt, booted_by: *booted_by };
+        let mut part = pb::Evidence {
+            seats,
+            mailboxes: Vec::new(),
+            prompt: *prompt,
+            booted_by: *booted_by,
+            counts_files: *counts_files,
+        };
         self.part += 1;
         while let Some(pb::MailboxEvidence { device, clearances, edges }) = mailboxes.get(self.mailbox) {
             let clearances = if self.edge == 0 { clearances.clone() } else { Vec::new() };

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use postern_wire::limits::REPORT_BUNDLES_A_DEVICE_MAX;
 use postern_wire::{AttachedFile, BootTime, DeviceId, GrantId, Header, IdMap, Partition, Place, Time, pb};
 
+use super::files::HandedFiles;
 use super::numbers::Numbers;
 use crate::custody::{Directory, Edge, HANDOVER_BYTES, Handover};
 
@@ -38,6 +39,7 @@ struct Unlogged {
 pub(super) struct Handed {
     by_device: IdMap<DeviceId, Stretches>,
     by_edge: IdMap<GrantId, Numbers>,
+    by_lane: IdMap<GrantId, HandedFiles>,
     unlogged: IdMap<DeviceId, Unlogged>,
     pages: u64,
 }
@@ -85,6 +87,9 @@ impl Handed {
         received_at: Time,
         handed_at: Time,
     ) {
+        if header.file.is_some() {
+            self.by_lane.entry(header.grant).or_default().add(header.place.run);
+        }
         let mut note = |grant, place: Place, bundle| {
             let device = edge.terms.recipient;
             if self.by_device.entry(device).or_default().add(grant, place) {
@@ -117,6 +122,10 @@ impl Handed {
 
     pub(super) fn numbers(&self, grant: GrantId) -> Option<&Numbers> {
         self.by_edge.get(&grant)
+    }
+
+    pub(super) fn files(&self, lane: GrantId) -> Option<&HandedFiles> {
+        self.by_lane.get(&lane)
     }
 
     pub(super) fn omitted_through(&self, device: DeviceId) -> Time {

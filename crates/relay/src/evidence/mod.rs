@@ -6,6 +6,7 @@ mod cancelling;
 mod clearing;
 mod displaced;
 mod edge;
+mod files;
 mod folded;
 mod give_ups;
 mod giving;

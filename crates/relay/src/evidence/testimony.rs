@@ -10,12 +10,12 @@ use postern_wire::limits::{REPORT_BUNDLES_A_DEVICE_MAX, REPORT_BUNDLES_MAX};
 use postern_wire::pb::{self, MeasureKind};
 use postern_wire::{BootTime, DeviceId, GrantId, IdMap, Message, Partition, Place, Time, TimeBounds};
 
-use super::archive;
 use super::displaced::Displaced;
 use super::edge::{Examined, Scope, Tally};
 use super::giving::Giving;
 use super::handed::Handed;
 use super::unpurged::{REPEATED_AT_START, Unpurged};
+use super::{archive, files};
 use crate::custody::{Custody, Directory, ReadAhead, Reader, StoredBundle};
 use crate::replicas::Replicas;
 use crate::view::View;
@@ -33,7 +33,7 @@ const STRETCHES_MIN: usize = 16;
 const PROMPT_WITHIN: Duration = Duration::from_secs(15);
 const WHOLE_WAIT: Duration = Duration::from_secs(20);
 
-/// A report waits 2 s for testimony, and is better off with a repeat that counts twice than without.
+/// A report waits 2 s for testimony, and is better off with counts that say *at most* than without.
 const REPEATS_SEARCH_MAX: Duration = Duration::from_secs(1);
 
 /// Without a lease there is no testimony, but what was revoked must be erased all the same.
@@ -123,11 +123,11 @@ fn ended_devices(revocation: &pb::Revocation) -> impl Iterator<Item = DeviceId> 
         .map(DeviceId)
 }
 
-fn unname_later_singles(named: &mut Vec<pb::NamedBundle>) {
+fn unname_later_singles(pb::EdgeEvidence { named, singles, .. }: &mut pb::EdgeEvidence) {
     if named.iter().any(|it| it.is_later) {
         let mut counts = BTreeMap::<_, usize>::new();
         named.iter().for_each(|it| *counts.entry(it.id.clone()).or_default() += 1);
-        named.retain(|it| !it.is_later || counts[&it.id] > 1);
+        *singles = named.extract_if(.., |it| it.is_later && counts[&it.id] == 1).count() as u64;
     }
 }
 
@@ -376,6 +376,7 @@ impl Draft {
             evidence: pb::Evidence {
                 seats: summons.partitions(sources),
                 prompt: summons.is_prompt(time),
+                counts_files: true,
                 ..Default::default()
             },
             named_max: (REPORT_BUNDLES_MAX / ended_count(&summons.revocation))
@@ -466,14 +467,22 @@ impl Draft {
         };
         let (receipts, _) = mailbox.examined.get_mut(grant).expect("it was put there when the edge began");
         let Some(tally) = tally else {
-            let seen = receipts.read_some(queue(*grant), &scope, budget.div_ceil(HANDOVER_COST));
+            let mut seen = receipts.read_some(queue(*grant), &scope, budget.div_ceil(HANDOVER_COST));
             if receipts.is_read() {
                 let handed = sources.handed.on(mailbox.device, *grant);
                 let (evidence, begun) =
                     receipts.describe(queue(*grant), &scope, handed, sources.handed.numbers(*grant));
                 let may_lack_branches = evidence.may_lack_branches
                     || custody.notes().has_had_false_receipt(mailbox.device, *grant);
-                edges.push(pb::EdgeEvidence { grant: grant.to_bytes(), may_lack_branches, ..evidence });
+                let lane = grant.other_lane();
+                let files = files::describe(queue(lane), sources.handed.files(lane));
+                seen += files.as_ref().map_or(0, files::count_listed);
+                edges.push(pb::EdgeEvidence {
+                    grant: grant.to_bytes(),
+                    may_lack_branches,
+                    files,
+                    ..evidence
+                });
                 *tally = Some(begun);
             }
             return HANDOVER_COST * seen;
@@ -560,10 +569,11 @@ impl Draft {
                     && edge.early.is_empty()
                     && edge.handed.is_empty()
                     && edge.named.is_empty()
+                    && edge.files.is_none()
                     && edge.skips.as_ref().is_none_or(|skips| skips.handed.is_empty())
             };
             mailbox.edges.retain(|edge| !is_blank(edge));
-            mailbox.edges.iter_mut().for_each(|edge| unname_later_singles(&mut edge.named));
+            mailbox.edges.iter_mut().for_each(unname_later_singles);
         }
         self.evidence
             .mailboxes

@@ -145,6 +145,24 @@ fn a_piece_counts_as_a_handover_of_its_bundle() {
 }
 
 #[test]
+fn testimony_tells_of_files_that_wait_were_handed_over_and_are_signed_for() {
+    let run = sole_piece(MAP).place.run;
+    for (is_handed, is_signed) in [(false, false), (true, false), (true, true)] {
+        let rig = &mut with_map();
+        assert!(!is_handed || gets_map(rig, 1));
+        assert!(!is_signed || sign_for_map(rig));
+        rig.authority.revoke_edge(EDGE);
+        rig.run(50);
+        let evidence = rig.members[1].testimony.clone().unwrap().evidence.unwrap();
+        let files = evidence.mailboxes[0].edges[0].files.clone().unwrap();
+        let waiting = Vec::from_iter(files.waiting.iter().map(|it| it.run));
+        let expected = [!is_signed, is_handed, is_signed].map(|is_so| Vec::from_iter(is_so.then_some(run)));
+        assert_eq!([waiting, files.handed, files.collected], expected);
+        assert!(evidence.counts_files && !files.is_cut_short);
+    }
+}
+
+#[test]
 fn the_fence_of_its_bundle_stops_a_piece() {
     let rig = &mut with_map();
     assert_eq!(take_back(rig, order()), Some(true));

@@ -600,20 +600,31 @@ fn of_the_bundles_that_no_clearance_covers_only_repeats_are_named() {
         let named = &evidence.mailboxes[0].edges[0].named;
         assert!(named.iter().rev().map(|it| it.seq).eq(expected.iter().copied()), "{named:?}");
         assert!(named.iter().all(|it| it.is_later));
+        assert_eq!(evidence.mailboxes[0].edges[0].singles == 18, !expected.is_empty());
     }
 }
 
+/// A store remembers a bundle for as long as that can be valid, so only another copy of it repeats one, on a branch.
 #[test]
-#[should_panic(expected = "truth-772")]
-fn a_repeat_shows_though_a_thousand_handovers_have_followed_its_original() {
-    let mut rig = Rig::new();
-    let recipient = start_collecting(&mut rig, 0);
-    submit_runs(&mut rig, 1_002, [1, 1_002]);
-    rig.send(recipient, acknowledge(EDGE, own_run(1)));
-    rig.run(50);
-    assert_eq!(rig.report(0).handed, 1_002);
-    let [evidence, ..] = revoke(&mut rig);
-    let named = &evidence.mailboxes[0].edges[0].named;
-    let repeat = named.iter().find(|it| it.seq == 1_002).unwrap();
-    assert_eq!(named.iter().filter(|it| it.id == repeat.id).count(), 2, "truth-772");
+fn a_branch_shows_though_a_thousand_handovers_have_followed_its_start() {
+    for (is_repeated, is_collected) in [(false, true), (true, false), (true, true)] {
+        let mut rig = Rig::new();
+        let recipient = start_collecting(&mut rig, 0);
+        submit_runs(&mut rig, 1_001, [1, 1]);
+        rig.send(recipient, acknowledge(EDGE, own_run(1)));
+        let (repeat, body) = (Place { run: 5_000, ..own_run(1) }, [0u8; 2_000]);
+        if is_repeated {
+            let header = *envelope(EDGE, repeat, &body, NEXT_DAY).header();
+            let (sender, queued_after) = (rig.connect(0, SENDER), rig.start + rig.now().0);
+            rig.submit(sender, &[signed(Header { queued_after, ..header })], &body);
+            rig.run(50);
+        }
+        if is_repeated && is_collected {
+            rig.send(recipient, acknowledge(EDGE, repeat));
+        }
+        rig.run(50);
+        for evidence in revoke(&mut rig) {
+            assert_eq!(evidence.mailboxes[0].edges[0].has_branches, is_repeated, "truth-772");
+        }
+    }
 }

@@ -4,6 +4,7 @@ use postern_device::{Cancellation, Cancelled, Error};
 use postern_history::Event;
 use postern_wire::{BundleId, IdSet};
 
+use crate::doubts::{self, Answer};
 use crate::trace;
 use crate::world::World;
 use crate::world::hosts::HostId;
@@ -94,6 +95,8 @@ impl World {
             {
                 tracing::trace!("cancelling {id} for {to} is answered: {answer:?}");
                 trace::count("cancellation answered with a block");
+                let has_left = self.observer.has_handed(*id, &to);
+                doubts::note(Answer::Block, answer == Cancelled::Maybe && !has_left);
             }
         }
         is_pending

@@ -12,6 +12,7 @@ use super::observer::MARKER;
 use super::orders::LONG;
 use crate::clock::{MS, SECOND, true_time};
 use crate::dice::Dice;
+use crate::doubts::Answer;
 use crate::trace;
 use crate::world::World;
 
@@ -259,6 +260,7 @@ impl World {
         tracing::trace!("{told:?}");
         // One that was queued undated can be dated and expire in one turn.
         self.review_dates(host);
+        self.note_end(Answer::FileEnd, (told.bundle, &told.to), told.state == FileState::Unknown);
         let has_cause = match told.state {
             FileState::Cancelled => Some(self.may_be_cancelled(told.bundle, &told.to)),
             FileState::Expired => Some(self.may_have_expired(told.bundle)),
@@ -291,7 +293,7 @@ impl World {
         history.filter(|it| matches!(it, Event::Fault { action, target, .. } if action == "rollback" && *target == device)).count()
     }
 
-    fn was_restored(&self, host: HostId) -> bool {
+    pub(crate) fn was_restored(&self, host: HostId) -> bool {
         self.restores(host) > 0
     }
 
@@ -308,7 +310,7 @@ impl World {
         asked.count() > self.cancellations.refusals(bundle, name)
     }
 
-    pub(super) fn was_asked_to_cancel(&self, bundle: BundleId, name: &str) -> bool {
+    pub(crate) fn was_asked_to_cancel(&self, bundle: BundleId, name: &str) -> bool {
         let text = bundle.to_string();
         self.observer
             .history
@@ -316,13 +318,13 @@ impl World {
             .any(|it| matches!(it, Event::CancelAsked { id, to, .. } if *id == text && to == name))
     }
 
-    pub(super) fn is_order(&self, bundle: BundleId) -> bool {
+    pub(crate) fn is_order(&self, bundle: BundleId) -> bool {
         let text = bundle.to_string();
         self.observer.history.iter().any(|it| matches!(it, Event::Ordered { id, .. } if *id == text))
     }
 
     /// By the date that the bundle itself is judged by, which is checked against true time.
-    fn may_have_expired(&self, bundle: BundleId) -> bool {
+    pub(crate) fn may_have_expired(&self, bundle: BundleId) -> bool {
         let margin = postern_history::Options::default().expiry_margin;
         let (text, by) = (bundle.to_string(), (true_time(self.now()) + margin).0 * MS);
         let mut history = self.observer.history.iter();

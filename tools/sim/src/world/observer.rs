@@ -75,7 +75,7 @@ pub(crate) struct Observer {
     /// For each edge, the highest sequence number that its recipient has signed for.
     acknowledged: IdMap<GrantId, u64>,
     /// By lane and run: the files that a sender has taken back, or a recipient has signed off unread.
-    ended_files: IdSet<(GrantId, u64)>,
+    pub(crate) ended_files: IdSet<(GrantId, u64)>,
     /// The lanes, of either kind, on which a recipient has signed for the gate's notice of a leaving.
     stopped_by_leaving: IdSet<GrantId>,
     /// The files of those, by run and recipient. A restored one may sign without knowing more of the file.
@@ -97,6 +97,13 @@ impl Observer {
     pub(crate) fn has_signed_off_for_leaving(&self, file: BundleId, name: &str) -> bool {
         let run = postern_wire::Place::of_piece(file, 1).run;
         self.files_stopped_by_leaving.contains(&(run, name.to_owned()))
+    }
+
+    pub(crate) fn has_handed(&self, bundle: BundleId, name: &str) -> bool {
+        let wanted = Some(bundle.to_string());
+        self.history
+            .iter()
+            .any(|it| matches!(it, Event::Handed { id, device, .. } if *id == wanted && device == name))
     }
 
     pub(crate) fn record(&mut self, event: Event) {
@@ -409,7 +416,7 @@ impl World {
         self.is_either_or_edge_revoked(self.observer.ends[&grant])
     }
 
-    pub(super) fn was_ever_revoked(&self, sender: HostId, recipient: HostId) -> bool {
+    pub(crate) fn was_ever_revoked(&self, sender: HostId, recipient: HostId) -> bool {
         self.is_either_or_edge_revoked([sender, recipient].map(|host| self.observer.device_ids[&host]))
     }
 

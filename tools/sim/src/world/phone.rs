@@ -9,6 +9,7 @@ use super::hosts::{HostId, Role};
 use super::metering::Meter;
 use super::twin::Twin;
 use crate::clock::{Micros, unix};
+use crate::doubts::{self, Answer};
 use crate::trace;
 use crate::world::World;
 
@@ -215,7 +216,9 @@ impl World {
         match event {
             Event::Bundle(bundle) => {
                 let (id, digest) = (bundle.id.to_string(), Hash::of(&[&bundle.payload]).to_string());
-                let (from, late, urgent) = (bundle.from, bundle.late, bundle.urgent);
+                let (from, late, urgent) = (bundle.from, bundle.late || bundle.maybe_late, bundle.urgent);
+                doubts::note(Answer::Turn, late);
+                doubts::note(Answer::Date, bundle.sent_at.is_none());
                 if urgent {
                     trace::count("urgent bundle delivered");
                 }
@@ -238,6 +241,7 @@ impl World {
                 if reason == postern_device::Skip::NotMember {
                     self.judge_stops(host, &ids);
                 }
+                doubts::note(Answer::Notice, at_least);
                 let ids = ids.iter().map(BundleId::to_string).collect();
                 self.observer.record(Line::Skipped {
                     lane: None,
@@ -298,6 +302,8 @@ impl World {
             let reason = state.code().into();
             self.observer.record(Line::Refused { at, id: text.clone(), to: vec![to.clone()], reason });
         }
+        self.note_end(Answer::End, (id, &to), state == State::Unknown);
+        doubts::note(Answer::Return, state == State::InDoubt);
         if state == State::Cancelled {
             trace::count("sender told that a bundle is cancelled");
         }

@@ -10,7 +10,7 @@ const PIECES_MAX: usize = FILE_BYTES_MAX.div_ceil(PIECE_BYTES as u64) as usize;
 
 impl Queue {
     /// The first of each stretch of pieces that has no gap.
-    pub(super) fn stretches(&self) -> impl Iterator<Item = (Place, Entry)> {
+    pub(crate) fn stretches(&self) -> impl Iterator<Item = (Place, Entry)> {
         self.span_ends().filter_map(|(first, _)| Some((first, self.get(&first)?)))
     }
 

@@ -1,9 +1,10 @@
 //! Draws up each recipient's account, in steps between which checkpoints get their turn.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use bytes::Bytes;
-use postern_admin::{DeviceAccount, EdgeAccount, Exposed, ExposedBundle, Tally};
+use postern_admin::{DeviceAccount, EdgeAccount, Exposed, ExposedBundle, FileAccount, Tally};
 use postern_wire::decode_length_delimiter;
 use postern_wire::pb::MeasureKind;
 use postern_wire::{BundleId, DeviceId, GrantId, Message, RelayId, Time, pb};
@@ -15,6 +16,8 @@ use crate::state::{DeviceIndex, Grant, GrantIndex, Revocation, State, relay_id, 
 /// In edges and bundles: a few milliseconds.
 const STEP_COST: usize = 10_000;
 const TESTIMONY_BYTES_A_COST: usize = 50;
+/// A relay with a lease dates a handover by a late bound of the time, which is ahead by less than this.
+const RELAYS_LEAD_MAX: Duration = postern_wire::limits::LEASE_AGE_MAX;
 
 /// A device's ended edges, by the revocation that first ended them.
 type Ended = BTreeMap<u64, Vec<GrantIndex>>;
@@ -24,6 +27,8 @@ pub(super) struct Accounts {
     /// What is left of each relay's testimony on each revocation.
     unread: Vec<(u64, RelayId, Bytes)>,
     testimony: BTreeMap<u64, Testimony>,
+    /// The edges that the revocation has closed without ending them.
+    held: BTreeSet<GrantId>,
     done: Vec<DeviceAccount>,
 }
 
@@ -37,7 +42,9 @@ impl Accounts {
             let relays = state.revocations.get(number).into_iter().flat_map(|it| &it.testimony);
             relays.map(move |(relay, bytes)| (number, *relay, bytes.clone()))
         };
+        let holds = revocation.measures().into_iter().filter(|it| it.kind() == MeasureKind::HoldGrant);
         Self {
+            held: holds.flat_map(|it| Vec::from_iter(subjects(&it).map(GrantId))).collect(),
             recipients,
             unread: testimony.keys().flat_map(testifiers).collect(),
             testimony,
@@ -75,6 +82,8 @@ impl Accounts {
             id: device.id,
             total: Tally::default(),
             at_least: false,
+            at_most: false,
+            files: Some(FileAccount::default()),
             kept: 0,
             silent_custodians: Vec::new(),
             vouched: true,
@@ -97,8 +106,10 @@ impl Accounts {
             account.silent_custodians.extend(certainty.silent.iter().map(|relay| state.roster.name(*relay)));
             account.vouched &= certainty.is_vouched;
             account.doubt_until = account.doubt_until.max(certainty.bounds.doubt_until());
+            account.files.take_if(|_| !testimony.counts_files());
+            let committed_at = state.revocations.get(number).and_then(|it| it.committed_at);
             for grant in indexes.iter().map(|index| &grants[*index]) {
-                let Some(Findings { tally, waiting, is_cut_short, exposed: named }) =
+                let Some(Findings { tally, waiting, is_cut_short, may_count_twice, files, exposed: named }) =
                     testimony.take_tally(grant.id, &certainty)
                 else {
                     continue;
@@ -106,15 +117,20 @@ impl Accounts {
                 let from = &devices[grant.sender].name;
                 account.total = account.total.plus(tally);
                 account.at_least |= is_cut_short;
-                if destroyed_by(state, grant).is_none_or(|it| it > number) {
+                account.at_most |= may_count_twice;
+                account.files = account.files.map(|sum| sum.plus(files.unwrap_or_default()));
+                let is_destroyed = destroyed_by(state, grant).is_some_and(|it| it <= number);
+                if !is_destroyed {
                     account.kept = account.kept.saturating_add(waiting);
                 }
                 let unnamed = tally.exposed().saturating_sub(named.len() as u64);
                 account.unnamed = account.unnamed.saturating_add(unnamed);
-                account.edges.push(EdgeAccount { from: from.to_string(), grant: grant.id, tally });
-                account
-                    .bundles
-                    .extend(named.into_iter().filter_map(|(bundle, fate)| exposed(from, &bundle, fate)));
+                let files = files.filter(|_| testimony.counts_files()).map(|it| it.total);
+                account.edges.push(EdgeAccount { from: from.to_string(), grant: grant.id, tally, files });
+                let closed_at = committed_at.filter(|_| is_destroyed || self.held.contains(&grant.id));
+                account.bundles.extend(
+                    named.into_iter().filter_map(|(bundle, fate)| exposed(from, &bundle, fate, closed_at)),
+                );
             }
         }
         account.silent_custodians.sort_unstable();
@@ -136,12 +152,23 @@ fn first_part_bytes(testimony: &[u8]) -> Option<usize> {
     Some(testimony.len() - rest.get(length..)?.len())
 }
 
-fn exposed(from: &str, bundle: &pb::NamedBundle, fate: Exposed) -> Option<ExposedBundle> {
+/// Both times are late bounds, and so is the commit of a revocation that has closed the edge. The earliest is shown. A
+/// handover that is later than any relay's clock explains keeps its time, so that no breach is hidden.
+fn exposed(
+    from: &str,
+    bundle: &pb::NamedBundle,
+    fate: Exposed,
+    closed_at: Option<Time>,
+) -> Option<ExposedBundle> {
+    let by_commit =
+        |time: Time| closed_at.filter(|at| time < *at + RELAYS_LEAD_MAX).map_or(time, |at| at.min(time));
+    let (received_at, handed_at) =
+        (Time(bundle.received_at), (bundle.handed_at > 0).then(|| by_commit(Time(bundle.handed_at))));
     Some(ExposedBundle {
         id: BundleId::parse(&bundle.id).ok()?,
         from: from.to_owned(),
-        sent_at: Time(bundle.received_at),
-        handed_at: (bundle.handed_at > 0).then_some(Time(bundle.handed_at)),
+        sent_at: handed_at.map_or(received_at, |at| at.min(received_at)),
+        handed_at,
         fate,
     })
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use postern_admin::{Exposed, Tally};
+use postern_admin::{Exposed, FileAccount, Tally};
 use postern_wire::Time;
 use postern_wire::pb::{EdgeEvidence, NamedBundle, Stretch};
 
@@ -27,7 +27,7 @@ impl Bounds {
     }
 
     /// Release 0.1.0 needed no clearance, and its bundles count as queued at time 0.
-    fn spares(self, waiting: &Stretch) -> bool {
+    pub(super) fn spares(self, waiting: &Stretch) -> bool {
         waiting.queued_after >= self.doubt.max(1)
     }
 }
@@ -59,6 +59,9 @@ pub(super) struct Findings {
     pub waiting: u64,
     /// A custodian may have dropped the receipts of further bundles.
     pub is_cut_short: bool,
+    /// Some positions have no id, and may be those of bundles that count already.
+    pub may_count_twice: bool,
+    pub files: Option<FileAccount>,
     /// The bundles that were or may have been read, as far as they are named.
     pub exposed: Vec<(NamedBundle, Exposed)>,
 }
@@ -126,7 +129,16 @@ pub(super) fn tally(said: &[EdgeEvidence], bounds: Bounds) -> Findings {
         expired,
     };
     let is_cut_short = said.iter().any(|it| it.may_lack_branches);
-    count_once(Findings { tally, waiting: never_handed, is_cut_short, exposed: Vec::new() }, fates)
+    // Only the custodian that has read the singles has compared them, and only with the bundles that it names.
+    let singles =
+        said.iter().filter(|it| it.singles + it.named.len() as u64 >= tally.all()).map(|it| it.singles);
+    let identified = fates.len() as u64 + singles.max().unwrap_or(0);
+    let may_count_twice = said.iter().any(|it| it.has_branches) && identified < tally.all();
+    let files = super::files::tally(said, bounds);
+    count_once(
+        Findings { tally, waiting: never_handed, is_cut_short, may_count_twice, files, exposed: Vec::new() },
+        fates,
+    )
 }
 
 fn settled_count(said: &EdgeEvidence) -> u64 {

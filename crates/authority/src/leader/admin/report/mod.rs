@@ -2,6 +2,7 @@
 
 mod accounts;
 mod edge;
+mod files;
 mod first_release;
 mod positions;
 mod repeats;
@@ -52,6 +53,7 @@ pub(super) fn exposure(call: &mut Call, number: u64, paging: Paging) -> Outcome 
         };
         done(Response::Exposure(Exposure {
             total: devices.iter().map(|device| device.total).fold(Tally::default(), Tally::plus),
+            files: FileAccount::sum(&devices),
             gaps: Gaps::of(&devices),
             devices: paging.page(devices.into_iter(), describe),
         }))

@@ -31,6 +31,8 @@ pub(super) struct Testimony {
     clearances: IdMap<DeviceId, Vec<pb::Clearance>>,
     edges: IdMap<GrantId, Vec<pb::EdgeEvidence>>,
     first_release: FirstRelease,
+    /// Some relay has said nothing of files, since its release did not.
+    leaves_out_files: bool,
 }
 
 /// The relays that could have released from a mailbox.
@@ -49,6 +51,7 @@ pub(super) struct Certainty {
 
 impl Testimony {
     pub(super) fn add(&mut self, relay: RelayId, testimony: pb::Testimony) {
+        self.leaves_out_files |= !testimony.evidence.as_ref().is_some_and(|it| it.counts_files);
         let Some(evidence) = testimony.evidence else { return self.first_release.add(relay, testimony) };
         self.testifiers.insert(relay, evidence.prompt);
         for pb::Seats { partitions, tenure, epoch, whole, after_purge, is_intact } in evidence.seats {
@@ -171,6 +174,10 @@ impl Testimony {
             return Some(Findings { tally, waiting: tally.never_handed, ..Findings::default() });
         }
         Some(edge::tally(&self.edges.remove(&grant)?, certainty.bounds))
+    }
+
+    pub(super) fn counts_files(&self) -> bool {
+        !self.leaves_out_files
     }
 
     fn is_first_release(&self) -> bool {

@@ -1,0 +1,3 @@
+# truth-931: a report dated a handover after the commit
+
+See [words-for-doubt.md](../words-for-doubt.md).

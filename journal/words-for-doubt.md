@@ -1,0 +1,51 @@
+# Every answer has a word for doubt, and a bound on how often it is used
+
+It ends truth-650, truth-772, truth-930 and truth-931. [clocks-and-new-grants.md](clocks-and-new-grants.md) has the same for `in_doubt`.
+
+## `maybe_late` (truth-650)
+
+A newer backup's undated bundle came unmarked behind an older backup's mail. No mark of two values is right there: the same headers come
+where the bundle is truly the last word, and marking that was truth-204. Seed 10385 of 0.6.0 is this bug too, and the checker was right.
+Its bundle's expiry ends in 613 ms, a backup from 17.5 s sent mail at 33 s, and the one from 30.3 s sent the bundle at 34 s.
+
+| option | outcome |
+| --- | --- |
+| Set `late` in both courses | Applications would drop a restored phone's true last word again |
+| Make `late` a type with three values | Breaks every program that tests it |
+| **A second flag, in place of `late`** | Chosen. It is set where the signed earliest time makes a bundle late, and its arrival does not |
+
+A program that ignores the flag behaves as on 0.6.0. Histories record either mark as `late`, so the checker's rule that nothing is marked without a restore covers both.
+
+## *At most* (truth-772)
+
+A repeat is known by its id, and relays keep only the last 1,000.
+
+| option | outcome |
+| --- | --- |
+| Report sets of ids only | Relays would keep an id for each handover of 30 days, and the five documented counts would go. Not built |
+| Say *at most* wherever a bundle has no name | True, but every large revocation would say it with no fault, since 3,000 phones get 33 names each |
+| Say it after any bundle without a close time | A repeat has none, but nor has what a phone queues after two minutes offline |
+| **Say it where an edge has branches, and a position has no name** | Chosen |
+
+A store remembers a sent bundle for the longest validity, so only another copy repeats one, and that makes a branch. The test that was expected to fail had put its repeat on the
+original's own line, and demanded an exact count. It now plays a branch, and demands the word. A Rust program that shortens `remember_sent` and sends a forgotten ticket again has sent two bundles.
+With *at least* too, a count says *about*.
+
+## A handover after the commit (truth-931)
+
+A relay dates a handover by the late bound of its lease's time, which was up to 428 ms ahead of the authority's own.
+
+| option | outcome |
+| --- | --- |
+| Log the early bound | Cancellations compare the same field, and need the late one. Old logs would stay wrong |
+| Always show the earlier of handover and commit | A report could then never show a breach, and a leaver's open edges do get mail after the commit |
+| **Show the commit where it has closed the edge, and the relay's time is within 10 s of it** | Chosen. No lease is older, so no clock explains more |
+
+The headings now say *before*. A held edge that reopens within those 10 s, at a relay that testifies late, could have a handover dated too early. On a leaver's open edges the bound can still be after the commit.
+
+## Files (truth-930)
+
+A file is one run on its edge's other lane, so testimony lists runs: signed for, signed off, handed over by this boot, and waiting. The authority takes their union, and clearances decide between
+*never handed* and *unknown* as for bundles. A relay cannot tell a file's last piece from its receipt, so a part counts as the whole.
+Each boot keeps the last 1,000 runs that it has handed over on a lane, at 8 bytes each, since a thief can sign off what he has read. The logbook would not do: it has only last pieces.
+Testimony from before 0.7.0 has no files, and the report then says that they are not counted, and not that there were none.
