@@ -39,6 +39,7 @@ had excused it for a backup, and no longer does.
 - Custodians must vouch for the old edge, and a lack of traces is no longer enough.
 - An undated bundle was asked about from time 0, so any relay's restart would have made it `unknown`. It is now asked about from five minutes
   before its floor, the widest reading by which any copy dates one.
+  We first did so in every question. But a search before a take-back reads 0 as "the expiry may differ", and so missed an accepted original. Seed 177 found that loss.
 - A joiner's copy of an order that later mail had passed was given up with no question. An original may have sent it in its turn. It now takes the path of any overtaken order.
 
 ## Cost

@@ -33,7 +33,7 @@ pub(crate) enum Answer {
 
 /// What must have struck in a run in which an answer doubts.
 enum Cause {
-    /// One of these.
+    /// One of these faults or counters.
     Among(&'static [&'static [&'static str]]),
     /// Any fault or drill that stops, cuts off or moves a server.
     AtServers,
@@ -58,15 +58,10 @@ macro_rules! bound {
     };
 }
 
-const RESTORES: &[&str] = &[
-    "phone restored",
-    "sender restored again and again",
-    "sender rolled back with its memory",
-    "standby takes over",
-];
+const RESTORES: &[&str] = &["a phone was restored"];
 const CANCELS: &[&str] = &["bundle cancelled", "earlier bundle or order cancelled", "standby takes over"];
 /// After these a phone may not know the time.
-const LOST_TIME: &[&str] = &["phone boots with a wrong clock", "phone killed", "send repeated under its key"];
+const LOST_TIME: &[&str] = &["a phone lost power"];
 /// A header names only its parent run, so a recipient cannot tell runs that have expired from a branch.
 const EXPIRIES: &[&str] = &["expired"];
 const SPARING_SERVERS: &[&str] = &[

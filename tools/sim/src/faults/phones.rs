@@ -225,6 +225,7 @@ pub(super) fn roll_back(world: &mut World, host: HostId, newer: usize) -> bool {
     let Some((taken_at, backup)) = backup.map(|(at, store)| (*at, copy(store))) else { return false };
     world.kill(host);
     world.observer.last_backup_step = world.now();
+    trace::count("a phone was restored");
     record_fault(world, host, "rollback", Some(taken_at));
     trace::count("phone restored, and did go back");
     if newer > 0 {

@@ -107,6 +107,9 @@ impl World {
 
     pub(crate) fn power_off(&mut self, host: HostId) {
         tracing::info!("POWER OFF {}", self.hosts[host].name);
+        if self.phone(host).is_some() {
+            trace::count("a phone lost power");
+        }
         self.net.power_off(host);
         self.drop_logic(host);
         if let Role::Relay(relay) = &mut self.hosts[host].role {

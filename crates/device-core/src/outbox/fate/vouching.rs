@@ -22,7 +22,7 @@ use crate::outbox::bundles::sent_bundle;
 use crate::outbox::copies::{self, change, or_unknown, settle};
 use crate::outbox::custody::settle_ended;
 use crate::outbox::edges::{entries, entry_key};
-use crate::outbox::queue::{earliest_signed, is_too_old, may_follow_revocation, may_have_been_carried};
+use crate::outbox::queue::{earliest_date, is_too_old, may_follow_revocation, may_have_been_carried};
 use crate::records::{self, CopyId, SentBundle, SentCopy, Stage, Subject, Topic, Waiting};
 use crate::{Result, State};
 
@@ -57,7 +57,7 @@ pub(super) fn question(
         seq,
         bundle: sent.id().to_bytes(),
         expires_at: sent.dates.expires_at.0,
-        expired_and_queued_after: Some(if is_unsigned { 0 } else { earliest_signed(s.tx, sent).0 }),
+        expired_and_queued_after: Some(if is_unsigned { 0 } else { sent.dates.earliest_signed().0 }),
         // Custodians find the bundle under any number.
         needs_no_later_receipts: true,
         has_one_number: seq > 0 && !copy.is_inherited,
@@ -91,6 +91,10 @@ pub(super) fn word(s: &mut Sender, subject @ Subject { copy: id, topic, .. }: Su
     }
     let is_for_leaving = take_back && matches!(copy.stage, Stage::Waiting(_));
     let mut asked = pb::Cancel { take_back, is_for_leaving, ..question(s, &sent, &copy, grant, seq)? };
+    // To take a bundle back, custodians search for it, and only a time of 0 tells them that its expiry may differ.
+    if let Some(earliest) = earliest_date(s.tx, &sent).filter(|_| !take_back) {
+        asked.expired_and_queued_after = Some(earliest.0);
+    }
     if let Some(position) = former {
         ((asked.run, asked.seq), asked.has_one_number) = (position, !copy.is_inherited);
     }

@@ -101,15 +101,11 @@ pub(crate) fn dated(tx: &mut Transaction, bundle: BundleId) -> Result<Option<Sen
     save(tx, &sent).map(|()| Some(sent))
 }
 
-/// No copy of this device has signed an earlier time for the bundle. Each dates an undated one by a reading of its own,
-/// which is no wider than [`DOUBT_MAX`].
-pub(crate) fn earliest_signed(tx: &Transaction, sent: &SentBundle) -> Time {
-    match sent.floor {
-        Some(Floor::At(floor, era)) if sent.least_expiry.is_some() && era == tx.clock.era() => {
-            unsure_time(floor.before(DOUBT_MAX))
-        }
-        _ => sent.dates.earliest_signed(),
-    }
+/// For a bundle that was queued undated: no copy of this device has signed an earlier time. Each dates it by a reading of
+/// its own, which is no wider than [`DOUBT_MAX`].
+pub(crate) fn earliest_date(tx: &Transaction, sent: &SentBundle) -> Option<Time> {
+    let Floor::At(floor, era) = sent.floor? else { return None };
+    (sent.least_expiry.is_some() && era == tx.clock.era()).then(|| unsure_time(floor.before(DOUBT_MAX)))
 }
 
 /// Whether an undated bundle is to be [set aside](crate::outbox::set_aside).

@@ -14,8 +14,7 @@ use bytes::Bytes;
 pub(crate) use dating::follow_correction;
 use dating::time_left;
 pub(super) use dating::{
-    dated, earliest_signed, is_too_old, may_be_too_old, may_come_unmarked, may_have_been_too_old,
-    sign_in_turn,
+    dated, earliest_date, is_too_old, may_be_too_old, may_come_unmarked, may_have_been_too_old, sign_in_turn,
 };
 pub(crate) use orders::{address_orders, let_orders_pass, missions};
 pub(super) use orders::{awaits_joiners, close_to_joiners, has_lapsed, note_turn};
