@@ -26,6 +26,10 @@ A history knows only when an application read a notice, so the new check is in t
 | the outsider | 9 of 133 lose an order | 0 of 378 |
 | the backup | 3 of 132 | 0 of 381 |
 
+Of 2,700 seeds of all kinds, one broke P5 as it does on 0.6.0's logic, with no order involved. Of 1,058 more with the backup, one had the simulator resend an outsider's order to a filled mission, which is rightly refused. In the other, 943925, a restored phone got the notice of an order that it had read and forgotten, and the check still wanted an end for that order's file.
+
+With the parts of the fix taken out together, nine of the relay's tests of missions fail.
+
 ## The rule
 
 **A stored order has a ground, and ends only on a standing leaving, a block, or a joining that a restore has lost.**

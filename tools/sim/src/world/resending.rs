@@ -22,7 +22,10 @@ impl World {
     pub(crate) fn resend_all(&mut self, host: HostId) {
         let unsent = self.unsent(host).unwrap_or_default();
         for id in BTreeSet::from_iter(unsent.iter().map(|it| it.id)) {
-            self.resend(host, id);
+            // Once that mission is filled, its outsider may reach nobody in it.
+            if self.observer.drafts.get(&id).is_none_or(|it| it.audience != super::drafts::Audience::Valley) {
+                self.resend(host, id);
+            }
         }
     }
 
