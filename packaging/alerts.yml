@@ -17,13 +17,13 @@ groups:
             The authority was restored, and delivers nothing until it has heard every relay and has the latest signing key.
             `postern status` names what it waits for. `postern authority resume --root-key FILE` ends the wait if most relays are up.
       - alert: PosternAuthorityWaits
-        expr: max by (code) (postern_authority_problem{code=~"blackout|restriction_held_up"}) == 1
+        expr: max by (code) (postern_authority_problem{code=~"blackout|restored|restriction_held_up"}) == 1
         for: 15s
         labels: { severity: page }
         annotations:
           summary: >-
             The authority delivers nothing until a relay returns or an operator acts ({{ $labels.code }}).
-            `postern status` names the relays, or the revocation to repeat.
+            `postern status` names the relays, the revocation to repeat, or the command that starts deliveries after a restore.
       - alert: PosternNoCheckpoints
         expr: (sum(changes(postern_authority_checkpoint[1m])) or vector(0)) == 0
         for: 30s
@@ -54,7 +54,7 @@ groups:
         annotations:
           summary: "One key is in use in two places ({{ $labels.code }}). `postern status` names it."
       - alert: PosternProblem
-        expr: max by (code) (postern_authority_problem{code!~"relay_cloned|device_cloned|restoring|blackout|restriction_held_up"}) == 1
+        expr: max by (code) (postern_authority_problem{code!~"relay_cloned|device_cloned|restoring|restored|blackout|restriction_held_up"}) == 1
         for: 5m
         labels: { severity: warning }
         annotations:

@@ -1,6 +1,6 @@
 # permit-671: `--issued-by` misses the last names of a long request that the key gave up
 
-**Found by** the fix of [permit-332](permit-332-issued-by-misses-a-giving-up.md), as what it left. Open.
+**Found by** the fix of [permit-332](permit-332-issued-by-misses-a-giving-up.md), as what it left.
 
 **How it shows.** Of 1,000 phones whose held-up revocation a stolen key gave up, about 600 are suspended. The answer says under *NOT undone* that the rest are lost, and to repeat the request.
 
@@ -15,3 +15,5 @@
 - To let only the root key give such a request up. A stolen revoker's key could then stop all mail until that key is fetched.
 
 **Test.** `issued_by_suspends_all_of_a_thousand_that_a_given_up_request_named`, which is expected to fail.
+
+**Fixed in 0.7.0.** [Kept requests](../kept-requests.md) are whole, and to give one up is a resumption of all that it held, which `--issued-by` takes back. The test above passes.

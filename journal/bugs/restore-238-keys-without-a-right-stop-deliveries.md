@@ -25,3 +25,5 @@ Each way in which a mark can be void is a way for a phone to collect. So the ans
 **Tests.** The scenes marked restore-238, `a_missions_key_closes_deliveries_only_by_a_name_that_may_be_its_own`, `a_sync_that_the_key_may_not_run_closes_nothing` and `a_key_is_judged_as_of_its_first_asking`.
 
 **Review.** Read, and its Rust tests run. Each way to a void mark that was found is named in the answer. Misspelt names and clocks that are ahead were not tried on the real programs.
+
+**Fixed in 0.7.0.** [Kept requests](../kept-requests.md) are judged by their own handlers, so the guesses above and their costs are gone.

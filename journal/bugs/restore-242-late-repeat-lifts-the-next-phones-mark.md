@@ -11,3 +11,5 @@
 **What is left.** By reading, a repeat still lifts that mark if no relay had saved the commit's card.
 
 **Tests.** The scene marked restore-242, and `a_late_repeat_in_a_restore_lifts_its_mark_unless_another_request_shares_it`.
+
+**Fixed in 0.7.0.** What was left has gone with the marks. [Kept requests](../kept-requests.md) each have an id and a hold of their own, which no other request lifts.

@@ -1,6 +1,6 @@
 # restore-540: a wipe of all nodes before any relay is up forgets a held-up revocation
 
-**Found by** the author of restore-235's fix, as its limit. Open, since no fix exists.
+**Found by** the author of restore-235's fix, as its limit.
 
 **How it shows.** A revocation is held up while no relay runs. All three nodes lose their data and are restored, the relays start, and the phone collects.
 
@@ -12,3 +12,5 @@ Both now say "unless every node is wiped before a relay has saved a copy". `auth
 **Test.** `a_wipe_before_any_relay_is_up_keeps_deliveries_closed` is expected to fail.
 
 **Review.** The proof holds, given that a restored authority opens without an operator.
+
+**Fixed in 0.7.0.** A restore now waits for `authority resume-deliveries`, which takes the premise away. See [Kept requests](../kept-requests.md). The scene marked restore-540 replaces the test above.

@@ -6,6 +6,7 @@ import os
 import shutil
 import signal
 import subprocess
+import threading
 import time
 from functools import cache
 from pathlib import Path
@@ -20,6 +21,8 @@ CONSENTS: dict[tuple[str, ...], list[str]] = {
     ("mission", "set"): ["--yes"],
     ("device", "sync"): ["--move-by-name", "--new-mission=*"],
 }
+# The id under which `authority resume-deliveries` lists the wait after a restore.
+RESTORE = b"postern/restored".hex()
 networks = itertools.count(1)
 
 
@@ -202,17 +205,30 @@ class Deployment:
         self.op("authority", "backup", self.root / name)
         return self.root / name
 
-    def load_backup(self, backup: Path, *names: str) -> None:
+    def load_backup(self, backup: Path, *names: str, resumes: bool = True) -> None:
+        """With `resumes`, an operator who knows of no lost revocation resumes deliveries as soon as a node leads."""
         for name in names or self.nodes.authorities:
             restore = ("authority", "restore", backup, "--dir", self.nodes[name].folder)
             tried = self.op(*restore, must=False)
             if tried.code != 0:
                 need("Add --root-key" in tried.errors, tried.errors)
                 self.op(*restore, "--root-key", self.root_key)
+        if resumes and self.nodes.program == CURRENT:
+            is_over = threading.Event()
+            self.cleanups.callback(is_over.set)
+            threading.Thread(target=self._resume_deliveries, args=[is_over], daemon=True).start()
 
-    def restore(self, backup: Path) -> None:
+    def _resume_deliveries(self, is_over: threading.Event) -> None:
+        words = ["authority", "resume-deliveries", "--root-key", self.root_key, "--give-up", RESTORE, "--yes"]
+        command = [CURRENT, "--admin", self.admin, *words, "--timeout", "2s"]
+        environment = os.environ | self.nodes.environments.get("operator", {})
+        while not is_over.wait(0.3):
+            if not subprocess.run(command, env=environment, stdin=subprocess.DEVNULL, capture_output=True).returncode:
+                return
+
+    def restore(self, backup: Path, resumes: bool = True) -> None:
         self.nodes.stop(*self.nodes.authorities)
-        self.load_backup(backup)
+        self.load_backup(backup, resumes=resumes)
         self.nodes.start(*self.nodes.authorities)
 
     def replace_node(self, zone: str, settles: bool = True) -> Node:

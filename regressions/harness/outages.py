@@ -9,6 +9,7 @@ from .deployment import RELAYS
 from .network import Network
 
 PENDING = 3
+KEPT = "it is kept by"
 ORDERS = "last night's orders"
 
 
@@ -38,6 +39,17 @@ def relays_return(net: Network, relays_up: int = 2) -> None:
     """Until the authority waits for no relay. It may still wait for an operator."""
     net.nodes.start(*RELAYS[relays_up:])
     need(wait_for(lambda: net.is_well() or "repeat that now" in net.advice(), 60, 1), "the authority still waits")
+
+
+def is_held_up(net: Network) -> bool:
+    return bool({"restriction_held_up", "mail_held"} & set(net.problems()))
+
+
+def give_up(net: Network) -> None:
+    """Deliveries go on without any of the requests that are held up."""
+    left = net.op("authority", "resume-deliveries", "--yes").last["held_up"]
+    if left:
+        net.op("authority", "resume-deliveries", "--yes", "--give-up", *(it["id"] for it in left))
 
 
 def exited(net: Network) -> list[str]:

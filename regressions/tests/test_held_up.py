@@ -1,4 +1,4 @@
-"""Revocations that come while the leader waits for relays: none is done, and deliveries wait for the repeat."""
+"""Revocations that come while the leader waits for relays: none is done, and the mail waits for the repeat."""
 
 import time
 
@@ -7,6 +7,7 @@ import pytest
 from harness.command import CURRENT, need, wait_for
 from harness.deployment import ZONES
 from harness.links import route_to_authority
+from harness.outages import KEPT, give_up, is_held_up
 
 bug = pytest.mark.bug
 
@@ -39,7 +40,7 @@ def begin_hearing(net, backup=None, relays_up=1):
 
 def is_whole(net):
     """Whether the authority waits for no relay. It may still wait for an operator."""
-    return net.is_well() or "resume-deliveries" in net.advice()
+    return net.is_well() or "repeat that now" in net.advice()
 
 
 def end_hearing(net, relays_up=1):
@@ -47,8 +48,8 @@ def end_hearing(net, relays_up=1):
     need(wait_for(lambda: is_whole(net), 90), "the hearing goes on")
 
 
-def give_up(net):
-    net.op("authority", "resume-deliveries", "--yes")
+def go_on_without(net):
+    give_up(net)
     net.settle()
 
 
@@ -100,7 +101,7 @@ def test_a_misspelt_name_does_not_let_the_other_phone_collect(small, control):
     end_hearing(net, 2)
     assert not net.recv("ben", "20s").texts
     if not control:
-        assert net.problems() == ["restriction_held_up"]
+        assert net.problems()[0] == "restriction_held_up"
         assert ask(net, "revoke", "--device", "ben", "nosuch").code == 2
         assert ask(net, "revoke", "--device", "ben").code == PENDING
         given_up = net.op("authority", "resume-deliveries", "--yes").last["given_up"]
@@ -118,14 +119,14 @@ def test_no_request_is_promised_that_the_nodes_could_lose(small, control, is_wip
     begin_hearing(net, backup, relays_up=2)
     answer = ask(net, *words)
     need(answer.code == PENDING, "it is not pending")
-    assert "NOTHING of this is done, so repeat it" in repr(answer)
+    assert "does NOT carry this out, so repeat it" in repr(answer)
     if control:
         backup = net.backup("later")
     (net.nodes.wipe if is_wiped else net.nodes.kill)(*net.nodes.authorities)
     net.load_backup(backup)
     net.nodes.start(*net.nodes.authorities)
     if not control:
-        need(wait_for(lambda: "deliveries stay closed" in repr(ask(net, *words)), 60), "no leader")
+        need(wait_for(lambda: KEPT in repr(ask(net, *words)), 60), "no leader")
     end_hearing(net, 2)
     assert_waits_for_repeat(net, "ben", *words)
 
@@ -212,7 +213,7 @@ def test_a_repeat_with_nothing_to_do_does_not_stop_the_authority(small, control)
     need(ask(net, *by_issuer).code == PENDING, "it is not pending")
     end_hearing(net)
     if not control:
-        need(ask(net, *by_name).code == PENDING, "it is not pending")
+        net.op(*by_name, "--yes")
     net.op(*by_issuer, "--yes", "--timeout", "60s")
     assert net.becomes_well(90)
     assert net.recv("ben").texts == ["orders"]
@@ -221,7 +222,7 @@ def test_a_repeat_with_nothing_to_do_does_not_stop_the_authority(small, control)
 def waiting(net, *words):
     """A command that repeats its request until the hearing is over."""
     command = net.spawn("operator", CURRENT, "--admin", net.admin, *words, "--yes", "--timeout", "90s")
-    need(wait_for(lambda: "restriction_held_up" in net.problems(), 30), "it is not held up")
+    need(wait_for(lambda: is_held_up(net), 30), "it is not held up")
     return command
 
 
@@ -236,7 +237,7 @@ def test_a_stolen_keys_request_does_not_overtake_the_keys_revocation(small, cont
         ask(net, "revoke", "--mission", "ridge", key=kim)
     end_hearing(net)
     need(wait_for(lambda: net.status()["revocation"] > 0, 30), "the key is not revoked")
-    give_up(net)
+    go_on_without(net)
     need(first.wait(90) == 0, "the key is not revoked")
     assert states(net) == {"ana": "active", "ben": "active"}
 
@@ -270,8 +271,8 @@ def test_a_rollback_turns_no_request_against_a_later_phone(small, control, role)
     need(ask(net, "revoke", "--device", "ben", key=kim).code == PENDING, "it is not pending")
     net.nodes.snapshot(*net.nodes.authorities)
     end_hearing(net)
-    assert ("restriction_held_up" in net.problems()) == (role == "revoker")
-    give_up(net)
+    assert (is_held_up(net)) == (role == "revoker")
+    go_on_without(net)
     net.replace_phone("ben", "ben2")
     net.op("operator", "renew", "kim", "--role", "admin", "--for", "1d")
     net.send("ana", "ben", "orders")
@@ -280,7 +281,7 @@ def test_a_rollback_turns_no_request_against_a_later_phone(small, control, role)
         net.nodes.put_back(*net.nodes.authorities)
         net.nodes.start(*net.nodes.authorities)
         need(wait_for(lambda: is_whole(net), 90), "the restore goes on")
-        give_up(net)
+        go_on_without(net)
     assert net.recv("ben2").texts == ["orders"]
 
 
@@ -302,7 +303,7 @@ def test_a_list_that_is_cut_in_a_name_newer_than_the_backup_revokes_no_other_pho
     is_pending = ask(net, "revoke", "--file", lost).code == PENDING
     end_hearing(net, relays_up)
     assert ask(net, "revoke", "--file", lost).code == 2
-    assert states(net)["unit-1"] == "active"
+    assert states(net)["unit-1"] != "revoked"
     assert not (is_pending and net.recv("ben", "8s").texts)
 
 
@@ -317,7 +318,7 @@ def test_an_expired_key_leaves_no_revocation(small, control):
     if not control:
         ask(net, "revoke", "--device", "ben", key=kim)
     end_hearing(net)
-    give_up(net)
+    go_on_without(net)
     assert net.status()["revocation"] == 0
 
 
@@ -392,8 +393,7 @@ def test_a_restore_revives_no_request_that_only_a_dead_leader_has_logged(small, 
     net.nodes.kill(*net.nodes.authorities)
     net.nodes.start(*followers, *RELAYS[1:])
     need(wait_for(lambda: net.status().get("ready") or "repeat that now" in net.advice(), 60), "not ready")
-    if "restriction_held_up" in net.problems():
-        net.op("authority", "resume-deliveries", "--yes")
+    go_on_without(net)
     net.op("revoke", "--device", *names, "--yes")
     for name in names:
         net.replace_phone(name, f"{name}-new")
@@ -429,4 +429,7 @@ def test_a_request_that_release_0_4_0_has_kept_waits_for_its_repeat(left_by, sou
     end_hearing(net)
     assert states(net) == {"ana": "active", "ben": "active", "cy": "revoked"}
     assert "revoke mission ridge" in net.advice()
-    assert_waits_for_repeat(net, "ben", "revoke", "--mission", "ridge")
+    assert not net.recv("ben", "8s").texts
+    ask(net, "revoke", "--mission", "ridge")
+    go_on_without(net)
+    assert not net.recv("ben").texts

@@ -124,6 +124,12 @@ pub(crate) struct Done<T> {
     pub outcome: T,
 }
 
+impl<T> Done<T> {
+    pub(crate) fn number(&self) -> Option<u64> {
+        self.number
+    }
+}
+
 #[derive(Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 enum Standing {

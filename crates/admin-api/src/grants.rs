@@ -125,13 +125,14 @@ pub(crate) async fn import_grants(caller: Caller, Json(import): Json<GrantImport
     caller
         .run(move |desk| {
             let (csv, mapping) = (import.csv.as_bytes(), mapping(import.mapping)?);
-            let list = sync.then(|| desk.client.intend_grant_sync(csv, &mapping, !dry_run)).flatten();
+            let (ended_max, shown) = (import.max_ended.map(|it| it.0 as usize), import.shown.map(|it| it.0));
+            let list =
+                sync.then(|| desk.client.intend_grant_sync((csv, &mapping), ended_max, !dry_run)).flatten();
             let sheet = read_grants(csv, &mapping, desk.client.timestamp()?)?;
             let rows = desk.client.check_open_end(sheet.open_end, |_| false)?.into_result(sheet.rows)?;
             if sync && rows.is_empty() {
                 return Err(Failure::invalid(EMPTY_SYNC));
             }
-            let (ended_max, shown) = (import.max_ended.map(|it| it.0 as usize), import.shown.map(|it| it.0));
             let sync = sync.then(Default::default);
             apply(
                 desk,

@@ -187,7 +187,7 @@ pub(crate) struct GivenUp {
     give_up: Vec<HeldUpId>,
 }
 
-/// Give up restrictions that were held up and not repeated, and get the next that keep deliveries closed
+/// Start deliveries after a restore, or give up restrictions that are held up, and get those that are left
 #[utoipa::path(
     post, path = "/v1/authority/resume-deliveries", request_body = GivenUp,
     responses((status = 200, body = Vec<HeldUp>))

@@ -1,8 +1,10 @@
 use axum::response::Response;
+use postern_admin::FirstAnswer;
 use postern_admin::*;
 use postern_operator::Settled;
 use postern_operator::sheet::read_list;
 use postern_rest::{Json, Path, Query, Repeat, Whole};
+use postern_wire::RequestId;
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
@@ -101,15 +103,25 @@ impl Restriction {
         };
         let mut restrict =
             Restrict { request: Default::default(), action, selection, reason, skip_unknown, preview, shown };
-        let notes = self.list.map(|list| add_list(&mut restrict, &list, desk)).transpose()?;
-        let mut done = desk.restrict(Request::Restrict(restrict), preview)?;
-        done.notes = notes.unwrap_or_default();
+        let listed = self.list.map(|list| add_list(&mut restrict, &list, desk)).transpose()?;
+        let (notes, alias) = listed.unwrap_or_default();
+        let done = desk.restrict(Request::Restrict(restrict), preview);
+        // A late repeat that is kept in an outage has only this id to be known by.
+        if let Some(number) = done.as_ref().map_or_else(Failure::pending_number, Done::number) {
+            _ = desk.note(alias, FirstAnswer::DoneBy(number));
+        }
+        let mut done = done?;
+        done.notes = notes;
         Ok(Json(done))
     }
 }
 
-/// Returns what the reader has left out.
-fn add_list(restrict: &mut Restrict, text: &str, desk: &mut Desk) -> Result<Vec<String>> {
+/// Returns what the reader has left out, and the id of the request for as long as its list is unread.
+fn add_list(
+    restrict: &mut Restrict,
+    text: &str,
+    desk: &mut Desk,
+) -> Result<(Vec<String>, Option<RequestId>)> {
     let (list, mut rough) = (read_list(text.as_bytes())?, restrict.clone());
     rough.selection.targets.extend(list.plain_targets());
     if !list.is_plain() {
@@ -117,6 +129,7 @@ fn add_list(restrict: &mut Restrict, text: &str, desk: &mut Desk) -> Result<Vec<
         let with_text = Restrict { reason: format!("{}\0{text}", rough.reason), ..rough.clone() };
         rough.request = desk.id_for(&Request::Restrict(with_text)).unwrap_or_default();
     }
+    let alias = Some(rough.request).filter(|it| *it != RequestId::default());
     desk.client.intend(Some(&Request::Restrict(rough)));
     let Settled { targets, open_end, notes } = desk.client.settle(list)??;
     if targets.is_empty() {
@@ -124,7 +137,7 @@ fn add_list(restrict: &mut Restrict, text: &str, desk: &mut Desk) -> Result<Vec<
     }
     restrict.selection.targets.splice(..0, targets);
     restrict.selection.open_end = open_end;
-    Ok(notes)
+    Ok((notes, alias))
 }
 
 /// List or search revocations and suspensions, the newest first

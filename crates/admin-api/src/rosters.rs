@@ -85,26 +85,24 @@ pub(crate) async fn sync_roster(caller: Caller, Json(sync): Json<RosterSync>) ->
     caller
         .run(move |desk| {
             let (csv, mapping) = (sync.csv.as_bytes(), mapping(sync.mapping)?);
-            let list = desk.client.intend_sync(csv, &mapping, !sync.dry_run);
             let leavers_max = sync.max_leavers.map(|it| it.0 as usize);
             // Whoever sends `shown` has agreed to that preview, and to nothing else.
             let holds_leavers = !sync.dry_run && sync.shown.is_none();
+            let request = SyncRoster {
+                invite_valid_ms: number(sync.invite_for_ms),
+                leavers_max,
+                meant_missions: Some(sync.new_missions),
+                ended_max: sync.max_ended.map(|it| it.0 as usize),
+                reason: sync.reason,
+                dry_run: sync.dry_run,
+                shown: sync.shown.map(|it| it.0),
+                ..Default::default()
+            };
+            let request = desk.client.intend_sync((csv, &mapping), sync.same_people, request, !sync.dry_run);
             let attempt = |client: &mut Client| -> Result<DevicesAdded, Error> {
                 let Roster { rows, ends_abruptly, .. } =
                     client.read_roster(csv, mapping.clone(), sync.same_people)?.map_err(unreadable)?;
-                client.ask(Request::SyncRoster(SyncRoster {
-                    rows,
-                    list,
-                    invite_valid_ms: number(sync.invite_for_ms),
-                    leavers_max,
-                    ended_max: sync.max_ended.map(|it| it.0 as usize),
-                    meant_missions: Some(sync.new_missions),
-                    ends_abruptly,
-                    wants_plan: false,
-                    reason: sync.reason,
-                    dry_run: sync.dry_run,
-                    shown: sync.shown.map(|it| it.0),
-                }))
+                client.ask(Request::SyncRoster(SyncRoster { rows, ends_abruptly, ..request }))
             };
             let synced = attempt(&mut desk.client).map_err(|failure| match holds_leavers {
                 true => desk.client.hold_leavers(failure, (csv, mapping), leavers_max),

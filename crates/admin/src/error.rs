@@ -36,7 +36,7 @@ pub enum ErrorKind {
 pub enum Cause {
     /// The leader's log does not accept the key, but relays that are yet to be heard may know better.
     KeyInDoubt,
-    /// The authority waits for relays. Deliveries stay closed until the request is logged, so repeat it.
+    /// No leader has served the request, and a node or a relay has kept it. The mail that it would stop is held, so repeat it.
     HeldUp,
     /// A revocation or a leaving closed the row's edge while the request was under way.
     Overtaken,

@@ -27,11 +27,31 @@ impl Request {
             Self::HoldLeavers(refused) => leading_frames(&mut refused.rows, Self::RosterRows),
             _ => Vec::new(),
         };
-        frames.push(match once {
+        frames.push(self.into_frame(once));
+        frames
+    }
+
+    /// With all its rows.
+    pub fn into_frame(self, once: Option<RequestId>) -> Vec<u8> {
+        match once {
             Some(once) => encode(&Once { once, request: self }),
             None => encode(&self),
-        });
-        frames
+        }
+    }
+
+    /// Undoes [`Self::into_frames_once`].
+    pub fn from_frames(frames: &[Vec<u8>]) -> Option<(Self, Option<RequestId>)> {
+        let (last, leading) = frames.split_last()?;
+        let (mut request, once) = Self::decode_once(last).ok()?;
+        for frame in leading.iter().rev() {
+            match (&mut request, Self::decode(frame).ok()?) {
+                (Self::AddDevices(add), Self::DeviceRows(rows)) => drop(add.rows.splice(..0, rows)),
+                (Self::AddGrants(add), Self::GrantRows(rows)) => drop(add.rows.splice(..0, rows)),
+                (Self::SyncRoster(sync), Self::RosterRows(rows)) => drop(sync.rows.splice(..0, rows)),
+                _ => return None,
+            }
+        }
+        Some((request, once))
     }
 
     pub fn decode(frame: &[u8]) -> Result<Self, Error> {

@@ -18,7 +18,7 @@ pub struct AddGrants {
     /// Also withdraws every open edge that is not listed, and that no mission's rule permits. What waits there is
     /// held. No explicit grant outlasts what the rows say. Random, and the same when repeated.
     pub sync: Option<RequestId>,
-    /// What the rows of a sync were read from. Only the same list repeats one that is held up.
+    /// What the rows of a sync were read from. A sync of the same list counts as the repeat of one that was held up.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub list: Option<crate::ListSummary>,
     /// How many edges a sync may withdraw. If absent, as many as on an ordinary day.

@@ -9,8 +9,6 @@ pub const REASON_BYTES_MAX: usize = 4_096;
 pub const ROWS_MAX: usize = 10_000_000;
 /// Rows in one frame. [`crate::Request::into_frames`] splits longer lists.
 pub const FRAME_ROWS_MAX: usize = 5_000;
-/// The request of a key that is in doubt. Anyone can send one, and the leader must decode it.
-pub const DOUBTED_BYTES_MAX: usize = 64 << 10;
 /// Names that one request compares with every device's.
 pub const SLIPS_MAX: usize = 100;
 /// Devices and edges in one revocation, so that it fits a frame.

@@ -180,10 +180,13 @@ pub enum Request {
         /// The earlier answer that the operator has agreed to. Without it, or if more is now at stake, nothing changes.
         agreed: Option<Resumption>,
     },
-    /// `Done`: the link's next request is a step of a command that cuts this off. If that step is not served, deliveries
-    /// stay closed as if it were the cut itself. While a request waits so, a [`Reply::Part`] with `HeldUp` says that.
-    Intend(Cutoff),
-    /// `HeldUp`: the first of the restrictions for which deliveries are still closed.
+    /// `Keepers`.
+    ListKeepers,
+    /// `Done`: the caller's [`SignedRequest`] with this nonce has been served since, so it need hold nothing.
+    NoteServed {
+        nonce: RequestId,
+    },
+    /// `HeldUp`: the first of the restrictions that still hold mail, with those that close everything ahead.
     ResumeDeliveries {
         /// From an earlier answer: those that the operator gives up.
         agreed: Vec<RequestId>,
@@ -308,8 +311,8 @@ impl Request {
             Self::ListInvites { .. } | Self::ShowDevice { .. } | Self::NoteAnswer { .. } | Self::Node(_) => {
                 false
             }
-            // These name a moment, or marks by their ids.
-            Self::ConfirmClocks { .. } | Self::ResumeDeliveries { .. } => false,
+            // These name a moment, or operations by their ids.
+            Self::ConfirmClocks { .. } | Self::ResumeDeliveries { .. } | Self::NoteServed { .. } => false,
             _ => self.role() != Role::Viewer && self.id().is_none(),
         }
     }
@@ -333,7 +336,7 @@ impl Request {
         match self {
             Self::Status
             | Self::WhoAmI
-            | Self::Intend(_)
+            | Self::ListKeepers
             | Self::ListDevices(_)
             | Self::ShowDevice { replacement: None, .. }
             | Self::FindNames { .. }
@@ -376,6 +379,7 @@ impl Request {
             Self::Restrict(_)
             | Self::ChangeMembers(_)
             | Self::ResumeDeliveries { .. }
+            | Self::NoteServed { .. }
             | Self::ReleaseQuarantine(_)
             | Self::DiscardQuarantine(_) => Role::Revoker,
             Self::AddOperator(_)

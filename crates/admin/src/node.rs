@@ -1,4 +1,4 @@
-use postern_wire::{Hash, PublicKey, RequestId, digest_of_nodes, pb};
+use postern_wire::{Hash, PublicKey, digest_of_nodes, pb};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -46,16 +46,6 @@ impl Member {
 pub struct Leader {
     pub address: String,
     pub key: PublicKey,
-}
-
-/// A revocation or a suspension that the authority could not do while it waited for relays.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct HeldUp {
-    #[schema(value_type = String)]
-    pub id: RequestId,
-    pub operator: String,
-    /// Such as `revoke device ben`. A long one is cut short.
-    pub what: String,
 }
 
 /// Where a restored authority stands, and what going on from there gives up.

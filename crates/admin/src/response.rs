@@ -72,5 +72,6 @@ responses!(
     WrittenOff(WrittenOff),
     Resumption(Resumption),
     HeldUp(Vec<HeldUp>),
+    Keepers(Keepers),
     Members(Vec<Member>),
 );

@@ -222,7 +222,7 @@ pub struct RevocationStatus {
     /// While pending: the authority was restored, and commits nothing until it opens.
     #[serde(default)]
     pub awaits_restore: bool,
-    /// Deliveries are closed for a restriction that was held up, and nothing commits until they open.
+    /// Deliveries are closed after a restore, or for a restriction that was held up, and nothing commits until they open.
     #[serde(default)]
     pub awaits_repeat: bool,
 }

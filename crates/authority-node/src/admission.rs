@@ -18,13 +18,13 @@ use tokio::time::{sleep, timeout};
 use crate::audience::Rivalry;
 use crate::error::Error;
 use crate::histories::{self, Course, Holding, Standing};
+use crate::membership;
 use crate::node::{Node, Raft};
 use crate::restart::Restart;
 use crate::rpc::{ProbeAnswer, probe};
 use crate::stage::Stage;
 use crate::storage::{self, Position};
 use crate::types::{LogId, Term, Vote, node_id};
-use crate::{legacy, membership};
 
 const PROBE_TIME_MAX: Duration = Duration::from_millis(1_500);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -91,10 +91,6 @@ async fn settle_history(node: &Node, round: &Round) -> Result<bool, Error> {
     let may_begin = round.silent.is_empty() && roster.is_voter(node.key);
     let is_rejoining = node.log.is_rejoining();
     let course = histories::choose(own, &Vec::from_iter(round.standings(node)), may_begin, is_rejoining);
-    let traders = roster.voters.iter().filter(|voter| round.trades_marks(voter.key));
-    if course != Course::Wait && is_rejoining && !legacy::trade_with(node, traders).await {
-        return Ok(false);
-    }
     match course {
         Course::Join => Ok(true),
         Course::Wait => Ok(false),
@@ -209,10 +205,6 @@ impl Round {
     fn is_enough(&self, node: &Node) -> bool {
         let must_hear_all = node.log.is_rejoining() && node.roster().is_voter(node.key);
         !self.answers.is_empty() && (self.silent.is_empty() || !must_hear_all)
-    }
-
-    fn trades_marks(&self, node: PublicKey) -> bool {
-        self.answers.iter().zip(&self.answered).any(|(answer, key)| *key == node && answer.trades_marks)
     }
 
     fn standings(&self, node: &Node) -> impl Iterator<Item = Standing> {

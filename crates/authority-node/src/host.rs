@@ -5,6 +5,7 @@ use std::io;
 use std::sync::mpsc as std_mpsc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use postern_admin::NodeRequest;
 use postern_authority::{Authority, Command, NodeList};
 use postern_net::{Reactor, Waker};
@@ -34,6 +35,7 @@ pub(crate) struct Host {
     tasks: std_mpsc::Receiver<Task>,
     proposals: mpsc::UnboundedSender<Vec<Command>>,
     requests: mpsc::UnboundedSender<(LinkId, NodeRequest, oneshot::Receiver<()>)>,
+    keepings: mpsc::UnboundedSender<Vec<(LinkId, Bytes)>>,
 }
 
 /// What the host sends to the async side.
@@ -44,6 +46,8 @@ pub(crate) struct Outputs {
     pub callers: mpsc::UnboundedReceiver<Caller>,
     /// Those that are later than the roster.
     pub lists: mpsc::UnboundedReceiver<NodeList>,
+    /// See [`Authority::take_keepings`].
+    pub keepings: mpsc::UnboundedReceiver<Vec<(LinkId, Bytes)>>,
 }
 
 #[derive(Clone)]
@@ -64,6 +68,7 @@ impl Host {
         let (request_sender, requests) = mpsc::unbounded_channel();
         let (caller_sender, callers) = mpsc::unbounded_channel();
         let (list_sender, lists) = mpsc::unbounded_channel();
+        let (keeping_sender, keepings) = mpsc::unbounded_channel();
         let handle = Handle { tasks: task_sender, waker: reactor.waker() };
         let host = Self {
             reactor,
@@ -76,8 +81,9 @@ impl Host {
             tasks,
             proposals: proposal_sender,
             requests: request_sender,
+            keepings: keeping_sender,
         };
-        (host, handle, Outputs { proposals, requests, callers, lists })
+        (host, handle, Outputs { proposals, requests, callers, lists, keepings })
     }
 
     /// Runs until every [`Handle`] is gone.
@@ -110,6 +116,10 @@ impl Host {
             self.reactor.flush();
             self.countersigning.hear(&mut self.logic);
             due = self.reactor.settle(&mut self.logic);
+            let keepings = self.logic.take_keepings();
+            if !keepings.is_empty() {
+                let _ = self.keepings.send(keepings);
+            }
             self.inquiry.check_log(&self.logic);
             if !self.inquiry.is_halted {
                 self.pass_on();

@@ -14,6 +14,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{sleep, timeout};
 
 use crate::error::Error;
+use crate::keeping::Fetching;
 use crate::node::{Node, Raft, read_metrics};
 use crate::types::{Proposal, Types, Vote};
 
@@ -75,10 +76,15 @@ async fn until(raft: &Raft, condition: impl Fn(&RaftMetrics<Types>) -> bool) {
 }
 
 /// Ends when a proposal fails, since the logic counts on none being left out.
-async fn reign(node: &Node, raft: &Raft, vote: Vote, proposals: &mut UnboundedReceiver<Vec<Command>>) {
+async fn reign(node: &Arc<Node>, raft: &Raft, vote: Vote, proposals: &mut UnboundedReceiver<Vec<Command>>) {
+    let mut fetching = Fetching::begin(node);
     // Once this entry has been applied, so has all that earlier leaders committed.
     if !raft.write_blank().await.is_ok_and(|written| written.log_id.leader_id == vote.leader_id) {
         return;
+    }
+    // That took a round trip and a sync, so the answer is there as a rule.
+    if timeout(PATIENCE, fetching.first_answer()).await.is_err() {
+        tracing::warn!("no other node has said yet which requests it keeps");
     }
     while proposals.try_recv().is_ok() {}
     let (key, term) = (node.key, vote.leader_id.term);

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Mutex, OnceLock};
 
 use openraft::async_runtime::WatchReceiver;
-use postern_authority::{Marks, Reach};
+use postern_authority::Reach;
 use postern_wire::{BootTime, PublicKey};
 use tokio::sync::watch;
 use tokio::task::block_in_place;
@@ -52,8 +52,8 @@ pub(crate) struct Node {
     pub dir: PathBuf,
     pub data: PathBuf,
     pub room: Room,
-    /// As much of the logic's legacy as is in `data`.
-    pub saved_legacy: tokio::sync::Mutex<Marks>,
+    /// As much of what the logic keeps as is in `data`.
+    pub saved_requests: tokio::sync::Mutex<Vec<postern_wire::pb::KeptRequest>>,
     stage: watch::Sender<Stage>,
     roster: Mutex<Roster>,
     /// Whether the file is older than `roster`, for lack of room.
@@ -83,7 +83,7 @@ impl Node {
             is_in_doubt: true.into(),
             data: folder.data(),
             room: Room::new(folder.data()),
-            saved_legacy: Default::default(),
+            saved_requests: Default::default(),
             damage,
             started: BootTime::now(),
             probe_rounds: 0.into(),

@@ -13,7 +13,7 @@ use tokio::time::sleep;
 
 use crate::error::Error;
 use crate::folder::{read_toml, write_toml};
-use crate::legacy;
+use crate::keeping;
 use crate::node::Node;
 
 const RETIRED: &str = "retired.toml";
@@ -93,7 +93,7 @@ pub(crate) async fn keep_up(node: Arc<Node>) -> Result<(), Error> {
         {
             noted_floor = floor;
         }
-        let _ = legacy::save(&node).await;
+        let _ = keeping::save(&node).await;
         sleep(CHECK_INTERVAL).await;
     }
 }

@@ -20,11 +20,17 @@ pub(crate) enum Lane {
     Heartbeat,
     Log,
     Snapshot,
+    /// For the requests that a peer keeps.
+    Kept,
 }
 
 impl Lane {
     fn silence_max(self) -> Duration {
-        Duration::from_secs(if self == Self::Probe { 4 } else { 300 })
+        Duration::from_secs(match self {
+            Self::Probe => 4,
+            Self::Kept => 30,
+            Self::Heartbeat | Self::Log | Self::Snapshot => 300,
+        })
     }
 }
 

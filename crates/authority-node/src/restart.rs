@@ -37,12 +37,12 @@ pub(crate) async fn carry_out(
     }
     // Queued behind any write that could bring the log's file back.
     node.log.check_files().await?;
-    // Nothing else may write the marks' file from here on.
-    let _legacy = node.saved_legacy.lock().await;
+    // Nothing else may write to `data` from here on.
+    let _kept = node.saved_requests.lock().await;
     match restart {
         Restart::AsItIs => {}
         Restart::With(newer) => node.change_roster(|roster| roster.or_newer(newer))?,
-        Restart::Empty => storage::abandon(data, root)?,
+        Restart::Empty => storage::abandon(data)?,
         Restart::FromOwnState => {
             // Entries that were never committed do no harm in a history that has yet to begin.
             let commands = node.log.commands_after(node.snapshots.last_id());

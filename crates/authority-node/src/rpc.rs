@@ -4,6 +4,6 @@ mod client;
 mod messages;
 mod server;
 
-pub(crate) use self::client::{Connector, countersignature_in, countersigning_request, probe, trade_marks};
+pub(crate) use self::client::{Connector, countersignature_in, countersigning_request, fetch_kept, probe};
 pub(crate) use self::messages::ProbeAnswer;
 pub(crate) use self::server::serve;

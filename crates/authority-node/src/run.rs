@@ -22,7 +22,8 @@ use crate::node::{Node, Raft, read_metrics};
 use crate::storage::{self, Machine};
 use crate::types::node_id;
 use crate::{
-    admission, health, leadership, membership, notes, operations, restart, rpc, snapshots, timekeeping,
+    admission, health, keeping, leadership, membership, notes, operations, restart, rpc, snapshots,
+    timekeeping,
 };
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
@@ -41,14 +42,15 @@ pub fn run(dir: &Path) -> Result<(), Error> {
         .map_err(|error| Error::bad_file(dir, format!("genesis.toml: {error}")))?;
     // If no thread can be had, the job is dropped and its request fails.
     logic.set_worker(|job| drop(std::thread::Builder::new().name("worker".into()).spawn(job)));
-    let storage::Opened { log, snapshots, restored, damage, backup, legacy } =
+    let storage::Opened { log, snapshots, restored, damage, backup, kept, marks } =
         storage::open(&data, mount, folder.genesis.root)?;
     if let Some(restored) = restored {
         logic.restore(restored);
     }
     let reach = log.commands_after(snapshots.last_id()).iter().try_fold(logic.reach(), Reach::after);
     let reach = reach.map_err(|error| io::Error::other(format!("in a log entry: {error}")))?;
-    logic.inherit(&legacy);
+    logic.keep_too(kept.clone());
+    logic.inherit(marks);
     notes::recall(dir, &data, &mut logic)?;
     timekeeping::recall(dir, &mut logic);
 
@@ -67,7 +69,7 @@ pub fn run(dir: &Path) -> Result<(), Error> {
 
     let (host, handle, outputs) = Host::new(reactor, logic, folder.roster.clone(), folder.key.clone());
     let node = Arc::new(Node::new(&folder, handle, log, snapshots, damage, backup, reach));
-    *node.saved_legacy.blocking_lock() = legacy;
+    *node.saved_requests.blocking_lock() = kept;
     let (host_ended, host_outcome) = oneshot::channel();
     thread::Builder::new().name("authority".into()).spawn(|| host_ended.send(host.run()))?;
 
@@ -90,11 +92,12 @@ pub fn run(dir: &Path) -> Result<(), Error> {
 }
 
 async fn serve(node: Arc<Node>, outputs: Outputs, monitor: Option<Monitor>) -> Result<(), Error> {
-    let Outputs { proposals, mut requests, mut callers, lists } = outputs;
+    let Outputs { proposals, mut requests, mut callers, lists, keepings } = outputs;
     let mut tasks = JoinSet::new();
     if let Some(monitor) = monitor {
         tasks.spawn(health::publish(node.clone(), monitor));
     }
+    tokio::spawn(keeping::answer_operators(node.clone(), keepings));
     let server = node.clone();
     tokio::spawn(async move {
         while let Some(caller) = callers.recv().await {

@@ -3,7 +3,7 @@
 mod backup;
 mod damage;
 mod files;
-mod legacy;
+mod kept;
 mod log;
 mod log_file;
 mod log_writer;
@@ -22,15 +22,15 @@ use std::path::Path;
 use postern_authority::{Marks, Restored};
 use postern_mounts::Mount;
 use postern_net::create_folder;
-use postern_wire::PublicKey;
+use postern_wire::{PublicKey, pb};
 
 pub(crate) use self::backup::{
     BackupSummary, begin_history, drop_backup, keep_as_backup, read_backup, restore,
 };
 pub(crate) use self::damage::Damage;
 use self::damage::read_or_damaged;
-use self::files::{BACKUP, DRAFT_PREFIX, LEGACY, LOG, SNAPSHOT, link_aside, set_aside};
-pub(crate) use self::legacy::write as write_legacy;
+use self::files::{BACKUP, DRAFT_PREFIX, KEPT, LOG, MARKS, SNAPSHOT, link_aside, set_aside};
+pub(crate) use self::kept::write as write_kept;
 pub(crate) use self::log::LogStore;
 pub(crate) use self::log_file::Position;
 use self::log_file::{Change, Log};
@@ -47,7 +47,8 @@ pub(crate) struct Opened {
     pub restored: Option<Restored>,
     pub damage: Damage,
     pub backup: Option<BackupSummary>,
-    pub legacy: Marks,
+    pub kept: Vec<pb::KeptRequest>,
+    pub marks: Marks,
 }
 
 /// The data of a node that has never run, which unlike a wiped one can have forgotten nothing.
@@ -71,7 +72,8 @@ pub(crate) fn open(data: &Path, mount: Mount, root: PublicKey) -> io::Result<Ope
         tracing::error!(file = %data.join(name).display(), %error, "damaged or missing; repairing from the other nodes");
     };
 
-    let legacy = read_or_set_aside(data, LEGACY, report, || legacy::read(data))?.unwrap_or_default();
+    let kept = read_or_set_aside(data, KEPT, report, || kept::read(data))?.unwrap_or_default();
+    let marks = read_or_set_aside(data, MARKS, report, || kept::read_marks(data))?.unwrap_or_default();
     let backup = read_or_set_aside(data, BACKUP, report, || backup::summary(data, root))?;
     // A crash has cut the making or the use of the backup short.
     if backup.is_some() && data.join(SNAPSHOT).try_exists()? {
@@ -113,7 +115,8 @@ pub(crate) fn open(data: &Path, mount: Mount, root: PublicKey) -> io::Result<Ope
         restored,
         damage,
         backup,
-        legacy,
+        kept,
+        marks,
     })
 }
 
@@ -135,7 +138,6 @@ fn read_or_set_aside<T>(
 }
 
 /// After this the node starts as if wiped.
-pub(crate) fn abandon(data: &Path, root: PublicKey) -> io::Result<()> {
-    legacy::rescue(data, root)?;
+pub(crate) fn abandon(data: &Path) -> io::Result<()> {
     set_aside(data, &[LOG, SNAPSHOT, BACKUP])
 }

@@ -49,7 +49,8 @@ impl Snapshot {
     pub fn write(&self, to: impl Write) -> io::Result<()> {
         let mut to = BufWriter::with_capacity(1 << 20, to);
         to.write_all(&[VERSION])?;
-        postcard::to_io(&(&self.0, &self.0.version_4, &self.0.version_5, &self.0.version_6), &mut to)
+        let image @ Image { version_4, version_5, version_6, version_7, .. } = &self.0;
+        postcard::to_io(&(image, version_4, version_5, version_6, version_7), &mut to)
             .map_err(io::Error::other)?;
         to.flush()
     }
@@ -72,8 +73,11 @@ impl Snapshot {
             })?,
             Some(5) => decode(&bytes)
                 .map(|(image, fourth, fifth): (Image, _, _)| image.with(fourth, fifth, Default::default()))?,
-            _ => decode(&bytes)
+            Some(6) => decode(&bytes)
                 .map(|(image, fourth, fifth, sixth): (Image, _, _, _)| image.with(fourth, fifth, sixth))?,
+            _ => decode(&bytes).map(|(image, fourth, fifth, sixth, seventh): (Image, _, _, _, _)| {
+                image.with(fourth, fifth, sixth).with_version_7(seventh)
+            })?,
         };
         drop(bytes);
         Ok(Restored(Box::new(State::from_image(image)?)))
@@ -89,6 +93,12 @@ impl Restored {
     pub fn list_number(&self) -> ListNumber {
         let signed = self.0.roster.placed.as_ref().map(|placed| &placed.signed.0);
         signed.map_or_else(ListNumber::default, ListNumber::of)
+    }
+
+    /// For a backup that an operator restores. Nothing is then delivered until an operator says so.
+    pub fn awaiting_resumption(mut self) -> Self {
+        self.0.operations.await_resumption = true;
+        self
     }
 
     /// For a backup that takes the place of a node's data. Its next leader then knows that later entries are lost.

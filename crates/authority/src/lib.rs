@@ -4,6 +4,7 @@
 //! - after each `poll` it appends [`Authority::take_proposals`] to the log, in order;
 //! - ahead of those it has the nodes sign [`Authority::take_statements`], and passes their answers on;
 //! - on every node it hands each committed entry to [`Authority::apply`], and then polls;
+//! - it saves [`Authority::kept`], and has the leader fetch what the other nodes keep;
 //! - it calls [`Authority::leading`] once all earlier entries are applied, and
 //!   [`Authority::following`] when the node no longer leads.
 //!
@@ -18,13 +19,14 @@ mod format;
 mod genesis;
 mod guide;
 mod helpers;
+mod keeping;
 mod leader;
-mod marks;
 mod metrics;
 mod node_list;
 mod nodes;
 mod proto;
 mod reach;
+mod shelf;
 mod state;
 
 use std::collections::BTreeMap;
@@ -43,14 +45,16 @@ pub use error::FormatError;
 pub use format::{Command, Restored, Snapshot};
 use genesis::Past;
 pub use genesis::{Contact, Genesis, PARTITIONS_DEFAULT, PARTITIONS_MAX};
+pub use keeping::KeptSoFar;
 pub use leader::Job;
 use leader::{Leader, Turn, View};
-pub use marks::Marks;
 pub use metrics::Metrics;
 pub use node_list::{ListNumber, NodeList};
 pub use nodes::NodeNews;
 use nodes::Nodes;
 pub use reach::{Reach, UNCOMMITTED_CHECKPOINTS_MAX};
+use shelf::Shelf;
+pub use state::Marks;
 use state::State;
 
 const IDLE_POLL: Duration = Duration::from_secs(1);
@@ -71,7 +75,12 @@ pub struct Authority {
     past: Past,
     oldest_signer: u32,
     floor: Floor,
-    legacy: Marks,
+    shelf: Shelf,
+    /// See [`Self::take_keepings`].
+    unanswered: Vec<(LinkId, Bytes)>,
+    inherited_marks: Marks,
+    /// When this node last applied one.
+    checkpoint_at: Option<BootTime>,
     /// With its epoch.
     noted_placement: (u64, pb::Signed),
     leader: Option<Box<Leader>>,
@@ -98,7 +107,10 @@ impl Authority {
             past: Past::Unknown,
             oldest_signer: 0,
             floor: Floor::default(),
-            legacy: Marks::default(),
+            shelf: Shelf::default(),
+            unanswered: Vec::new(),
+            inherited_marks: Marks::default(),
+            checkpoint_at: None,
             noted_placement: Default::default(),
             leader: None,
             leader_elsewhere: None,
@@ -160,7 +172,9 @@ impl Authority {
         let entry = command.decode()?;
         let counted = self.state.apply(&entry, command.version());
         self.raise_floor();
-        self.drop_logged_legacy();
+        if matches!(entry.changes[..], [.., state::Change::Checkpoint { .. }]) {
+            self.checkpoint_at = Some(now);
+        }
         self.nodes.note_logged(command.0.len());
         if self.past == Past::New && self.state.roster.placed.is_some() {
             self.past = Past::Unknown;
@@ -168,7 +182,9 @@ impl Authority {
         if let Some(leader) = &mut self.leader
             && !leader.note_applied(&self.state, &entry, counted)
         {
-            tracing::warn!("the leader starts afresh, after a lost proposal, or news that its log is old");
+            tracing::warn!(
+                "the leader starts afresh: a proposal is lost, its log is old, or deliveries must stop"
+            );
             let term = leader.term();
             self.leading(now, term);
         }
@@ -177,6 +193,7 @@ impl Authority {
 
     pub fn leading(&mut self, now: BootTime, term: u64) {
         self.following(None);
+        self.shelf.begin_reign();
         self.leader = Some(Box::new(Leader::new(&self.state, term, now, &mut self.entropy)));
     }
 
@@ -419,7 +436,8 @@ impl Authority {
         if let Some(leader) = &self.leader {
             let Self { nodes, own_key, past, .. } = self;
             let (reign, members, own_key, past) = (leader.reign(), self.members.as_deref(), *own_key, *past);
-            View { state, reign, nodes, members, own_key, past, now }.add_metrics(&mut metrics);
+            View { state, reign, shelf: &self.shelf, nodes, members, own_key, past, now }
+                .add_metrics(&mut metrics);
         }
         metrics
     }
@@ -444,7 +462,8 @@ impl Authority {
             past: self.past,
             oldest_signer: self.oldest_signer,
             noted_placement: &self.noted_placement,
-            legacy: &self.legacy.0,
+            shelf: &mut self.shelf,
+            inherited_marks: &self.inherited_marks,
             worker: &*self.worker,
             due: now + IDLE_POLL,
             ended: Vec::new(),
@@ -493,6 +512,8 @@ impl Node for Authority {
         let Some(&(service, peer)) = self.links.get(&link) else { return };
         if service == Service::Device {
             guide::show_the_way(net, &self.state, link, peer, frame);
+        } else if let Some(paper) = pb::Keep::read(&frame).filter(|_| service == Service::Admin) {
+            self.keep(net, now, (link, peer), paper);
         } else if self.leader.as_ref().is_some_and(|leader| !leader.is_stalled(now)) {
             self.with_leader(net, now, |leader, turn| leader.frame(turn, link, service, peer, frame));
             return;

@@ -60,7 +60,7 @@ function showPulse() {
   fill(health, current && el(`span.badge.${tone}`, word));
   fill(doubts, doubt && sentence(doubt));
   // While the authority is closed most requests are refused or stay pending, so every page says why.
-  const closes = ({ code }) => ["restoring", "blackout", "restriction_held_up"].includes(code);
+  const closes = ({ code }) => ["restoring", "restored", "blackout", "restriction_held_up"].includes(code);
   const closed = !doubt && status?.problems.find(closes);
   fill(closure, closed && !current.showsProblems && problemText(closed));
   main.classList.toggle("doubted", Boolean(doubt));

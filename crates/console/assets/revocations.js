@@ -78,7 +78,7 @@ function heading(entry, relays) {
     entry.takeover_wait_ms && `an earlier leader's leases (${span(entry.takeover_wait_ms)})`,
     entry.witnesses_missing && `${entry.witnesses_missing} more to save it`,
     entry.awaits_restore && "the restored authority to open",
-    entry.awaits_repeat && "the repeat of what was held up",
+    entry.awaits_repeat && "deliveries to open",
   ].filter(Boolean);
   const confirmed = relays.filter((relay) => relay.tone === "good").length;
   return [

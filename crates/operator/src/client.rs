@@ -2,15 +2,15 @@
 
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind::TimedOut};
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use postern_admin::{
-    Cause, Error, ErrorKind, Exchange, Leader, Member, NodeRequest, Plan, Request, Response, Status, Step,
+    Error, ErrorKind, Exchange, Leader, Member, NodeRequest, Plan, Request, Response, Status, Step,
 };
 use postern_wire::{PublicKey, Release, RequestId, Service, SigningKey};
 
-use crate::closure::{Closure, Intent};
+use crate::keeping::{Intent, Keeping};
 use crate::{Answer, Budget, Contact, Profile, release};
 
 const TIMEOUT_DEFAULT: Duration = Duration::from_secs(30);
@@ -25,6 +25,9 @@ const UNCONFIRMED: &str = "and most of the nodes in your admin.toml do not confi
 /// Even a command whose time is up gets its request to the authority.
 const REQUEST_TIME_LEAST: Duration = Duration::from_secs(1);
 const VOUCHING_TIME_MAX: Duration = Duration::from_secs(3);
+/// For a note or a question that no answer depends on.
+const ASIDE_TIME_MAX: Duration = Duration::from_secs(3);
+const KEEPERS_FRESH_FOR: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// A blocking admin client. It connects on first use.
@@ -43,8 +46,12 @@ pub struct Client {
     /// The latest that a leader was seen to run.
     release: Release,
     leader: Option<Link>,
+    is_confirmed: bool,
     /// See [`Self::intend`].
     intent: Option<Intent>,
+    /// The nonces under which the steps of that, or the last request, may have been kept.
+    kept: Vec<RequestId>,
+    keepers_asked_at: Option<Instant>,
     /// See [`Self::do_once`]. With whether a change has been done under it.
     once: Option<(RequestId, bool)>,
 }
@@ -91,11 +98,7 @@ struct Call<'a> {
     takes_lone_word: bool,
     /// What a leader has said of a key that it does not know yet.
     doubt: Option<Error>,
-    /// That leader, if it takes offers and the last search ended with most nodes confirming it.
-    doubter: Option<Contact>,
-    /// What such a leader has said to the offer.
-    answer_in_doubt: Option<Error>,
-    closure: &'a mut Closure,
+    keeping: Keeping,
     /// How far the present attempt has come.
     stage: Option<Stage>,
     /// The furthest that any has come which the leader then gave up. To come as far again is no progress.
@@ -129,7 +132,10 @@ impl Client {
             budget: None,
             release: Release::default(),
             leader: None,
+            is_confirmed: false,
             intent: None,
+            kept: Vec::new(),
+            keepers_asked_at: None,
             once: None,
         }
     }
@@ -146,7 +152,7 @@ impl Client {
 
     /// Whether most of the listed nodes have confirmed the node that gave the last answer.
     pub fn is_leader_confirmed(&self) -> bool {
-        self.leader.is_some()
+        self.is_confirmed
     }
 
     pub fn act_as(&mut self, key: &SigningKey) {
@@ -172,10 +178,21 @@ impl Client {
         (self.timeout, self.budget) = (timeout.max(REQUEST_TIME_LEAST), Some(budget));
     }
 
-    /// Says that the next requests lead up to this one. If it cuts something off, deliveries stay closed when any of
-    /// them is held up. That lasts until the last step has been asked.
+    /// Says that the next requests lead up to this one. If it cuts something off, it is kept in the place of any of them
+    /// that no leader serves. That lasts until the last step has been asked.
     pub fn intend(&mut self, request: Option<&Request>) {
-        self.intent = request.and_then(Intent::of);
+        self.intent = request.and_then(|it| Intent::of(Arc::new(it.clone())));
+        self.kept.retain(|_| request.is_some());
+    }
+
+    /// As [`Self::intend`], for a request that takes a while to work out.
+    pub(crate) fn intend_lazily(
+        &mut self,
+        is_confirmed: bool,
+        request: impl Fn() -> Option<Request> + Send + Sync + 'static,
+    ) {
+        self.intent =
+            Some(if is_confirmed { Intent::CutsOff(Arc::new(request)) } else { Intent::KeepsNothing });
     }
 
     /// Sends the next changes that [need a note](Request::needs_note) under this id. Returns the id before it, if a
@@ -219,21 +236,51 @@ impl Client {
         progress: &mut dyn FnMut(u64, u64),
         part: &mut dyn FnMut(Response),
     ) -> Result<(Response, Vec<u8>), Error> {
-        let intent = if request.ends_intent() { self.intent.take() } else { self.intent.clone() };
-        let closure = &mut Closure::of(&request, intent);
+        // The repeat of a replacement may need nothing but the invite.
+        let is_last_step = request.cuts_off() || matches!(request, Request::Reinvite { .. });
+        let (intent, request) =
+            (if is_last_step { self.intent.take() } else { self.intent.clone() }, Arc::new(request));
         if let Some(needed) = release::needed_for(&request).filter(|needed| self.release < *needed) {
-            let (status, _) =
-                self.send(Request::Status, &mut closure.of_step_before(&request), &mut |_, _| {}, &mut drop)?;
+            let own = request.cuts_off().then(|| Intent::of(request.clone())).flatten();
+            let intent = own.or(intent.clone()).or_else(|| Intent::of(request.clone()));
+            let (status, _) = self.send(Request::Status, intent, &mut |_, _| {}, &mut drop)?;
             self.release = release::of_leader(&expected(status)?);
             release::check(self.release, needed)?;
         }
-        self.send(request, closure, progress, part).map_err(release::explain)
+        let answer =
+            self.send(Arc::unwrap_or_clone(request), intent, progress, part).map_err(release::explain)?;
+        if is_last_step {
+            std::mem::take(&mut self.kept)
+                .into_iter()
+                .for_each(|nonce| _ = self.ask_aside(Request::NoteServed { nonce }));
+        } else if self.intent.is_none()
+            && self.keepers_asked_at.is_none_or(|at| at.elapsed() > KEEPERS_FRESH_FOR)
+        {
+            self.keepers_asked_at = Some(Instant::now());
+            if let Some(Response::Keepers(keepers)) = self.ask_aside(Request::ListKeepers) {
+                self.profile.note_keepers(keepers);
+            }
+        }
+        Ok(answer)
+    }
+
+    /// Asks the leader that has just answered, and only once. One on release 0.6.0 cannot read these requests.
+    fn ask_aside(&mut self, request: Request) -> Option<Response> {
+        let mut link = self.leader.take()?;
+        link.send(&request.into_frames()).ok()?;
+        link.socket.set_timeout(ASIDE_TIME_MAX);
+        let Step::Finished(Ok(response)) = Exchange::default().take(&link.socket.receive().ok()?).ok()?
+        else {
+            return None;
+        };
+        self.leader = Some(link);
+        Some(response)
     }
 
     fn send(
         &mut self,
         mut request: Request,
-        closure: &mut Closure,
+        intent: Option<Intent>,
         progress: &mut dyn FnMut(u64, u64),
         part: &mut dyn FnMut(Response),
     ) -> Result<(Response, Vec<u8>), Error> {
@@ -241,9 +288,12 @@ impl Client {
         request.ask_for_plan();
         let plan = request.wants_plan().map(|_| Plan::default());
         let once = self.once.map(|(id, _)| id).filter(|_| request.needs_note());
+        let left = self.budget.as_ref().map(Budget::left);
+        let time = left.map_or(self.timeout, |left| left.max(REQUEST_TIME_LEAST));
+        let keeping = Keeping::of(&request, intent, self.once.map(|it| it.0), time);
         let (goes_in_parts, frames) = (request.may_go_in_parts(), request.into_frames_once(once));
-        let (began, left) = (Instant::now(), self.budget.as_ref().map(Budget::left));
-        let deadline = began + left.map_or(self.timeout, |left| left.max(REQUEST_TIME_LEAST));
+        let began = Instant::now();
+        let deadline = began + time;
         let trouble = "no authority node answered".into();
         let mut call = Call {
             frames,
@@ -257,36 +307,35 @@ impl Client {
             refusal: None,
             takes_lone_word,
             doubt: None,
-            doubter: None,
-            closure,
-            answer_in_doubt: None,
+            keeping,
             stage: None,
             given_up_at: None,
         };
         let response = self.repeat(&mut call, goes_in_parts);
+        self.kept.extend(call.keeping.nonce());
         self.once = once.filter(|_| response.is_ok()).map(|id| (id, true)).or(self.once);
         if let Some((budget, left)) = self.budget.as_ref().zip(left) {
             let end = if call.deadline == deadline { began + left } else { call.deadline };
             budget.set(end.saturating_duration_since(Instant::now()));
         }
-        Ok((call.plan.unwrap_or_default().complete(response?), call.chunks))
+        let response = response.map_err(|error| call.keeping.explain(error, &self.profile, &call.frames))?;
+        Ok((call.plan.unwrap_or_default().complete(response), call.chunks))
     }
 
     fn repeat(&mut self, call: &mut Call, goes_in_parts: bool) -> Result<Response, Error> {
         let (mut reason, mut may_be_half_done) = (None, false);
         while Instant::now() < call.deadline {
+            call.keeping.begin_if_due(&self.profile, &call.frames);
             let Some(link) = self.leader.take().or_else(|| self.find_leader(None, call)) else {
                 if let Some(refusal) = call.refusal.take() {
                     return Err(refusal);
                 }
-                self.offer_to_doubter(call);
                 std::thread::sleep(RETRY_PAUSE);
                 continue;
             };
             let is_too_late_to_tell = Instant::now() + SILENCE > call.deadline;
             match self.attempt(link, call) {
                 Ok(Err(error)) if error.kind == ErrorKind::Unavailable => {
-                    call.closure.hear(&error);
                     (call.trouble, reason) = (error.message.clone(), Some(error.message));
                     call.given_up_at = call.given_up_at.max(call.stage);
                 }
@@ -300,6 +349,7 @@ impl Client {
                 }
                 Ok(outcome) => {
                     self.leader.take_if(|link| !link.is_confirmed);
+                    self.is_confirmed = self.leader.is_some();
                     return outcome;
                 }
                 // The leader's own reason says more than a repeat that the deadline cut short.
@@ -309,38 +359,17 @@ impl Client {
             may_be_half_done = goes_in_parts;
             std::thread::sleep(RETRY_PAUSE);
         }
-        if let Some(doubt) = call.answer_in_doubt.take().or(call.doubt.take()) {
+        if let Some(doubt) = call.doubt.take() {
             return Err(doubt);
         }
-        let mut message =
+        let message =
             format!("not finished within {:.1?}, and safe to ask again: {}", self.timeout, call.trouble);
-        // A leader's own reason says what has become of the request.
-        if reason.as_ref() != Some(&call.trouble) {
-            message.extend(call.closure.fate().map(|fate| format!("; {fate}")));
-        }
-        Err(Error::new(ErrorKind::Unavailable, message).because(call.closure.cause()))
-    }
-
-    /// Such a leader ends a link after one request, so this takes another. The request is repeated all the same.
-    fn offer_to_doubter(&self, call: &mut Call) {
-        let Some((contact, frames)) =
-            call.doubter.take().and_then(|it| Some((it, call.closure.offer(&call.frames)?)))
-        else {
-            return;
-        };
-        let patience = call.deadline.saturating_duration_since(Instant::now()).max(REQUEST_TIME_LEAST);
-        if let Ok((_, Step::Finished(Err(error)))) =
-            ask_once(&contact, &self.profile.key(), &frames, patience)
-            && error.kind == ErrorKind::Unavailable
-        {
-            call.answer_in_doubt = Some(error);
-        }
+        Err(Error::new(ErrorKind::Unavailable, message))
     }
 
     /// Leaves in `self.leader` the link that is best for the next request, if any.
     fn attempt(&mut self, mut link: Link, call: &mut Call) -> io::Result<Result<Response, Error>> {
-        let mut herald = call.closure.herald();
-        link.send(herald.as_ref().unwrap_or(&call.frames))?;
+        link.send(&call.frames)?;
         call.chunks.clear();
         call.stage = None;
         call.plan.iter_mut().zip(call.newest_plan.take()).for_each(|(plan, newest)| plan.hear(newest));
@@ -355,6 +384,9 @@ impl Client {
                     if Instant::now() < call.deadline {
                         continue;
                     }
+                }
+                if call.stage <= Some(Stage::Uploading) && call.newest_plan.is_none() {
+                    call.keeping.begin_if_due(&self.profile, &call.frames);
                 }
                 if Instant::now() < call.deadline {
                     self.leader = self.find_leader(Some(&link.contact), call);
@@ -371,15 +403,8 @@ impl Client {
             let stage =
                 if let Step::Progress { done, .. } = step { Stage::Working(done) } else { Stage::Answering };
             match step {
-                Step::Finished(Ok(_)) if herald.is_some() => {
-                    (herald, exchange) = (None, Exchange::default());
-                    link.send(&call.frames)?;
-                    continue;
-                }
-                Step::Part(Response::HeldUp(_)) => {
-                    call.closure.note_mark();
-                    continue;
-                }
+                // A leader on release 0.6.0 says so while it waits for relays.
+                Step::Part(Response::HeldUp(_)) => continue,
                 Step::Finished(outcome) => {
                     // The authority may close the link of a key that it refuses.
                     let refused = outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Forbidden);
@@ -424,16 +449,20 @@ impl Client {
             |votes: &[Option<PublicKey>], key| votes.iter().filter(|vote| **vote == Some(key)).count();
         let mut unheard: BTreeSet<_> = self.voters.iter().copied().collect();
         let majority = self.voters.len() / 2 + 1;
-        let (mut needed, mut doubters, mut has_asked_replaced) = (majority, Vec::new(), false);
+        let (mut needed, mut has_asked_replaced) = (majority, false);
         while claims.iter().all(|(key, _)| count(&votes, *key) < needed) {
             // A claim that nobody has denied waits for every other node to answer or fail.
             let is_undenied =
                 call.takes_lone_word && claims.iter().any(|(key, _)| count(&votes, *key) == votes.len());
-            let wait =
-                if is_undenied { call.deadline } else { until }.saturating_duration_since(Instant::now());
+            let end = if is_undenied { call.deadline } else { until };
+            let wait = end.min(call.keeping.due().unwrap_or(end)).saturating_duration_since(Instant::now());
             let (contact, probed) = match probes.recv_timeout(wait) {
                 Ok(answer) => answer,
-                Err(mpsc::RecvTimeoutError::Timeout) => return None,
+                Err(mpsc::RecvTimeoutError::Timeout) if Instant::now() >= end => return None,
+                Err(mpsc::RecvTimeoutError::Timeout) => {
+                    call.keeping.begin_if_due(&self.profile, &call.frames);
+                    continue;
+                }
                 Err(mpsc::RecvTimeoutError::Disconnected) if !call.takes_lone_word => return None,
                 Err(mpsc::RecvTimeoutError::Disconnected) => {
                     let is_doubted = !claims.is_empty() && votes.contains(&None);
@@ -459,8 +488,6 @@ impl Client {
                     Some(contact.key)
                 }
                 Probed::Doubts(doubt) => {
-                    // An earlier release might misread the request if its doubt has ended.
-                    doubters.extend((doubt.cause == Cause::KeyInDoubt).then(|| contact.clone()));
                     call.doubt = Some(doubt);
                     Some(contact.key)
                 }
@@ -492,14 +519,13 @@ impl Client {
             };
             // A node may be known at two addresses.
             votes.extend(unheard.remove(&contact.key).then_some(vote));
-            call.doubter = doubters.iter().find(|node| count(&votes, node.key) >= majority).cloned();
             // The one that is still out may be frozen, and the others about to elect.
             until = until.min(Instant::now() + SILENCE);
         }
         let (key, outcome) = claims.into_iter().find(|(key, _)| count(&votes, *key) >= needed)?;
         let is_confirmed = count(&votes, key) >= majority;
         let (link, members) = outcome.map_err(|refusal| call.refusal = Some(refusal)).ok()?;
-        (self.doubted_since, call.doubt, call.doubter, call.answer_in_doubt) = (None, None, None, None);
+        (self.doubted_since, call.doubt) = (None, None);
         if is_confirmed {
             self.take_members(members);
         }

@@ -2,10 +2,10 @@
 
 mod budget;
 mod client;
-mod closure;
 mod date;
 mod devices;
 mod duration;
+mod keeping;
 mod lists;
 mod name;
 mod profile;

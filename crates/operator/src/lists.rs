@@ -8,8 +8,8 @@ use postern_admin::{
 };
 use postern_names::{completions, is_same_name};
 
-use crate::Client;
-use crate::sheet::{List, Mapping, OpenEnd, PassedOver, Problems, summarize};
+use crate::sheet::{List, Mapping, OpenEnd, PassedOver, Problems, read_grants, summarize};
+use crate::{Client, new_request_id};
 
 #[derive(Default)]
 pub struct Settled {
@@ -24,13 +24,18 @@ impl Client {
     /// For one that begins with [`Self::check_open_end`]. Returns the [`AddGrants::list`].
     pub fn intend_grant_sync(
         &mut self,
-        bytes: &[u8],
-        mapping: &Mapping,
+        (bytes, mapping): (&[u8], &Mapping),
+        ended_max: Option<usize>,
         is_confirmed: bool,
     ) -> Option<ListSummary> {
-        let (sync, list) = (Some(Default::default()), Some(summarize(bytes, mapping)));
-        let sync = AddGrants { sync, list: list.clone(), dry_run: !is_confirmed, ..Default::default() };
-        self.intend(Some(&Request::AddGrants(sync)));
+        let list = Some(summarize(bytes, mapping));
+        let rough =
+            AddGrants { sync: Some(new_request_id()), list: list.clone(), ended_max, ..Default::default() };
+        let (bytes, mapping) = (bytes.to_vec(), mapping.clone());
+        self.intend_lazily(is_confirmed, move || {
+            let rows = read_grants(&bytes, &mapping, jiff::Timestamp::now()).ok()?.rows;
+            Some(Request::AddGrants(AddGrants { rows, ..rough.clone() }))
+        });
         list
     }
 

@@ -1,6 +1,7 @@
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
+use postern_admin::Keepers;
 use postern_wire::{PublicKey, SigningKey};
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +23,9 @@ pub struct Profile {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replaced_by_signer: Option<u32>,
     pub authorities: Vec<Contact>,
+    /// As last heard from a leader. A file beside this one has them if they have changed since it was written.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub keepers: Option<Keepers>,
     /// The file that it came from, and the nodes that this listed then.
     #[serde(skip)]
     source: Option<(PathBuf, Vec<Contact>)>,
@@ -33,6 +37,25 @@ pub struct Contact {
     pub key: PublicKey,
 }
 
+#[derive(Serialize, Deserialize)]
+struct KeepersNote {
+    root: PublicKey,
+    keepers: Keepers,
+}
+
+impl KeepersNote {
+    fn beside(profile: &Path) -> PathBuf {
+        profile.with_added_extension("relays")
+    }
+
+    /// Another user could put a key of their own there, and read the names in what is sealed to it.
+    fn load(profile: &Path) -> Option<Self> {
+        let path = Self::beside(profile);
+        postern_net::check_private(&path).ok()?;
+        toml::from_str(&std::fs::read_to_string(path).ok()?).ok()
+    }
+}
+
 impl Profile {
     pub fn new(root: PublicKey, key: &SigningKey, authorities: Vec<Contact>) -> Self {
         Self {
@@ -42,6 +65,7 @@ impl Profile {
             replaced: Vec::new(),
             replaced_by_signer: None,
             authorities,
+            keepers: None,
             source: None,
         }
     }
@@ -60,7 +84,23 @@ impl Profile {
         postern_net::check_private(path).map_err(|error| fault(error.kind(), &error.to_string()))?;
         // A pipe gives its text once, and to open it again may wait for ever.
         let source = path.is_file().then(|| (path.into(), profile.authorities.clone()));
-        Ok(Self { source, ..profile })
+        let noted =
+            source.as_ref().and_then(|_| KeepersNote::load(path)).filter(|it| it.root == profile.root);
+        Ok(Self { source, keepers: noted.map(|it| it.keepers).or(profile.keepers.clone()), ..profile })
+    }
+
+    /// The profile's own file is never rewritten unasked, since it has the only copy of a key.
+    pub(crate) fn note_keepers(&mut self, keepers: Keepers) {
+        if let Some((path, _)) = self.source.as_ref().filter(|_| self.keepers.as_ref() != Some(&keepers)) {
+            let note = toml::to_string(&KeepersNote { root: self.root, keepers: keepers.clone() })
+                .expect("TOML can hold it");
+            let text = format!(
+                "# Where commands leave a revocation while the authority is out. They keep it up to date.\n{note}"
+            );
+            // The folder may be read-only. The relays in the profile itself must do then.
+            _ = postern_net::write_secret(&KeepersNote::beside(path), text.as_bytes());
+        }
+        self.keepers = Some(keepers);
     }
 
     /// Takes the nodes that have been saved in its file since it was read. Returns whether those are others.

@@ -12,19 +12,24 @@ use crate::sheet::{self, Mapping, Problems, Reading, Roster};
 const HELD_NAMED_MAX: usize = 20;
 
 impl Client {
-    /// For one that begins with [`Self::read_roster`].
-    /// Returns the [`SyncRoster::list`].
+    /// For one that begins with [`Self::read_roster`]. Takes the request without its rows, and gives it its
+    /// [`SyncRoster::list`]. If it must be kept, the file is read by this machine's clock, and without the missions' names.
     pub fn intend_sync(
         &mut self,
-        bytes: &[u8],
-        mapping: &Mapping,
+        (bytes, mapping): (&[u8], &Mapping),
+        has_same_people: bool,
+        sync: SyncRoster,
         is_confirmed: bool,
-    ) -> Option<ListSummary> {
-        let missions = sheet::mission_cells(bytes, mapping);
-        let list = Some(ListSummary { missions, ..sheet::summarize(bytes, mapping) });
-        let sync = SyncRoster { list: list.clone(), dry_run: !is_confirmed, ..Default::default() };
-        self.intend(Some(&Request::SyncRoster(sync)));
-        list
+    ) -> SyncRoster {
+        let sync = SyncRoster { list: Some(sheet::summarize(bytes, mapping)), ..sync };
+        let (bytes, mapping, rough) = (bytes.to_vec(), mapping.clone(), sync.clone());
+        self.intend_lazily(is_confirmed, move || {
+            let reading =
+                Reading { mapping: mapping.clone(), has_same_people, ..Reading::at(jiff::Timestamp::now()) };
+            let Roster { rows, ends_abruptly, .. } = sheet::read_roster(&bytes, &reading).ok()?;
+            Some(Request::SyncRoster(SyncRoster { rows, ends_abruptly, ..rough.clone() }))
+        });
+        sync
     }
 
     /// [`Self::likely_now`], for the dates in a sheet.

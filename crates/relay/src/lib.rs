@@ -9,6 +9,7 @@
 //! | `repair` | Merges between custodians, and the hand-off of a partition |
 //! | `evidence` | What makes a revocation's report true, and a sender's *cancelled* |
 //! | `wake` | When to tell a sleeping phone that mail waits |
+//! | `desk` | Operators who leave a restriction while no leader answers |
 //! | `callers` | Whose call is answered, and whose handshake goes ahead of strangers' |
 //! | `proofs` | Whether the receipts that a peer brings are their recipient's |
 //! | `links` | Connections to peers and to the authority |
@@ -30,6 +31,7 @@ mod callers;
 mod coverage;
 mod custody;
 mod deliver;
+mod desk;
 mod effect;
 mod evidence;
 mod fence;

@@ -2,14 +2,14 @@
 
 use postern_wire::{LinkId, Service};
 
-/// A link to a relay or an authority node. A device's link never becomes one.
+/// A link to a relay, an authority node or an operator. A device's link never becomes one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct ServerLink(LinkId);
 
 impl ServerLink {
     /// For a link whose handshake has just ended.
     pub(crate) fn opened(link: LinkId, service: Service) -> Option<Self> {
-        (service == Service::Peer).then_some(Self(link))
+        matches!(service, Service::Peer | Service::Admin).then_some(Self(link))
     }
 
     /// For a link that this relay has dialled. Nobody dials a device.

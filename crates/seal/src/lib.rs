@@ -7,6 +7,7 @@
 mod backup;
 mod body;
 mod kem;
+mod kept;
 mod keys;
 mod names;
 mod opener;
@@ -21,6 +22,7 @@ use aws_lc_rs::hmac;
 use zeroize::Zeroizing;
 
 pub use body::{MARK_BYTES, PayloadKey, RepeatId};
+pub use kept::{open_request, seal_request};
 pub use keys::{SealingKey, SealingPublicKey};
 pub use names::NamesKey;
 pub use opener::{Opener, Rejected, Verified};

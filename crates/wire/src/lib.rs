@@ -13,6 +13,7 @@ mod floor;
 mod header;
 mod ids;
 mod invite;
+mod kept;
 mod keys;
 pub mod limits;
 mod lineage;

@@ -37,8 +37,17 @@ pub const DEVICE_FRAME_BYTES_MAX: usize = 512 << 10;
 pub const TO_DEVICE_FRAME_BYTES_MAX: usize = 1 << 20;
 /// What a writer puts into one frame of a list that grows with the data. The rest goes into further frames.
 pub const FRAME_BUDGET_BYTES: usize = DEVICE_FRAME_BYTES_MAX - (4 << 10);
-/// What a relay keeps for the authority comes back in its Hello, which is read as a stranger's frame.
+/// What a relay keeps for a leader on release 0.6.0 comes back in its Hello, which is read as a stranger's frame.
 pub const DEPOSIT_BYTES_MAX: usize = DEVICE_FRAME_BYTES_MAX / 2;
+/// One restriction that a node or a relay keeps until a leader has dealt with it.
+pub const KEPT_BYTES_MAX: usize = 8 << 20;
+/// All those of one operator's key, and of all unknown keys together.
+pub const KEPT_A_KEY: usize = 1_024;
+pub const KEPT_A_KEY_BYTES: usize = 16 << 20;
+pub const KEPT_FOR_STRANGERS: usize = 64;
+pub const KEPT_FOR_STRANGERS_BYTES: usize = 2 << 20;
+/// One this short is limited only by their number.
+pub const KEPT_SHORT_BYTES: usize = 8 << 10;
 /// A frame from a relay to another node, or from an operator to the authority.
 pub const NODE_FRAME_BYTES_MAX: usize = 64 << 20;
 /// For all callers of a port that are not yet trusted: their connections, what they have sent and what they

@@ -39,7 +39,7 @@ def test_repeats_after_an_outage_get_what_holds(deploy, control, outage):
         power_cut(net, backup if outage == "restore" else None, relays_up=0)
         need(api.call(*undone_leaving)[0] in (409, 503), "it is served")
         net.nodes.start(*RELAYS)
-        need(wait_for(lambda: net.is_well() or "resume-deliveries" in net.advice(), 40, 1), "the wait goes on")
+        need(wait_for(lambda: net.is_well() or "repeat that now" in net.advice(), 40, 1), "the wait goes on")
         assert api.call(*undone_leaving)[0] == 409
     assert net.becomes_well(30), net.advice()
     assert [api.call(*it)[0] for it in (undone_rule, undone_leaving)] == [409, 409]

@@ -12,7 +12,7 @@ Cause: crates/authority/src/leader/reign.rs lifts, at every poll, each mark whos
 import pytest
 
 from harness.command import need
-from harness.outages import PENDING, ask, power_cut, relays_return, with_orders_for_ben
+from harness.outages import PENDING, ask, is_held_up, power_cut, relays_return, with_orders_for_ben
 
 
 @pytest.mark.bug("restore-202")
@@ -23,6 +23,6 @@ def test_change_of_role_drops_a_held_up_revocation(deploy, control):
     power_cut(net)
     need(ask(net, "revoke", "--device", "ben", key=kim).code == PENDING, "it is not pending")
     relays_return(net)
-    need("restriction_held_up" in net.problems(), "it is not held up")
+    need(is_held_up(net), "it is not held up")
     net.op("operator", "renew", "kim", "--role", "revoker" if control else "issuer", "--timeout", "8s", must=False)
     assert net.recv("ben", "8s").texts == []

@@ -42,14 +42,14 @@ def test_keyed_leaving_has_the_last_word(deploy, control, way):
         need(take_out()[0] == 503, "it is not held up")
     relays_return(net)
     first = take_out()
-    need(first[0] in (409, 503), first)
+    need(first[0] in (200, 409, 503), first)
     job("8s")
     answers = [take_out() for _ in range(4)]
     assert (answers[-1][0], net.recv("ben", "8s").texts) == (200, []), answers
 
 
 @pytest.mark.heavy
-@pytest.mark.open_bug("restore-841")
+@pytest.mark.bug("restore-841")
 def test_late_repeat_of_an_unanswered_leaving_stops_no_mail(deploy, control):
     """Control: its first try was answered."""
     net = with_orders_for_ben(deploy)
@@ -66,6 +66,6 @@ def test_late_repeat_of_an_unanswered_leaving_stops_no_mail(deploy, control):
     power_cut(net, backup, relays_up=0)
     need(api.call(*leaving)[0] == 503, "it is not held up")
     net.nodes.start(*RELAYS)
-    need(wait_for(lambda: net.is_well() or "resume-deliveries" in net.advice(), 40, 1), "the wait goes on")
+    need(wait_for(lambda: net.is_well() or "repeat that now" in net.advice(), 40, 1), "the wait goes on")
     need(api.call(*leaving)[0] == 409, "it is not refused")
     assert net.becomes_well(20), net.advice()

@@ -10,7 +10,7 @@ import pytest
 
 from harness.command import need, wait_for
 from harness.deployment import RELAYS
-from harness.outages import ask, power_cut, relays_return, with_orders_for_ben
+from harness.outages import KEPT, ask, power_cut, relays_return, with_orders_for_ben
 from harness.servers import Server
 
 KEY = {"Idempotency-Key": "ticket-1"}
@@ -35,7 +35,7 @@ def test_late_keyed_repeat_stops_all_deliveries(deploy, control, verb, outage):
     if not control:
         need(api.call(*request)[0] == 503, "it is served")
     net.nodes.start(*RELAYS)
-    need(wait_for(lambda: net.is_well() or "resume-deliveries" in net.advice(), 60, 1), "the wait goes on")
+    need(wait_for(lambda: net.is_well() or "repeat that now" in net.advice(), 60, 1), "the wait goes on")
     assert "repeat that now" not in net.advice()
     api.call(*request)
     assert net.recv("new-ben", "30s").texts == ["new orders"], net.advice()
@@ -55,7 +55,7 @@ def test_late_keyed_list_under_a_newer_key_passes_for_fresh(deploy, control):
     if not control:
         need(api.call(*request)[0] == 503, "it is served")
     net.nodes.start(*RELAYS)
-    need(wait_for(lambda: net.is_well() or "resume-deliveries" in net.advice(), 60, 1), "the wait goes on")
+    need(wait_for(lambda: net.is_well() or "repeat that now" in net.advice(), 60, 1), "the wait goes on")
     assert "repeat that now" not in net.advice()
 
 
@@ -69,7 +69,7 @@ def test_late_keyed_repeat_after_a_restore_lifts_the_next_phones_mark(deploy, co
     net.recv("ana")
     net.send("ana", "ben", "new orders")
     power_cut(net, backup, relays_up=0)
-    need("stay closed" in ask(net, "revoke", "--device", "ben").errors, "it is not held up")
+    need(KEPT in ask(net, "revoke", "--device", "ben").errors, "it is not held up")
     relays_return(net, relays_up=0)
     if not control:
         api.call(*request)

@@ -6,7 +6,7 @@ import pytest
 
 from harness.command import need, sleep_until, wait_for
 from harness.machines import Machines
-from harness.outages import ORDERS, PENDING, ask, power_cut, relays_return, with_orders_for_ben
+from harness.outages import KEPT, ORDERS, PENDING, ask, power_cut, relays_return, with_orders_for_ben
 
 REVOKE = ("revoke", "--device", "ben")
 
@@ -51,7 +51,7 @@ def test_revived_request_passes_for_fresh_if_clocks_were_ahead(deploy, control):
     power_cut(net)
     machines.shift_clocks(0 if control else 1800)
     net.nodes.restart(*net.nodes.authorities)
-    need(wait_for(lambda: "stay closed" in ask(net, *REVOKE).errors, 40), "it is not held up")
+    need(wait_for(lambda: KEPT in ask(net, *REVOKE).errors, 40), "it is not held up")
     machines.shift_clocks(0)
     power_cut(net)
     relays_return(net)
@@ -60,7 +60,7 @@ def test_revived_request_passes_for_fresh_if_clocks_were_ahead(deploy, control):
     net.settle()
     net.replace_phone("ben", "new-ben")
     net.restore(amid)
-    need(wait_for(lambda: net.is_well() or "resume-deliveries" in net.advice(), 60, 1), "the restore goes on")
+    need(wait_for(lambda: net.is_well() or "repeat that now" in net.advice(), 60, 1), "the restore goes on")
     assert "repeat that now" not in net.advice()
 
 

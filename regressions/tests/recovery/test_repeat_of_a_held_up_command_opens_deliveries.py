@@ -5,7 +5,7 @@ import re
 import pytest
 
 from harness.command import CURRENT, need, released
-from harness.outages import ORDERS, PENDING, ask, power_cut, relays_return, with_orders_for_ben
+from harness.outages import KEPT, ORDERS, PENDING, ask, is_held_up, power_cut, relays_return, with_orders_for_ben
 from harness.servers import Caller
 
 
@@ -26,9 +26,9 @@ def test_repeat_of_a_held_up_command_opens_deliveries(deploy, control, command):
     }[command]
     power_cut(net, net.backup("late") if control else early, relays_up=1)
     told = ask(net, *words, key=kim)
-    assert (told.code, "deliveries stay closed" in told.errors) == (PENDING, True), told
+    assert (told.code, KEPT in told.errors) == (PENDING, True), told
     relays_return(net, relays_up=1)
-    assert "restriction_held_up" in net.problems()
+    assert is_held_up(net)
     if date := re.search(r" since (\S+Z)", net.advice()):
         words = (*words[:-1], date[1])
     assert ask(net, *words, key=kim, timeout="60s").code == 0

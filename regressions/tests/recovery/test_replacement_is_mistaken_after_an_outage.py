@@ -4,7 +4,7 @@ memory (`slow_replacement` in crates/authority/src/leader/admin/devices/replace.
 import pytest
 
 from harness.command import need, wait_for
-from harness.outages import ORDERS, PENDING, ask, power_cut, relays_return, with_orders_for_ben
+from harness.outages import ORDERS, PENDING, ask, is_held_up, power_cut, relays_return, with_orders_for_ben
 
 
 @pytest.mark.bug("restore-300")
@@ -20,7 +20,7 @@ def test_repeat_of_a_held_up_replacement_is_taken_for_an_older_one(deploy, contr
     relays_return(net)
 
     repeat = ask(net, "device", "replace", "ben", timeout="15s")
-    assert "restriction_held_up" not in net.problems(), repeat
+    assert not is_held_up(net), repeat
     net.settle()
     assert net.recv("stolen").texts == []
 
@@ -54,6 +54,6 @@ def test_replacement_just_after_a_restore_stops_all_deliveries(deploy, control):
     net.restore(net.backup("newer") if control else old_backup)
 
     answer = ask(net, "device", "replace", "ben", timeout="25s")
-    assert "restriction_held_up" not in net.problems(), answer
+    assert not is_held_up(net), answer
     net.settle()
     assert net.dev("thief", "join", lost, must=False).code != 0

@@ -17,13 +17,13 @@ import pytest
 
 from harness.command import need, wait_for
 from harness.deployment import RELAYS
-from harness.outages import ask, power_cut, relays_return, with_orders_for_ben
+from harness.outages import KEPT, ask, power_cut, relays_return, with_orders_for_ben
 
 TWO, THIRD = ["authority-north", "authority-south"], "authority-west"
 
 
 def hold_up(net):
-    need("stay closed" in ask(net, "revoke", "--device", "ben", timeout="8s").errors, "it is not held up")
+    need(KEPT in ask(net, "revoke", "--device", "ben", timeout="8s").errors, "it is not held up")
     net.nodes.stop(*net.nodes.authorities)
 
 

@@ -32,7 +32,7 @@ def test_restore_revives_a_settled_held_up_revocation(deploy, control):
     net.send("ana", "ben", "new orders")
 
     net.restore(before if control else amid)
-    need(wait_for(lambda: net.is_well() or "resume-deliveries" in net.advice(), 60, 1), "the restore goes on")
+    need(wait_for(lambda: net.is_well() or "repeat that now" in net.advice(), 60, 1), "the restore goes on")
     if "repeat that now" in (advice := net.advice()):
         ask(net, *words, timeout="60s")
     elif "resume-deliveries" in advice:

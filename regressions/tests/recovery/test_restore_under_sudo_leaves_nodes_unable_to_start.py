@@ -48,5 +48,6 @@ def test_restore_under_sudo_leaves_nodes_unable_to_start(deploy, control):
         if control or net.call("operator", words, False, None).code != 0:
             net.call("operator", words, True, as_user)
     net.nodes.start(*nodes, program=as_user)
+    net.op("authority", "resume-deliveries", "--yes", "--timeout", "20s", must=False)
     net.becomes_well(20)
     assert (exited(net), net.recv("ben", "10s").texts) == ([], [ORDERS])

@@ -11,7 +11,7 @@ Cause: the mark is only in the log (crates/authority/src/state/brake.rs), which 
 import pytest
 
 from harness.command import need
-from harness.outages import PENDING, ask, power_cut, relays_return, with_orders_for_ben
+from harness.outages import PENDING, ask, is_held_up, power_cut, relays_return, with_orders_for_ben
 
 
 @pytest.mark.bug("restore-203")
@@ -21,7 +21,7 @@ def test_second_restore_forgets_a_held_up_revocation(deploy, control):
     backup = net.backup()
     power_cut(net, backup)
     need(ask(net, "revoke", "--mission", "ridge").code == PENDING, "it is not pending")
-    need("restriction_held_up" in net.problems(), "it is not held up")
+    need(is_held_up(net), "it is not held up")
     net.nodes.stop(*net.nodes.authorities)
     if not control:
         net.load_backup(backup)

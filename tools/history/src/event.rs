@@ -209,6 +209,12 @@ pub enum Event<S = String> {
         #[serde(flatten)]
         subjects: Subjects<S>,
     },
+    /// Extra: no lease is in force, and the next leader cannot miss the open revocation or suspension of these.
+    Kept {
+        at: Micros,
+        #[serde(flatten)]
+        subjects: Subjects<S>,
+    },
     /// Extra.
     ResumeAsked {
         at: Micros,
@@ -306,6 +312,7 @@ impl<S> Event<S> {
                 | Self::Unwatched { .. }
                 | Self::SuspendAsked { .. }
                 | Self::SuspendCommitted { .. }
+                | Self::Kept { .. }
                 | Self::ResumeAsked { .. }
                 | Self::ResumeCommitted { .. }
                 | Self::ReleaseAsked { .. }

@@ -149,6 +149,7 @@ impl<'a> Recorder<'a> {
             Event::RevokeAsked { at, subjects } => self.order(*at, subjects, Order::RevokeAsked),
             Event::SuspendAsked { at, subjects } => self.order(*at, subjects, Order::SuspendAsked),
             Event::SuspendCommitted { at, subjects } => self.order(*at, subjects, Order::SuspendCommitted),
+            Event::Kept { at, subjects } => self.order(*at, subjects, Order::Kept),
             Event::ResumeAsked { at, subjects } => self.order(*at, subjects, Order::ResumeAsked),
             Event::ResumeCommitted { at, subjects } => self.order(*at, subjects, Order::ResumeCommitted),
             Event::Ordered { at, id, mission } => {

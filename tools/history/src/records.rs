@@ -117,6 +117,7 @@ pub(crate) enum Order {
     RevokeCommitted,
     SuspendAsked,
     SuspendCommitted,
+    Kept,
     ResumeAsked,
     ResumeCommitted,
 }

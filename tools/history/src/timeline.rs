@@ -35,6 +35,8 @@ pub(crate) struct Suspension {
 pub(crate) struct Orders {
     pub(crate) revocations: Vec<Change>,
     pub(crate) suspensions: Vec<Suspension>,
+    /// From when a restriction is kept until it is committed.
+    pub(crate) holds: Vec<Range<Micros>>,
 }
 
 impl Orders {
@@ -45,8 +47,12 @@ impl Orders {
     }
 
     fn add(&mut self, at: Micros, order: Order) {
+        if matches!(order, Order::RevokeCommitted | Order::SuspendCommitted) {
+            self.holds.iter_mut().for_each(|it| it.end = it.end.min(at));
+        }
         let suspensions = self.suspensions.iter_mut();
         match order {
+            Order::Kept => self.holds.push(at..NEVER),
             Order::RevokeAsked => self.revocations.push(Change { asked: at, committed: NEVER }),
             Order::RevokeCommitted => {
                 match self.revocations.iter_mut().find(|open| open.committed == NEVER) {

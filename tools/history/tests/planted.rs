@@ -210,6 +210,22 @@ fn suspension() {
 }
 
 #[test]
+fn a_restriction_that_is_kept() {
+    let b = || json!({"devices": ["b"]});
+    let asked = || Story::new().sent(5.0, "x", FAR).line("suspend_asked", 6.0, b());
+    let resumed = |story: Story| {
+        story.line("suspend_committed", 19.0, b()).line("resume_asked", 20.0, b()).line(
+            "resume_committed",
+            21.0,
+            b(),
+        )
+    };
+    resumed(asked()).got(8.0, "x").passes();
+    resumed(asked().line("kept", 7.0, b())).got(8.0, "x").breaks(&["P2"]);
+    resumed(asked().line("kept", 7.0, b())).got(20.5, "x").passes();
+}
+
+#[test]
 fn clock_error_is_allowed_for_and_no_more() {
     let late = |at| {
         Story::new().sent(5.0, "x", FAR).revoke(9.0, json!({"devices": ["b"]})).handed(at, "x").settled()

@@ -85,6 +85,8 @@ const LONG: &[&str] = &[
     "sim: receipt signed falsely by its phone",
     "sim: restored authority resumed without a relay",
     "sim: restored authority was given a new key",
+    "sim: restriction kept by nodes",
+    "sim: restriction kept by relays",
     "store: a file is damaged: its end is cut off",
     "store: merging runs",
 ];

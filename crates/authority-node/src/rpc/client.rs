@@ -14,12 +14,12 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::vote::RaftTerm;
-use postern_authority::{Contact, Marks};
+use postern_authority::{Contact, KeptSoFar};
 use postern_wire::{Message, PublicKey, Statement, pb};
 use tokio::sync::oneshot;
 use tokio::task::block_in_place;
 
-use super::messages::{ProbeAnswer, Request, Response, encode};
+use super::messages::{ProbeAnswer, Request, Response, UNREADABLE, encode};
 use crate::host::Handle;
 use crate::node::Node;
 use crate::raft_links::Lane;
@@ -41,10 +41,19 @@ pub(crate) async fn probe(host: &Handle, peer: &Contact) -> io::Result<ProbeAnsw
     }
 }
 
-pub(crate) async fn trade_marks(host: &Handle, peer: &Contact, own: Marks) -> io::Result<Marks> {
-    match call(host, peer, Lane::Probe, &Request::TradeMarks(own)).await? {
-        Response::Marks(marks) => Ok(marks),
-        _ => Err(unexpected()),
+/// A node on release 0.6.0 cannot read the question, and keeps none.
+pub(crate) async fn fetch_kept(
+    host: &Handle,
+    peer: &Contact,
+    so_far: KeptSoFar,
+) -> io::Result<Vec<pb::KeptRequest>> {
+    match call(host, peer, Lane::Kept, &Request::Kept(so_far)).await {
+        Ok(Response::Kept(all)) => {
+            all.into_iter().map(|it| Message::decode(it).map_err(io::Error::other)).collect()
+        }
+        Ok(_) => Err(unexpected()),
+        Err(error) if error.to_string().starts_with(UNREADABLE) => Ok(Vec::new()),
+        Err(error) => Err(error),
     }
 }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use openraft::raft::{
     AppendEntriesRequest, TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
-use postern_authority::{KeptTime, ListNumber, Marks};
+use postern_authority::{KeptSoFar, KeptTime, ListNumber};
 use postern_wire::{PublicKey, Statement, Time};
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -14,6 +14,9 @@ use crate::histories::Holding;
 use crate::roster::Roster;
 use crate::storage::Position;
 use crate::types::{LogId, SnapshotMeta, Types, Vote};
+
+/// Every release begins with these words.
+pub(super) const UNREADABLE: &str = "unreadable request: ";
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Request {
@@ -33,7 +36,9 @@ pub(super) enum Request {
         records: u64,
     },
     Countersign(Statement),
-    TradeMarks(Marks),
+    /// This and `Marks` keep the numbers that release 0.6.0 used. It sends neither to a node that does not offer to trade.
+    TradeMarks,
+    Kept(KeptSoFar),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -52,7 +57,9 @@ pub(super) enum Response {
     Unavailable(String),
     /// An encoded `Countersignature`.
     Countersigned(Bytes),
-    Marks(Marks),
+    Marks,
+    /// Each an encoded `KeptRequest`.
+    Kept(Vec<Bytes>),
 }
 
 /// What a node says of itself and of the caller.
@@ -90,7 +97,7 @@ pub(crate) struct ProbeAnswer {
     /// By how much its log can still grow, if its disk is full.
     #[serde(deserialize_with = "or_default")]
     pub last_bytes: Option<u64>,
-    /// Whether it reads [`Request::TradeMarks`].
+    /// Always false.
     #[serde(deserialize_with = "or_default")]
     pub trades_marks: bool,
 }

@@ -11,8 +11,7 @@ use openraft::raft::{AppendEntriesRequest, AppendError};
 use postern_wire::{BootTime, Message, Network, Statement, Time, pb};
 use tokio::task::{block_in_place, unconstrained};
 
-use super::messages::{ProbeAnswer, Request, Response, encode};
-use crate::legacy;
+use super::messages::{ProbeAnswer, Request, Response, UNREADABLE, encode};
 use crate::node::{Node, Raft, read_metrics};
 use crate::raft_links::Caller;
 use crate::restart::Restart;
@@ -57,9 +56,7 @@ struct Session<'a> {
 impl Session<'_> {
     async fn take(&mut self, frame: &[u8]) -> io::Result<Answer> {
         let request = postcard::from_bytes(frame);
-        let response = match request
-            .map_err(|error| io::Error::other(format!("unreadable request: {error}")))?
-        {
+        let response = match request.map_err(|error| io::Error::other(format!("{UNREADABLE}{error}")))? {
             Request::Probe => Response::Probed(Box::new(self.answer_probe().await?)),
             Request::PreVote(request) => Response::Voted(
                 self.voter_for(request.last_log_id)?.pre_vote(request).await.map_err(io::Error::other)?,
@@ -75,9 +72,12 @@ impl Session<'_> {
             Request::Countersign(statement) => {
                 Response::Countersigned(self.countersign(statement).await?.encode_to_vec().into())
             }
-            Request::TradeMarks(marks) => {
-                legacy::inherit(self.node, marks).await?;
-                Response::Marks(legacy::all_marks(self.node).await?)
+            Request::TradeMarks => return Err(io::Error::other("this release keeps no marks")),
+            Request::Kept(so_far) => {
+                let is_leader =
+                    self.node.log.position().vote.is_some_and(|vote| vote.leader_id.node_id == self.caller);
+                let kept = self.node.host.ask(move |host| host.logic.kept_beyond(&so_far, is_leader)).await?;
+                Response::Kept(kept.iter().map(|it| it.encode_to_vec().into()).collect())
             }
             Request::Append(request) => return self.append(request),
             Request::SnapshotRecord { number, body } => {
@@ -133,7 +133,7 @@ impl Session<'_> {
             is_sure: self.node.stage() == Stage::Member && !self.node.is_in_doubt(),
             sync_time: log.sync_time(),
             last_bytes: self.node.last_bytes(),
-            trades_marks: true,
+            trades_marks: false,
             misses: self.node.misses.borrow().clone(),
         })
     }

@@ -8,7 +8,6 @@ use postern_authority::{Contact, Restored, Snapshot};
 use postern_wire::{PublicKey, SigningKey};
 
 use super::files::{BACKUP, LOG, SNAPSHOT, publish, set_aside};
-use super::legacy;
 use super::log_file::{self, Log};
 use super::sealed_backup::{self, OnlyFor};
 use super::snapshot_file;
@@ -53,7 +52,7 @@ fn check_backup(file: impl Read + Seek, root: PublicKey) -> io::Result<Backup> {
 }
 
 pub(crate) fn restore(data: &Path, Backup { state, root, meta }: Backup) -> io::Result<()> {
-    keep_as_backup(data, root, &meta, &state.into_backup())
+    keep_as_backup(data, root, &meta, &state.awaiting_resumption().into_backup())
 }
 
 /// Sets the node's other data aside.
@@ -63,7 +62,6 @@ pub(crate) fn keep_as_backup(
     meta: &SnapshotMeta,
     state: &Snapshot,
 ) -> io::Result<()> {
-    legacy::rescue(data, root)?;
     publish(snapshot_file::write(data, root, meta, |to| state.write(to))?, data, BACKUP)?;
     set_aside(data, &[LOG, SNAPSHOT])
 }

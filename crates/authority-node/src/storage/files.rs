@@ -13,8 +13,9 @@ pub(super) const LOG: &str = "log";
 pub(super) const SNAPSHOT: &str = "snapshot";
 /// In a snapshot's format. It is no part of the log.
 pub(super) const BACKUP: &str = "backup";
-/// The marks of replaced data, until the log has them.
-pub(super) const LEGACY: &str = "held-up";
+pub(super) const KEPT: &str = "kept-requests";
+/// Only release 0.6.0 wrote it.
+pub(super) const MARKS: &str = "held-up";
 /// The last files that the node gave up on. Nothing reads them.
 const SET_ASIDE: &str = "set-aside";
 pub(super) const DRAFT_PREFIX: &str = "draft-";

@@ -1,19 +1,18 @@
 //! What only the leader does. None of it is replicated, and all of it ends with the reign.
 //!
 //! Each part imports only those before it: `turn`, `proposer` and `wording`; the dealings with relays, which `relays` gathers;
-//! `timekeeping`, `deposit`, `braking`, `chores` and `tending`; `opening`; `reign`; `diagnosis`; `admin`.
+//! `timekeeping`, `gathering`, `chores` and `tending`; `opening`; `reign`; `diagnosis`; `admin`.
 
 mod admin;
-mod braking;
 mod chores;
 mod clearances;
 mod countersignatures;
-mod deposit;
 mod diagnosis;
 mod enrolments;
 mod farewells;
 mod feeds;
 mod follower;
+mod gathering;
 mod holders;
 mod lanes;
 mod leases;

@@ -1,10 +1,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use postern_wire::{BootTime, Entropy, Hash, Statement};
+use postern_wire::{BootTime, Entropy, Statement};
 
 use crate::format::Command;
-use crate::state::{Change, Entry, Stamp};
+use crate::state::{Change, Entry};
 
 /// Bulk work keeps the log's queue this short, so that a checkpoint never waits behind much.
 pub(super) const BULK_IN_FLIGHT_MAX: usize = 4;
@@ -64,11 +64,6 @@ impl Proposer {
     /// Once this is applied, no other leader can have been at work before now.
     pub(super) fn next_ticket(&self) -> Ticket {
         Ticket(self.applied + self.in_flight.len() as u64)
-    }
-
-    /// No other proposal has it, in any log.
-    pub(super) fn next_stamp(&self) -> Stamp {
-        Hash::of(&[&self.reign.to_be_bytes(), &self.next_ticket().0.to_be_bytes()]).first_half()
     }
 
     pub(super) fn take(&mut self) -> Vec<Command> {

@@ -1,7 +1,6 @@
 //! Holds the leader's parts, and gives each its turn. Operators' requests may look at the parts, but change only the
 //! log, the tending of rules, and what has a method here.
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
@@ -11,8 +10,8 @@ use postern_wire::{
     BootTime, Entropy, Floor, GrantId, LinkId, PublicKey, RelayId, Statement, Time, TimeBounds, pb,
 };
 
-use super::braking::Braking;
 use super::chores::Chores;
+use super::gathering::Gathering;
 use super::lanes::Lanes;
 use super::opening::{Admitting, Opening};
 use super::plans::Plans;
@@ -22,7 +21,7 @@ use super::tending::Tending;
 use super::timekeeping::Timekeeping;
 use super::turn::Turn;
 use crate::clock::Clock;
-use crate::state::{Brake, Change, Entry, Mark, State, backdating};
+use crate::state::{Change, Entry, State, backdating};
 
 pub(crate) struct Reign {
     term: u64,
@@ -44,7 +43,9 @@ pub(crate) struct Reign {
     /// The names of missions that are on their way through the log.
     pub(super) coming_missions: Vec<Weak<Looks>>,
     backdated_to: Option<Time>,
-    braking: Braking,
+    gathering: Gathering,
+    /// The last proposal that moves an operation on. The next waits for it, so each sees what the last has held.
+    pub(super) operating: Ticket,
 }
 
 impl Reign {
@@ -65,7 +66,8 @@ impl Reign {
             naming: Weak::new(),
             coming_missions: Vec::new(),
             backdated_to: None,
-            braking: Braking::new(state),
+            gathering: Gathering::default(),
+            operating: Ticket::default(),
         }
     }
 
@@ -95,39 +97,20 @@ impl Reign {
         self.lacks_time() && self.opening.is_whole(turn, &self.log)
     }
 
-    /// Whether the log is whole, and takes changes, but gives no lease until the brake is lifted.
+    /// Whether the log is whole, and takes changes, but gives no lease until an operator has acted.
     pub(super) fn is_braked(&self, state: &State) -> bool {
-        self.opening.is_informed() && !state.restore.is_closed && state.brake.is_on()
+        self.opening.is_informed() && !state.restore.is_closed && state.operations.close_everything()
+    }
+
+    /// Whether the first lease waits for kept requests to be fetched or weighed. That needs nobody.
+    pub(super) fn is_weighing(&self, turn: &Turn) -> bool {
+        !self.opening.is_open()
+            && (!self.gathering.is_complete(turn.now) || turn.shelf.has_unweighed(turn.state))
     }
 
     /// Whether the log has all that relays could give back.
     pub(super) fn takes_changes(&self, turn: &Turn) -> bool {
         (self.opening.is_informed() && !turn.state.restore.is_closed) || self.lacks_only_time(turn)
-    }
-
-    /// With the changes that are on their way through the log.
-    pub(super) fn brake<'a>(&self, state: &'a State) -> Cow<'a, Brake> {
-        self.braking.ahead(state, &self.log)
-    }
-
-    pub(super) fn is_brake_settled(&self) -> bool {
-        self.braking.is_settled(&self.log)
-    }
-
-    pub(super) fn set_brake(&mut self, turn: &Turn, mark: &Mark) -> Option<Ticket> {
-        self.braking.set(turn, &mut self.log, mark)
-    }
-
-    pub(super) fn set_brake_in_doubt(&mut self, turn: &Turn, mark: &Mark) -> Option<Ticket> {
-        self.braking.has_time_for(mark, &self.log).then(|| self.set_brake(turn, mark))?
-    }
-
-    pub(super) fn lift_brake(&mut self, turn: &Turn, is_meant: impl Fn(&Mark) -> bool) {
-        self.braking.lift(turn, &mut self.log, is_meant);
-    }
-
-    pub(super) fn judge_brake(&mut self, turn: &Turn, had_right: impl Fn(&Mark) -> bool) {
-        self.braking.judge(turn, &mut self.log, had_right);
     }
 
     /// Has the audit trail say, once for each date, that what follows is later than it is dated.
@@ -178,7 +161,8 @@ impl Reign {
         if counted && self.log.is_own(entry) && matches!(entry.changes[..], [.., Change::Checkpoint { .. }]) {
             self.relays.leases.note_logged(state);
         }
-        self.log.note_applied(entry, counted) && !self.opening.must_start_afresh(&self.log)
+        let must_close = self.opening.is_open() && state.operations.close_everything();
+        self.log.note_applied(entry, counted) && !self.opening.must_start_afresh(&self.log) && !must_close
     }
 
     pub(super) fn hear_countersignature(
@@ -208,6 +192,7 @@ impl Reign {
         self.timekeeping.forget(link);
         self.relays.forget(link);
         self.chores.forget(link);
+        self.gathering.forget(link);
     }
 
     pub(super) fn poll(&mut self, turn: &mut Turn) {
@@ -224,19 +209,22 @@ impl Reign {
                 self.chores.announce_members(turn, &mut self.log);
             }
         }
+        let stage = (self.takes_changes(turn), self.opening.is_open());
+        self.gathering.poll(turn, &self.relays.feeds, stage);
         if self.opening.is_open() {
-            self.braking.pass_over(turn, &mut self.log, turn.legacy);
             return self.serve(turn, self.timekeeping.time(turn));
         }
-        self.braking.take_over(turn, &mut self.log, turn.legacy);
-        let may_open = self.is_brake_settled() && !turn.state.brake.is_on();
+        let may_open = !self.is_weighing(turn) && !turn.state.operations.close_everything();
         self.opening.advance(turn, &mut self.log, &mut self.timekeeping, may_open);
         if self.opening.is_open() {
             tracing::info!(term = self.term, "the witnesses are heard, and checkpoints begin");
             self.relays.holders.rank.open_after(turn.state.lead.checkpoint);
             self.admitting().admit(turn);
             turn.wake_at(turn.now);
-        } else if self.lacks_only_time(turn) || self.is_braked(turn.state) {
+        } else if self.takes_changes(turn) {
+            if !stage.0 {
+                turn.wake_at(turn.now);
+            }
             self.chores.propose_bulk(turn, &mut self.log);
             self.tending.poll(turn, &mut self.log, self.timekeeping.time(turn));
         }
@@ -263,7 +251,7 @@ impl Reign {
     }
 
     fn admitting(&mut self) -> Admitting<'_> {
-        let Self { opening, log, timekeeping, relays, braking, .. } = self;
-        Admitting { opening, log, timekeeping, relays, braking }
+        let Self { opening, log, timekeeping, relays, gathering, .. } = self;
+        Admitting { opening, log, timekeeping, relays, gathering }
     }
 }

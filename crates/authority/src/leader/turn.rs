@@ -7,7 +7,8 @@ use crate::clock::Readings;
 use crate::genesis::{Contact, Past};
 use crate::guide;
 use crate::nodes::Nodes;
-use crate::state::{Brake, Change, State};
+use crate::shelf::Shelf;
+use crate::state::{Change, Marks, State};
 
 /// Work that needs no state, and would hold up checkpoints if a poll did it.
 pub type Job = Box<dyn FnOnce() + Send>;
@@ -28,8 +29,8 @@ pub(crate) struct Turn<'a> {
     /// This and the next: as this node has noted them outside the log.
     pub oldest_signer: u32,
     pub noted_placement: &'a (u64, pb::Signed),
-    /// The marks of replaced data that the log lacks.
-    pub legacy: &'a Brake,
+    pub shelf: &'a mut Shelf,
+    pub inherited_marks: &'a Marks,
     pub worker: &'a dyn Fn(Job),
     pub due: BootTime,
     /// Links that the leader has closed.

@@ -7,14 +7,15 @@ use postern_admin::{AuditEntry, NewSigner};
 use postern_wire::{DeviceId, Hash, Partition, PublicKey, RelayId, RequestId, Time, TimeBounds, pb};
 use serde::{Deserialize, Serialize};
 
-use super::brake::{Mark, Stamp};
 use super::clearances::Clearance;
 use super::directory::{
     Batch, Cut, DeviceIndex, DeviceKeys, Filling, GrantIndex, Item, Move, Rearrangement, RearrangementPart,
     Rule, RulePart, Setback,
 };
 use super::keys::NextKey;
-use super::operators::{Issue, Operator};
+use super::marks::{Mark, Stamp};
+use super::operations::{Operation, Progress};
+use super::operators::{Issue, Operator, OperatorIndex};
 use super::revocations::Order;
 use super::roster::{Duty, Relay};
 use super::steps::Lag;
@@ -239,6 +240,7 @@ pub(crate) enum Change {
     WitnessCommits,
     /// For each device's name, the columns that say that its person has left.
     NoteLeavers(Vec<(String, Vec<u32>)>),
+    /// Only in released logs.
     Brake(Mark),
     /// Release 0.4.0 has carried out or refused the request in the first mark.
     EndDeferred,
@@ -295,7 +297,7 @@ pub(crate) enum Change {
     },
     /// What the operator with this key was told of a request that made no revocation. The first note stands.
     NoteAnswer(PublicKey, RequestId, Proto<pb::AnswerDossier>),
-    /// What was held up under these has been repeated or given up.
+    /// Only in logs of release 0.6.0: what was held up under these has been repeated or given up.
     Settle(Vec<Stamp>),
     /// Only in logs of release 0.6.0, which issued regrants again for senders on 0.4.0 when the time stepped forward.
     RedateRegrants,
@@ -304,6 +306,14 @@ pub(crate) enum Change {
     BeginPart(RequestId),
     EndPart(RequestId),
     NoteRosterFault(Proto<pb::RosterFaultDossier>),
+    SetOperation(Operation),
+    AdvanceOperation(RequestId, Progress),
+    /// See [`pb::dossier::Kind::ListHeldUpAt`].
+    NoteHeldUpList(PublicKey, Hash, Time),
+    /// An operator has said that deliveries may start after a restore.
+    ResumeDeliveries,
+    /// Gives a card to the first operator or the root key, which the genesis has made without one.
+    WitnessOperator(OperatorIndex),
 }
 
 impl Change {

@@ -179,14 +179,6 @@ impl State {
         numbers.find_map(|number| Some((number, self.first_commit(self.revocations.get(number)?.request)?)))
     }
 
-    /// The card means nothing any more. But it took a number in the directory, which a replay of the log must take too.
-    pub(super) fn end_first_deferred(&mut self) {
-        if let Some(mark) = self.brake.take_first() {
-            let id = Hash::of(&[b"postern/1/judgement-id", &mark.key.0, &mark.id.0]).first_half();
-            self.witness(id, Kind::RequestIsJudged(true));
-        }
-    }
-
     /// Releases before 0.3.0 made no such cards.
     pub(super) fn witness_commits(&mut self) {
         for number in 1..=self.revocations.committed() {
@@ -245,6 +237,11 @@ impl State {
                 Some(())
             }
             Some(Kind::CommittedAt(_) | Kind::LoggedBy(_) | Kind::RequestIsJudged(_) | Kind::Author(_)) => {
+                Some(())
+            }
+            Some(Kind::ListHeldUpAt(_)) => Some(()),
+            Some(Kind::Operation(_)) => {
+                self.operations.forget(id.0);
                 Some(())
             }
             Some(Kind::Setback(step)) => {

@@ -139,6 +139,11 @@ impl Keys {
         Hash::of(&[b"postern/1/invite", &self.records.invite_key, &subject, &expires_at.0.to_be_bytes()]).0
     }
 
+    /// Opens the requests that relays keep. It follows from the genesis alone, so no restore and no rotation changes it.
+    pub(crate) fn request_reader(&self) -> SigningKey {
+        SigningKey::from_seed(Hash::of(&[b"postern/1/request-reader", self.dossiers.as_bytes()]).0)
+    }
+
     /// A seized relay knows it, so each relay's revocation changes it.
     pub(crate) fn pass_key(&self, revoked_relays: usize) -> PassKey {
         PassKey::derive(&self.records.invite_key, revoked_relays as u64)

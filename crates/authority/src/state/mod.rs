@@ -1,23 +1,23 @@
 //! The replicated state. It depends on the log alone, so every node's is the same.
 //!
 //! Each part imports only those before it: `table` and `measures`; `keys`, `operators`, `roster`, `clearances` and
-//! `audit`; `brake`, `revocations` and `directory`; `change`. What spans parts is a method of [`State`], here or in
+//! `audit`; `revocations` and `directory`; `change`. What spans parts is a method of [`State`], here or in
 //! `restrict` and `keyless_cards`.
 
 mod answers;
 mod audit;
 mod authors;
 mod blind_dates;
-mod brake;
 mod change;
 mod clearances;
 mod directory;
 mod doubts;
 mod grounds;
-mod held_up;
 mod keyless_cards;
 mod keys;
+mod marks;
 mod measures;
+mod operations;
 mod operators;
 mod people;
 mod plans;
@@ -38,7 +38,6 @@ use serde::{Deserialize, Serialize};
 
 use audit::{Audit, AuditOrder};
 pub(crate) use audit::{REFUSED, backdating};
-pub(crate) use brake::{Brake, Mark, MarkName, Stamp};
 pub(crate) use change::{Change, Entry};
 pub(crate) use clearances::Clearance;
 use clearances::Clearances;
@@ -49,7 +48,10 @@ pub(crate) use grounds::Grounds;
 pub(crate) use keyless_cards::commit_card_id;
 use keys::KeyRecords;
 pub(crate) use keys::{Keys, NextKey};
+pub use marks::Marks;
 pub(crate) use measures::{describe, measure, subjects};
+use operations::Operations;
+pub(crate) use operations::{Hold, Operation, Outcome, Progress, What};
 pub(crate) use operators::{Issue, Operator, OperatorIndex, Operators, ROOT_OPERATOR, UNKNOWN_OPERATOR};
 use restore::Restore;
 pub(crate) use restrict::closes;
@@ -96,13 +98,15 @@ pub(crate) struct State {
     is_replaying_release: bool,
     pub restore: Restore,
     pub clearances: Clearances,
-    pub brake: Brake,
+    pub operations: Operations,
+    /// Until a leader has converted them.
+    pub marks: Marks,
     pub steps: Steps,
 }
 
 /// The state without its indexes, as a snapshot stores it. It shares nearly all of its memory with the state.
 ///
-/// Its stored fields, and the types in them, are the layout of release 0.3.0. New state goes into [`Version6`].
+/// Its stored fields, and the types in them, are the layout of release 0.3.0. New state goes into [`Version7`].
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Image {
     lead: Lead,
@@ -131,6 +135,8 @@ pub(crate) struct Image {
     pub version_5: Version5,
     #[serde(skip)]
     pub version_6: Version6,
+    #[serde(skip)]
+    pub version_7: Version7,
 }
 
 /// What a snapshot of version 4 stores beyond one of version 3. An earlier snapshot opens with the default.
@@ -140,7 +146,7 @@ pub(crate) struct Version4 {
     has_marked_outsiders: bool,
     joinings: Joinings,
     earlier_issues: EarlierIssues,
-    brake: Brake,
+    marks: Marks,
     /// Unread, since each has a card.
     _lags: Vec<Lag>,
     dates: Dates,
@@ -163,9 +169,19 @@ pub(crate) struct Version6 {
     arrivals: directory::Arrivals,
 }
 
+/// And one of version 7.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Version7 {
+    operations: Operations,
+}
+
 impl Image {
     pub(crate) fn with(self, version_4: Version4, version_5: Version5, version_6: Version6) -> Self {
         Self { version_4, version_5, version_6, ..self }
+    }
+
+    pub(crate) fn with_version_7(self, version_7: Version7) -> Self {
+        Self { version_7, ..self }
     }
 }
 
@@ -236,7 +252,8 @@ impl State {
             is_replaying_release: false,
             restore: image.restore,
             clearances: image.clearances,
-            brake: image.version_4.brake,
+            operations: image.version_7.operations,
+            marks: image.version_4.marks,
         })
     }
 
@@ -278,12 +295,13 @@ impl State {
                 ruled_anew: self.directory.ruled_anew.clone(),
             },
             version_6: Version6 { arrivals: self.directory.arrivals.clone() },
+            version_7: Version7 { operations: self.operations.clone() },
             version_4: Version4 {
                 testimony_parts: self.revocations.testimony_parts.clone(),
                 has_marked_outsiders: self.has_marked_outsiders,
                 joinings: self.directory.joinings.clone(),
                 earlier_issues: self.directory.earlier_issues.clone(),
-                brake: self.brake.clone(),
+                marks: self.marks.clone(),
                 _lags: Vec::new(),
                 _time_set_at: None,
                 dates: self.directory.dates.clone(),
@@ -545,8 +563,13 @@ impl State {
                 notes.iter().for_each(|(device, by)| self.note_leaver(device, by.clone()))
             }
             Change::Close => restore.close(),
-            Change::Brake(mark) => self.brake.add(mark),
-            Change::LiftBrake(marks) => self.brake.lift(marks),
+            Change::Brake(mark) => self.marks.add(mark),
+            Change::LiftBrake(marks) => self.marks.lift(marks),
+            Change::SetOperation(operation) => self.set_operation(operation.clone()),
+            Change::AdvanceOperation(id, progress) => self.advance_operation(*id, progress),
+            Change::NoteHeldUpList(asker, list, at) => self.note_held_up_list(*asker, *list, *at),
+            Change::ResumeDeliveries => self.operations.await_resumption = false,
+            Change::WitnessOperator(index) => self.witness_operator(*index),
             Change::Settle(stamps) => stamps.iter().for_each(|stamp| self.settle(*stamp)),
             Change::EndDeferred => self.end_first_deferred(),
             Change::Believe { key, at } => restore.believe(*key, *at),

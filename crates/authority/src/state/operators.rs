@@ -35,7 +35,7 @@ pub(crate) struct Operator {
 
 impl Operator {
     pub(crate) fn id(&self) -> OperatorId {
-        OperatorId(postern_wire::Hash::of(&[&self.key.0]).first_half())
+        self.key.operator_id()
     }
 
     pub(crate) fn is_valid(&self, now: Time) -> bool {
@@ -88,6 +88,10 @@ impl Operators {
 
     pub(crate) fn name(&self, index: OperatorIndex) -> &str {
         if index == UNKNOWN_OPERATOR { UNKNOWN_NAME } else { &self.all[index].name }
+    }
+
+    pub(crate) fn name_of(&self, key: PublicKey) -> &str {
+        self.name(self.by_key(key).unwrap_or(UNKNOWN_OPERATOR))
     }
 
     pub(super) fn has_index(&self, index: OperatorIndex) -> bool {

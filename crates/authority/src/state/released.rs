@@ -79,6 +79,7 @@ pub(crate) fn image(first: Version1, second: Version2) -> Image {
         version_4: Default::default(),
         version_5: Default::default(),
         version_6: Default::default(),
+        version_7: Default::default(),
     }
 }
 

@@ -86,10 +86,11 @@ impl State {
     }
 
     fn revokes_restricted_device(&self, measure: &pb::Measure) -> bool {
-        let devices = subjects(measure).filter_map(|id| self.directory.devices().by_id(DeviceId(id)));
-        let mut restrictions = devices.map(|device| self.directory.devices()[device].restriction);
+        let mut devices = subjects(measure).filter_map(|id| self.directory.devices().by_id(DeviceId(id)));
         measure.kind() == MeasureKind::RevokeDevice
-            && restrictions.any(|it| it.is_revoked() || it.is_suspended())
+            && devices.any(|it| {
+                self.directory.devices()[it].restriction.is_revoked() || self.is_suspended_in_doubt(it)
+            })
     }
 
     pub(super) fn rearrange(&mut self, change: &Rearrangement, order: &Order, now: Time) {

@@ -404,7 +404,7 @@ fn since_finds_what_was_granted_while_the_time_was_unknown_and_nothing_once_it_i
 }
 
 #[test]
-fn a_revocation_that_the_hearing_holds_up_keeps_deliveries_closed_whether_or_not_the_time_is_known() {
+fn a_revocation_that_is_kept_holds_mail_in_the_first_lease_whether_or_not_the_time_is_known() {
     for (is_restored, outage) in [(false, 60), (false, 7_200), (true, 60), (true, 7_200)] {
         let mut rig = Rig::new(1);
         let kim = add_operator(&mut rig, "kim", Role::Admin, DAY_MS);
@@ -417,7 +417,7 @@ fn a_revocation_that_the_hearing_holds_up_keeps_deliveries_closed_whether_or_not
         rig.take_over(Some(&log));
         rig.run(seconds(1));
         let restrict = rig.restriction(Action::Revoke, vec![device("ben")]);
-        assert_eq!(rig.ask_as(kim, Request::Restrict(restrict.clone())).unwrap_err().exit_code(), 3);
+        rig.keep(kim, &Request::Restrict(restrict));
 
         rig.take_over(Some(&rig.backup()));
         rig.relays.iter_mut().for_each(|relay| relay.silent = false);
@@ -425,11 +425,9 @@ fn a_revocation_that_the_hearing_holds_up_keeps_deliveries_closed_whether_or_not
             rig.run(seconds(5));
             rig.send(rig.root.public(), Request::ConfirmClocks { now: rig.true_time() });
         }
-        rig.run(seconds(30));
-        assert!(rig.relays.iter().all(|relay| relay.leased_at.is_none()));
-        rig.send(kim, Request::Restrict(restrict));
         await_first_lease(&mut rig);
         assert_eq!(rig.relays[0].checkpoint().revocation, 1);
+        assert!(rig.has_problem("mail_held"));
     }
 }
 

@@ -52,6 +52,9 @@ pub(crate) struct Relay {
     pub is_told_of_loss: bool,
     pub is_unfed: bool,
     pub deposit: bytes::Bytes,
+    pub kept: BTreeMap<bytes::Bytes, pb::KeptRequest>,
+    /// Lists the requests that it keeps, and sends none.
+    pub withholds_requests: bool,
     pub peers_checkpoint: Option<pb::Signed>,
     pub reissuing_checkpoints: usize,
     /// Those of this boot that the authority has logged.
@@ -127,6 +130,8 @@ impl Relay {
             is_told_of_loss: false,
             is_unfed: false,
             deposit: Default::default(),
+            kept: BTreeMap::new(),
+            withholds_requests: false,
             in_touch: Vec::new(),
             peers_checkpoint: None,
             reissuing_checkpoints: 0,
@@ -163,6 +168,7 @@ impl Relay {
         self.restart();
         (self.checkpoint, self.placement, self.mark) = (None, None, None);
         self.deposit.clear();
+        self.kept.clear();
         (self.revocations, self.cards, self.grants, self.cursors) = Default::default();
     }
 
@@ -237,6 +243,7 @@ impl Relay {
             mark: self.mark.clone(),
             booted_by: self.booted_by,
             deposit: self.deposit.clone(),
+            kept_requests: self.kept.keys().flatten().copied().collect(),
             is_unfed: self.is_unfed,
             signer: self.ring.complete_through(),
             oldest_signer: self.ring.oldest_signer(),
@@ -284,6 +291,7 @@ impl Relay {
     pub(crate) fn poll(&mut self, now: BootTime) {
         let (revocation, placement_epoch) = (self.revocations.len() as u64, self.epoch());
         let confirm = pb::Confirm {
+            kept_requests: self.kept.keys().flatten().copied().collect(),
             revocation,
             revocation_hash: self.hash().to_bytes(),
             placement_epoch,
@@ -395,8 +403,21 @@ impl Relay {
             lease_reply::Kind::Recall(recall) => self.recall(recall),
             lease_reply::Kind::Elsewhere(elsewhere) => self.refusal = elsewhere.refusal,
             lease_reply::Kind::Logging(_) => {}
-            lease_reply::Kind::Deposit(deposit) => self.deposit = deposit,
+            lease_reply::Kind::Deposit(_) => panic!("only release 0.6.0 gives one"),
+            lease_reply::Kind::Keep(paper) => self.keep(paper),
+            lease_reply::Kind::SpentRequests(ids) => ids.chunks(16).for_each(|id| _ = self.kept.remove(id)),
+            lease_reply::Kind::WantedRequests(_) if self.withholds_requests => {}
+            lease_reply::Kind::WantedRequests(ids) => {
+                for paper in Vec::from_iter(ids.chunks(16).filter_map(|id| self.kept.get(id).cloned())) {
+                    self.ask_lease(lease_request::Kind::Kept(paper));
+                }
+            }
         }
+    }
+
+    pub(crate) fn keep(&mut self, paper: pb::KeptRequest) {
+        assert!(paper.signed.is_empty(), "a relay is given a request that it can read");
+        self.kept.entry(paper.id.clone()).or_insert(paper);
     }
 
     fn place(&mut self, signed: pb::Signed) {

@@ -62,7 +62,9 @@ pub(crate) fn enrolment(invite: &str, key: PublicKey) -> pb::Signed {
 
 impl Rig {
     pub(crate) fn new_key(&mut self) -> PublicKey {
-        SigningKey::generate(&mut self.entropy).public()
+        let key = SigningKey::generate(&mut self.entropy);
+        self.secrets.insert(key.public(), key.clone());
+        key.public()
     }
 
     pub(crate) fn status(&mut self) -> Status {
@@ -166,6 +168,34 @@ impl Rig {
     pub(crate) fn revoke(&mut self, target: Target) -> u64 {
         let restrict = self.restriction(Action::Revoke, vec![target]);
         ask!(self, Request::Restrict(restrict) => Restricted).revocation.unwrap().number
+    }
+
+    /// As a command signs it when no leader serves it.
+    pub(crate) fn sign(&mut self, key: PublicKey, request: &Request) -> (SignedRequest, pb::KeptRequest) {
+        let asked =
+            SignedRequest::new(request.clone(), None, RequestId(self.entropy.bytes()), self.true_time());
+        let paper = asked.sign(&self.secrets[&key], self.root.public().network());
+        (asked, paper)
+    }
+
+    /// Returns whether the node says that it keeps it.
+    pub(crate) fn leave_with_node(&mut self, key: PublicKey, paper: pb::KeptRequest) -> bool {
+        let link = self.open(postern_wire::Service::Admin, key);
+        self.deliver(link, postern_wire::Message::encode_to_vec(&pb::Keep { request: Some(paper) }));
+        !self.authority.take_keepings().is_empty()
+    }
+
+    /// Returns its nonce.
+    pub(crate) fn keep(&mut self, key: PublicKey, request: &Request) -> RequestId {
+        let (asked, paper) = self.sign(key, request);
+        assert!(self.leave_with_node(key, paper));
+        asked.nonce
+    }
+
+    pub(crate) fn leave_with_relay(&mut self, relay: usize, mut paper: pb::KeptRequest) {
+        let sealed = postern_seal::seal_request(&std::mem::take(&mut paper.signed), self.request_reader());
+        paper.sealed = sealed.unwrap().into();
+        self.relays[relay].keep(paper);
     }
 
     pub(crate) fn revocation(&mut self, number: u64, wait: Duration) -> RevocationStatus {

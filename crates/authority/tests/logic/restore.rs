@@ -1,9 +1,5 @@
 //! The authority's own failures: relays are the witnesses.
 
-mod brake;
-mod brake_lists;
-mod brake_model;
-mod brake_owners;
 mod closed;
 mod common;
 mod confirmed;
@@ -11,6 +7,8 @@ mod crossings;
 mod dossiers;
 mod formats;
 mod founding;
+mod held_up;
+mod held_up_model;
 mod holds;
 mod joinings;
 mod members;
@@ -251,7 +249,7 @@ fn nothing_is_signed_until_a_majority_of_witnesses_is_heard() {
     rig.relays[2].restart();
     rig.take_over(Some(&backup));
     let restrict = rig.restriction(Action::Revoke, vec![device("a")]);
-    assert_eq!(rig.ask(Request::Restrict(restrict.clone())).unwrap_err().kind, ErrorKind::Unavailable);
+    rig.send(rig.operator, Request::Restrict(restrict.clone()));
     rig.run(seconds(30));
     assert!(rig.relays[1..].iter().all(|relay| relay.leased_at.is_none()));
     assert!(rig.has_problem("witnesses_missing"));

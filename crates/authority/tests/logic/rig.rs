@@ -70,6 +70,8 @@ pub(crate) struct Rig {
     pub relays: Vec<Relay>,
     pub root: SigningKey,
     pub operator: PublicKey,
+    /// Of the operators' keys.
+    pub secrets: BTreeMap<PublicKey, SigningKey>,
     pub entropy: Entropy,
     /// Added to every node's wall clock.
     pub wall_skew_ms: i64,
@@ -122,6 +124,7 @@ impl Rig {
             wires: Wires::default(),
             now: BootTime(seconds(100)),
             relays: Vec::new(),
+            secrets: [&root, &operator].map(|key| (key.public(), key.clone())).into(),
             root,
             operator: operator.public(),
             entropy,
@@ -181,6 +184,11 @@ impl Rig {
         postern_seal::NamesKey::from_bytes(key).open_dossier(id, &card.sealed_dossier).unwrap()
     }
 
+    pub(crate) fn request_reader(&self) -> PublicKey {
+        let key = Hash::of(&[b"postern/1/dossiers", &self.genesis.invite_key]).0;
+        SigningKey::from_seed(Hash::of(&[b"postern/1/request-reader", &key]).0).public()
+    }
+
     pub(crate) fn blank_node(&mut self) -> Authority {
         Authority::new(
             &self.genesis,
@@ -198,10 +206,12 @@ impl Rig {
 
     /// A new process leads, from that backup or else from an empty log. The old one's links break.
     pub(crate) fn take_over(&mut self, backup: Option<&[u8]>) {
+        let kept = self.authority.kept();
         self.authority = self.blank_node();
         if let Some(backup) = backup {
             self.authority.restore(Snapshot::read(backup).unwrap());
         }
+        self.authority.keep_too(kept);
         self.proposed.clear();
         self.wires.closed.extend((0..=self.links).map(LinkId));
         self.authority.leading(self.now, 2);

@@ -1,6 +1,7 @@
 //! Explores every order of revocations, rotations, restores and hearings in a model of the rules in
 //! `leader/opening/restore.rs` and `leader/rotation.rs`. No order may lose what an operator was told is done.
 
+mod kept;
 mod model;
 mod ranks;
 

@@ -25,7 +25,7 @@ pub use self::grants::{Grants, read_grants};
 pub use self::list::{List, PassedOver, Title, read_list};
 pub use self::mapping::{Field, Mapping};
 pub use self::problems::Problems;
-pub use self::roster::{Reading, Roster, mission_cells, read_roster, sure_leavers};
+pub use self::roster::{Reading, Roster, read_roster, sure_leavers};
 use crate::normal_name;
 
 /// The name in which a file stops with no line break, and which may be the beginning of another.
@@ -38,7 +38,7 @@ pub struct OpenEnd {
 /// Another mapping can find other leavers in the same file.
 pub fn summarize(bytes: &[u8], mapping: &Mapping) -> ListSummary {
     let digest = postern_wire::Hash::of(&[&postern_wire::Hash::of(&[bytes]).0, mapping.gist().as_bytes()]);
-    ListSummary { digest, lines: bytes.split_inclusive(|byte| *byte == b'\n').count(), missions: None }
+    ListSummary { digest, lines: bytes.split_inclusive(|byte| *byte == b'\n').count() }
 }
 
 /// A cell that a spreadsheet shows as text and never runs as a formula. The readers here undo it.

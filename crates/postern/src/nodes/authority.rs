@@ -8,7 +8,7 @@ use postern_admin::{
 };
 use postern_authority_node::NewNode;
 use postern_operator::{Client, Contact, authority_time};
-use postern_wire::PublicKey;
+use postern_wire::{PublicKey, RequestId};
 use serde_json::json;
 
 use super::certifier::{Certifier, RootKey, own_nodes};
@@ -99,8 +99,11 @@ pub(crate) enum Command {
         #[arg(long)]
         yes: bool,
     },
-    /// Give up the restrictions that were held up and not repeated, so that deliveries start without them. Only an admin gives up others'
+    /// Start deliveries after a restore, or without a held-up restriction that stops them all. Mail that is held stays held
     ResumeDeliveries {
+        /// Instead give up these held-up restrictions, and free the mail that they hold. Only an admin gives up others'
+        #[arg(long, value_name = "ID", num_args = 1..)]
+        give_up: Vec<RequestId>,
         /// Act with the root.key that `postern init` made, in place of your own key
         #[arg(long, value_name = "FILE")]
         root_key: Option<PathBuf>,
@@ -174,7 +177,7 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
                 let text = "This node was no member when the backup was taken, and cannot decrypt it. Nothing was changed, and the nodes go on from the newest state that any of them has. If that goes for all three, or this node's data must go, repeat this with --root-key.";
                 return out.result(&json!({"dir": dir, "state": "unchanged"}), text);
             }
-            let text = "Restored. Start the nodes once all three are restored; they deliver again once every relay has given back what came later. Repeat any revocation that was not committed, and if every node was wiped, do so before you start the relays.";
+            let text = "Restored. Start the nodes once all three are restored; relays then give back what came later. Repeat any revocation that was not committed. Nothing is delivered until you then run `postern authority resume-deliveries`.";
             out.result(&json!({"dir": dir, "state": "restored"}), text)
         }
         Command::RotateKey { root_key, retire_older, accept_lost_revocations, vouch_for } => {
@@ -201,7 +204,9 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
             out.result(&json!({"signer": epoch}), format!("The authority now signs with key {epoch}."))
         }
         Command::Resume { root_key, yes } => resume(&root_key, yes, context),
-        Command::ResumeDeliveries { root_key, yes } => resume_deliveries(root_key, yes, context),
+        Command::ResumeDeliveries { give_up, root_key, yes } => {
+            resume_deliveries(&give_up, root_key, yes, context)
+        }
         Command::ConfirmTime { root_key } => {
             let mut admin = admin_or_root(root_key, context)?;
             // A request that had to search for the leader carries a time that has grown old, and is refused.
@@ -222,19 +227,39 @@ fn admin_or_root(root_key: Option<PathBuf>, context: &Context) -> Result<Client>
     Ok(admin)
 }
 
-fn resume_deliveries(root_key: Option<PathBuf>, yes: bool, context: &Context) -> Result<()> {
-    let (mut admin, out, mut given_up) = (admin_or_root(root_key, context)?, context.out, Vec::new());
+fn resume_deliveries(
+    ids: &[RequestId],
+    root_key: Option<PathBuf>,
+    yes: bool,
+    context: &Context,
+) -> Result<()> {
+    let (mut admin, out, mut given_up) =
+        (admin_or_root(root_key, context)?, context.out, Vec::<HeldUp>::new());
     let mut left: Vec<HeldUp> = admin.ask(Request::ResumeDeliveries { agreed: Vec::new() })?;
-    while !left.is_empty() {
-        for it in &left {
-            out.note(format!("NOT done: {:?} by {}", it.what, shell_word(&it.operator)));
+    let is_meant = |it: &&HeldUp| if ids.is_empty() { it.closes_everything } else { ids.contains(&it.id) };
+    let describe = |it: &HeldUp| format!("{:?} by {} ({})", it.what, shell_word(&it.operator), it.id);
+    loop {
+        let meant = Vec::from_iter(left.iter().filter(is_meant).cloned());
+        if meant.is_empty() {
+            break;
         }
+        meant.iter().for_each(|it| out.note(format!("NOT done: {}", describe(it))));
         out.confirm("Deliver without that?", yes)?;
-        let agreed = left.iter().map(|it| it.id).collect();
-        given_up.append(&mut left);
-        left = admin.ask(Request::ResumeDeliveries { agreed })?;
+        left = admin.ask(Request::ResumeDeliveries { agreed: meant.iter().map(|it| it.id).collect() })?;
+        given_up.retain(|earlier| meant.iter().all(|it| it.id != earlier.id));
+        given_up.extend(meant);
     }
-    out.result(&json!({"given_up": given_up}), "No restriction keeps deliveries closed.")
+    for id in ids.iter().filter(|id| given_up.iter().all(|it| it.id != **id)) {
+        out.note(format!("Nothing is held up under {id}."));
+    }
+    let mut text = match left.iter().any(|it| it.closes_everything) {
+        true => "Deliveries are still closed.".to_owned(),
+        false => "No restriction keeps deliveries closed.".to_owned(),
+    };
+    text.extend(
+        left.iter().map(|it| format!("\nStill held up, until it is repeated or given up: {}", describe(it))),
+    );
+    out.result(&json!({"given_up": given_up, "held_up": left}), text)
 }
 
 fn resume(root_key: &RootKey, yes: bool, context: &Context) -> Result<()> {
@@ -261,7 +286,14 @@ fn resume(root_key: &RootKey, yes: bool, context: &Context) -> Result<()> {
             has_new_key = true;
             continue;
         }
-        // Going on ends in a retirement.
+        // Going on ends in a retirement, which needs leases.
+        ensure!(
+            admin.status()?.problems.iter().all(|it| it.code != "restored"),
+            unfinished(
+                "nothing was changed, since deliveries wait for you after a restore; repeat any revocation that was not \
+                 committed, run `postern authority resume-deliveries --root-key FILE`, and then run this again"
+            )
+        );
         certifier.check_note()?;
         out.note(stakes(&stands));
         out.confirm("Go on?", yes)?;
@@ -299,7 +331,8 @@ fn delivers(status: &Status) -> bool {
 
 /// Fails if deliveries wait for an operator.
 fn unobstructed_status(admin: &mut Client) -> Result<Status> {
-    const OBSTACLES: [&str; 4] = ["revocation_lost", "nodes_unproven", "restriction_held_up", "blackout"];
+    const OBSTACLES: [&str; 5] =
+        ["revocation_lost", "nodes_unproven", "restored", "restriction_held_up", "blackout"];
     let status = admin.status()?;
     let Some(problem) =
         status.problems.iter().find(|it| OBSTACLES.contains(&&it.code[..]) && !delivers(&status))

@@ -184,12 +184,12 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
             let (is_confirmed, mut list) = (yes && !import.manner.dry_run, None);
             let rows = import.request(
                 &mut admin,
-                |admin, bytes, mapping| list = admin.intend_grant_sync(bytes, mapping, is_confirmed),
+                |admin, bytes, mapping| {
+                    list = admin.intend_grant_sync((bytes, mapping), max_ended, is_confirmed)
+                },
                 context,
             )?;
             let request = AddGrants { sync: Some(new_request_id()), list, ended_max: max_ended, ..rows };
-            // The sync speaks for itself from here on, also if it is only now confirmed.
-            admin.intend(None);
             ensure!(!request.rows.is_empty(), bad_input(postern_operator::EMPTY_SYNC));
             if yes || request.dry_run {
                 return apply(&mut admin, request, context);

@@ -121,7 +121,7 @@ pub(super) fn verdict(status: &RevocationStatus) -> String {
         waits.push("the restored authority to open, before which nothing is delivered".to_owned());
     }
     if status.awaits_repeat {
-        waits.push("deliveries to open, once what `postern status` lists as held up is repeated".to_owned());
+        waits.push("deliveries to open, for which `postern status` names the next step".to_owned());
     }
     if waits.is_empty() {
         format!("{title} is pending.")

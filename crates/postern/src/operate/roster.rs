@@ -37,23 +37,21 @@ pub(super) fn run(options: Options, context: &Context) -> Result<()> {
     let is_confirmed = caution.consent.yes && !caution.dry_run;
     let ((bytes, mut mapping), mut admin) = (roster.load()?, context.admin()?);
     mapping.moves_by_name |= move_by_name;
-    let list = admin.intend_sync(&bytes, &mapping, is_confirmed);
+    let sync = SyncRoster {
+        wants_plan: true,
+        invite_valid_ms: roster.life.invite_for,
+        leavers_max: max_leavers,
+        ended_max: max_ended,
+        meant_missions: Some(new_mission),
+        reason: caution.consent.reason.clone(),
+        ..Default::default()
+    };
+    let sync = admin.intend_sync((&bytes, &mapping), roster.same_people, sync, is_confirmed);
     let attempt = |admin: &mut Client| {
         let Roster { rows, ends_abruptly, .. } =
             roster.read(admin, (&bytes, mapping.clone()), Ok, context)?;
         let (invites_file, size) = (roster.invites_file()?, rows.len());
-        let sync = SyncRoster {
-            wants_plan: true,
-            rows,
-            list,
-            invite_valid_ms: roster.life.invite_for,
-            leavers_max: max_leavers,
-            ended_max: max_ended,
-            meant_missions: Some(new_mission),
-            ends_abruptly,
-            reason: caution.consent.reason.clone(),
-            ..Default::default()
-        };
+        let sync = SyncRoster { rows, ends_abruptly, ..sync };
         let ask = |dry_run, shown| {
             let doing = if dry_run { "Checking" } else { "Syncing" };
             ask_in_bulk(

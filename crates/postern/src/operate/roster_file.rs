@@ -26,7 +26,7 @@ pub(crate) struct RosterFile {
     skip_unassigned: bool,
     /// You have checked that each leaver's name that is listed again, each name with a new mission and no id, and each id with a new name, is the same person
     #[arg(long)]
-    same_people: bool,
+    pub(super) same_people: bool,
     /// Where the invites go, readable by you alone [default: NAME.invites.csv beside the file]
     #[arg(long, value_name = "FILE")]
     invites: Option<PathBuf>,

@@ -218,6 +218,9 @@ pub(crate) fn a_revocation_outlives(keep: impl Fn(&mut Run), lose: impl Fn(&mut 
     let before = await_status(&cluster, "service", is_at_rest);
     lose(&mut run);
     run.fault(FaultAction::Start, "authority:all").unwrap();
+    if await_status(&cluster, "a leader", |_| true).problems.iter().any(|it| it.code == "restored") {
+        postern(&cluster, "authority resume-deliveries --yes");
+    }
 
     let after =
         scene.under_load(&mut run, "resumed", RATE, |cluster| await_status(cluster, "service", is_at_rest));

@@ -15,6 +15,7 @@ fn restore(cluster: &Cluster, backup: &str) {
         postern(cluster, &format!("authority restore {backup} --dir authority-{zone}"));
     }
     ZONES.iter().for_each(|zone| cluster.start(&format!("authority-{zone}")).unwrap());
+    postern(cluster, "authority resume-deliveries --root-key root.key --yes");
 }
 
 #[test]

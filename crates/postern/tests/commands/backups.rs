@@ -47,6 +47,7 @@ fn restore_after_two_replacements(befalls_newer_node: fn(&Node)) {
     assert_eq!(column(&outcomes, "state"), ["restored", "unchanged", "unchanged"]);
     present[1..].iter().copied().for_each(befalls_newer_node);
     present.iter().for_each(|node| cluster.start(&node.name).unwrap());
+    desk.resume_deliveries();
     assert_eq!(desk.json("revoke --device Quentin-Nowak --yes")["state"], "committed");
     // Had relays given the entry back, its number would be far higher.
     assert!(desk.json("audit device add Quentin-Nowak")["number"].as_u64() < Some(100));

@@ -75,7 +75,8 @@ fn the_authority_is_rekeyed_backed_up_and_restored() {
     for node in nodes {
         desk.json(&format!("authority restore saved --dir net/{node}"));
     }
-    desk.cluster().start_all().unwrap();
+    nodes.iter().for_each(|node| desk.cluster().start(node).unwrap());
+    desk.resume_deliveries();
     assert_eq!(desk.collect("b"), ["order"]);
     // The nodes may have died before they told any relay of the commit, which must then be made again.
     desk.json("revocation status 1 --wait");
@@ -126,6 +127,7 @@ fn a_lost_revocation_keeps_resume_unfinished_until_it_is_accepted_once_though_ke
     }
     nodes.iter().for_each(|node| _ = desk.json(&format!("authority restore saved --dir net/{}", node.name)));
     cluster.nodes().iter().for_each(|node| cluster.start(&node.name).unwrap());
+    desk.resume_deliveries();
     let resume = "authority resume --root-key net/root.key --timeout 60s";
     eventually("status tells of the loss", || {
         desk.run("status").stdout.contains("--accept-lost-revocations")

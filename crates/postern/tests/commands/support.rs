@@ -151,6 +151,11 @@ impl Desk {
         status().time.early
     }
 
+    /// As the last step of a restore.
+    pub(crate) fn resume_deliveries(&self) {
+        self.json("authority resume-deliveries --root-key net/root.key --yes --timeout 60s");
+    }
+
     /// The payloads that come before the device is caught up.
     pub(crate) fn collect(&self, home: &str) -> Vec<String> {
         let events = self.list(&format!("--home {home} recv"));

@@ -140,6 +140,7 @@ pub(crate) fn restore_the_authority(desk: &Desk, backup: &str) {
         desk.run(&format!("authority restore {backup} --dir {}", node.dir().display())).exits(0);
     }
     nodes.iter().for_each(|node| desk.cluster().start(&node.name).unwrap());
+    desk.resume_deliveries();
     eventually("the network is ready", || desk.cluster().admin().status().is_ok_and(|status| status.ready));
 }
 

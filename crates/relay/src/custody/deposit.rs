@@ -1,4 +1,4 @@
-//! What a leader that keeps deliveries closed gives this relay to keep, in case every node loses its data.
+//! The marks that a leader on release 0.6.0 gives this relay while it keeps deliveries closed. A later leader converts them.
 
 use bytes::Bytes;
 use postern_wire::limits::DEPOSIT_BYTES_MAX;

@@ -39,6 +39,10 @@ impl SignedRecords {
             .for_each(|(_, record)| record.free(store));
     }
 
+    pub(super) fn forget_one(&mut self, store: &mut Store, kind: SignedKind, number: u64) {
+        self.0.remove(&(kind, number)).into_iter().for_each(|record| record.free(store));
+    }
+
     pub(crate) fn all(&self, kind: SignedKind) -> impl Iterator<Item = pb::Signed> {
         self.0.range((kind, 0)..=(kind, u64::MAX)).map(|(_, record)| record.signed())
     }
@@ -99,7 +103,7 @@ impl SignedRecords {
                 | SignedKind::Loss
                 | SignedKind::Damage
                 | SignedKind::Deposit => rank(0, number_in(&signed), record),
-                SignedKind::Testimony => rank(number_in(&signed), 0, record),
+                SignedKind::Testimony | SignedKind::KeptRequest => rank(number_in(&signed), 0, record),
                 SignedKind::Revocation => {
                     let revocation = pb::Revocation::unverified(&signed)?;
                     let key = (revocation.number, Hash::of(&[&signed.payload]));

@@ -129,6 +129,11 @@ impl Uplink {
         self.is_stopping && self.parting.is_none()
     }
 
+    /// For when the requests that this relay keeps may have changed.
+    pub(crate) fn confirm_again(&mut self) {
+        self.lease.iter_mut().for_each(|lease| lease.confirmed = None);
+    }
+
     pub(crate) fn note_frame(&mut self, now: BootTime) {
         self.lease.iter_mut().for_each(|lease| lease.frame_at = Some(now));
     }
@@ -219,6 +224,7 @@ impl Following<'_> {
                 checkpoint_saved: saved.checkpoint,
                 signer_saved: saved.signer,
                 is_hurried,
+                kept_requests: self.custody.kept_request_ids(),
             };
             self.uplink.tell(net, Request::Confirm(confirm));
         }
@@ -360,6 +366,13 @@ impl Following<'_> {
         self.uplink.tell(net, Request::TimeTold(told));
     }
 
+    pub(crate) fn hand_over_requests(&mut self, net: &mut Sockets, ids: &[u8]) {
+        for id in postern_wire::RequestId::list(ids) {
+            let gone = || pb::KeptRequest { id: id.to_bytes(), ..Default::default() };
+            self.uplink.tell(net, Request::Kept(self.custody.kept_request(id).unwrap_or_else(gone)));
+        }
+    }
+
     fn hello(&self) -> pb::RelayHello {
         pb::RelayHello {
             relay: self.view.own.to_bytes(),
@@ -379,6 +392,7 @@ impl Following<'_> {
             placement_signature: self.held_placement().signature,
             has_lost_data: self.ledger.has_lost_data(),
             deposit: self.custody.deposit(),
+            kept_requests: self.custody.kept_request_ids(),
             peers_checkpoint: self.uplink.hearsay.checkpoint().cloned(),
         }
     }

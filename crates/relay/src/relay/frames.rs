@@ -8,7 +8,7 @@ use postern_wire::pb::feed_request::Kind as FeedRequest;
 use postern_wire::pb::lease_reply::Kind as LeaseReply;
 use postern_wire::pb::peer_reply::Kind as PeerReply;
 use postern_wire::pb::peer_request::Kind as PeerRequest;
-use postern_wire::{DeviceId, GrantId, LinkId, Message, PublicKey, RelayId, WireError, pb};
+use postern_wire::{DeviceId, GrantId, LinkId, Message, PublicKey, RelayId, RequestId, WireError, pb};
 
 use super::Relay;
 use crate::custody::body_key;
@@ -35,6 +35,9 @@ impl Relay {
             self.feed_reply(net, Message::decode(frame)?)
         } else if let Some(key) = self.uplink.guidance.kept(link) {
             self.request_before_lease(net, link, key, Message::decode(frame)?)
+        } else if self.desk.owns(link) {
+            self.uplink.confirm_again();
+            self.desk.take(self.ledger.view(self.now), &mut self.custody, link, &frame)
         } else {
             Ok(())
         }
@@ -248,6 +251,15 @@ impl Relay {
             }
             LeaseReply::Logging(_) => {}
             LeaseReply::Deposit(deposit) => self.custody.keep_deposit(&deposit),
+            LeaseReply::WantedRequests(ids) => self.follow().hand_over_requests(net, &ids),
+            LeaseReply::SpentRequests(ids) => {
+                RequestId::list(&ids).for_each(|id| self.custody.forget_request(id));
+                self.uplink.confirm_again();
+            }
+            LeaseReply::Keep(request) => {
+                self.custody.keep_request(&request);
+                self.uplink.confirm_again();
+            }
             LeaseReply::PassKey(key) => self.ledger.take_pass_key(&key),
             LeaseReply::Recall(asked) => {
                 let answer = self.ledger.recall(&self.custody, &asked, &self.evidence.logged_clearances());

@@ -22,6 +22,7 @@ use crate::accept::Accepts;
 use crate::callers::Callers;
 use crate::custody::{Custody, Damage, Expiry, Reader, Redating};
 use crate::deliver::Sessions;
+use crate::desk::Desk;
 use crate::effect::Effects;
 use crate::evidence::Evidence;
 use crate::fence::{DeadMan, Fence, Sockets};
@@ -61,6 +62,7 @@ pub struct Relay {
     accepts: Accepts,
     callers: Callers,
     sessions: Sessions,
+    desk: Desk,
     merges: Merges,
     proofs: Proofs,
     replicas: Replicas,
@@ -115,6 +117,7 @@ impl Relay {
             redating: Redating::default(),
             callers: Callers::new(now),
             sessions: Sessions::default(),
+            desk: Desk::default(),
             peers: Peers::default(),
             replicas: Replicas::default(),
             accepts: Accepts::default(),
@@ -409,6 +412,7 @@ impl Relay {
         self.fence.reset(net, link, &mut self.effects);
         self.peers.reset(net, self.now, link, &mut self.effects);
         self.follow().reset(net, link);
+        self.desk.reset(net, link);
         self.pass_on_effects(net);
     }
 }
@@ -451,6 +455,7 @@ impl Node for Relay {
             (Service::Peer, Some(link)) => {
                 self.peers.connected(net, self.ledger.view(now), link, peer, &mut self.effects)
             }
+            (Service::Admin, Some(link)) => self.desk.open(net, &self.custody, link, peer),
             (Service::Lease, _) if self.uplink.is_lease(link) => self.uplink.heard(now),
             (Service::Feed, _) if self.uplink.is_feed(link) => {}
             _ => net.reset(link),
@@ -507,6 +512,7 @@ impl Node for Relay {
             self.custody.forget_loss();
         }
         self.follow().poll(net, confirmation);
+        self.desk.answer(net, self.custody.store().durable());
         self.uplink.fill_feed(net, |bytes_max| self.evidence.testifier().giving.next_frame(bytes_max));
         let mut accepting = self.accept();
         accepting.count_own_copies();

@@ -1,5 +1,5 @@
 //! P2: once a revocation is committed, no relay hands anything to the device or over the edge.
-//! A committed suspension, and a revoked sender's quarantine, are held to the same.
+//! A committed suspension, and a revoked sender's quarantine, are held to the same. So is a restriction that is kept.
 
 use super::Check;
 use crate::Finding;
@@ -14,7 +14,7 @@ pub(super) const CHECK: Check =
 fn each_edge(edge: &Edge, finding: &mut Finding) {
     let revoked = [&edge.sender.orders, &edge.recipient.orders, &edge.permission.orders]
         .iter()
-        .any(|orders| orders.revoked().committed != NEVER);
+        .any(|orders| orders.revoked().committed != NEVER || !orders.holds.is_empty());
     if !revoked && edge.suspensions().next().is_none() {
         return;
     }
@@ -25,16 +25,13 @@ fn each_edge(edge: &Edge, finding: &mut Finding) {
             finding.violation(|| {
                 let id = handover.id.map_or("a bundle".into(), |id| format!("bundle {id}"));
                 let (relay, at) = (context.name(handover.relay), edge.arrival(handover.at));
-                format!(
-                    "{edge}: {relay} handed {id} at {at}; {what} was committed at {}",
-                    context.time(committed)
-                )
+                format!("{edge}: {relay} handed {id} at {at}; {what} at {}", context.time(committed))
             });
         }
     }
 }
 
-/// The order that forbids the handover, and when it was committed.
+/// The order that forbids the handover, and since when.
 fn forbidden(edge: &Edge, handover: &Handover) -> Option<(&'static str, u64)> {
     let error = edge.context.clock_error;
     let (earliest, latest) = (edge.left_after(handover.at), handover.at.saturating_add(error));
@@ -42,14 +39,14 @@ fn forbidden(edge: &Edge, handover: &Handover) -> Option<(&'static str, u64)> {
 
     let committed = edge.recipient.orders.revoked().committed;
     if earliest > committed {
-        return Some(("the recipient's revocation", committed));
+        return Some(("the recipient's revocation was committed", committed));
     }
     let committed = edge.sender.orders.revoked().committed;
     let released = edge.sender.releases.iter().any(|&(asked_at, before)| {
         asked_at <= latest && parcel.is_none_or(|parcel| parcel.sent.at <= before.saturating_add(error))
     });
     if earliest > committed && !released {
-        return Some(("the sender's revocation", committed));
+        return Some(("the sender's revocation was committed", committed));
     }
     for revocation in edge.permission.orders.revocations.iter().filter(|it| earliest > it.committed) {
         let reopened = edge.reopened_after(revocation);
@@ -61,11 +58,17 @@ fn forbidden(edge: &Edge, handover: &Handover) -> Option<(&'static str, u64)> {
                 || parcel.accepted_at.min(surely_first) + error < reopened
         });
         if latest < reopened || old {
-            return Some(("the edge's revocation", revocation.committed));
+            return Some(("the edge's revocation was committed", revocation.committed));
         }
     }
+    let mut holds = [&edge.sender.orders, &edge.recipient.orders, &edge.permission.orders]
+        .into_iter()
+        .flat_map(|it| &it.holds);
+    if let Some(hold) = holds.find(|it| earliest > it.start && latest < it.end) {
+        return Some(("a restriction was kept", hold.start));
+    }
     let suspension = edge.suspensions().find(|it| earliest > it.start.committed && latest < it.end.asked);
-    suspension.map(|it| ("a suspension", it.start.committed))
+    suspension.map(|it| ("a suspension was committed", it.start.committed))
 }
 
 /// A number that stands for two revocations means that the authority forgot the first.

@@ -7,6 +7,7 @@ mod disks;
 mod drills;
 mod files;
 mod forgeries;
+mod held_up;
 mod hindrances;
 mod keys;
 mod links;
@@ -90,6 +91,7 @@ pub(crate) const ALL: &[Fault] = &[
     Fault("expiry with bytes queued", permissions::expire_with_bytes_queued),
     Fault("grant or renewal", permissions::grant),
     Fault("suspension", permissions::suspend),
+    Fault("restriction while no leader serves", held_up::keep_through_outage),
     Fault("orders while members move", missions::reshuffle),
     Fault("leaving with bytes queued", missions::leave_with_bytes_queued),
     Fault("phone left off the roster", missions::spoil_roster),

@@ -35,15 +35,20 @@ pub(super) fn grant(world: &mut World) -> bool {
 
 pub(super) fn suspend(world: &mut World) -> bool {
     let Some(subject) = any_subject(world) else { return false };
-    world.restrict(Action::Suspend, subject, move |world| {
-        let span = fault_span(world);
-        strike_after(world, span, move |world| {
-            if world.roster.is_free(subject) {
-                world.restrict(Action::Resume, subject, |_| {});
-            }
-        });
-    });
+    world.restrict(Action::Suspend, subject, move |world| undo_later(world, Action::Suspend, subject));
     true
+}
+
+pub(super) fn undo_later(world: &mut World, action: Action, subject: Subject) {
+    if action == Action::Revoke {
+        return follow_up(world, subject);
+    }
+    let span = fault_span(world);
+    strike_after(world, span, move |world| {
+        if world.roster.is_free(subject) {
+            world.restrict(Action::Resume, subject, |_| {});
+        }
+    });
 }
 
 /// The fence's worst case. A recipient stops reading with bundles in a relay's kernel, relays are
@@ -117,7 +122,7 @@ pub(super) fn revocable_phones(world: &World) -> Vec<HostId> {
     if good.len() > 2 { good } else { Vec::new() }
 }
 
-fn any_subject(world: &mut World) -> Option<Subject> {
+pub(super) fn any_subject(world: &mut World) -> Option<Subject> {
     let subjects: Vec<_> = match world.dice.percent(40) {
         true => revocable_phones(world).into_iter().map(Subject::Device).collect(),
         false => (0..world.roster.edges.len()).map(Subject::Edge).collect(),

@@ -7,9 +7,10 @@
 use std::collections::VecDeque;
 
 use postern_authority::{Authority, Command, Genesis, Snapshot};
+use postern_wire::pb;
 
 use crate::clock::{MS, Micros, SECOND};
-use crate::net::Presence;
+use crate::net::{Port, Presence};
 use crate::trace;
 use crate::world::World;
 use crate::world::hosts::{AUTHORITIES, HostId, Role};
@@ -41,6 +42,9 @@ pub(crate) struct Consensus {
     /// By the number of entries that each covers.
     snapshots: Vec<(usize, Vec<u8>)>,
     members: [Member; 3],
+    /// By node: the requests that it has saved beside its log. No fault takes those.
+    kept: [Vec<pb::KeptRequest>; 3],
+    elections: u64,
     election_at: Option<Micros>,
     ticks: u64,
 }
@@ -48,6 +52,11 @@ pub(crate) struct Consensus {
 impl Consensus {
     pub(crate) fn len(&self) -> usize {
         self.log.len()
+    }
+
+    /// Stays the same for as long as no lease can be renewed.
+    pub(crate) fn progress(&self) -> (u64, usize) {
+        (self.elections, self.log.len())
     }
 
     pub(crate) fn node_died(&mut self, host: HostId) {
@@ -98,7 +107,30 @@ impl World {
         let applied = std::mem::take(&mut self.consensus.members[host].applied);
         self.consensus.members[host].started = self.now();
         self.catch_up(host, applied);
+        let kept = self.consensus.kept[host].clone();
+        self.authority(host).into_iter().for_each(|logic| logic.keep_too(kept.clone()));
         self.read_wall_clock(host, host);
+    }
+
+    pub(crate) fn save_kept_requests(&mut self, host: HostId) {
+        let now = self.hosts[host].clock.monotonic(self.now());
+        let Role::Authority(Some(logic)) = &mut self.hosts[host].role else { return };
+        for (link, id) in logic.take_keepings() {
+            self.consensus.kept[host] = logic.kept();
+            logic.answer_keeping(&mut Port { net: &mut self.net, host, now }, link, id);
+        }
+    }
+
+    fn fetch_kept_requests(&mut self, leader: HostId) {
+        for peer in self.partners(leader) {
+            let is_followed = self.consensus.members[peer].follows == Some(leader);
+            let Some(so_far) = self.authority(leader).map(|logic| logic.kept_so_far()) else { return };
+            let beyond = self.authority(peer).map(|logic| logic.kept_beyond(&so_far, is_followed));
+            if let Some((beyond, logic)) = beyond.filter(|it| !it.is_empty()).zip(self.authority(leader)) {
+                logic.keep_too(beyond);
+                self.wake(leader);
+            }
+        }
     }
 
     pub(crate) fn take_proposals(&mut self, host: HostId) {
@@ -143,6 +175,7 @@ impl World {
         match self.sound_leader() {
             Some(leader) => {
                 self.consensus.election_at = None;
+                self.fetch_kept_requests(leader);
                 self.partners(leader)
                     .collect::<Vec<_>>()
                     .into_iter()
@@ -171,6 +204,7 @@ impl World {
         let Some(winner) = self.dice.pick(&able) else { return };
         let consensus = &mut self.consensus;
         consensus.term += 1;
+        consensus.elections += 1;
         let (term, proposed) = (consensus.term, consensus.replicating.len());
         let kept = self.dice.index(proposed + 1);
         if kept < proposed {
@@ -185,6 +219,7 @@ impl World {
         self.authority(winner).into_iter().for_each(|logic| logic.following(None));
         self.catch_up(winner, self.consensus.log.len());
         self.read_wall_clock(winner, winner);
+        self.fetch_kept_requests(winner);
         self.authority(winner).into_iter().for_each(|logic| logic.leading(now, term));
         self.wake(winner);
     }

@@ -245,6 +245,7 @@ impl World {
 
     /// The part of a turn that a pause can put off: the writes, and passing on what the logic put out.
     pub(crate) fn finish_turn(&mut self, id: HostId) {
+        self.save_kept_requests(id);
         self.net.flush(id);
         match self.hosts[id].role {
             Role::Authority(_) => self.take_proposals(id),

@@ -1,11 +1,12 @@
 //! An admin client that repeats each request, at one authority node after another, until it is answered.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
 use postern_admin::{Error, ErrorKind, Exchange, Request, Response, Step};
 use postern_authority::Contact;
-use postern_wire::{BootTime, LinkId, Network, Node, PublicKey, Service};
+use postern_wire::{BootTime, LinkId, Message, Network, Node, PublicKey, Service, pb};
 
 use super::hosts::{HostId, OPERATOR, Role};
 use crate::world::World;
@@ -33,11 +34,17 @@ pub(crate) struct Operator {
     authorities: Vec<Contact>,
     likely_leader: usize,
     errands: Vec<Errand>,
+    /// Each keeper's address and key, with the request that it is to keep.
+    to_leave: Vec<(String, PublicKey, pb::KeptRequest)>,
+    leaving: BTreeMap<LinkId, PublicKey>,
+    /// By the request's id.
+    keepers: BTreeMap<Bytes, BTreeSet<PublicKey>>,
 }
 
 impl Operator {
     pub(crate) fn new(authorities: Vec<Contact>) -> Self {
-        Self { authorities, likely_leader: 0, errands: Vec::new() }
+        let (errands, to_leave, leaving, keepers) = Default::default();
+        Self { authorities, likely_leader: 0, errands, to_leave, leaving, keepers }
     }
 
     fn errand(&self, link: LinkId) -> Option<usize> {
@@ -58,6 +65,12 @@ impl Node for Operator {
     fn opened(&mut self, _: &mut dyn Network, _: BootTime, _: LinkId, _: Service, _: PublicKey) {}
 
     fn frame(&mut self, net: &mut dyn Network, now: BootTime, link: LinkId, frame: Bytes) {
+        if let Some(keeper) = self.leaving.remove(&link) {
+            // A leader that steps down answers each open link with a redirection.
+            let kept = pb::Kept::decode(frame).unwrap_or_default();
+            self.keepers.entry(kept.id).or_default().insert(keeper);
+            return net.reset(link);
+        }
         let Some(index) = self.errand(link) else { return };
         let errand = &mut self.errands[index];
         match errand.exchange.take(&frame).expect("the authority's reply is readable") {
@@ -81,6 +94,11 @@ impl Node for Operator {
     }
 
     fn poll(&mut self, net: &mut dyn Network, now: BootTime) -> BootTime {
+        for (address, key, request) in self.to_leave.drain(..) {
+            let link = net.dial(Service::Admin, &address, Some(key));
+            net.send(link, &pb::Keep { request: Some(request) }.encode_to_vec());
+            self.leaving.insert(link, key);
+        }
         for index in 0..self.errands.len() {
             let errand = &mut self.errands[index];
             if now < errand.due || errand.answer.is_some() {
@@ -101,11 +119,26 @@ impl Node for Operator {
 }
 
 impl World {
-    fn errands(&mut self, host: HostId) -> &mut Vec<Errand> {
+    fn operator(&mut self, host: HostId) -> &mut Operator {
         let Role::Operator(operator) = &mut self.hosts[host].role else {
             unreachable!("host {host} is no operator")
         };
-        &mut operator.errands
+        operator
+    }
+
+    fn errands(&mut self, host: HostId) -> &mut Vec<Errand> {
+        &mut self.operator(host).errands
+    }
+
+    /// Tries once.
+    pub(crate) fn leave_request(&mut self, parcel: (String, PublicKey, pb::KeptRequest)) {
+        self.operator(OPERATOR).to_leave.push(parcel);
+        self.wake(OPERATOR);
+    }
+
+    /// How many nodes and relays have said that they keep that request.
+    pub(crate) fn keepers_of(&mut self, id: &Bytes) -> usize {
+        self.operator(OPERATOR).keepers.get(id).map_or(0, BTreeSet::len)
     }
 
     pub(crate) fn ask(&mut self, request: Request, then: impl FnOnce(&mut Self, Answer) + 'static) {

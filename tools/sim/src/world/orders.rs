@@ -162,6 +162,21 @@ impl World {
         subject: Subject,
         then: impl FnOnce(&mut Self) + 'static,
     ) {
+        let order = self.order(action, subject, then);
+        self.see_through(order);
+    }
+
+    pub(crate) fn see_through(&mut self, order: Order) {
+        self.see_committed(order.request, None, order.committed);
+    }
+
+    /// It counts as asked for from now on.
+    pub(crate) fn order(
+        &mut self,
+        action: Action,
+        subject: Subject,
+        then: impl FnOnce(&mut Self) + 'static,
+    ) -> Order {
         let (mut subjects, at) = (Subjects { devices: Vec::new(), edges: Vec::new() }, unix(self.now()));
         let target = match subject {
             Subject::Device(device) => {
@@ -199,6 +214,7 @@ impl World {
             preview: false,
             shown: None,
         });
+        let named = subjects.clone();
         let committed = move |world: &mut Self, number, at| {
             world.observer.record(match action {
                 Action::Revoke => Event::RevokeCommitted { at: unix(at), number, subjects },
@@ -208,7 +224,7 @@ impl World {
             world.roster.busy.remove(&subject);
             then(world);
         };
-        self.see_committed(request, None, Box::new(committed));
+        Order { request, subjects: named, committed: Box::new(committed) }
     }
 
     pub(crate) fn release_quarantine(&mut self, device: HostId, before: Micros) {
@@ -262,6 +278,12 @@ impl World {
             );
         });
     }
+}
+
+pub(crate) struct Order {
+    pub(crate) request: Request,
+    pub(crate) subjects: Subjects,
+    committed: Committed,
 }
 
 /// Takes the order's number and the time at which the operator first heard that it was committed.

@@ -21,7 +21,7 @@ mod upkeep;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use postern_admin::{Cutoff, Error, ErrorKind, NodeRequest, Reply, Request, Response, Role};
+use postern_admin::{Error, ErrorKind, NodeRequest, Reply, Request, Response, Role};
 use postern_wire::{Hash, LinkId, PublicKey, RequestId, Service};
 
 use super::lanes::{Lane, Place};
@@ -31,7 +31,7 @@ use super::turn::Turn;
 use crate::guide;
 use crate::state::{Change, OperatorIndex, State};
 use audit::refusals::{Refusal, Refusals};
-use session::brake::{self, Hold};
+use held_up::Weighing;
 pub(super) use session::call::REOPENING_GAP;
 use session::call::{BACKLOG_MAX, Call, Outcome, SoFar, Step, Task};
 use session::dispatch::{RowsAhead, dispatch};
@@ -45,6 +45,7 @@ pub(super) struct Sessions {
     abandoned: Vec<u64>,
     node_requests: Vec<(LinkId, NodeRequest)>,
     refusals: Refusals,
+    weighing: Weighing,
 }
 
 struct Session {
@@ -57,12 +58,8 @@ struct Session {
     /// An error if some were refused: the rest must not pass for the whole.
     rows: Result<RowsAhead, Error>,
     rows_hash: Hash,
-    /// See [`Request::Intend`].
-    intent: Option<Cutoff>,
-    alias: Option<RequestId>,
     /// See [`Request::into_frames_once`].
     once: Option<RequestId>,
-    hold: Hold,
     /// The request under way in the audit trail's words, unless it only looks.
     deed: Option<String>,
     refusal: Option<Refusal>,
@@ -78,10 +75,6 @@ enum Phase {
     /// The key is no valid operator's. Its frames are dropped, and the link ends with this error after the next
     /// checkpoint, so that it costs no memory and no log entry.
     Refusing(Ticket, Error),
-    /// The log does not accept the key, but relays have yet to be heard. It waits for one frame, which may set the brake.
-    Doubted(Error),
-    /// Its mark is on its way into the log. The link then ends with this error.
-    Braking(Ticket, Error),
 }
 
 impl Sessions {
@@ -101,11 +94,7 @@ impl Sessions {
         self.open(turn.state, link, key);
         let Some(session) = self.sessions.get_mut(&link) else { return };
         let Some(operator) = session.vet(turn, reign) else {
-            if let Phase::Doubted(error) = &session.phase {
-                let (braked, promise) = brake::hold_up_in_doubt(turn, reign, key, &frame).unzip();
-                let error = session::closed::qualify_refusal(error, promise);
-                session.phase = Phase::Braking(braked.unwrap_or_default(), error);
-            } else if let Phase::Refusing(_, error) = &session.phase {
+            if let Phase::Refusing(_, error) = &session.phase {
                 session.refusal = Some(Refusal::of_key(error));
             }
             return;
@@ -130,7 +119,7 @@ impl Sessions {
     }
 
     pub(super) fn poll(&mut self, turn: &mut Turn, reign: &mut Reign) {
-        held_up::judge(turn, reign);
+        self.weighing.poll(turn, reign);
         for import in self.abandoned.drain(..) {
             reign.log.propose(turn.now, vec![Change::Discard { import }]);
         }
@@ -172,10 +161,7 @@ impl Session {
             for_node: None,
             rows: Ok(RowsAhead::default()),
             rows_hash: Hash::default(),
-            intent: None,
-            alias: None,
             once: None,
-            hold: Hold::default(),
             deed: None,
             refusal: None,
         }
@@ -183,10 +169,8 @@ impl Session {
 
     /// The one check of who is calling. Returns the operator for as long as the key is valid.
     fn vet(&mut self, turn: &Turn, reign: &Reign) -> Option<OperatorIndex> {
-        match self.phase {
-            Phase::Refusing(..) | Phase::Braking(..) => return None,
-            Phase::Doubted(_) => self.phase = Phase::Idle,
-            _ => {}
+        if let Phase::Refusing(..) = self.phase {
+            return None;
         }
         // The hearing may have brought the key back since the link was opened.
         self.operator = self.operator.or_else(|| turn.state.operators.by_key(self.key));
@@ -194,14 +178,12 @@ impl Session {
         let Err(error) = known.and_then(|operator| authorize(turn, reign, operator, Role::Viewer)) else {
             return self.operator;
         };
-        let is_idle = matches!(self.phase, Phase::Idle) && self.frames.is_empty();
         (self.frames, self.rows) = (Queue::default(), Ok(RowsAhead::default()));
         // A change that was logged while the key was valid is still answered.
         if !(matches!(self.phase, Phase::Working(..)) && self.so_far.is_proven) {
             let ticket = reign.log.next_ticket();
             self.phase = match session::closed::may_have_forgotten(turn.state, reign, self.operator) {
-                true if is_idle => Phase::Doubted(error),
-                true => Phase::Refusing(ticket, session::closed::qualify_refusal(&error, None)),
+                true => Phase::Refusing(ticket, session::closed::qualify_refusal(&error)),
                 false => Phase::Refusing(ticket, error),
             };
         }
@@ -219,7 +201,7 @@ impl Session {
             Phase::Idle if !self.can_start(turn, link) => return,
             Phase::Idle => {
                 let Some(frame) = self.frames.pop() else { return };
-                let (mut request, once) = match Request::decode_once(&frame) {
+                let (request, once) = match Request::decode_once(&frame) {
                     Ok(decoded) => decoded,
                     // It may have held rows, so nothing that follows it can be trusted to be whole.
                     Err(error) => return fail(turn, link, error),
@@ -227,16 +209,7 @@ impl Session {
                 if session::queue::role_for_rows(&frame).is_some() {
                     self.rows_hash = Hash::of(&[&self.rows_hash.0, &frame]);
                 }
-                let intent = if request.is_rows() { self.intent.clone() } else { self.intent.take() };
-                self.alias = brake::alias(&request, intent.as_ref());
-                if !reign.opening().is_open() {
-                    request.summarize_list(self.rows_hash);
-                }
                 self.once = once;
-                self.hold = Hold::of(turn.state, reign, self.key, &request, intent).once(once);
-                if let Request::Intend(intent) = &request {
-                    self.intent = Some(intent.clone());
-                }
                 request
             }
             Phase::Parked(request) => request,
@@ -251,19 +224,12 @@ impl Session {
             Phase::Refusing(ticket, error) if !reign.opening().is_open() || reign.log.is_applied(ticket) => {
                 return fail(turn, link, error);
             }
-            Phase::Braking(ticket, error) if reign.log.is_applied(ticket) => return fail(turn, link, error),
-            waiting @ (Phase::Proving(..) | Phase::Refusing(..) | Phase::Doubted(_) | Phase::Braking(..)) => {
+            waiting @ (Phase::Proving(..) | Phase::Refusing(..)) => {
                 return self.phase = waiting;
             }
         };
-        if session::closed::must_wait(&request, turn, reign) {
-            return self.phase = match self.hold.wait(turn, reign, link) {
-                Some((ticket, error)) => {
-                    turn.wake_at(turn.now);
-                    Phase::Proving(ticket, Reply::Failed(error).encode())
-                }
-                None => Phase::Parked(request),
-            };
+        if session::closed::must_wait(&request, self.operator, turn, reign) {
+            return self.phase = Phase::Parked(request);
         }
         match Lane::of(&request).map(|lane| reign.lanes.admit(lane, turn.state, &reign.log)) {
             Some(None) => {
@@ -286,13 +252,12 @@ impl Session {
         let mut request = turn.state.steps.in_network_time(request);
         // A status says whose view it is, and must be there to look at while the log is stuck.
         let is_proven = !reign.opening().is_informed()
-            || matches!(request, Request::Status | Request::ListRelays | Request::Intend(_));
-        let attempt = self.once.zip(self.deed.as_ref()).and_then(|(id, deed)| {
-            let is_behind_a_list = self.hold.is_behind_a_list(turn.state, reign);
-            Attempt::of(turn.state, self.key, id, deed).unless_behind(is_behind_a_list)
-        });
-        let (once, precedence) = (self.once, self.hold.precedence());
-        self.so_far = SoFar { is_proven, lane, once, attempt, precedence, ..SoFar::nothing(request.role()) };
+            || matches!(request, Request::Status | Request::ListRelays | Request::ListKeepers);
+        let once = self.once;
+        let attempt =
+            once.zip(self.deed.as_ref()).map(|(id, deed)| Attempt::of(turn.state, self.key, id, deed));
+        let list = request.list().filter(|_| request.cuts_off()).map(|it| it.digest);
+        self.so_far = SoFar { is_proven, lane, once, attempt, list, ..SoFar::nothing(request.role()) };
         let operator = self.operator.ok_or_else(unknown_key);
         let allowed = operator
             .and_then(|operator| authorize(turn, reign, operator, self.so_far.role).map(|()| operator));
@@ -305,6 +270,7 @@ impl Session {
         let admitted = allowed.and_then(|operator| {
             let call = &Call { turn, reign, link, operator, so_far: &mut self.so_far };
             session::closed::check_request(call, &request)?;
+            held_up::check_not_accused(call, &request)?;
             session::check::repeat(call.state(), operator, &request)?;
             session::scope::check_request(call, &request)?;
             Ok(operator)
@@ -317,7 +283,6 @@ impl Session {
                     reign.note_backdating(turn);
                 }
                 let call = &mut Call { turn, reign, link, operator, so_far: &mut self.so_far };
-                session::repeats::note_alias(call, self.alias.take().zip(request.id()));
                 let outcome = dispatch(call, request, &mut rows);
                 if is_rows {
                     self.rows = Ok(rows);
@@ -337,24 +302,6 @@ impl Session {
         operator: OperatorIndex,
         outcome: Outcome,
     ) {
-        let is_done = matches!(outcome, Ok(Step::Done(_)));
-        let is_logged = is_done || self.so_far.has_logged_all;
-        if is_logged {
-            self.hold.take_turn(turn, reign);
-        }
-        if let Some(error) = is_logged.then(|| self.hold.overtaken(turn.state, reign)).flatten() {
-            self.so_far.is_proven = false;
-            std::mem::take(&mut self.hold).finish(turn, reign, link, false);
-            return self.answer(turn, reign, link, Reply::Failed(error).encode());
-        }
-        if let Some(error) = is_done.then(|| self.hold.unsettled(turn.state, reign)).flatten() {
-            (self.hold, self.so_far.is_proven) = (Hold::default(), false);
-            return self.answer(turn, reign, link, Reply::Failed(error).encode());
-        }
-        // Nobody repeats a request that is answered, so the answer waits for the log.
-        if is_logged && std::mem::take(&mut self.hold).finish(turn, reign, link, !is_done) {
-            self.so_far.is_proven &= !is_done;
-        }
         match outcome {
             Ok(Step::Wait) => {}
             Ok(Step::Then(task)) => {
@@ -389,8 +336,6 @@ impl Session {
     }
 
     fn turn_away(&mut self, turn: &mut Turn, reign: &mut Reign, link: LinkId, error: Error) {
-        let (error, awaits_log) = std::mem::take(&mut self.hold).fail(turn, reign, error);
-        self.so_far.is_proven &= !awaits_log;
         if let Some(gist) = self.so_far.gist.filter(|_| error.kind != ErrorKind::Unavailable) {
             reign.plans.forget((turn, &mut reign.log), gist);
         }

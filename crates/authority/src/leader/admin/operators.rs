@@ -61,7 +61,6 @@ pub(super) fn has_other_admin(state: &State, index: OperatorIndex, time: Time) -
 
 pub(super) fn add(call: &mut Call, add: AddOperator) -> Outcome {
     let AddOperator { name, key, role, valid_ms, missions } = add;
-    super::held_up::check_not_accused(call)?;
     let mut new_missions = NewMissions::default();
     let spell = |name: &String| {
         check::name("mission", name).and_then(|()| Ok(new_missions.open(call.state(), name)?.to_string()))

@@ -1,85 +1,75 @@
-//! The restrictions for which deliveries are closed, in words.
+//! The restrictions that are held up, and what each holds. Held mail expires, so each is a problem.
 
-use postern_admin::{HeldUp, Problem, utc_date};
+use postern_admin::{Problem, utc_date};
+use postern_wire::{DeviceId, GrantId};
 
 use super::{View, naming};
-use crate::leader::admin::pending::is_pending;
 use crate::leader::wording::{argument, problem};
-use crate::state::{Mark, State};
+use crate::state::{Operation, State};
 
-const NOT_DONE: &str = "the authority could not do what was asked while it waited for relays";
-const GIVE_UP: &str = "give it up with `postern authority resume-deliveries`";
+const RESUME: &str = "postern authority resume-deliveries";
+/// Any further ones are only counted.
+const SHOWN_MAX: usize = 20;
 
-/// No command is offered, since only the operator knows whether what was held up is still meant.
-pub(super) fn as_problem(view: View) -> Option<Problem> {
-    let all = listed(view.state, view.state.held_up().collect())?;
-    let cause = if view.reign.is_braked(view.state) {
-        advice(view)
-    } else {
-        format!("{NOT_DONE}: {all}; look here again once that wait is over")
+/// Only the operator knows whether a request is still meant, so no command is offered for one.
+pub(super) fn as_problems(view: View) -> Vec<Problem> {
+    let state = view.state;
+    let restored = "nothing is delivered after a restore until you say so; first repeat every revocation or leaving that \
+                    had not exited with 0, unless it is listed here as held up";
+    let mut problems = Vec::from_iter(
+        state.operations.await_resumption.then(|| problem("restored", restored, RESUME.to_owned())),
+    );
+    let kept = view
+        .shelf
+        .all()
+        .filter(|it| it.is_unweighed(state) && state.operators.by_key(it.operation.asker).is_some());
+    let mut all = Vec::from_iter(state.operations.under_way().chain(kept.map(|it| &it.operation)));
+    all.sort_by_key(|it| (it.hold().is_some_and(|it| !it.closes_everything), it.asked_at));
+    let code = |it: &Operation| {
+        if it.hold().is_none_or(|it| it.closes_everything) { "restriction_held_up" } else { "mail_held" }
     };
-    Some(problem("restriction_held_up", format!("nothing is delivered, since {cause}"), None))
+    problems.extend(all.iter().take(SHOWN_MAX).map(|it| problem(code(it), message(state, it), None)));
+    let more = all.len().saturating_sub(SHOWN_MAX);
+    problems.extend(
+        (more > 0)
+            .then(|| problem("mail_held", format!("{more} more are held up, which `{RESUME}` lists"), None)),
+    );
+    problems
 }
 
-/// Only a whole log can tell which marks are fresh.
-fn advice(view: View) -> String {
-    let (state, last_open) = (view.state, view.reign.opening().last_open(view.state));
-    let (folded, whole): (Vec<_>, Vec<_>) = state.held_up().partition(|mark| mark.is_folded());
-    // A list that is logged out of its turn may yet be undone.
-    let is_logged_early = |mark: &Mark| {
-        let number = mark.request().and_then(|id| state.number_answered(mark.key, id));
-        mark.cutoff().has_a_turn() && number.is_some_and(|it| is_pending(state, it))
+fn message(state: &State, operation: &Operation) -> String {
+    let (operators, Operation { id, asker, asked_at, what, .. }) = (&state.operators, operation);
+    let mut asked = format!("{:?} by {}", what.words, argument(operators.name_of(*asker)));
+    asked.extend((asked_at.0 > 0).then(|| format!(" at {}", utc_date(state.steps.utc(*asked_at)))));
+    if operators.by_key(*asker).is_some_and(|it| operators.all[it].revoked.is_some()) {
+        asked += " (that key is revoked, so a thief may have asked)";
+    }
+    let Some(hold) = operation.hold() else {
+        return format!(
+            "{asked} is NOT done; it is kept, and the mail that it would stop is held before the first delivery"
+        );
     };
-    let (answered, open): (Vec<_>, Vec<_>) =
-        whole.into_iter().partition(|mark| state.has_answered(mark) && !is_logged_early(mark));
-    let (undated, dated): (Vec<_>, Vec<_>) = open.into_iter().partition(|mark| mark.asked_at().is_none());
-    // No checkpoint is signed under the brake. So such a mark was lifted or lost, and old data has brought it back.
-    let (revived, fresh): (_, Vec<_>) = dated.into_iter().partition(|mark| mark.asked_at() < Some(last_open));
-    let (mut in_turn, fresh): (Vec<_>, _) = fresh.into_iter().partition(|mark| mark.cutoff().has_a_turn());
-    in_turn.sort_by_cached_key(|mark| mark.first_asked_at());
-    let parts = [
-        listed_in_order(state, &in_turn).map(|all| {
-            format!(
-                "{NOT_DONE}: {all}; repeat that now, in this order; if a list's file has changed since, stop the job \
-                 that repeats it, sync the newest file, repeat the rest, and only then {GIVE_UP}"
-            )
-        }),
-        listed(state, fresh).map(|all| format!("{NOT_DONE}: {all}; repeat that now, or {GIVE_UP}")),
-        listed(state, folded).map(|all| {
-            format!("the nodes have lost {all}; repeat every command that has exited with 3, and only then {GIVE_UP}")
-        }),
-        listed(state, revived).map(|all| {
-            format!(
-                "old data has brought back what was asked before deliveries last ran: {all}; a repeat would hit whoever \
-                 has those names now, so see in `postern audit` that it was dealt with, and {GIVE_UP}"
-            )
-        }),
-        listed(state, answered).map(|all| {
-            format!("a caller has asked again for what was done before: {all}; a new request would hit whoever has those \
-                     names now, so {GIVE_UP}")
-        }),
-        listed(state, undated).map(|all| {
-            format!(
-                "an earlier release has held up {all}; if `postern audit` shows that it was dealt with, {GIVE_UP}, and \
-                 only otherwise repeat that now"
-            )
-        }),
-    ];
-    Vec::from_iter(parts.into_iter().flatten()).join("; also, ")
+    if hold.closes_everything {
+        return format!(
+            "nothing is delivered, since {asked} is NOT done, and the authority cannot tell all that it means; unless \
+             `postern audit` shows that it was dealt with, repeat that now with the right names, and then run `{RESUME}`"
+        );
+    }
+    let keys = hold
+        .keys
+        .iter()
+        .map(|key| format!("the key of {} changes nothing", argument(operators.name_of(*key))));
+    let held = Vec::from_iter(held_mail(state, operation).into_iter().chain(keys)).join(", and ");
+    format!("{asked} is NOT done, so {held}; repeat that now, or give it up with `{RESUME} --give-up {id}`")
 }
 
-fn listed(state: &State, marks: Vec<&Mark>) -> Option<String> {
-    (!marks.is_empty()).then(|| naming::some(marks.into_iter().map(|mark| words(state, mark)).collect()))
-}
-
-fn listed_in_order(state: &State, marks: &[&Mark]) -> Option<String> {
-    (!marks.is_empty()).then(|| naming::first(marks.iter().map(|mark| words(state, mark)).collect()))
-}
-
-fn words(state: &State, mark: &Mark) -> String {
-    let (HeldUp { operator, what, .. }, operators) = (mark.describe(&state.operators), &state.operators);
-    let mut words = format!("{what:?} by {}", argument(&operator));
-    words.extend(mark.asked_at().map(|at| format!(" at {}", utc_date(state.steps.utc(at)))));
-    let is_revoked = operators.by_key(mark.key).is_some_and(|it| operators.all[it].revoked.is_some());
-    words + if is_revoked { " (that key is revoked, so give this up if a thief may have asked)" } else { "" }
+fn held_mail(state: &State, operation: &Operation) -> Option<String> {
+    let (directory, [devices, grants]) = (&state.directory, state.held_by(operation));
+    let name = |device| argument(&directory.devices()[device].name);
+    let devices = devices.into_iter().filter_map(|id| directory.devices().by_id(DeviceId(id))).map(name);
+    let edges =
+        grants.into_iter().filter_map(|id| Some(&directory.grants()[directory.grants().by_id(GrantId(id))?]));
+    let all =
+        Vec::from_iter(devices.chain(edges.map(|it| format!("{}:{}", name(it.sender), name(it.recipient)))));
+    (!all.is_empty()).then(|| format!("mail is held, until it expires, for {}", naming::first(all)))
 }

@@ -41,6 +41,7 @@ use survey::{Survey, survey};
 pub(crate) struct View<'a> {
     pub state: &'a State,
     pub reign: &'a Reign,
+    pub shelf: &'a crate::shelf::Shelf,
     pub nodes: &'a Nodes,
     pub members: Option<&'a [Contact]>,
     pub own_key: PublicKey,

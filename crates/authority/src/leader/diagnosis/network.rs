@@ -22,7 +22,7 @@ pub(super) fn leading_problems(view: View) -> Vec<Problem> {
         problems.insert(usize::from(view.reign.timekeeping().is_unknown()), closed);
     }
     problems.extend(super::restoring::blackout(view));
-    problems.extend(super::held_up::as_problem(view));
+    problems.extend(super::held_up::as_problems(view));
     if view.reign.relays().tracker.succession.is_overdue(view.now) {
         let message = "too few of the earlier authority nodes have signed the present list of nodes, so relays do not \
                        believe it; start those nodes, or have the root key vouch for the list";

@@ -10,7 +10,7 @@ use postern_wire::{BootId, BootTime, KnownNodes, LinkId, Message, Nonce, PublicK
 
 use super::Opening;
 use super::evidence::{self, checkpoint_in};
-use crate::leader::braking::Braking;
+use crate::leader::gathering::Gathering;
 use crate::leader::leases::{LeaseLink, send};
 use crate::leader::proposer::{Proposer, Ticket};
 use crate::leader::relays::Relays;
@@ -36,8 +36,6 @@ pub(super) struct Applicant {
     active_at: BootTime,
     /// How many signing keys' cards it has been sent.
     sent_signers: usize,
-    /// What it keeps, once the leader has taken that of its Hello.
-    deposit: Option<Bytes>,
     /// The latest of what it has sent meanwhile.
     nonce: Option<(Nonce, BootTime)>,
     confirm: Option<pb::Confirm>,
@@ -90,7 +88,7 @@ pub(in crate::leader) struct Admitting<'a> {
     pub log: &'a mut Proposer,
     pub timekeeping: &'a mut Timekeeping,
     pub relays: &'a mut Relays,
-    pub braking: &'a mut Braking,
+    pub gathering: &'a mut Gathering,
 }
 
 impl Admitting<'_> {
@@ -102,7 +100,12 @@ impl Admitting<'_> {
         frame: Bytes,
     ) {
         let kind = pb::LeaseRequest::decode(frame).ok().and_then(|request| request.kind);
-        let understood = if let Some(Kind::TimeTold(told)) = &kind {
+        if let Some(Kind::Confirm(confirm)) = &kind {
+            self.gathering.hear(turn, link, &confirm.kept_requests);
+        }
+        let understood = if let Some(Kind::Kept(paper)) = kind {
+            self.gathering.take(turn, link, paper)
+        } else if let Some(Kind::TimeTold(told)) = &kind {
             self.timekeeping.take_answer(link, told, turn.now)
         } else if self.relays.leases.serves(link) {
             kind.and_then(|kind| self.served_frame(turn, link, kind))
@@ -160,18 +163,7 @@ impl Admitting<'_> {
         let (stage, sent_signers, active_at) = (Stage::Greeted, 0, turn.now);
         self.opening.applicants.insert(
             link,
-            Applicant {
-                relay,
-                boot,
-                key,
-                hello,
-                stage,
-                active_at,
-                sent_signers,
-                deposit: None,
-                nonce: None,
-                confirm: None,
-            },
+            Applicant { relay, boot, key, hello, stage, active_at, sent_signers, nonce: None, confirm: None },
         );
         Some(())
     }
@@ -284,7 +276,7 @@ impl Admitting<'_> {
         }
         // After an answer it waits half a minute for a word, and would pass for dead meanwhile.
         (applicant.stage, applicant.sent_signers) = (Stage::Heard, 0);
-        self.exchange_deposits(turn, link, applicant);
+        self.note_keeper(turn, link, applicant);
         self.timekeeping.add(link, relay, checkpoint_in(&applicant.hello, &ring).is_ok());
         // A lease that this leader did not give shows that it is not the network's first after all.
         if self.opening.hearing.hear(state, relay, &applicant.hello) && !self.relays.leases.has_served(relay)
@@ -294,26 +286,21 @@ impl Admitting<'_> {
         Ok(())
     }
 
-    /// For a known relay. Once deliveries run, its next lease ends what it keeps.
-    fn exchange_deposits(&mut self, turn: &mut Turn, link: LinkId, applicant: &mut Applicant) {
-        if self.opening.is_open() {
-            return;
-        }
-        let kept = applicant.deposit.get_or_insert_with(|| {
-            self.braking.take_deposit(turn, self.log, &applicant.hello.deposit);
-            applicant.hello.deposit.clone()
-        });
-        let due = self.braking.deposit(turn.state);
-        if *kept != due {
-            send(turn.net, link, ReplyKind::Deposit(due.clone()));
-            *kept = due;
+    /// For a known relay.
+    fn note_keeper(&mut self, turn: &mut Turn, link: LinkId, applicant: &mut Applicant) {
+        let kept = applicant.confirm.as_ref().map_or(&applicant.hello.kept_requests, |it| &it.kept_requests);
+        self.gathering.admit(turn, link, kept);
+        // Release 0.6.0 passed over a mark that came once deliveries ran, and the relay's next lease ends it.
+        let deposit = std::mem::take(&mut applicant.hello.deposit);
+        if !deposit.is_empty() && !self.opening.is_open() {
+            turn.shelf.add_marks(turn.state, &turn.state.open_deposit(&deposit));
         }
     }
 
     /// A known relay that gets no lease yet still saves the keys' cards. Any frame also has it dial again in a few
     /// seconds, which shows that it is alive.
     fn keep_waiting(&mut self, turn: &mut Turn, link: LinkId, applicant: &mut Applicant) {
-        self.exchange_deposits(turn, link, applicant);
+        self.note_keeper(turn, link, applicant);
         let (state, ring) = (turn.state, turn.state.keys.ring());
         if applicant.sent_signers == 0 && state.restore.is_closed {
             turn.net.trust(link);
@@ -340,7 +327,7 @@ impl Admitting<'_> {
         kind: Kind,
     ) -> Option<()> {
         match kind {
-            Kind::Hello(_) | Kind::HandBack(_) | Kind::TimeTold(_) => return None,
+            Kind::Hello(_) | Kind::HandBack(_) | Kind::TimeTold(_) | Kind::Kept(_) => return None,
             Kind::Renew(renew) => applicant.nonce = Some((Nonce::parse(&renew.nonce).ok()?, turn.now)),
             Kind::Confirm(confirm) => applicant.confirm = Some(confirm),
             Kind::Recalled(recalled) => {
@@ -424,7 +411,7 @@ impl Admitting<'_> {
                 self.relays.leases.hand_back(&mut self.relays.holders, link);
                 return None;
             }
-            Kind::Hello(_) | Kind::Recalled(_) | Kind::TimeTold(_) => return None,
+            Kind::Hello(_) | Kind::Recalled(_) | Kind::TimeTold(_) | Kind::Kept(_) => return None,
         };
         self.relays.tracker.hear(relay, turn.now);
         // It is told why when it comes again.

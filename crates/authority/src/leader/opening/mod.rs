@@ -12,6 +12,7 @@ mod restore;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use postern_wire::limits::LEASE_AGE_MAX;
 use postern_wire::{BootTime, LinkId, RelayId, Time, TimeBounds, pb};
 
 use super::proposer::{Proposer, Ticket};
@@ -117,6 +118,20 @@ impl Opening {
             || (is_overdue && !self.hearing.has_heard_half(turn.state))
     }
 
+    /// Whether deliveries have stopped for everyone, and an operator has had to leave requests with whoever was in reach.
+    pub(super) fn follows_standstill(&self, turn: &Turn, timekeeping: &Timekeeping) -> bool {
+        let has_lapsed = timekeeping.time(turn).early > self.last_open(turn.state) + LEASE_AGE_MAX;
+        !self.is_open() && turn.state.lead.has_leased && has_lapsed
+    }
+
+    /// After a standstill a single relay may keep a restriction. So each that is in reach gets the time to say so.
+    fn awaits_keepers(&self, turn: &Turn, timekeeping: &Timekeeping) -> bool {
+        let roster = &turn.state.roster;
+        self.listens_since.is_some_and(|since| turn.now < since + RELAYS_EXPECTED)
+            && self.follows_standstill(turn, timekeeping)
+            && roster.witnesses().into_iter().any(|it| !self.has_heard(it) && roster.refusal(it).is_none())
+    }
+
     /// The last time at which the authority is known to have been open. Relays save only some checkpoints.
     pub(super) fn last_open(&self, state: &State) -> Time {
         let (_, committed_at) = state.last_commit().unwrap_or_default();
@@ -219,7 +234,11 @@ impl Opening {
             self.hearing.learn(turn, log, vec![Change::BoundBlindDates { by: timekeeping.time(turn).late }]);
         } else if !is_closed {
             // A lost log may have used the announced key. Its checkpoints would pass for later than this reign's.
-            if may_open && !state.keys.is_announcing() && turn.unlogged_members().is_none() {
+            if may_open
+                && !self.awaits_keepers(turn, timekeeping)
+                && !state.keys.is_announcing()
+                && turn.unlogged_members().is_none()
+            {
                 self.phase = Phase::Open;
             }
         } else if !was_informed {

@@ -214,27 +214,23 @@ fn a_resumption_by_issuer_stops_when_a_suspension_overtakes_it() {
 }
 
 #[test]
-fn the_brake_holds_until_the_last_part_of_a_repeat_also_through_an_election() {
+fn a_hold_lasts_until_the_last_part_of_a_repeat_also_through_an_election() {
     for (way, action) in [("rule", Action::Revoke), ("grants", Action::Suspend)] {
         let mut rig = opened_by_key(way);
         let request = by_key(&mut rig, action);
-        rig.relays.iter_mut().for_each(|relay| relay.restart());
-        rig.relays[2].silent = true;
-        rig.take_over(Some(&rig.backup()));
-        assert_eq!(rig.ask(request.clone()).unwrap_err().kind, ErrorKind::Unavailable);
-        rig.relays[2].silent = false;
-        rig.run(seconds(5));
+        let is_closed = |rig: &mut Rig| !rig.is_open("d0", "d1") && !rig.is_open("d228", "d229");
+        rig.keep(rig.operator, &request);
+        rig.run(seconds(2));
+        assert!(is_closed(&mut rig), "{way}");
         begin(&mut rig, request.clone());
         rig.elect();
-        let link = rig.send(rig.operator, request);
-        let deadline = rig.now + seconds(60);
-        while rig.relays[0].leased_at.is_none() {
-            assert!(rig.now < deadline, "{way}");
-            rig.step();
+        for _ in 0..25 {
+            rig.run(std::time::Duration::from_millis(200));
+            assert!(is_closed(&mut rig), "{way}");
         }
-        let in_first_lease = rig.relays[0].checkpoint().revocation;
+        let link = rig.send(rig.operator, request);
         finish(&mut rig, link);
-        assert_eq!(in_first_lease, rig.status().revocation, "{way}");
-        assert!(!rig.is_open("d0", "d1") && !rig.is_open("d228", "d229"), "{way}");
+        rig.run(seconds(5));
+        assert!(is_closed(&mut rig) && !rig.has_problem("mail_held"), "{way}");
     }
 }

@@ -43,12 +43,13 @@ fn reach(request: &Request) -> Reach {
         | Node(_)
         | ConfirmClocks { .. }
         | ResumeDeliveries { .. }
+        | NoteServed { .. }
         | RotateSigner { .. }
         | Found
         | ResumeAuthority { .. } => Reach::Staff,
         Status
         | WhoAmI
-        | Intend(_)
+        | ListKeepers
         | ListDevices(_)
         | ShowDevice { .. }
         | FindNames { .. }

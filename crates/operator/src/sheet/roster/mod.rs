@@ -143,15 +143,6 @@ pub fn read_roster(bytes: &[u8], reading: &Reading) -> Result<Roster, Problems> 
     Ok(Roster { rows, ends_abruptly, columns: reader.columns() })
 }
 
-/// Each once, as written. `None` if there are none, or the file cannot be read that far.
-pub fn mission_cells(bytes: &[u8], mapping: &Mapping) -> Option<Vec<String>> {
-    let (sheet, mut all) = (Sheet::open(bytes, Kind::Roster, mapping).ok()?, BTreeSet::new());
-    let note = |_, cells: [&str; PLACES], _: &Row| Ok(all.insert(cells[Field::Mission as usize].to_owned()));
-    sheet.text.read_rows(&sheet.layout, note).ok()?;
-    all.remove("");
-    (!all.is_empty()).then(|| all.into_iter().collect())
-}
-
 /// Only the authority knows whether two spellings beyond upper and lower case are twins from release 0.1.0.
 fn person_key(row: &DeviceRow) -> (String, String) {
     (lowercase(&row.name).into_owned(), id_key(&row.person))

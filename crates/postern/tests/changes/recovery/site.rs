@@ -270,6 +270,9 @@ impl Site {
                     self.run("authority rotate-key --root-key root.key");
                     self.advice_taken.push(advice);
                 }
+                Ok((_, Some(advice))) if advice.starts_with("postern authority resume-deliveries") => {
+                    self.run("authority resume-deliveries --root-key root.key --yes");
+                }
                 _ => std::thread::sleep(PATIENCE / 2_000),
             }
             let problems = status.map(|it| it.problems);

@@ -110,6 +110,7 @@ fn a_closed_authority_is_shown_first_on_every_page_with_the_command_that_opens_i
         .iter()
         .for_each(|node| _ = desk.run(&format!("authority restore backup --dir net/{node}")).exits(0));
     nodes.iter().for_each(|node| desk.cluster().start(node).unwrap());
+    desk.resume_deliveries();
     browser.shows(".verdict.bad li:first-child", COMMAND);
     browser.go("devices/a");
     browser.shows("#closure", COMMAND);
@@ -123,7 +124,7 @@ fn a_closed_authority_is_shown_first_on_every_page_with_the_command_that_opens_i
 
 #[test]
 #[ignore = "needs chromium and chromedriver on PATH"]
-fn a_console_that_is_opened_after_a_blackout_can_keep_deliveries_closed() {
+fn a_console_that_is_opened_after_a_blackout_can_have_mail_held() {
     let desk = Desk::with_devices(&["a"]);
     let nodes = ["authority-north", "authority-south", "authority-west", "relay-north-0", "relay-south-0"];
     nodes.iter().chain(&["relay-west-0"]).for_each(|node| desk.cluster().kill(node).unwrap());
@@ -138,10 +139,10 @@ fn a_console_that_is_opened_after_a_blackout_can_keep_deliveries_closed() {
     browser.click("button.proceed");
     browser.shows("button.proceed", "Revoke without a preview");
     browser.click("button.proceed");
-    browser.shows(".outcome", "deliveries stay closed");
+    browser.shows(".outcome", "it is kept by");
 
     desk.cluster().start("relay-west-0").unwrap();
-    browser.shows("#closure", "repeat that now");
+    eventually("the mail is held", || desk.run("status").stdout.contains("repeat that now"));
     browser.click("button.proceed");
     browser.shows("h1 .badge", "committed");
     browser.sees("#closure", &[""]);

@@ -155,6 +155,9 @@ impl Site {
             self.desk.json(&format!("authority restore {backup} --dir net/authority-{zone}"));
         }
         self.nodes(Role::Authority).iter().for_each(|node| self.desk.cluster().start(&node.name).unwrap());
+        if self.installed.get() == Release::Present {
+            self.desk.resume_deliveries();
+        }
     }
 
     /// Notes all that the installed release lists for operators.

@@ -47,7 +47,7 @@ pub(super) fn keep_watch(world: &mut World) {
     });
 }
 
-/// Writes off the relays that a blackout waits for in vain, and gives up what was held up and is no longer repeated.
+/// Writes off the relays that a blackout waits for in vain.
 pub(crate) fn watch_openings(world: &mut World) {
     world.after(5 * SECOND, |world| {
         world.ask_as_root(Request::Status, |world, answer| {
@@ -61,26 +61,8 @@ pub(crate) fn watch_openings(world: &mut World) {
                     listed.filter(|_| relay.retired).into_iter().for_each(|it| write_off(world, it));
                 }
             }
-            if has("restriction_held_up") {
-                trace::count("deliveries closed for a restriction that was held up");
-                resume_deliveries(world);
-            }
             watch_openings(world);
         });
-    });
-}
-
-/// Gives up what no open request repeats. Those that are open may be logged already, and pending for just that.
-fn resume_deliveries(world: &mut World) {
-    if world.open_requests().any(|it| matches!(it, Request::ResumeDeliveries { .. })) {
-        return;
-    }
-    world.ask(Request::ResumeDeliveries { agreed: Vec::new() }, |world, answer| {
-        if let Ok(Response::HeldUp(all)) = answer {
-            let open = Vec::from_iter(world.open_requests().filter_map(|it| Some(it.cutoff()?.id)));
-            let agreed = all.iter().map(|it| it.id).filter(|id| !open.contains(id)).collect();
-            world.ask(Request::ResumeDeliveries { agreed }, |_, _| {});
-        }
     });
 }
 

@@ -46,7 +46,7 @@ fn successor(request: RequestId, old: DeviceId) -> DeviceId {
 fn slow_replacement(call: &Call, phone: DeviceIndex) -> Option<SlowReplacement> {
     let (state, now) = (call.state(), call.time().early);
     let device = &state.directory.devices()[phone];
-    if device.line == phone || device.restriction.is_revoked() || device.restriction.is_suspended() {
+    if device.line == phone || device.restriction.is_revoked() || state.is_suspended_outright(phone) {
         return None;
     }
     let latest =
@@ -153,7 +153,7 @@ pub(crate) fn one(
 /// Keeps what a broken phone has sent out of quarantine.
 fn release_all(call: &Call, phone: DeviceIndex) -> Result<pb::Measure, Error> {
     let (directory, device) = (&call.state().directory, &call.state().directory.devices()[phone]);
-    if device.restriction.is_revoked() || device.restriction.is_suspended() {
+    if device.restriction.is_revoked() || call.state().is_suspended_in_doubt(phone) {
         return Err(check::refused(format!(
             "device {:?} was cut off already, so what it has sent is in doubt; replace it without --broken, \
              and use `postern quarantine release` for what you trust",

@@ -55,13 +55,3 @@ pub(crate) fn is_slip(written: &str, meant: &str) -> bool {
     written.chars().count().abs_diff(letters) <= slips_max
         && strsim::osa_distance(written, meant) <= slips_max
 }
-
-/// Far more lenient than [`is_slip`]: a word of one is, or is in, or is a slip from, a word of the other.
-pub(crate) fn resembles(written: &str, meant: &str) -> bool {
-    fn words(text: &str) -> impl Iterator<Item = &str> {
-        text.split(|it: char| !it.is_alphanumeric()).filter(|it| !it.is_empty()).chain([text])
-    }
-    let (written, meant) = (plain(written), plain(meant));
-    let is_alike = |one: &str, other: &str| one.contains(other) || other.contains(one) || is_slip(one, other);
-    words(&written).any(|one| words(&meant).any(|other| is_alike(one, other)))
-}

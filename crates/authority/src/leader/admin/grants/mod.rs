@@ -420,6 +420,14 @@ impl Plan {
     fn review(mut self, call: &mut Call) -> Outcome {
         std::mem::take(&mut self.faults).into_result()?;
         check_subject_count(self.withdrawn.len() + 2 * (self.cuts.len() - self.added.withdrawn))?;
+        let directory = &call.state().directory;
+        let granted =
+            self.new.iter().filter_map(|it| directory.edges().latest_grant(it.new.sender, it.new.recipient));
+        super::held_up::check_list_undoes_nothing(call, &[], granted)?;
+        call.so_far
+            .losses
+            .iter_mut()
+            .for_each(|it| it.add_edges(directory, self.cuts.iter().map(|cut| cut.grant)));
         if self.withdrawn.is_empty() {
             return self.carry_out(call);
         }

@@ -1,6 +1,6 @@
 //! What a key has done that `--issued-by` cannot undo. The answer names each, with what the operator must do.
 
-use postern_admin::{AuditEntry, Cutoff, Selection};
+use postern_admin::{AuditEntry, Selection};
 
 use super::{given_up, old_zones};
 use crate::leader::admin::restrict::selection::{is_entry_hit, was_issued};
@@ -25,7 +25,7 @@ pub(super) fn of(state: &State, selection: &Selection) -> Vec<String> {
     });
     let given_up = given_up::requests(state, selection).into_iter().map(|(_, words)| {
         let rest =
-            if Cutoff::is_cut_short(words) { ", whose further names are lost and NOT closed" } else { "" };
+            if words.contains('…') { ", whose further names may be lost, and NOT closed" } else { "" };
         format!("it has given up \"{words}\"{rest}: repeat that request")
     });
     let zones = old_zones::untraced(state).filter(is_own).map(|it| {

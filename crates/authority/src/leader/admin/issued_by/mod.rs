@@ -23,7 +23,7 @@ use super::session::call::Call;
 use super::session::check;
 use super::session::job::Job;
 use crate::proto::Proto;
-use crate::state::{Act, Change, DeviceIndex, GrantIndex, State};
+use crate::state::{Act, Change, DeviceIndex, GrantIndex, Rearrangement, State};
 use edges::TouchedEdges;
 use releases::Releases;
 use resumptions::Resumptions;
@@ -76,6 +76,19 @@ impl Touched {
 
     pub(super) fn missions_are_as_wanted(&self, state: &State) -> bool {
         self.undoing.is_done(state)
+    }
+
+    pub(super) fn rearrangement(&self, call: &Call) -> Rearrangement {
+        self.undoing.rearrangement(call)
+    }
+
+    /// Those that the key has lifted.
+    pub(super) fn suspensions(&self, state: &State) -> impl Iterator<Item = pb::Measure> {
+        self.resumptions.suspensions(state)
+    }
+
+    pub(super) fn has_releases(&self, state: &State) -> bool {
+        self.releases.describe(state).next().is_some()
     }
 
     pub(super) fn changes_missions(&self) -> bool {

@@ -4,6 +4,7 @@ use postern_admin::EdgesChanged;
 use postern_wire::{Hash, RequestId, pb};
 
 use super::at_stake::{Carriers, Count};
+use crate::leader::admin::held_up;
 use crate::leader::admin::restrict::selection::check_subject_count;
 use crate::leader::admin::session::call::{Call, Outcome, Step, repeat};
 use crate::leader::admin::session::scope::Scope;
@@ -77,6 +78,11 @@ pub(crate) fn forecast(
         };
         check_subject_count(difference.count_subjects() + change.moves.len())?;
         Scope::of(call).check_overruled(&difference.overruled(directory))?;
+        held_up::check_list_undoes_nothing(call, &change.moves, difference.reopened.iter().copied())?;
+        call.so_far
+            .losses
+            .iter_mut()
+            .for_each(|it| it.add_rearrangement(directory, &change, &difference, &carriers));
         let fingerprint = difference.fingerprint(directory);
         let mut ended_announcements = Announcements::default();
         if counting == Counting::ForRoster {

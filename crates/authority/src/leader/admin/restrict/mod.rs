@@ -240,7 +240,6 @@ fn select_and_log(call: &mut Call, mut restrict: Restrict, mut edges: TouchedEdg
             return say_so(call);
         };
         call.leave_lane();
-        call.so_far.has_logged_all = true;
         return when(move |call| call.state().revocations.committed() >= undoing, say_so);
     }
 

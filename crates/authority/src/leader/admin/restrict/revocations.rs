@@ -147,7 +147,7 @@ fn describe_found(
         takeover_wait_ms: 0,
         witnesses_missing: 0,
         awaits_restore: state.restore.is_closed && revocation.committed_at.is_none(),
-        awaits_repeat: state.held_up().next().is_some() && revocation.committed_at.is_none(),
+        awaits_repeat: state.operations.close_everything() && revocation.committed_at.is_none(),
     };
     if status.committed_at.is_none() {
         status.state = CommitState::Pending;

@@ -7,8 +7,8 @@ use std::time::Duration;
 use postern_admin::{AuditEntry, Error, ErrorKind, NodeRequest, Reply, Response, Role};
 use postern_wire::{BootTime, COMMON, Hash, LinkId, MissionTag, Partition, RequestId, Time, TimeBounds, pb};
 
-use super::brake::Precedence;
 use super::repeats::Attempt;
+use crate::leader::admin::held_up::Losses;
 use crate::leader::diagnosis::View;
 use crate::leader::feeds::FOLLOW_WAIT;
 use crate::leader::lanes::{Lane, Place};
@@ -130,16 +130,16 @@ pub(crate) struct SoFar {
     pub is_proven: bool,
     /// Whether it has made or repeated a change, whose answer must wait for [`Call::confirm`].
     pub is_unconfirmed: bool,
-    /// Whether it has nothing more to log, and only waits for relays.
-    pub has_logged_all: bool,
     /// What it has logged while a node's disk was full.
     pub scarce_bytes: u64,
     /// See [`postern_admin::Request::into_frames_once`]. It is gone once the request has begun to change something.
     pub once: Option<RequestId>,
     /// What its progress is noted under, if it has come with such an id.
     pub attempt: Option<Attempt>,
-    /// It is gone once it has been claimed.
-    pub precedence: Option<Precedence>,
+    /// The digest of a sync's file, until it is known whether that was held up.
+    pub list: Option<Hash>,
+    /// Present in the preview of a kept request, whose handler adds what it would take away.
+    pub losses: Option<Losses>,
     pub is_resumption: bool,
     pub owes_plan: bool,
     /// The preview that it has been checked against.
@@ -157,11 +157,11 @@ impl SoFar {
             staging: None,
             is_proven: false,
             is_unconfirmed: false,
-            has_logged_all: false,
             scarce_bytes: 0,
             once: None,
             attempt: None,
-            precedence: None,
+            list: None,
+            losses: None,
             is_resumption: false,
             owes_plan: false,
             shown: None,
@@ -187,7 +187,7 @@ impl<'t> Call<'_, 't> {
 
     pub(crate) fn view(&self) -> View<'_> {
         let Turn { state, nodes, members, own_key, past, now, .. } = *self.turn;
-        View { state, reign: self.reign, nodes, members, own_key, past, now }
+        View { state, reign: self.reign, shelf: self.turn.shelf, nodes, members, own_key, past, now }
     }
 
     /// Where a duration that is granted now counts from. The late bound may be far ahead of the truth.
@@ -309,10 +309,6 @@ impl<'t> Call<'_, 't> {
         crate::leader::admin::audit::note_missions(self.state(), &mut changes);
         crate::leader::admin::audit::mark_as_exact(&mut changes);
         super::repeats::note_progress(self, &mut changes);
-        let may_revoke = changes.iter().any(|it| matches!(it, Change::Audit(_, Some(_))));
-        if let Some(precedence) = self.so_far.precedence.take_if(|_| may_revoke) {
-            precedence.claim(self.turn, self.reign);
-        }
         let ticket = self.reign.log.propose(self.turn.now, changes);
         self.so_far.lane.iter().for_each(|place| self.reign.lanes.note_proposal(place, ticket));
         when(move |call| call.reign.log.is_applied(ticket), then)
@@ -395,7 +391,6 @@ impl<'t> Call<'_, 't> {
         then: impl FnOnce(&mut Call) -> Outcome + Send + 'static,
     ) -> Outcome {
         self.leave_lane();
-        self.so_far.has_logged_all = true;
         let (deadline, mut report_at) = (self.turn.now + patience, self.turn.now + PROGRESS_INTERVAL);
         let mut then = Some(then);
         repeat(move |call| match then.take_if(|_| is_saved(call)) {

@@ -17,14 +17,18 @@ use crate::state::{Change, OperatorIndex, ROOT_OPERATOR, State};
 
 const NO_TIME: &str = "the time is unknown, so NOTHING of this is logged; `postern authority confirm-time` starts \
     deliveries at once, so first cut off any phone that must not collect";
-const NOT_BRAKED: &str = "NOTHING of this is logged, and deliveries may start once they are";
 const REPEAT_IN_DOUBT: &str = "this request was made before, and whether that still holds is NOT known yet, so cut \
     off a later phone with a new request";
 const ROOT_HINT: &str = "if they are gone, `postern authority resume --root-key FILE` says what it waits for";
 
 /// Until the hearing is over the log may be old, and only what helps to end the hearing is served. A restore with
 /// every relay in reach is over in moments, so most requests wait for that too.
-pub(crate) fn must_wait(request: &Request, turn: &mut Turn, reign: &Reign) -> bool {
+pub(crate) fn must_wait(
+    request: &Request,
+    caller: Option<OperatorIndex>,
+    turn: &mut Turn,
+    reign: &Reign,
+) -> bool {
     let (state, wait) = (turn.state, reign.opening().wait(turn.state));
     let expected_until = wait.expects_relays_until();
     if reign.opening().is_open() {
@@ -51,10 +55,17 @@ pub(crate) fn must_wait(request: &Request, turn: &mut Turn, reign: &Reign) -> bo
         Request::ConfirmClocks { .. } => !reign.opening().is_informed() && !reign.timekeeping().is_unknown(),
         // It follows a request that has been served.
         Request::NoteAnswer { answer: FirstAnswer::Finished | FirstAnswer::DoneBy(_), .. } => false,
+        Request::NoteServed { .. } => !reign.opening().is_informed(),
         // These need no cards or grants, and a seized relay must not hold them up with a long answer.
         Request::RevokeRelay { .. } | Request::RevocationStatus { .. } | Request::WriteOff(_) => {
             !reign.opening().is_informed()
         }
+        // The root key cannot have been revoked, so it need not wait to say that a restore may deliver.
+        Request::ResumeDeliveries { .. } if caller == Some(ROOT_OPERATOR) && !reign.takes_changes(turn) => {
+            false
+        }
+        // Keys and missions are judged as they were before any later request.
+        _ if reign.takes_changes(turn) && reign.is_weighing(turn) => true,
         // Only an operator ends these waits, and must first hear what is logged and what is not.
         _ if reign.lacks_only_time(turn) || reign.is_braked(state) => false,
         // Such a revocation is then in the log before the first lease.
@@ -66,18 +77,14 @@ pub(crate) fn must_wait(request: &Request, turn: &mut Turn, reign: &Reign) -> bo
 }
 
 /// Whether the authority waits for relays, for who knows how long. Deliveries then start with nobody watching.
-pub(crate) fn is_recovering(turn: &Turn, reign: &Reign) -> bool {
-    let State { restore, brake, .. } = turn.state;
+fn is_recovering(turn: &Turn, reign: &Reign) -> bool {
     !reign.opening().is_open()
         && !reign.takes_changes(turn)
-        && (restore.is_closed
-            || brake.is_on()
-            || turn.has_lost_placement()
-            || reign.opening().follows_outage(turn))
+        && (turn.state.restore.is_closed || turn.has_lost_placement() || reign.opening().follows_outage(turn))
 }
 
 /// Whether relays are still waited for, although every one in reach has had its time.
-pub(crate) fn has_waited_in_vain(turn: &Turn, reign: &Reign) -> bool {
+fn has_waited_in_vain(turn: &Turn, reign: &Reign) -> bool {
     is_recovering(turn, reign) && turn.now >= reign.opening().wait(turn.state).expects_relays_until()
 }
 
@@ -85,7 +92,7 @@ fn needs_no_hearing(request: &Request) -> bool {
     matches!(
         request,
         Request::Status
-            | Request::Intend(_)
+            | Request::ListKeepers
             | Request::ListRelays
             | Request::Node(NodeRequest::List)
             | Request::Found
@@ -141,6 +148,8 @@ pub(crate) fn check_request(call: &Call, request: &Request) -> Result<(), Error>
         | Request::RevokeRelay { .. }
         | Request::RevokeOperator { .. }
         | Request::ResumeAuthority { .. }
+        | Request::ResumeDeliveries { .. }
+        | Request::NoteServed { .. }
         | Request::Found
         | Request::ConfirmClocks { .. }
         | Request::Node(_) => true,
@@ -203,14 +212,9 @@ pub(crate) fn may_have_forgotten(state: &State, reign: &Reign, caller: Option<Op
 }
 
 /// For such a caller.
-pub(crate) fn qualify_refusal(error: &Error, promise: Option<String>) -> Error {
-    let fate = promise.unwrap_or_else(|| {
-        format!("{NOT_BRAKED}, so cut a phone off with `revoke --yes`, or else with an older key")
-    });
-    let message = format!(
-        "{}, unless the relays know better, who are yet to be heard; {fate}; {ROOT_HINT}",
-        error.message
-    );
+pub(crate) fn qualify_refusal(error: &Error) -> Error {
+    let message =
+        format!("{}, unless the relays know better, who are yet to be heard; {ROOT_HINT}", error.message);
     Error::new(ErrorKind::Unavailable, message).because(Cause::KeyInDoubt)
 }
 

@@ -116,7 +116,8 @@ pub(crate) fn dispatch(call: &mut Call, mut request: Request, rows: &mut RowsAhe
         Request::Found => super::closed::found(call),
         Request::ResumeAuthority { agreed } => super::closed::resume(call, agreed),
         Request::ResumeDeliveries { agreed } => held_up::resume_deliveries(agreed),
-        Request::Intend(_) => done(Response::Done),
+        Request::NoteServed { nonce } => held_up::note_served(nonce),
+        Request::ListKeepers => held_up::list_keepers(call),
         Request::ConfirmClocks { now } => upkeep::confirm_time(call, now),
         Request::Node(request) => audit::pass_to_node(call, request),
     }

@@ -1,6 +1,5 @@
 //! What every request goes through: checks, scopes, dispatch, waiting and paging.
 
-pub(super) mod brake;
 pub(super) mod call;
 pub(super) mod check;
 pub(super) mod closed;

@@ -27,11 +27,6 @@ impl Attempt {
             RequestId(Hash::of(&[b"postern/1/attempt-id", &key.0, &once.0, deed.as_bytes()]).first_half());
         Self { id, is_overtaken: state.is_overtaken(id) }
     }
-
-    /// A try behind a held-up list does not count. That list was asked for first, so it is no later change.
-    pub(crate) fn unless_behind(self, is_behind_a_list: bool) -> Option<Self> {
-        (self.is_overtaken || !is_behind_a_list).then_some(self)
-    }
 }
 
 /// Rows that are only staged have no line in the audit trail, and are dropped if the request fails.
@@ -79,15 +74,6 @@ pub(crate) fn note(call: &mut Call, request: RequestId, answer: FirstAnswer) -> 
         }
         _ => call.confirm_if_possible(|_| done(Response::Done)),
     })
-}
-
-/// It goes into the log with the request, so that a late repeat which gets no further than its alias is known for one.
-pub(crate) fn note_alias(call: &mut Call, alias_and_id: Option<(RequestId, RequestId)>) {
-    if let Some((alias, id)) = alias_and_id {
-        let (key, dossier) =
-            (callers_key(call), pb::AnswerDossier { done_by: id.to_bytes(), ..Default::default() });
-        call.reign.log.send_along(Change::NoteAnswer(key, alias, Proto(dossier)));
-    }
 }
 
 /// Makes the request a repeat of the one that had done its work, or refuses it again.

@@ -14,18 +14,14 @@
 //! But a key can only stop the phone of such a mission's lead, since that phone's invite reaches the whole fleet.
 //! Nor can it take that lead off the roster, or move a device into or out of such a mission by its zone.
 
-use std::cell::Cell;
 use std::collections::BTreeSet;
 
-use postern_admin::{
-    Action, Concerns, DeviceRow, Error, ErrorKind, GrantRow, Request, Restrict, Role, Target,
-};
+use postern_admin::{Action, DeviceRow, Error, ErrorKind, GrantRow, Request, Restrict, Role, Target};
 use postern_names::is_same_name;
 
 use super::call::Call;
 use super::check::{self, Faults};
 use crate::leader::admin::devices::Zones;
-use crate::leader::admin::devices::spelling::resembles;
 use crate::leader::admin::roster::people::{self, Meaning};
 use crate::state::{DeviceIndex, GrantIndex, MissionIndex, OperatorIndex, State};
 
@@ -74,7 +70,7 @@ pub(crate) fn check_request(call: &Call, request: &Request) -> Result<(), Error>
         Request::ReleaseQuarantine(release) => release.devices.iter().try_for_each(phone),
         Request::DiscardQuarantine(discard) => discard.devices.iter().try_for_each(phone),
         // It concerns only the key's own requests.
-        Request::ResumeDeliveries { .. } => Ok(()),
+        Request::ResumeDeliveries { .. } | Request::NoteServed { .. } => Ok(()),
         _ => Err(scope.refusal("this concerns the whole network")),
     }
 }
@@ -96,38 +92,10 @@ impl<'a> Scope<'a> {
         !self.is_limited() || self.missions.contains(&mission)
     }
 
-    /// Whether the key may have a say in any of that. An unknown name may be one of its own, misspelt. That is taken
-    /// for granted once the `comparisons` are used up.
-    pub(crate) fn has_any_of(&self, concerns: &Concerns, comparisons: &Cell<usize>) -> bool {
-        if !self.is_limited() {
-            return true;
-        }
-        let (Concerns { devices, missions, is_cut_short }, all) = (concerns, self.state.directory.missions());
-        let may_mean = |written: &str, meant: &str| {
-            comparisons.replace(comparisons.get().saturating_sub(1)) == 0 || resembles(written, meant)
-        };
-        let own_names = || {
-            let members = self.missions.iter().flat_map(|it| &all.members(*it).all).map(|it| self.name(*it));
-            members.flat_map(|name| {
-                self.state.people.of(name).map(|it| &*it.listed_as).into_iter().chain([name])
-            })
-        };
-        let is_own_device = |name: &String| match check::device(self.state, name) {
-            Ok(device) => self.reaches(device),
-            Err(_) => {
-                self.find(name).is_some_and(|it| self.reaches(it))
-                    || own_names().any(|own| may_mean(name, own))
-            }
-        };
-        let is_own_mission = |name: &String| match all.by_name(name) {
-            Some(mission) => self.has(mission),
-            None => self.names.iter().any(|own| may_mean(name, own)),
-        };
-        // Only then would the whole be refused, whatever its other names are.
-        let has_foreign = || !missions.is_empty() || devices.iter().any(|name| self.find(name).is_some());
-        devices.iter().any(is_own_device)
-            || missions.iter().any(is_own_mission)
-            || *is_cut_short && !has_foreign()
+    /// All that a limited key could suspend by name.
+    pub(crate) fn own_devices(&self) -> impl Iterator<Item = DeviceIndex> {
+        let members = self.missions.iter().flat_map(|it| &self.state.directory.missions().members(*it).all);
+        members.copied().filter(|it| self.check_own(*it).is_ok())
     }
 
     pub(crate) fn shares(&self, device: DeviceIndex) -> bool {

@@ -1,0 +1,172 @@
+//! Ends operations that are held up, and the wait after a restore.
+
+use postern_admin::limits::LISTED_MAX;
+use postern_admin::{AuditEntry, Error, ErrorKind, HeldUp, Response, Role, SignedRequest};
+use postern_wire::pb::MeasureKind::{ResumeDevice, ResumeGrant};
+use postern_wire::{RequestId, Time, pb};
+
+use super::weighing::describe;
+use crate::leader::admin::session::call::{Call, Outcome, done, when};
+use crate::leader::admin::session::check;
+use crate::leader::turn::audit;
+use crate::state::{
+    self, Change, Hold, Issue, Operation, OperatorIndex, Order, Progress, State, UNKNOWN_OPERATOR, What,
+    measure,
+};
+
+const GIVING_UP: &str = "authority resume-deliveries";
+const WITHOUT: &str = "without: ";
+/// Stands for the wait after a restore, among the operations that are held up.
+const RESTORE: RequestId = RequestId(*b"postern/restored");
+const RESTORE_WORDS: &str = "whatever was asked before the restore, and is lost with the nodes' data";
+
+/// `by` is the operator who has asked for it. `--issued-by` then takes it back like any of that key's resumptions.
+pub(super) fn order(
+    call: &Call,
+    request: RequestId,
+    measures: Vec<pb::Measure>,
+    reason: &str,
+    by: Option<OperatorIndex>,
+) -> Order {
+    let issue = Issue { by: by.unwrap_or(UNKNOWN_OPERATOR), ..call.issue() };
+    Order { issue, ..call.bare_order(request, measures, reason) }
+}
+
+/// The changes that free the mail which it holds, unless something else holds that too.
+fn lifting(call: &mut Call, operation: &Operation, by: Option<OperatorIndex>) -> Vec<Change> {
+    let [devices, grants] = call.state().held_by(operation);
+    if devices.is_empty() && grants.is_empty() {
+        return Vec::new();
+    }
+    let cause = operation.cause(operation.hold().is_some_and(|it| it.suspects_theft));
+    let resumptions = [(ResumeDevice, devices), (ResumeGrant, grants)]
+        .map(|(kind, ids)| pb::Measure { cause: cause.clone(), ..measure(kind, ids.into_iter()) });
+    let (request, subject) = (RequestId(call.turn.entropy.bytes()), describe(call.state(), operation));
+    let order = order(call, request, resumptions.into(), &format!("no longer held for {subject}"), by);
+    let entry = match by {
+        Some(_) => call.audit_of_revocation(request, "end hold", subject, ""),
+        None => audit(call.turn, "authority", "end hold", subject, Some(request)),
+    };
+    vec![Change::Restrict(order), entry]
+}
+
+pub(super) fn end(
+    call: &mut Call,
+    operation: &Operation,
+    outcome: state::Outcome,
+    by: Option<OperatorIndex>,
+) -> Vec<Change> {
+    let mut changes = lifting(call, operation, by);
+    changes.push(Change::AdvanceOperation(operation.id, Progress::Ended(outcome)));
+    changes
+}
+
+/// Plans the changes once no other is on its way, and answers when they are logged.
+fn log_in_turn(
+    plan: impl FnOnce(&mut Call) -> Result<Vec<Change>, Error> + Send + 'static,
+    answer: fn(&State) -> Response,
+) -> Outcome {
+    when(
+        |call| call.reign.log.is_applied(call.reign.operating),
+        move |call| {
+            let changes = plan(call)?;
+            if changes.is_empty() {
+                return done(answer(call.state()));
+            }
+            let ticket = call.reign.log.next_ticket();
+            let logging = call.log(changes, move |call| {
+                // A restore that loses this only holds the mail again, and no relay is fed while deliveries are closed.
+                call.so_far.is_unconfirmed = false;
+                done(answer(call.state()))
+            })?;
+            call.reign.operating = ticket;
+            Ok(logging)
+        },
+    )
+}
+
+/// The card keeps a copy that comes late from holding what has been resumed since.
+pub(crate) fn note_served(nonce: RequestId) -> Outcome {
+    let plan = move |call: &mut Call| {
+        let (state, asker) = (call.state(), call.state().operators.all[call.operator].key);
+        let (id, outcome) = (SignedRequest::id(asker, nonce), state::Outcome::Done);
+        Ok(match state.operations.get(id) {
+            Some(operation) => end(call, operation, outcome, Some(call.operator)),
+            None if state.end_of(id).is_some() => Vec::new(),
+            None => {
+                let what = What { words: String::new(), role: Role::Revoker, request: None };
+                vec![Change::SetOperation(Operation {
+                    id,
+                    asker,
+                    asked_at: Time(0),
+                    what,
+                    progress: Progress::Ended(outcome),
+                })]
+            }
+        })
+    };
+    log_in_turn(plan, |_| Response::Done)
+}
+
+/// Gives up those of the agreed restrictions that the caller may, and lists all that are left.
+pub(crate) fn resume_deliveries(agreed: Vec<RequestId>) -> Outcome {
+    if agreed.len() > LISTED_MAX {
+        return Err(check::bad_input(format!("that is over the limit of {LISTED_MAX} restrictions")));
+    }
+    log_in_turn(move |call| give_up(call, &agreed), list)
+}
+
+fn give_up(call: &mut Call, agreed: &[RequestId]) -> Result<Vec<Change>, Error> {
+    let (state, mut changes) = (call.state(), Vec::new());
+    let caller = &state.operators.all[call.operator];
+    let is_full_admin = caller.role == Role::Admin && state.operators.missions(call.operator).is_empty();
+    let ends_restore = state.operations.await_resumption && agreed.contains(&RESTORE);
+    if ends_restore && is_full_admin {
+        changes.extend([Change::ResumeDeliveries, call.audit(GIVING_UP, "after a restore".into())]);
+    }
+    let operations = Vec::from_iter(state.operations.under_way().filter(|it| agreed.contains(&it.id)));
+    for operation in operations.iter().filter(|it| is_full_admin || it.asker == caller.key) {
+        let holds_mail = state.holds_mail(operation);
+        if operation.closes_everything() || !holds_mail {
+            changes.push(call.audit(GIVING_UP, format!("{WITHOUT}{}", operation.what.words)));
+        }
+        match operation.hold().filter(|it| it.closes_everything && holds_mail) {
+            Some(hold) => {
+                let hold = Hold { is_unresolved: false, closes_everything: false, ..hold.clone() };
+                changes.push(Change::AdvanceOperation(operation.id, Progress::HeldUp(hold)));
+            }
+            None => changes.extend(end(call, operation, state::Outcome::GivenUp, Some(call.operator))),
+        }
+    }
+    if changes.is_empty() && (ends_restore || !operations.is_empty()) {
+        let message = "what is still held up was asked for by others, so only they, an admin of all missions or the \
+                       root key can give it up";
+        return Err(Error::new(ErrorKind::Forbidden, message));
+    }
+    Ok(changes)
+}
+
+/// The words of the request that an entry gives up, if no resumption says whom that has spared.
+pub(crate) fn given_up_by(entry: &AuditEntry) -> Option<&str> {
+    entry.subject.strip_prefix(WITHOUT).filter(|_| entry.action == GIVING_UP)
+}
+
+fn list(state: &State) -> Response {
+    let restore = HeldUp {
+        id: RESTORE,
+        operator: "(restore)".into(),
+        what: RESTORE_WORDS.into(),
+        closes_everything: true,
+    };
+    let operations = state.operations.under_way().map(|it| HeldUp {
+        id: it.id,
+        operator: state.operators.name_of(it.asker).to_owned(),
+        what: it.what.words.clone(),
+        closes_everything: it.closes_everything(),
+    });
+    let mut all =
+        Vec::from_iter(state.operations.await_resumption.then_some(restore).into_iter().chain(operations));
+    all.sort_by_key(|it| !it.closes_everything);
+    all.truncate(LISTED_MAX);
+    Response::HeldUp(all)
+}

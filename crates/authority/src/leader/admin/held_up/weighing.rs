@@ -1,0 +1,276 @@
+//! Takes kept requests into the log, one at a time, and looks again at those that hold something.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use postern_admin::{Error, ErrorKind, Request, Response};
+use postern_wire::limits::CHECKPOINT_WIDTH_MAX;
+use postern_wire::pb::MeasureKind::{SuspendDevice, SuspendGrant};
+use postern_wire::{BootTime, DeviceId, GrantId, Hash, LinkId, RequestId, pb};
+
+use super::ending;
+use super::preview::{Losses, preview};
+use crate::leader::admin::session::call::{Call, Outcome, SoFar, Step, Task, done};
+use crate::leader::admin::session::repeats::{Attempt, is_answered};
+use crate::leader::admin::session::scope::Scope;
+use crate::leader::reign::Reign;
+use crate::leader::turn::{Turn, audit};
+use crate::shelf::Shelved;
+use crate::state::{
+    self, Change, DeviceIndex, Hold, Operation, OperatorIndex, Progress, ROOT_OPERATOR, State, measure,
+};
+
+/// A preview's handler may report progress, which goes nowhere.
+const NO_LINK: LinkId = LinkId(u64::MAX);
+/// Between two looks at one operation. A roster's takes a while.
+const LOOK_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(crate) struct Weighing {
+    under_way: Option<Preview>,
+    /// For each operation: the last revocation when it was looked at, and when that look ended. Only a revocation takes
+    /// permission away, so nothing else can end a hold.
+    looked_at: BTreeMap<RequestId, (u64, BootTime)>,
+    has_lifted_marks: bool,
+}
+
+struct Preview {
+    operation: Operation,
+    operator: OperatorIndex,
+    revocation: u64,
+    so_far: SoFar,
+    task: Task,
+}
+
+impl Weighing {
+    pub(crate) fn poll(&mut self, turn: &mut Turn, reign: &mut Reign) {
+        if !reign.takes_changes(turn) || !reign.log.is_applied(reign.operating) {
+            return;
+        }
+        let Some(mut preview) = self.under_way.take().or_else(|| self.next(turn, reign)) else { return };
+        let call =
+            &mut Call { turn, reign, link: NO_LINK, operator: preview.operator, so_far: &mut preview.so_far };
+        let refusal = match (preview.task)(call) {
+            Ok(Step::Wait) => return self.under_way = Some(preview),
+            Ok(Step::Then(task)) => {
+                call.go_on();
+                return self.under_way = Some(Preview { task, ..preview });
+            }
+            Ok(Step::Done(response)) => objection_in(*response).map(|it| Error::new(ErrorKind::Refused, it)),
+            Ok(Step::Encoded(_) | Step::ToNode(_)) => None,
+            Err(error) => Some(error),
+        };
+        let (operation, losses) = (&preview.operation, call.so_far.losses.take().unwrap_or_default());
+        self.looked_at.insert(operation.id, (preview.revocation, call.turn.now));
+        call.go_on();
+        let changes = match call.state().operations.get(operation.id) {
+            _ if call.state().end_of(operation.id).is_some() => Vec::new(),
+            _ if operation.progress == Progress::Kept => hold(call, operation.clone(), losses, refusal),
+            Some(present) if refusal.is_none() && is_done(call.state(), present, &losses) => {
+                ending::end(call, present, state::Outcome::Done, None)
+            }
+            _ => Vec::new(),
+        };
+        if !changes.is_empty() {
+            reign.operating = reign.log.propose(turn.now, changes);
+        }
+    }
+
+    fn next(&mut self, turn: &mut Turn, reign: &mut Reign) -> Option<Preview> {
+        let state = turn.state;
+        let unweighed = turn.shelf.all().filter(|it| it.is_unweighed(state));
+        let (lawful, void): (Vec<_>, Vec<_>) = unweighed.partition(|it| had_right(turn, reign, it));
+        let first = lawful.into_iter().map(|it| &it.operation).min_by_key(|it| it.asked_at).cloned();
+        for id in Vec::from_iter(void.into_iter().map(|it| it.operation.id)) {
+            turn.shelf.spend(id);
+            turn.wake_at(turn.now);
+        }
+        if first.is_none()
+            && !state.marks.0.is_empty()
+            && !std::mem::replace(&mut self.has_lifted_marks, true)
+        {
+            reign.log.send_along(Change::LiftBrake(state.marks.0.iter().map(|it| (it.id, it.key)).collect()));
+        }
+        let operation = first.or_else(|| self.next_to_look_at(turn).cloned())?;
+        // A mark may be nobody's.
+        let operator = state.operators.by_key(operation.asker).unwrap_or(ROOT_OPERATOR);
+        let (mut request, is_first) = (operation.request(), operation.progress == Progress::Kept);
+        let once = request.as_ref().and_then(|it| it.1);
+        let deed = request.as_ref().and_then(|it| it.0.deed());
+        let attempt = once.zip(deed).map(|(id, deed)| Attempt::of(state, operation.asker, id, &deed));
+        let so_far = SoFar { once, attempt, ..SoFar::nothing(operation.what.role) };
+        let task = Box::new(move |call: &mut Call| match request.take() {
+            Some((request, _)) if is_late_repeat(call, &request, is_first) => done(Response::Done),
+            Some((request, _)) => preview(call, call.state().steps.in_network_time(request), is_first),
+            None => unreadable(call),
+        });
+        Some(Preview { operation, operator, revocation: state.revocations.latest(), so_far, task })
+    }
+
+    fn next_to_look_at<'a>(&mut self, turn: &mut Turn<'a>) -> Option<&'a Operation> {
+        let (state, now) = (turn.state, turn.now);
+        self.looked_at.retain(|id, _| state.operations.get(*id).is_some());
+        let due = state.operations.under_way().filter_map(|it| match self.looked_at.get(&it.id) {
+            Some((revocation, _)) if *revocation == state.revocations.latest() => None,
+            last => Some((last.map_or(now, |(_, at)| *at + LOOK_INTERVAL), it)),
+        });
+        let (at, operation) = due.min_by_key(|(at, _)| *at)?;
+        turn.wake_at(at.max(now));
+        (at <= now).then_some(operation)
+    }
+}
+
+fn unreadable(call: &mut Call) -> Outcome {
+    call.so_far.losses = Some(Losses { has_more: true, ..Losses::default() });
+    done(Response::Done)
+}
+
+fn objection_in(response: Response) -> Option<String> {
+    match response {
+        Response::DevicesAdded(added) => added.members.objection,
+        Response::GrantsAdded(added) => added.objection,
+        _ => None,
+    }
+}
+
+/// Goes by what the key was when deliveries last ran. A revocation that no relay has had may have come after the request.
+fn had_right(turn: &Turn, reign: &Reign, Shelved { operation, is_upheld, .. }: &Shelved) -> bool {
+    let (state, opening) = (turn.state, reign.opening());
+    // The request's own date may be by a clock that is ahead.
+    let asked_at =
+        Some(operation.asked_at).filter(|it| *it <= reign.timekeeping().time(turn).late).unwrap_or_default();
+    *is_upheld
+        || state.operators.by_key(operation.asker).map(|it| &state.operators.all[it]).is_some_and(
+            |operator| {
+                operator.role.covers(operation.what.role)
+                    && operator
+                        .revoked
+                        .is_none_or(|number| !opening.is_open() && number > opening.last_published(state))
+                    && operator.expires_at.is_none_or(|end| end > opening.last_open(state).max(asked_at))
+            },
+        )
+}
+
+/// Its first try has had an answer, so it would change nothing, whatever its names mean by now. Once a request holds
+/// something, only its own revocation says that.
+fn is_late_repeat(call: &Call, request: &Request, is_first: bool) -> bool {
+    let (state, key) = (call.state(), call.state().operators.all[call.operator].key);
+    let is_logged = |id| {
+        state.number_answered(key, id).is_some()
+            || state.noted_answer(key, id).is_some_and(|it| is_first && it.done_by.is_empty())
+    };
+    request.id().is_some_and(|id| id != RequestId::default() && is_logged(id))
+        || (is_first && is_answered(call))
+}
+
+fn is_done(state: &State, operation: &Operation, losses: &Losses) -> bool {
+    let [devices, grants] = state.held_by(operation);
+    let is_unresolved =
+        operation.hold().is_some_and(|it| it.is_unresolved) && (losses.has_more || losses.has_unknown_names);
+    let holds_a_loser = devices.iter().any(|it| losses.devices.contains(it))
+        || grants.iter().any(|it| losses.grants.contains(it));
+    let holds_any = !(devices.is_empty() && grants.is_empty());
+    !(is_unresolved || holds_a_loser || (losses.is_unfinished && holds_any) || !losses.keys.is_empty())
+}
+
+/// The changes that take a kept request into the log.
+fn hold(
+    call: &mut Call,
+    mut operation: Operation,
+    mut losses: Losses,
+    refusal: Option<Error>,
+) -> Vec<Change> {
+    let (state, request) = (call.state(), operation.request().map(|it| it.0));
+    let is_sync = matches!(request, Some(Request::SyncRoster(_) | Request::AddGrants(_)));
+    let mut changes = Vec::new();
+    // A file that would be refused may be damaged, and must not suspend the fleet.
+    if let Some(refusal) = refusal.as_ref().filter(|it| is_sync || it.kind == ErrorKind::Forbidden) {
+        let subject = format!("{}: {}", describe(state, &operation), refusal.message);
+        changes.push(audit(call.turn, "authority", "hold nothing", subject, None));
+        changes.extend(end_at_once(call, operation, state::Outcome::Refused));
+        return changes;
+    }
+    if let Some(list) = request
+        .as_ref()
+        .and_then(Request::list)
+        .filter(|it| state.list_held_up_at(operation.asker, it.digest).is_none())
+    {
+        changes.push(Change::NoteHeldUpList(
+            operation.asker,
+            list.digest,
+            operation.asked_at.min(call.time().early),
+        ));
+    }
+    // While deliveries run, the phone that a slip was meant for has had its chance, and its operator is at hand.
+    let opening = call.reign.opening();
+    let minds_slips = !opening.is_open()
+        && (opening.follows_outage(call.turn)
+            || opening.follows_standstill(call.turn, call.reign.timekeeping()));
+    let is_unresolved = losses.has_more || (minds_slips && (losses.has_unknown_names || refusal.is_some()));
+    let scope = Scope::of(call);
+    if is_unresolved && scope.is_limited() {
+        losses.devices.extend(scope.own_devices().map(|it| state.directory.devices()[it].id.0));
+    }
+    // The whole request may follow its words alone. What those hold stays held, under the same cause.
+    let holds_already = state.operations.get(operation.id).is_some_and(|it| state.holds_mail(it));
+    let suspects_theft = holds_already
+        || matches!(
+            request,
+            None | Some(Request::Restrict(_) | Request::ReplaceDevice { is_broken: false, .. })
+        );
+    let keys = std::mem::take(&mut losses.keys);
+    let hold =
+        Hold { is_unresolved, closes_everything: is_unresolved && !scope.is_limited(), suspects_theft, keys };
+    let suspensions = suspensions(state, &operation, losses)
+        .map(|it| pb::Measure { cause: operation.cause(suspects_theft), ..it });
+    let holds_mail = suspensions.iter().any(|it| !it.subjects.is_empty());
+    if !holds_mail && !hold.closes_everything && hold.keys.is_empty() {
+        changes.extend(end_at_once(call, operation, state::Outcome::Done));
+        return changes;
+    }
+    // A restore brings this revocation back, perhaps after an operator has resumed what it held.
+    let request = RequestId(
+        Hash::of(&[b"postern/1/hold", &operation.id.0, &[u8::from(request.is_some())]]).first_half(),
+    );
+    let reason = format!("held for a request that is NOT carried out: {}", describe(state, &operation));
+    changes.extend(
+        holds_mail.then(|| Change::Restrict(ending::order(call, request, suspensions.into(), &reason, None))),
+    );
+    changes.push(audit(call.turn, "authority", "hold", describe(state, &operation), Some(request)));
+    operation.progress = Progress::HeldUp(hold);
+    changes.push(Change::SetOperation(operation));
+    changes
+}
+
+fn end_at_once(call: &mut Call, mut operation: Operation, outcome: state::Outcome) -> Vec<Change> {
+    if let Some(its_words) = call.state().operations.get(operation.id) {
+        return ending::end(call, its_words, outcome, None);
+    }
+    (operation.what.request, operation.progress) = (None, Progress::Ended(outcome));
+    vec![Change::SetOperation(operation)]
+}
+
+pub(super) fn describe(state: &State, operation: &Operation) -> String {
+    format!("{:?} by {}", operation.what.words, state.operators.name_of(operation.asker))
+}
+
+/// Only of phones that are older than the request, and only of edges that no device's suspension covers.
+fn suspensions(
+    state: &State,
+    operation: &Operation,
+    Losses { mut devices, mut grants, .. }: Losses,
+) -> [pb::Measure; 2] {
+    let (all, edges) = (state.directory.devices(), state.directory.grants());
+    // A phone is dated by the late bound on the time. A mark of release 0.5.0 has no date.
+    let is_older = |it: DeviceIndex| {
+        let first_seen = all[it].joined_at.unwrap_or(all[it].issue.at).min(all[it].issue.at);
+        operation.asked_at.0 == 0 || first_seen <= operation.asked_at + CHECKPOINT_WIDTH_MAX
+    };
+    devices.retain(|id| all.by_id(DeviceId(*id)).is_some_and(is_older));
+    let held = BTreeSet::from_iter(devices.iter().filter_map(|id| all.by_id(DeviceId(*id))));
+    grants.retain(|id| {
+        let ends = edges.by_id(GrantId(*id)).map(|it| [edges[it].sender, edges[it].recipient]);
+        ends.is_some_and(|ends| ends.into_iter().all(|it| is_older(it) && !held.contains(&it)))
+    });
+    [measure(SuspendDevice, devices.into_iter()), measure(SuspendGrant, grants.into_iter())]
+}

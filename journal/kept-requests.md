@@ -1,0 +1,35 @@
+# A restriction that nobody serves is kept whole, and only holds mail
+
+## The problem
+
+A phone that was revoked while no leader answered collected its mail 2 s after the nodes started (restore-940). Only a leader could set a [mark](marks-that-travel.md).
+A mark also had too little of its request. So it stopped everyone's mail, and guessed at who might ask and at what a repeat was. Each guess had bugs, and the fixes of those had more.
+
+## The design
+
+- **The command signs the request, and leaves it with whoever answers.** Nodes read it. Relays get it sealed to a key that every node derives from the genesis, so no rotation or restore loses that.
+- **The leader gathers.** It fetches from the other nodes as its reign begins, and relays list what they keep in the messages that they send anyway. An ordinary election has no further round trip to a relay. Only once all leases have lapsed does it wait up to 3 s for relays that it does not need.
+- **The request's own handler says whom it hits,** in a dry run with the asker's key. So roles, scopes, guards and rosters need no second reading.
+- **The hold is a suspension** whose cause is the request. Relays, restores, reports and `--issued-by` know those already. It ends when the same dry run finds nobody left, whichever command did the work.
+- **It is an `Operation`:** who asked, what, how far it has got, and its result. An ended one leaves a card, so that a late copy holds nothing.
+- **A restore waits for a person.** Nothing else can cover a request that nobody kept.
+
+## Options that lost
+
+| option | why not |
+| --- | --- |
+| Carry the request out | 0.4.0 did. A backup then revoked the name's next phone, and a revocation cannot be undone |
+| Close after every outage | An election would need a person |
+| Let relays hold the mail themselves | They would have to learn names, and cannot judge a roster or a key's scope |
+| Wait for every relay after an outage | One zone that is down would stop all mail. The cost is restore-941 |
+| Resolve a mark of 0.6.0 by its names | That keeps the guesses. It closes everything, once |
+
+## Wrong guesses
+
+- That a request's end could be read from its id. A repeat by another command, or a newer roster, has another. So the leader looks at what is left to lose.
+- That an unknown name should always close everything. A slip during a two-second election would then stop the network. It does so only after an outage.
+- That a narrowed rule holds only the edges that it ends. An explicit grant beside the rule may carry the mission's orders, so it is held too.
+
+## Costs
+
+A hold and its end each take a revocation's number. Relays now accept operators' connections, and ration keys that they do not know. Every restore has one more step.
