@@ -147,6 +147,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Speed against Valkey](speed-against-valkey.md)
 - [Separate machines, and what stood in for them](separate-machines.md)
 - [The national incident on separate machines](national-on-machines.md)
+- [Slow machines and distance, on one machine](slow-machines-on-one.md)
 - [Where the time goes at full size](where-the-time-goes.md)
 - [Where the national tail came from](the-national-tail.md)
 - [The serving thread in the incident](serving-thread.md)
