@@ -68,3 +68,12 @@ the worst of nine, in milliseconds, until the rows are drawn.
 
 Bold figures miss the 300 ms. Until run 3 the report asked for its three lists at once, and the leader answers one at a time. It now asks in turn. How much
 that gained is not known, since the load fell too. In run 3 the console's own server was a debug build.
+
+## Warnings that Enter passed, and pages that moved
+
+- **A warning needs another act than the one that raised it** (console-970). "Submit again to confirm" is passed by a double or held Enter. A delay would only slow that down, so each doubt has a box to tick, and typing clears it.
+  The refusal of a namesake no longer advises `replace`, which would revoke the colleague's phone.
+- **A list that shrinks is paged by name** (console-971). By offset, each phone that joined between two pages hid one person. Whom the sheet leaves out was a difference of two counts, of which only one had suspended devices. The authority now names them.
+- **A preview counts what the release would newly free** (console-972). Relays leave out what their gate already lets through, and files that had not come whole by the time.
+  To tell a last piece without reading the disk, the index's flag for a header that stands for its ancestors is now set only on that piece. A new flag would have taken a bit from the index of bodies.
+  Pieces that 0.6.0 indexed all have the flag, so a half-uploaded file from before the upgrade can still be counted. The preview says *at most*.

@@ -85,7 +85,7 @@ pub(crate) async fn add_device(caller: Caller, Json(new): Json<NewDevice>) -> Re
         .run(move |desk| {
             let form = Form::new(new.app, new.qr)?;
             let taken = format!(
-                "{:?} exists, and waits for no invite of yours: invite it again, or replace it",
+                "nothing was added: {:?} exists, and waits for no invite of yours. Add another person under another name",
                 new.name.0
             );
             let device =

@@ -3,7 +3,7 @@
 use std::fmt::Write;
 
 use axum::response::Response;
-use postern_admin::{DeviceInvite, DevicesAdded, Page, Paging, Request};
+use postern_admin::{DeviceInvite, DevicesAdded, LeftOut, Page, Paging, Request};
 use postern_operator::AppAddress;
 use postern_rest::{Json, Path, Query};
 use qrcode::{Color, EcLevel, QrCode};
@@ -86,12 +86,21 @@ list_query!(Wanted {
     app: Option<String>,
     /// A page then has at most 1,000.
     qr: Option<bool>,
+    /// Only the names behind this one. Unlike `offset`, it passes nobody over when others join between two pages.
+    after: Option<String>,
 });
 
-/// The open invites that this key has made for a mission's members
+#[derive(Serialize, ToSchema)]
+struct Sheet {
+    #[serde(flatten)]
+    page: Page<Invite>,
+    left_out: LeftOut,
+}
+
+/// The open invites that this key has made for a mission's members, by name
 #[utoipa::path(
     get, path = "/v1/missions/{name}/invites", params(Named, Wanted),
-    responses((status = 200, body = Page<Invite>))
+    responses((status = 200, body = Sheet))
 )]
 pub(crate) async fn mission_invites(
     caller: Caller,
@@ -103,10 +112,14 @@ pub(crate) async fn mission_invites(
             let (paging, qr) = (wanted.paging(), wanted.qr.unwrap_or(false));
             let limit = paging.limit.map(|limit| if qr { limit.min(CODES_A_PAGE_MAX) } else { limit });
             let form = Form::new(wanted.app, qr)?;
-            let DevicesAdded { invites, .. } = desk.ask(Request::ListInvites { mission: of.name.0 })?;
+            let DevicesAdded { mut invites, left_out, .. } =
+                desk.ask(Request::ListInvites { mission: of.name.0 })?;
+            invites.retain(|invite| wanted.after.as_ref().is_none_or(|after| invite.name > *after));
+            invites.sort_by(|one, other| one.name.cmp(&other.name));
             let Page { items, total, next } =
                 Paging { limit, ..paging }.page(invites.into_iter(), |invite| invite);
-            Ok(Json(Page { items: form.of_all(&items), total, next }))
+            let page = Page { items: form.of_all(&items), total, next };
+            Ok(Json(Sheet { page, left_out: left_out.unwrap_or_default() }))
         })
         .await
 }

@@ -103,6 +103,17 @@ pub struct DevicesAdded {
     /// An earlier request has come under the same id.
     #[serde(default, skip_serializing_if = "Not::not")]
     pub is_repeat: bool,
+    /// Only in a list of a mission's invites.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub left_out: Option<LeftOut>,
+}
+
+/// The members that have not joined, and whose invite has expired or is another operator's.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct LeftOut {
+    pub count: usize,
+    /// The first 1,000.
+    pub names: Vec<String>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]

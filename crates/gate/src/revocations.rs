@@ -73,6 +73,13 @@ impl RevocationList {
         self.sets.revoked_devices.contains(&device)
     }
 
+    /// The time before which operators have freed the edge's mail, from its quarantine and from its hold alike.
+    pub fn released_before(&self, sender: DeviceId, grant: GrantId) -> Option<Time> {
+        let from_quarantine = || self.sets.released_before.get(&grant).copied().unwrap_or_default();
+        let from_hold = self.sets.held_grants.get(&grant).copied();
+        self.is_device_revoked(sender).then(from_quarantine).into_iter().chain(from_hold).min()
+    }
+
     pub fn is_device_suspended(&self, device: DeviceId) -> bool {
         self.sets.suspended_devices.contains(&device)
     }

@@ -97,8 +97,8 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
         Command::Mapping(_) => unreachable!("it needs no network, and is done above"),
         Command::Add { name, mission, zone, same_person, life, display } => {
             let taken = format!(
-                "{name} exists, and waits for no invite of yours. See `postern device show {0}`; \
-                 `device invite {0}` or `device replace {0}` gives a new one",
+                "nothing was added: {name} exists, and waits for no invite of yours. Add another person under another \
+                 name. `postern device show {}` shows who has this one",
                 shell_word(&name)
             );
             let device = admin.add_device(name, mission, zone, life.invite_for)?.context(taken)?;

@@ -147,16 +147,18 @@ impl Relay {
         let counts = crate::evidence::count(queue, time);
         let untagged = || queue.untagged_at(time).take(if question.counts_untagged { usize::MAX } else { 0 });
         let before = Time(question.received_before);
+        let released = view.gate.revocations.released_before(edge.terms.sender, grant);
+        let span = released.filter(|_| question.skips_released).unwrap_or_default()..before;
         let entries = queue.iter().take(if before == Time(0) { 0 } else { usize::MAX });
-        let earlier = entries.filter(|(_, entry)| entry.is_valid_at(time) && entry.sent_at() < before);
+        let earlier = entries.filter(|(_, entry)| entry.is_valid_at(time) && span.contains(&entry.sent_at()));
         Some(pb::EdgeReport {
             earlier: Some(earlier.count() as u64),
             grant: grant.to_bytes(),
             bundles: counts.waiting,
             counts_files: true,
-            files: files.count_files(time, Time(u64::MAX)),
+            files: files.count_files(time),
             file_bytes: files.bytes,
-            earlier_files: if before == Time(0) { 0 } else { files.count_files(time, before) },
+            earlier_files: if before == Time(0) { 0 } else { files.count_whole_files(time, span.clone()) },
             untagged: untagged().count() as u64,
             untagged_queued_after: untagged().map(|entry| entry.queued_after().0).max().unwrap_or(0),
             collected: counts.collected,

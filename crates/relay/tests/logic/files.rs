@@ -25,6 +25,28 @@ fn order() -> Header {
     *envelope(EDGE, place(1), b"orders", NEXT_DAY).header()
 }
 
+#[test]
+fn a_releases_preview_counts_neither_half_a_file_nor_what_is_free_already() {
+    let (rig, first_half) = (&mut with_map(), vec![7; PIECE_BYTES]);
+    let whole = sole_piece(b"second half");
+    submit(rig, Header { file: whole.file, place: whole.place, ..sole_piece(&first_half) }, &first_half);
+    submit(rig, order(), b"orders");
+    rig.run(500);
+    rig.authority.order(pb::MeasureKind::RevokeDevice, SENDER);
+    let counts = |rig: &mut Rig, skips_released| {
+        rig.run(50);
+        let grants = vec![order().grant.to_bytes()];
+        let inspect = pb::Inspect { grants, received_before: u64::MAX, skips_released, ..Default::default() };
+        rig.tell_feed(1, pb::feed_reply::Kind::Inspect(inspect));
+        rig.run(5);
+        let edge = rig.members[1].inspection.take().unwrap().edges.remove(0);
+        (edge.files, edge.earlier_files, edge.earlier)
+    };
+    assert_eq!(counts(rig, true), (2, 1, Some(1)));
+    rig.authority.order_before(pb::MeasureKind::ReleaseQuarantine, EDGE, (rig.start + rig.now().0).0);
+    assert_eq!([counts(rig, true), counts(rig, false)], [(2, 0, Some(0)), (2, 1, Some(1))]);
+}
+
 fn sole_piece(body: &[u8]) -> Header {
     let (plain, Place { run, seq, .. }) = (*envelope(EDGE, place(1), body, NEXT_DAY).header(), order().place);
     let file = AttachedFile { id: plain.bundle(), bundle: order().bundle(), run, seq };

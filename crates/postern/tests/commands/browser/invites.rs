@@ -41,6 +41,7 @@ fn phones_join_by_the_codes_of_an_addition_a_replacement_and_a_sheet() {
     browser.click("button.proceed");
     browser.shows(".outcome", "There is no mission ridge");
     assert!(desk.list("device list").is_empty());
+    browser.click("[name=new_mission]");
     browser.click("button.proceed");
     join_by_camera(&desk, &browser, "old", "<b>a/na");
 
@@ -65,10 +66,12 @@ fn phones_join_by_the_codes_of_an_addition_a_replacement_and_a_sheet() {
     browser.click("button.reinvite");
     browser.click("button.proceed");
     browser.shows("dialog .invite", APP);
+    desk.json("suspend --device ben --yes");
     browser.go("missions/ridge");
     browser.click("a[href='#invites/ridge']");
     browser.sees(".invite strong", &["ben", "cem"]);
     browser.shows("main", "Left out: 1 device");
+    browser.sees(".error bdi", &["eva"]);
     browser.devtools("Emulation.setEmulatedMedia", json!({"media": "print"}));
     assert_eq!(browser.visible("header, button, .error"), "");
     join_by_camera(&desk, &browser, "cem", "cem");
@@ -109,4 +112,55 @@ fn a_sheet_that_could_not_be_fetched_comes_by_itself() {
     desk.json("device add ana --mission ridge");
     browser.shows(".sheet", "ana");
     assert_eq!(browser.visible("main .trouble"), "");
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver on PATH"]
+fn no_number_of_enters_passes_a_warning_and_no_namesake_is_told_to_replace() {
+    let desk = Desk::with_devices(&["cem"]);
+    let first = desk.json("device add ana --mission red");
+    let (browser, _console) = Browser::at(&desk);
+    browser.go("devices");
+    browser.click("button.add");
+    for (name, mission, words) in [
+        ("ben", "rde", "There is no mission rde"),
+        ("ben", " ", "a mission"),
+        ("cem", "red", "under another name"),
+        ("ana", "red", "has not joined yet"),
+    ] {
+        for (field, words) in [("[name=name]", name), ("[name=mission]", mission)] {
+            browser.run("document.querySelector(arguments[0]).value = ''", field);
+            browser.paste(field, words);
+        }
+        for _ in 0..3 {
+            browser.type_in("[name=mission]", "\u{e007}");
+            browser.shows(".outcome .error", words);
+        }
+        assert!(!browser.visible("dialog").contains("replace"));
+    }
+    assert_eq!(desk.list("device list").len(), 2);
+    browser.click("[name=same_person]");
+    browser.click("button.proceed");
+    browser.shows("dialog", "Nothing was added");
+    assert_eq!(browser.visible(".invite code"), text(&first["invite"]));
+
+    assert!(
+        !desk.run("device add cem --mission red").exits(1).says("another name").stderr.contains("replace")
+    );
+    desk.run("device add dee --mission=").exits(2).says("the mission is empty");
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver on PATH"]
+fn a_sheets_next_page_misses_nobody_though_others_have_joined() {
+    let desk = Desk::with_devices(&[]);
+    let rows = String::from_iter((0..302).map(|number| format!("p{number:03},ridge\n")));
+    desk.write("roster.csv", format!("device,mission\n{rows}"));
+    desk.run("device import roster.csv").exits(0);
+    let (browser, _console) = Browser::at(&desk);
+    browser.go("invites/ridge");
+    browser.shows(".pager", "1–300 of 302");
+    desk.run(&format!("--home first join {}", browser.visible(".invite:first-of-type code"))).exits(0);
+    browser.click(".pager button");
+    browser.sees(".invite strong", &["p300", "p301"]);
 }

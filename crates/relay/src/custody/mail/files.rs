@@ -1,5 +1,7 @@
 //! What custody does otherwise on a lane for files. A piece fills no place in an order, so none leaves a header behind.
 
+use std::ops::Range;
+
 use postern_wire::limits::{FILE_BYTES_MAX, PIECE_BYTES};
 use postern_wire::{BundleId, GrantId, Place, Time};
 
@@ -32,11 +34,18 @@ impl Queue {
         unsigned.try_fold(first, |latest, piece| Some(latest.max(piece?.sent_at())))
     }
 
-    /// The files with a piece that is valid at `time`, and was sent before the other time.
-    pub(crate) fn count_files(&self, time: Time, sent_before: Time) -> u64 {
-        let counts = |(place, entry): &(Place, Entry)| {
-            entry.is_valid_at(time) && self.earliest_from(place) < sent_before
+    /// The files whose pieces are all here and valid at `time`, and of which the last to come came within `arrival`.
+    pub(crate) fn count_whole_files(&self, time: Time, arrival: Range<Time>) -> u64 {
+        let is_whole = |last: &Place| {
+            self.get(last).is_some_and(|entry| entry.may_end_its_file() && entry.is_valid_at(time))
+                && self.last_arrival_through(*last).is_some_and(|at| arrival.contains(&at))
         };
+        self.span_ends().map(|(_, last)| last).filter(is_whole).count() as u64
+    }
+
+    /// The files with a piece that is valid at `time`.
+    pub(crate) fn count_files(&self, time: Time) -> u64 {
+        let counts = |(_, entry): &(Place, Entry)| entry.is_valid_at(time);
         let (runs, mut last) = (self.stretches().filter(counts).map(|(place, _)| place.run), None);
         runs.filter(|run| last.replace(*run) != Some(*run)).count() as u64
     }

@@ -65,10 +65,11 @@ impl Entry {
     ) -> Self {
         let flag = |set: bool, bit: u32| if set { bit } else { 0 };
         let expires_s = header.expires_at.0.div_ceil(1000).try_into().unwrap_or(u32::MAX);
+        let is_followed = header.file.is_some_and(|file| file.id != header.bundle());
         let packed = flag(shrunk, SHRUNK)
             | SENT_AFTER_EXPIRY
             | flag(header.is_urgent() && !shrunk, URGENT)
-            | flag(header.horizon <= header.expires_at, OUTLIVES_ANCESTORS)
+            | flag(header.horizon <= header.expires_at && !is_followed, OUTLIVES_ANCESTORS)
             | u32::from(header.version) << VERSION_SHIFT;
         let queued_s = (header.queued_after.0 / 1000).try_into().unwrap_or(u32::MAX);
         let fingerprint = header.lineage().unwrap_or_default().into();
@@ -146,6 +147,11 @@ impl Entry {
     /// Once it has expired, its header stands for all its ancestors.
     pub(crate) fn outlives_ancestors(&self) -> bool {
         self.packed & OUTLIVES_ANCESTORS != 0
+    }
+
+    /// Of a file's pieces only the last stands for the others. Release 0.6.0 stored every piece as such.
+    pub(super) fn may_end_its_file(&self) -> bool {
+        self.outlives_ancestors()
     }
 
     /// Whether its ancestors are dropped, once `early` has surely come.

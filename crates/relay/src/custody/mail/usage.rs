@@ -238,7 +238,7 @@ impl Mail {
                 id: grant.to_bytes(),
                 bytes: lanes.iter().flatten().map(|queue| queue.bytes).sum(),
                 bundles: main.map_or(0, |queue| queue.bundles),
-                files: files.map_or(0, |queue| queue.count_files(Time(0), Time(u64::MAX))),
+                files: files.map_or(0, |queue| queue.count_files(Time(0))),
                 ..Default::default()
             }
         };

@@ -11,8 +11,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use postern_admin::limits::{FRAME_ROWS_MAX, INVITE_VALIDITY_DEFAULT, INVITE_VALIDITY_MAX, ROWS_MAX};
-use postern_admin::{AddDevices, DeviceInvite, DeviceRow, DevicesAdded, Error, Reply, Response};
+use postern_admin::limits::{
+    FRAME_ROWS_MAX, INVITE_VALIDITY_DEFAULT, INVITE_VALIDITY_MAX, LISTED_MAX, ROWS_MAX,
+};
+use postern_admin::{AddDevices, DeviceInvite, DeviceRow, DevicesAdded, Error, LeftOut, Reply, Response};
 use postern_names::{is_same_name, name_key};
 use postern_wire::{Time, pb};
 
@@ -105,6 +107,7 @@ impl DeviceRows {
         self.listed.insert(key, new.clone());
         self.names.push(new.name.clone());
         let Some(known) = known else {
+            check::name("mission", &row.mission)?;
             self.missions.open(state, &row.mission)?;
             return self.newcomers.admit(state, new);
         };
@@ -268,7 +271,16 @@ pub(super) fn list_invites(call: &mut Call, mission: &str) -> Outcome {
         directory.missions().by_name(mission).ok_or_else(|| check::not_found("mission", mission))?;
     let members = devices.name_holders().filter(|it| directory.part(*it, mission) != Part::Outsider);
     let unjoined = members.map(|it| &devices[it]).filter(|device| device.keys.is_none());
-    hand_out_invites(call, unjoined.map(|device| device.name.clone()).collect(), DevicesAdded::default())
+    let unjoined = Vec::from_iter(unjoined.filter(|device| !device.restriction.is_revoked()));
+    let has_none =
+        |device: &&&Device| device.issue.by != call.operator || device.invite_expiry <= call.time().late;
+    let left_out = unjoined.iter().filter(has_none);
+    let left_out = LeftOut {
+        count: left_out.clone().count(),
+        names: left_out.take(LISTED_MAX).map(|device| device.name.to_string()).collect(),
+    };
+    let names = unjoined.iter().map(|device| device.name.clone()).collect();
+    hand_out_invites(call, names, DevicesAdded { left_out: Some(left_out), ..Default::default() })
 }
 
 fn send_invites(names: Vec<Arc<str>>, mut added: DevicesAdded) -> Outcome {

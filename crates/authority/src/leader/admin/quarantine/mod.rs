@@ -206,8 +206,9 @@ impl QuarantineOrder {
             Earlier::AreFreed(time) | Earlier::AreReleased(time) => time.0,
             Earlier::DoNotMatter => 0,
         };
-        let question =
-            Question::put_for(call, &grants, &pb::Inspect { received_before, ..Default::default() });
+        let skips_released = matches!(earlier, Earlier::AreFreed(_));
+        let inspect = pb::Inspect { received_before, skips_released, ..Default::default() };
+        let question = Question::put_for(call, &grants, &inspect);
         await_answers(question, move |call, answers| {
             let state = call.state();
             let counts = earlier_on(state, &grants, answers);
