@@ -49,3 +49,27 @@ A file is one run on its edge's other lane, so testimony lists runs: signed for,
 *never handed* and *unknown* as for bundles. A relay cannot tell a file's last piece from its receipt, so a part counts as the whole.
 Each boot keeps the last 1,000 runs that it has handed over on a lane, at 8 bytes each, since a thief can sign off what he has read. The logbook would not do: it has only last pieces.
 Testimony from before 0.7.0 has no files, and the report then says that they are not counted, and not that there were none.
+
+## How often an answer may doubt
+
+The simulator counts ten kinds of answer, and how many of each doubt. A seed fails if one doubts without a cause, and a batch if one doubts too often.
+
+| answer | doubts in 1,244 seeds | worst in 300 | bound | cause that it needs |
+| --- | --- | --- | --- | --- |
+| A copy's end is `unknown` | 22% | 25% | 32% | That copy has expired, is cancelled, revoked or an order, or one end was restored |
+| A file's end is `unknown` | 22% | 25% | 34% | The same |
+| A copy is `in_doubt` | 0.04% | 0.08% | 1% | The same |
+| A bundle has no `sent_at` | 0.3% | 0.6% | 2% | A phone was restored or lost power |
+| It is `late` or `maybe_late` | 0.8% | 1.9% | 3% | A phone was restored |
+| A notice says *at least* | 6% | 9% | 13% | That, or an expiry |
+| A cancellation is *maybe*, though the bundle has left no relay | 65% | 75% | 85% | None but the request. One drill demands *cancelled* where nothing fails |
+| A report calls a bundle or a file *unknown* | 30% | 33% | 42% | A fault of a server, a restored phone or a false receipt |
+| It says *at least* | 81% | 83% | 92% | The same |
+| It says *at most* | 3% | 5% | 10% | The same. Two seeds in 1,200 said it with no restore, both after an empty disk. A custodian that lacks a receipt probably sees a branch |
+
+We had guessed that an `unknown` needs a server's fault. Runs with one kind of fault at a time (`--only`) showed it with nearly every kind, so its cause is checked for each copy.
+Three of those were read. In one, an expired bundle seems to have been written to a phone that had left without a word. In two, custodians answered late, and one of those then got its exact word.
+They also showed *at least* in notices with no restore, where several expired bundles are counted together. That was not traced. A header names only its parent run, so runs that have expired probably look like a branch.
+
+The shares are high since a run lasts about as long as a clearance, so one restart leaves all its mail in doubt. They hold the present level, and say nothing of a real network's.
+Causes were first lists of faults by name. Six new faults broke those within the hour, so they now come from what happened to a phone.

@@ -35,7 +35,7 @@ pub(crate) enum Answer {
 enum Cause {
     /// One of these faults or counters.
     Among(&'static [&'static [&'static str]]),
-    /// Any fault or drill that stops, cuts off or moves a server.
+    /// Any fault or drill that stops, cuts off or moves a server, or that restores a phone or lies to a relay.
     AtServers,
     /// [`World::note_end`] has found one.
     OfEachCopy,
@@ -87,7 +87,7 @@ const SPARING_SERVERS: &[&str] = &[
 /// since a run is hardly longer than a clearance, so that one restart leaves all its mail in doubt.
 const BOUNDS: [Bound; 10] = [
     bound!("a copy's end", 32, Cause::OfEachCopy),
-    bound!("whether a copy may go", 1, Cause::Among(&[RESTORES, LOST_TIME])),
+    bound!("whether a copy may go", 1, Cause::OfEachCopy),
     bound!("a file's end", 34, Cause::OfEachCopy),
     bound!("a cancellation", 85, Cause::Among(&[CANCELS])),
     bound!("a notice's count", 13, Cause::Among(&[RESTORES, EXPIRIES])),
@@ -95,7 +95,7 @@ const BOUNDS: [Bound; 10] = [
     bound!("a bundle's date", 2, Cause::Among(&[RESTORES, LOST_TIME])),
     bound!("a fate in a report", 42, Cause::AtServers),
     bound!("whether a report has all", 92, Cause::AtServers),
-    bound!("whether a report counts once", 10, Cause::Among(&[RESTORES])),
+    bound!("whether a report counts once", 10, Cause::AtServers),
 ];
 
 impl Cause {
@@ -113,11 +113,11 @@ impl Cause {
 }
 
 impl World {
-    /// For a sender's `unknown`. No fault of a server justifies that of a copy which is still to be delivered.
-    pub(crate) fn note_end(&mut self, answer: Answer, (bundle, name): (BundleId, &str), is_unknown: bool) {
-        note(answer, is_unknown);
-        if is_unknown && !self.has_stopped(bundle, name) {
-            self.fail("doubts", format!("{bundle} for {name} is unknown, though nothing has stopped it"));
+    /// For a sender's `unknown` or `in_doubt`. No fault of a server justifies that of a copy which is still to be delivered.
+    pub(crate) fn note_end(&mut self, answer: Answer, (bundle, name): (BundleId, &str), is_doubt: bool) {
+        note(answer, is_doubt);
+        if is_doubt && !self.has_stopped(bundle, name) {
+            self.fail("doubts", format!("{bundle} for {name} is doubted, though nothing has stopped it"));
         }
     }
 

@@ -303,7 +303,7 @@ impl World {
             self.observer.record(Line::Refused { at, id: text.clone(), to: vec![to.clone()], reason });
         }
         self.note_end(Answer::End, (id, &to), state == State::Unknown);
-        doubts::note(Answer::Return, state == State::InDoubt);
+        self.note_end(Answer::Return, (id, &to), state == State::InDoubt);
         if state == State::Cancelled {
             trace::count("sender told that a bundle is cancelled");
         }
