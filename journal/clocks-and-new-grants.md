@@ -51,5 +51,5 @@ had excused it for a backup, and no longer does.
 - A bundle that 0.4.0 has queued for a replaced phone has no era, and ends as `unknown` if the network has ever had a blackout. That was phone-201.
 - Four tests and six scenes had demanded that such mail goes. They now demand that it comes back, and that it goes without the reboot.
 
-Left as it is: a copy that connects while the network's time is behind signs an earlier time than its backup later asks about.
+Left open, as truth-932: a copy that connects while the network's time is behind signs an earlier time than its backup later asks about.
 With a crash of the relays too, they could vouch for that bundle wrongly. It was found by reading, and takes a lost minute, a restore and a crash.
