@@ -279,7 +279,7 @@ pub enum Event {
     /// The same for a sent file. Its end comes again until that is confirmed.
     FileDelivery(FileDelivery),
     Joined,
-    /// The invite is unknown, expired or used. The device has gone offline.
+    /// The invite is unknown, expired, used or a leaver's. The device has gone offline.
     JoinRefused {
         detail: String,
     },

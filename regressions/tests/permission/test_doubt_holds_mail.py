@@ -122,4 +122,8 @@ def test_a_disabled_persons_invite_does_not_join(net, control):
     net.sync(HEAD, *STAFF)
     invite = net.invites()["ben"]
     net.sync(HEAD, *STAFF[:2], f"ben,ridge,E3,{'active' if control else 'Disabled'}")
-    assert (net.dev("ben", "join", invite, must=False).code == 0) == control
+    told = net.dev("ben", "join", invite, must=False)
+    assert (told.code == 0) == control
+    assert control or "not on the roster" in told.errors
+    net.sync(HEAD, *STAFF)
+    net.dev("ben", "join", invite)

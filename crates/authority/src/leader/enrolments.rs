@@ -18,6 +18,16 @@ use crate::state::{Change, Device, DeviceIndex, DeviceKeys, Doubt, State};
 /// Each takes about 100 µs of key derivation and checking.
 const CHECKS_A_POLL: usize = 64;
 const QUEUE_MAX: usize = 100_000;
+const LEAVERS_INVITE: &str = "you are not on the roster; the same invite works once you are listed again";
+
+/// With the words that the phone shows.
+struct Refusal(Reason, String);
+
+impl From<Reason> for Refusal {
+    fn from(reason: Reason) -> Self {
+        Self(reason, reason.to_string())
+    }
+}
 
 struct Joining {
     link: LinkId,
@@ -30,7 +40,7 @@ struct Joining {
 pub(super) struct Enrolments {
     unchecked: VecDeque<(LinkId, pb::Enrol)>,
     /// A refusal is final, so it waits for proof that no newer leader knows better.
-    refusals: VecDeque<(Ticket, LinkId, u64, Reason)>,
+    refusals: VecDeque<(Ticket, LinkId, u64, Refusal)>,
     logging: VecDeque<(Ticket, Vec<Joining>)>,
     /// Waiting for custodians to follow that directory number, or for that time.
     spreading: VecDeque<(u64, BootTime, Vec<Joining>)>,
@@ -41,9 +51,9 @@ impl Enrolments {
         let bytes =
             enrol.enrolment.as_ref().map_or(0, |signed| signed.payload.len() + signed.signature.len());
         if bytes > ENROLMENT_BYTES_MAX {
-            answer(turn, link, enrol.request, Err(Reason::Malformed));
+            answer(turn, link, enrol.request, Err(Reason::Malformed.into()));
         } else if self.unchecked.len() + self.refusals.len() >= QUEUE_MAX {
-            answer(turn, link, enrol.request, Err(Reason::Busy));
+            answer(turn, link, enrol.request, Err(Reason::Busy.into()));
         } else {
             self.unchecked.push_back((link, enrol));
         }
@@ -51,10 +61,10 @@ impl Enrolments {
 
     pub(super) fn poll(&mut self, turn: &mut Turn, log: &mut Proposer, feeds: &Feeds, time: Time) {
         self.propose(turn, log, time);
-        while let Some((_, link, request, reason)) =
+        while let Some((_, link, request, refusal)) =
             self.refusals.pop_front_if(|(ticket, ..)| log.is_applied(*ticket))
         {
-            answer(turn, link, request, Err(reason));
+            answer(turn, link, request, Err(refusal));
         }
         while let Some((_, batch)) = self.logging.pop_front_if(|(ticket, _)| log.is_applied(*ticket)) {
             self.spreading.push_back((turn.state.directory.number(), turn.now + FOLLOW_WAIT, batch));
@@ -80,7 +90,7 @@ impl Enrolments {
             } else {
                 Err(Reason::Busy)
             };
-            answer(turn, link, request, outcome);
+            answer(turn, link, request, outcome.map_err(Refusal::from));
         }
         turn.wake_at(turn.now);
     }
@@ -98,7 +108,7 @@ impl Enrolments {
                     }
                     batch.push(Joining { link, request: enrol.request, device, keys });
                 }
-                Err(reason) => self.refusals.push_back((log.next_ticket(), link, enrol.request, reason)),
+                Err(refusal) => self.refusals.push_back((log.next_ticket(), link, enrol.request, refusal)),
             }
         }
         let joining = batch.iter().map(|joining| &turn.state.directory.devices()[joining.device]);
@@ -119,7 +129,7 @@ impl Enrolments {
 }
 
 /// Also returns the version of the formats that it reads.
-fn check(state: &State, signed: &pb::Signed, time: Time) -> Result<(DeviceIndex, DeviceKeys, u32), Reason> {
+fn check(state: &State, signed: &pb::Signed, time: Time) -> Result<(DeviceIndex, DeviceKeys, u32), Refusal> {
     let claim = pb::Enrolment::unverified(signed).map_err(|_| Reason::Malformed)?;
     let keys = DeviceKeys::parse(&claim.signing_key, &claim.sealing_key, claim.suite, 1);
     let keys = keys.filter(|keys| keys.suite == u32::from(SUITE)).ok_or(Reason::Malformed)?;
@@ -132,12 +142,17 @@ fn check(state: &State, signed: &pb::Signed, time: Time) -> Result<(DeviceIndex,
         Some(known) => known == keys,
         None => {
             time < device.invite_expiry
-                && !has_left_since_invite(state, index)
                 && state.keys.enrolled_key(signed, id.0, device.invite_expiry).is_some()
                 && SealingPublicKey(keys.sealing).is_strong()
         }
     };
-    if is_allowed { Ok((index, keys, known_part(claim.reads))) } else { Err(Reason::InviteRefused) }
+    if !is_allowed {
+        return Err(Reason::InviteRefused.into());
+    }
+    if device.keys.is_none() && has_left_since_invite(state, index) {
+        return Err(Refusal(Reason::InviteRefused, LEAVERS_INVITE.into()));
+    }
+    Ok((index, keys, known_part(claim.reads)))
 }
 
 /// The invite may be in an account that was closed with her leaving. It works again if a roster brings her back.
@@ -148,12 +163,10 @@ fn has_left_since_invite(state: &State, device: DeviceIndex) -> bool {
         || leavings.is_leaver(device) && directory.dates().moment(invited) <= directory.dates().moment(left)
 }
 
-fn answer(turn: &mut Turn, link: LinkId, request: u64, outcome: Result<pb::Signed, Reason>) {
+fn answer(turn: &mut Turn, link: LinkId, request: u64, outcome: Result<pb::Signed, Refusal>) {
     let enrolled = match outcome {
         Ok(card) => pb::Enrolled { request, card: Some(card), ..Default::default() },
-        Err(reason) => {
-            pb::Enrolled { request, card: None, refused: reason.into(), detail: reason.to_string() }
-        }
+        Err(Refusal(reason, detail)) => pb::Enrolled { request, card: None, refused: reason.into(), detail },
     };
     send(turn.net, link, Kind::Enrolled(enrolled));
 }

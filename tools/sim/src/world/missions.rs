@@ -57,6 +57,11 @@ impl Mission {
         self.members.contains_key(&phone)
     }
 
+    /// From the request that leaves it off the roster until its return is committed.
+    pub(super) fn is_unlisted(&self, phone: HostId) -> bool {
+        self.unlisted == Some(phone)
+    }
+
     /// Whether nobody is moving, or off the roster.
     pub(super) fn is_calm(&self) -> bool {
         self.moving.is_empty() && self.unlisted.is_none()
@@ -102,7 +107,7 @@ impl World {
     /// Has a member leave, or another phone join, and calls `then` once that is in force.
     pub(crate) fn move_phone(&mut self, phone: HostId, then: impl FnOnce(&mut Self) + 'static) {
         if self.roster.is_revoked(phone)
-            || self.mission.unlisted == Some(phone)
+            || self.mission.is_unlisted(phone)
             || !self.mission.moving.insert(phone)
         {
             return;
@@ -221,7 +226,16 @@ impl World {
             world.observer.record(Event::ResumeCommitted { at: unix(world.now()), subjects });
             world.mission.unlisted = None;
             world.roster.free(Subject::Device(phone));
+            world.try_invite_again(phone);
         });
+    }
+
+    /// A leaver's invite is refused, which ends that try. One that begins after her return must join.
+    fn try_invite_again(&mut self, host: HostId) {
+        if self.phone(host).is_some_and(|phone| !phone.joined && phone.logic.is_some()) {
+            self.kill(host);
+            self.start(host);
+        }
     }
 
     /// Changes nothing but for this phone, which also leaves or joins the mission if it `moves`.

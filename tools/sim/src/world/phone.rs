@@ -271,6 +271,9 @@ impl World {
             Event::Joined => {
                 self.phone(host).into_iter().for_each(|phone| phone.joined = true);
             }
+            Event::JoinRefused { .. } if self.mission.is_unlisted(host) => {
+                trace::count("leaver's invite refused");
+            }
             Event::JoinRefused { .. } | Event::Revoked if !self.roster.is_revoked(host) => {
                 self.fail("device", format!("{device} is in good standing, but was told {event:?}"));
             }
