@@ -116,6 +116,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A damaged file, a late repeat, and errors that name their cause](last-wrong-answers.md)
 - [The device's shape: three parts over one transaction](device-shape.md)
 - [Unsent mail is kept, and can be sent again](unsent-mail.md)
+- [A damaged store becomes a restored device](rescuing-a-store.md)
 - [What a device assumes of its folder and its output](a-devices-folder.md)
 - [The device's store: an ordered map that is the only truth](device-store.md)
 - [A device's records in blocks](device-blocks.md)

@@ -23,7 +23,7 @@ A wrong first guess was that the row belongs with the copy's end. But a bundle t
 
 The app keeps a message for as long as it calls her, with `sets_aside`. That flag also meant that the store is never restored, which is now `is_never_restored`.
 
-A resend copies files, and on a full disk that would have taken the room from the very bundle that it copies. So a row notes that a resend has begun, and is spared for an hour.
+A resend copies files, and on a full disk that would have taken the room from the very bundle that it copies. So a row notes that a resend has begun. At first only that bundle was spared, and the simulator showed one resend erasing the eight that were to follow it. Now nothing goes while a resend is unfinished, for an hour at most.
 
 ## Sealing anew
 

@@ -8,6 +8,6 @@
 
 **Fix.** Where neither file has a value whole, one file's unreadable blocks are filled in from the other. If the value then opens, each file gets the blocks that it lacks.
 
-**Left.** If one block is unreadable in the first file and wrong in the second, writes still wait for it. A failed read may pass, and that block may be the only sound copy.
+**Later.** A block that is unreadable in one file and wrong in the other [stops no write either](../rescuing-a-store.md#the-apps-store-app-734).
 
 **Test.** `test_damaged_reserve_stops_every_write.py`, and `a_long_value_with_a_bad_block_in_one_file_and_noise_in_the_other_is_mended`.

@@ -1,4 +1,6 @@
-# phone-207: the loss of both copies of a record fails the whole device (open)
+# phone-207: the loss of both copies of a record fails the whole device
+
+It is fixed: [a damaged store becomes a restored device](../rescuing-a-store.md). The rest tells of the time before.
 
 **Found by** a reader of [phone-59](phone-59-lost-first-page.md)'s journal.
 
@@ -24,8 +26,6 @@ So that turns a refusal into a silent loss, and was dropped.
 | A rule for each table | It needs one for each of some eighty tables and the links between them |
 
 **No fix can be whole.** One block has the device's private keys, of which no other copy exists. In a small store it is one of a few.
-
-**Test.** `a_block_that_is_lost_with_its_spare_costs_only_what_is_in_it` is expected to fail.
 
 ## An envelope that is not authentic
 

@@ -1,4 +1,6 @@
-# phone-560: a write with no room for its twin can still be torn (open)
+# phone-560: a write with no room for its twin can still be torn
+
+It is fixed: [a damaged store becomes a restored device](../rescuing-a-store.md). The rest tells of the time before.
 
 It is what the fix of [phone-190](phone-190-kill-and-a-damaged-log.md) leaves, and takes three faults at once: a disk with no room for a second copy of the log, a kill while the log is copied, and damage to the log.
 
@@ -8,5 +10,3 @@ It is what the fix of [phone-190](phone-190-kill-and-a-damaged-log.md) leaves, a
 
 **Why no fix is whole.** Copying overwrites the old pages, so from its first page to its last only the log has a whole version. If the disk has room for no second one and the log is lost, neither version exists. The store can only refuse the write beforehand, as was tried, or refuse to open afterwards, which loses the device.
 A twin of only those pages that had records before would need less room. It needs the log to be copied in two steps, which SQLite does not offer, and was not built.
-
-**Test.** `a_write_is_whole_or_gone_also_where_its_log_can_have_no_twin` is expected to fail.

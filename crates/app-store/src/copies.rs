@@ -63,6 +63,10 @@ impl Copies {
         self.bad_blocks.iter().any(|blocks| !blocks.is_empty())
     }
 
+    pub(crate) fn has_bad_block_in(&self, range: &Range<u64>) -> bool {
+        self.bad_blocks.iter().any(|blocks| blocks.range(blocks_of(range)).next().is_some())
+    }
+
     /// `None` if the file ends before the range does. A block that fails in this file alone reads as zeros, and so as damage.
     pub(crate) fn read(&mut self, file: usize, range: Range<u64>) -> Result<Option<Vec<u8>>> {
         if let Ok(bytes) = self.read_exactly(file, range.clone()) {

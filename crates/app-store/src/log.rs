@@ -110,10 +110,15 @@ impl Log {
         log.copies.read_sound(0..HEADER_BYTES, |bytes| (bytes == encoded).then_some(()))?;
         // On a full disk it can still be read, and the next write tries again.
         log.copies.mend(log.end).ok();
-        if log.copies.has_bad_block() {
+        if log.copies.has_bad_block() && !log.has_value_in_doubt() {
             log.compact().ok();
         }
         Ok(log)
+    }
+
+    /// Whether compacting would give up a value that a bad block may yet turn out to have whole.
+    fn has_value_in_doubt(&mut self) -> bool {
+        self.rows.values().any(|value| value.compare(&mut self.copies, &self.cipher) != Ok(true))
     }
 
     fn replay(&mut self, sizes: [u64; 2]) -> Result<()> {
@@ -135,7 +140,9 @@ impl Log {
             for (key, change) in changes {
                 let value = place(change, &mut self.end);
                 if !are_alike || self.end > copied_bytes {
-                    value.iter().try_for_each(|value| value.compare(&mut self.copies, &self.cipher))?;
+                    value
+                        .iter()
+                        .try_for_each(|value| value.compare(&mut self.copies, &self.cipher).map(drop))?;
                 }
                 self.set(key, value);
             }
@@ -390,16 +397,20 @@ impl Value {
         value.ok_or_else(|| copies.unsound("a long value is damaged in both files"))
     }
 
-    /// Notes which file lacks it, if they differ. One that is damaged in both is still made alike.
-    fn compare(&self, copies: &mut Copies, cipher: &Cipher) -> Result<()> {
-        let &Self::Written(sealed, at) = self else { return Ok(()) };
+    /// Notes which file lacks it, if they differ. One that is damaged in both is still made alike, unless a read of it
+    /// has failed, which may pass. Then it returns false, and writes go on with the files as they are.
+    fn compare(&self, copies: &mut Copies, cipher: &Cipher) -> Result<bool> {
+        let &Self::Written(sealed, at) = self else { return Ok(true) };
         let range = at..at + sealed.length;
         if copies.read(0, range.clone())? != copies.read(1, range.clone())?
             && copies.read_sound(range.clone(), |bytes| cipher.open_value(sealed, bytes))?.is_none()
         {
+            if copies.has_bad_block_in(&range) {
+                return Ok(false);
+            }
             copies.read_sound(range, |_| Some(()))?;
         }
-        Ok(())
+        Ok(true)
     }
 }
 

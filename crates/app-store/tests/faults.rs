@@ -292,6 +292,32 @@ fn a_long_value_with_a_bad_block_in_one_file_and_noise_in_the_other_is_mended() 
     }
 }
 
+/// app-734
+#[test]
+fn a_block_that_is_bad_in_one_file_and_wrong_in_the_other_stops_no_write() {
+    let (sound, vault) = Disk::with_vault();
+    transact(&mut vault.shelf(0), |store| store.put(b"long", vec![7; 20 * BLOCK])).unwrap();
+    transact(&mut vault.shelf(0), |store| store.put(b"short", vec![8])).unwrap();
+    let (rows, size) = (all(&mut vault.shelf(0)), sound.used() / 2 / BLOCK * BLOCK);
+    for (start, file) in [2 * BLOCK, size - 12 * BLOCK].into_iter().flat_map(|at| [(at, 0), (at, 1)]) {
+        let disk = sound.copy();
+        disk.platters().bad_block[file] = Some(start);
+        disk.platters().written[1 - file][start + 100] ^= 1;
+        let vault = disk.open().unwrap();
+        transact(&mut vault.shelf(1), |store| store.put(b"a", vec![9])).unwrap();
+        // The value is whole if the block reads again.
+        let recovered = disk.copy();
+        recovered.platters().bad_block[file] = None;
+        assert!(all(&mut recovered.open().unwrap().shelf(0)) == rows, "byte {start} of file {file}");
+        vault.compact().unwrap();
+        let vault = disk.open().unwrap();
+        assert_eq!(
+            [(0, &b"short"[..]), (1, b"a")].map(|(at, key)| vault.shelf(at).get(key).unwrap().unwrap()[0]),
+            [8, 9]
+        );
+    }
+}
+
 #[test]
 fn a_disk_with_no_byte_free_still_deletes_and_so_makes_room() {
     let (disk, vault) = Disk::with_vault();

@@ -171,7 +171,8 @@ impl Device {
     }
 
     fn change_settings(&mut self, change: impl FnOnce(&mut Settings)) -> Result<()> {
-        self.parts.transact(self.parts.tx.now, |Parts { tx, .. }| {
+        self.parts.transact(self.parts.tx.now, |Parts { tx, owes_spare_keys, .. }| {
+            *owes_spare_keys = true;
             change(&mut tx.settings);
             tx.records.put(&records::settings(), &tx.settings)
         })
@@ -413,9 +414,11 @@ impl Device {
         {
             return Ok(Some((Some(number), self.in_utc(item))));
         }
-        let Parts { tx, outbox, .. } = &mut self.parts;
-        let event = match tx.events.pop() {
-            None => outbox.outcomes.next_unshown(tx)?.map(Event::Delivery),
+        let event = match self.parts.tx.events.pop() {
+            None => self
+                .parts
+                .read(|Parts { tx, outbox, .. }| outbox.outcomes.next_unshown(tx))?
+                .map(Event::Delivery),
             event => event,
         };
         let event = if event.is_some() { event } else { self.next_end_of_file()? };
@@ -425,8 +428,11 @@ impl Device {
     /// Whether [`next_event`](Self::next_event) has one. It shows none.
     pub fn has_event(&mut self) -> Result<bool> {
         let has_item = self.has_item()?;
-        let Parts { tx, outbox, .. } = &mut self.parts;
-        Ok(has_item || tx.events.count() > 0 || outbox.outcomes.has_unshown(tx)? || self.has_end_of_file()?)
+        let has_outcome = |Parts { tx, outbox, .. }: &mut Parts| outbox.outcomes.has_unshown(tx);
+        Ok(has_item
+            || self.parts.tx.events.count() > 0
+            || self.parts.read(has_outcome)?
+            || self.has_end_of_file()?)
     }
 
     /// All that is not confirmed comes again, as after a start. So does a revocation.
@@ -447,7 +453,7 @@ impl Device {
         if !self.shows_inbox {
             return Ok(false);
         }
-        let lost = match self.parts.inbox.look_ahead(&mut self.parts.tx)? {
+        let lost = match self.parts.read(|Parts { tx, inbox, .. }| inbox.look_ahead(tx))? {
             Next::Nothing => return Ok(false),
             Next::Item => return Ok(true),
             Next::Lost(number) => number,
@@ -465,7 +471,7 @@ impl Device {
 
     /// Whether reading events has left something for a poll to do.
     pub fn wants_poll(&self) -> bool {
-        self.must_hang_up
+        self.must_hang_up || self.parts.has_started_over
     }
 
     /// Bounds the memory of events that nobody reads, by dropping the oldest. The inbox and the outcomes lose nothing.
@@ -518,7 +524,7 @@ impl Device {
 
     /// The ends of sent bundles that are not confirmed, oldest first.
     pub fn outcomes(&mut self) -> Result<Vec<Delivery>> {
-        self.parts.outbox.outcomes.all(&mut self.parts.tx)
+        self.parts.read(|Parts { tx, outbox, .. }| outbox.outcomes.all(tx))
     }
 
     /// Moves these outcomes to the end of the inbox, where they have numbers and are confirmed as bundles are.
@@ -548,7 +554,7 @@ impl Device {
 
     /// A sent bundle as it is dated now. `None` if it is unknown or forgotten.
     pub fn sent(&mut self, id: BundleId) -> Result<Option<Sent>> {
-        outbox::sent(&mut self.parts.tx, id).map(|sent| self.in_utc(sent))
+        self.parts.read(|parts| outbox::sent(&mut parts.tx, id)).map(|sent| self.in_utc(sent))
     }
 
     /// If not, what it sends waits undated until a relay has told it.
@@ -603,7 +609,7 @@ impl Device {
 
     /// A sent bundle's state for each recipient. Empty for a bundle that is unknown or forgotten.
     pub fn deliveries(&mut self, id: BundleId) -> Result<Vec<Delivery>> {
-        outbox::deliveries(&mut self.parts.tx, id)
+        self.parts.read(|parts| outbox::deliveries(&mut parts.tx, id))
     }
 
     pub fn is_over(&mut self, wait: &mut Awaiting) -> Result<bool> {
@@ -718,6 +724,9 @@ impl Device {
     fn work(&mut self, net: &mut dyn Network, now: BootTime) -> Result<Option<BootTime>> {
         let Self { parts, links, inputs, mode, sweep_at, budget, must_hang_up, .. } = self;
         parts.transact(now, |parts| {
+            if parts.has_started_over {
+                return Err(Error::mending());
+            }
             let parcels = inputs.iter_mut().filter_map(|(_, _, input)| match input {
                 Input::Parcels(parcels, _) => Some(parcels),
                 _ => None,
@@ -814,6 +823,11 @@ impl Node for Device {
     }
 
     fn poll(&mut self, net: &mut dyn Network, now: BootTime) -> BootTime {
+        if std::mem::take(&mut self.parts.has_started_over) {
+            self.links.hang_up(&mut self.parts, net);
+            self.inputs.clear();
+            (self.store_failure, self.reported) = (None, None);
+        }
         if std::mem::take(&mut self.must_hang_up) {
             // What cannot be stored comes again.
             if self.links.is_gathering()
@@ -836,6 +850,7 @@ impl Node for Device {
             Err(Error::Busy) if now - *self.busy_since.get_or_insert(now) < BUSY_TIME_MAX => {
                 return now + BUSY_RETRY;
             }
+            Err(_) if self.parts.has_started_over => return now + BUSY_RETRY,
             // What the links believe rests on the transaction that failed, so they go with it.
             Err(error) => {
                 tracing::warn!(%error, "the device's store failed");

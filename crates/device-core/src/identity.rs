@@ -7,6 +7,7 @@ use postern_wire::{
 };
 
 use crate::records::{self, Identity, Records};
+use crate::rescue::keys::Spare;
 use crate::{Error, Result};
 
 /// The stored [`Identity`], ready for use.
@@ -74,6 +75,13 @@ pub(crate) fn enrol(records: &mut Records, invite: &pb::Invite, entropy: &mut En
         return if same { records.0.commit() } else { Err(Error::AlreadyJoined) };
     }
     if earlier.is_none() {
+        if let Some(Spare { identity, .. }) = Spare::read(records)? {
+            return if (identity.root, identity.id) == (root, id) {
+                records.0.commit()
+            } else {
+                Err(Error::AlreadyJoined)
+            };
+        }
         records.put(&records::format(), &records::FORMAT)?;
         records.0.renew_identity();
         records.put(&records::orphan_search(), &records::OrphanSearch::of_new_store(records.0.identity()))?;

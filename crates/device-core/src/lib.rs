@@ -20,6 +20,7 @@ mod parts;
 mod per_edge;
 mod records;
 mod released;
+mod rescue;
 mod scheduler;
 mod spacing;
 pub mod store;

@@ -15,6 +15,7 @@ use crate::inbox::{Inbox, StoredFiles};
 use crate::outbox::{self, Outbox, Sender};
 use crate::records::{self, Anchor, Changes, Counters, Records};
 use crate::released::migrate;
+use crate::rescue::{self, keys::Spare};
 use crate::transaction::{Events, Transaction};
 use crate::{Clocks, Config, Error, Event, MemoryStore, Result, Settings};
 
@@ -31,6 +32,12 @@ pub(crate) struct Parts {
     has_told_revoked: bool,
     /// It stays if the transaction fails.
     pub has_heard_revocation: bool,
+    /// How many the store had had when it was last read.
+    rescues: Option<u64>,
+    /// The store has started over under this process, and its links rest on what is gone.
+    pub has_started_over: bool,
+    /// The next commit is to renew the spare keys.
+    pub owes_spare_keys: bool,
 }
 
 impl Parts {
@@ -40,8 +47,12 @@ impl Parts {
         mut entropy: Entropy,
         clocks: Clocks,
     ) -> Result<Self> {
-        let identity = records.find(&records::identity())?.ok_or(Error::NotJoined)?;
-        let anchor = records.find(&records::known())?.and_then(|known| known.anchor);
+        let identity = match records.find(&records::identity()) {
+            Ok(None) => Spare::read(&mut records)?.ok_or(Error::NotJoined)?.identity,
+            Err(damage @ Error::Damaged(_)) => Spare::read(&mut records)?.ok_or(damage)?.identity,
+            identity => identity?.ok_or(Error::NotJoined)?,
+        };
+        let anchor = records.find_readable(&records::known())?.and_then(|known| known.anchor);
         let (root, me) = (identity.root, Me::new(identity));
         let mut parts = Self {
             directory: Directory::new(root, &me),
@@ -67,11 +78,21 @@ impl Parts {
             // Going online tells of a revocation from before this start.
             has_told_revoked: true,
             has_heard_revocation: false,
+            rescues: None,
+            has_started_over: false,
+            owes_spare_keys: false,
         };
         // Before the transaction, so that other processes need not wait while a long directory is read.
         parts.load().ok();
         parts.stale = true;
-        migrate(&mut parts)?;
+        match migrate(&mut parts) {
+            // Its clock is to begin with the anchor that the rescue has kept.
+            Err(_) if parts.has_started_over => {
+                return Self::open(parts.tx.records, parts.tx.config, parts.tx.entropy, clocks);
+            }
+            migrated => migrated?,
+        }
+        parts.renew_spare_keys();
         parts.has_told_revoked = parts.directory.is_revoked();
         Ok(parts)
     }
@@ -82,6 +103,50 @@ impl Parts {
 
     /// Runs `work` on current state. If anything fails, nothing has changed and no event is left.
     pub(crate) fn transact<T>(
+        &mut self,
+        now: BootTime,
+        work: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let result = self.transact_unrescued(now, work).map_err(|error| self.rescue_after(error))?;
+        if self.owes_spare_keys {
+            self.renew_spare_keys();
+        }
+        Ok(result)
+    }
+
+    /// For a call that needs no transaction.
+    pub(crate) fn read<T>(&mut self, read: impl Fn(&mut Self) -> Result<T>) -> Result<T> {
+        match read(self).map_err(|error| self.rescue_after(error)) {
+            Err(error) if error == Error::mending() && self.has_started_over => read(self),
+            result => result,
+        }
+    }
+
+    /// Returns what the call that has failed is to say. After a rescue, by any process, it can be made again.
+    fn rescue_after(&mut self, error: Error) -> Error {
+        if !matches!(error, Error::Damaged(_)) {
+            return error;
+        }
+        let (had_started_over, rescued) =
+            (std::mem::take(&mut self.has_started_over), rescue::run(&mut self.tx));
+        // A process that has never read the store whole cannot compare.
+        self.has_started_over = self.rescues.is_none() && rescued == Ok(true);
+        self.load().ok();
+        self.stale = true;
+        let is_rescued = self.has_started_over;
+        self.has_started_over |= had_started_over;
+        if is_rescued { Error::mending() } else { rescued.err().filter(Error::is_retryable).unwrap_or(error) }
+    }
+
+    /// If the disk has no room for them, the next start tries again.
+    fn renew_spare_keys(&mut self) {
+        self.owes_spare_keys = false;
+        if let Err(error) = Spare::renew(&mut self.tx.records) {
+            tracing::warn!(%error, "the device's spare keys were not written");
+        }
+    }
+
+    fn transact_unrescued<T>(
         &mut self,
         now: BootTime,
         work: impl FnOnce(&mut Self) -> Result<T>,
@@ -141,7 +206,12 @@ impl Parts {
             return Err(Error::NotJoined);
         }
         let records = &mut self.tx.records;
-        let erased = records.0.begin().and_then(|_| records.delete_all()).and_then(|()| records.0.commit());
+        let erased = records
+            .0
+            .keep_spare_keys(None)
+            .and_then(|()| records.0.begin())
+            .and_then(|_| records.delete_all())
+            .and_then(|()| records.0.commit());
         if erased.is_ok() {
             records.0.scrub();
         } else {
@@ -165,6 +235,7 @@ impl Parts {
         if !self.directory.take_own_card(&self.tx.me, signed) {
             return Ok(());
         }
+        self.owes_spare_keys = true;
         if !had_joined {
             self.tx.emit(Event::Joined);
         }
@@ -205,6 +276,7 @@ impl Parts {
 
     /// For after a Welcome, with the anchor from before it.
     pub(crate) fn follow_time(&mut self, old: Option<Anchor>) -> Result<()> {
+        self.owes_spare_keys |= old.is_none();
         let anchors = self.directory.anchor().zip(old).filter(|(new, old)| new != old);
         let Some(correction) = anchors.and_then(|(new, old)| new.correction_since(old)) else {
             return Ok(());
@@ -219,10 +291,19 @@ impl Parts {
     }
 
     fn load(&mut self) -> Result<()> {
-        let Self { tx, directory, outbox, inbox, change_log, .. } = self;
-        tx.records.forget_numbers();
+        self.tx.records.forget_numbers();
+        let rescues = rescue::check(&mut self.tx.records)?;
         // Another process may have wiped the device.
-        tx.records.find(&records::identity())?.ok_or(Error::NotJoined)?;
+        let root = self.tx.records.find(&records::identity())?.ok_or(Error::NotJoined)?.root;
+        let Self { tx, directory, outbox, inbox, change_log, .. } = self;
+        if self.rescues.replace(rescues).is_some_and(|known| known != rescues) {
+            (*directory, *outbox, *change_log) =
+                (Directory::new(root, &tx.me), Outbox::default(), ChangeLog::default());
+            inbox.start_over();
+            tx.events.withdraw_outcomes();
+            (self.has_started_over, self.owes_spare_keys) = (true, true);
+        }
+        inbox.rescued_through = tx.records.find(&records::rescued_through())?.unwrap_or_default();
         let counters = tx.records.find(&records::counters())?.unwrap_or_default();
         let settings = tx.records.find(&records::settings())?.unwrap_or_default();
         let Rows { are_all, peers, edges } = change_log.read(&mut tx.records)?;

@@ -14,13 +14,13 @@ use bytes::Bytes;
 use super::KeyBytes;
 use super::block::{Block, PACKED_VALUE_BYTES_MAX, Record, STORED_BYTES_MAX, pack};
 use super::table::Table;
-use crate::{Error, Result};
+use crate::{Error, Result, is_payload};
 
 /// A block's row is keyed by this and the end of its range. A value's own row has the record's key, which comes later.
-const BLOCKS: &[u8] = b"\x02";
+pub(super) const BLOCKS: &[u8] = b"\x02";
 pub(super) const BLOCKS_END: &[u8] = b"\x03";
 /// Every record's key comes before it.
-const KEYS_END: &[u8] = b"\xff";
+pub(super) const KEYS_END: &[u8] = b"\xff";
 /// Of those that are only read.
 const KEPT_MAX: usize = 2_048;
 /// A range with less takes in the next block, so that deleting leaves no empty ones.
@@ -85,6 +85,19 @@ impl Blocks {
             next = self.find_next(table, index, to)?;
         }
         Ok(keys)
+    }
+
+    /// Fails as damaged if any record is lost that is no payload.
+    pub(super) fn check_all(&mut self, table: &Table) -> Result<()> {
+        let mut next = Some(self.find(table, &[])?);
+        while let Some(index) = next {
+            let mut listed =
+                self.all[index].records_from(&[]).filter(|(key, value)| value.is_none() && !is_payload(key));
+            listed.try_for_each(|record| value_of(table, record).map(drop))?;
+            drop(listed);
+            next = self.find_next(table, index, KEYS_END)?;
+        }
+        Ok(())
     }
 
     pub(super) fn put(&mut self, table: &Table, record @ (key, value): Record) -> Result<()> {
@@ -289,7 +302,7 @@ fn value_of(table: &Table, (key, value): Record) -> Result<Bytes> {
     }
 }
 
-fn row_key(end: &[u8]) -> Vec<u8> {
+pub(super) fn row_key(end: &[u8]) -> Vec<u8> {
     [BLOCKS, end].concat()
 }
 

@@ -27,13 +27,11 @@ const WRITE_AHEAD_LOG: u8 = 2;
 const PAGE_COUNT: std::ops::Range<usize> = 28..32;
 const USER_VERSION: std::ops::Range<usize> = 60..64;
 
+type Proof<'a> = &'a dyn Fn(&Connection) -> Result<()>;
+
 /// Returns false if the file is no store that has lost just that page. `tables` creates the records and then the spares,
-/// and `prove` must fail as damaged unless it finds those whole.
-pub(super) fn replace(
-    disk: &Disk,
-    tables: &str,
-    prove: impl FnOnce(&Connection) -> Result<()>,
-) -> Result<bool> {
+/// and `prove` must fail as damaged unless it finds those whole. Without that, the page is replaced whatever else is lost.
+pub(super) fn replace(disk: &Disk, tables: &str, prove: Option<Proof>) -> Result<bool> {
     let store = OpenOptions::new().read(true).write(true).open(disk.store())?;
     let mut front = vec![0; FRONT_PAGES * PAGE_BYTES];
     let length = store.metadata()?.len();
@@ -44,23 +42,29 @@ pub(super) fn replace(
     if front.starts_with(wipe::MARK) {
         return Err(wipe::cut_short());
     }
-    let Some(roots) = roots(&front) else { return Ok(false) };
+    let roots = match roots(&front) {
+        (Some(records), Some(spares)) => (records, spares),
+        (records, spares) if prove.is_none() => (records.unwrap_or(3), spares.unwrap_or(6)),
+        _ => return Ok(false),
+    };
     if disk.free_bytes()? < length + MARGIN_BYTES {
         return Err(Error::DiskFull);
     }
     let scratch = SideFiles::beside(disk.store())?.scratch_path()?;
-    let mut page = match proven_page(&store, &scratch, (tables, roots), prove) {
+    let mut page = match proven_page(&store, &scratch, (tables, roots), prove.unwrap_or(&|_| Ok(()))) {
         Err(Error::Damaged(_)) => return Ok(false),
         page => page?,
     };
     // A wipe may have begun meanwhile.
     let mut now = [0; PAGE_BYTES];
-    read_first_page(&store, &mut now)?;
+    read_first_page(&store, &mut now[..end.min(PAGE_BYTES)])?;
     let has_spares = (GUARDED_VERSION..=VERSION).any(|it| front[USER_VERSION] == it.to_be_bytes()[4..]);
     if front.starts_with(MAGIC) && !has_spares {
         return Ok(false);
     } else if front.starts_with(&now) {
         page[JOURNAL_KIND].fill(WRITE_AHEAD_LOG);
+        // A file that was cut short needs a page for each root.
+        store.set_len(length.max(front.len() as u64))?;
         store.write_all_at(&page, 0)?;
         store.sync_data()?;
     }
@@ -84,10 +88,10 @@ fn read_first_page(store: &File, page: &mut [u8]) -> io::Result<()> {
 }
 
 /// The numbers of the root pages of the records and the spares. The records' index follows theirs.
-fn roots(front: &[u8]) -> Option<(u32, u32)> {
+fn roots(front: &[u8]) -> (Option<u32>, Option<u32>) {
     let is_table = |number: &u32| TABLE_PAGE_TYPES.contains(&front[(*number as usize - 1) * PAGE_BYTES]);
     // A file that can shrink has a map in its second page, and the index of side files may be before the spares.
-    [2, 3].into_iter().find(is_table).zip([5, 6].into_iter().find(is_table))
+    ([2, 3].into_iter().find(is_table), [5, 6].into_iter().find(is_table))
 }
 
 /// The copy is made at `scratch`, which has a name only for a moment.

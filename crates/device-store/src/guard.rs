@@ -6,6 +6,7 @@
 use crc_fast::{CrcAlgorithm, Digest};
 
 const CHECKSUM_BYTES: usize = 8;
+pub(super) const BYTES_WITHOUT_PARITY: usize = 2 * CHECKSUM_BYTES;
 const STRIPE_BYTES_MIN: usize = 512;
 const STRIPES_MAX: usize = 16;
 
@@ -19,7 +20,7 @@ pub(super) fn guard_without_parity(key: &[u8], value: &[u8]) -> Vec<u8> {
 }
 
 pub(super) fn has_parity(guard: &[u8]) -> bool {
-    guard.len() > 2 * CHECKSUM_BYTES
+    guard.len() > BYTES_WITHOUT_PARITY
 }
 
 /// The value as it was written, or `None` if that cannot be told. It mends any damage within half a stripe.

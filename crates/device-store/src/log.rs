@@ -3,6 +3,9 @@
 //! SQLite takes a damaged frame for the log's end, and drops all later commits with their spares. So the log gets a
 //! [twin](super::log_twin) before it is copied. A commit returns once it is in the store's file, or else in that twin,
 //! and none begins before the log is erased.
+//!
+//! A full disk has no room for the twin. A file without blocks then notes, by its length, how many frames are being
+//! copied. If the log has fewer at a later look, the store's file may have only a part of them, and is *torn*.
 
 use std::cell::OnceCell;
 use std::cmp::Ordering;
@@ -15,7 +18,7 @@ use std::time::{Duration, Instant};
 use postern_device_core::store::BUSY_TIME_MAX;
 use rusqlite::Connection;
 
-use super::disk::{followed_by, is_lost_block};
+use super::disk::{folder, followed_by, is_lost_block, open_to_write, remove};
 use super::log_format::{self, Sound};
 use super::log_twin::{self, Twin};
 use super::wipe::fill_with_zeros;
@@ -126,10 +129,10 @@ impl Log {
         if !self.has_frames() && !log_twin::is_in_force(&self.path) {
             return Ok(Moved::Erased);
         }
-        let Some(twin) = self.twin()? else { return checkpoint(connection) };
+        let Some(twin) = self.twin()? else { return self.copy(connection, false) };
         let is_twinned = self.bring_up(&twin, connection)?;
-        let moved = match checkpoint(connection) {
-            Err(Error::DiskFull) if is_twinned && twin.erase().is_ok() => checkpoint(connection)?,
+        let moved = match self.copy(connection, is_twinned) {
+            Err(Error::DiskFull) if is_twinned && twin.erase().is_ok() => self.copy(connection, false)?,
             Ok(Moved::Nowhere) if is_twinned && goal == Moved::Twinned => twin.pin().map(|()| goal)?,
             moved => moved?,
         };
@@ -138,6 +141,65 @@ impl Log {
             twin.make_void().ok();
         }
         Ok(moved)
+    }
+
+    fn copy(&self, connection: &Connection, is_twinned: bool) -> Result<Moved> {
+        if !self.is_torn() && !is_twinned {
+            // Writes that free room must go on without it.
+            self.note_copying().ok();
+        }
+        if self.copying_frames() > 0 {
+            if checkpoint(connection, "PASSIVE")? < Moved::Copied {
+                return Ok(Moved::Nowhere);
+            }
+            self.forget(&self.copying_note())?;
+        }
+        checkpoint(connection, "TRUNCATE")
+    }
+
+    fn copying_note(&self) -> PathBuf {
+        followed_by(&self.path, ".copying")
+    }
+
+    fn copying_frames(&self) -> u64 {
+        self.copying_note().metadata().map_or(0, |note| note.len())
+    }
+
+    fn sound_frames(&self) -> u64 {
+        Sound::of_file(&self.path).committed_pages.len() as u64
+    }
+
+    fn note_copying(&self) -> io::Result<()> {
+        let frames = self.sound_frames();
+        if frames > self.copying_frames() {
+            let note = open_to_write(&self.store_path, &self.copying_note())?;
+            note.set_len(frames)?;
+            note.sync_all()?;
+            File::open(folder(&self.path))?.sync_all()?;
+        }
+        Ok(())
+    }
+
+    fn forget(&self, note: &Path) -> io::Result<()> {
+        remove(note).and_then(|()| File::open(folder(&self.path))?.sync_all())
+    }
+
+    fn tear_note(&self) -> PathBuf {
+        followed_by(&self.path, ".torn")
+    }
+
+    /// Ask before the log gets new frames. The answer then stays, until it is [forgotten](Self::forget_tear).
+    pub(super) fn is_torn(&self) -> bool {
+        // The note is read again, since another process may have removed it and then erased the log.
+        if self.copying_frames() > 0 && self.sound_frames() < self.copying_frames() {
+            std::fs::rename(self.copying_note(), self.tear_note()).ok();
+            return true;
+        }
+        self.tear_note().exists()
+    }
+
+    pub(super) fn forget_tear(&self) -> io::Result<()> {
+        self.forget(&self.tear_note())
     }
 
     /// Makes the log, its index and its twin agree. Returns whether the twin has every commit.
@@ -228,15 +290,17 @@ pub(super) fn await_readers(connection: &mut Connection, patience: Duration) -> 
     })
 }
 
-fn checkpoint(connection: &Connection) -> Result<Moved> {
-    let mut checkpoint = connection.prepare_cached("PRAGMA wal_checkpoint(TRUNCATE)").map_err(failure)?;
+/// Only `TRUNCATE` erases the log.
+fn checkpoint(connection: &Connection, mode: &str) -> Result<Moved> {
+    let mut checkpoint =
+        connection.prepare_cached(&format!("PRAGMA wal_checkpoint({mode})")).map_err(failure)?;
     // Both counts are -1 while another connection is at the same work.
     let (is_busy, frames, copied): (bool, i64, i64) =
         checkpoint.query_row([], |row| row.try_into()).map_err(failure)?;
     Ok(match is_busy {
-        false => Moved::Erased,
-        true if frames >= 0 && copied == frames => Moved::Copied,
-        true => Moved::Nowhere,
+        false if mode == "TRUNCATE" => Moved::Erased,
+        _ if frames >= 0 && copied == frames => Moved::Copied,
+        _ => Moved::Nowhere,
     })
 }
 

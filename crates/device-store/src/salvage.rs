@@ -20,15 +20,15 @@ use crate::{Error, Result, failure};
 
 /// As the table has it. A guard that is empty fits no value.
 #[derive(Default)]
-struct Stored {
-    key: Vec<u8>,
-    value: Vec<u8>,
-    guard: Option<Vec<u8>>,
-    side_file: Option<i64>,
+pub(super) struct Stored {
+    pub(super) key: Vec<u8>,
+    pub(super) value: Vec<u8>,
+    pub(super) guard: Option<Vec<u8>>,
+    pub(super) side_file: Option<i64>,
 }
 
 impl Stored {
-    fn whole_under(&self, key: &[u8]) -> Option<Self> {
+    pub(super) fn whole_under(&self, key: &[u8]) -> Option<Self> {
         let guard = self.guard.as_ref()?;
         let value = checked(key, self.value.clone(), guard)?;
         let side_file = self.side_file.filter(|_| spares::is_place(key, &value, guard));
@@ -38,11 +38,12 @@ impl Stored {
 
 /// Replaces every page of `store` in one transaction, so other processes can keep it open, and a crash changes nothing.
 /// `reader` is a second connection to it. The copy is made at `scratch`, which has a name only for a moment.
-pub(super) fn salvage(
+pub(super) fn rewrite(
     store: &mut Connection,
     reader: &Connection,
     scratch: &Path,
     schema: &str,
+    copy_rows: impl FnOnce(&Connection, &Connection) -> Result<()>,
 ) -> Result<()> {
     let file = OpenOptions::new().write(true).create_new(true).mode(OWNER_ONLY).open(scratch)?;
     let copy = Connection::open_with_flags(scratch, OpenFlags::SQLITE_OPEN_READ_WRITE);
@@ -76,7 +77,7 @@ pub(super) fn salvage(
     salvaged.and(wipe::fill_with_zeros(&file).map_err(Error::from))
 }
 
-fn copy_rows(from: &Connection, to: &Connection) -> Result<()> {
+pub(super) fn copy_rows(from: &Connection, to: &Connection) -> Result<()> {
     let mut index = BTreeMap::new();
     let is_index_whole = unless_damaged(read_index(from, &mut index))?.is_some();
     let (mut last, mut rests_on_spares, mut has_unguarded_rows) = (0, false, false);
@@ -112,7 +113,7 @@ fn read_index(from: &Connection, index: &mut BTreeMap<i64, Vec<u8>>) -> Result<(
 }
 
 /// `None` if that page is lost.
-fn next_id(from: &Connection, table: &str, last: i64) -> Result<Option<Option<i64>>> {
+pub(super) fn next_id(from: &Connection, table: &str, last: i64) -> Result<Option<Option<i64>>> {
     let select = format!("SELECT rowid FROM {table} NOT INDEXED WHERE rowid > ? ORDER BY rowid LIMIT 1");
     let next = from.prepare_cached(&select).map_err(failure)?.query_row([last], |row| row.get(0)).optional();
     Ok(unless_damaged(next.map_err(failure))?.filter(|next| next.is_none_or(|id| last < id && id < i64::MAX)))
@@ -149,7 +150,7 @@ fn best_rows(from: &Connection, id: i64, indexed_key: Option<&Vec<u8>>) -> Resul
     Ok(rows)
 }
 
-fn read(from: &Connection, select: &str, wanted: impl ToSql) -> Result<Option<Stored>> {
+pub(super) fn read(from: &Connection, select: &str, wanted: impl ToSql) -> Result<Option<Stored>> {
     let stored = |row: &Row| -> rusqlite::Result<Stored> {
         let column = |index| row.get_ref(index).map(|it| it.as_bytes().ok().map(<[u8]>::to_vec));
         let (key, value) = (column(0)?.unwrap_or_default(), column(1)?.unwrap_or_default());
@@ -160,7 +161,7 @@ fn read(from: &Connection, select: &str, wanted: impl ToSql) -> Result<Option<St
 }
 
 /// A damaged id can list a record twice. The whole one counts.
-fn insert(to: &Connection, Stored { key, value, guard, side_file }: &Stored) -> Result<()> {
+pub(super) fn insert(to: &Connection, Stored { key, value, guard, side_file }: &Stored) -> Result<()> {
     let written = to
         .prepare_cached(
             "INSERT INTO records VALUES (?1, ?2, ?3, ?4)

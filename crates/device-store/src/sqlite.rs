@@ -14,15 +14,15 @@ use postern_device_core::store::{NOT_PARKED_HERE, Parked};
 use serde::{Deserialize, Serialize};
 
 use super::block::{STORED_BYTES_MAX, Whole, append};
-use super::blocks::{BLOCKS_END, Blocks, after, list_earlier_rows};
+use super::blocks::{BLOCKS_END, Blocks, KEYS_END, after, list_earlier_rows};
 use super::table::Table;
-use crate::{Error, Result, Store, is_payload};
+use crate::{Error, KeyBytes, Result, Store, is_payload};
 
 /// So that a lost one is missed. Only a store that has all its blocks has this row.
-const BATCH_COUNT: &[u8] = b"\0batches";
+pub(super) const BATCH_COUNT: &[u8] = b"\0batches";
 /// Batches are keyed by this and their number.
-const BATCHES: &[u8] = b"\x01";
-const BATCHES_END: &[u8] = b"\x02";
+pub(super) const BATCHES: &[u8] = b"\x01";
+pub(super) const BATCHES_END: &[u8] = b"\x02";
 /// Fewer writes than this do not start a batch.
 const WRITES_MIN: usize = 128;
 /// These bound the memory that batches take, and the time to read or merge them.
@@ -55,7 +55,7 @@ struct Batches {
 
 /// One step of a batch.
 #[derive(Serialize, Deserialize)]
-enum Write<'a> {
+pub(super) enum Write<'a> {
     Put(#[serde(borrow)] Whole<'a>, Whole<'a>),
     Delete(Whole<'a>, Whole<'a>),
 }
@@ -76,7 +76,7 @@ impl SqliteStore {
         if !matches!(table.get(BATCH_COUNT), Ok(Some(_))) {
             table.look_over()?;
             // If that row cannot be read, the calls that need it say so.
-            while table.get(BATCH_COUNT) == Ok(None) {
+            while table.get(BATCH_COUNT) == Ok(None) && table.check_whole(table.version()?).is_ok() {
                 make_blocks(&mut table)?;
             }
         }
@@ -88,6 +88,7 @@ impl SqliteStore {
     fn read_batches(&mut self) -> Result<u64> {
         let Self { table, blocks, batches, read_version, .. } = self;
         let version = table.version()?;
+        table.check_whole(version)?;
         if *read_version != Some(version) {
             (*read_version, *blocks) = Default::default();
             let (count, mut stored) = (table.get(BATCH_COUNT)?, Vec::new());
@@ -203,16 +204,21 @@ fn make_blocks(table: &mut Table) -> Result<()> {
     table.commit()
 }
 
-fn replay(mut batch: &[u8], blocks: &mut Blocks, table: &Table) -> Result<()> {
-    while !batch.is_empty() {
-        let write;
-        (write, batch) = postcard::take_from_bytes(batch).map_err(Error::damaged)?;
-        match write {
-            Write::Put(Whole(key), Whole(value)) => blocks.put(table, (key, Some(value)))?,
-            Write::Delete(Whole(from), Whole(to)) => _ = blocks.delete(table, from, to)?,
-        }
-    }
-    Ok(())
+pub(super) fn writes_of(mut batch: &[u8]) -> impl Iterator<Item = Result<Write<'_>>> {
+    std::iter::from_fn(move || {
+        let taken = (!batch.is_empty()).then(|| postcard::take_from_bytes(std::mem::take(&mut batch)))?;
+        Some(taken.map_err(Error::damaged).map(|(write, rest)| {
+            batch = rest;
+            write
+        }))
+    })
+}
+
+fn replay(batch: &[u8], blocks: &mut Blocks, table: &Table) -> Result<()> {
+    writes_of(batch).try_for_each(|write| match write? {
+        Write::Put(Whole(key), Whole(value)) => blocks.put(table, (key, Some(value))),
+        Write::Delete(Whole(from), Whole(to)) => blocks.delete(table, from, to).map(drop),
+    })
 }
 
 impl Store for SqliteStore {
@@ -309,6 +315,31 @@ impl Store for SqliteStore {
 
     fn renew_identity(&mut self) {
         self.table.renew_identity();
+    }
+
+    fn spare_keys(&mut self) -> Result<Option<Vec<u8>>> {
+        self.table.spare_keys()
+    }
+
+    fn keep_spare_keys(&mut self, keys: Option<&[u8]>) -> Result<()> {
+        self.table.keep_spare_keys(keys)
+    }
+
+    fn drop_lost(&mut self, flag: &[u8]) -> Result<()> {
+        // Other processes meet the same damage, and only the first must act on it.
+        let _turn = self.table.take_turn()?;
+        self.read_version = None;
+        match self.read(|store| store.blocks.check_all(&store.table)) {
+            Err(Error::Damaged(_)) => {
+                (self.read_version, self.begun_version) = (None, None);
+                self.table.keep_only_remains(flag)
+            }
+            checked => checked,
+        }
+    }
+
+    fn keys(&mut self) -> Result<Vec<KeyBytes>> {
+        self.read(|store| store.blocks.keys(&store.table, &[], KEYS_END, usize::MAX))
     }
 
     fn room(&mut self) -> Result<u64> {

@@ -18,10 +18,11 @@ use rustix::fs::{FlockOperation, flock};
 use super::disk::{Disk, MARGIN_BYTES, OWNER_ONLY, folder};
 use super::guard::{checked, guard_of, guard_without_parity};
 use super::log::{self, Log, wait_while_busy, while_busy};
-use super::salvage::salvage;
+use super::remains::Remains;
+use super::salvage::{copy_rows, rewrite};
 use super::side_files::{FileNumber, SideFiles, Written};
 use super::survey::{bytes, is_index_in_order, is_listed, is_sample_whole, survey};
-use super::{first_page, spares, wipe};
+use super::{first_page, key_files, spares, wipe};
 use crate::{Error, Result};
 use postern_device_core::store::{BUSY_TIME_MAX, Parked, is_piece_of_file};
 
@@ -49,7 +50,7 @@ const READER_WAIT_MIN: Duration = Duration::from_secs(3);
 /// The first format whose rows have guards and spares.
 pub(super) const GUARDED_VERSION: i64 = 4;
 /// An empty value under this key shows whether the store is encrypted, and with which key.
-const KEY_CHECK: &[u8] = b"\0";
+pub(super) const KEY_CHECK: &[u8] = b"\0";
 /// A row that names a side file holds its value's place there. Earlier releases wrote no [guard](super::guard).
 const COLUMNS: &str = "(key BLOB NOT NULL UNIQUE, value BLOB NOT NULL, side_file INTEGER, guard BLOB) STRICT";
 const INDEX_SIDE_FILES: &str = "CREATE INDEX by_side_file ON records (side_file) WHERE side_file IS NOT NULL";
@@ -104,6 +105,8 @@ pub(super) struct Table {
     may_mend: bool,
     has_met_bad_page: Cell<bool>,
     health: Health,
+    /// The [version](Self::version) at which too much has proved to be lost, if the device has spare keys.
+    ruined_version: Option<u64>,
     /// A row is missing or wrong, and the index may be to blame.
     is_suspect: Cell<bool>,
     /// The last row that was asked for its spare.
@@ -142,8 +145,18 @@ impl Table {
             }
             connection => connection,
         }?;
-        let version =
-            checked_version(&*connection.unchecked_transaction().map_err(failure)?, cipher.as_ref())?;
+        let checked =
+            checked_version(&*connection.unchecked_transaction().map_err(failure)?, cipher.as_ref());
+        let version = match checked {
+            // The key files then show that the store is a device's, and that the key is its own.
+            Err(Error::Damaged(_))
+                if connection.pragma_query_value(None, "user_version", |row| row.get(0)) == Ok(VERSION)
+                    && key_files::read(path, cipher.as_ref())?.is_some() =>
+            {
+                VERSION
+            }
+            version => version?,
+        };
         connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, false).map_err(failure)?;
         std::fs::set_permissions(path, Permissions::from_mode(OWNER_ONLY))?;
 
@@ -183,6 +196,7 @@ impl Table {
             may_mend: false,
             has_met_bad_page: Cell::new(false),
             health: Health::Unknown,
+            ruined_version: None,
             is_suspect: Cell::new(false),
             unguarded_through: i64::MIN,
         };
@@ -225,6 +239,10 @@ impl Table {
         match if is_whole && !has_new_first_page { Ok(()) } else { self.mend() } {
             // All its records can be read as they are.
             Err(_) if is_whole => {}
+            Err(Error::Damaged(_)) if self.spare_keys()?.is_some() => {
+                self.ruined_version = Some(self.version()?);
+                return Ok(());
+            }
             // The calls that need a lost page will say so, and the others can go on. A changed key would hide a record.
             Err(_) if is_page_lost => return Ok(()),
             mended => mended?,
@@ -241,20 +259,73 @@ impl Table {
 
     fn mend(&mut self) -> Result<()> {
         self.disk.check_files()?;
-        let mut attempt = || {
-            self.check_room_to_mend()?;
-            let (flags, vfs) = (OpenFlags::SQLITE_OPEN_READ_WRITE, postern_sys::erasing_vfs());
-            let reader =
-                Connection::open_with_flags_and_vfs(self.disk.store(), flags, vfs).map_err(failure)?;
-            salvage(&mut self.connection, &reader, &self.side_files.scratch_path()?, &schema())
-        };
-        let mended = attempt();
+        let mended = self.rewrite(|_, from, to| copy_rows(from, to));
         tracing::warn!(failure = ?mended.as_ref().err(), "the device's store is damaged, and is written anew");
         self.may_mend = !matches!(mended, Err(Error::Damaged(_)));
         mended?;
         self.health = Health::Whole;
         self.empty_log().ok();
         Ok(())
+    }
+
+    fn rewrite(
+        &mut self,
+        copy: impl FnOnce(Option<&RandomizedNonceKey>, &Connection, &Connection) -> Result<()>,
+    ) -> Result<()> {
+        self.check_room_to_mend()?;
+        // The write would hide that the log has lost frames.
+        self.log.is_torn();
+        let (flags, vfs) = (OpenFlags::SQLITE_OPEN_READ_WRITE, postern_sys::erasing_vfs());
+        let reader = Connection::open_with_flags_and_vfs(self.disk.store(), flags, vfs).map_err(failure)?;
+        let (scratch, cipher) = (self.side_files.scratch_path()?, self.cipher.as_ref());
+        rewrite(&mut self.connection, &reader, &scratch, &schema(), |from, to| copy(cipher, from, to))
+    }
+
+    /// Fails as damaged where rows that look whole may be missing, or of different moments.
+    pub(super) fn check_whole(&self, version: u64) -> Result<()> {
+        if self.ruined_version == Some(version) {
+            Err(Error::damaged("too much of it is lost"))
+        } else if self.log.is_torn() {
+            Err(Error::damaged("a part of a write is lost"))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// See [`Store::drop_lost`](super::Store::drop_lost).
+    pub(super) fn keep_only_remains(&mut self, flag: &[u8]) -> Result<()> {
+        self.disk.check_files()?;
+        let is_torn = self.log.is_torn();
+        self.rewrite(|cipher, from, to| Remains { cipher, flag, is_torn }.copy(from, to))?;
+        (self.health, self.may_mend, self.ruined_version) = (Health::Whole, true, None);
+        self.log.forget_tear()?;
+        self.empty_log().ok();
+        Ok(())
+    }
+
+    /// Keeps other processes from mending the store, for as long as the file lasts.
+    pub(super) fn take_turn(&self) -> Result<File> {
+        take_turn(self.disk.store())
+    }
+
+    pub(super) fn spare_keys(&self) -> Result<Option<Vec<u8>>> {
+        if self.has_wipe_begun() {
+            Ok(None)
+        } else {
+            key_files::read(self.disk.store(), self.cipher.as_ref())
+        }
+    }
+
+    pub(super) fn keep_spare_keys(&self, keys: Option<&[u8]>) -> Result<()> {
+        // The folder may belong to another device by now.
+        self.disk.check_files()?;
+        let store = self.disk.store();
+        let written = keys.map_or(Ok(()), |keys| key_files::write(store, self.cipher.as_ref(), keys));
+        // A wipe that began meanwhile may have missed the files.
+        if keys.is_none() || self.has_wipe_begun() {
+            key_files::erase(store)?;
+        }
+        written
     }
 
     /// For the copy, and for the same again in the log.
@@ -569,18 +640,26 @@ fn connect(path: &Path, disk: &Disk) -> Result<Connection> {
 /// Returns whether it is worth connecting again.
 fn replace_first_page(path: &Path, disk: &Disk, cipher: Option<&RandomizedNonceKey>) -> Result<bool> {
     // Another process may be at the same work, and its salvage moves the roots.
-    let turn = File::open(folder(&path.canonicalize()?))?;
-    // `File`'s own locks always fail on Android.
-    flock(&turn, FlockOperation::LockExclusive).map_err(std::io::Error::from)?;
+    let _turn = take_turn(path)?;
     if !matches!(connect(path, disk), Err(Error::Damaged(_))) {
         return Ok(true);
     }
     let tables =
         format!("CREATE TABLE records {COLUMNS}; {}; PRAGMA user_version = {VERSION}", spares::CREATE);
-    first_page::replace(disk, &tables, |copy| {
+    let prove = |copy: &Connection| {
         checked_version(copy, cipher)?;
         if survey(copy)?.do_keys_agree { Ok(()) } else { Err(Error::damaged(MALFORMED)) }
-    })
+    };
+    // The key files are proof enough that it is a device's store, of which more is lost than that page.
+    Ok(first_page::replace(disk, &tables, Some(&prove))?
+        || key_files::read(path, cipher)?.is_some() && first_page::replace(disk, &tables, None)?)
+}
+
+fn take_turn(store: &Path) -> Result<File> {
+    let turn = File::open(folder(&store.canonicalize()?))?;
+    // `File`'s own locks always fail on Android.
+    flock(&turn, FlockOperation::LockExclusive).map_err(std::io::Error::from)?;
+    Ok(turn)
 }
 
 fn schema() -> String {
@@ -589,7 +668,7 @@ fn schema() -> String {
 }
 
 /// A place in a side file has no spare, as its value has none.
-fn guard_for(key: &[u8], value: &[u8], is_place: bool) -> Vec<u8> {
+pub(super) fn guard_for(key: &[u8], value: &[u8], is_place: bool) -> Vec<u8> {
     if !is_place && spares::is_spared(key, value.len()) {
         guard_without_parity(key, value)
     } else {
@@ -637,7 +716,14 @@ fn guarded_value(key: &[u8], row: &Row) -> Result<Vec<u8>> {
     }
 }
 
-fn decrypt(cipher: Option<&RandomizedNonceKey>, key: &[u8], mut value: Vec<u8>) -> Result<Bytes> {
+pub(super) fn encrypt(cipher: Option<&RandomizedNonceKey>, key: &[u8], value: &mut Vec<u8>) -> Result<()> {
+    let Some(cipher) = cipher else { return Ok(()) };
+    let nonce = cipher.seal_in_place_append_tag(Aad::from(key), value);
+    value.extend_from_slice(nonce.map_err(|_| Error::Io("no random nonce was to be had".into()))?.as_ref());
+    Ok(())
+}
+
+pub(super) fn decrypt(cipher: Option<&RandomizedNonceKey>, key: &[u8], mut value: Vec<u8>) -> Result<Bytes> {
     let Some(cipher) = cipher else { return Ok(value.into()) };
     let damaged = || Error::Damaged("a record does not decrypt".into());
     let (text, nonce) = value.split_last_chunk_mut().ok_or_else(damaged)?;
@@ -848,12 +934,8 @@ impl Table {
     }
 
     fn put_row(&mut self, key: &[u8], mut value: Cow<[u8]>, side_file: Option<FileNumber>) -> Result<()> {
-        if let Some(cipher) = &self.cipher {
-            let value = value.to_mut();
-            let nonce = cipher.seal_in_place_append_tag(Aad::from(key), value);
-            value.extend_from_slice(
-                nonce.map_err(|_| Error::Io("no random nonce was to be had".into()))?.as_ref(),
-            );
+        if self.cipher.is_some() {
+            encrypt(self.cipher.as_ref(), key, value.to_mut())?;
         }
         let guard = guard_for(key, &value, side_file.is_some());
         self.room_left = self.room_left.saturating_sub(4 * (value.len() as u64 + PAGE_BYTES));
@@ -953,6 +1035,10 @@ impl Table {
 
 /// SQLite gives its log the same mode.
 fn create_owner_only(path: &Path) -> Result<()> {
+    // Whoever has removed the store has not meant its device to come back.
+    if !path.try_exists()? {
+        key_files::erase(path)?;
+    }
     match OpenOptions::new().write(true).create_new(true).mode(OWNER_ONLY).open(path) {
         Ok(_) => Ok(File::open(folder(path))?.sync_all()?),
         Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),

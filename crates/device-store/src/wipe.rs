@@ -11,13 +11,14 @@ use rusqlite::{Connection, OpenFlags};
 
 use super::disk::{OWNER_ONLY, PAGE_BYTES, folder, followed_by, remove};
 use super::log::Log;
-use super::side_files;
+use super::{key_files, side_files};
 use crate::Error;
 
 /// The files that can hold records, by what follows the store's name.
-const WITH_RECORDS: [&str; 5] = ["", "-wal.twin", "-wal.draft", "-wal", "-journal"];
+const WITH_RECORDS: [&str; 7] =
+    ["", key_files::ENDS[0], key_files::ENDS[1], "-wal.twin", "-wal.draft", "-wal", "-journal"];
 /// Other processes may have the first of these mapped, so they are only removed.
-const WITHOUT_RECORDS: [&str; 3] = ["-shm", ".reserve", ".stamp"];
+const WITHOUT_RECORDS: [&str; 5] = ["-shm", ".reserve", ".stamp", "-wal.copying", "-wal.torn"];
 /// A store starts with this until all behind it is erased. Zeros there would pass for a [lost page](super::first_page).
 pub(super) const MARK: &[u8] = b"being wiped";
 const ZEROS: [u8; PAGE_BYTES] = [0; _];

@@ -1,10 +1,10 @@
 """A block within a long inbox is lost with its spare. Its items came as notices, but could never be confirmed.
-With failover on, the whole device still fails with `damaged`.
+With failover on, the whole device failed with `damaged`.
 
 Promise: damage costs only the items in it, each leaves a notice, and a gateway with a standby fetches them again.
 
 Cause: to delete a range, the store read each block in it (crates/device-store/src/blocks.rs). With failover, a
-bundle that has come again is written under its old number, which is in the lost block (inbox/lost.rs, `replace`).
+bundle that has come again was written under its old number, which was in the lost block (inbox/lost.rs, `replace`).
 """
 
 import contextlib
@@ -27,7 +27,7 @@ def lose_a_block_of_the_inbox(home):
 
 
 def read_in_steps(net, name, step):
-    """Each start confirms so many items. Gives the payloads, and None for each notice."""
+    """Each start confirms so many items. Gives the bundles, and None for each notice."""
     story = []
     while True:
         with contextlib.closing(load(net, name)) as device:
@@ -35,7 +35,7 @@ def read_in_steps(net, name, step):
             items = [it for it in events(device) if it.is_bundle() or it.is_skipped()][:step]
             if not items:
                 return story
-            story += [it.payload if it.is_bundle() else None for it in items]
+            story += [it if it.is_bundle() else None for it in items]
             device.confirm(items[-1].number)
 
 
@@ -43,7 +43,7 @@ def read_in_steps(net, name, step):
     "failover",
     [
         pytest.param(False, marks=pytest.mark.bug("phone-782")),
-        pytest.param(True, marks=pytest.mark.open_bug("phone-850")),
+        pytest.param(True, marks=pytest.mark.bug("phone-850")),
     ],
 )
 def test_the_inbox_is_confirmed_past_a_lost_block(net, control, failover):
@@ -64,5 +64,12 @@ def test_the_inbox_is_confirmed_past_a_lost_block(net, control, failover):
     except postern.PosternError.Permanent as error:
         need(error.code == "damaged", error)
         raise AssertionError("the whole device fails") from error
-    assert all(it in (order, None) for it, order in zip(story, orders, strict=True))
-    assert story.count(None) < (1 if control or failover else 50)
+    if failover and not control:
+        # The device goes on as a restored one. What it had lost comes again behind later orders, and says so.
+        bundles = [it for it in story if it]
+        assert sorted(it.payload for it in bundles) == orders
+        assert [it.payload for it in bundles if not it.late] == sorted(it.payload for it in bundles if not it.late)
+        assert sum(it.late for it in bundles) < 50
+        return
+    assert all(it is None or it.payload == order for it, order in zip(story, orders, strict=True))
+    assert story.count(None) < (1 if control else 50)

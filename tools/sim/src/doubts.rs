@@ -75,6 +75,7 @@ const SPARING_SERVERS: &[&str] = &[
     "phone stolen",
     "phone syncs on byte budgets",
     "send repeated under its key",
+    "unsent mail sent again",
     "earlier bundle or order cancelled",
     "revocation",
     "grant or renewal",

@@ -72,12 +72,12 @@ impl Device {
 
     /// The state of a sent bundle's files, by file and then by recipient.
     pub fn file_deliveries(&mut self, id: BundleId) -> Result<Vec<FileDelivery>> {
-        files::deliveries(&mut self.parts.tx, id)
+        self.parts.read(|parts| files::deliveries(&mut parts.tx, id))
     }
 
     /// The sent files that have not ended, or whose ends are not confirmed, oldest first.
     pub fn sent_files(&mut self) -> Result<Vec<FileDelivery>> {
-        files::unfinished(&mut self.parts.tx)
+        self.parts.read(|parts| files::unfinished(&mut parts.tx))
     }
 
     /// Whether it has yet to ask relays about files that a restore may have taken from it half sent. A link that collects
@@ -131,13 +131,13 @@ impl Device {
     /// All that received bundles have listed and that are not removed, oldest first.
     pub fn files(&mut self) -> Result<Vec<IncomingFile>> {
         self.note_interest_in_files();
-        ReceivedFiles::all(&mut self.parts.tx)
+        self.parts.read(|parts| ReceivedFiles::all(&mut parts.tx))
     }
 
     /// `None` once it is removed.
     pub fn file(&mut self, number: u64) -> Result<Option<IncomingFile>> {
         self.note_interest_in_files();
-        ReceivedFiles::find(&mut self.parts.tx, number)
+        self.parts.read(|parts| ReceivedFiles::find(&mut parts.tx, number))
     }
 
     /// While they are put off, files wait at the relays and bundles come as ever. They are not at each start.
@@ -179,18 +179,20 @@ impl Device {
     }
 
     pub(super) fn has_end_of_file(&mut self) -> Result<bool> {
-        let Parts { tx, inbox, outbox, .. } = &mut self.parts;
-        Ok(self.shows_inbox && inbox.files.has_end(tx)? || outbox.files.has_outcome(tx)?)
+        self.parts.read(|Parts { tx, inbox, outbox, .. }| {
+            Ok(self.shows_inbox && inbox.files.has_end(tx)? || outbox.files.has_outcome(tx)?)
+        })
     }
 
     pub(super) fn next_end_of_file(&mut self) -> Result<Option<Event>> {
-        let Parts { tx, inbox, outbox, .. } = &mut self.parts;
-        if self.shows_inbox
-            && let Some(file) = inbox.files.next_end(tx)?
-        {
-            return Ok(Some(Event::File(file)));
-        }
-        Ok(outbox.files.next_outcome(tx)?.map(Event::FileDelivery))
+        self.parts.read(|Parts { tx, inbox, outbox, .. }| {
+            if self.shows_inbox
+                && let Some(file) = inbox.files.next_end(tx)?
+            {
+                return Ok(Some(Event::File(file)));
+            }
+            Ok(outbox.files.next_outcome(tx)?.map(Event::FileDelivery))
+        })
     }
 
     pub(super) fn change<T>(&mut self, work: impl FnOnce(&mut Parts) -> Result<T>) -> Result<T> {

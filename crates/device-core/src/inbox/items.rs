@@ -91,7 +91,7 @@ pub(super) fn may_be_unsigned(tx: &mut Transaction, number: u64) -> Result<Optio
     Ok(is_unsigned.then_some(label))
 }
 
-pub(super) fn damage_notice(number: u64, label: Option<Label>) -> InboxItem {
+pub(crate) fn damage_notice(number: u64, label: Option<Label>) -> InboxItem {
     let (from, id) = label.map(|label| (label.from, label.id)).unzip();
     let (from, ids) = (from.unwrap_or_default(), Vec::from_iter(id));
     let (count, at_least) = (ids.len() as u64, ids.is_empty());

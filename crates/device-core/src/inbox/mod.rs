@@ -38,7 +38,7 @@ pub(crate) use open::{Parcel, open_ahead};
 pub(crate) use pages::add_file_outcome;
 use tally::Count;
 
-pub(crate) use items::{add_outcome, save_shown, spot_of, unconfirmed};
+pub(crate) use items::{add_outcome, damage_notice, save_shown, spot_of, unconfirmed};
 
 use crate::directory::Directory;
 use crate::per_edge::PerEdge;
@@ -65,6 +65,8 @@ pub(crate) struct Inbox {
     /// The items that have been lost and are not confirmed, by number.
     lost: BTreeMap<u64, Lost>,
     tag_keys: tag_keys::TagKeys,
+    /// As in the store.
+    pub rescued_through: BTreeMap<String, (postern_wire::Time, u64)>,
 }
 
 pub(crate) enum Next {
@@ -81,6 +83,19 @@ impl Inbox {
         if all {
             self.receiving = PerEdge::default();
         }
+    }
+
+    /// Forgets all but what the application has asked for.
+    pub(crate) fn start_over(&mut self) {
+        let wishes = std::mem::take(&mut self.files.wishes);
+        *self = Self::default();
+        self.files.wishes = wishes;
+    }
+
+    /// Whether a rescue has kept a later bundle of this one's sender. The store had lost this one, and it has come again.
+    fn is_behind_rescued(&self, directory: &Directory, header: &postern_wire::Header) -> bool {
+        let last = directory.sender_of(header.grant).and_then(|name| self.rescued_through.get(name));
+        last.is_some_and(|it| (header.queued_after, header.place.seq) < *it)
     }
 
     pub(crate) fn load_edge(&mut self, grant: GrantId, receiving: Receiving) {

@@ -67,7 +67,7 @@ impl Inbox {
             }
             late = true;
         }
-        let late = match late {
+        let late = match late || self.is_behind_rescued(directory, header) {
             true => Late::Yes,
             false if self.may_be_late(header) => Late::Maybe,
             false => Late::No,

@@ -44,7 +44,7 @@ use fate::{Questions, Readings};
 use files::SentFiles;
 use lines::Lines;
 pub(crate) use listing::{contacts, pending};
-use outcomes::Outcomes;
+pub(crate) use outcomes::Outcomes;
 pub(crate) use placing::place_waiting;
 pub use progress::Progress;
 pub(crate) use progress::{progress, some_deliveries};

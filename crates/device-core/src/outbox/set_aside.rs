@@ -18,7 +18,7 @@ use crate::{Error, Result, State};
 
 /// Twice the largest file.
 const KEPT_BYTES_MAX: u64 = 2 << 30;
-/// Copying a bundle's files needs room, and must not get it from that bundle.
+/// Copying a bundle's files needs room, and must get it neither from that bundle nor from the next that is to go again.
 const RESENDING_TIME_MAX: Duration = Duration::from_secs(3600);
 
 /// For each change of a copy, before its files follow. Returns whether a row has gone.
@@ -52,8 +52,9 @@ pub(crate) fn add(tx: &mut Transaction, sent: &SentBundle, copy: CopyId) -> Resu
     }
     let files = tx.records.all(&records::sent_files().id(&copy.bundle.0))?;
     let bytes = u64::from(sent.body_bytes) + files.iter().map(|it| it.listed.info.bytes).sum::<u64>();
-    let row =
-        SetAside { copy, number: sent.number, bytes, at: tx.clock.counted(tx.now), resending_since: None };
+    // A rescued device may not know the time.
+    let at = tx.clock.counted(tx.now).max(sent.dates.queued_after);
+    let row = SetAside { copy, number: sent.number, bytes, at, resending_since: None };
     tx.records.put(&key(sent.number, copy), &row)
 }
 
@@ -122,12 +123,14 @@ pub(crate) fn trim(s: &mut Sender, bytes_max: u64) -> Result<bool> {
         return Ok(false);
     }
     let (rows, passed) = (s.tx.records.all(&records::set_aside())?, s.passed());
+    if rows.iter().any(|row| row.resending_since.is_some_and(|since| passed < since + RESENDING_TIME_MAX)) {
+        return Ok(false);
+    }
     let bytes_of = |rows: &[SetAside]| rows[0].bytes + (rows.len() * COPY_BYTES) as u64;
     let (mut bytes, mut has_erased) = (rows.chunk_by(is_same_bundle).map(bytes_of).sum::<u64>(), false);
     for rows in rows.chunk_by(is_same_bundle) {
-        let is_in_use = rows[0].resending_since.is_some_and(|since| passed < since + RESENDING_TIME_MAX);
         let is_old = rows.iter().all(|row| row.at + s.tx.config.remember_sent <= passed);
-        if !is_in_use && (is_old || bytes > bytes_max && are_confirmed(s, rows)?) {
+        if is_old || bytes > bytes_max && are_confirmed(s, rows)? {
             (bytes, has_erased) = (bytes - bytes_of(rows), true);
             release(s, rows)?;
         }

@@ -2,11 +2,13 @@
 
 mod files;
 mod layouts;
+mod remains;
 mod sent;
 mod tables;
 
 pub(crate) use files::*;
 pub(crate) use layouts::*;
+pub(crate) use remains::Remains;
 pub(crate) use sent::*;
 pub(crate) use tables::*;
 pub use tables::{is_payload, is_piece_of_file};

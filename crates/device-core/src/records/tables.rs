@@ -29,6 +29,11 @@ impl<T> Key<T> {
         Self(KeyBytes::from_slice(letter), PhantomData)
     }
 
+    /// As the store has it, unless its table is [filed](Records::file_under).
+    pub(crate) fn bytes(&self) -> &[u8] {
+        &self.0
+    }
+
     pub(crate) fn id(mut self, id: &[u8]) -> Self {
         self.0.extend_from_slice(id);
         self
@@ -40,7 +45,7 @@ impl<T> Key<T> {
 }
 
 /// The first key after all that start with this one.
-fn end(key: &[u8]) -> KeyBytes {
+pub(super) fn end(key: &[u8]) -> KeyBytes {
     let last = key.iter().rposition(|byte| *byte != u8::MAX).expect("a key starts with a letter");
     let mut end = KeyBytes::from_slice(&key[..=last]);
     end[last] += 1;
@@ -62,6 +67,12 @@ tables! {
     /// Present if release 0.1.0 made the store.
     from_first_release = b"V": ();
     identity = b"i": Identity;
+    /// It is there from the dropping of lost records to the [rescue](crate::rescue): whether others may be out of date.
+    has_lost_records = b"/d": bool;
+    /// How many rescues the device has had.
+    rescues = b"/D": u64;
+    /// By sender's name, the signed time and position of its last bundle that a rescue has kept in the inbox.
+    rescued_through = b"/E": BTreeMap<String, (Time, u64)>;
     known = b"k": KnownNetwork;
     /// The latest, encoded, as relays are told of it.
     retirement = b"g": Bytes;
@@ -286,7 +297,7 @@ impl Records {
     }
 
     /// The key as the store has it.
-    fn stored<T>(&mut self, Key(key, _): &Key<T>) -> Result<KeyBytes> {
+    pub(super) fn stored<T>(&mut self, Key(key, _): &Key<T>) -> Result<KeyBytes> {
         let Some((id, rest)) = key[1..].split_first_chunk().filter(|_| FILED_TABLES.contains(&key[0])) else {
             return Ok(KeyBytes::from_slice(key));
         };
@@ -384,7 +395,7 @@ pub(crate) fn encode(record: &impl Serialize) -> Vec<u8> {
     }
 }
 
-fn decode<T: DeserializeOwned>(bytes: Bytes) -> Result<T> {
+pub(crate) fn decode<T: DeserializeOwned>(bytes: Bytes) -> Result<T> {
     postcard::from_bytes(&bytes).map_err(Error::damaged)
 }
 

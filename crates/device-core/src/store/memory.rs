@@ -27,9 +27,15 @@ struct Contents {
     commits: u64,
     capacity: Option<u64>,
     identity: u64,
+    spare_keys: Option<Vec<u8>>,
+    has_lost_rows: bool,
 }
 
 impl Contents {
+    fn check(&self) -> Result<()> {
+        if self.has_lost_rows { Err(Error::damaged("rows are lost")) } else { Ok(()) }
+    }
+
     fn bytes(&self) -> u64 {
         self.rows.values().map(|value| value.len() as u64).sum()
     }
@@ -44,6 +50,13 @@ impl MemoryStore {
     pub fn leave_free(&self, bytes: Option<u64>) {
         let mut contents = lock(&self.shared);
         contents.capacity = bytes.map(|bytes| contents.bytes() + bytes);
+    }
+
+    /// Plays a disk that has lost the rows for which `is_lost` says so, as it is shown their keys in order.
+    pub fn lose(&self, mut is_lost: impl FnMut(&[u8]) -> bool) {
+        let mut contents = lock(&self.shared);
+        contents.rows.retain(|key, _| !is_lost(key));
+        (contents.has_lost_rows, contents.commits) = (true, contents.commits + 1);
     }
 
     /// An independent copy, as a backup would be.
@@ -104,11 +117,13 @@ impl Store for MemoryStore {
     }
 
     fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>> {
-        Ok(lock(&self.shared).rows.get(key).cloned())
+        let contents = lock(&self.shared);
+        contents.check().map(|()| contents.rows.get(key).cloned())
     }
 
     fn range(&mut self, from: &[u8], to: &[u8], limit: usize) -> Result<Vec<Bytes>> {
         let contents = lock(&self.shared);
+        contents.check()?;
         let rows = contents.rows.range::<[u8], _>((Included(from), Excluded(to)));
         Ok(rows.take(limit).map(|(_, value)| value.clone()).collect())
     }
@@ -125,6 +140,27 @@ impl Store for MemoryStore {
         let deleted = rows.extract_if(KeyBytes::from_slice(from)..KeyBytes::from_slice(to), |_, _| true);
         self.undo.extend(deleted.map(|(key, value)| (key, Some(value))));
         Ok(())
+    }
+
+    fn spare_keys(&mut self) -> Result<Option<Vec<u8>>> {
+        Ok(lock(&self.shared).spare_keys.clone())
+    }
+
+    fn keep_spare_keys(&mut self, keys: Option<&[u8]>) -> Result<()> {
+        lock(&self.shared).spare_keys = keys.map(Vec::from);
+        Ok(())
+    }
+
+    fn drop_lost(&mut self, flag: &[u8]) -> Result<()> {
+        let mut contents = lock(&self.shared);
+        if std::mem::take(&mut contents.has_lost_rows) {
+            contents.rows.insert(flag.into(), Bytes::from_static(&[0]));
+        }
+        Ok(())
+    }
+
+    fn keys(&mut self) -> Result<Vec<KeyBytes>> {
+        Ok(lock(&self.shared).rows.keys().cloned().collect())
     }
 
     fn room(&mut self) -> Result<u64> {

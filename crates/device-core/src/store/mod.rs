@@ -107,6 +107,28 @@ pub trait Store: Send {
     /// Gives it another [identity](Self::identity), which no backup takes away that is later written over it.
     fn renew_identity(&mut self) {}
 
+    /// What [`keep_spare_keys`](Self::keep_spare_keys) was last given.
+    fn spare_keys(&mut self) -> Result<Option<Vec<u8>>> {
+        Ok(None)
+    }
+
+    /// Keeps the device's keys where no damage to the records reaches them, or erases them. It needs no transaction.
+    fn keep_spare_keys(&mut self, _keys: Option<&[u8]>) -> Result<()> {
+        Ok(())
+    }
+
+    /// If the store has lost records that are no [payloads](is_payload), it replaces itself with those that it can read.
+    /// Nothing then shows which are gone, so the same write adds a record under `flag`: the byte 1 if some that stay may
+    /// be out of date, and otherwise 0. It is a transaction of its own.
+    fn drop_lost(&mut self, _flag: &[u8]) -> Result<()> {
+        Ok(())
+    }
+
+    /// Every record's. Only a store that can [drop lost ones](Self::drop_lost) is asked.
+    fn keys(&mut self) -> Result<Vec<KeyBytes>> {
+        Err(Error::damaged("its records cannot be listed"))
+    }
+
     /// Whether someone else has removed the store.
     fn is_wiped(&self) -> bool {
         false

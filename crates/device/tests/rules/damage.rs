@@ -10,13 +10,13 @@ use crate::stage::*;
 
 const LONG_BYTES: usize = 600 << 10;
 
-fn open(folder: &Path, key: Option<&[u8; 32]>) -> postern_device::Result<Box<dyn Store>> {
+pub(crate) fn open(folder: &Path, key: Option<&[u8; 32]>) -> postern_device::Result<Box<dyn Store>> {
     Ok(Box::new(SqliteStore::open(&folder.join("db"), key)?))
 }
 
-fn files(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+pub(crate) fn files(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let paths = folder.read_dir().unwrap().map(|file| file.unwrap().path());
-    paths.map(|path| (path.clone(), std::fs::read(path).unwrap())).collect()
+    paths.filter(|path| !path.is_dir()).map(|path| (path.clone(), std::fs::read(path).unwrap())).collect()
 }
 
 fn side_file(folder: &Path) -> PathBuf {
@@ -24,7 +24,7 @@ fn side_file(folder: &Path) -> PathBuf {
 }
 
 /// The folder as a kill would leave it.
-fn killed(folder: &Path) -> tempfile::TempDir {
+pub(crate) fn killed(folder: &Path) -> tempfile::TempDir {
     let copy = tempfile::tempdir().unwrap();
     for (path, bytes) in files(folder) {
         std::fs::write(copy.path().join(path.file_name().unwrap()), bytes).unwrap();
@@ -41,7 +41,7 @@ const MISHAPS: [fn(&Path); 3] = [
 ];
 
 /// Alice may send to Bob. The one who is named has a store in the folder.
-fn pair_with_folder(name: &str, folder: &Path) -> (Authority, Phone, Phone) {
+pub(crate) fn pair_with_folder(name: &str, folder: &Path) -> (Authority, Phone, Phone) {
     let mut authority = Authority::default();
     let [mut alice, mut bob] = ["alice", "bob"].map(|each| {
         let invite = authority.invite(each);
@@ -239,22 +239,39 @@ fn a_write_is_whole_or_gone_after_a_kill_and_the_loss_of_the_log() {
     }
 }
 
-/// A folder of that name stands for a disk that has room for the write, and none for the twin.
+/// phone-560. A folder of that name stands for a disk that has room for the write, and none for the twin.
 #[test]
-#[should_panic(expected = "phone-560")]
-fn a_write_is_whole_or_gone_also_where_its_log_can_have_no_twin() {
+fn a_write_whose_log_can_have_no_twin_is_whole_or_known_to_be_torn() {
     let folder = tempfile::tempdir().unwrap();
     std::fs::create_dir(folder.path().join("db-wal.twin")).unwrap();
-    let [before, after] = [1, 2].map(|value| {
-        write_all_keys(&mut open(folder.path(), None).unwrap(), value);
-        std::fs::read(folder.path().join("db")).unwrap()
+    let (mut store, note) = (open(folder.path(), None).unwrap(), folder.path().join("db-wal.copying"));
+    write_all_keys(&mut store, 1);
+    let held = hold_up_copying(folder.path());
+    let during = std::thread::scope(|scope| {
+        let write = scope.spawn(|| write_all_keys(&mut store, 2));
+        while !write.is_finished() && !note.metadata().is_ok_and(|it| it.len() > 0) {
+            std::thread::yield_now();
+        }
+        (killed(folder.path()), drop(held)).0
     });
+    assert_eq!(written_value(&mut open(killed(folder.path()).path(), None).unwrap()), 2);
+    let [before, after] = [&during, &folder].map(|it| std::fs::read(it.path().join("db")).unwrap());
     for copied in (0..before.len().min(after.len())).step_by(PAGE_BYTES) {
-        let killed = tempfile::tempdir().unwrap();
-        std::fs::write(killed.path().join("db"), [&after[..copied], &before[copied..]].concat()).unwrap();
-        let Ok(mut store) = open(killed.path(), None) else { continue };
-        let values = Vec::from_iter(WRITTEN_KEYS.iter().filter_map(|key| store.get(key).ok()));
-        assert!(values.iter().all(|it| *it == values[0]), "phone-560");
+        for mishap in MISHAPS.map(Some).into_iter().chain([None]) {
+            let killed = killed(during.path());
+            std::fs::write(killed.path().join("db"), [&after[..copied], &before[copied..]].concat()).unwrap();
+            mishap.inspect(|mishap| mishap(&killed.path().join("db-wal")));
+            let mut store = open(killed.path(), None).unwrap();
+            if mishap.is_none() {
+                assert_eq!(written_value(&mut store), 2);
+                continue;
+            }
+            assert!(WRITTEN_KEYS.iter().all(|key| matches!(store.get(key), Err(Error::Damaged(_)))));
+            store.drop_lost(b"flag").unwrap();
+            assert_eq!(store.get(b"flag"), Ok(Some(vec![1].into())));
+            let mut left = WRITTEN_KEYS.iter().filter_map(|key| store.get(key).unwrap());
+            assert!(left.all(|value| value[..] == [1; 3_000] || value[..] == [2; 3_000]));
+        }
     }
 }
 
@@ -619,7 +636,7 @@ fn the_rows_of_an_earlier_release_get_guards() {
     assert!(matches!(counts, Ok((all @ 1i64.., guarded)) if all == guarded), "{counts:?}");
 }
 
-const PAGE_BYTES: usize = 4_096;
+pub(crate) const PAGE_BYTES: usize = 4_096;
 
 /// Bob has a hundred short orders and a long one in his inbox, and a bundle in his outbox.
 /// Returns his folder with their batch, and once that is merged.
@@ -674,14 +691,14 @@ fn a_lost_page_costs_at_most_the_long_payload_in_it() {
 }
 
 /// The keys of the blocks' rows, each of which ends with the end of its range.
-fn block_rows(folder: &Path) -> Vec<Vec<u8>> {
+pub(crate) fn block_rows(folder: &Path) -> Vec<Vec<u8>> {
     let connection = rusqlite::Connection::open(folder.join("db")).unwrap();
     let select = "SELECT key FROM records WHERE key >= x'02' AND key < x'03' ORDER BY key";
     let mut select = connection.prepare(select).unwrap();
     select.query_map([], |row| row.get(0)).unwrap().map(Result::unwrap).collect()
 }
 
-fn lose_with_spare(folder: &Path, row: &[u8]) {
+pub(crate) fn lose_with_spare(folder: &Path, row: &[u8]) {
     let connection = rusqlite::Connection::open(folder.join("db")).unwrap();
     for table in ["records", "spares"] {
         let damage = format!("UPDATE {table} SET value = zeroblob(length(value)) WHERE key = ?");
@@ -731,28 +748,6 @@ fn a_block_within_the_inbox_that_is_lost_with_its_spare_costs_only_its_items() {
         assert!(bob.story().contains(&"later".into()));
         bob.set_mode(Mode::Offline);
     }
-}
-
-#[test]
-#[should_panic(expected = "phone-207")]
-fn a_block_that_is_lost_with_its_spare_costs_only_what_is_in_it() {
-    let (_, _, bob, [_, folder]) = busy_stores();
-    // The last block has neither the device's keys nor the inbox's first items.
-    let first_event_without = |tables: &[&str]| {
-        let copy = killed(folder.path());
-        for table in tables {
-            let damage = format!("UPDATE {table} SET value = zeroblob(length(value)) WHERE key = x'02ff'");
-            let connection = rusqlite::Connection::open(copy.path().join("db")).unwrap();
-            assert_eq!(connection.execute(&damage, []), Ok(1));
-        }
-        let store = open(copy.path(), None)?;
-        let mut device = Device::open(store, Config::default(), Entropy::from_seed(1), clocks(bob.now))?;
-        device.show_inbox();
-        device.next_event()
-    };
-    let mended = first_event_without(&["records"]);
-    assert!(matches!(mended, Ok(Some(Event::Bundle(_)))));
-    assert_eq!(first_event_without(&["records", "spares"]), mended, "phone-207");
 }
 
 #[test]

@@ -31,6 +31,7 @@ mod orders;
 mod outages;
 mod progress;
 mod receiving;
+mod rescues;
 mod resending;
 #[allow(dead_code)]
 #[path = "../../../relay/tests/logic/rig.rs"]

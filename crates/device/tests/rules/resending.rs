@@ -154,9 +154,11 @@ fn it_is_erased_when_it_is_discarded_or_old_or_its_device_is_revoked() {
 }
 
 #[test]
-fn it_makes_way_for_new_mail_only_once_its_outcome_is_confirmed_and_never_for_its_own_copy() {
+fn it_makes_way_for_new_mail_only_once_its_outcome_is_confirmed_and_never_for_a_resend() {
     for is_resent in [false, true] {
-        let (_, mut alice, sent) = keeping_a_file();
+        let (authority, mut alice, sent) = keeping_a_file();
+        send_files(&mut alice, &["carol"], 1, PIECE_BYTES);
+        post_later(&authority, &mut alice);
         alice.store.leave_free(Some(100_000));
         let (to, payload) = (["bob".to_owned()], [7; 100_000]);
         let draft = Draft::new(Recipients::Names(&to), &payload, Expiry::After(HOUR));
@@ -167,6 +169,6 @@ fn it_makes_way_for_new_mail_only_once_its_outcome_is_confirmed_and_never_for_it
         } else {
             alice.device.send(alice.now, draft).unwrap();
         }
-        assert_eq!(unsent(&mut alice).len(), usize::from(is_resent));
+        assert_eq!(unsent(&mut alice).len(), 2 * usize::from(is_resent));
     }
 }

@@ -56,6 +56,8 @@ fn a_store_that_cannot_be_opened_is_wiped_all_the_same() {
     // The first page alone would be mended.
     store[..6 * 4_096].fill(7);
     desk.write("damaged/device.db", store);
+    // With either of these the device would go on as a restored one.
+    (1..=2).for_each(|number| desk.write(&format!("damaged/device.db.keys-{number}"), [7; 500]));
 
     desk.write("key", [1; 32]);
     let invite = desk.json("device add keyless --mission red");

@@ -72,6 +72,7 @@ pub(crate) const ALL: &[Fault] = &[
     Fault("signing key rotated", authority::rotate_signer),
     Fault("phone killed", phones::kill),
     Fault("phone restored", phones::restore),
+    Fault("phone's store damaged", phones::damage_store),
     Fault("sender restored again and again", phones::grow_branches),
     Fault("sender rolled back with its memory", phones::roll_back_memory),
     Fault("phone boots with a wrong clock", phones::boot_with_wrong_clock),

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use postern_admin::Action;
-use postern_device::{MemoryStore, Mode};
+use postern_device::{MemoryStore, Mode, State};
 use postern_history::Event;
 use postern_wire::TagKey;
 
@@ -93,6 +93,42 @@ pub(super) fn restore(world: &mut World) -> bool {
             undo_later(world, move |world| world.start(host));
         }
     });
+    true
+}
+
+/// The store loses a stretch of its records, or all. The history has that as a restore from before the phone had any mail.
+pub(super) fn damage_store(world: &mut World) -> bool {
+    let Some(host) = world.dice.pick(&world.phones()) else { return false };
+    let is_ready = |phone: &&mut Phone| phone.joined && !phone.has_small_disk && phone.server.is_none();
+    if !world.is_running(host) || world.phone(host).filter(is_ready).is_none() {
+        return false;
+    }
+    let Some(Ok(outbox)) = world.device(host).map(|device| device.outbox()) else { return false };
+    let (first, count) = (world.dice.within(0..80), world.dice.spread(1..200));
+    let (mut index, mut lost) = (0, Vec::new());
+    world.kill(host);
+    let Some(phone) = world.phone(host) else { return false };
+    phone.store.lose(|key| {
+        index += 1;
+        (first..first + count).contains(&(index - 1)).then(|| lost.push(key[0])).is_some()
+    });
+    (phone.restores, phone.owes_damage_notice, phone.twin) = (phone.restores + 1, true, None);
+    phone.was_damaged = true;
+    world.observer.last_backup_step = world.now();
+    record_fault(world, host, "rollback", Some(0));
+    trace::count("a phone was restored");
+    world.cancellations.forget(host);
+    world.start(host);
+    // Sent bundles are stored under this letter.
+    let Some(unsent) = world.unsent(host).filter(|_| !lost.contains(&b'B')) else { return true };
+    for queued in outbox.iter().filter(|it| it.state == State::Queued) {
+        let (id, to) = (queued.sent.id, &queued.to);
+        if !world.cancellations.was_asked(id) && !unsent.iter().any(|it| (it.id, &it.to) == (id, to)) {
+            world.fail("rescue", format!("{id} for {to} could be read, and is not kept"));
+        }
+    }
+    let delay = fault_span(world);
+    strike_after(world, delay, move |world| world.resend_all(host));
     true
 }
 
@@ -233,6 +269,7 @@ pub(super) fn roll_back(world: &mut World, host: HostId, newer: usize) -> bool {
     }
     if let Some(phone) = world.phone(host) {
         (phone.store, phone.restores) = (backup, phone.restores + 1);
+        phone.owes_damage_notice = false;
     }
     world.note_restore(host, shows);
     world.cancellations.forget(host);

@@ -97,11 +97,15 @@ impl World {
     /// A date can equal the guess. Knowing the time does not show that, since a phone dates its bundles in steps, and a
     /// full disk rolls those back.
     fn has_acted_on_guess(&mut self, late: &Late) -> bool {
+        // A rescue ends a bundle whether or not it has its date.
+        let was_damaged = self.phone(late.sender).is_some_and(|it| it.was_damaged);
         let Some(device) = self.device(late.sender).filter(|device| device.knows_time()) else {
             return false;
         };
         let copies = device.deliveries(late.id).expect("memory can be read");
-        copies.iter().any(|copy| copy.state != State::Queued)
+        copies
+            .iter()
+            .any(|copy| copy.state != State::Queued && !(was_damaged && copy.state == State::Unknown))
             || self
                 .observer
                 .submitted_headers()

@@ -109,11 +109,12 @@ impl Files {
         self.sent.extend((!files.is_empty()).then_some((bundle, files)));
     }
 
-    /// The new files must be what the `first` bundle's were.
-    pub(super) fn note_resent(&mut self, first: BundleId, bundle: BundleId, ids: &[BundleId]) {
-        let files =
-            self.sent.get(&first).map(|old| ids.iter().zip(old).map(|(id, old)| (*id, old.1)).collect());
-        self.sent.extend(files.map(|files| (bundle, files)));
+    /// Whether the contents are those of the bundle's files, in their order. A damaged store may lack some.
+    pub(super) fn are_those_of(&self, bundle: BundleId, contents: &[Vec<u8>], may_lack_some: bool) -> bool {
+        let sent = self.sent.get(&bundle).map_or(&[][..], Vec::as_slice);
+        let mut hashes = sent.iter().map(|(_, hash)| *hash);
+        contents.iter().all(|content| hashes.any(|hash| hash == Hash::of(&[content])))
+            && (may_lack_some || contents.len() == sent.len())
     }
 
     fn listed(&self, bundle: BundleId, index: u16) -> (BundleId, Hash) {

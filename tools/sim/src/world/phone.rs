@@ -1,6 +1,8 @@
 //! The application on a phone. It records what the device library tells it.
 
-use postern_device::{Clocks, Config, Delay, Delivery, Device, Event, MemoryStore, Mode, Skipped, State};
+use postern_device::{
+    Clocks, Config, Delay, Delivery, Device, Event, MemoryStore, Mode, Skip, Skipped, State,
+};
 use postern_history::Event as Line;
 use postern_wire::{BundleId, DeviceId, Entropy, Hash, SigningKey, pb};
 
@@ -20,6 +22,9 @@ pub(crate) struct Phone {
     pub(crate) backups: Vec<(Micros, MemoryStore)>,
     /// How often it has gone back to one.
     pub(crate) restores: u32,
+    pub(crate) was_damaged: bool,
+    /// Its application has yet to hear of that.
+    pub(crate) owes_damage_notice: bool,
     pub(crate) twin: Option<Twin>,
     pub(crate) meter: Option<Meter>,
     pub(crate) server: Option<Server>,
@@ -65,6 +70,8 @@ impl World {
             store: MemoryStore::new(),
             backups: Vec::new(),
             restores: 0,
+            was_damaged: false,
+            owes_damage_notice: false,
             twin: None,
             meter: None,
             server: None,
@@ -235,6 +242,18 @@ impl World {
                 });
                 confirmed = Some(bundle.number);
                 self.consider_files(host, &bundle.files);
+            }
+            Event::Skipped(Skipped { number, reason: Skip::Damaged, count: 0, at_least: true, .. })
+                if let Some(phone) = self.phone(host).filter(|phone| phone.was_damaged) =>
+            {
+                trace::count("phone told that its store was damaged");
+                (phone.owes_damage_notice, confirmed) = (false, Some(number));
+            }
+            Event::CaughtUp if self.phone(host).is_some_and(|phone| phone.owes_damage_notice) => {
+                self.fail(
+                    "rescue",
+                    format!("{device} is caught up, and has not heard that its store was damaged"),
+                );
             }
             Event::Skipped(Skipped { number, from, count, reason, ids, at_least, .. }) => {
                 trace::count(reason.code());

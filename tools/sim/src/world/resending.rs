@@ -35,20 +35,25 @@ impl World {
         let (expiry, despite_revocation) =
             (Some(Expiry::After(Duration::from_micros(LONG))), self.dice.percent(30));
         let terms = Resend { to: &[], expiry, despite_revocation };
-        let (sent, files) = match self.try_call(host, &draft, |device, now| resend(device, now, id, terms)) {
-            Some(Ok(resent)) => resent,
-            Some(Err(error)) if error == Error::ENDED_BY_REVOCATION && !despite_revocation => {
-                return trace::count("mail that a revocation has ended stays unsent");
-            }
-            Some(Err(error)) => return self.fail("resend", format!("{id} does not go again: {error}")),
-            None => return,
-        };
+        let (sent, files, contents) =
+            match self.try_call(host, &draft, |device, now| resend(device, now, id, terms)) {
+                Some(Ok(resent)) => resent,
+                Some(Err(error)) if error == Error::ENDED_BY_REVOCATION && !despite_revocation => {
+                    return trace::count("mail that a revocation has ended stays unsent");
+                }
+                Some(Err(error)) => return self.fail("resend", format!("{id} does not go again: {error}")),
+                None => return,
+            };
         // The first call has left out those for whom a revocation has ended it, and so does this one.
         if !despite_revocation && self.observer.senders.contains_key(&sent.id) {
             return;
         }
         trace::count("unsent bundle sent again");
-        self.files.note_resent(id, sent.id, &files);
+        let was_damaged = self.phone(host).is_some_and(|it| it.was_damaged);
+        if !self.files.are_those_of(id, &contents, was_damaged) {
+            self.fail("resend", format!("{id} went again with other files"));
+        }
+        self.files.note_sent(sent.id, &files, &contents);
         self.record_sent(host, &draft, sent, self.phone_time());
         for to in self.recipients(host, sent.id) {
             let told = self.device(host).and_then(|it| it.deliveries(id).ok()).into_iter().flatten();
@@ -70,17 +75,16 @@ impl World {
     }
 }
 
+/// With the ids and the contents of its files.
+type Resent = (Sent, Vec<BundleId>, Vec<Vec<u8>>);
+
 /// In steps, since only those show the new files' ids.
-fn resend(
-    device: &mut Device,
-    now: BootTime,
-    id: BundleId,
-    terms: Resend,
-) -> Result<(Sent, Vec<BundleId>), Error> {
+fn resend(device: &mut Device, now: BootTime, id: BundleId, terms: Resend) -> Result<Resent, Error> {
     let mut contents = Vec::new();
     for file in 0..device.files_to_resend(id, terms)?.len() as u16 {
         let pieces = (0..).map_while(|index| device.read_unsent_piece(id, file, index).transpose());
         contents.push(pieces.collect::<Result<Vec<_>, _>>()?.concat());
     }
-    attach(device, &contents, |device, files| device.resend_with(now, id, terms, files))
+    let (sent, files) = attach(device, &contents, |device, files| device.resend_with(now, id, terms, files))?;
+    Ok((sent, files, contents))
 }

@@ -431,7 +431,9 @@ impl Inbox {
     /// Ends those that have expired, or whose edge has.
     pub(crate) fn end_dead_files(&mut self, tx: &mut Transaction, directory: &Directory) -> Result<()> {
         let end_of = |file: &ReceivedFile| {
-            let is_revoked = directory.is_revoked() || directory.edge(file.lane.other_lane()).revoked;
+            // A rescued device has its files before it has their edges again.
+            let is_revoked = directory.is_revoked()
+                || directory.find_edge(file.lane.other_lane()).is_some_and(|it| it.revoked);
             let expired = tx.clock.has_expired(tx.now, file.expires_at).then_some(FileState::Expired);
             Some((file.shown.number, is_revoked.then_some(FileState::Withheld).or(expired)?))
         };

@@ -1,0 +1,138 @@
+//! Takes the sent bundles through a rescue.
+//!
+//! Their positions are gone, so no copy can be submitted or settled any more. Each that had not ended is *unknown*, and
+//! each that relays had not taken is [set aside](crate::outbox::set_aside).
+
+use postern_wire::{BundleId, chunk_count};
+
+use crate::outbox::{Outcomes, set_aside};
+use crate::records::{
+    self, Caveat, CopyId, Counters, Joiners, Records, Remains, SentBundle, SentCopy, SentFile, Stage,
+    TakeBack,
+};
+use crate::transaction::Transaction;
+use crate::{Cancelled, Delivery, Result, State};
+
+pub(super) struct Chosen {
+    bundles: Vec<Bundle>,
+    unconfirmed: Vec<Delivery>,
+}
+
+struct Bundle {
+    sent: SentBundle,
+    is_filed: bool,
+    copies: Vec<Copy>,
+    /// Only the whole ones of a bundle that is set aside.
+    files: Vec<SentFile>,
+}
+
+struct Copy {
+    record: SentCopy,
+    is_unsent: bool,
+    resent: Option<(u64, BundleId)>,
+}
+
+pub(super) fn choose(records: &mut Records, remains: &mut Remains) -> Result<Chosen> {
+    let mut bundles = Vec::new();
+    for (mut sent, is_filed) in remains.sent_bundles(records)? {
+        let (mut copies, body) = (read_copies(records, remains, &sent)?, records::bodies().id(&sent.id().0));
+        let is_whole = sent.key.is_some()
+            && remains.under(records, &body)?.len() == chunk_count(sent.body_bytes) as usize;
+        let mut files = Vec::new();
+        if is_whole && copies.iter().any(|it| it.is_unsent) {
+            remains.keep(records, &body)?;
+            files = choose_files(records, remains, sent.id())?;
+        } else {
+            sent.key = None;
+            copies.iter_mut().for_each(|it| it.is_unsent = false);
+        }
+        bundles.extend((!copies.is_empty()).then_some(Bundle { sent, is_filed, copies, files }));
+    }
+    bundles.sort_by_key(|it| it.sent.number);
+    let outcomes = remains.read(records, &records::outcomes())?.into_iter();
+    let unconfirmed = outcomes.filter(|it| !it.state.is_in_custody());
+    Ok(Chosen {
+        bundles,
+        unconfirmed: unconfirmed.map(|it| Delivery { id: it.id, to: it.to, state: it.state }).collect(),
+    })
+}
+
+fn read_copies(records: &mut Records, remains: &Remains, sent: &SentBundle) -> Result<Vec<Copy>> {
+    let (bundle, mut copies) = (sent.id(), Vec::new());
+    for index in remains.numbers(records, &records::copies().id(&bundle.0))? {
+        let Some(record) = records.find_readable(&records::copies().id(&bundle.0).number(index))? else {
+            continue;
+        };
+        let was_set_aside =
+            records.find_readable(&records::set_aside().number(sent.number).number(index))?.is_some();
+        let is_waiting =
+            record.state == State::Queued || record.is_open() && record.caveat == Some(Caveat::Lapsed);
+        let is_unsent = was_set_aside || is_waiting && !record.take_back.may_have_blocked();
+        let resent = records.find_readable(&records::resent().id(&bundle.0).number(index))?;
+        copies.push(Copy { record, is_unsent, resent });
+    }
+    Ok(copies)
+}
+
+fn choose_files(records: &mut Records, remains: &mut Remains, bundle: BundleId) -> Result<Vec<SentFile>> {
+    let mut whole = Vec::new();
+    for file in remains.read(records, &records::sent_files().id(&bundle.0))? {
+        let Some(pieces) = file.staging.map(|it| records::sealed_pieces().number(it)) else { continue };
+        if remains.under(records, &pieces)?.len() == file.listed.info.pieces() as usize {
+            remains.keep(records, &pieces)?;
+            whole.push(SentFile { index: whole.len() as u16, ..file });
+        }
+    }
+    Ok(whole)
+}
+
+impl Chosen {
+    pub(super) fn write(self, tx: &mut Transaction, counters: &mut Counters) -> Result<()> {
+        let mut outcomes = Outcomes::default();
+        self.unconfirmed.into_iter().try_for_each(|outcome| outcomes.tell(tx, outcome))?;
+        for bundle in self.bundles {
+            counters.sent = counters.sent.max(bundle.sent.number);
+            bundle.write(tx, &mut outcomes)?;
+        }
+        Ok(())
+    }
+}
+
+impl Bundle {
+    fn write(self, tx: &mut Transaction, outcomes: &mut Outcomes) -> Result<()> {
+        let Self { mut sent, is_filed, copies, files } = self;
+        let bundle = sent.id();
+        if is_filed {
+            tx.records.file_under(bundle, sent.number)?;
+        }
+        (sent.recipients, sent.queued, sent.unsettled, sent.files) =
+            (copies.len() as u32, 0, 0, files.len() as u16);
+        if sent.joiners == Joiners::Marking {
+            sent.joiners = Joiners::Barred;
+        }
+        tx.records.put(&records::sent_bundles().id(&bundle.0), &sent)?;
+        sent.keys.iter().try_for_each(|hash| tx.records.put(&records::idempotency().id(&hash.0), &bundle))?;
+        files
+            .iter()
+            .try_for_each(|it| tx.records.put(&records::sent_files().id(&bundle.0).number(it.index), it))?;
+        let until = tx.clock.counted(tx.now).max(sent.dates.queued_after) + tx.config.remember_sent;
+        tx.records.put(&records::finished().number(until.0).id(&bundle.0), &bundle)?;
+        for (index, Copy { mut record, is_unsent, resent }) in (0..).zip(copies) {
+            if record.is_open() {
+                record.state = State::Unknown;
+                outcomes.tell(tx, Delivery { id: bundle, to: record.name.clone(), state: record.state })?;
+            }
+            if record.take_back.is_pending() {
+                record.take_back = TakeBack::Refused(Cancelled::Unknown);
+            }
+            let id = CopyId { bundle, index };
+            tx.records.put(&id.key(), &SentCopy { stage: Stage::Settled, caveat: None, ..record })?;
+            resent
+                .map_or(Ok(()), |it| tx.records.put(&records::resent().id(&bundle.0).number(index), &it))?;
+            if is_unsent {
+                set_aside::add(tx, &sent, id)?;
+            }
+        }
+        Ok(())
+    }
+}

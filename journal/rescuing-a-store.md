@@ -1,0 +1,42 @@
+# A damaged store becomes a restored device
+
+**The problem.** A block of records that was lost with its spare failed every call (phone-207, phone-850), and a torn write went unseen (phone-560). [The first attempt](bugs/phone-207-both-copies-of-a-record.md) took a lost block for empty, and up to 52 bundles vanished in silence. It rejected a restore, since that would erase queued mail. Now that [unsent mail is kept](unsent-mail.md), that objection is gone.
+
+## Two steps
+
+1. The store copies every row that passes its guard, from either table, into blocks without gaps. The same write adds a flag.
+2. Whichever process meets the flag keeps the keys, the inbox and the sent bundles, and deletes all else. That is one ordinary transaction, so payloads are not copied twice, and the simulator plays it on a store in memory.
+
+The result is a backup from the moment of joining, with mail added. Relays and senders needed no change.
+
+| where the new store goes | verdict |
+| --- | --- |
+| A new file, with the old one set aside | Other processes keep the old one open and take it for wiped. It also keeps plaintext that the application has since confirmed, and a wipe must find it |
+| **In place, by SQLite's backup, as a salvage does** | Chosen. A kill changes nothing, and no old store is left |
+
+| what sets it off | verdict |
+| --- | --- |
+| Any error of `damaged` | A lost payload, or a bug of ours, would demote a sound outbox |
+| **That error, and then a look at every block that finds one lost** | Chosen. The look is under a lock, so of several processes only the first acts |
+
+## What had to be thought about
+
+- **Numbers.** An application drops a bundle whose number it has handled. If the counters are lost, or a batch or a part of a write that may have raised them, no number that is left bounds those that were shown. The items then move above 2^40 times the count of rescues. That risks handling one twice, and never drops one.
+- **Repeats and order.** Relays send again all that was not signed for. The note that a bundle was seen is kept only for items that survive, so just the lost ones are shown again. They would pass for their sender's last word, so they are marked late.
+- **The keys.** Two files hold them, with the card, the relays, the settings and a recent time. Without the settings a gateway would silently lose its failover. We first left the time out, to write the files less often. The simulator then showed bundles dated 1970.
+- **Files that are still coming** outlive their edges until the directory is back. The simulator found a panic there in 13 of 435 seeds. With both mended, 788 seeds that draw this fault passed.
+
+## A torn write (phone-560)
+
+Each row of a torn write passes its guard, so the rows cannot show it. A sum over all rows would, at the cost of reading the whole store at each start. Instead, a log that has no room for its twin gets an empty file whose length is its count of frames, which takes no block. That costs three more syncs a commit, on a full disk alone.
+The note must go after the copy and before the log is erased, so the checkpoint is made in two steps. The first version judged the tear anew at each look, and a salvage's own frames then hid it. The note is now renamed once it has shown a tear.
+A disk with no inode left gets no note, and a tear there is still unseen.
+
+## The app's store (app-734)
+
+Writes waited for an unreadable block that might be a value's only sound copy. Nothing needs the two files alike there, so they now stay as they are, and writes go on. The value is whole if the block reads again. A compaction gives it up, and the start no longer makes one while that is so.
+A frame that is damaged in both files still keeps the app from opening. Its keys are in that log, and it has no spare.
+
+## What was not deleted
+
+We expected the salvage to become needless. But it mends one lost page at no cost, where a rescue ends every open bundle as *unknown*. The same holds for the new first page, and for confirming past a lost block of the inbox.
