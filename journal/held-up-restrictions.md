@@ -1,5 +1,7 @@
 # A restriction that is held up: keep a brake, and no request
 
+Replaced in 0.7.0 by [kept requests](kept-requests.md).
+
 ## The problem
 
 A leader that still waits for relays may be on an old log. It cannot tell whose a name is, or whether a key is valid. Deliveries start by themselves when the wait ends, so a revocation that

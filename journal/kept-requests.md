@@ -33,3 +33,8 @@ A mark also had too little of its request. So it stopped everyone's mail, and gu
 ## Costs
 
 A hold and its end each take a revocation's number. Relays now accept operators' connections, and ration keys that they do not know. Every restore has one more step.
+
+The code has not shrunk: the product's sources gain about 3,100 lines and lose 2,200. What is new is the way to relays, the rations and the dry runs.
+
+From the kill of a leader until `status` is ready, the median of 11 elections was 2.03 s, and 1.99 s on 0.6.0. That was on one busy machine, with a development build against a release build.
+If the simulator's operator leaves the request with nobody, the checker finds a leak in 4 of 47 seeds that have this fault.

@@ -1,5 +1,7 @@
 # Marks travel freely, and cards settle them
 
+Replaced in 0.7.0 by [kept requests](kept-requests.md).
+
 ## The problem
 
 [Marks](marks-with-owners.md) were lost when only some nodes were restored (restore-231), or all were wiped (restore-235). They also came back when they should not: `status` took one for fresh (restore-237), and four of 5,000 seeds ended with deliveries closed for a leaving that was long done (check-4).

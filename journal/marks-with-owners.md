@@ -1,5 +1,7 @@
 # Marks have owners, dates and one verdict
 
+Replaced in 0.7.0 by [kept requests](kept-requests.md).
+
 ## The problem
 
 [The brake](held-up-restrictions.md) keeps deliveries closed for a restriction that the authority cannot serve yet. Testers found seven bugs in it, restore-200 to -206.

@@ -393,7 +393,7 @@ def test_a_restore_revives_no_request_that_only_a_dead_leader_has_logged(small, 
     net.nodes.kill(*net.nodes.authorities)
     net.nodes.start(*followers, *RELAYS[1:])
     need(wait_for(lambda: net.status().get("ready") or "repeat that now" in net.advice(), 60), "not ready")
-    go_on_without(net)
+    give_up(net)
     net.op("revoke", "--device", *names, "--yes")
     for name in names:
         net.replace_phone(name, f"{name}-new")

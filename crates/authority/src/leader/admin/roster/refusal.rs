@@ -14,6 +14,7 @@ use super::unusual::usual_leavers;
 use crate::leader::admin::restrict::{self, revocations};
 use crate::leader::admin::session::call::{Call, Outcome, done};
 use crate::leader::admin::session::check;
+use crate::leader::admin::session::repeats::is_answered;
 use crate::leader::admin::session::scope::Scope;
 use crate::proto::Proto;
 use crate::state::{Change, DeviceIndex, Doubt, State};
@@ -94,6 +95,8 @@ impl Settlement {
             let mended = pb::RosterFaultDossier { missions: it.missions.clone(), ..Default::default() };
             Change::NoteRosterFault(Proto(mended))
         }));
+        // A late repeat under its key is no new roster, and says nothing about one that was refused since.
+        changes.retain(|_| !is_answered(call));
         changes.extend(order(call, &settled, state.settling(&settled, Doubt::HasLeft), ("resume", SETTLING)));
         if changes.is_empty() {
             return then(call, None);
