@@ -24,9 +24,9 @@ class Machine:
         spent = self._spent(since, until)
         whole = max(spent["at"], 1) * self.cores
         # All else on such a machine moves packets: the kernel's interrupts and threads, and any tunnel.
-        sending = max(spent["socket_calls"], spent["busy"] - spent["computing"] - spent["disk_calls"])
-        disk = spent["disk_calls"] + spent["stalled"]
-        seconds = {"computing": spent["computing"], "sending": sending, "disk": disk, "stolen": spent["stolen"]}
+        packets = max(0, spent["busy"] - spent["computing"] - spent["socket_calls"] - spent["disk_calls"])
+        seconds = {name: spent[name] for name in ("computing", "socket_calls", "stolen")}
+        seconds |= {"packets": packets, "disk": spent["disk_calls"] + spent["stalled"]}
         idle, watched = max(0, whole - sum(seconds.values())), sum(spent[wait] for wait in WAITS) or 1
         seconds |= {wait: idle * spent[wait] / watched for wait in WAITS}
         return {name: part / whole for name, part in seconds.items()}

@@ -13,9 +13,11 @@ from records import WAITS, Json, Machine
 LIVE_BUNDLE, RECONNECT, DRAINED_BUNDLE, DISK_BYTES_A_SECOND, COPIES = 35e-6, 150e-6, 4.7e-6, 125 << 20, 3
 # How far a relay must be from the median one, for that to count as a cause.
 STOLEN_MIN, SLOWER_MAX, MORE_WORK_MIN, ONE_THREAD_MIN = 0.2, 0.75, 1.5, 0.85
-LAST_SECONDS, LAST_SHOWN, STEPS_SHOWN = 30, 6, 5
-BUSY = {"computing": "computing", "sending": "sending", "disk": "disk", "stolen": "stolen"}
+LAST_SECONDS, LAST_SHOWN, AWAITED_SHOWN, STEPS_SHOWN = 30, 6, 4, 5
+BUSY = {"computing": "computing", "socket_calls": "sending, in calls", "packets": "sending, outside Postern"}
+BUSY |= {"disk": "disk", "stolen": "stolen"}
 COLUMNS = BUSY | {wait: "idle, " + wait.replace("_", " ") for wait in WAITS}
+WHY = "bundles, over the median", "processor, over the median", "stolen", "its busiest thread ran", "why"
 
 
 class Phase:
@@ -45,11 +47,11 @@ class Phase:
     def limit(self) -> float:
         return float(max(self.report["scheduled_s"], *self.hardware_limit()))
 
-    def why_last(self, name: str, end: float) -> list[str]:
+    def why_slow(self, name: str, start: float, end: float) -> list[str]:
         def work(served: Json) -> int:
             return int(served["accepted"] + served["delivered"])
 
-        machine, since = self.machines[name], self.start + max(0, end - LAST_SECONDS)
+        machine, since = self.machines[name], self.start + max(0, start)
         shares = machine.shares(since, self.start + end)
         more_work = work(self.served[name]) / max(1, median(map(work, self.served.values())))
         speed = machine.speed / median(it.speed for it in self.machines.values() if it.role == "relay")
@@ -105,25 +107,40 @@ def show_requests(phases: list[Phase]) -> None:
 
 
 def show_shares(title: str, spans: list[tuple[str, float, float]], machines: list[Machine]) -> None:
-    def row(name: str, since: float, until: float) -> list[str]:
+    def means(since: float, until: float) -> dict[str, float]:
         shares = [machine.shares(since, until) for machine in machines]
-        busiest = sorted(machine.busiest_share(since, until) for machine in machines)
-        means = (f"{mean(it[column] for it in shares):.0%}" for column in COLUMNS)
-        return [name, *means, f"{median(busiest):.0%}; {busiest[-1]:.0%}"]
+        return {column: mean(it[column] for it in shares) for column in COLUMNS}
 
-    head = "phase", *COLUMNS.values(), "the busiest thread ran: median; most"
+    def row(name: str, since: float, until: float) -> list[str]:
+        busiest = sorted(machine.busiest_share(since, until) for machine in machines)
+        return [name, *(f"{by_span[name][it]:.0%}" for it in shown), f"{median(busiest):.0%}; {busiest[-1]:.0%}"]
+
+    by_span = {name: means(since, until) for name, since, until in spans}
+    shown = [column for column in COLUMNS if column in BUSY or any(it[column] >= 0.005 for it in by_span.values())]
+    head = "phase", *(COLUMNS[column] for column in shown), "the busiest thread ran: median; most"
     show(f"{title}: shares of all cores, until 90% of the relays were done", head, (row(*span) for span in spans))
 
 
 def show_last(phases: list[Phase]) -> None:
     def rows(phase: Phase) -> Iterable[list[str]]:
-        last = [(end, name) for end, name in phase.ends[-LAST_SHOWN:] if end > max(phase.finished(90), 1)]
-        late = [(end, name) for end, name in last if end > phase.report["scheduled_s"] + 1]
-        return ([f"`{phase.name}`", f"`{name}`", f"{end:.1f}", *phase.why_last(name, end)] for end, name in late[::-1])
+        for end, name in reversed(phase.ends[-LAST_SHOWN:]):
+            if end >= phase.finished(90) and end > phase.report["scheduled_s"] + 1:
+                yield [f"`{phase.name}`", f"`{name}`", f"{end:.1f}", *phase.why_slow(name, end - LAST_SECONDS, end)]
 
-    head = "phase", "relay", "done at, s", "bundles, over the median", "processor, over the median"
-    head_end = f"stolen, in its last {LAST_SECONDS} s", "its busiest thread ran", "why"
-    show("The last relays, if over a second late", (*head, *head_end), (row for it in phases for row in rows(it)))
+    title = f"The last relays, if over a second late, in their last {LAST_SECONDS} s"
+    show(title, ("phase", "relay", "done at, s", *WHY), (row for it in phases for row in rows(it)))
+
+
+def show_awaited(phases: list[Phase]) -> None:
+    def rows(phase: Phase) -> Iterable[list[str]]:
+        waits = phase.report["tail"]["by_relay"]
+        for name in sorted(waits.keys() & phase.served, key=lambda it: (-waits[it], it))[:AWAITED_SHOWN]:
+            part = f"{waits[name] / sum(waits.values()):.0%}"
+            yield [f"`{phase.name}`", f"`{name}`", part, *phase.why_slow(name, 0, phase.report["scheduled_s"])]
+
+    slow = [it for it in phases if it.report["reconnect"]["p99_ms"] > 1000]
+    title = "Where the slowest 1% of reconnects waited, if their p99 is over a second"
+    show(title, ("phase", "relay", "part of their wait", *WHY), (row for it in slow for row in rows(it)))
 
 
 def main(logs: Path) -> None:
@@ -145,6 +162,7 @@ def main(logs: Path) -> None:
     for title, role in ("Relays", "relay"), ("Authority nodes", "authority"), ("Drivers", "driver"):
         show_shares(title, spans, by_role[role])
     show_last(phases)
+    show_awaited(phases)
 
 
 if __name__ == "__main__":
