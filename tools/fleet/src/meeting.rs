@@ -10,12 +10,15 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
+use crate::clock::{self, Micros};
 use crate::report::Figures;
 use crate::{Share, lock, message};
 
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 const GATHERING_TIME_MAX: Duration = Duration::from_secs(300);
 const GREETING_TIME_MAX: Duration = Duration::from_secs(5);
+/// The time that a start has to reach shares in other zones.
+const NOTICE: Micros = 100_000;
 const PAUSE: Duration = Duration::from_millis(50);
 
 #[derive(Serialize, Deserialize)]
@@ -30,6 +33,8 @@ enum Word {
     Here {
         well: bool,
     },
+    /// From share 0: when the next phase starts.
+    Start(Micros),
     /// The workload's revocation with this ordinal is committed.
     Committed(u64),
     Figures(Figures),
@@ -85,6 +90,18 @@ impl Meeting {
             self.say(&Word::Here { well })?;
         }
         Ok(well)
+    }
+
+    /// Waits for every share, and returns the same time to all, at least `lead` from then. With a start of its own,
+    /// a share would count the first bundles that it gets in the phase before.
+    pub(crate) fn agree_on_start(&self, lead: Micros) -> Result<Micros> {
+        self.meet(true)?;
+        if !self.leads {
+            let Word::Start(start) = self.hear()? else { bail!("the shares are out of step") };
+            return Ok(start);
+        }
+        let start = clock::now() + if self.others.is_empty() { lead } else { lead.max(NOTICE) };
+        self.say(&Word::Start(start)).map(|()| start)
     }
 
     /// Share 0 gets everyone's figures. The others keep their own.

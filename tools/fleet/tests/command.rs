@@ -252,6 +252,7 @@ fn three_shares_drive_a_running_cluster_and_their_histories_check_together() {
     };
     let reports = [share(0), share(1), share(2)].map(|share| answer(share, 0));
     assert!(reports[0]["warnings"][0].as_str().unwrap().starts_with("skipped kill relay:north:0"));
+    assert!(reports.iter().all(|it| it["phases"][1]["started_at"] == reports[0]["phases"][1]["started_at"]));
     let by_zone = &reports[0]["phases"][0]["accept_by_zone"];
     assert_eq!(
         ["north", "south", "west"].map(|zone| &by_zone[zone]["count"]),

@@ -47,8 +47,10 @@ impl Run<'_> {
             self.shared.say(format_args!("awaiting the cue for {name}"));
             std::io::stdin().lines().next().context("standard input has ended before a cue")??;
         }
-        self.shared.meeting.meet(true)?;
-        let start = clock::now() + if timed { PHASE_LEAD } else { 0 };
+        let start = self.shared.meeting.agree_on_start(if timed { PHASE_LEAD } else { 0 })?;
+        if !timed {
+            clock::sleep_until(start);
+        }
         self.shared.say(format_args!("phase {name}"));
         self.shared.record(Line::Phase { at: start, name: &name, timed });
         self.shared.crew.tell_all(|| Order::Phase(start));
