@@ -42,11 +42,12 @@ The tests are the bug's scenes, or else those that its file names.
 | app-731 | closed | [discarded mail was still called "on hold"](app-731-discarded-mail-is-called-held.md) | [test_discarded_mail_is_still_called_held](../../regressions/tests/app/test_discarded_mail_is_still_called_held.py) |
 | app-732 | closed | [an open order hid a message that had failed](app-732-open-order-hides-a-failure.md) | [test_open_order_hides_a_failed_message](../../regressions/tests/app/test_open_order_hides_a_failed_message.py) |
 | app-733 | closed | [a reply above the keyboard counted as read, though no word of it had shown](app-733-reply-is-read-unseen.md) | [test_reply_above_the_keyboard_is_read_unseen](../../regressions/tests/app/test_reply_above_the_keyboard_is_read_unseen.py) |
-| app-734 | **open** | [damage to both copies of the reserve stopped every write](app-734-damaged-reserve-stops-writes.md) | [test_damaged_reserve_stops_every_write](../../regressions/tests/app/test_damaged_reserve_stops_every_write.py) |
+| app-734 | closed | [damage to both copies of the reserve stopped every write](app-734-damaged-reserve-stops-writes.md) | [test_damaged_reserve_stops_every_write](../../regressions/tests/app/test_damaged_reserve_stops_every_write.py) |
 | app-737 | closed | [a mission's message that had been read was called "Not delivered in time"](app-737-read-order-is-called-not-delivered.md) | [test_read_order_is_called_not_delivered](../../regressions/tests/app/test_read_order_is_called_not_delivered.py) |
 | app-780 | closed | [a lost order left no notice in its mission](app-780-lost-order-leaves-no-notice-in-its-mission.md) | [test_order_without_a_header_leaves_no_notice_in_its_mission](../../regressions/tests/app/test_order_without_a_header_leaves_no_notice_in_its_mission.py) |
 | app-800 | closed | [the list cut off the start of an Arabic order](app-800-list-cuts-off-an-arabic-order.md) | [test_list_cuts_off_the_start_of_an_arabic_order](../../regressions/tests/app/test_list_cuts_off_the_start_of_an_arabic_order.py) |
 | app-870 | **open** | [the app dials a slow link again and again after a change of network (open)](app-870-slow-link-is-dialled-again-and-again.md) | [test_app_takes_a_slow_link_for_a_silent_one](../../regressions/tests/app/test_app_takes_a_slow_link_for_a_silent_one.py) |
+| app-923 | **open** | [damage to the same frame of both files keeps the app from opening (open)](app-923-both-files-damaged-at-one-record.md) |  |
 | app-971 | closed | [the app kept a subscription under the old key](app-971-old-push-key.md) | [test_app_keeps_a_subscription_under_the_old_push_key](../../regressions/tests/app/test_app_keeps_a_subscription_under_the_old_push_key.py) |
 | app-972 | closed | [the app was blank, or stopped, in WebKit](app-972-webkit.md) | [test_app_fails_on_webkits_word_for_a_busy_file](../../regressions/tests/app/test_app_fails_on_webkits_word_for_a_busy_file.py), [test_app_is_blank_in_a_browser_without_storage](../../regressions/tests/app/test_app_is_blank_in_a_browser_without_storage.py) |
 | budget-820 | closed | [a phone greets a doubted relay once each round trip, past its budget](budget-820-greetings-while-a-relay-is-doubted.md) | `old_leases::what_waits_for_a_lease_does_not_greet_a_doubted_relay_once_each_round_trip` |
@@ -62,6 +63,9 @@ The tests are the bug's scenes, or else those that its file names.
 | console-2 | closed | [Cancel on a slow "New invite" voided the old one, and showed none](console-2-cancel-voids-the-invite.md) | `cancel_on_a_slow_new_invite_leaves_the_operator_one_that_works` |
 | console-3 | closed | [six small faults of the console](console-3-small-faults.md) |  |
 | console-10 | closed | [a relay is listed as revoked while that is pending](console-10-relay-listed-as-revoked-while-pending.md) | [test_pending_restriction_looks_done](../../regressions/tests/permission/test_pending_restriction_looks_done.py) |
+| console-970 | closed | [Enter passed a warning](console-970-enter-passes-a-warning.md) |  |
+| console-971 | closed | [the sheet of invites missed people](console-971-sheet-misses-people.md) |  |
+| console-972 | closed | [a preview counted what a release would not free](console-972-preview-counts-too-much.md) |  |
 | custody-1 | closed | [Revoking one phone stopped the network](custody-1-oversized-testimony.md) | [test_frames](../../regressions/tests/test_frames.py) |
 | custody-2 | closed | [Other frames outgrew their readers](custody-2-frames-over-the-limit.md) | [test_frames](../../regressions/tests/test_frames.py) |
 | custody-3 | closed | [Adding or draining a relay stranded accepted mail](custody-3-forgotten-cards.md) | [test_custody](../../regressions/tests/test_custody.py) |
@@ -357,7 +361,7 @@ The tests are the bug's scenes, or else those that its file names.
 | permit-211 | closed | [`quarantine discard` destroyed released mail once its sender had changed missions](permit-211-discard-after-a-move.md) | [test_discard_destroys_released_mail_after_a_move](../../regressions/tests/permission/test_discard_destroys_released_mail_after_a_move.py) |
 | permit-212 | closed | [the repeat of a pending change is refused, or counts nothing](permit-212-repeat-of-a-pending-change.md) | [test_keys_are_done_once](../../regressions/tests/permission/test_keys_are_done_once.py), [test_repeat_after_pending_is_refused](../../regressions/tests/permission/test_repeat_after_pending_is_refused.py), [test_repeat_says_that_no_edge_ended](../../regressions/tests/permission/test_repeat_says_that_no_edge_ended.py) |
 | permit-213 | closed | [an interrupted resumption left edges held](permit-213-interrupted-resumption.md) | [test_interrupted_resumption_leaves_edges_held](../../regressions/tests/permission/test_interrupted_resumption_leaves_edges_held.py) |
-| permit-214 | closed | [`device add` gave a namesake the first one's invite](permit-214-namesakes-invite.md) | [test_namesake_is_given_the_first_ones_invite](../../regressions/tests/permission/test_namesake_is_given_the_first_ones_invite.py) |
+| permit-214 | closed | [`device add` gave a namesake the first one's invite](permit-214-namesakes-invite.md) | [test_doubt_holds_mail](../../regressions/tests/permission/test_doubt_holds_mail.py), [test_namesake_is_given_the_first_ones_invite](../../regressions/tests/permission/test_namesake_is_given_the_first_ones_invite.py) |
 | permit-215 | closed | [a thief's rule from 0.4.0 outlasted `--issued-by`](permit-215-thiefs-rule-from-0-4.md) | [test_thiefs_rule_from_0_4_outlasts_issued_by](../../regressions/tests/permission/test_thiefs_rule_from_0_4_outlasts_issued_by.py) |
 | permit-216 | closed | [after a correction that went too far, a release freed a thief's mail](permit-216-release-after-an-overcorrection.md) | [test_release_frees_a_thiefs_mail_after_an_overcorrection](../../regressions/tests/permission/test_release_frees_a_thiefs_mail_after_an_overcorrection.py) |
 | permit-217 | closed | [an audit entry changed when its devices moved](permit-217-audit-entry-changes.md) | [test_audit_entry_changes_when_its_devices_move](../../regressions/tests/permission/test_audit_entry_changes_when_its_devices_move.py) |
@@ -391,11 +395,11 @@ The tests are the bug's scenes, or else those that its file names.
 | permit-533 | closed | [a refused change spent a full disk's reserve](permit-533-plans-spend-a-full-disks-reserve.md) | `a_change_that_a_full_disk_refuses_spends_none_of_its_reserve` |
 | permit-622 | closed | [a slip passed in a mission's name that has both zones](permit-622-slip-in-a-name-with-both-zones.md) | [test_second_zones_mission_is_taken_for_a_slip](../../regressions/tests/permission/test_second_zones_mission_is_taken_for_a_slip.py) |
 | permit-670 | closed | [a sync that overtook `revoke --issued-by` saved a place that the thief had given](permit-670-a-sync-saves-a-thiefs-place.md) | `a_night_off_the_roster_that_overtakes_issued_by_saves_no_place_that_the_key_gave` |
-| permit-671 | **open** | [`--issued-by` misses the last names of a long request that the key gave up](permit-671-issued-by-misses-names-of-a-long-request.md) | `issued_by_suspends_all_of_a_thousand_that_a_given_up_request_named` |
+| permit-671 | closed | [`--issued-by` misses the last names of a long request that the key gave up](permit-671-issued-by-misses-names-of-a-long-request.md) | `issued_by_suspends_all_of_a_thousand_that_a_given_up_request_named` |
 | permit-672 | closed | [after a restore, `--issued-by` misses a zone from before 0.6.0](permit-672-issued-by-misses-old-zones-after-a-restore.md) | `issued_by_finds_an_old_imports_zone_after_a_restore` |
 | permit-673 | **open** | [`--issued-by` leaves a key's `confirm-time`](permit-673-issued-by-leaves-a-step-in-time.md) | `issued_by_takes_back_the_keys_step_in_time` |
 | permit-674 | **open** | [a release trusts a time that was set back too far before the phone's revocation](permit-674-release-by-a-wrongly-confirmed-time.md) | `nor_does_it_if_the_loss_reads_as_after_it_and_the_phone_is_revoked_only_then` |
-| permit-675 | **open** | [a sync keeps a place that an import of one row gave before 0.6.0](permit-675-sync-keeps-an-old-import-of-one-row.md) | `a_sync_ends_what_an_import_of_one_row_has_given` |
+| permit-675 | closed | [a sync keeps a place that an import of one row gave before 0.6.0](permit-675-sync-keeps-an-old-import-of-one-row.md) |  |
 | permit-676 | closed | [a sync that overtook a demotion saved the lead](permit-676-a-sync-saves-a-demoted-lead.md) | `a_night_off_the_roster_that_overtakes_a_demotion_does_not_save_the_lead` |
 | permit-677 | closed | [a move that was half done said that nothing was changed](permit-677-half-a-move-says-nothing-was-changed.md) | `a_refused_move_that_is_half_done_says_so_also_to_a_new_leader_and_has_given_nothing` |
 | permit-678 | closed | [half a move keeps the fleet's orders that `--issued-by` suspends](permit-678-half-a-move-keeps-suspended-fleet-orders.md) | `a_refused_move_does_not_give_back_the_fleets_orders_that_issued_by_suspends`, `issued_by_finds_the_last_mission_of_a_phone_that_is_between_missions` |
@@ -404,9 +408,16 @@ The tests are the bug's scenes, or else those that its file names.
 | permit-721 | closed | [a return under 0.5.0 hides a thief's place from `--issued-by`](permit-721-return-under-0.5.0-hides-a-thiefs-place.md) | [test_return_under_0_5_hides_a_thiefs_place](../../regressions/tests/permission/test_return_under_0_5_hides_a_thiefs_place.py) |
 | permit-722 | closed | [the waiting orders of a lead who stepped down under 0.5.0 are lost](permit-722-lead-changed-under-0.5.0-loses-its-orders.md) | [test_lead_changed_under_0_5_loses_its_waiting_orders](../../regressions/tests/permission/test_lead_changed_under_0_5_loses_its_waiting_orders.py) |
 | permit-751 | **open** | [a roster that is repeated over an hour after its commit counts as a new sync](permit-751-late-roster-counts-as-a-new-sync.md) | `a_pending_roster_keeps_its_counts_for_a_repeat_that_comes_hours_later`, `the_next_sync_of_the_same_file_reports_no_leaver_again` |
-| permit-753 | **open** | [a restore before the upgrade has lost who gave a zone](permit-753-old-restore-has-lost-a-zones-author.md) | `issued_by_finds_an_old_imports_zone_after_a_restore_from_before_the_upgrade`, `issued_by_names_an_import_whose_zones_a_restore_has_made_untraceable` |
+| permit-753 | closed | [a restore before the upgrade has lost who gave a zone](permit-753-old-restore-has-lost-a-zones-author.md) |  |
 | permit-754 | closed | [after a restore, a roster in parts leaves a returning member's edges closed](permit-754-roster-in-parts-reopens-no-restored-hold.md) | `a_roster_in_parts_reopens_the_edges_of_one_whose_leaving_a_restore_has_brought_back` |
 | permit-810 | closed | [a return to the roster hid a lead whom a thief had appointed under 0.5.0](permit-810-return-under-0.5.0-hides-a-thiefs-lead.md) | [test_return_under_0_5_hides_a_thiefs_lead](../../regressions/tests/permission/test_return_under_0_5_hides_a_thiefs_lead.py) |
+| permit-950 | closed | [one bad cell kept a roster's leavers reading](permit-950-refused-roster-keeps-leavers-reading.md) | [test_doubt_holds_mail](../../regressions/tests/permission/test_doubt_holds_mail.py) |
+| permit-951 | closed | [a namesake's row gave a leaver's phone her mission](permit-951-namesakes-row-moves-a-leavers-phone.md) | [test_doubt_holds_mail](../../regressions/tests/permission/test_doubt_holds_mail.py) |
+| permit-952 | closed | [a spreadsheet's error became a mission](permit-952-slip-becomes-a-mission.md) | [test_doubt_holds_mail](../../regressions/tests/permission/test_doubt_holds_mail.py) |
+| permit-953 | closed | [those who dropped one of two missions counted as leavers](permit-953-stayers-count-as-leavers.md) | [test_doubt_holds_mail](../../regressions/tests/permission/test_doubt_holds_mail.py) |
+| permit-954 | closed | [a leaver's unused invite still joined](permit-954-leavers-invite-joins.md) | [test_doubt_holds_mail](../../regressions/tests/permission/test_doubt_holds_mail.py) |
+| permit-955 | closed | [a late repeat without a key destroyed the name's next phone](permit-955-late-repeat-without-a-key.md) | [test_doubt_holds_mail](../../regressions/tests/permission/test_doubt_holds_mail.py) |
+| permit-956 | closed | [`mission set` ended edges unasked](permit-956-mission-set-does-not-ask.md) | [test_doubt_holds_mail](../../regressions/tests/permission/test_doubt_holds_mail.py) |
 | phone-1 | closed | [Queued bundles vanished after a backup or a fork](phone-1-locks-and-forks.md) | [test_phones](../../regressions/tests/test_phones.py) |
 | phone-2 | closed | [One missing side file stopped the inbox for good](phone-2-unreadable-item.md) | [test_phone_mishaps](../../regressions/tests/test_phone_mishaps.py), [test_phones](../../regressions/tests/test_phones.py) |
 | phone-3 | closed | [A store that was refused was rewritten, or aborted its host](phone-3-refused-store.md) | [test_phones](../../regressions/tests/test_phones.py) |
@@ -506,7 +517,7 @@ The tests are the bug's scenes, or else those that its file names.
 | phone-204 | closed | [a rebooted phone got nothing from a slow authority](phone-204-no-proof-from-a-slow-authority.md) | [test_rebooted_phone_gets_nothing_from_a_slow_authority](../../regressions/tests/devices/test_rebooted_phone_gets_nothing_from_a_slow_authority.py) |
 | phone-205 | **open** | [slow answers shortened a validity](phone-205-slow-answers-shorten-a-validity.md) | [test_slow_answer_shortens_a_ticket](../../regressions/tests/devices/test_slow_answer_shortens_a_ticket.py) |
 | phone-206 | closed | [a nearly full phone that was updated opened in neither release](phone-206-full-phone-opens-in-neither-release.md) | [test_full_phone_opens_in_neither_release](../../regressions/tests/devices/test_full_phone_opens_in_neither_release.py) |
-| phone-207 | **open** | [the loss of both copies of a record fails the whole device (open)](phone-207-both-copies-of-a-record.md) | `a_block_that_is_lost_with_its_spare_costs_only_what_is_in_it` |
+| phone-207 | closed | [the loss of both copies of a record fails the whole device](phone-207-both-copies-of-a-record.md) | [test_damaged_store_costs_the_device](../../regressions/tests/devices/test_damaged_store_costs_the_device.py) |
 | phone-208 | **open** | [tiny budgets are passed, idle, or end too soon (three parts fixed, three open)](phone-208-tiny-budgets.md) |  |
 | phone-209 | closed | [a proxy's password and interim reply were misread, and `join` refused a link](phone-209-proxies-and-invite-links.md) | [test_hash_in_a_proxys_password_dials_the_users_name](../../regressions/tests/devices/test_hash_in_a_proxys_password_dials_the_users_name.py), [test_join_refuses_an_invites_link](../../regressions/tests/devices/test_join_refuses_an_invites_link.py), [test_proxys_interim_reply_is_taken_for_a_refusal](../../regressions/tests/devices/test_proxys_interim_reply_is_taken_for_a_refusal.py) |
 | phone-210 | closed | [an order stopped its sender's mail while the authority was out](phone-210-order-stops-mail-in-an-outage.md) | [test_order_in_an_authority_outage_stops_its_senders_mail](../../regressions/tests/devices/test_order_in_an_authority_outage_stops_its_senders_mail.py) |
@@ -519,14 +530,14 @@ The tests are the bug's scenes, or else those that its file names.
 | phone-310 | closed | [a second listener erases what the first did not handle](phone-310-second-listener-erases-a-batch.md) | [test_second_listener_erases_what_the_first_did_not_handle](../../regressions/tests/devices/test_second_listener_erases_what_the_first_did_not_handle.py) |
 | phone-311 | closed | [a signal in `next_events` loses a batch](phone-311-signal-loses-a-batch.md) | [test_signal_in_next_events_loses_a_batch](../../regressions/tests/devices/test_signal_in_next_events_loses_a_batch.py) |
 | phone-360 | closed | [a pause after a boot with a fast clock revived old mail](phone-360-pause-after-a-fast-boot.md) | `a_pause_frees_nothing_though_the_wall_clock_was_ahead_at_the_boot`, `nor_does_a_second_pause_once_the_bundle_is_dated` |
-| phone-361 | **open** | No file of its own |  |
+| phone-361 | closed | [a pause as long as a clock's error revived mail from before a revocation](phone-361-pause-as-long-as-a-clocks-error.md) | [test_recount_frees_mail_from_before_a_revocation](../../regressions/tests/devices/test_recount_frees_mail_from_before_a_revocation.py) |
 | phone-400 | closed | [a queued order was lost though the log's twin was whole](phone-400-whole-twin-is-erased.md) | [test_whole_twin_of_a_lost_log_is_erased](../../regressions/tests/devices/test_whole_twin_of_a_lost_log_is_erased.py) |
 | phone-401 | closed | [a second listener missed outcomes, files' ends and a revocation](phone-401-failed-listener-misses-a-revocation.md) | [test_second_listener_erases_what_the_first_did_not_handle](../../regressions/tests/devices/test_second_listener_erases_what_the_first_did_not_handle.py) |
 | phone-430 | closed | [a takeover gave an old order to a phone that was enrolled after it](phone-430-open-ticket-reaches-later-joiners.md) | `an_open_ticket_reaches_nobody_whose_edge_is_surely_newer` |
 | phone-431 | closed | [in an outage, an order for a leaver stops other mail for him](phone-431-order-for-a-leaver-stops-his-mail.md) | `an_order_for_one_who_has_left_stops_no_other_mail_for_him`, `an_order_that_later_mail_has_passed_never_follows_it`, `mail_for_a_replaced_phone_stops_none_for_the_new_one` |
 | phone-432 | closed | [a standby's repeat reached someone who had joined the mission since](phone-432-repeat-reaches-a-later-joiner.md) | `nor_one_who_joins_later_on_an_older_edge`, `a_grant_says_when_its_recipient_came_into_a_mission_whatever_part_she_has_had_since` |
 | phone-440 | closed | [small budgets never moved a rebooted phone's backlog](phone-440-small-budgets-never-move-a-backlog.md) | [test_small_budgets_never_move_a_rebooted_phones_backlog](../../regressions/tests/devices/test_small_budgets_never_move_a_rebooted_phones_backlog.py) |
-| phone-560 | **open** | [a write with no room for its twin can still be torn (open)](phone-560-no-room-for-a-twin.md) | `a_write_is_whole_or_gone_also_where_its_log_can_have_no_twin` |
+| phone-560 | closed | [a write with no room for its twin can still be torn](phone-560-no-room-for-a-twin.md) |  |
 | phone-630 | closed | [a deleted log made a process that stayed open spin for ever](phone-630-deleted-log-spins-a-process.md) | `a_process_that_stays_open_says_that_a_log_with_a_twin_was_removed` |
 | phone-632 | closed | [a log's twin was applied to an older backup](phone-632-twin-applied-to-an-older-backup.md) | `a_twin_is_not_applied_to_a_backup_that_has_the_same_pages`, `a_write_that_was_not_confirmed_is_whole_once_its_copying_has_begun` |
 | phone-633 | closed | [a process that stayed open copied a damaged log over the store](phone-633-closing-copies-a-damaged-log.md) | `a_log_that_is_zeroed_or_cut_is_copied_neither_by_the_next_call_nor_by_closing` |
@@ -540,7 +551,7 @@ The tests are the bug's scenes, or else those that its file names.
 | phone-782 | closed | [a lost block within the inbox stopped all confirming](phone-782-lost-block-stops-confirming.md) | [test_lost_block_of_the_inbox_stops_confirming](../../regressions/tests/devices/test_lost_block_of_the_inbox_stops_confirming.py) |
 | phone-783 | closed | [a small budget never got past an envelope that is not authentic](phone-783-budget-never-passes-a-forged-envelope.md) | [test_small_budget_stays_behind_a_spoilt_envelope](../../regressions/tests/devices/test_small_budget_stays_behind_a_spoilt_envelope.py) |
 | phone-784 | closed | [a call with room for two receipts sometimes brought one](phone-784-call-leaves-room-for-a-receipt.md) | [test_remainders](../../regressions/tests/test_remainders.py) |
-| phone-850 | **open** | [with failover on, a lost block within the inbox fails the whole device (open)](phone-850-lost-block-fails-a-gateway.md) | [test_lost_block_of_the_inbox_stops_confirming](../../regressions/tests/devices/test_lost_block_of_the_inbox_stops_confirming.py) |
+| phone-850 | closed | [with failover on, a lost block within the inbox fails the whole device](phone-850-lost-block-fails-a-gateway.md) | [test_lost_block_of_the_inbox_stops_confirming](../../regressions/tests/devices/test_lost_block_of_the_inbox_stops_confirming.py) |
 | phone-920 | closed | [recv erases mail into a deleted file](phone-920-recv-erases-mail-into-a-deleted-file.md) | [test_recv_erases_mail_into_a_deleted_file](../../regressions/tests/devices/test_recv_erases_mail_into_a_deleted_file.py) |
 | phone-921 | closed | [sudo breaks the folder](phone-921-sudo-breaks-the-folder.md) | [test_sending_a_file_under_sudo_breaks_the_device](../../regressions/tests/devices/test_sending_a_file_under_sudo_breaks_the_device.py) |
 | phone-922 | closed | [disk that tells no size](phone-922-disk-that-tells-no-size.md) | [test_disk_that_tells_no_size_is_called_full](../../regressions/tests/devices/test_disk_that_tells_no_size_is_called_full.py) |
@@ -662,7 +673,7 @@ The tests are the bug's scenes, or else those that its file names.
 | restore-425 | closed | [an older roster under the same key settles a held-up sync](restore-425-older-roster-under-the-same-key.md) | [test_older_roster_under_the_same_key_settles_a_held_up_sync](../../regressions/tests/recovery/test_older_roster_under_the_same_key_settles_a_held_up_sync.py) |
 | restore-440 | closed | [a relay vouches for a purged edge once its revocation has a new number](restore-440-renumbered-revocation-is-vouched-after-the-purge.md) | `testimony_on_a_renumbered_revocation_counts_what_waited_or_admits_the_purge`, `a_revocation_that_comes_ahead_of_a_renumbered_one_admits_that_ones_purge` |
 | restore-520 | closed | [a running admin API keeps a replaced node](restore-520-admin-api-keeps-a-replaced-node.md) | [test_admin_api_keeps_a_replaced_node](../../regressions/tests/recovery/test_admin_api_keeps_a_replaced_node.py) |
-| restore-540 | **open** | [a wipe of all nodes before any relay is up forgets a held-up revocation](restore-540-wipe-before-any-relay-is-up.md) | `a_wipe_before_any_relay_is_up_keeps_deliveries_closed` |
+| restore-540 | closed | [a wipe of all nodes before any relay is up forgets a held-up revocation](restore-540-wipe-before-any-relay-is-up.md) | [test_revocation_while_no_leader_answers](../../regressions/tests/recovery/test_revocation_while_no_leader_answers.py) |
 | restore-541 | closed | [the relays' copy leaves out held-up requests beyond 256 KiB](restore-541-relays-copy-leaves-marks-out.md) | `a_wipe_forgets_nothing_though_more_is_held_up_than_relays_can_keep`, `a_short_copy_adds_nothing_to_a_log_that_has_it_all` |
 | restore-542 | closed | [other operators' commands refuse a replaced node that the root key has vouched for](restore-542-other-operators-refuse-a-node-that-is-back.md) | `a_replaced_node_is_believed_once_the_root_key_has_vouched_for_it_on_a_later_card` |
 | restore-543 | closed | [`status` calls a relay that has lost its power "heard again"](restore-543-dead-relay-is-heard-again.md) | `status_does_not_say_of_a_relay_that_has_lost_its_power_that_it_is_heard_again` |
@@ -675,11 +686,13 @@ The tests are the bug's scenes, or else those that its file names.
 | restore-643 | closed | [saving the list of nodes in a restore makes an old card pass for a new one](restore-643-saving-the-nodes-in-a-restore.md) | [test_saving_the_nodes_in_a_restore_revives_an_old_card](../../regressions/tests/recovery/test_saving_the_nodes_in_a_restore_revives_an_old_card.py) |
 | restore-693 | closed | [a late keyed leaving in a restore stopped all deliveries](restore-693-late-keyed-leaving-stops-deliveries.md) |  |
 | restore-750 | closed | [a leaving loses its turn with its leader](restore-750-leaving-loses-its-turn-with-its-leader.md) | `a_leaving_keeps_its_turn_if_its_leader_fails_just_after_logging_it`, `so_does_a_leaving_of_one_who_is_out_until_the_held_up_list_is_repeated` |
-| restore-752 | **open** | [a held-up sync stops all mail](restore-752-held-up-sync-stops-all-mail.md) | `a_held_up_sync_that_changes_nothing_stops_no_mail` |
+| restore-752 | closed | [a held-up sync stops all mail](restore-752-held-up-sync-stops-all-mail.md) | [test_revocation_while_no_leader_answers](../../regressions/tests/recovery/test_revocation_while_no_leader_answers.py) |
 | restore-770 | **open** | [a large revocation was called committed before slow feeds had brought its cards](restore-770-committed-before-slow-feeds-had-the-cards.md) | `a_revocation_of_many_phones_is_not_called_committed_before_slow_feeds_have_brought_the_cards`, `full_disks_hold_a_revocation_of_many_phones_up_for_one_lease` |
 | restore-773 | **open** | [a restore empties a report whose witnesses have kept no testimony (open)](restore-773-testimony-goes-with-its-relays.md) | `a_report_outlasts_a_restore_though_no_relay_has_its_own_testimony` |
 | restore-840 | closed | [a keyed leaving behind a held-up roster could not be repeated](restore-840-keyed-leaving-loses-its-turn.md) | [test_keyed_leaving_loses_its_turn](../../regressions/tests/recovery/test_keyed_leaving_loses_its_turn.py) |
-| restore-841 | **open** | [the late repeat of an unanswered leaving keeps deliveries closed after a restore](restore-841-unanswered-leaving-keeps-deliveries-closed.md) | [test_keyed_leaving_loses_its_turn](../../regressions/tests/recovery/test_keyed_leaving_loses_its_turn.py) |
+| restore-841 | closed | [the late repeat of an unanswered leaving keeps deliveries closed after a restore](restore-841-unanswered-leaving-keeps-deliveries-closed.md) | [test_keyed_leaving_loses_its_turn](../../regressions/tests/recovery/test_keyed_leaving_loses_its_turn.py) |
+| restore-940 | closed | [a phone that is revoked while no leader answers collects when the nodes start](restore-940-revocation-with-no-leader-holds-nothing.md) | [test_revocation_while_no_leader_answers](../../regressions/tests/recovery/test_revocation_while_no_leader_answers.py) |
+| restore-941 | **open** | [a request whose keepers are all unheard holds nothing](restore-941-unheard-keepers-hold-nothing.md) |  |
 | roster-1 | closed | [A hire date of `15-Mar-98` kept a leaver in](roster-1-two-digit-hire-year.md) | [test_rosters](../../regressions/tests/test_rosters.py) |
 | roster-2 | closed | [`Fired` and `Formerly employed` meant "stays"](roster-2-status-half-understood.md) | [test_rosters](../../regressions/tests/test_rosters.py) |
 | roster-3 | closed | [`yes` under `Left`, and a second column of last days, were ignored](roster-3-unread-columns.md) | [test_roster_histories](../../regressions/tests/test_roster_histories.py), [test_rosters](../../regressions/tests/test_rosters.py) |
@@ -809,7 +822,7 @@ The tests are the bug's scenes, or else those that its file names.
 | truth-521 | closed | [the audit records a replacement of a node that failed](truth-521-audit-records-a-replacement-that-failed.md) | [test_audit_records_a_replacement_that_failed](../../regressions/tests/recovery/test_audit_records_a_replacement_that_failed.py) |
 | truth-522 | closed | [a drain never ends if its relay dies](truth-522-drain-never-ends-if-its-relay-dies.md) | [test_drain_never_ends_if_its_relay_dies](../../regressions/tests/relays/test_drain_never_ends_if_its_relay_dies.py) |
 | truth-550 | closed | [a repeat for a phone on 0.5.0 can end as *unknown*, unsent](truth-550-repeat-for-an-old-phone.md) | `a_valid_repeat_comes_behind_such_a_bundle_to_a_phone_on_release_0_5_0_too` |
-| truth-551 | **open** | [a backup says `in_doubt` of a bundle that a replaced phone has read](truth-551-backup-calls-a-read-bundle-unsent.md) | [test_backup_calls_a_read_bundle_unsent](../../regressions/tests/devices/test_backup_calls_a_read_bundle_unsent.py) |
+| truth-551 | closed | [a backup says `in_doubt` of a bundle that a replaced phone has read](truth-551-backup-calls-a-read-bundle-unsent.md) | [test_backup_calls_a_read_bundle_unsent](../../regressions/tests/devices/test_backup_calls_a_read_bundle_unsent.py) |
 | truth-552 | closed | [a paused machine's bundle showed too early a time, with no mark](truth-552-paused-machine-shows-an-early-time.md) | `what_a_paused_machine_has_queued_shows_only_its_earliest_time` |
 | truth-553 | closed | [a restored phone's undated order was marked `late`](truth-553-undated-order-is-late.md) | `its_undated_order_is_late_only_for_someone_who_has_joined_since` |
 | truth-561 | **open** | [a sender that cannot guess a receipt's fold hears *unknown* (open)](truth-561-a-fold-that-the-sender-cannot-guess.md) | `a_backup_hears_of_every_bundle_that_was_read_between_many_cancelled_ones` |
@@ -822,7 +835,7 @@ The tests are the bug's scenes, or else those that its file names.
 | truth-607 | closed | [`revocation report --out` overwrote any file](truth-607-report-overwrites-a-file.md) |  |
 | truth-631 | closed | [damage that had long been repaired kept a phone from being *caught up*](truth-631-repaired-damage-delays-a-gap.md) | `damage_that_was_repaired_in_time_puts_no_gap_in_doubt` |
 | truth-634 | closed | [the app showed nothing of mail that waits for its sender](truth-634-app-hides-a-held-edge.md) | `a_loss_behind_a_gap_that_may_yet_close_holds_up_only_its_edge` |
-| truth-650 | **open** | [a newer backup's undated bundle comes unmarked behind an older backup's mail](truth-650-newer-backup-after-an-older-one.md) | `an_undated_bundle_from_before_another_copys_mail_and_one_from_after_it_look_the_same`, `an_undated_bundle_from_a_newer_backup_is_late_behind_those_of_an_older_one` |
+| truth-650 | closed | [a newer backup's undated bundle comes unmarked behind an older backup's mail](truth-650-newer-backup-after-an-older-one.md) | `an_undated_bundle_from_before_another_copys_mail_and_one_from_after_it_look_the_same`, `an_undated_bundle_from_a_newer_backup_is_late_behind_those_of_an_older_one` |
 | truth-661 | closed | [a backup called a bundle unsent that waited at the relays](truth-661-own-positions-hide-the-originals.md) | [test_backup_holds_what_later_mail_has_passed](../../regressions/tests/devices/test_backup_holds_what_later_mail_has_passed.py) |
 | truth-662 | closed | [`send`'s error left out the copies that still go](truth-662-error-leaves-out-queued-copies.md) | [test_send_says_which_copies_still_go](../../regressions/tests/devices/test_send_says_which_copies_still_go.py) |
 | truth-663 | **open** | [an unsent bundle of unknown age is *unknown* if later mail has passed it](truth-663-passed-bundle-of-unknown-age.md) | `a_bundle_of_unknown_age_is_called_unsent_after_an_outage_too` |
@@ -832,11 +845,15 @@ The tests are the bug's scenes, or else those that its file names.
 | truth-762 | closed | [a backup could send an undated bundle behind the mail that had passed it](truth-762-backup-sends-a-passed-undated-bundle.md) | `no_backup_sends_an_undated_bundle_behind_what_has_passed_it` |
 | truth-763 | closed | [after two reboots, a valid bundle can end as `in_doubt`, unsent](truth-763-new-bundle-is-not-sent-after-two-reboots.md) | [test_unsent_bundle_cannot_be_sent_again](../../regressions/tests/devices/test_unsent_bundle_cannot_be_sent_again.py) |
 | truth-771 | closed | [a report counted a repeat that came after the phone had left](truth-771-report-counts-a-waiting-repeat.md) | `of_the_bundles_that_no_clearance_covers_only_repeats_are_named`, `a_repeat_that_waits_beyond_all_clearances_counts_once` |
-| truth-772 | **open** | [a repeat counts twice if its original is beyond the report's list (open)](truth-772-repeat-beyond-the-list.md) | `a_repeat_shows_though_a_thousand_handovers_have_followed_its_original` |
+| truth-772 | closed | [a repeat counts twice if its original is beyond the report's list](truth-772-repeat-beyond-the-list.md) | `a_repeat_shows_though_a_thousand_handovers_have_followed_its_original` |
 | truth-790 | closed | [two seized relays could lengthen a rebooted phone's validities](truth-790-two-relays-lengthen-a-validity.md) | `relays_that_agree_on_a_later_time_lengthen_no_validity` |
 | truth-791 | closed | [after a long outage, a rebooted phone's mail expired early](truth-791-long-outage-shortens-a-validity.md) | [test_long_outage_shortens_a_validity](../../regressions/tests/devices/test_long_outage_shortens_a_validity.py) |
 | truth-831 | closed | [a half-sent order is called *cancelled*](truth-831-half-sent-order-is-called-cancelled.md) | [test_half_sent_order_after_a_leaving](../../regressions/tests/devices/test_half_sent_order_after_a_leaving.py) |
 | truth-832 | closed | [a backup calls an order *accepted* whose position holds only its header](truth-832-backup-calls-a-left-out-order-accepted.md) | [test_half_sent_order_after_a_leaving](../../regressions/tests/devices/test_half_sent_order_after_a_leaving.py) |
+| truth-900 | closed | [a backup calls an order *accepted* whose notice has been read](truth-900-backup-calls-an-order-accepted-after-its-notice.md) | [test_half_sent_order_after_a_leaving](../../regressions/tests/devices/test_half_sent_order_after_a_leaving.py) |
+| truth-930 | closed | [a revocation's report left files out](truth-930-report-leaves-files-out.md) | [test_report_leaves_files_out_and_dates_handovers_late](../../regressions/tests/relays/test_report_leaves_files_out_and_dates_handovers_late.py) |
+| truth-931 | closed | [a report dated a handover after the commit](truth-931-handover-dated-after-the-commit.md) | [test_report_leaves_files_out_and_dates_handovers_late](../../regressions/tests/relays/test_report_leaves_files_out_and_dates_handovers_late.py) |
+| truth-932 | **open** | [a backup can ask custodians from too late a time (open)](truth-932-backup-asks-from-too-late-a-time.md) |  |
 | wake-1 | closed | [one hung push service delayed wakes through the others](wake-1-hung-service-delays-others.md) | [test_hung_push_service_delays_other_wakes](../../regressions/tests/devices/test_hung_push_service_delays_other_wakes.py) |
 | wake-2 | closed | [a slow push service made a phone buzz without end](wake-2-slow-service-buzzes-without-end.md) | [test_slow_push_service_makes_a_phone_buzz_without_end](../../regressions/tests/devices/test_slow_push_service_makes_a_phone_buzz_without_end.py) |
 | wake-3 | closed | [every second push failed without IPv6, and the manual lacked a host of Chromium](wake-3-no-ipv6-and-chromiums-host.md) | [test_manuals_list_of_push_services_leaves_out_chromium](../../regressions/tests/devices/test_manuals_list_of_push_services_leaves_out_chromium.py), [test_pushes_fail_on_a_host_without_ipv6](../../regressions/tests/devices/test_pushes_fail_on_a_host_without_ipv6.py) |
