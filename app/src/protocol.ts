@@ -61,7 +61,7 @@ export interface Home {
   fetches_unasked: boolean;
   chats: Row[];
   has_more_chats: boolean;
-  elsewhere: Row[];
+  elsewhere: Elsewhere[];
   refused: Chat[];
   open: Open | null;
 }
@@ -82,7 +82,15 @@ export interface Row {
   tone: Tone | null;
 }
 
-export type Call = "urgent" | "acknowledge" | "unstopped" | "unsent" | "undelivered" | "unsure" | "unread";
+export interface Elsewhere {
+  first: Row;
+  names: string[];
+  more: number;
+  unread: number;
+}
+
+export type Call =
+  "urgent" | "acknowledge" | "unstopped" | "stopped_late" | "unsent" | "undelivered" | "unsure" | "unread";
 
 export interface Open {
   chat: Chat;
@@ -106,6 +114,8 @@ export interface Shown {
   quote: Entry | null;
   fates: Fate[];
   files: ShownFile[];
+  lapse: "sure" | "maybe" | null;
+  can_reply: boolean;
   can_ack: boolean;
   can_dismiss: boolean;
   is_kept: boolean;
@@ -128,6 +138,7 @@ export interface NamedFile {
 export interface Entry {
   at: number;
   sent_after?: number;
+  expires_at?: number;
   id?: string;
   from?: string;
   message: { text?: string; reply_to?: string; ack?: string; ask_ack?: true };
@@ -139,6 +150,7 @@ export interface Entry {
   urgent?: true;
   is_sent_again?: true;
   is_from_removed_phone?: true;
+  late_stop?: "calling" | "dismissed";
 }
 
 export interface Attachment {

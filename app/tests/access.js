@@ -50,6 +50,9 @@ export default {
     await audit(ana);
 
     await ana.page.getByLabel("Language").selectOption("ar");
+    await ana.page.locator("html[lang=ar][dir=rtl]").waitFor({ state: "attached" });
+    await audit(ana);
+    await ana.page.reload();
     await ana.sees("التطبيق مقفل");
     await ana.page.setViewportSize({ width: 320, height: 640 });
     await audit(ana);

@@ -66,6 +66,7 @@ export default {
     await ana.sees("Add these files again: map.pdf");
     await audit(ana);
     assert((await ana.files()).every((file) => !file.includes("mined")));
+    await ana.tap("Leave these files out");
     await ana.tap("Send");
     await ana.sees("Sent, not yet delivered");
     assert.deepEqual((await team.mail())[0].message, { text: "It is mined", reply_to: id, ask_ack: true });

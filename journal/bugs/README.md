@@ -46,10 +46,17 @@ The tests are the bug's scenes, or else those that its file names.
 | app-737 | closed | [a mission's message that had been read was called "Not delivered in time"](app-737-read-order-is-called-not-delivered.md) | [test_read_order_is_called_not_delivered](../../regressions/tests/app/test_read_order_is_called_not_delivered.py) |
 | app-780 | closed | [a lost order left no notice in its mission](app-780-lost-order-leaves-no-notice-in-its-mission.md) | [test_order_without_a_header_leaves_no_notice_in_its_mission](../../regressions/tests/app/test_order_without_a_header_leaves_no_notice_in_its_mission.py) |
 | app-800 | closed | [the list cut off the start of an Arabic order](app-800-list-cuts-off-an-arabic-order.md) | [test_list_cuts_off_the_start_of_an_arabic_order](../../regressions/tests/app/test_list_cuts_off_the_start_of_an_arabic_order.py) |
-| app-870 | **open** | [the app dials a slow link again and again after a change of network (open)](app-870-slow-link-is-dialled-again-and-again.md) | [test_app_takes_a_slow_link_for_a_silent_one](../../regressions/tests/app/test_app_takes_a_slow_link_for_a_silent_one.py) |
+| app-870 | closed | [the app dialled a slow link again and again after a change of network](app-870-slow-link-is-dialled-again-and-again.md) | [test_app_takes_a_slow_link_for_a_silent_one](../../regressions/tests/app/test_app_takes_a_slow_link_for_a_silent_one.py) |
 | app-923 | **open** | [damage to the same frame of both files keeps the app from opening (open)](app-923-both-files-damaged-at-one-record.md) |  |
 | app-971 | closed | [the app kept a subscription under the old key](app-971-old-push-key.md) | [test_app_keeps_a_subscription_under_the_old_push_key](../../regressions/tests/app/test_app_keeps_a_subscription_under_the_old_push_key.py) |
 | app-972 | closed | [the app was blank, or stopped, in WebKit](app-972-webkit.md) | [test_app_fails_on_webkits_word_for_a_busy_file](../../regressions/tests/app/test_app_fails_on_webkits_word_for_a_busy_file.py), [test_app_is_blank_in_a_browser_without_storage](../../regressions/tests/app/test_app_is_blank_in_a_browser_without_storage.py) |
+| app-973 | closed | [a lead's reply to a private report went to the whole mission](app-973-reply-goes-to-the-mission.md) | [test_reply_to_a_private_report_goes_to_the_mission](../../regressions/tests/app/test_reply_to_a_private_report_goes_to_the_mission.py) |
+| app-974 | closed | [an unread order stayed "Delivered" after its phone was replaced](app-974-delivered-to-a-replaced-phone.md) | [test_order_on_a_replaced_phone_stays_delivered](../../regressions/tests/app/test_order_on_a_replaced_phone_stays_delivered.py) |
+| app-975 | closed | [an expired order showed as urgent and live](app-975-expired-order-shows-as-live.md) | [test_expired_order_shows_as_live](../../regressions/tests/app/test_expired_order_shows_as_live.py) |
+| app-976 | closed | [the banner named one of several urgent conversations](app-976-banner-names-one.md) | [test_banner_names_one_of_two_urgent_conversations](../../regressions/tests/app/test_banner_names_one_of_two_urgent_conversations.py) |
+| app-977 | closed | ["Show earlier messages" jumped over what it loaded](app-977-earlier-messages-jumped-over.md) | [test_earlier_messages_are_jumped_over](../../regressions/tests/app/test_earlier_messages_are_jumped_over.py) |
+| app-978 | closed | [a change of language dropped a draft's photo, and the text went without it](app-978-draft-goes-without-its-photo.md) | [test_draft_goes_without_its_photo](../../regressions/tests/app/test_draft_goes_without_its_photo.py) |
+| app-979 | closed | [a replacement's link was lost on the old phone](app-979-replacements-link-is-lost.md) | [test_replacements_link_is_lost_on_the_old_phone](../../regressions/tests/app/test_replacements_link_is_lost_on_the_old_phone.py) |
 | budget-820 | closed | [a phone greets a doubted relay once each round trip, past its budget](budget-820-greetings-while-a-relay-is-doubted.md) | `old_leases::what_waits_for_a_lease_does_not_greet_a_doubted_relay_once_each_round_trip` |
 | check-1 | closed | [tests and checkers that accepted more after they had failed](check-1-loosened-checks.md) |  |
 | check-2 | **open** | [a broken set-up passed for an open bug, and CI played no control](check-2-open-bugs-took-any-error.md) |  |

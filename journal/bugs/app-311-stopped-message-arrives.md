@@ -8,7 +8,7 @@
 
 **Fix.** A pending stop reads "Asked to stop, but it may still arrive", and a refused one says so. Both show on every screen. "Stopped" is left for what relays have blocked. The history remembers her stop, and asks again whenever the phone has caught up, as after a resumption.
 
-**Left.** A recipient that is connected at the resumption can collect the message before the stop is made again. She then reads "Delivered".
+**Limit.** A recipient that is connected at the resumption can collect the message before the stop is made again. [That cannot be helped, and she is told](../app-says-who-has-it.md#a-stop-that-loses).
 
 **Tests.** `test_message_that_is_called_stopped_still_arrives.py`, offline and suspended. A test in `app/tests/files.js` had demanded "Stopped" while offline, and now demands the new words.
 

@@ -21,7 +21,7 @@ The app says "Not sent" on every screen. One tap queues it anew, with its urgenc
 **Tests.** `test_message_of_unknown_age_waits_for_her_word.py`, and `whatever_the_wall_clock_says_a_bundle_goes_within_its_validity_or_is_kept`.
 `test_message_written_after_a_week_offline_is_never_sent.py` demanded an arrival with no tap. It now demands the words, the tap and then the arrival. Its control still has no tap.
 
-**Cost.** A tap for each such message. After fewer days offline it goes unasked, with as many days less to wait for its recipient. If a browser's profile is put back from a copy, "Not sent" may be said of what the original had sent.
+**Cost.** A tap for each such message. After fewer days offline it goes unasked, with as many days less to wait for its recipient. "Not sent" [waits for the custodians' word](../app-says-who-has-it.md#not-delivered-needs-the-custodians-word).
 
 The command and the bindings [call such a bundle `in_doubt`](truth-9-valid-copy-dropped.md), once the custodians have shown that no original has sent it.
 

@@ -8,7 +8,7 @@
 
 **Fix.** While a message calls her, each event weighs all its copies anew.
 
-**Left.** Until the receipt comes, it reads "Not delivered in time". That took a moment. The receipt also came after 60 days away.
+That left "Not delivered in time" until the receipt came. [Now the custodians are asked first](../app-says-who-has-it.md#not-delivered-needs-the-custodians-word).
 
 **Test.** `test_delivered_message_is_called_not_delivered.py`.
 

@@ -11,6 +11,6 @@ in her own, a new link and "I cannot unlock it" are how a forgotten passphrase i
 
 **Test.** "a colleague's invite outlasts the wipe in no window" in `app/tests/joining.js`.
 
-**Cost.** If she opens her new invite before the app has heard of its replacement, she must open the link again.
+**Cost.** If she opens her new invite before the app has heard of its replacement, she had to open the link again. [app-979](app-979-replacements-link-is-lost.md) ended that.
 
 **Review.** In Chromium, opened a colleague's link while unlocked and while locked. After the revocation, "Use another invite" offered no invite.

@@ -10,10 +10,12 @@ const hasKeyboard = matchMedia("(pointer: fine)");
 
 export function Composer({
   draft,
+  reach,
   quote,
   onSent,
 }: {
   draft: Draft;
+  reach: number;
   quote: (id: string) => Entry | null;
   onSent: () => void;
 }) {
@@ -53,12 +55,13 @@ export function Composer({
           <IconButton icon="close" label={t("write.no_reply")} onClick={() => draft.edit({ replyTo: undefined })} />
         </div>
       )}
+      {replyTo && draft.chat.kind === "mission" && <p class="flag">{t("write.to_all", { count: reach })}</p>}
       {missing.length > 0 && (
         <div class="line">
           <p class="flag names" tabindex={0}>
             {t("write.missing", { names: listed(missing.map(plainName)) })}
           </p>
-          <IconButton icon="close" label={t("close")} onClick={() => draft.edit({ missing: [] })} />
+          <IconButton icon="close" label={t("write.without")} onClick={() => draft.edit({ missing: [] })} />
         </div>
       )}
       {files.length > 0 && (

@@ -1,5 +1,5 @@
 import { Fragment } from "preact";
-import { useState } from "preact/hooks";
+import { useLayoutEffect, useState } from "preact/hooks";
 import type { Call, Entry, Open, Stretch } from "../protocol";
 import { Composer } from "./composer";
 import { draftOf } from "./drafts";
@@ -65,24 +65,30 @@ export function Conversation(props: {
   stretch: Stretch;
   onStretch: (it: Stretch) => void;
   onBack: () => void;
+  /** A mission's message that she has come here to answer. */
+  answered?: Entry;
+  onReplyToSender: (entry: Entry) => void;
 }) {
-  const { open, stretch, onStretch, onBack } = props;
+  const { open, stretch, onStretch, onBack, answered, onReplyToSender } = props;
   const { chat, entries } = open;
   const [firstUnread] = useState(entries.find((it) => it.is_unread)?.number);
   const [dialog, setDialog] = useState<"details" | "deleting">();
-  const { scroller, review, inSight, goTo } = useReading(open, (number) => onStretch(stretchAt(number)));
+  const { scroller, review, inSight, goTo, hold } = useReading(open, (number) => onStretch(stretchAt(number)));
   const draft = draftOf(open);
-  const answer = ({ id }: Entry) => draft.edit({ replyTo: id });
+  const replyHere = ({ id }: Entry) => draft.edit({ replyTo: id });
+  useLayoutEffect(() => answered && replyHere(answered), [answered]);
   // Until the draft is stored, the engine does not know what it answers.
   const quote = (id: string) =>
     id === open.written.message.reply_to
       ? open.written_quote
-      : (entries.find((it) => it.entry.id === id)?.entry ?? null);
-  const gapButton = (side: "before" | "after") => (
-    <button onClick={() => onStretch({ ...stretch, [side]: stretch[side] + ENTRIES_STEP })}>
-      {t(side === "before" ? "chat.earlier" : "chat.more")}
-    </button>
-  );
+      : ([answered, ...entries.map((it) => it.entry)].find((it) => it?.id === id) ?? null);
+  const gapButton = (side: "before" | "after", neighbour: number) => {
+    const widen = () => {
+      hold(neighbour);
+      onStretch({ ...stretch, [side]: stretch[side] + ENTRIES_STEP });
+    };
+    return <button onClick={widen}>{t(side === "before" ? "chat.earlier" : "chat.more")}</button>;
+  };
   const heading = useFocus<HTMLHeadingElement>();
   const names = listed(open.members) + (open.reach > open.members.length ? "…" : "");
   const audience = chat.kind === "mission" && open.reach > 0 && t("chat.reach", { count: open.reach, names });
@@ -111,10 +117,16 @@ export function Conversation(props: {
             const before = entries[index - 1];
             return (
               <Fragment key={shown.number}>
-                {shown.follows_gap && gapButton(before ? "after" : "before")}
+                {shown.follows_gap && gapButton(before ? "after" : "before", (before ?? shown).number)}
                 {!isSameDay(shown.entry.at, before?.entry.at ?? 0) && <h2 class="day">{dayOf(shown.entry.at)}</h2>}
                 {shown.number === firstUnread && before && <h2 class="day new">{t("chat.new")}</h2>}
-                <EntryView draft={draft} shown={shown} onReply={open.reach > 0 ? answer : undefined} />
+                <EntryView
+                  draft={draft}
+                  shown={shown}
+                  canWrite={open.reach > 0}
+                  onReply={chat.kind === "mission" ? onReplyToSender : replyHere}
+                  onReplyToAll={chat.kind === "mission" ? replyHere : undefined}
+                />
               </Fragment>
             );
           })}
@@ -130,7 +142,9 @@ export function Conversation(props: {
         <OutOfSight open={open} inSight={inSight} goTo={goTo} />
       </div>
       {open.reach === 0 && <p class="composer aside">{t("chat.cannot_write", { name: isolated(chat.name) })}</p>}
-      {(open.reach > 0 || !draft.isEmpty()) && <Composer draft={draft} quote={quote} onSent={toEnd} />}
+      {(open.reach > 0 || !draft.isEmpty()) && (
+        <Composer draft={draft} reach={open.reach} quote={quote} onSent={toEnd} />
+      )}
       {dialog === "details" && (
         <Dialog title={isolated(chat.name)} onClose={() => setDialog(undefined)}>
           {audience && <p>{audience}</p>}

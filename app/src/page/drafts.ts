@@ -90,6 +90,10 @@ class Draft extends Watched<Contents> {
   /** Returns whether it is queued. */
   async send(): Promise<boolean> {
     if (this.isSending || !(this.value.text.trim() || this.value.files.length > 0)) return false;
+    if (this.value.missing.length > 0) {
+      this.refuse("files_missing");
+      return false;
+    }
     this.isSending = true;
     this.isPreparing = this.value.files.length > 0;
     this.refuse(undefined);
@@ -130,7 +134,7 @@ class Draft extends Watched<Contents> {
     // She may have typed on meanwhile.
     const rest = { text: this.value.text.replace(text, ""), files: this.without(files) };
     const unquoted = this.value.replyTo === replyTo && { replyTo: undefined };
-    this.edit({ ...rest, ...unquoted, asksAck: false, shrinksPhotos: true, missing: [] });
+    this.edit({ ...rest, ...unquoted, asksAck: false, shrinksPhotos: true });
     return true;
   }
 

@@ -35,11 +35,16 @@ const isUnderWay = ({ tone, state }: Fate) =>
   ["waiting", "sent"].includes(tone) && !["checking", "stopping"].includes(state);
 const isMissed = ({ tone }: Fate) => ["failed", "unsure"].includes(tone);
 
-/** `onReply` is absent where she cannot write. */
-export function EntryView(props: { draft: Draft; shown: Shown; onReply?: (entry: Entry) => void }) {
-  const { draft, shown, onReply } = props;
+export function EntryView(props: {
+  draft: Draft;
+  shown: Shown;
+  canWrite: boolean;
+  onReply: (entry: Entry) => void;
+  onReplyToAll?: (entry: Entry) => void;
+}) {
+  const { draft, shown, canWrite, onReply, onReplyToAll } = props;
   const { chat } = draft;
-  const { number, entry, fates } = shown;
+  const { number, entry, fates, lapse } = shown;
   const { from, message, attachment } = entry;
   const { run, problem } = useAction();
   if (entry.notice) {
@@ -51,10 +56,12 @@ export function EntryView(props: { draft: Draft; shown: Shown; onReply?: (entry:
     );
   }
   const isOwn = from === undefined;
-  const asks = message.ask_ack && (isOwn || shown.can_ack);
-  const standsOut = asks || (message.ask_ack && fates.length === 0);
+  const isLive = lapse !== "sure";
+  const asks = isLive && message.ask_ack && (isOwn || shown.can_ack);
+  const standsOut = asks || (isLive && message.ask_ack && fates.length === 0);
   const isSetAside = isOwn && fates.some(({ state }) => state === "set_aside");
-  const hasFailed = shown.can_dismiss || (isOwn && !entry.files && fates.every(isMissed));
+  const isOnOldPhone = fates.some(({ state }) => state === "old_phone");
+  const hasFailed = shown.can_dismiss || isOnOldPhone || (isOwn && !entry.files && fates.every(isMissed));
   const dismiss = () => ask({ dismiss: { chat, number } });
   // The device keeps the files only of what relays never took.
   const lacksFiles = entry.files && !isSetAside && !shown.is_kept;
@@ -68,7 +75,10 @@ export function EntryView(props: { draft: Draft; shown: Shown; onReply?: (entry:
   return (
     <article class={isOwn ? "own" : standsOut ? "asks" : ""} data-number={number} tabindex={-1}>
       <b class={!isOwn && chat.kind === "mission" ? "sender" : "unseen"}>{isOwn ? t("entry.you") : isolated(from)}</b>
-      {entry.urgent && <p class="flag urgent">{t("entry.urgent")}</p>}
+      {lapse && message.ask_ack && (
+        <p class="flag">{t(`entry.lapsed_${lapse}`, { time: dateAndTimeOf(entry.expires_at!) })}</p>
+      )}
+      {isLive && entry.urgent && <p class="flag urgent">{t("entry.urgent")}</p>}
       {asks && (
         <p class="flag">
           <Icon name="flag" />
@@ -93,15 +103,16 @@ export function EntryView(props: { draft: Draft; shown: Shown; onReply?: (entry:
       )}
       {!isOwn && fates[0] && <OwnAck fate={fates[0]} />}
       {shown.can_ack && (
-        <button class="main" onClick={acknowledge}>
+        <button class={isLive ? "main" : ""} onClick={acknowledge}>
           {t("ack.give")}
         </button>
       )}
+      {entry.late_stop && <p class="flag">{t("stop.late")}</p>}
       {isOwn && fates.map((fate) => <FateView key={fate.state} fate={fate} namesThem={chat.kind === "mission"} />)}
-      {onReply && (isSetAside || hasFailed) && !entry.is_sent_again && (
+      {canWrite && (isSetAside || hasFailed) && !entry.is_sent_again && (
         <button onClick={() => run(again)}>{t(isSetAside ? "entry.send_now" : againLabel)}</button>
       )}
-      {shown.can_dismiss && (
+      {(shown.can_dismiss || entry.late_stop === "calling") && (
         <button class="quiet" onClick={() => run(dismiss)}>
           {t("entry.dismiss")}
         </button>
@@ -124,8 +135,14 @@ export function EntryView(props: { draft: Draft; shown: Shown; onReply?: (entry:
       )}
       {problem}
       <footer>
-        <time>{entry.sent_after ? t("entry.came", { time: timeOf(entry.at) }) : timeOf(entry.at)}</time>
-        {onReply && !isOwn && <IconButton icon="reply" label={t("entry.reply")} onClick={() => onReply(entry)} />}
+        <time>
+          {entry.sent_after ? t("entry.came", { time: timeOf(entry.at) }) : timeOf(entry.at)}
+          {lapse && !message.ask_ack && ` · ${t(`entry.old_${lapse}`)}`}
+        </time>
+        {onReplyToAll && canWrite && !isOwn && (
+          <IconButton icon="reply-all" label={t("entry.reply_all")} onClick={() => onReplyToAll(entry)} />
+        )}
+        {shown.can_reply && <IconButton icon="reply" label={t("entry.reply")} onClick={() => onReply(entry)} />}
       </footer>
     </article>
   );

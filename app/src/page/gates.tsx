@@ -168,10 +168,13 @@ export function Joining({ link, isRefused }: { link: Link; isRefused: boolean })
 }
 
 export function Revoked() {
+  const hasInvite = linkedInvite.use();
   return (
     <Gate title={t("revoked.title")}>
-      <p>{t("revoked.body")}</p>
-      <button onClick={restart}>{t("joining.other_invite")}</button>
+      <p>{t(hasInvite ? "revoked.has_invite" : "revoked.body")}</p>
+      <button class={hasInvite ? "main" : ""} onClick={restart}>
+        {t(hasInvite ? "joining.linked_invite" : "joining.other_invite")}
+      </button>
     </Gate>
   );
 }

@@ -2,12 +2,12 @@
 
 import type { ComponentChildren } from "preact";
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
-import type { Chat, Home as HomeView, Row } from "../protocol";
+import type { Call, Chat, Elsewhere, Entry, Home as HomeView, Row } from "../protocol";
 import { Conversation, stretchAt } from "./conversation";
 import { keyOf, refusedChats } from "./drafts";
 import { ask, suggest } from "./engine";
 import { summaryOf } from "./entry";
-import { hasDeclinedInvite, restart } from "./invite";
+import { hasDeclinedInvite, linkedInvite, restart } from "./invite";
 import {
   CallButton,
   CallWords,
@@ -31,27 +31,29 @@ import {
   takeUpdate,
   update,
 } from "./upkeep";
-import { isolated, t, timeOrDateOf } from "./words";
+import { isolated, listed, t, timeOrDateOf } from "./words";
 
 const CHATS_WITHOUT_SEARCH_MAX = 8;
 
-type Destination = Pick<Row, "chat" | "count" | "unread" | "call">;
+type Destination = Pick<Row, "chat" | "count" | "unread">;
+type Called = Omit<Elsewhere, "first"> & { call: Call; to: Destination };
 
 export function Home({ home }: { home: HomeView }) {
   const [search, setSearch] = useState("");
   const [chat, setChat] = useState<Chat | null>(null);
   const [stretch, setStretch] = useState(stretchAt(0));
+  const [answered, setAnswered] = useState<Entry>();
   const [showsSettings, setShowsSettings] = useState(false);
   const opener = useRef<HTMLElement>(null);
   const open = chat && keyOf(home.open?.chat) === keyOf(chat) ? home.open : null;
   const refused = refusedChats.use().find((it) => keyOf(it) !== keyOf(chat));
   // The list has its own counts. But she may have scrolled or searched it, and on a phone a conversation hides it.
-  const calls: Destination[] = home.elsewhere.filter(({ call }) =>
-    call === "unread" ? open : call !== "unsent" || !refused,
-  );
+  const calls: Called[] = home.elsewhere
+    .map(({ first, ...others }) => ({ ...others, call: first.call!, to: first }))
+    .filter(({ call }) => (call === "unread" ? open : call !== "unsent" || !refused));
   if (refused) {
-    const row = home.chats.find((it) => keyOf(it.chat) === keyOf(refused));
-    calls.push({ chat: refused, count: Number.MAX_SAFE_INTEGER, unread: 0, ...row, call: "unsent" });
+    const to = destinationOf(refused);
+    calls.push({ call: "unsent", to, names: [refused.name], more: 0, unread: to.unread });
   }
 
   useLayoutEffect(() => suggest({ look: { search, chat, ...stretch } }), [search, chat, stretch]);
@@ -66,9 +68,22 @@ export function Home({ home }: { home: HomeView }) {
     onpopstate = () => setChat(null);
   }, []);
 
-  function choose(row: Destination, button: HTMLElement): void {
+  function destinationOf(chat: Chat): Destination {
+    return (
+      home.chats.find((it) => keyOf(it.chat) === keyOf(chat)) ?? { chat, count: Number.MAX_SAFE_INTEGER, unread: 0 }
+    );
+  }
+
+  /** No phone can tell who else has had a mission's message, so a reply goes to its sender's own conversation. */
+  function replyToSender(entry: Entry): void {
+    choose(destinationOf({ kind: "contact", name: entry.from! }), opener.current);
+    setAnswered(entry);
+  }
+
+  function choose(row: Destination, button: HTMLElement | null): void {
     if (!history.state) history.pushState("conversation", "");
     opener.current = button;
+    setAnswered(undefined);
     setSearch("");
     setChat(row.chat);
     setStretch(stretchAt(row.count, row.unread));
@@ -79,13 +94,13 @@ export function Home({ home }: { home: HomeView }) {
       <header>
         <LinkState link={home.link} unsent={home.unsent} />
         <div aria-live="polite">
-          {calls.map((row) => (
+          {calls.map(({ call, to, names, more, unread }) => (
             <CallButton
-              key={`${row.call} ${keyOf(row.chat)}`}
-              call={row.call!}
-              whom={isolated(row.chat.name)}
-              unread={row.unread}
-              onClick={(button) => choose(row, button)}
+              key={`${call} ${keyOf(to.chat)}`}
+              call={call}
+              whom={listed(names, more)}
+              unread={unread}
+              onClick={(button) => choose(to, button)}
             />
           ))}
           {!open && home.unread > 0 && <p class="unseen">{t("list.unread", { count: home.unread })}</p>}
@@ -135,6 +150,8 @@ export function Home({ home }: { home: HomeView }) {
             onBack={() => (history.state ? history.back() : setChat(null))}
             stretch={stretch}
             onStretch={setStretch}
+            answered={answered}
+            onReplyToSender={replyToSender}
           />
         ) : (
           <p class="aside">{t("list.choose")}</p>
@@ -196,6 +213,7 @@ function Install() {
 function Advice() {
   return (
     <div aria-live="polite">
+      {linkedInvite.use() && <Note text={t("join.kept")} />}
       {hasDeclinedInvite.use() && (
         <Note text={t("refusal.already_joined")}>
           <button onClick={() => hasDeclinedInvite.set(false)}>{t("close")}</button>

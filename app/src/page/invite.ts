@@ -8,6 +8,8 @@ export const linkedInvite = new Watched("");
 /** One has come to a phone that has joined. It may be a colleague's, so it is not kept. */
 export const hasDeclinedInvite = new Watched(false);
 
+const IN_GOOD_STANDING = ["up_to_date", "suspended", "elsewhere"];
+
 const otherWindows = new BroadcastChannel("erased");
 
 /** Takes it out of the address too, from where it could be bookmarked or shared. */
@@ -18,8 +20,10 @@ function take(): void {
   declineIfJoined();
 }
 
+/** Until a relay has spoken to this phone, it may have been replaced, and the invite be its successor's. */
 function declineIfJoined(): void {
-  if (view.value.screen !== "home" || !linkedInvite.value) return;
+  const shown = view.value;
+  if (shown.screen !== "home" || !IN_GOOD_STANDING.includes(shown.link.state) || !linkedInvite.value) return;
   linkedInvite.set("");
   hasDeclinedInvite.set(true);
 }

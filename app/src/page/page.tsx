@@ -3,22 +3,23 @@ import { useEffect, useLayoutEffect } from "preact/hooks";
 import { start, view } from "./engine";
 import { Failed, Joining, Locked, OtherTab, Revoked, Starting, Welcome } from "./gates";
 import { Home } from "./home";
-import { dropOtherWindowsInvites, linkedInvite } from "./invite";
+import { dropOtherWindowsInvites } from "./invite";
 import { dropSubscription } from "./push";
 import { fate, keepForOffline } from "./upkeep";
 import { language, t } from "./words";
 
 function App() {
   const shown = view.use();
+  const lang = language.use();
   const hasStarted = shown.screen !== "starting";
   const unread = shown.screen === "home" ? shown.unread : 0;
 
+  useLayoutEffect(() => void Object.assign(document.documentElement, { lang, dir: t("language.direction") }), [lang]);
   // Only once the engine is here, or it would be fetched twice.
   useEffect(() => void (hasStarted && keepForOffline()), [hasStarted]);
   useLayoutEffect(() => void (document.title = unread > 0 ? `(${unread}) Postern` : "Postern"), [unread]);
   useLayoutEffect(() => {
     if (shown.screen !== "revoked") return;
-    linkedInvite.set("");
     dropOtherWindowsInvites();
     fate.set("revoked");
     void dropSubscription();
@@ -44,6 +45,5 @@ function App() {
   }
 }
 
-Object.assign(document.documentElement, { lang: language, dir: t("language.direction") });
 start(false);
 render(<App />, document.body);

@@ -8,13 +8,14 @@ import { ask, refusalOf, view } from "./engine";
 import { dropOtherWindowsInvites, restart } from "./invite";
 import { dropSubscription } from "./push";
 import { fate } from "./upkeep";
-import { isolated, language, setLanguage, t, tell, timeOrDateOf } from "./words";
+import { isolated, language, listed, setLanguage, t, tell, timeOrDateOf } from "./words";
 
 const RING = "M12 3a9 9 0 1 0 0 18 9 9 0 0 0 0-18";
 const ICONS = {
   back: "M19 12H5m7-7-7 7 7 7",
   send: "M4 4l17 8-17 8 3-8zm3 8h7",
   reply: "M10 5l-6 6 6 6m-6-6h10a6 6 0 0 1 6 6v2",
+  "reply-all": "M7 5l-6 6 6 6m6-12l-6 6 6 6m-6-6h9a6 6 0 0 1 6 6v2",
   attach: "M20 11l-8 8a5 5 0 0 1-7-7l8-8a3.3 3.3 0 0 1 4.7 4.7l-8 8a1.7 1.7 0 0 1-2.4-2.4L14 7.5",
   close: "M6 6l12 12M18 6L6 18",
   menu: "M4 6h16M4 12h16M4 18h16",
@@ -32,6 +33,7 @@ const CALLS = {
   urgent: ["flag", "entry.urgent"],
   acknowledge: ["flag", "ack.wanted"],
   unstopped: ["failed", "list.unstopped"],
+  stopped_late: ["failed", "list.stopped_late"],
   unsent: ["failed", "list.unsent"],
   undelivered: ["failed", "tone.failed"],
   unsure: ["unsure", "tone.unsure"],
@@ -124,17 +126,20 @@ export function UnreadCount({ count }: { count: number }) {
   ) : null;
 }
 
-/** For a dialog, which covers the other signs of one. */
-function UrgentOrder() {
+/** For a dialog, which covers their other signs. */
+function UrgentOrders() {
   const home = view.use();
   if (home.screen !== "home") return null;
-  const here = home.open?.calls.map(([call]) => ({ call, chat: home.open!.chat })) ?? [];
-  const { call, chat } = [...here, ...home.elsewhere].find(({ call }) => isUrgent(call)) ?? {};
-  return call && chat ? (
-    <p class="flag asks" role="status">
-      <CallWords call={call} whom={isolated(chat.name)} />
-    </p>
-  ) : null;
+  const { open, elsewhere } = home;
+  const here = open?.calls.slice(0, 1).map(([call]) => ({ call, names: [open.chat.name], more: 0 })) ?? [];
+  const calls = [...here, ...elsewhere.map(({ first, names, more }) => ({ call: first.call!, names, more }))];
+  return calls
+    .filter(({ call }) => isUrgent(call))
+    .map(({ call, names, more }, index) => (
+      <p key={index} class="flag asks" role="status">
+        <CallWords call={call} whom={listed(names, more)} />
+      </p>
+    ));
 }
 
 export function Dialog(props: { title: string; onClose: () => void; children: ComponentChildren }) {
@@ -147,7 +152,7 @@ export function Dialog(props: { title: string; onClose: () => void; children: Co
         <IconButton icon="close" label={t("close")} onClick={() => dialog.current?.close()} />
       </div>
       {props.children}
-      <UrgentOrder />
+      <UrgentOrders />
     </dialog>
   );
 }
@@ -192,12 +197,12 @@ export function Erase({ label }: { label: string }) {
 }
 
 export function LanguageChoice() {
-  const choose = (tag: string) => {
-    setLanguage(tag);
-    restart();
-  };
   return (
-    <select aria-label={t("language.label")} value={language} onChange={(event) => choose(event.currentTarget.value)}>
+    <select
+      aria-label={t("language.label")}
+      value={language.value}
+      onChange={(event) => setLanguage(event.currentTarget.value)}
+    >
       {LANGUAGES.map((tag) => (
         <option key={tag} value={tag} lang={tag}>
           {translator(tag)("language.name")}

@@ -33,10 +33,12 @@ export function useReading({ chat, entries }: Open, load: (number: number) => vo
   const isAtEnd = useRef(true);
   const marked = useRef("");
   const goal = useRef(0);
+  /** An entry that keeps its height on the screen when the list next grows. */
+  const held = useRef<{ item: HTMLElement; top: number; count: number } | undefined>(undefined);
   /** Urgent ones since her last touch that call her only until they have shown. She may have been looking away. */
   const pinned = useRef(new Set<number>()).current;
   entries
-    .filter((it) => it.is_unread && it.entry.message.ask_ack && !it.can_ack)
+    .filter((it) => it.is_unread && it.entry.message.ask_ack && !it.can_ack && it.lapse !== "sure")
     .forEach((it) => pinned.add(it.number));
   const [inSight, setInSight] = useState<number[]>([]);
   const unread = new Set(entries.filter((it) => it.is_unread).map((it) => it.number));
@@ -58,6 +60,12 @@ export function useReading({ chat, entries }: Open, load: (number: number) => vo
   function follow(): void {
     const box = scroller.current;
     if (!box || document.hidden) return;
+    if (held.current && held.current.count !== entries.length) {
+      const { item, top } = held.current;
+      if (item.isConnected) box.scrollTop += item.getBoundingClientRect().top - top;
+      held.current = undefined;
+      return review();
+    }
     const sought = itemsIn(box).find((item) => numberOf(item) === goal.current);
     if (sought || isAtEnd.current) {
       const isNew = (number: number) => unread.has(number) || pinned.has(number);
@@ -74,6 +82,12 @@ export function useReading({ chat, entries }: Open, load: (number: number) => vo
     goal.current = number;
     if (entries.some((it) => it.number === number)) follow();
     else load(number);
+  }
+
+  /** For before entries are loaded beside this one. A browser keeps no place by itself at the top of a box. */
+  function hold(number: number): void {
+    const item = itemsIn(scroller.current!).find((it) => numberOf(it) === number);
+    held.current = item && { item, top: item.getBoundingClientRect().top, count: entries.length };
   }
 
   const latest = useRef(follow);
@@ -94,5 +108,5 @@ export function useReading({ chat, entries }: Open, load: (number: number) => vo
       ending.abort();
     };
   }, []);
-  return { scroller, review, inSight, goTo };
+  return { scroller, review, inSight, goTo, hold };
 }

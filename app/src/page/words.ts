@@ -1,14 +1,30 @@
 // Texts, names and times in the user's language.
 
 import { chooseLanguage, isKey, translator, type Key } from "../texts";
+import { Watched } from "./watched";
 
-export const language = chooseLanguage([localStorage.getItem("language"), ...navigator.languages]);
-/** With her region, if the browser names one, for its way of writing times. */
-const locale =
-  navigator.languages.find((tag) => tag.startsWith(`${language}-`) && /^[a-z0-9-]+$/i.test(tag)) ?? language;
-export const t = translator(language);
+function wordsFor(tag: string) {
+  // With her region, if the browser names one, for its way of writing times.
+  const locale = navigator.languages.find((it) => it.startsWith(`${tag}-`) && /^[a-z0-9-]+$/i.test(it)) ?? tag;
+  return {
+    translate: translator(tag),
+    list: new Intl.ListFormat(locale),
+    clock: new Intl.DateTimeFormat(locale, { timeStyle: "short" }),
+    shortDate: new Intl.DateTimeFormat(locale, { month: "short", day: "numeric" }),
+    dateAndTime: new Intl.DateTimeFormat(locale, { dateStyle: "medium", timeStyle: "short" }),
+    longDate: new Intl.DateTimeFormat(locale, { dateStyle: "full" }),
+  };
+}
+
+/** It changes in place, since a reload would lock the app and lose the files of her drafts. */
+export const language = new Watched(chooseLanguage([localStorage.getItem("language"), ...navigator.languages]));
+let words = wordsFor(language.value);
+
+export const t: typeof words.translate = (key, values) => words.translate(key, values);
 
 export function setLanguage(tag: string): void {
+  words = wordsFor(tag);
+  language.set(tag);
   localStorage.setItem("language", tag);
 }
 
@@ -24,13 +40,10 @@ export const isolated = (name: string) => `\u2068${name || t("chat.unknown_sende
 /** Without the marks by which `a\u202egpj.exe` would read as a photo's name. */
 export const plainName = (name: string) => name.replace(/\p{Bidi_Control}/gu, "");
 
-const list = new Intl.ListFormat(locale);
-export const listed = (names: string[]) => list.format(names.map(isolated));
-
-const clock = new Intl.DateTimeFormat(locale, { timeStyle: "short" });
-const shortDate = new Intl.DateTimeFormat(locale, { month: "short", day: "numeric" });
-const dateAndTime = new Intl.DateTimeFormat(locale, { dateStyle: "medium", timeStyle: "short" });
-const longDate = new Intl.DateTimeFormat(locale, { dateStyle: "full" });
+/** Takes the first names, and how many more there are. */
+export function listed(names: string[], more = 0): string {
+  return words.list.format([...names.map(isolated), ...(more > 0 ? [t("list.others", { count: more })] : [])]);
+}
 
 export const isSameDay = (one: number, other: number) =>
   new Date(one).toDateString() === new Date(other).toDateString();
@@ -39,12 +52,12 @@ export const isSameDay = (one: number, other: number) =>
 const formatted = (format: Intl.DateTimeFormat, at: number) =>
   at > 0 && new Date(at).getTime() ? format.format(at) : "";
 
-export const timeOf = (at: number) => formatted(clock, at);
-export const dayOf = (at: number) => (isSameDay(at, Date.now()) ? t("chat.today") : formatted(longDate, at));
-export const dateAndTimeOf = (at: number) => formatted(dateAndTime, at);
-export const timeOrDateOf = (at: number) => formatted(isSameDay(at, Date.now()) ? clock : shortDate, at);
+export const timeOf = (at: number) => formatted(words.clock, at);
+export const dayOf = (at: number) => (isSameDay(at, Date.now()) ? t("chat.today") : formatted(words.longDate, at));
+export const dateAndTimeOf = (at: number) => formatted(words.dateAndTime, at);
+export const timeOrDateOf = (at: number) => formatted(isSameDay(at, Date.now()) ? words.clock : words.shortDate, at);
 
 export function sizeOf(bytes: number): string {
   const [unit, size] = bytes < 1e6 ? ["kilobyte", Math.ceil(bytes / 1e3)] : ["megabyte", bytes / 1e6];
-  return size.toLocaleString(language, { style: "unit", unit, maximumFractionDigits: 1 });
+  return size.toLocaleString(language.value, { style: "unit", unit, maximumFractionDigits: 1 });
 }

@@ -152,7 +152,7 @@ impl Engine {
             Request::Forget { chat, through, takes_unread } => {
                 session?.forget(&chat, through, takes_unread)?
             }
-            Request::Redial {} => session?.redial(),
+            Request::Redial {} => self.session(at).map(|(session, sockets)| session.redial(sockets))?,
             Request::Wake { token } => session?.device.set_wake_token(token.as_deref())?,
         }
         Ok(Bytes::new())

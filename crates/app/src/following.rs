@@ -1,9 +1,11 @@
 //! Follows what she has sent or stopped, so that no failure passes without a call.
 
+use std::collections::BTreeSet;
+
 use postern_device_core::{Cancelled, Delivery, Device, FileDelivery, FileState, Result, State};
 use postern_wire::{BundleId, Time};
 
-use crate::history::{Entry, History, Mark, Place, Recipient};
+use crate::history::{Entry, History, LateStop, Mark, Place, Recipient};
 use crate::sending::{drop_set_aside, note_recipients, too_old};
 use crate::view::is_missed;
 
@@ -32,6 +34,9 @@ pub(crate) fn follow_deliveries(
         history.transact(|history| history.drop_hidden(id))?;
     }
     history.transact(|history| events.iter().try_for_each(|it| history.note_delivery(it)))?;
+    if events.iter().any(|it| it.state == State::Delivered) {
+        follow_arrival(history, id)?;
+    }
     match history.place_of(id)?.zip(history.entry_of(id)?) {
         None if is_set_aside => {
             drop_set_aside(device, id)?;
@@ -62,10 +67,41 @@ pub(crate) fn drop_unless_calling(device: &mut Device, history: &mut History, id
 /// A file can fail after its message has arrived.
 pub(crate) fn follow_file_end(device: &mut Device, history: &mut History, end: &FileDelivery) -> Result<()> {
     history.transact(|history| history.note_file_end(end))?;
+    if end.state == FileState::Delivered {
+        follow_arrival(history, end.bundle)?;
+    }
     let Some(place) = history.place_of(end.bundle)? else { return Ok(()) };
     let is_failure = is_file_failure(end.state.code());
     let mark = if is_failure { mark_for_files(&history.copies(place.0, end.bundle)?) } else { None };
     update_mark(device, history, (end.bundle, place), mark)
+}
+
+/// If a stop's call only ended, she would take that for its success.
+fn follow_arrival(history: &mut History, id: BundleId) -> Result<()> {
+    match history.place_of(id)? {
+        Some(place) if history.mark(place)? == Some(Mark::Stopped) => {
+            history.transact(|history| history.set_late_stop(place, LateStop::Calling))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// For the bundles with these ids, or all. A receipt does not say that anyone has read a message, and the new phone
+/// lacks it. Only an urgent one calls her, or a week's chat would.
+pub(crate) fn follow_old_phones(
+    device: &mut Device,
+    history: &mut History,
+    ids: Option<&BTreeSet<BundleId>>,
+) -> Result<()> {
+    for (id, to) in device.left_on_old_phones(ids)? {
+        let Some((place, entry)) = history.place_of(id)?.zip(history.entry_of(id)?) else { continue };
+        let is_news = history.copy(id, &to)?.is_some_and(|it| !it.is_on_old_phone && !it.acknowledged);
+        if is_news && entry.from.is_none() && history.mark(place)? != Some(Mark::Stopped) {
+            history.transact(|history| history.note_on_old_phone(id, &to))?;
+            update_mark(device, history, (id, place), entry.urgent.then_some(Mark::Unsure))?;
+        }
+    }
+    Ok(())
 }
 
 /// Only news begins a call, so that one that she has left stays away. It lasts while any copy gives cause.
@@ -88,7 +124,9 @@ fn update_mark(
                 for done in recipients.iter().filter(|it| it.is_sent_again) {
                     owed.retain(|it| it.to != done.to);
                 }
-                mark_for(&owed, &copies).or_else(|| mark_for_files(&recipients))
+                let is_owed_anew = |it: &Recipient| it.is_on_old_phone && is_missed(it) && !it.is_sent_again;
+                (mark_for(&owed, &copies).or_else(|| mark_for_files(&recipients)))
+                    .or(recipients.iter().any(is_owed_anew).then_some(Mark::Unsure))
             }
         },
     };
@@ -125,9 +163,11 @@ fn mark_for(events: &[Delivery], copies: &[Delivery]) -> Option<Mark> {
 /// Relays refuse a suspended phone's stop, and the device does not ask again by itself.
 pub(crate) fn repeat_barred_stops(device: &mut Device, history: &mut History) -> Result<()> {
     for (place, _) in history.marks()?.into_iter().filter(|(_, mark)| *mark == Mark::Stopped) {
-        let Some(id) = history.entry_at(place)?.and_then(|entry| entry.id) else { continue };
+        let Some(Entry { id: Some(id), late_stop, .. }) = history.entry_at(place)? else { continue };
         if device.deliveries(id)?.is_empty() {
-            history.transact(|history| history.set_mark(place, None))?;
+            if late_stop != Some(LateStop::Calling) {
+                history.transact(|history| history.set_mark(place, None))?;
+            }
             continue;
         }
         // Where it is too late for the message, its files may still wait.

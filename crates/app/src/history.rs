@@ -53,6 +53,9 @@ pub(crate) struct Entry {
     /// If its sender could not tell the time. `at` is then that of its arrival.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sent_after: Option<Time>,
+    /// For what has come, unless an earlier release has stored it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub expires_at: Option<Time>,
     /// Absent for a notice.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub id: Option<BundleId>,
@@ -83,6 +86,16 @@ pub(crate) struct Entry {
     pub is_for_some: bool,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_from_removed_phone: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub late_stop: Option<LateStop>,
+}
+
+/// Her message, or a file of it, has arrived though she had asked to stop it.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum LateStop {
+    Calling,
+    Dismissed,
 }
 
 /// What has befallen one of her own messages. A failure stays until she has sent it again or left it.
@@ -154,6 +167,9 @@ pub(crate) struct Recipient {
     pub acknowledged: bool,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_sent_again: bool,
+    /// The phone that has signed for it has been replaced.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_on_old_phone: bool,
     /// How each of its files has ended, where that is known.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub file_ends: Vec<Option<String>>,
@@ -174,6 +190,7 @@ const CONVERSATIONS: &[u8] = b"c";
 const WRITTEN: &[u8] = b"d";
 const CONTENTS: &[u8] = b"e";
 const MARKS: &[u8] = b"f";
+const REGRANTS: &[u8] = b"g";
 const HIDDEN: &[u8] = b"h";
 const PLACES: &[u8] = b"i";
 const KNOWS_OWN_MISSIONS: &[u8] = b"m";
@@ -298,6 +315,7 @@ impl History {
     }
 
     pub(crate) fn add_received(&mut self, bundle: Bundle, message: Option<Message>, now: Time) -> Result<()> {
+        let expires_at = Some(bundle.expires_at);
         let Bundle {
             id, from, payload, mission, sent_at, sent_after, late, maybe_late, urgent, files, ..
         } = bundle;
@@ -324,6 +342,7 @@ impl History {
             &Entry {
                 at,
                 sent_after,
+                expires_at,
                 id,
                 from,
                 message,
@@ -456,6 +475,24 @@ impl History {
             file_ends.resize(file_ends.len().max(index + 1), None);
             file_ends[index] = Some(end.state.code().into());
         })
+    }
+
+    pub(crate) fn note_on_old_phone(&mut self, id: BundleId, to: &str) -> Result<()> {
+        self.change_copy(id, to, &|copy| copy.is_on_old_phone = true)
+    }
+
+    /// How many of the device's regrants have been followed.
+    pub(crate) fn regrants(&mut self) -> Result<usize> {
+        Ok(self.find::<u64>(REGRANTS)?.unwrap_or(0) as usize)
+    }
+
+    pub(crate) fn set_regrants(&mut self, count: usize) -> Result<()> {
+        self.put(REGRANTS, &(count as u64))
+    }
+
+    pub(crate) fn set_late_stop(&mut self, place: Place, late_stop: LateStop) -> Result<()> {
+        let Some(entry) = self.entry_at(place)? else { return Ok(()) };
+        self.put(&numbered(Table::Entries, place), &Entry { late_stop: Some(late_stop), ..entry })
     }
 
     fn change_copy(&mut self, id: BundleId, to: &str, edit: &dyn Fn(&mut Recipient)) -> Result<()> {

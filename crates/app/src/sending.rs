@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use postern_device_core::{Device, Draft, Expiry, Recipients, Resend, Result, State};
+use postern_device_core::{Delivery, Device, Draft, Expiry, Recipients, Resend, Result, State};
 use postern_message::Message;
 use postern_wire::limits::FILE_RECIPIENTS_MAX;
 use postern_wire::{BootTime, BundleId};
 
 use crate::files::NamedFiles;
-use crate::history::{Chat, Entry, History, Kind, Place, TEXT_CHARS_MAX, Written};
+use crate::history::{Chat, Entry, History, Kind, LateStop, Place, TEXT_CHARS_MAX, Written};
 use crate::protocol::{Answer, Refusal};
 use crate::session::Session;
 use crate::view::is_missed;
@@ -93,8 +93,12 @@ impl Session {
     pub(crate) fn dismiss(&mut self, chat: &Chat, number: u64) -> Answer<()> {
         let place = (self.conversation(chat)?.id, number);
         Ok(self.change(|device, history| {
-            let id = history.entry_at(place)?.and_then(|entry| entry.sent());
-            id.map(|id| drop_set_aside(device, id)).transpose()?;
+            let entry = history.entry_at(place)?.unwrap_or_default();
+            if entry.late_stop.is_some() {
+                // Her stop goes on for the other recipients.
+                return history.transact(|history| history.set_late_stop(place, LateStop::Dismissed));
+            }
+            entry.sent().map(|id| drop_set_aside(device, id)).transpose()?;
             history.transact(|history| history.set_mark(place, None))
         })?)
     }
@@ -189,7 +193,14 @@ pub(crate) fn set_aside_places(device: &mut Device, history: &mut History) -> Re
 /// The bundles that have not left, since their age is unknown.
 pub(crate) fn too_old(device: &mut Device) -> Result<BTreeSet<BundleId>> {
     let undated = device.unsent()?.into_iter().filter(|it| it.is_undated && it.state == State::Expired);
-    Ok(undated.map(|it| it.id).chain(device.set_aside_earlier()?).collect())
+    let mut ids = BTreeSet::from_iter(device.set_aside_earlier()?);
+    for id in BTreeSet::from_iter(undated.map(|it| it.id)) {
+        // Each recipient's custodians answer for themselves.
+        let may_have_left =
+            |it: &Delivery| matches!(it.state, State::Queued | State::Unknown | State::Delivered);
+        ids.extend((!device.deliveries(id)?.iter().any(may_have_left)).then_some(id));
+    }
+    Ok(ids)
 }
 
 /// Erases what the device keeps for sending the bundle again.

@@ -11,13 +11,15 @@ use postern_wire::{BootId, BootTime, Entropy, Time, pb};
 
 use crate::conversation::Conversation;
 use crate::files::Drafts;
-use crate::following::{drop_unless_calling, follow_deliveries, follow_file_end, repeat_barred_stops};
+use crate::following::{
+    drop_unless_calling, follow_deliveries, follow_file_end, follow_old_phones, repeat_barred_stops,
+};
 use crate::history::{Chat, History};
 use crate::lookout::Lookout;
 use crate::protocol::{Answer, Refusal};
 use crate::sending::{drop_set_aside, note_recipients};
 use crate::sockets::Sockets;
-use crate::view;
+use crate::view::{self, Expiries};
 
 const DEVICE_SHELF: u8 = 0;
 const HISTORY_SHELF: u8 = 1;
@@ -34,6 +36,8 @@ const LONG_TURN: Duration = Duration::from_secs(1);
 const LONG_TURNS_APART: u32 = 20;
 /// A turn is due at least with each `STORE_RETRY`, so after a longer pause the browser has frozen the app.
 const PAUSE_MAX: Duration = Duration::from_secs(20);
+/// A link that works is silent no longer, even at 2.4 kbit/s.
+const BUSY_SILENCE_MAX: Duration = Duration::from_secs(8);
 
 /// Both clocks, at the start of a turn.
 #[derive(Clone, Copy)]
@@ -51,6 +55,7 @@ pub(crate) struct Session {
     pub drafts: Drafts,
     /// The bytes that have come of each file that is under way. The store counts only whole pieces.
     pub arrived: BTreeMap<u64, u64>,
+    pub expiries: Expiries,
     lookout: Lookout,
     pub at: Moment,
     /// Stands for a stretch in which the monotonic clock has run.
@@ -93,6 +98,7 @@ impl Session {
             history: History(vault.shelf(HISTORY_SHELF)),
             drafts: Drafts::default(),
             arrived: BTreeMap::new(),
+            expiries: Expiries::default(),
             vault,
             lookout: Lookout::default(),
             at,
@@ -110,7 +116,7 @@ impl Session {
     pub(crate) fn ready(&mut self, sockets: &mut Sockets, at: Moment) -> Result<()> {
         let pause = (at.now - std::mem::replace(&mut self.at, at).now).saturating_sub(at.last_turn);
         if pause > PAUSE_MAX {
-            self.redial();
+            self.redial(sockets);
         }
         if at.wall_lead_ms() > self.least_wall_lead_ms + CLOCK_GAIN_MAX_MS {
             (self.boot, self.least_wall_lead_ms, self.must_reopen) = (new_boot(), i64::MAX, true);
@@ -195,6 +201,13 @@ impl Session {
         if !removed_senders(&self.device, &mut self.history)?.is_empty() {
             return self.change(warn_of_removed_senders).map(|()| true);
         }
+        let regrants = self.device.regranted_names().len();
+        if regrants != self.history.regrants()? {
+            return self.change(|device, history| {
+                follow_old_phones(device, history, None)?;
+                history.transact(|history| history.set_regrants(regrants)).map(|()| true)
+            });
+        }
         let (mut events, mut through, mut bytes) = (Vec::new(), None, 0);
         while events.len() < BATCH_EVENTS
             && bytes < BATCH_BYTES
@@ -255,6 +268,11 @@ impl Session {
                 follow_deliveries(device, history, (id, &events), time)?;
                 drop_unless_calling(device, history, id)?;
             }
+            // A receipt can come after the news of its phone's replacement.
+            let regranted = BTreeSet::from_iter(device.regranted_names());
+            let ids =
+                BTreeSet::from_iter(outcomes.iter().filter(|it| regranted.contains(&*it.to)).map(|it| it.id));
+            follow_old_phones(device, history, Some(&ids))?;
             device.confirm_file_outcomes(&file_outcomes)?;
             through.map(|number| device.confirm(number)).transpose()?;
             device.confirm_outcomes(&outcomes).map(|()| true)
@@ -299,15 +317,12 @@ impl Session {
     pub(crate) fn forget(&mut self, chat: &Chat, through: u64, takes_unread: bool) -> Answer<()> {
         let conversation = self.conversation(chat)?;
         let calling = view::calling(self, &conversation)?;
-        let contacts = self.device.contacts()?;
         let mut numbers = Vec::new();
         for number in conversation.numbers().filter(|it| *it <= through) {
             let entry = self.history.entry(&conversation, number)?.unwrap_or_default();
             let is_unread = conversation.is_unread(number);
-            let stays = match entry.from.filter(|_| entry.message.ask_ack && entry.own_ack.is_none()) {
-                Some(from) => is_unread || contacts.iter().any(|it| it.name == from),
-                None => is_unread && !takes_unread || calling.contains(&number),
-            };
+            let is_open_order = entry.message.ask_ack && entry.own_ack.is_none();
+            let stays = is_unread && (is_open_order || !takes_unread) || calling.contains(&number);
             numbers.extend((!stays).then_some(number));
         }
         self.delete(chat, &numbers)
@@ -348,9 +363,15 @@ impl Session {
         self.history.conversation(chat)?.ok_or(Refusal::Failed)
     }
 
-    pub(crate) fn redial(&mut self) {
+    /// A link that is busy and heard stays, and is only asked again. A browser lets a closed socket take in all that was
+    /// on its way, which on a slow link crowds the next one out.
+    pub(crate) fn redial(&mut self, sockets: &Sockets) {
         self.lookout.cut_short();
-        self.device.set_mode(Mode::Offline);
+        let is_working = self.device.unfinished() == Some(Delay::Collecting);
+        let busy_at = if is_working { sockets.last_heard_at() } else { sockets.last_heard_much_at() };
+        if busy_at.is_none_or(|at| self.at.now - at >= BUSY_SILENCE_MAX) {
+            self.device.set_mode(Mode::Offline);
+        }
         self.device.set_mode(Mode::Collect);
         self.connecting_until = self.at.now + CONNECTING_TIME_MAX;
     }
@@ -367,6 +388,8 @@ fn open_device(
         sets_aside: true,
         is_never_restored: true,
         keeps_senders_missions: true,
+        keeps_recipients_phones: true,
+        connects_are_dear: true,
         ..Config::default()
     };
     let mut device = match invite {

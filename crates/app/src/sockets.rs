@@ -12,6 +12,8 @@ use postern_wire::{Approach, BootTime, LinkId, Network, Node, PublicKey, Service
 use crate::protocol::{Effect, Outcome};
 
 const LENGTH_BYTES: usize = 4;
+/// A relay cuts what is long into messages of 2 KiB, and its signs of life are far shorter.
+const LONG_MESSAGE_BYTES: usize = 1 << 10;
 
 #[derive(Default)]
 pub(crate) struct Sockets {
@@ -33,6 +35,7 @@ struct Link {
     unsealed: Vec<Vec<u8>>,
     inbound: BytesMut,
     heard_at: Option<BootTime>,
+    heard_much_at: Option<BootTime>,
 }
 
 impl Sockets {
@@ -55,6 +58,9 @@ impl Sockets {
     pub(crate) fn received(&mut self, node: &mut dyn Node, now: BootTime, id: u64, records: &[u8]) {
         let Some(link) = self.links.get_mut(&id) else { return };
         link.heard_at = Some(now);
+        if records.len() >= LONG_MESSAGE_BYTES {
+            link.heard_much_at = Some(now);
+        }
         let (mut opened, mut frames) = (None, Vec::new());
         let outcome = link.decrypt(records, &mut opened).and(link.cut_frames(&mut frames));
         if let Some((service, peer)) = opened {
@@ -68,6 +74,11 @@ impl Sockets {
 
     pub(crate) fn last_heard_at(&self) -> Option<BootTime> {
         self.links.values().filter_map(|link| link.heard_at).max()
+    }
+
+    /// When a piece of something long last came. The device hears of mail only once a frame is whole.
+    pub(crate) fn last_heard_much_at(&self) -> Option<BootTime> {
+        self.links.values().filter_map(|link| link.heard_much_at).max()
     }
 
     pub(crate) fn closed(&mut self, node: &mut dyn Node, now: BootTime, id: u64) {
@@ -188,6 +199,7 @@ impl Network for Sockets {
             unsealed: Vec::new(),
             inbound: BytesMut::new(),
             heard_at: None,
+            heard_much_at: None,
         };
         self.links.insert(id, link);
         self.outcome.effects.push(Effect::Dial { link: id, url: format!("wss://{address}/postern") });

@@ -1,10 +1,13 @@
 //! What the page shows. Each code in it has a text in `app/texts`.
 
+mod expiries;
 mod files;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+pub(crate) use expiries::Expiries;
+use expiries::{Lapse, Now};
 use files::{Files, ShownFile};
 use postern_device_core::{Cancelled, Delay, Device, Mode, Pending, Reason, Result, State, Wait};
 use postern_names::name_key;
@@ -12,13 +15,15 @@ use postern_wire::{BundleId, Time};
 use serde::Serialize;
 
 use crate::conversation::Conversation;
-use crate::history::{Chat, Entry, History, Kind, Mark, Place, Recipient, Written, clip};
+use crate::history::{Chat, Entry, History, Kind, LateStop, Mark, Place, Recipient, Written, clip};
 use crate::protocol::{Focus, Refusal};
 use crate::sending::set_aside_places;
 use crate::session::Session;
 
 /// A search finds the rest.
 const CHATS_MAX: usize = 200;
+/// A call that names more would crowd a small screen.
+const CHATS_NAMED_MAX: usize = 3;
 const EXCERPT_CHARS: usize = 120;
 const MEMBERS_NAMED_MAX: usize = 50;
 /// They show wherever in the conversation she is.
@@ -46,8 +51,8 @@ pub(crate) struct Home {
     fetches_unasked: bool,
     chats: Vec<Row>,
     has_more_chats: bool,
-    /// For each kind of call, the first conversation that has it, besides the open one. No search hides them.
-    elsewhere: Vec<Row>,
+    /// One for each kind of call in the conversations besides the open one. No search hides them.
+    elsewhere: Vec<Elsewhere>,
     /// The conversations whose stored drafts she has tried to send.
     refused: Vec<Chat>,
     open: Option<Open>,
@@ -74,6 +79,17 @@ struct Row {
     tone: Option<Tone>,
 }
 
+#[derive(Clone, PartialEq, Serialize)]
+struct Elsewhere {
+    /// Where the call leads to.
+    first: Row,
+    /// Of the first few conversations that have it, and how many more do.
+    names: Vec<String>,
+    more: usize,
+    /// In all of them.
+    unread: u64,
+}
+
 /// Why an entry wants her attention, the most pressing first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -82,6 +98,7 @@ enum Call {
     Urgent,
     Acknowledge,
     Unstopped,
+    StoppedLate,
     Unsent,
     Undelivered,
     Unsure,
@@ -119,6 +136,9 @@ struct Shown {
     fates: Vec<Fate>,
     /// One for each of the entry's.
     files: Vec<ShownFile>,
+    lapse: Option<Lapse>,
+    /// To its sender alone.
+    can_reply: bool,
     can_ack: bool,
     /// It has failed, and calls her until she sends it again or leaves it.
     can_dismiss: bool,
@@ -158,6 +178,9 @@ struct Viewer<'a> {
     pending: BTreeMap<(BundleId, String), Pending>,
     set_aside: BTreeSet<Place>,
     older_asks: BTreeMap<Place, String>,
+    now: Now,
+    /// The open orders that are out of date, and so call her no more than other messages.
+    lapsed: BTreeSet<Place>,
     /// Of what she has sent.
     own_calls: Vec<(Place, Call)>,
 }
@@ -167,12 +190,12 @@ pub(crate) fn of(session: &mut Session, focus: &Focus) -> Result<View> {
     let Some(name) = session.device.status().name else {
         return Ok(View::Joining { link, is_refused: session.device.mode() == Mode::Offline });
     };
-    let mut viewer = Viewer::new(session)?;
+    let conversations = session.history.conversations()?;
+    let mut viewer = Viewer::new(session, &conversations)?;
     let is_unsent = |it: &&Pending| it.state == State::Queued && it.waits_for != Wait::RecipientToJoin;
     let mut unsent = BTreeSet::from_iter(viewer.pending.values().filter(is_unsent).map(|it| it.sent.id));
     let has_left = |copy: &&_| viewer.pending.get(*copy).is_none_or(|it| it.state != State::Queued);
     unsent.extend(viewer.files.queued().filter(has_left).map(|(id, _)| *id));
-    let conversations = viewer.history.conversations()?;
     let (chats, has_more_chats) = viewer.rows(&conversations, &focus.search)?;
     Ok(View::Home(Box::new(Home {
         name,
@@ -191,7 +214,7 @@ pub(crate) fn of(session: &mut Session, focus: &Focus) -> Result<View> {
 
 /// The numbers of the entries that want more of her than to be read.
 pub(crate) fn calling(session: &mut Session, conversation: &Conversation) -> Result<BTreeSet<u64>> {
-    let calls = Viewer::new(session)?.calls(conversation).into_iter();
+    let calls = Viewer::new(session, std::slice::from_ref(conversation))?.calls(conversation).into_iter();
     Ok(calls.filter(|(call, _)| *call < Call::Unread).map(|(_, number)| number).collect())
 }
 
@@ -217,7 +240,14 @@ fn link_of(session: &mut Session) -> Link {
 }
 
 impl<'s> Viewer<'s> {
-    fn new(Session { device, history, arrived, .. }: &'s mut Session) -> Result<Self> {
+    fn new(session: &'s mut Session, conversations: &[Conversation]) -> Result<Self> {
+        let now = Now { time: session.time(), is_authoritys: session.device.knows_time() };
+        let Session { device, history, arrived, expiries, .. } = session;
+        let (older_asks, mut lapsed) = (history.older_asks()?, BTreeSet::new());
+        let asks = conversations.iter().flat_map(|it| it.asks.keys().map(|number| (it.id, *number)));
+        for place in asks.chain(older_asks.keys().copied()) {
+            lapsed.extend(expiries.has_lapsed(history, place, now)?.then_some(place));
+        }
         let missions =
             device.missions()?.into_iter().map(|(name, to)| (Chat { kind: Kind::Mission, name }, to));
         let contacts = device.contacts()?.into_iter().map(|it| (Chat::with(&it.name), vec![it.name]));
@@ -228,7 +258,9 @@ impl<'s> Viewer<'s> {
             files: Files::new(device, history, arrived)?,
             own_calls: set_aside.iter().map(|place| (*place, Call::Unsent)).collect(),
             set_aside,
-            older_asks: history.older_asks()?,
+            older_asks,
+            now,
+            lapsed,
             history,
             reach: missions.chain(contacts).collect(),
             awaited: &awaited - &held,
@@ -241,18 +273,26 @@ impl<'s> Viewer<'s> {
                 Mark::Unsent => Call::Unsent,
                 Mark::Undelivered => Call::Undelivered,
                 Mark::Unsure => Call::Unsure,
-                Mark::Stopped if viewer.is_unstopped(place)? => Call::Unstopped,
-                Mark::Stopped => continue,
+                Mark::Stopped => {
+                    let Some(call) = viewer.call_of_stop(place)? else { continue };
+                    call
+                }
             };
             viewer.own_calls.push((place, call));
         }
         Ok(viewer)
     }
 
-    fn is_unstopped(&mut self, place @ (conversation, _): Place) -> Result<bool> {
+    fn call_of_stop(&mut self, place @ (conversation, _): Place) -> Result<Option<Call>> {
         let entry = self.history.entry_at(place)?.unwrap_or_default();
+        if entry.late_stop == Some(LateStop::Calling) {
+            return Ok(Some(Call::StoppedLate));
+        }
         let (fates, _) = self.fates(conversation, entry.id, entry.files.len())?;
-        Ok(fates.iter().any(|fate| matches!(&fate.state[..], "stopping" | "unstopped")))
+        Ok(fates
+            .iter()
+            .any(|fate| matches!(&fate.state[..], "stopping" | "unstopped"))
+            .then_some(Call::Unstopped))
     }
 
     /// What is urgent or unsent, then the latest, then the missions and contacts with nothing said yet.
@@ -274,19 +314,27 @@ impl<'s> Viewer<'s> {
         Ok((rows.collect::<Result<_>>()?, has_more))
     }
 
-    fn elsewhere(&mut self, conversations: &[Conversation], open: Option<&Chat>) -> Result<Vec<Row>> {
+    fn elsewhere(&mut self, conversations: &[Conversation], open: Option<&Chat>) -> Result<Vec<Elsewhere>> {
         let mut others = Vec::from_iter(conversations.iter().filter(|it| Some(&it.chat) != open));
-        // The last of each kind stays in the map.
         others.sort_by_cached_key(|it| (self.asks(it).any(|(number, _)| it.is_unread(*number)), it.recency));
-        let mut firsts = BTreeMap::new();
-        for conversation in others {
+        let mut by_call = BTreeMap::<Call, Vec<&Conversation>>::new();
+        for conversation in others.into_iter().rev() {
             // An order may stay open for long, and must not hide a failure behind it.
             let failures = self.own_calls.iter().filter(|((id, _), _)| *id == conversation.id);
             let calls = failures.map(|(_, call)| *call).chain(self.call(conversation));
-            firsts.extend(calls.map(|call| (call, conversation)));
+            for call in BTreeSet::from_iter(calls) {
+                by_call.entry(call).or_default().push(conversation);
+            }
         }
-        let rows = firsts.into_iter();
-        rows.map(|(call, it)| Ok(Row { call: Some(call), ..self.row(it.chat.clone(), Some(it))? })).collect()
+        let describe = |(call, all): (Call, Vec<&Conversation>)| {
+            Ok(Elsewhere {
+                first: Row { call: Some(call), ..self.row(all[0].chat.clone(), Some(all[0]))? },
+                names: all.iter().take(CHATS_NAMED_MAX).map(|it| it.chat.name.clone()).collect(),
+                more: all.len().saturating_sub(CHATS_NAMED_MAX),
+                unread: all.iter().map(|it| it.unread()).sum(),
+            })
+        };
+        by_call.into_iter().map(describe).collect()
     }
 
     fn row(&mut self, chat: Chat, known: Option<&Conversation>) -> Result<Row> {
@@ -325,7 +373,8 @@ impl<'s> Viewer<'s> {
 
     fn asks<'a>(&'a self, conversation: &'a Conversation) -> impl Iterator<Item = (&'a u64, &'a String)> {
         let older = self.older_asks.range((conversation.id, 0)..=(conversation.id, u64::MAX));
-        older.map(|((_, number), from)| (number, from)).chain(&conversation.asks)
+        let all = older.map(|((_, number), from)| (number, from)).chain(&conversation.asks);
+        all.filter(|(number, _)| !self.lapsed.contains(&(conversation.id, **number)))
     }
 
     fn reaches(&self, name: &str) -> bool {
@@ -376,9 +425,9 @@ impl<'s> Viewer<'s> {
         for number in entry.files.iter().filter_map(|file| file.number) {
             files.push(self.files.received(self.device, number)?);
         }
-        let can_ack = entry.message.ask_ack
-            && entry.from.as_ref().is_some_and(|from| self.reaches(from))
-            && fates.iter().all(|fate| fate.tone <= Tone::Unsure);
+        let can_reply = entry.from.as_ref().is_some_and(|from| self.reaches(from));
+        let can_ack =
+            entry.message.ask_ack && can_reply && fates.iter().all(|fate| fate.tone <= Tone::Unsure);
         let is_unread = conversation.is_unread(number);
         let can_dismiss = self.history.mark((conversation.id, number))?.is_some_and(|it| it != Mark::Stopped);
         let is_kept = match entry.id.filter(|_| can_dismiss) {
@@ -387,6 +436,8 @@ impl<'s> Viewer<'s> {
         };
         Ok(Shown {
             number,
+            lapse: self.now.lapse_of(&entry),
+            can_reply,
             entry,
             is_unread,
             follows_gap,
@@ -419,6 +470,8 @@ impl<'s> Viewer<'s> {
             let own = match self.pending.get(&(id, copy.to.clone())) {
                 _ if copy.acknowledged => "acknowledged",
                 _ if is_set_aside => "set_aside",
+                _ if copy.is_on_old_phone && copy.is_sent_again => "old_phone_sent_again",
+                _ if copy.is_on_old_phone => "old_phone",
                 Some(Pending { state: State::Queued, waits_for, .. }) => queued_as(*waits_for),
                 Some(pending) => pending.state.code(),
                 None => &copy.state,
@@ -477,7 +530,7 @@ fn queued_as(wait: Wait) -> &'static str {
 }
 
 pub(crate) fn is_missed(copy: &Recipient) -> bool {
-    !copy.acknowledged && tone_of(&copy.state) <= Tone::Unsure
+    !copy.acknowledged && (copy.is_on_old_phone || tone_of(&copy.state) <= Tone::Unsure)
 }
 
 fn tone_of(state: &str) -> Tone {
@@ -487,7 +540,7 @@ fn tone_of(state: &str) -> Tone {
         "accepted" | "files_waiting" => Tone::Sent,
         "queued" | "queued_unjoined" | "queued_barred" | "checking" | "held" | "files_going" => Tone::Waiting,
         "stopping" | "unstopped" => Tone::Waiting,
-        "unknown" | "files_unknown" => Tone::Unsure,
+        "unknown" | "files_unknown" | "old_phone" | "old_phone_sent_again" => Tone::Unsure,
         _ => Tone::Failed,
     }
 }

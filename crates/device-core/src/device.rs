@@ -1,4 +1,5 @@
 mod files;
+mod old_phones;
 mod revocation;
 mod serving;
 mod set_aside;

@@ -42,14 +42,20 @@ pub struct Config {
     ///
     /// Off, since an application that makes neither call would fill its disk. See `journal/unsent-mail.md`.
     pub sets_aside: bool,
-    /// Lets a bundle that has never left end as `Expired` at once, with no custodian's word and no notice. That includes
-    /// one whose age is unknown after two reboots, and may be more than its validity.
+    /// Lets a bundle whose age is unknown after two reboots, and may be more than its validity, end as `Expired` with no
+    /// notice and no mark at its custodians. They must still show that it has never left.
     ///
-    /// Off, since a backup's original may have sent the bundle. Turn it on where no backup can be made. See
+    /// Off, since a backup could then send what was called unsent. Turn it on where no backup can be made. See
     /// `journal/bugs/app-4-dropped-after-a-week-offline.md`.
     pub is_never_restored: bool,
     /// Keeps what [`missions_from`](crate::Device::missions_from) needs. Off, since it costs a record for each sender.
     pub keeps_senders_missions: bool,
+    /// Keeps what [`left_on_old_phones`](crate::Device::left_on_old_phones) needs. Off, since it costs 16 bytes for each
+    /// copy. Turn it on where a person reads what became of each bundle. See `journal/app-says-who-has-it.md`.
+    pub keeps_recipients_phones: bool,
+    /// Whether a connect costs kilobytes, as in a browser, where it includes TLS and HTTP. Then fewer of them race.
+    /// See `journal/bugs/app-870-slow-link-is-dialled-again-and-again.md`.
+    pub connects_are_dear: bool,
 }
 
 impl Default for Config {
@@ -65,6 +71,8 @@ impl Default for Config {
             sets_aside: false,
             is_never_restored: false,
             keeps_senders_missions: false,
+            keeps_recipients_phones: false,
+            connects_are_dear: false,
         }
     }
 }

@@ -27,6 +27,8 @@ from harness.links import Proxy, shut
 from harness.web import network_with_certificates
 
 BYTES, BYTES_PER_SECOND = 100_000, 600
+# The time that a device gives one dial.
+CONNECTING_SECONDS = 60
 
 
 def change_network(index):
@@ -45,13 +47,19 @@ def test_the_order_comes_about_as_fast_as_the_link_allows(deploy, control):
     play(deploy, control)
 
 
-@pytest.mark.open_bug("app-870")
+@pytest.mark.bug("app-870")
 def test_so_it_does_after_the_phones_network_has_changed(deploy):
     """The scene above is its control."""
     play(deploy, control=False, changes=2)
 
 
-def play(deploy, control, changes=0):
+@pytest.mark.bug("app-870")
+def test_so_it_does_if_the_app_first_connects_on_that_link(deploy):
+    """A browser's connects are handshakes of kilobytes, which must not crowd each other out."""
+    play(deploy, control=False, size=20_000, starts_late=True)
+
+
+def play(deploy, control, changes=0, size=BYTES, starts_late=False):
     lock, free_at, dials = threading.Lock(), [0, 0], []
 
     class Radio(Proxy):
@@ -85,14 +93,19 @@ def play(deploy, control, changes=0):
         app.enrol()
     net.grant("hq", "ana")
     time.sleep(2)
+    if starts_late:
+        app.lock()
     Radio.is_slow = True
     dials.clear()
-    net.send_bytes("hq", "ana", BYTES)
+    net.send_bytes("hq", "ana", size)
     net.send("hq", "ana", "Leave now")
+    if starts_late:
+        app.unlock()
     for index in range(changes):
         change_network(index)
 
     def has_order():
         return any(it.payload == b"Leave now" for it in bundles(phone)) if control else "Leave now" in app.text()
 
-    assert wait_for(has_order, 1.5 * BYTES / BYTES_PER_SECOND - 20 * changes, 1), f"it has dialled {len(dials)} times"
+    seconds = 1.5 * size / BYTES_PER_SECOND - 20 * changes + CONNECTING_SECONDS * starts_late
+    assert wait_for(has_order, seconds, 1), f"it has dialled {len(dials)} times"

@@ -60,3 +60,33 @@ def test_a_suspended_phones_stop_is_called_refused_and_is_made_after_the_resumpt
     assert not net.recv("hq").bundles
     ana.back()
     assert wait_for(lambda: "Stop not confirmed" not in ana.text(), 30)
+
+
+@pytest.mark.bug("app-311")
+def test_a_stop_that_loses_to_the_resumption_calls_her(deploy, control):
+    """Her phone is out of reach when it is resumed. Control: the recipient collects only after it is back."""
+    net, ana = team(deploy)
+    ana.open("hq")
+    (net.root / "patients.txt").write_text("names")
+    ana.attach(net.root / "patients.txt")
+    ana.write("The wrong list")
+    ana.expect("Sent, not yet delivered")
+    net.op("suspend", "--device", "ana", "--yes")
+    ana.expect("has paused this phone")
+    ana.tap("Stop sending")
+    ana.tap("Stop it")
+    ana.expect("The stop was refused")
+    ana.go_offline()
+    net.op("resume", "--device", "ana", "--yes")
+    need(control or net.recv("hq").bundles, "hq has not got it")
+    ana.come_online()
+    if control:
+        ana.expect("Taken back")
+    ana.back()
+    assert ana.shows("Stopped too late: hq") != control, ana.text()
+    if not control:
+        ana.open("hq")
+        ana.tap("Leave it")
+        assert ana.shows("Some or all of this has arrived")
+        ana.back()
+    assert wait_for(lambda: "Stop" not in ana.text("header"), 30), ana.text()

@@ -36,6 +36,8 @@ def test_she_can_write_again(deploy, control):
         ana.expect("Up to date.")
     ana.open("hq")
     wait_for(lambda: "Preparing" not in ana.text(), 20)
+    if "Add these files again" in ana.text():
+        ana.tap("Leave these files out")
     ana.type("We need water")
     ana.tap("Send")
     assert wait_for(lambda: "We need water" in ana.messages(), 25), f"it shows {ana.text()!r}"

@@ -8,6 +8,7 @@
 //!
 //! On the slowest links even connects are dear: both kernels repeat an unanswered one every second, and six of
 //! them fill 2.4 kbit/s for good. So after a slow connect they go one at a time as well, until one is quick.
+//! A browser's connect is a whole handshake, so there the pace drops as soon as three are unanswered.
 
 use std::time::Duration;
 
@@ -30,6 +31,10 @@ const FALLBACK_GAP: Duration = Duration::from_millis(500);
 /// Just under the time after which TCP repeats a connect.
 const SLOW_CONNECT: Duration = Duration::from_millis(900);
 const SLOW_CONNECT_GAP: Duration = Duration::from_secs(5);
+/// One for each custodian.
+const DEAR_CONNECTS_RACED: usize = 3;
+/// A browser's connect sends about 2.8 KB, which takes 2.4 kbit/s almost this long.
+const DEAR_CONNECT_GAP: Duration = Duration::from_secs(10);
 /// How long a link with a slow connect may be silent, in such connects. A full packet each way takes five.
 const SLOW_SILENCE_CONNECTS: u32 = 8;
 /// The same as the head start, with one hello late already, and with more. By then the link is the likelier cause.
@@ -307,8 +312,10 @@ impl Search {
         let (now, home) =
             (parts.tx.now, parts.directory.relays().iter().find(|it| parts.directory.is_home(it)));
         let was_slow = home.and_then(|relay| relay.handshake).is_some_and(|took| took >= CONNECT_TIME_MAX);
-        let is_slow = self.is_slow.unwrap_or(was_slow);
         loop {
+            let unanswered = self.dials.iter().filter(|dial| matches!(dial.stage, Stage::Connecting)).count();
+            let is_crowded = parts.tx.config.connects_are_dear && unanswered >= DEAR_CONNECTS_RACED;
+            let is_slow = is_crowded || self.is_slow.unwrap_or(was_slow);
             let standing = || self.dials.iter().filter(|dial| !dial.has_lapsed);
             let is_out = |address: &str| {
                 let mut targets = standing().map(|dial| &dial.target).chain(serving.map(|link| &link.target));
@@ -328,8 +335,9 @@ impl Search {
             let connecting = standing().filter(|dial| matches!(dial.stage, Stage::Connecting));
             let held_until =
                 connecting.filter_map(|dial| Some(dial.dialled_at + self.lead(parts, dial, &next)?));
+            let gap = if is_crowded { DEAR_CONNECT_GAP } else { SLOW_CONNECT_GAP };
             let paced_until =
-                self.dialled_at.filter(|_| is_slow && !self.dials.is_empty()).map(|at| at + SLOW_CONNECT_GAP);
+                self.dialled_at.filter(|_| is_slow && !self.dials.is_empty()).map(|at| at + gap);
             match held_until.chain(paced_until).max().filter(|at| *at > now) {
                 None => _ = self.dial(&mut parts.tx, net, next),
                 until => return earliest(until, free_at),

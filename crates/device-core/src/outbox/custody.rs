@@ -28,8 +28,6 @@ pub(super) fn envelope_to_submit(s: &mut Sender, grant: GrantId, seq: u64) -> Re
     let has_expired = envelope.header().expires_at <= s.passed();
     if envelope.wrapped_key().is_none() {
         return Ok(envelope);
-    } else if has_expired && set_aside::has_never_left(s, id, (grant, seq))? {
-        change(s, id, |it| it.state = State::Expired)?;
     } else if has_expired && s.tx.config.track_delivery {
         shrink(s.tx, grant, seq)?;
         change(s, id, |it| it.caveat = it.caveat.or((it.state == State::Queued).then_some(Caveat::Lapsed)))?;

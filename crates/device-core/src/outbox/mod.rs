@@ -18,6 +18,7 @@ mod fate;
 pub(crate) mod files;
 mod lines;
 mod listing;
+pub(crate) mod old_phones;
 mod outcomes;
 mod placing;
 mod progress;

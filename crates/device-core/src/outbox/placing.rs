@@ -59,7 +59,10 @@ pub(super) fn place_or_wait(s: &mut Sender, sent: &SentBundle, id: CopyId, name:
             s,
             sent,
             id,
-            &SentCopy::new(name, State::Queued, Stage::Placed { grant, seq, is_unanswered: false }),
+            &SentCopy {
+                placed_on: s.tx.config.keeps_recipients_phones.then_some(grant),
+                ..SentCopy::new(name, State::Queued, Stage::Placed { grant, seq, is_unanswered: false })
+            },
         );
     }
     if waiting.meant_for.is_none() || !is_dated {
@@ -112,7 +115,9 @@ pub(super) fn place_firsts(s: &mut Sender, names: &[String]) -> Result<Vec<Grant
 fn note_placed(s: &mut Sender, sent: &SentBundle, id: CopyId, (grant, seq): (GrantId, u64)) -> Result<()> {
     s.edges.raise_horizon(grant, sent.dates.latest_expiry());
     let is_own = s.lines.is_own(sent.number);
+    let placed_on = s.tx.config.keeps_recipients_phones.then_some(grant);
     change(s, id, |it| {
+        it.placed_on = placed_on;
         it.stage = Stage::Placed { grant, seq, is_unanswered: false };
         // The custodians have vouched for one that has ended otherwise.
         it.is_inherited |= it.state == State::Unknown || it.state == State::Queued && !is_own;

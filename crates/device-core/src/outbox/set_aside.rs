@@ -7,11 +7,11 @@
 use std::time::Duration;
 
 use postern_names::name_key;
-use postern_wire::{BundleId, GrantId};
+use postern_wire::BundleId;
 
 use super::bundles::sent_bundle;
 use super::queue::{COPY_BYTES, may_be_too_old};
-use super::{Sender, copies, outcomes};
+use super::{Sender, copies, fate, outcomes};
 use crate::records::{self, Caveat, CopyId, Key, SentBundle, SentCopy, SetAside, TakeBack};
 use crate::transaction::Transaction;
 use crate::{Error, Result, State};
@@ -148,23 +148,18 @@ fn are_confirmed(s: &mut Sender, rows: &[SetAside]) -> Result<bool> {
     Ok(true)
 }
 
-/// Ends a copy that may be too old to send, and returns whether it did. No copy of this device has given it a position,
-/// so it needs no header, and holds up no later mail.
+/// Ends a copy that may be too old to send, and returns whether it did. It needs no header, and holds up later mail only
+/// until the custodians have answered: a store that has lost its last writes does not know that it gave it a position.
 pub(super) fn put_if_too_old(s: &mut Sender, id: CopyId) -> Result<bool> {
-    if !s.tx.config.is_never_restored {
+    let (sent, copy) = (sent_bundle(s.tx, id.bundle)?, copies::get(s, id)?);
+    if !may_be_too_old(s.tx, &sent.dates) {
         return Ok(false);
     }
-    let dates = sent_bundle(s.tx, id.bundle)?.dates;
-    if !may_be_too_old(s.tx, &dates) {
-        return Ok(false);
-    }
-    let is_taken_back = copies::get(s, id)?.take_back != TakeBack::No;
-    copies::settle(s, id, |_| if is_taken_back { State::Cancelled } else { State::Expired }).map(|()| true)
-}
-
-/// A store that is never restored needs no custodian's word for that. It may lose its last writes, and a receipt for
-/// the position then shows it. But a copy that had to wait for its position may have left under another.
-pub(super) fn has_never_left(s: &mut Sender, id: CopyId, (grant, seq): (GrantId, u64)) -> Result<bool> {
-    let is_unsubmitted = s.tx.config.is_never_restored && seq > s.edges.get(grant).submitted;
-    Ok(is_unsubmitted && copies::get(s, id).map(|it| it.state == State::Queued && !it.is_inherited)?)
+    let state = match fate::may_have_left(s, &sent, id, &copy) {
+        None => return Ok(false),
+        Some(true) => State::Unknown,
+        Some(false) if copy.take_back != TakeBack::No => State::Cancelled,
+        Some(false) => State::Expired,
+    };
+    copies::settle(s, id, |_| state).map(|()| true)
 }

@@ -169,6 +169,9 @@ pub(crate) struct SentCopy {
     /// A later bundle has passed it in its line, while it waited for a fresh relay.
     #[serde(deserialize_with = "added_later")]
     pub is_overtaken: bool,
+    /// The edge on which it last got a position, if the device keeps recipients' phones.
+    #[serde(deserialize_with = "added_later")]
+    pub placed_on: Option<GrantId>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -387,6 +390,7 @@ impl SentCopy {
             is_inherited: false,
             is_unvouchable: false,
             is_overtaken: false,
+            placed_on: None,
         }
     }
 

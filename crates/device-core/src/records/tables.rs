@@ -285,6 +285,16 @@ impl Records {
         self.put(&bundle_numbers().id(&bundle.0), &number)
     }
 
+    /// The filed ones, and those of earlier releases.
+    pub(crate) fn all_sent_bundles(&mut self) -> Result<Vec<SentBundle>> {
+        let mut bundles = self.all(&sent_bundles())?;
+        for number in self.all(&bundle_numbers())? {
+            let key = filed().number(number).id(&sent_bundles().0).0;
+            bundles.extend(self.0.get(&key)?.map(decode::<SentBundle>).transpose()?);
+        }
+        Ok(bundles)
+    }
+
     /// For a bundle whose records are all deleted.
     pub(crate) fn unfile(&mut self, bundle: BundleId) -> Result<()> {
         self.1.forget(bundle.0);

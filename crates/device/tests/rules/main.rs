@@ -27,6 +27,7 @@ mod lapses;
 mod large_stores;
 mod lost;
 mod old_leases;
+mod old_phones;
 mod orders;
 mod outages;
 mod progress;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use postern_device::{Clocks, Config, Device, Mode, State};
+use postern_device::{Clocks, Config, Device, State};
 use postern_wire::{BootId, BootTime, Entropy, Time};
 
 use crate::bad_days::power_on;
@@ -42,23 +42,22 @@ fn whatever_the_wall_clock_says_a_bundle_goes_within_its_validity_or_is_kept() {
     }
 }
 
+/// The store cannot tell whether it has lost the writes of a connection that sent the bundle.
 #[test]
-fn a_bundle_that_expires_before_it_has_left_needs_no_custodians_word() {
-    for has_left in [false, true] {
+fn a_bundle_that_seems_never_to_have_left_is_called_expired_only_on_its_custodians_word() {
+    for (is_dated, was_handed) in [(false, false), (false, true), (true, false), (true, true)] {
         let (authority, mut alice, _, _) = pair();
         power_on(&mut alice, DAY, EPOCH + DAY, 2);
         open_setting_aside(&mut alice, EPOCH + DAY, 2);
-        alice.post(&authority);
-        let sent = alice.send("1");
-        if has_left {
-            alice.connect(&authority, Mode::SendOnly);
-            alice.answer_watches();
+        if is_dated {
+            alice.post(&authority);
         }
+        let sent = alice.send("1");
         power_on(&mut alice, 2 * DAY, EPOCH + 2 * DAY, 3);
         open_setting_aside(&mut alice, EPOCH + 2 * DAY, 3);
-        // So the custodians do not vouch.
-        alice.handed.extend([sent.id]);
+        alice.handed.extend(was_handed.then_some(sent.id));
         alice.post(&authority);
-        assert_eq!(alice.device.deliveries(sent.id).unwrap()[0].state == State::Expired, !has_left);
+        let word = if was_handed { State::Unknown } else { State::Expired };
+        assert_eq!(alice.device.deliveries(sent.id).unwrap()[0].state, word, "dated: {is_dated}");
     }
 }

@@ -21,7 +21,7 @@ pub(super) use questions::Questions;
 pub(crate) use readings::Readings;
 pub(crate) use receipts::ReceiptWatcher;
 pub(crate) use signatures::check_receipts_ahead;
-pub(super) use vouching::last_word;
+pub(super) use vouching::{last_word, may_have_left};
 
 use super::Sender;
 use super::bundles::sent_bundle;

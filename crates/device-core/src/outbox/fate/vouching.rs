@@ -95,6 +95,10 @@ pub(super) fn word(s: &mut Sender, subject @ Subject { copy: id, topic, .. }: Su
     if let Some(earliest) = earliest_date(s.tx, &sent).filter(|_| !take_back) {
         asked.expired_and_queued_after = Some(earliest.0);
     }
+    if matches!(sent.dates.basis, records::Basis::Undated(..)) {
+        // That expiry is a guess, and custodians say nothing of a bundle that could yet be released.
+        asked.expires_at = asked.expires_at.min(s.passed().before(RECENT).0);
+    }
     if let Some(position) = former {
         ((asked.run, asked.seq), asked.has_one_number) = (position, !copy.is_inherited);
     }
@@ -315,4 +319,21 @@ fn carriers(s: &Sender, name: &str, waiting: &Waiting, word: State) -> Vec<Grant
     grants.sort_by_key(|it| (directory.edge(*it).recipient, std::cmp::Reverse(began(*it))));
     grants.dedup_by_key(|it| directory.edge(*it).recipient);
     grants
+}
+
+/// For a copy with no position and no date: whether the custodians have had more on its edge than this store knows of.
+/// `None` until they have answered.
+pub(crate) fn may_have_left(s: &mut Sender, sent: &SentBundle, id: CopyId, copy: &SentCopy) -> Option<bool> {
+    let Stage::Waiting(waiting) = &copy.stage else { return Some(true) };
+    let mut grants = carriers(s, &copy.name, waiting, State::Expired);
+    grants.retain(|it| s.directory.peer(s.directory.edge(*it).recipient).keys.is_some());
+    let subject = Subject::new(Topic::Vouch, sent, id);
+    match grants[..] {
+        [] => Some(false),
+        [grant] => {
+            s.questions.answer_for(subject, grant, false)?;
+            Some(copy.is_overtaken || s.questions.shows_other_copy(subject) != Some(false))
+        }
+        _ => Some(true),
+    }
 }
