@@ -45,3 +45,15 @@ A custodian marked a slip as over the limit for a sender on 0.5.0, and one that 
 ## A leaver's file that stayed *queued*
 
 The new faults found this in seed 91001075. A recipient signed a file off for a leaving, so its sender fenced it. The custodians could not vouch, and the sender waited for that receipt to come again. A power cut had taken it, and its signer was restored. Such a file now ends as *unknown* at once, which is all that the receipt would have said.
+
+## Review
+
+**file-904.** A backup that heard *unknown* of an order still heard *accepted* of its file. Relays refuse the pieces only if the order is blocked, or is a header on an edge without branches. To refuse them by the order's trace too would stop the file of an order that is accepted on another branch. So the sender decides: **a file is no surer than its bundle.** While that is *unknown*, so is a file that relays have whole. It stays open, with no outcome, and a receipt can still make both *delivered*. That also covers a given-up order's file with delivery tracking off, which no receipt ever ends.
+
+**file-905.** A sender asked about an expired file with the latest expiry that any copy of the phone could have given it. Custodians vouch for an unfenced file only once that time has passed, and after two reboots it can be days off. Meanwhile the file stayed *accepted*, and the question took a part of each budget. If that time is over a minute off, the question now names the file's own expiry, as a bundle's does. The file then ends as *delivered* by a receipt, or else as *unknown*, since a backup may still deliver it.
+
+**Seed 943925 was the checker's.** A phone read an order, was restored, and then got that order's notice, since its sender had left. It never again learns of the file, and is owed none. The check now spares a file only if its reader's last word of the bundle is such a notice.
+
+**file-960 stays.** The word is late, but not false, and the relays that could prove it sooner have forgotten.
+
+We read the fast vote for saved slips, and the floor under full disks, and found no way to a receipt without two saved slips. A call on a tiny budget is not *done* while two zones are down and its slips are unkept, which is true: its receipt is still owed.

@@ -62,4 +62,19 @@ The outbox has no new state or flag.
 - A header without a block waits for one comparison. On an edge with branches the relay also reads that edge's waiting bundles once more, in each session that meets such a header. Neither was timed.
 - A sender with a lost edition waits for one more checkpoint before its edge goes on.
 - An outsider's grant from before a fill has 8 more bytes, by which its recipient shows even a late order with no mission.
-- A record or a copy from 0.6.0 has no ground but *member*. Its order still goes by the time of the fill, and its header by the old guess, less the one from `not_led`. Such a header is searched for on other branches, but is not replaced at its own position. The facts were never stored.
+- A record or a copy from 0.6.0 has no ground but *member*. Its order still goes by the time of the fill, and its header counts as left out unless it has a fence. Such a header is searched for on other branches, but is not replaced at its own position. The facts were never stored.
+
+## Review
+
+We upgraded one, two and three relays of a live network on 0.6.0, with senders near an old and near a new relay. Orders with files waited, from a member, a lead and an outsider. Meanwhile a mission was filled, the lead stepped down, members left and returned, and an upgraded relay was refilled from its peers. In all twelve courses every order and file came, and the leaver got only notices. The 15 upgrade tests that need 0.6.0 pass too.
+
+Two things broke.
+
+- **truth-901.** 0.6.0 called a former lead's header `not_member` by the grant's `not_led`. That guess went, so the same header was *cancelled* after the upgrade. A header that 0.6.0 took for a cancellation brought a fence, and the header waits for a comparison, which brings that. So one with no fence at all now counts as left out. That also holds once the sender leads again, which the old guess missed.
+- **custody-902.** A header went out after any comparison that had heard two custodians, even if one had an empty disk. If the other had missed the order, and the third was away, the accepted order was lost to its notice. The comparison must now reach past the header's arrival. The edge then waits just as it would if that position were empty. Two custodians that seem intact still go on after 10 s.
+
+A lone relay holds such a header, and its edge, until a second custodian answers or the order expires. It cannot rule the order out.
+
+**custody-903** is what remains of 0.6.0's records, in both cases of the last item above. To count every old header as left out in the index would end one of them, but not in sorted runs, whose indexes name no mission, and peers on 0.6.0 would ignore the request.
+
+The changed tests and checkers are as strict as before, or stricter. The simulator's new check of notices excuses an order that was once handed over, so it sees only the loss of one that never was.

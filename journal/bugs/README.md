@@ -184,6 +184,8 @@ The tests are the bug's scenes, or else those that its file names.
 | custody-712 | closed | [a standby's repeat destroys an accepted order](custody-712-takeover-destroys-a-held-order.md) | [test_takeover_destroys_a_held_order](../../regressions/tests/devices/test_takeover_destroys_a_held_order.py) |
 | custody-830 | closed | [a restored sender's header hides an accepted order](custody-830-repeats-header-hides-an-accepted-order.md) | [test_restored_sender_hides_an_accepted_order](../../regressions/tests/devices/test_restored_sender_hides_an_accepted_order.py) |
 | custody-851 | closed | [a standby's cancellation left the primary's payload at the relays](custody-851-standbys-cancellation-keeps-a-payload.md) | [test_standbys_cancellation_leaves_the_primarys_payload](../../regressions/tests/relays/test_standbys_cancellation_leaves_the_primarys_payload.py) |
+| custody-902 | closed | [an order's header goes out while only an unheard custodian has the accepted order](custody-902-header-passes-an-unheard-custodian.md) | `a_header_waits_for_the_only_custodian_that_may_have_its_order` |
+| custody-903 | **open** | [an order or a header that a relay on 0.6.0 has stored or copied has no ground](custody-903-orders-stored-without-a-ground.md) |  |
 | file-1 | closed | [a leaving destroyed the accepted file of a held order](file-1-leaving-destroys-a-held-file.md) | [test_leaving_destroys_the_accepted_file_of_a_held_order](../../regressions/tests/files/test_leaving_destroys_the_accepted_file_of_a_held_order.py) |
 | file-2 | closed | [a barred cancellation destroyed the file](file-2-barred-cancellation-destroys-the-file.md) | [test_barred_cancellation_still_destroys_the_file](../../regressions/tests/files/test_barred_cancellation_still_destroys_the_file.py) |
 | file-3 | closed | [`quarantine discard` destroyed a released file](file-3-discard-destroys-a-released-file.md) | [test_discard_destroys_a_released_file](../../regressions/tests/files/test_discard_destroys_a_released_file.py) |
@@ -252,6 +254,8 @@ The tests are the bug's scenes, or else those that its file names.
 | file-774 | closed | [beyond 16,384 awaited files, a restore lost the further ones](file-774-files-beyond-the-slips-limit.md) | `no_bundle_is_signed_for_while_its_slips_may_be_beyond_the_relays_limit` |
 | file-781 | **open** | [a `file` line from 0.5.0 comes again only with its `--save` (open, and beyond a fix)](file-781-line-from-0-5-0-has-no-folder.md) | [test_file_line_from_the_last_release](../../regressions/tests/files/test_file_line_from_the_last_release.py) |
 | file-861 | **open** | [pieces that get no answer keep later files from other recipients (open)](file-861-unanswered-recipient-holds-up-files.md) | [test_unanswered_recipient_holds_up_others_files](../../regressions/tests/files/test_unanswered_recipient_holds_up_others_files.py) |
+| file-904 | closed | [a file is called *accepted* though its order will not come](file-904-unknown-orders-file-is-called-accepted.md) | `a_file_is_not_called_accepted_while_its_order_is_unknown` |
+| file-905 | closed | [an expired file stays *accepted*, and its question gets no answer](file-905-expired-file-asks-in-vain.md) | `a_file_ends_at_its_own_expiry_though_a_backup_could_have_given_it_a_later_one` |
 | file-910 | closed | [an order came after a leaving and a return, but its sender had dropped the file](file-910-given-up-orders-file-is-dropped.md) | [test_returned_order_waits_for_a_dropped_file](../../regressions/tests/files/test_returned_order_waits_for_a_dropped_file.py) |
 | file-960 | **open** | [after the relays have restarted, a file that is too large for a gateway stays *queued*, and then ends as `declined`](file-960-refused-file-is-called-declined.md) | [test_large_file_never_reaches_a_gateway](../../regressions/tests/files/test_large_file_never_reaches_a_gateway.py) |
 | http-1 | closed | [the gateway reset a slow but steady reader](http-1-steady-reader-is-reset.md) | [test_event_stream_is_reset_under_a_steady_reader](../../regressions/tests/devices/test_event_stream_is_reset_under_a_steady_reader.py) |
@@ -410,7 +414,7 @@ The tests are the bug's scenes, or else those that its file names.
 | permit-676 | closed | [a sync that overtook a demotion saved the lead](permit-676-a-sync-saves-a-demoted-lead.md) | `a_night_off_the_roster_that_overtakes_a_demotion_does_not_save_the_lead` |
 | permit-677 | closed | [a move that was half done said that nothing was changed](permit-677-half-a-move-says-nothing-was-changed.md) | `a_refused_move_that_is_half_done_says_so_also_to_a_new_leader_and_has_given_nothing` |
 | permit-678 | closed | [half a move keeps the fleet's orders that `--issued-by` suspends](permit-678-half-a-move-keeps-suspended-fleet-orders.md) | `a_refused_move_does_not_give_back_the_fleets_orders_that_issued_by_suspends`, `issued_by_finds_the_last_mission_of_a_phone_that_is_between_missions` |
-| permit-713 | closed | [giving a mission `--members` destroys an outsider's accepted order](permit-713-filling-destroys-an-outsiders-order.md) | [test_filling_a_mission_destroys_an_outsiders_order](../../regressions/tests/permission/test_filling_a_mission_destroys_an_outsiders_order.py) |
+| permit-713 | closed | [giving a mission `--members` destroys an outsider's accepted order](permit-713-filling-destroys-an-outsiders-order.md) | [test_filling_a_mission_destroys_an_outsiders_order](../../regressions/tests/permission/test_filling_a_mission_destroys_an_outsiders_order.py), [test_orders_in_the_midst_of_an_upgrade](../../regressions/tests/permission/test_orders_in_the_midst_of_an_upgrade.py) |
 | permit-714 | closed | [a mission's end is refused, and carried out](permit-714-missions-end-refused-and-carried-out.md) | [test_missions_end_is_refused_and_carried_out](../../regressions/tests/permission/test_missions_end_is_refused_and_carried_out.py) |
 | permit-721 | closed | [a return under 0.5.0 hides a thief's place from `--issued-by`](permit-721-return-under-0.5.0-hides-a-thiefs-place.md) | [test_return_under_0_5_hides_a_thiefs_place](../../regressions/tests/permission/test_return_under_0_5_hides_a_thiefs_place.py) |
 | permit-722 | closed | [the waiting orders of a lead who stepped down under 0.5.0 are lost](permit-722-lead-changed-under-0.5.0-loses-its-orders.md) | [test_lead_changed_under_0_5_loses_its_waiting_orders](../../regressions/tests/permission/test_lead_changed_under_0_5_loses_its_waiting_orders.py) |
@@ -858,6 +862,7 @@ The tests are the bug's scenes, or else those that its file names.
 | truth-831 | closed | [a half-sent order is called *cancelled*](truth-831-half-sent-order-is-called-cancelled.md) | [test_half_sent_order_after_a_leaving](../../regressions/tests/devices/test_half_sent_order_after_a_leaving.py) |
 | truth-832 | closed | [a backup calls an order *accepted* whose position holds only its header](truth-832-backup-calls-a-left-out-order-accepted.md) | [test_half_sent_order_after_a_leaving](../../regressions/tests/devices/test_half_sent_order_after_a_leaving.py) |
 | truth-900 | closed | [a backup calls an order *accepted* whose notice has been read](truth-900-backup-calls-an-order-accepted-after-its-notice.md) | [test_half_sent_order_after_a_leaving](../../regressions/tests/devices/test_half_sent_order_after_a_leaving.py) |
+| truth-901 | closed | [after the upgrade, a former lead's half-sent order is called *cancelled*](truth-901-old-header-is-called-cancelled.md) | [test_orders_in_the_midst_of_an_upgrade](../../regressions/tests/permission/test_orders_in_the_midst_of_an_upgrade.py) |
 | truth-930 | closed | [a revocation's report left files out](truth-930-report-leaves-files-out.md) | [test_report_leaves_files_out_and_dates_handovers_late](../../regressions/tests/relays/test_report_leaves_files_out_and_dates_handovers_late.py) |
 | truth-931 | closed | [a report dated a handover after the commit](truth-931-handover-dated-after-the-commit.md) | [test_report_leaves_files_out_and_dates_handovers_late](../../regressions/tests/relays/test_report_leaves_files_out_and_dates_handovers_late.py) |
 | truth-932 | **open** | [a backup can ask custodians from too late a time (open)](truth-932-backup-asks-from-too-late-a-time.md) |  |

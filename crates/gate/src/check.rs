@@ -60,7 +60,7 @@ pub enum Motive {
     Wish,
     /// It is an order, and one end had left the mission, or the sender its lead.
     Leaving,
-    /// As for a header that release 0.6.0 has stored. The notice then tells of any leaving since the order was queued, though that is over.
+    /// Its fence does not say. The notice then tells of any leaving since the order was queued, though that is over.
     Unsaid,
 }
 

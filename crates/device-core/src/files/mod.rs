@@ -111,8 +111,8 @@ pub enum FileState {
     Restored,
     /// For a sender: its bundle was given up, and says why.
     Unsent,
-    /// For a sender: it may have been delivered. For a recipient: relays lack a part, and it may have had the file before
-    /// it was restored.
+    /// For a sender: it may have been delivered. Without an outcome, only its bundle is in doubt, and a receipt can still
+    /// tell. For a recipient: relays lack a part, and it may have had the file before it was restored.
     Unknown,
     /// It was given up unaccepted: relays cannot hold it whole, as its recipient needs, or it has too many recipients.
     OverLimit,

@@ -6,6 +6,7 @@ use postern_device::{Cancelled, Draft, Event, Expiry, FileState, Mode, Reason, R
 use postern_wire::limits::{FILE_RECIPIENTS_MAX, FILES_MAX, PIECE_BYTES};
 use postern_wire::{GrantId, Lane, Receipt, pb};
 
+use crate::bad_days::power_on;
 use crate::custodians_word::{answer, answer_of, cancel, questions, vouched};
 use crate::file_budgets::{attach, file_states, post_without_files, send_files};
 use crate::stage::*;
@@ -180,6 +181,54 @@ fn the_file_of_an_order_that_is_given_up_for_a_leaving_goes_on_until_a_receipt_s
         let state = if is_stored_whole { FileState::Accepted } else { FileState::Unknown };
         assert_eq!(file_states(&mut alice, sent, "bob"), [state]);
         assert!(questions(&mut alice).iter().all(|it| !it.take_back));
+    }
+}
+
+#[test]
+fn a_file_is_not_called_accepted_while_its_order_is_unknown() {
+    let (authority, mut alice, _, _, sent) = order_with_a_file();
+    alice.connect(&authority, Mode::SendOnly);
+    // Another copy of Alice has had the order left out.
+    let tickets = vec![alice.submits()[0].envelopes[0].ticket];
+    alice.hear(Down::Answers(pb::Answers {
+        blocked: tickets.clone(),
+        stored: tickets,
+        ..Default::default()
+    }));
+    assert_eq!(alice.state(sent), State::Unknown);
+    alice.post(&authority);
+
+    let mut told = alice.device.file_deliveries(sent.id).unwrap();
+    assert_eq!((told[0].accepted_bytes, told[0].state, told[0].outcome), (10, FileState::Unknown, None));
+    told.extend(alice.events().into_iter().filter_map(|it| match it {
+        Event::FileDelivery(file) => Some(file),
+        _ => None,
+    }));
+    assert!(told.iter().all(|it| it.state != FileState::Accepted));
+}
+
+/// Custodians vouch for a file with no fence only once the expiry in the question has passed.
+#[test]
+fn a_file_ends_at_its_own_expiry_though_a_backup_could_have_given_it_a_later_one() {
+    for (boots, word) in [(&[2][..], FileState::Expired), (&[2, 3], FileState::Unknown)] {
+        let (authority, mut alice, mut bob, _) = pair();
+        power_on(&mut alice, HOUR / 60, EPOCH + HOUR / 60, boots[0]);
+        let sent = send_files(&mut alice, &["bob"], 1, 10);
+        boots[1..].iter().for_each(|boot| power_on(&mut alice, HOUR / 2, EPOCH + HOUR / 2, *boot));
+        let bundle = alice.post(&authority).remove(0);
+        bob.wait(alice.time() - EPOCH);
+        bob.connect(&authority, Mode::Collect);
+        bob.hear(bundle);
+        alice.connect(&authority, Mode::SendOnly);
+        alice.hear(Down::Receipts(bob.receipts()));
+        assert_eq!(file_states(&mut alice, sent, "bob"), [FileState::Accepted]);
+
+        alice.set_mode(Mode::Offline);
+        alice.wait(EPOCH + HOUR + HOUR / 20 - alice.time());
+        alice.connect(&authority, Mode::SendOnly);
+        let asked = answer(&mut alice, vouched(true));
+        assert!(asked.iter().all(|it| it.expires_at <= alice.time().0), "no custodian would answer");
+        assert_eq!(file_states(&mut alice, sent, "bob"), [word]);
     }
 }
 

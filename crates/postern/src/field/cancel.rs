@@ -27,7 +27,7 @@ pub(crate) fn run(Options { id, to }: Options, context: &Context) -> Result<()> 
         if files().next().is_some() {
             result["files"] = json!(Vec::from_iter(files().map(Row::from)));
         }
-        let of_files = String::from_iter(files().map(|file| match file.state.is_end() {
+        let of_files = String::from_iter(files().map(|file| match file.outcome.is_some() {
             true => format!("\n  {}: {}", file.info.name, file.state),
             false => format!("\n  {}: it may have come, or may yet", file.info.name),
         }));

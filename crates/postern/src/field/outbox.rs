@@ -78,7 +78,7 @@ pub(crate) fn run(options: Options, context: &Context) -> Result<()> {
 }
 
 fn sync(device: &Client, timeout: Duration) -> Result<Synced> {
-    if device.outbox()?.is_empty() && device.sent_files()?.iter().all(|file| file.state.is_end()) {
+    if device.outbox()?.is_empty() && device.sent_files()?.iter().all(|file| file.outcome.is_some()) {
         return Ok(Synced::Done);
     }
     Ok(device.sync(SyncLimits { timeout, bytes: None, collect: false })?)

@@ -656,13 +656,15 @@ impl Stream {
             return false;
         };
         let flow = self.flows.entry(grant).or_default();
-        // Where no comparison can be conclusive, the header goes as any other mail does.
+        // Short of a conclusive comparison, this relay must have all that was accepted before the header came.
+        let covers = |complete_before| stored.received_at < complete_before;
         let is_compared = self.compared_at >= Some(flow.header_came_at)
-            || self.complete_before.is_some()
-            || self
-                .shortfall
-                .as_ref()
-                .is_some_and(|it| it.lets_go(directory, context.openings, edge, rank.place));
+            || self.complete_before.is_some_and(covers)
+            || self.shortfall.as_ref().is_some_and(|it| {
+                it.compared_at >= flow.header_came_at
+                    && covers(it.complete_before)
+                    && it.lets_go(directory, context.openings, edge, rank.place)
+            });
         if !is_compared {
             flow.rewind(rank);
             self.wants_comparison = true;
@@ -966,6 +968,8 @@ impl Context<'_, '_> {
         {
             Motive::Wish
         } else if *ground == Ground::LeftOut
+            // Release 0.6.0 stored no ground, but a header that it took for a cancellation brought a fence.
+            || !fences(header).any(|(lane, id)| notes.is_cancelled(device, lane, id))
             || fences(header).any(|(lane, id)| notes.is_for_leaving(device, lane, id))
         {
             Motive::Leaving

@@ -246,6 +246,18 @@ fn a_header_keeps_its_motive_where_no_leaving_or_grant_shows_one() {
 }
 
 #[test]
+fn a_header_that_release_0_6_0_has_copied_is_not_called_cancelled_without_a_fence() {
+    let mut rig = rig();
+    let (envelopes, now) = (vec![bundle(1, Some(MISSION)).shrunk().bytes().clone()], rig.start.0);
+    let copy = pb::Copy { envelopes, received_at: now, received_after: now, ..Default::default() };
+    for (via, to) in [(0, 1), (1, 2), (2, 0)] {
+        rig.ask_as_peer(via, to, pb::peer_request::Kind::Copy(copy.clone()));
+    }
+    rig.run(300);
+    assert_handed(&mut rig, &["not a member"]);
+}
+
+#[test]
 fn an_order_goes_ahead_of_its_header_on_another_branch() {
     let mut rig = rig();
     let order = *bundle(1, Some(MISSION)).header();
@@ -287,6 +299,65 @@ fn an_order_replaces_its_header_at_a_custodian_that_had_only_that() {
         rig.run(1_000);
         assert_handed(&mut rig, &["whole"]);
     }
+}
+
+/// For each parcel that relay 0 hands over, whether it is whole.
+fn collect_at_first(rig: &mut Rig, steps: u64) -> Vec<bool> {
+    let recipient = rig.connect(0, EDGE);
+    rig.send(recipient, collect(1));
+    rig.run(steps);
+    let parcels = rig.told(recipient).into_iter().filter_map(|frame| match frame {
+        ToDevice::Parcel(parcel) => Some(!parcel.body.is_empty()),
+        _ => None,
+    });
+    let parcels = parcels.collect();
+    rig.hang_up(recipient);
+    parcels
+}
+
+/// The recipient has signed for the first bundle, so the next is on a run that it has begun.
+fn with_begun_run() -> Rig {
+    let mut rig = rig();
+    rig.grants_clearances = true;
+    assert_eq!(submit(&mut rig, bundle(1, None)), Ok(()));
+    let recipient = rig.connect(0, EDGE);
+    rig.send(recipient, acknowledge(EDGE, place(1)));
+    rig.run(300);
+    rig.hang_up(recipient);
+    rig
+}
+
+#[test]
+fn a_header_waits_for_the_only_custodian_that_may_have_its_order() {
+    let (mut rig, order) = (with_begun_run(), bundle(2, Some(MISSION)));
+    rig.apart = vec![(0, 1), (0, 2)];
+    let original = rig.connect(1, SENDER);
+    rig.send(original, FromDevice::Submit(submission(&order)));
+    rig.run(100);
+    assert_eq!([0, 1, 2].map(|relay| rig.report(relay).bundles), [0, 1, 1]);
+
+    rig.wipe(1);
+    rig.apart = vec![(0, 2), (1, 2)];
+    rig.run(1_000);
+    assert_eq!(submit(&mut rig, order.shrunk()), Ok(()));
+    assert_eq!(collect_at_first(&mut rig, 1_000), [false; 0]);
+    rig.apart.clear();
+    rig.run(1_000);
+    assert_eq!(collect_at_first(&mut rig, 300), [true]);
+}
+
+#[test]
+fn but_not_for_the_third_while_two_seem_intact() {
+    let mut rig = with_begun_run();
+    rig.apart = vec![(0, 2), (1, 2)];
+    rig.restart(1);
+    rig.run(1_000);
+    let recipient = rig.connect(0, EDGE);
+    rig.send(recipient, collect(1));
+    rig.run(300);
+    assert_eq!(submit(&mut rig, bundle(2, Some(MISSION)).shrunk()), Ok(()));
+    rig.run(1_000);
+    assert!(rig.told(recipient).iter().any(|it| matches!(it, ToDevice::Parcel(it) if it.not_member)));
 }
 
 #[test]

@@ -112,12 +112,15 @@ impl Inquirer {
                 _ => pb::FileFault::None,
             };
             let is_cancellation = word == FileState::Cancelled || fault != pb::FileFault::None;
+            // Custodians answer such a question only once the time in it has passed, and another copy's can be days off.
+            let goes_by_own_expiry = matches!(word, FileState::Expired | FileState::Unknown)
+                && passage.latest_expiry > s.passed() + EXPIRY_MARGIN;
             uplink.send(Kind::Cancel(pb::Cancel {
                 grant: passage.grant.other_lane().to_bytes(),
                 run: run_of(copy),
                 seq: copy.pieces.into(),
                 bundle: copy.file.to_bytes(),
-                expires_at: passage.latest_expiry.0,
+                expires_at: if goes_by_own_expiry { passage.expires_at } else { passage.latest_expiry }.0,
                 expired_and_queued_after: Some(passage.earliest_signed.0),
                 take_back: is_cancellation || word == FileState::NotMember,
                 is_cancellation,
@@ -253,14 +256,15 @@ impl Inquirer {
     }
 
     pub(crate) fn take_fate(s: &mut Sender, answer: &pb::CancelAnswer) -> Result<()> {
-        let asked = answer.cancel.as_ref().filter(|_| !answer.is_pending);
-        let found =
-            asked.and_then(|it| Some((s.files.find(GrantId::parse(&it.grant).ok()?, it.run)?, it.take_back)));
-        let Some(((FileCopy { id, course: Course::Stopping(word), .. }, passage), took_back)) = found else {
+        let Some(asked) = answer.cancel.as_ref().filter(|_| !answer.is_pending) else { return Ok(()) };
+        let found = GrantId::parse(&asked.grant).ok().and_then(|lane| s.files.find(lane, asked.run));
+        let Some((FileCopy { id, course: Course::Stopping(word), .. }, passage)) = found else {
             return Ok(());
         };
+        // Until the latest expiry, another copy of this device can still deliver the file.
+        let is_sure = answer.never_handed && asked.expires_at >= passage.latest_expiry.0;
         let (bundle, request) = copies::find(s, id.copy)?.map(|it| (it.state, it.take_back)).unzip();
-        match bundle.and_then(word_for_missed).or(answer.never_handed.then_some(word)) {
+        match bundle.and_then(word_for_missed).or(is_sure.then_some(word)) {
             Some(word) => end(s, id, word),
             None if answer.refusal != 0 && word == FileState::Cancelled => {
                 // Nobody would ask for the file of a blocked bundle, so only its own fence can end it.
@@ -274,7 +278,7 @@ impl Inquirer {
             None if word == FileState::Unsupported => end(s, id, word),
             // One who has read of the file signs for it, whichever way it has ended. A leaving stops a file only
             // once that receipt has come, and a power cut may have taken it since.
-            None if took_back
+            None if asked.take_back
                 && word != FileState::NotMember
                 && bundle == Some(State::Delivered)
                 && !s.directory.has_ended(passage.grant) =>

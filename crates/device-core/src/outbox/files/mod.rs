@@ -33,7 +33,7 @@ use crate::records::{
 use crate::scheduler::Source;
 use crate::transaction::Transaction;
 use crate::uplink::Uplink;
-use crate::{Event, FileDelivery, FileState, Result};
+use crate::{Event, FileDelivery, FileState, Result, State};
 
 /// Release 0.6.0 stored this for a recipient that took no files. None of it has left, so it is sure before the custodians
 /// have answered.
@@ -148,17 +148,22 @@ impl FileCopy {
         if is_final { self.accepted } else { self.stored() }
     }
 
-    fn delivery(&self, SentFile { bundle, index, listed, .. }: &SentFile) -> FileDelivery {
+    fn delivery(&self, tx: &mut Transaction, file: &SentFile) -> Result<FileDelivery> {
+        let SentFile { bundle, index, listed, .. } = file;
         let (state, outcome) = match self.course {
             Course::Ended(state, outcome) => (state, Some(outcome)),
             NOT_TAKEN => (FileState::Unsupported, None),
             _ if self.stored() < self.pieces => (FileState::Queued, None),
+            // Only a recipient that reads the bundle asks for the file. A receipt can still tell of both.
+            _ if tx.records.find(&self.id.copy.key())?.is_some_and(|it| it.state == State::Unknown) => {
+                (FileState::Unknown, None)
+            }
             _ => (FileState::Accepted, None),
         };
         let [accepted_bytes, received_bytes] =
             [self.stored(), self.received].map(|it| listed.info.bytes_in(it));
         let (to, info) = (self.name.clone(), listed.info.clone());
-        FileDelivery {
+        Ok(FileDelivery {
             bundle: *bundle,
             index: *index,
             to,
@@ -167,23 +172,20 @@ impl FileCopy {
             received_bytes,
             state,
             outcome,
-        }
+        })
     }
 }
 
 /// Another process may have had it forgotten.
 fn find_delivery(tx: &mut Transaction, id: FileCopyId) -> Result<Option<FileDelivery>> {
-    Ok(tx
-        .records
-        .find(&id.key())?
-        .zip(tx.records.find(&id.file_key())?)
-        .map(|(copy, file)| copy.delivery(&file)))
+    let found = tx.records.find(&id.key())?.zip(tx.records.find(&id.file_key())?);
+    found.map(|(copy, file)| copy.delivery(tx, &file)).transpose()
 }
 
 pub(crate) fn deliveries(tx: &mut Transaction, bundle: BundleId) -> Result<Vec<FileDelivery>> {
     let files = tx.records.all(&records::sent_files().id(&bundle.0))?;
     let copies = tx.records.all(&records::file_copies().id(&bundle.0))?;
-    Ok(copies.iter().filter_map(|copy| Some(copy.delivery(files.get(usize::from(copy.id.file))?))).collect())
+    copies.iter().filter_map(|copy| Some(copy.delivery(tx, files.get(usize::from(copy.id.file))?))).collect()
 }
 
 pub(super) fn is_any_queued(tx: &mut Transaction, sent: &SentBundle, copy: CopyId) -> Result<bool> {
@@ -256,7 +258,8 @@ fn change(s: &mut Sender, id: FileCopyId, edit: impl FnOnce(&mut FileCopy)) -> R
         s.files.open.remove(&id);
         s.tx.records.delete(&open_key(id))?;
     } else if (copy.stored(), copy.received) != (before.stored(), before.received) {
-        s.tx.emit(Event::FileDelivery(copy.delivery(&file)));
+        let progress = copy.delivery(s.tx, &file)?;
+        s.tx.emit(Event::FileDelivery(progress));
     }
     erase_if_unneeded(s, id, file)
 }
