@@ -14,8 +14,6 @@ pub struct Account {
     pub vouched: bool,
     /// A relay that can no longer say may have handed something over.
     pub in_doubt: bool,
-    /// It says that its counts may be short.
-    pub at_least: bool,
     /// It names all that it counts as read or maybe read.
     pub all_named: bool,
     /// One for each grant.
@@ -46,7 +44,6 @@ impl Event {
             device: account.name.clone(),
             vouched: account.vouched,
             in_doubt: account.doubt_until.is_some(),
-            at_least: account.at_least,
             all_named: account.unnamed == 0,
             edges: account.edges.iter().map(edge).collect(),
             bundles: account.bundles.iter().map(|it| [it.id.to_string(), it.from.clone()]).collect(),

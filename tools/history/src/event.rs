@@ -192,6 +192,12 @@ pub enum Event<S = String> {
         id: S,
         expires_at: Micros,
     },
+    /// Extra: the recorder has seen that the sender cannot tell when it queued the bundle. The phone rebooted before and
+    /// after, with no contact between, or had only slow answers.
+    Undatable {
+        at: Micros,
+        id: S,
+    },
     /// Extra: a recorder could not watch its sockets. What it dates in this span may have come as early as `since`.
     Unwatched {
         at: Micros,
@@ -244,7 +250,7 @@ pub enum Event<S = String> {
         at: Micros,
         id: S,
         to: S,
-        /// When a relay last greeted the sender under a stale lease.
+        /// When the sender last read a greeting from a relay whose lease was stale by the recorder's own clock.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         stale_at: Option<Micros>,
     },
@@ -309,6 +315,7 @@ impl<S> Event<S> {
                 | Self::CancelAsked { .. }
                 | Self::Searched { .. }
                 | Self::Dated { .. }
+                | Self::Undatable { .. }
                 | Self::Unwatched { .. }
                 | Self::SuspendAsked { .. }
                 | Self::SuspendCommitted { .. }

@@ -119,12 +119,8 @@ impl<'a> Recorder<'a> {
             Event::CaughtUp { at, device, asked_at } => {
                 self.about(*at, device, |device| Fact::CaughtUp { device, asked_at: *asked_at });
             }
-            Event::Hostile { at, devices, mode, .. } => {
+            Event::Hostile { at, devices, .. } => {
                 devices.iter().for_each(|device| self.about(*at, device, Fact::Hostile));
-                devices
-                    .iter()
-                    .filter(|_| mode.as_ref() == "lying")
-                    .for_each(|device| self.about(*at, device, Fact::Lying));
             }
             Event::Link { at, devices, rtt_ms, kbit_s, .. } => {
                 let queueing_ms =
@@ -191,6 +187,9 @@ impl<'a> Recorder<'a> {
                 self.records.facts.push((*at, Fact::Settled { timed_out: *timed_out }));
             }
             Event::Dated { id, .. } => self.records.dated.push(Id::of(id.as_ref())),
+            Event::Undatable { at, id } => {
+                self.records.facts.push((*at, Fact::Undatable(Id::of(id.as_ref()))))
+            }
             Event::Unwatched { at, since } => {
                 self.records.facts.push((*at, Fact::Unwatched { since: *since }))
             }
@@ -258,8 +257,8 @@ impl<'a> Recorder<'a> {
         for [id, from] in &account.bundles {
             shares.entry(self.name(from)).or_default().ids.push(Id::of(id));
         }
-        let Account { number, vouched, in_doubt, at_least, all_named, .. } = *account;
-        Reported { at, number, vouched, in_doubt, at_least, all_named, shares }
+        let Account { number, vouched, in_doubt, all_named, .. } = *account;
+        Reported { at, number, vouched, in_doubt, all_named, shares }
     }
 
     fn fault(&mut self, at: Micros, action: &str, target: &str, to: Option<Micros>) {

@@ -128,7 +128,6 @@ pub(crate) struct Reported {
     pub(crate) number: u64,
     pub(crate) vouched: bool,
     pub(crate) in_doubt: bool,
-    pub(crate) at_least: bool,
     pub(crate) all_named: bool,
     /// By sender, over all grants.
     pub(crate) shares: HashMap<Name, ReportedShare>,
@@ -154,7 +153,7 @@ pub(crate) enum Fact {
         asked_at: Option<Micros>,
     },
     Hostile(Name),
-    Lying(Name),
+    Undatable(Id),
     Unwatched {
         since: Micros,
     },

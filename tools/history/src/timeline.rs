@@ -92,8 +92,6 @@ pub(crate) struct Restore {
 pub(crate) struct Device {
     pub(crate) orders: Orders,
     pub(crate) hostile_since: Option<Micros>,
-    /// Since when it signs receipts falsely, under true tags.
-    pub(crate) lying_since: Option<Micros>,
     pub(crate) last_online: Option<Micros>,
     /// When it came or went, and whether it came.
     presence: Vec<(Micros, bool)>,
@@ -176,6 +174,8 @@ pub(crate) struct Timeline {
     pub(crate) memberships: HashMap<(Name, Name), Orders>,
     /// Of the bundles that are for one.
     pub(crate) missions: HashMap<Id, Name>,
+    /// Since when each bundle's sender could not tell its age.
+    pub(crate) undatable: HashMap<Id, Micros>,
     pub(crate) numbered: Vec<(u64, Vec<Subject>)>,
     pub(crate) faults: Vec<NodeFault>,
     /// When a recorder's dates of handovers may be late.
@@ -220,7 +220,7 @@ impl Timeline {
                 let asked_at = device.caught_up.last().map_or(asked_at, |last| last.asked_at.max(asked_at));
                 device.caught_up.push(CaughtUp { asked_at, at });
             }
-            Fact::Lying(name) => _ = self.device(name).lying_since.get_or_insert(at),
+            Fact::Undatable(bundle) => _ = self.undatable.entry(bundle).or_insert(at),
             Fact::Hostile(name) => _ = self.device(name).hostile_since.get_or_insert(at),
             Fact::Link { device, transit } => self.device(device).links.push((at, transit.min(NEVER))),
             Fact::Skew(name) => self.device(name).was_skewed = true,

@@ -643,12 +643,16 @@ fn a_send_is_in_doubt_only_near_a_revocation_that_its_sender_had_missed() {
 }
 
 #[test]
-fn otherwise_only_past_an_unsure_expiry_or_for_an_order_that_was_passed_during_an_absence() {
+fn otherwise_only_past_the_expiry_of_an_undatable_bundle_or_for_an_order_that_was_passed_during_an_absence() {
     let doubted =
         |story: Story| story.line("refused", 41.0, json!({"id": "x", "to": ["b"], "reason": "in_doubt"}));
-    doubted(Story::new().queued(40.0, "x", 30.6135)).passes();
-    doubted(Story::new().queued(40.0, "x", 30.0)).breaks(&["progress"]);
-    doubted(Story::new().queued(40.0, "x", 90.6135)).breaks(&["progress"]);
+    let undatable = |story: Story| story.line("undatable", 40.5, json!({"id": "x"}));
+    doubted(undatable(Story::new().queued(40.0, "x", 30.0))).passes();
+    doubted(undatable(Story::new().queued(40.0, "x", 90.0))).breaks(&["progress"]);
+    // Neither the sender's own mark in the milliseconds nor a restore is a cause.
+    doubted(Story::new().queued(40.0, "x", 30.6135)).breaks(&["progress"]);
+    let restored = Story::new().queued(20.0, "x", 30.0).fault(21.0, "snapshot", "device:a");
+    doubted(restored.fault(35.0, "rollback", "device:a")).breaks(&["progress"]);
 
     let order = |story: Story| {
         doubted(story.queued(30.0, "x", FAR).line("ordered", 30.0, json!({"id": "x", "mission": "ridge"})))
@@ -769,31 +773,30 @@ fn reports() {
 }
 
 #[test]
-fn a_report_may_leave_out_what_a_thief_lied_about_only_if_a_relay_was_lost_after_the_lie() {
-    let story = |faults: &[(f64, &str)], at_least| {
+fn a_report_may_leave_out_only_what_was_not_accepted_and_whose_relay_has_failed_since() {
+    let story = |story: Story, faults: &[(f64, &str, &str)], in_doubt| {
         let account = json!({
-            "number": 1, "device": "b", "vouched": true, "all_named": false, "at_least": at_least,
+            "number": 1, "device": "b", "vouched": true, "all_named": false, "in_doubt": in_doubt,
             "edges": [{"from": "a", "acknowledged": 1}], "bundles": [],
         });
-        let thief = json!({"t": 0, "devices": ["b"], "mode": "lying"});
-        let story = Story::new().sent(3.0, "x", FAR).line("hostile", 4.0, thief).handed(10.0, "x");
-        let story =
-            faults.iter().fold(story, |story, (at, action)| story.fault(*at, action, "relay:south:0"));
+        let story = story.line("hostile", 4.0, json!({"devices": ["b"], "mode": "lying"})).handed(10.0, "x");
+        let story = faults.iter().fold(story, |story, (at, action, target)| story.fault(*at, action, target));
         story.revoke(20.0, json!({"devices": ["b"]})).line("reported", 22.0, account)
     };
-    for faults in [&[(12.0, "kill")][..], &[(12.0, "wipe"), (13.0, "start")], &[(12.0, "rollback")]] {
-        story(faults, true).passes();
-        story(faults, false).breaks(&["reports"]);
+    let (accepted, queued) = (|| Story::new().sent(3.0, "x", FAR), || Story::new().queued(3.0, "x", FAR));
+    for fault in [(12.0, "wipe", "relay:north:0"), (12.0, "kill", "zone:north"), (12.0, "exit", "all")] {
+        story(queued(), &[fault], true).passes();
+        story(queued(), &[fault], false).breaks(&["reports"]);
+        story(accepted(), &[fault], true).breaks(&["reports"]);
     }
     for faults in [
         &[][..],
-        &[(6.0, "kill")],
-        &[(6.0, "wipe"), (7.0, "start")],
-        &[(12.0, "kill"), (13.0, "start")],
-        &[(12.0, "snapshot")],
-        &[(23.0, "wipe")],
+        &[(12.0, "wipe", "relay:south:0")],
+        &[(12.0, "cut", "all")],
+        &[(6.0, "wipe", "relay:north:0"), (7.0, "start", "relay:north:0")],
+        &[(23.0, "wipe", "relay:north:0")],
     ] {
-        story(faults, true).breaks(&["reports"]);
+        story(queued(), faults, true).breaks(&["reports"]);
     }
 }
 

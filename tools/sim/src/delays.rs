@@ -21,19 +21,26 @@ const INTERVAL: Micros = 500 * MS;
 /// For each delayed phone and each pair of custodians that could serve it, since when both have held.
 type Stretches = IdMap<(HostId, [HostId; 2]), Micros>;
 
-/// The mail that a phone has read. To get the same again is no progress, however it is packed.
+/// The mail and receipts that a phone has moved. To move the same again is no progress, however it is packed.
 #[derive(Default)]
 pub(crate) struct Intake {
-    /// Envelopes and chunks.
     parts: BTreeSet<u64>,
     unpackers: IdMap<LinkId, Unpacker>,
+    /// How often the phone had been restored when it moved those.
+    restores: u32,
     has_grown: bool,
 }
 
 impl Intake {
-    pub(crate) fn note(&mut self, link: LinkId, frame: &Bytes) {
+    pub(crate) fn note_read(&mut self, link: LinkId, frame: &Bytes, restores: u32, is_metered: bool) {
+        if std::mem::replace(&mut self.restores, restores) != restores {
+            self.parts.clear();
+        }
         match pb::ToDevice::decode(frame.clone()).ok().and_then(|it| it.kind) {
             Some(Kind::Download(chunk)) => self.add((chunk.grant, chunk.bundle, chunk.index)),
+            Some(Kind::Receipts(list)) if is_metered => {
+                list.receipts.into_iter().for_each(|receipt| self.add(receipt))
+            }
             Some(frame @ (Kind::Parcel(_) | Kind::Packed(_))) => {
                 let parcels = self.unpackers.entry(link).or_default().parcels(&frame).unwrap_or_default();
                 parcels.into_iter().for_each(|parcel| self.add(parcel.envelope));
@@ -42,7 +49,7 @@ impl Intake {
         }
     }
 
-    fn add(&mut self, part: impl Hash) {
+    pub(crate) fn add(&mut self, part: impl Hash) {
         self.has_grown |= self.parts.insert(BuildHasherDefault::<DefaultHasher>::new().hash_one(part));
     }
 }
@@ -61,7 +68,7 @@ fn look(world: &mut World, earlier: &Stretches) {
         if world
             .phone(phone)
             .and_then(|it| it.meter.as_ref())
-            .is_some_and(|it| it.is_between_calls() && now - it.progressed_at > INTERVAL)
+            .is_some_and(|it| it.is_between_calls() && now - it.done_at > INTERVAL)
         {
             let own = earlier.iter().filter(|((host, _), _)| *host == phone);
             stretches.extend(own.map(|(key, since)| (*key, since + INTERVAL)));
@@ -94,23 +101,31 @@ fn partition_if_delayed(world: &mut World, host: HostId) -> Option<Partition> {
     let is_excused = is_restricted || is_hindered || !world.roster.is_free(subject);
     let phone =
         world.phone(host).filter(|it| it.mode == Mode::Collect && !it.has_small_disk && !is_excused)?;
-    if phone.meter.as_ref().is_some_and(|meter| now - meter.progressed_at <= INTERVAL) {
+    if phone.meter.as_ref().is_some_and(|meter| now - meter.done_at <= INTERVAL) {
         return None;
     }
     let device = phone.logic.as_mut()?;
-    device.status().delay?;
+    // A phone that waits without saying so is delayed too.
+    if phone.caught_up_at.is_some() {
+        device.status().delay?;
+    }
     Some(pb::DeviceCard::unverified(device.card()?).ok()?.partition)
 }
 
-/// Custodians that are whole, have a lease and a working disk, and reach the phone and each other.
+/// Custodians that are whole, have a lease and a working disk, and reach the phone and each other. A relay's word that it
+/// lacks a lease or room counts only if the simulator has seen the same.
 fn pairs_in_reach(world: &mut World, phone: HostId, partition: Partition) -> Vec<[HostId; 2]> {
-    let is_fit = |report: pb::RelayReport| {
-        report.checkpoint_age_ms.is_some_and(|age| u128::from(age) < LEASE_FENCE_AGE.as_millis())
-            && !report.disk_full
-            && report.partitions.iter().any(|copy| copy.partition == partition && copy.whole)
-    };
     let mut fit = world.relays();
     fit.retain(|&relay| {
+        let lease_age = world.now() - world.observer.lease_start(relay);
+        let (was_leased, has_room) =
+            (u128::from(lease_age) < LEASE_FENCE_AGE.as_micros(), !world.relay(relay).disk_full);
+        let is_fit = |report: pb::RelayReport| {
+            (was_leased
+                || report.checkpoint_age_ms.is_some_and(|age| u128::from(age) < LEASE_FENCE_AGE.as_millis()))
+                && (has_room || !report.disk_full)
+                && report.partitions.iter().any(|copy| copy.partition == partition && copy.whole)
+        };
         world.is_running(relay)
             && !world.relay(relay).disk_stuck
             && world.net.paths.are_clear(phone, relay)
@@ -146,7 +161,7 @@ mod tests {
         for (link, (positions, is_new)) in
             (1..).zip([(&[1, 2][..], true), (&[2], false), (&[1], false), (&[2, 3], true)])
         {
-            intake.note(LinkId(link), &packed(positions));
+            intake.note_read(LinkId(link), &packed(positions), 0, false);
             assert_eq!(std::mem::take(&mut intake.has_grown), is_new, "{positions:?}");
         }
     }

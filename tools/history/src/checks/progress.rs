@@ -8,9 +8,6 @@ use crate::records::Word;
 use crate::timeline::{NEVER, Orders};
 use crate::{Finding, Micros};
 
-/// As the protocol marks an expiry that may be too early.
-const UNSURE_MILLISECONDS: Micros = 613;
-
 pub(super) const CHECK: Check = Check { name: "progress", unit: "sends and devices", each_edge, overall };
 
 fn each_edge(edge: &Edge, finding: &mut Finding) {
@@ -83,11 +80,13 @@ fn may_be_passed(edge: &Edge, parcel: &Parcel) -> bool {
         && others.any(|other| open.contains(&other.sent.at))
 }
 
-/// Whether it had expired by an earliest date, which its sender or a backup had to give it.
+/// Whether it had expired by the earliest date that it can have, and the recorder has seen why its sender had no better.
 fn may_be_too_old(edge: &Edge, parcel: &Parcel) -> bool {
-    let (expires_at, by) = (parcel.sent.expires_at, parcel.doubted_at + edge.context.clock_error);
-    let is_unsure = expires_at / 1_000 % 1_000 == UNSURE_MILLISECONDS;
-    expires_at <= by && (is_unsure && !parcel.is_accepted() || edge.sender.restored_with(parcel.sent.at, by))
+    let by = parcel.doubted_at + edge.context.clock_error;
+    let is_undatable = edge.context.timeline.undatable.get(&parcel.sent.id).is_some_and(|at| *at <= by);
+    is_undatable
+        && parcel.sent.expires_at <= by
+        && (!parcel.is_accepted() || edge.sender.restored_with(parcel.sent.at, by))
 }
 
 fn times(parcel: &Parcel, word: Word) -> impl Iterator<Item = Micros> {

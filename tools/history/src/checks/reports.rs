@@ -69,15 +69,9 @@ fn fault(edge: &Edge, report: &Reported, share: &ReportedShare) -> Option<String
     }
 
     // A lost relay takes along what it alone had.
-    let is_kept = |parcel: &Parcel| parcel.is_accepted() || !report.in_doubt;
-    // No merge takes a false receipt, so what it has freed is lost with the relays that took it. The report must say so.
-    let lied_from = edge.recipient.lying_since.filter(|_| report.at_least).unwrap_or(NEVER);
-    let lost_at = last_loss_of_relay(&edge.context.timeline.faults, report.at);
-    let is_lied_about = |parcel: &Parcel| {
-        edge.handovers.iter().any(|it| (lied_from..lost_at).contains(&it.at) && it.id == Some(parcel.sent.id))
-    };
     let is_known = |parcel: &&Parcel| {
-        was_handed(parcel) && is_kept(parcel) && (lied_from == NEVER || !is_lied_about(parcel))
+        was_handed(parcel)
+            && (parcel.is_accepted() || !report.in_doubt || has_witness(edge, parcel, report.at))
     };
     let (known, exposed) = (count(&is_known), share.acknowledged + share.maybe_handed + share.unknown);
     if exposed < known {
@@ -131,18 +125,29 @@ fn loses_clearances(faults: &[NodeFault], fault: &NodeFault) -> bool {
     of_authority(fault) && (is_rollback || fault.action == "wipe")
 }
 
-/// When a relay last lost its data, or was killed and not started again, before that time. 0 if none has.
-fn last_loss_of_relay(faults: &[NodeFault], by: Micros) -> Micros {
-    let earlier = || faults.iter().filter(|it| it.at <= by);
-    let is_back = |kill: &NodeFault| {
-        earlier()
-            .any(|it| it.at > kill.at && it.action == "start" && [&kill.target, "all"].contains(&&*it.target))
-    };
-    let is_loss = |it: &&NodeFault| match it.action.as_str() {
-        "kill" => !is_back(it),
-        action => action != "snapshot",
-    };
-    earlier().filter(|it| stops_relay(it)).filter(is_loss).map(|it| it.at).max().unwrap_or(0)
+/// Whether a relay has handed the parcel over, and has had no fault that could keep it from saying so.
+fn has_witness(edge: &Edge, parcel: &Parcel, by: Micros) -> bool {
+    let context = edge.context;
+    let handovers = edge.handovers.iter().filter(|it| it.id == Some(parcel.sent.id));
+    handovers.map(|it| (context.name(it.relay).to_string(), edge.left_after(it.at))).any(
+        |(relay, left_at)| {
+            let mut faults = context.timeline.faults.iter().filter(|it| it.at <= by && hits(it, &relay));
+            !faults.any(|it| match it.action.as_str() {
+                "start" | "resume" | "heal" | "unthrottle" => false,
+                // The simulator records a whole run's trouble so, and each relay's exits beside it.
+                "cut" if it.target == "all" => false,
+                "cut" | "cut_authority" | "cut_direct" | "pause" | "throttle" => true,
+                _ => it.at >= left_at,
+            })
+        },
+    )
+}
+
+/// For a relay that is named `relay:ZONE:INDEX`.
+fn hits(NodeFault { target, .. }: &NodeFault, relay: &str) -> bool {
+    target == "all"
+        || target == relay
+        || target.strip_prefix("zone:").is_some_and(|it| relay.split(':').nth(1) == Some(it))
 }
 
 fn stops_relay(fault: &NodeFault) -> bool {

@@ -40,6 +40,7 @@ pub(super) fn fill_for(world: &mut World, relay: HostId, span: Micros) {
 
 fn set_full(world: &mut World, relay: HostId, full: bool) {
     world.relay(relay).disk.set_capacity(full.then_some(0));
+    world.relay(relay).disk_full = full;
 }
 
 pub(super) fn fail_syncs(world: &mut World) -> bool {

@@ -2,6 +2,7 @@
 
 use postern_device::{Mode, State};
 use postern_store::MemoryDisk;
+use postern_wire::limits::CHUNK_BYTES;
 
 use super::disks::lose_anyway;
 use super::placement::drain_relay;
@@ -21,6 +22,7 @@ const AFTER_A_CANCEL: Micros = 5 * SECOND;
 const PATIENCE: Micros = 15 * SECOND;
 /// A far relay with small socket buffers gets two chunks in 160 ms.
 const FOR_EACH_MIB: Micros = 5 * SECOND;
+const COPYING_PAUSE_MAX: Micros = SECOND;
 
 /// Returns whether this seed has one, or `None` if the run has failed.
 pub(crate) fn drill(world: &mut World) -> Option<bool> {
@@ -67,13 +69,13 @@ pub(crate) fn restart_in_turn(world: &mut World) -> Option<()> {
         lose_anyway(world, relay, if is_wiped { "WIPE" } else { "ROLL BACK" }, harm);
         let outage = world.dice.spread(10 * MS..3 * SECOND);
         world.run_for(outage).then_some(())?;
+        world.observer.merged_chunks.remove(&relay);
         world.start(relay);
         let has_lease =
             |world: &mut World| world.relay_report(relay).is_some_and(|it| it.checkpoint_age_ms.is_some());
         within(world, PATIENCE, "a restarted relay has no lease", has_lease)?;
         demand_service(world, AFTER_A_RESTART)?;
-        let bound = PATIENCE + time_to_copy_files(world);
-        within(world, bound, "a restarted survivor is not whole", |world| is_whole(world, relay))?;
+        await_repair(world, relay)?;
         fill_mailboxes(world, 3 * SECOND)?;
     }
     Some(())
@@ -171,10 +173,26 @@ fn demand_service(world: &mut World, bound: Micros) -> Option<()> {
     Some(())
 }
 
-/// For the fullest relay's whole MiB, which only the seeds with a large file have.
-fn time_to_copy_files(world: &mut World) -> Micros {
-    let held = world.relays().into_iter().filter_map(|relay| Some(world.relay_report(relay)?.bundle_bytes));
-    (held.max().unwrap_or(0) >> 20) * FOR_EACH_MIB
+/// Past the usual bound, a relay has only as long as merges keep bringing it new chunks, and at the slowest path's pace.
+fn await_repair(world: &mut World, relay: HostId) -> Option<()> {
+    let began_at = world.now();
+    while !is_whole(world, relay) {
+        let (chunks, now) = (world.observer.merged_chunks.get(&relay), world.now());
+        let (count, last_at) =
+            chunks.map_or((0, 0), |it| (it.len() as u64, it.values().copied().fold(0, Micros::max)));
+        let bound = PATIENCE + ((count * CHUNK_BYTES as u64) >> 20) * FOR_EACH_MIB;
+        let is_copying = now - last_at <= COPYING_PAUSE_MAX && now - began_at <= bound;
+        if now - began_at > PATIENCE && !is_copying {
+            let waited = (now - began_at) / MS;
+            world.fail(
+                "drill",
+                format!("a restarted survivor is not whole after {waited} ms and {count} chunks"),
+            );
+        }
+        world.run_for(10 * MS).then_some(())?;
+    }
+    trace::time("repair in a drill", world.now() - began_at);
+    Some(())
 }
 
 fn is_whole(world: &mut World, relay: HostId) -> bool {

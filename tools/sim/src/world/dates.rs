@@ -3,9 +3,9 @@
 
 use postern_device::State;
 use postern_history::Event;
-use postern_wire::limits::{CHECKPOINT_WIDTH_MAX, LEASE_FENCE_AGE};
+use postern_wire::limits::CHECKPOINT_WIDTH_MAX;
 use postern_wire::pb::to_device::Kind;
-use postern_wire::{BootId, BundleId, Header, IdMap, Message, Service, Signable, Time, TimeBounds, pb};
+use postern_wire::{BootId, BundleId, Header, IdMap, Message, Service, Time, TimeBounds, pb};
 
 use crate::clock::{MS, Micros, SECOND, true_time, unix};
 use crate::trace;
@@ -18,14 +18,12 @@ pub(crate) struct Undated {
     checkpoints_seen: usize,
     /// For each phone, how far behind and ahead of true time the early bounds that it was told have been at most.
     told_errors_ms: IdMap<HostId, (u64, u64)>,
-    /// For each phone, when the last Welcome with a stale lease left a relay, in the history's time.
-    pub stale_at: IdMap<HostId, Micros>,
 }
 
 struct Late {
     id: BundleId,
     sender: HostId,
-    boot: BootId,
+    queued: (Micros, BootId),
     /// Its place in the history.
     line: usize,
     guess: Time,
@@ -60,13 +58,13 @@ impl World {
     pub(crate) fn note_date(&mut self, sender: HostId, id: BundleId, expiry: Time, validity: Micros) {
         let true_expiry = true_time(self.now() + validity);
         if self.device(sender).is_some_and(|device| device.knows_time()) {
-            return self.check_date(sender, id, expiry, true_expiry);
+            return self.check_date(sender, id, expiry, true_expiry, 0);
         }
-        let (boot, line) = (self.hosts[sender].clock.boot, self.observer.history.len() - 1);
+        let (queued, line) = ((self.now(), self.hosts[sender].clock.boot), self.observer.history.len() - 1);
         self.undated.bundles.push(Late {
             id,
             sender,
-            boot,
+            queued,
             line,
             guess: expiry,
             true_expiry,
@@ -84,9 +82,11 @@ impl World {
                 continue;
             }
             trace::count("bundle dated after it was queued");
-            // A second reboot may shorten a validity, but nothing may lengthen one.
-            if self.hosts[host].clock.boot == late.boot || expiry > late.true_expiry {
-                self.check_date(host, late.id, expiry, late.true_expiry);
+            let doubt = self.doubt_about_date(host, late.queued);
+            self.check_date(host, late.id, expiry, late.true_expiry, doubt);
+            if doubt > 0 {
+                trace::count("bundle whose sender could not tell its age");
+                self.observer.record(Event::Undatable { at: unix(self.now()), id: late.id.to_string() });
             }
             late.expiries.push(expiry);
             self.correct_history(late.line, late.expiries.iter().min().copied());
@@ -143,18 +143,15 @@ impl World {
                 let (behind, ahead) = self.undated.told_errors_ms.entry(reply.to).or_default();
                 *behind = now.saturating_sub(welcome.time_early).max(*behind);
                 *ahead = welcome.time_early.saturating_sub(now).max(*ahead);
-                let signed = welcome.lease.and_then(|it| pb::Checkpoint::unverified(&it.checkpoint?).ok());
-                if signed.is_some_and(|it| Time(welcome.time_late) - it.time().late > LEASE_FENCE_AGE) {
-                    self.undated.stale_at.insert(reply.to, unix(self.now()));
-                }
             }
         }
     }
 
     /// A phone can be no better than the time that relays have told it, and its own monotonic clock since.
-    fn check_date(&mut self, host: HostId, id: BundleId, expiry: Time, true_expiry: Time) {
+    /// The `doubt` may shorten a validity, but nothing may lengthen one.
+    fn check_date(&mut self, host: HostId, id: BundleId, expiry: Time, true_expiry: Time, doubt: Micros) {
         let (behind, ahead) = self.undated.told_errors_ms.get(&host).copied().unwrap_or_default();
-        let told_error_ms = if expiry < true_expiry { behind } else { ahead };
+        let told_error_ms = if expiry < true_expiry { behind + doubt / MS } else { ahead };
         let allowed_ms = told_error_ms + (3 * SECOND + self.now() / 25) / MS;
         if expiry.0.abs_diff(true_expiry.0) > allowed_ms {
             self.fail("dates", format!("{id} was to expire at {true_expiry:?}, and is dated {expiry:?}"));
@@ -174,7 +171,7 @@ mod tests {
         undated.bundles.push(Late {
             id: header.bundle(),
             sender: 0,
-            boot: BootId::default(),
+            queued: (0, BootId::default()),
             line: 0,
             guess: Time(0),
             true_expiry: header.expires_at,

@@ -87,6 +87,7 @@ impl World {
         }
         trace::enter(self.now(), &self.hosts[host].name);
         tracing::info!("START");
+        self.observer.greetings.skewed.extend((self.hosts[host].clock.wall_error_ms != 0).then_some(host));
         self.net.stations[host].presence = Presence::Running;
         match self.hosts[host].role {
             Role::Authority(_) => self.start_authority(host),
@@ -142,7 +143,10 @@ impl World {
                 *logic = None;
                 self.consensus.node_died(host);
             }
-            Role::Relay(relay) => relay.die(),
+            Role::Relay(relay) => {
+                relay.die();
+                self.record_fault("exit", self.name(host));
+            }
             Role::Phone(phone) => {
                 phone.logic = None;
                 phone.twin.take_if(|twin| !twin.is_frozen);

@@ -29,8 +29,8 @@ pub(crate) struct Meter {
     call: Call,
     /// When the last call began that collected, and finished.
     finished_call_at: Option<Micros>,
-    /// When a call last moved mail or its receipts, or was done.
-    pub(crate) progressed_at: Micros,
+    /// When a call was last done.
+    pub(crate) done_at: Micros,
 }
 
 /// The latest. Its bytes count until the next begins.
@@ -88,13 +88,8 @@ impl World {
         };
         tracing::info!("METER at {} of {budget:?} B", self.name(host));
         self.set_mode(host, Mode::Offline);
-        let meter = Meter {
-            budget,
-            wanted,
-            call: Call::default(),
-            finished_call_at: None,
-            progressed_at: self.now(),
-        };
+        let meter =
+            Meter { budget, wanted, call: Call::default(), finished_call_at: None, done_at: self.now() };
         self.phone(host).expect("it is a phone").meter = Some(meter);
         self.after(MS, move |world| world.keep_syncing(host));
         true
@@ -148,7 +143,7 @@ impl World {
                 None => {
                     meter.finished_call_at =
                         Some(meter.call.began_at).filter(|_| phone.mode == Mode::Collect);
-                    meter.progressed_at = now;
+                    meter.done_at = now;
                     "sync done"
                 }
             };
@@ -172,12 +167,6 @@ impl World {
     pub(super) fn meter_departure(&mut self, departure: &Departure) {
         let Departure { from, to, service, link, from_dialler, dialled_at, ref frame, .. } = *departure;
         let host = if from_dialler { from } else { to };
-        let now = self.now();
-        if let Some(meter) =
-            self.meter(host).filter(|_| service == Service::Device && is_mail(frame, from_dialler))
-        {
-            meter.progressed_at = now;
-        }
         let Some(Meter { budget: Some(budget), call, .. }) = self.meter(host) else { return };
         if service != Service::Device || call.began_at == 0 || dialled_at < call.began_at {
             return;
@@ -191,19 +180,6 @@ impl World {
         if bytes > budget + HANDSHAKE_BYTES + CHUNK_BYTES as u64 {
             self.fail("budget", format!("{} has used {bytes} B on a budget of {budget}", self.name(host)));
         }
-    }
-}
-
-/// A bundle counts once it is stored, since a starved phone can submit the same one in every call.
-fn is_mail(frame: &Bytes, is_from_phone: bool) -> bool {
-    if is_from_phone {
-        let kind = pb::FromDevice::decode(frame.clone()).map(|it| it.kind);
-        return matches!(kind, Ok(Some(pb::from_device::Kind::Upload(_))));
-    }
-    match pb::ToDevice::decode(frame.clone()).map(|it| it.kind) {
-        Ok(Some(Kind::Answers(answers))) => !answers.stored.is_empty(),
-        Ok(Some(Kind::Parcel(_) | Kind::Download(_) | Kind::Packed(_) | Kind::Receipts(_))) => true,
-        _ => false,
     }
 }
 

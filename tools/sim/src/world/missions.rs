@@ -368,7 +368,7 @@ impl World {
                 {
                     trace::count("order addressed to a late joiner");
                     to.push(copy.to.clone());
-                    let (at, stale_at) = (self.phone_time(), self.undated.stale_at.get(&host).copied());
+                    let (at, stale_at) = (self.phone_time(), self.observer.greetings.last_stale(host));
                     if self.holds_as_repeat(host, id) {
                         self.observer.record(Event::Repeated { at, id: id.to_string(), to: copy.to.clone() });
                     }

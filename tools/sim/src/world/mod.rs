@@ -7,6 +7,7 @@ mod dispatch;
 pub(crate) mod drafts;
 mod files;
 mod filling;
+mod greetings;
 pub(crate) mod hosts;
 mod metering;
 mod missions;
@@ -26,7 +27,7 @@ pub(crate) mod twin;
 
 use std::fmt::Display;
 
-use postern_wire::SigningKey;
+use postern_wire::{Service, SigningKey};
 
 use crate::agenda::Agenda;
 use crate::clock::{Clock, Micros, NEVER};
@@ -219,7 +220,10 @@ impl World {
                 Incoming::Garbled => node.garbled(port, now, link),
                 Incoming::Opened(peer) => node.opened(port, now, link, service, peer),
                 Incoming::Frame(frame) => {
-                    self.observer.read(id, link, service, dialled, &frame);
+                    self.observer.read(id, link, service, dialled, &frame, true_now);
+                    if dialled && service == Service::Device {
+                        self.observer.greetings.note_read(id, host.clock.boot, link, &frame, true_now);
+                    }
                     node.frame(port, now, link, frame);
                 }
                 Incoming::Drained => node.drained(port, now, link),

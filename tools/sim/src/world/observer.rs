@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -63,11 +63,14 @@ pub(crate) struct Observer {
     pub(crate) files: Vec<pb::WantedFile>,
     /// The envelopes and chunks that merges have brought.
     pub(crate) merged_records: u64,
+    /// For each relay, when merges first brought it each chunk.
+    pub(crate) merged_chunks: IdMap<HostId, IdMap<u64, Micros>>,
     /// Those that any boot of any relay has admitted.
     calls: IdSet<DialNonce>,
     nonces: IdMap<Bytes, Micros>,
-    /// For each relay, when it drew the newest nonce that it has read an answer to.
-    lease_starts: IdMap<HostId, Micros>,
+    /// For each relay, when it read each newer lease, and when it had drawn that one's nonce.
+    leases: IdMap<HostId, Vec<(Micros, Micros)>>,
+    pub(crate) greetings: super::greetings::Greetings,
     /// By link and ticket: what was submitted, and when.
     tickets: IdMap<(LinkId, u64), (Header, Micros)>,
     handed: IdSet<BundleId>,
@@ -113,7 +116,13 @@ impl Observer {
 
     /// The relay's latest checkpoint is from after this.
     pub(crate) fn lease_start(&self, relay: HostId) -> Micros {
-        self.lease_starts.get(&relay).copied().unwrap_or(0)
+        self.lease_start_by(relay, Micros::MAX)
+    }
+
+    /// The checkpoint that the relay had just before that time is from after this.
+    pub(crate) fn lease_start_by(&self, relay: HostId, by: Micros) -> Micros {
+        let leases = self.leases.get(&relay).map_or(&[][..], Vec::as_slice);
+        leases.iter().rfind(|(read_at, _)| *read_at < by).map_or(0, |(_, start)| *start)
     }
 
     pub(crate) fn verdict_asked_at(&self, device: HostId) -> Option<Micros> {
@@ -142,6 +151,7 @@ impl Observer {
         service: Service,
         dialled: bool,
         frame: &Bytes,
+        now: Micros,
     ) {
         if !dialled {
             return;
@@ -152,13 +162,17 @@ impl Observer {
             && matches!(merged.kind, Some(pb::merged::Kind::Copy(_) | pb::merged::Kind::Chunk(_)))
         {
             self.merged_records += 1;
+            if let Some(pb::merged::Kind::Chunk(chunk)) = merged.kind {
+                let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(chunk.encode_to_vec());
+                self.merged_chunks.entry(host).or_default().entry(hash).or_insert(now);
+            }
         }
         if service == Service::Lease
             && let Some(lease_reply::Kind::Lease(lease)) = decode::<pb::LeaseReply>(frame).kind
             && let Some(&drawn_at) = self.nonces.get(&lease.nonce)
         {
-            let start = self.lease_starts.entry(host).or_default();
-            *start = drawn_at.max(*start);
+            let start = drawn_at.max(self.lease_start(host));
+            self.leases.entry(host).or_default().push((now, start));
             if self.checkpoints.last().is_none_or(|(newest, _)| drawn_at > *newest) {
                 self.checkpoints.push((drawn_at, decode(&lease.checkpoint.unwrap_or_default().payload)));
             }
@@ -188,6 +202,7 @@ impl World {
     }
 
     pub(crate) fn observe_departures(&mut self) {
+        self.note_greetings();
         for departure in std::mem::take(&mut self.net.departures) {
             let Departure { from, to, service, link, from_dialler, queued_at, ref frame, .. } = departure;
             let (observer, mut submitted) = (&mut self.observer, Vec::new());
@@ -269,6 +284,9 @@ impl World {
                         }
                         observer.ended_files.extend(lane.map(|lane| (lane, cancel.run)));
                     }
+                    Some(from_device::Kind::Upload(chunk)) => {
+                        self.note_sending(from, (chunk.bundle, chunk.index))
+                    }
                     Some(from_device::Kind::Collect(collect)) => {
                         observer.collects.entry((link, collect.request)).or_insert(queued_at);
                     }
@@ -299,6 +317,11 @@ impl World {
                 );
             }
             Some(to_device::Kind::Answers(answers)) => {
+                for ticket in &answers.stored {
+                    if let Some((header, _)) = self.observer.tickets.get(&(departure.link, *ticket)) {
+                        self.note_sending(departure.to, header.encode());
+                    }
+                }
                 let is_audited = self.dice.percent(AUDITED_PERCENT);
                 let ticket = is_audited.then(|| self.dice.pick(&answers.stored)).flatten();
                 match ticket.map(|ticket| self.observer.tickets.get(&(departure.link, ticket))) {
@@ -309,6 +332,11 @@ impl World {
             }
             _ => {}
         }
+    }
+
+    /// On a budget, sending can use up the calls that would have collected.
+    fn note_sending(&mut self, host: HostId, part: impl Hash) {
+        self.phone(host).into_iter().filter(|it| it.meter.is_some()).for_each(|it| it.intake.add(&part));
     }
 
     fn observe_parcel(&mut self, departure: &Departure, parcel: pb::Parcel) {
@@ -342,7 +370,8 @@ impl World {
     /// A bundle is handed over when its bytes leave the relay's host.
     fn observe_handover(&mut self, departure: &Departure, bundle: BundleId) {
         let (now, relay, device) = (self.now(), self.name(departure.from), self.name(departure.to));
-        let age = self.observer.lease_starts.get(&departure.from).map_or(Micros::MAX, |start| now - start);
+        let lease = self.observer.leases.get(&departure.from).and_then(|all| all.last());
+        let age = lease.map_or(Micros::MAX, |(_, start)| now - start);
         if u128::from(age) > LEASE_AGE_MAX.as_micros() {
             self.fail(
                 "P4 lease age",
@@ -432,7 +461,11 @@ impl World {
 
     /// Tells the checker only that some relays may be behind. The observer judges freshness itself.
     pub(crate) fn record_trouble(&mut self, action: &str) {
-        let (at, action, target) = (unix(self.now()), action.into(), "all".into());
+        self.record_fault(action, "all".into());
+    }
+
+    pub(super) fn record_fault(&mut self, action: &str, target: String) {
+        let (at, action) = (unix(self.now()), action.into());
         self.observer.record(Event::Fault { at, t: 0.0, action, target, ms: None, cpu: None, to: None });
     }
 

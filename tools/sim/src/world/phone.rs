@@ -223,8 +223,8 @@ impl World {
         match event {
             Event::Bundle(bundle) => {
                 let (id, digest) = (bundle.id.to_string(), Hash::of(&[&bundle.payload]).to_string());
-                let (from, late, urgent) = (bundle.from, bundle.late || bundle.maybe_late, bundle.urgent);
-                doubts::note(Answer::Turn, late);
+                let (from, late, urgent) = (bundle.from, bundle.late, bundle.urgent);
+                doubts::note(Answer::Turn, late || bundle.maybe_late);
                 doubts::note(Answer::Date, bundle.sent_at.is_none());
                 if urgent {
                     trace::count("urgent bundle delivered");

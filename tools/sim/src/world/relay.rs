@@ -23,6 +23,7 @@ pub(crate) struct RelayHost {
     pub(crate) disk: MemoryDisk,
     pub(crate) old_disks: Vec<MemoryDisk>,
     pub(crate) disk_stuck: bool,
+    pub(crate) disk_full: bool,
     /// In place of the mix's.
     pub(crate) disk_delay: Option<Micros>,
     pub(crate) leaving: bool,
@@ -96,6 +97,7 @@ impl World {
             disk,
             old_disks: Vec::new(),
             disk_stuck: false,
+            disk_full: false,
             disk_delay: None,
             leaving: false,
             retired: false,

@@ -135,7 +135,7 @@ impl Node for Phone {
             twin.echoes.push((link, frame.clone()));
         }
         self.meter.iter_mut().for_each(|meter| meter.note_read(link, &frame));
-        self.intake.note(link, &frame);
+        self.intake.note_read(link, &frame, self.restores, self.meter.is_some());
         self.act_on(net, |device, net| device.frame(net, now, link, frame.clone()));
     }
 
