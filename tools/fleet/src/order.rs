@@ -15,8 +15,11 @@ use crate::report::Figures;
 pub(crate) type Slot = u32;
 
 /// A file's id and a recipient, for whom it was not yet accepted when a rollback made its sender forget it.
-/// Its bundle may have come, and the rest of it never will.
+/// Its bundle may have come, and the rest of it never will. Only its sender can end it.
 pub(crate) type Orphan = ([u8; 16], String);
+
+/// Orphans, each with whether its sender is away. No goal waits for one while that is so.
+pub(crate) type Orphans = Vec<(Orphan, bool)>;
 
 /// What a shard starts from.
 #[derive(Serialize, Deserialize)]
@@ -50,17 +53,26 @@ pub(crate) struct Habits {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Order {
     /// Tasks are carried out in order. One with no time starts when the cluster can take more.
-    Task { due: Option<Micros>, slot: Slot, action: Action },
+    Task {
+        due: Option<Micros>,
+        slot: Slot,
+        action: Action,
+    },
     /// The next phase starts at this time.
     Phase(Micros),
     /// Replaces any earlier goal. Answered with [`Note::Reached`].
-    Await { token: u64, goal: Goal },
+    Await {
+        token: u64,
+        goal: Goal,
+    },
     /// The device's revocation was asked for, so no goal waits for it.
     Condemned(Slot),
     /// The revocation of the device, or of an edge to it, is committed.
-    Committed { slot: Slot, device: bool },
-    /// No goal waits for these.
-    Orphans(Vec<Orphan>),
+    Committed {
+        slot: Slot,
+        device: bool,
+    },
+    Orphans(Orphans),
     /// Answered with [`Note::Figures`].
     Finish,
 }
@@ -129,7 +141,7 @@ pub(crate) enum Note {
         stragglers: Vec<String>,
     },
     /// For every shard to hear. It comes before a `Reached`.
-    Orphans(Vec<Orphan>),
+    Orphans(Orphans),
     Figures(Figures),
     Failed(String),
 }

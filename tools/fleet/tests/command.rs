@@ -210,7 +210,7 @@ fn a_relay_that_is_paused_by_cgroup_hands_a_stalling_thief_nothing_late() {
 }
 
 #[test]
-fn a_file_that_its_restored_sender_has_forgotten_is_not_waited_for() {
+fn a_file_that_its_restored_sender_has_forgotten_ends_once_that_sender_is_back() {
     let (dir, _) = (tempfile::tempdir().unwrap(), postern());
     let dir = dir.path();
     let mut work = Builder::create(&dir.join("work"), Layout::new("orphan", 1, 1)).unwrap();
@@ -218,8 +218,11 @@ fn a_file_that_its_restored_sender_has_forgotten_is_not_waited_for() {
     // The file would take a minute and a half.
     work.phase("main").fault(FaultAction::Snapshot, "device:a").send_file("a", &["b"], 6_000_000);
     work.at(2_000).fault(FaultAction::Rollback, "device:a").settle(60);
+    work.phase("back").fault(FaultAction::Start, "device:a").settle(60);
     work.finish().unwrap();
     answer(start(dir, "run work --out out"), 0);
+    let is_end = |it: &Event| matches!(it, Event::Skipped { device, reason, .. } if device == "b" && reason == "damaged");
+    assert!(history(&dir.join("out/history")).iter().any(is_end));
 }
 
 #[test]

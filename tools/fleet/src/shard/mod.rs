@@ -32,7 +32,7 @@ use self::phone::Phone;
 use self::tap::Tap;
 use self::tasks::{Job, Task};
 use crate::clock::{self, Micros};
-use crate::order::{Brief, Goal, Invited, Note, Order, Orphan, Slot};
+use crate::order::{Brief, Goal, Invited, Note, Order, Slot};
 
 /// Beyond this many waiting tasks the shard takes no more orders.
 const TASKS_MAX: usize = 16_384;
@@ -63,7 +63,6 @@ struct World {
     entropy: Entropy,
     /// [`clock::boot`], as of this turn.
     boot: Micros,
-    untold_orphans: Vec<Orphan>,
 }
 
 impl World {
@@ -91,7 +90,6 @@ impl Shard {
             observer: Observer::create(&brief.history_file)?,
             entropy: Entropy::from_os(),
             boot: clock::boot(),
-            untold_orphans: vec![],
         };
         let round_trips =
             HashMap::<_, _>::from_iter(brief.round_trips.into_iter().map(|(zone, it)| (zone, Rc::new(it))));
@@ -179,8 +177,12 @@ impl Shard {
             }
             Order::Orphans(files) => {
                 for phone in &mut self.phones {
-                    let own = files.iter().filter(|(_, to)| **to == *phone.name);
-                    phone.orphans.extend(own.map(|(id, _)| BundleId(*id)));
+                    for ((id, _), is_away) in files.iter().filter(|((_, to), _)| **to == *phone.name) {
+                        match is_away {
+                            true => phone.orphans.insert(BundleId(*id)),
+                            false => phone.orphans.remove(&BundleId(*id)),
+                        };
+                    }
                 }
             }
             Order::Finish => {
@@ -253,8 +255,9 @@ impl Shard {
     fn reached(&mut self, token: u64, stragglers: Vec<String>) -> Result<()> {
         self.record_gaps();
         self.world.observer.flush()?;
-        if !self.world.untold_orphans.is_empty() {
-            let _ = self.notes.send(Note::Orphans(std::mem::take(&mut self.world.untold_orphans)));
+        let orphans = Vec::from_iter(self.phones.iter().flat_map(Phone::forgotten_files));
+        if !orphans.is_empty() {
+            let _ = self.notes.send(Note::Orphans(orphans));
         }
         let _ = self.notes.send(Note::Reached { token, stragglers });
         Ok(())

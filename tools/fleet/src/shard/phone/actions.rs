@@ -187,9 +187,10 @@ impl Phone {
             FaultAction::Rollback => {
                 self.kill(world);
                 let (backup, outbox) = self.machine.snapshot.as_ref().context("it has no snapshot")?;
-                world.untold_orphans.extend(self.outbox.files.missing_from(&outbox.files));
+                self.forgotten.extend(self.outbox.files.missing_from(&outbox.files));
                 self.outbox = outbox.copy_for_rollback();
-                self.machine.storage.restore(backup)?;
+                // A sender that cannot notice its restore looks for orphans only once a day, which no run lasts.
+                self.machine.storage.restore(backup, !self.forgotten.is_empty())?;
                 self.machine.boot = BootId(world.entropy.bytes());
             }
             FaultAction::Skew => self.machine.skew_ms = ms.unwrap_or(0),

@@ -26,7 +26,7 @@ use super::links::{Air, Radio, RoundTrips};
 use super::outbox::{Batch, Outbox};
 use super::thief::Thief;
 use crate::clock::{self, Micros};
-use crate::order::{Goal, Habits, Slot};
+use crate::order::{Goal, Habits, Orphan, Slot};
 
 pub(super) struct Phone {
     pub name: Rc<str>,
@@ -38,6 +38,8 @@ pub(super) struct Phone {
     /// When the first frame came that has been read since the last poll, or else when the present poll began.
     turn_began: Option<Micros>,
     pub orphans: IdSet<BundleId>,
+    /// The files that its own rollbacks have orphaned.
+    forgotten: Vec<Orphan>,
     /// Those that it has read of, and that relays do not hold back.
     coming_files: IdSet<BundleId>,
     queued: u64,
@@ -110,6 +112,7 @@ impl Phone {
             outbox: Outbox::default(),
             turn_began: None,
             orphans: IdSet::default(),
+            forgotten: Vec::new(),
             coming_files: IdSet::default(),
             queued: 0,
             restart_after,
@@ -199,6 +202,12 @@ impl Phone {
                     && !self.device.as_ref().is_some_and(|it| it.awaits_custodians())
             }
         }
+    }
+
+    pub(super) fn forgotten_files(&self) -> impl Iterator<Item = (Orphan, bool)> {
+        let is_away =
+            self.session.is_none() || self.device.is_none() || self.condemned || self.hostile.is_some();
+        self.forgotten.iter().map(move |orphan| (orphan.clone(), is_away))
     }
 
     /// A refusal that only an operator or the recipient can end counts as an answer.

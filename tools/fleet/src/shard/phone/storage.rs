@@ -39,9 +39,10 @@ impl Storage {
         })
     }
 
-    /// The store must be closed.
-    pub(super) fn restore(&mut self, backup: &Self) -> Result<()> {
+    /// The store must be closed. A folder always shows that it is a copy.
+    pub(super) fn restore(&mut self, backup: &Self, must_show: bool) -> Result<()> {
         match (self, backup) {
+            (Self::Memory(store), Self::Memory(backup)) if must_show => *store = backup.evident_copy(),
             (Self::Memory(store), Self::Memory(backup)) => *store = backup.snapshot(),
             (Self::Folder(home), Self::Folder(backup)) => replace_folder(home, backup)?,
             _ => unreachable!("a backup is of its original's kind"),
