@@ -95,8 +95,7 @@ class History:
         self.missions = {event["id"]: event["mission"] for event in self.events["ordered"]}
         self.leavings, self.returns = map(self._requests, ("leave", "return"))
         for event in reversed(self.events["skipped"]):
-            # A sender that learns of a leaving takes its order back, which shows as cancelled after a return.
-            if event["reason"] in ("not_member", "cancelled"):
+            if event["reason"] == "not_member":
                 # A recipient that was restored cannot always name the bundle.
                 edge = event["from"], event["device"]
                 missing = (copy for copy in self.copies.values() if copy.edge == edge and not copy.deliveries)
@@ -188,9 +187,6 @@ class History:
             any(saved < it.accepted and it.sent["at"] <= back <= by for saved, back in restores) for it in copies
         )
         return forgotten * (1 + self.life(device, by))
-
-    def was_in_backup(self, copy: Copy, by: int) -> bool:
-        return any(copy.sent["at"] <= saved and back <= by for saved, back in self.restores[copy.edge[0]])
 
     def left_before(self, device: str, by: int) -> int:
         """Since when it had surely not been connected. A sender may connect with no line that says so."""

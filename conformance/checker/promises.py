@@ -250,9 +250,7 @@ def told_of_a_revocation(history: History, copy: Copy, told: Event) -> Findings:
     at = told["at"]
     is_revoked = any(each.asked <= at for subject in (*copy.edge, copy.edge) for each in history.revocations[subject])
     yield unless(is_revoked or at < copy.accepted, copy, "was accepted and nothing was revoked, yet:", told)
-    # "In doubt" is about when the bundle was queued, which a backup's original may have known better.
-    if told["state"] != "in_doubt" or not history.was_in_backup(copy, at):
-        yield unless(copy.came == NEVER, copy, "was handed over, yet:", told)
+    yield unless(copy.came == NEVER, copy, "was handed over, yet:", told)
 
 
 def senders_left_waiting(history: History) -> Findings:
@@ -334,7 +332,7 @@ def report_on_edge(history: History, report: Event, sent: list[Copy], got: list[
     if not report["vouched"]:
         return
     # What a lost relay alone had is lost with it.
-    known = [copy for copy in got if copy.accepted != NEVER or not report["in_doubt"]]
+    known = [it for it in got if it.accepted != NEVER or not report["in_doubt"] or has_witness(history, it, report)]
     exposed = said["acknowledged"] + said["maybe_handed"] + said["unknown"]
     yield unless(exposed >= len(known), len(known), "were handed over:", *about)
     named = {bundle for bundle, _ in report["bundles"]}
@@ -351,6 +349,18 @@ def report_on_edge(history: History, report: Event, sent: list[Copy], got: list[
     lasting = (copy for copy in sent if report["at"] + EXPIRY_MARGIN < copy.sent["expires_at"])
     cleared = sum(gone < copy.sent["at"] and copy.accepted < revocation.asked for copy in lasting)
     yield unless(said["never_handed"] >= cleared, cleared, "came long after the device had left:", *about)
+
+
+def has_witness(history: History, copy: Copy, report: Event) -> bool:
+    """Whether a relay has handed it over, and has had no fault that could keep it from saying so."""
+
+    def silences(fault: Event, handed: Event) -> bool:
+        targets = ("all", handed["relay"], "zone:" + "".join(handed["relay"].split(":")[1:2]))
+        is_in_time = fault["at"] >= handed["at"] or fault["action"].startswith(("cut", "pause", "throttle"))
+        return fault["target"] in targets and fault["at"] <= report["at"] and is_in_time
+
+    handovers = (each for each in history.events["handed"] if history.copy_of(each) is copy)
+    return any(not any(silences(fault, each) for fault in history.events["fault"]) for each in handovers)
 
 
 def may_have_missed_a_revocation(history: History, copy: Copy) -> bool:

@@ -115,6 +115,7 @@ WITHHELD = event("told", 60, id="1", to="b", state="withheld")
 REFUSED = event("refused", 60, id="1", to=["b"], reason="withheld")
 EDGE_REVOKED = request("revoke", 50, **EDGE)
 UNREAD_WITHHELD = [*sent(4, 30), *EDGE_REVOKED, WITHHELD | {"id": "4"}]
+BACKUP_RESTORED = [fault(30, "snapshot", "device:a"), fault(40, "rollback", "device:a")]
 TOLD_OF_LEAVING = event("told", 60, id="4", to="b", state="not_member")
 
 
@@ -126,6 +127,22 @@ def test_an_order_is_stopped_by_a_leaving_or_comes_after_a_return():
 def test_only_a_leaving_stops_an_order_and_then_for_good():
     assert broken(**ordered(STOPPED, leaver=None)) == {"P1", "missions"}
     assert broken(**ordered(STOPPED, *RETURNED, *CAME)) == {"P5", "missions"}
+
+
+def test_a_leaving_excuses_no_notice_of_a_cancellation():
+    assert "P1" in broken(**ordered(STOPPED | {"reason": "cancelled"}))
+
+
+def test_a_report_in_doubt_may_leave_out_an_unaccepted_bundle_only_if_its_relay_has_failed():
+    def is_false(*faults):
+        parts = reported("13", acknowledged=2, never_handed=1)
+        parts["more"][-1]["in_doubt"] = True
+        parts["more"] += [sent(5, 21.5)[0], handed(5, 22), *faults]
+        return "report" in broken(**parts)
+
+    assert not is_false(fault(22.5, "wipe", "relay:north:0"))
+    assert is_false()
+    assert is_false(fault(22.5, "wipe", "relay:south:0"))
 
 
 def test_a_file_is_owed_and_gated_but_has_no_place_in_an_order_or_a_verdict():
@@ -233,6 +250,10 @@ PLANTED = {
     "given up, and brought back by a restore": ("told", revived(saved=31)),
     "a least count that is short by more": ("P5", short_count(gaps=2)),
     "given up before the backup": ("told", revived(saved=33)),
+    "in doubt at a backup, and read": (
+        "told",
+        {"more": [*BACKUP_RESTORED, *EDGE_REVOKED, WITHHELD | {"state": "in_doubt"}]},
+    ),
     "withheld in a refusal alone": ("told", {"more": [*EDGE_REVOKED, REFUSED]}),
     "not told of the expiry": ("told", {"more": FOLLOWED}),
     "understated report": ("report", reported("1", acknowledged=1, never_handed=2)),
