@@ -340,7 +340,10 @@ fn a_log_that_is_scrubbed_stays_near_the_size_of_its_rows() {
     let mut store = vault.shelf(0);
     for seed in 0..1_000 {
         play(&mut store, seed).unwrap();
-        assert!(store.scrub() && disk.used() < 2 << 20);
+        assert!(store.scrub());
+        // Each of two files may grow to twice its rows and its reserve of 256 KiB, and by 256 KiB of garbage.
+        let (used, rows) = (disk.used(), all(&mut store).iter().map(|it| it.len()).sum::<usize>());
+        assert!(used < (4 * rows + ((1_536 + 32) << 10)).min(2 << 20), "{used} bytes for rows of {rows}");
     }
 }
 
