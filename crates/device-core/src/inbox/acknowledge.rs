@@ -30,6 +30,9 @@ pub(super) struct Unacknowledged {
     unsent_from: u64,
     /// Those that these [limits](Inbox::receipt_limits) kept back have not.
     limits: BTreeMap<GrantId, u64>,
+    /// By grant and run, the last unsent one that this link has [named as kept](Inbox::kept). The relay then leaves its
+    /// parcel out, so this link must send it even if another has taken it from the store.
+    named: BTreeMap<(GrantId, u64), (Header, HeldReceipt)>,
     /// Until the relay serves, the link may be to a dead one, so the store keeps what has been sent.
     is_serving: bool,
     is_store_empty: bool,
@@ -63,6 +66,32 @@ impl Unacknowledged {
         }
     }
 
+    pub(super) fn note_named(&mut self, tx: &mut Transaction) -> Result<()> {
+        for held in tx.records.all(&records::held_receipts())? {
+            let header = held.header()?;
+            let (run, limit) = ((header.grant, header.place.run), self.limits.get(&header.grant).copied());
+            let is_unsent = held.number >= self.unsent_from || is_beyond(limit, &header);
+            if is_unsent && self.named.get(&run).is_none_or(|(last, _)| last.place < header.place) {
+                self.named.insert(run, (header, held));
+            }
+        }
+        Ok(())
+    }
+
+    /// Those of the named that may go now, and that the store no longer has.
+    fn take_named(&mut self, tx: &mut Transaction, confirmed: u64) -> Result<()> {
+        let limits = &self.limits;
+        let may_go = |_: &_, (header, held): &mut (Header, HeldReceipt)| {
+            held.number <= confirmed && !is_beyond(limits.get(&header.grant).copied(), header)
+        };
+        for (_, (header, held)) in Vec::from_iter(self.named.extract_if(.., may_go)) {
+            if tx.records.find(&key(held.number, &header))?.is_none() {
+                self.make_due(header, Some(held.serial));
+            }
+        }
+        Ok(())
+    }
+
     pub(super) fn holds_any(&self) -> bool {
         !self.is_store_empty
     }
@@ -85,6 +114,7 @@ impl Unacknowledged {
             (self.limits, self.unsent_from) = (limits, 0);
         }
         let (all, confirmed) = (records::held_receipts, inbox.confirmed(tx)?);
+        self.take_named(tx, confirmed)?;
         let (first, last) = (all().number(self.unsent_from), all().number(confirmed));
         let unsent = if confirmed >= self.unsent_from {
             tx.records.between(&first, &last, usize::MAX)?
@@ -133,7 +163,7 @@ impl Unacknowledged {
         let limited =
             self.due.extract_if(.., |(grant, _), (_, serial)| serial.is_none() && limits.contains_key(grant));
         Vec::from_iter(limited).into_iter().try_for_each(|(_, (header, _))| self.note(tx, inbox, header))?;
-        if self.holds_any() {
+        if self.holds_any() || !self.named.is_empty() {
             self.take_confirmed(tx, inbox, uplink)?;
         }
         if self.due.is_empty() {

@@ -180,6 +180,9 @@ impl Collector {
             self.recheck.note_request();
             self.request += 1;
             let kept = if self.request == 1 { inbox.kept(tx)? } else { Vec::new() };
+            if !kept.is_empty() {
+                self.unacknowledged.note_named(tx)?;
+            }
             uplink.send(Kind::Collect(pb::Collect {
                 partials: inbox.downloads.partials(tx)?,
                 pack: true,

@@ -74,3 +74,27 @@ fn a_request_for_mail_names_what_is_stored_and_not_signed_for() {
     bob.set_mode(Mode::Collect);
     assert!(bob.said().iter().any(|frame| matches!(frame, Up::Collect(it) if it.kept_through == [3])));
 }
+
+/// truth-980. The new relay leaves those bundles out, so nothing else would bring their receipt.
+#[test]
+fn a_link_signs_for_what_it_has_named_though_a_dying_one_has_taken_the_receipt() {
+    let (authority, mut alice, mut bob, _) = pair();
+    bob.device.set_failover(true).unwrap();
+    alice.send("1");
+    bob.connect(&authority, Mode::Collect);
+    bob.hear_all(alice.post(&authority));
+    let Event::Bundle(bundle) = bob.events().remove(0) else { panic!("no bundle") };
+    bob.verdict(postern_device::Reason::NotWhole);
+    bob.wait(millis(100));
+    let (dying, rival) = (bob.link, bob.newest_link());
+    assert_ne!(dying, rival);
+    bob.link = rival;
+    bob.shake_hands();
+    assert!(bob.said().iter().any(|it| matches!(it, Up::Collect(it) if it.kept_through == [1])));
+
+    bob.device.confirm(bundle.number).unwrap();
+    bob.poll();
+    bob.break_link(dying);
+    bob.welcome(&authority, rival);
+    assert_eq!(signed_for(&mut bob), [1]);
+}
