@@ -218,7 +218,7 @@ fn a_file_that_its_restored_sender_has_forgotten_ends_once_that_sender_is_back()
     // The file would take a minute and a half.
     work.phase("main").fault(FaultAction::Snapshot, "device:a").send_file("a", &["b"], 6_000_000);
     work.at(2_000).fault(FaultAction::Rollback, "device:a").settle(60);
-    work.phase("back").fault(FaultAction::Start, "device:a").settle(60);
+    work.phase("back").fault(FaultAction::Start, "device:a").online(&["a"]).settle(60);
     work.finish().unwrap();
     answer(start(dir, "run work --out out"), 0);
     let is_end = |it: &Event| matches!(it, Event::Skipped { device, reason, .. } if device == "b" && reason == "damaged");

@@ -30,7 +30,7 @@ struct Greeting {
     boot: BootId,
     round_trip: Micros,
     is_stale: bool,
-    /// After a reboot, a phone whose wall clock has been wrong can believe only the answer to its own nonce.
+    /// After a reboot, a phone whose wall clock has been wrong can believe only the answer to its latest nonce.
     is_credible: bool,
 }
 
@@ -54,6 +54,8 @@ struct Exchange {
 pub(crate) struct Greetings {
     links: IdMap<LinkId, Exchange>,
     read: IdMap<HostId, Vec<Greeting>>,
+    /// The link of each phone's latest Hello.
+    last_asked: IdMap<HostId, LinkId>,
     /// The hosts that have started on a wrong wall clock.
     pub(super) skewed: IdSet<HostId>,
 }
@@ -66,7 +68,8 @@ impl Greetings {
             && let Some((asked_at, is_stale)) = exchange.answers.pop_front()
             && welcome.time_late > 0
         {
-            let is_credible = welcome.proof.is_some() || !self.skewed.contains(&host);
+            let is_credible = welcome.proof.is_some() && self.last_asked.get(&host) == Some(&link)
+                || !self.skewed.contains(&host);
             let greeting = Greeting { at, boot, round_trip: at - asked_at, is_stale, is_credible };
             self.read.entry(host).or_default().push(greeting);
         }
@@ -82,13 +85,17 @@ impl World {
     pub(crate) fn note_greetings(&mut self) {
         for sent in self.net.departures.iter().filter(|it| it.service == Service::Device) {
             let lease_start = self.observer.lease_start_by(sent.from, sent.queued_at);
-            let exchange = self.observer.greetings.links.entry(sent.link).or_default();
+            let Greetings { links, last_asked, .. } = &mut self.observer.greetings;
+            let exchange = links.entry(sent.link).or_default();
             if sent.from_dialler {
                 let kind = pb::FromDevice::decode(sent.frame.clone()).ok().and_then(|it| it.kind);
                 // The first may have waited for the link.
                 let is_first = exchange.asked.is_empty() && exchange.last_answered == 0;
                 let asked_at = if is_first { sent.dialled_at } else { sent.queued_at };
-                exchange.asked.extend(matches!(kind, Some(from_device::Kind::Hello(_))).then_some(asked_at));
+                if matches!(kind, Some(from_device::Kind::Hello(_))) {
+                    exchange.asked.push_back(asked_at);
+                    last_asked.insert(sent.from, sent.link);
+                }
             } else if welcome(&sent.frame).is_some() {
                 let earlier = exchange.last_answered.max(sent.dialled_at);
                 exchange.last_answered = exchange.asked.pop_front().unwrap_or(earlier);
