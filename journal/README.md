@@ -167,6 +167,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Making the tests dependable](dependable-tests.md)
 - [Quicker and steadier tests](quick-tests.md)
 - [Can the tests fail?](mutations.md)
+- [An excuse needs a cause that the product did not supply](strict-checks.md)
 - [Checking the promises from outside](independent-check.md)
 - [The independent check of 0.5.0](independent-check-0.5.md)
 - [Three failures of `chaos` with a starved driver](starved-driver.md)

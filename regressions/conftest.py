@@ -48,8 +48,9 @@ def pytest_collection_modifyitems(config, items):
             item.add_marker(pytest.mark.skip(reason="heavy"))
         is_control = hasattr(item, "callspec") and item.callspec.params.get("control")
         if (mark := item.get_closest_marker("open_bug")) and not is_control:
-            # Only its own assertion counts, so a broken set-up fails the run. Not strict, since some are races.
-            item.add_marker(pytest.mark.xfail(reason=mark.args[0], raises=AssertionError, strict=False))
+            # Only its own assertion counts, so a broken set-up fails the run. So does a pass, unless the bug is a race.
+            is_race = mark.kwargs.get("race", False)
+            item.add_marker(pytest.mark.xfail(reason=mark.args[0], raises=AssertionError, strict=not is_race))
     items[:] = kept
 
 

@@ -28,6 +28,8 @@
 
 Four needed nothing. phone-181 has its test. A trickled mailbox is held to 9 reads again, and the pace of sorting has a test, since a later commit than the one that the review read. The bound on the app's log rose by just what its reserve adds: 256 KiB in each of two files, which may grow to twice their rows. And the planner's model already demands that a slow relay which leaves stays a former custodian until the partition is whole.
 
+[Later changes](../strict-checks.md) went further.
+
 **Not put back.** Sorting a store that was never sorted may look at a record 9 times, where gathering's bound was 6. The two tests have other workloads, 9 sorts of 4 batches against 45 sorts, and the bound is on work and on no promise.
 
 **Review.** A second reader held each check against what had been asked for, and found the table true. Two were too lax. The simulator took any bundle that a phone submitted for progress, so a starved phone

@@ -303,8 +303,10 @@ def test_a_list_that_is_cut_in_a_name_newer_than_the_backup_revokes_no_other_pho
     is_pending = ask(net, "revoke", "--file", lost).code == PENDING
     end_hearing(net, relays_up)
     assert ask(net, "revoke", "--file", lost).code == 2
-    assert states(net)["unit-1"] != "revoked"
+    assert states(net)["unit-1"] in (("active", "suspended") if is_pending else ("active",))
     assert not (is_pending and net.recv("ben", "8s").texts)
+    go_on_without(net)
+    assert states(net)["unit-1"] == "active"
 
 
 @bug("restore-64")

@@ -370,13 +370,18 @@ def test_a_valid_bundle_is_not_called_expired_after_two_reboots(net, control):
 
 
 @bug("truth-9")
-def test_a_bundle_that_was_queued_just_now_arrives_or_is_called_unsent_after_two_reboots(net, control):
+def test_a_bundle_that_was_queued_just_now_arrives_or_can_be_sent_again_after_two_reboots(net, control):
     machine, bundle = queue_after_a_reboot(net, silence=20, validity=15)
     queued = time.monotonic()
     machine.boot("second" if control else "third")
     told, got = net.outcomes("hq", bundle, wait=3), net.recv("ana")
     need(time.monotonic() - queued < 10, "too slow")
-    assert got.texts == ["fresh report"] or (told, got.of("skipped")) == (["in_doubt"], []), told
+    if not control:
+        assert (told, got.texts, got.of("skipped")) == (["in_doubt"], [], [])
+        assert [it["id"] for it in net.dev("hq", "unsent").records] == [bundle]
+        net.dev("hq", "resend", bundle)
+        got = net.recv("ana")
+    assert got.texts == ["fresh report"], told
 
 
 @bug("truth-9")

@@ -1,10 +1,10 @@
-"""`send` waits without end, past its timeout, if another program begins to read `device.db` during a commit.
+"""`send` must end in time, also if another program begins to read `device.db` during a commit.
 
 The reader opens the store read-only, as a backup or a monitor would, and stays in its read.
 
 Promise: docs/device-library.md: "A write waits up to 10 s for any other program that is reading it."
 
-Cause: `Log::end` (crates/device-store/src/log.rs) waits with `Duration::MAX`. Readers are looked for only before
+Cause: `Log::end` (crates/device-store/src/log.rs) waited with `Duration::MAX`. Readers were looked for only before
 the commit. Control: the reader begins before the `send`, which then fails in time.
 """
 
@@ -17,7 +17,8 @@ import pytest
 from harness.command import MIB, wait_for
 from harness.outages import PENDING
 
-PATIENCE = 40
+# The timeout, and the 10 s that the manual lets a write wait for a reader.
+PATIENCE = 3 + 10
 
 
 @pytest.mark.bug("phone-202")

@@ -80,7 +80,7 @@ def test_a_connected_phone_can_send_after_a_short_cut(deploy, control):
 
 
 @pytest.mark.heavy
-@pytest.mark.open_bug("phone-700")
+@pytest.mark.open_bug("phone-700", race=True)
 def test_a_phone_keeps_its_place_through_the_cut(deploy, control):
     """A race, which she loses in about a third of the runs."""
     net, (ana, *_) = crowd_after_a_short_cut(deploy, control)

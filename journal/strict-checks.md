@@ -1,0 +1,67 @@
+# An excuse needs a cause that the product did not supply
+
+**Problem.** A review of 0.6.0 found checks that asked the product whether it was to be excused. A product that sets the flag wrongly then passes. Seven older checks were still looser than they had been.
+
+**Rule.** The simulator or the driver made the fault, so it records the cause. The product's word may be demanded as well, and never suffices.
+
+## What changed
+
+| check | it trusted | it now needs | planted mistake |
+| --- | --- | --- | --- |
+| `in_doubt` of a bundle that is too old | 613 in the expiry's milliseconds, or any restore | An `undatable` line. `greetings.rs` writes it after two reboots with no answer between, or slow answers | A phone that dates its bundles 8 s late: 50 of 56 seeds with wrong clocks fail |
+| A shortened validity | The phone's `knows_time`, and then any reboot excused any amount | The same causes, and no more than they hide | The same |
+| An order that met a stale relay | The two times in the relay's Welcome | The age of the relay's last nonce, by true time | Only in written histories |
+| A report that leaves a bundle out | The report's own doubt. Or a lying thief, and any relay's loss | The bundle was never accepted, and each relay that handed it over has failed since. The thief's excuse is deleted: no recorder wrote both of its lines | Written histories, for both checkers |
+| A phone that is delayed | Its own status, the relays' word on lease and room, and any repeated frame of a `sync` | Any wait for *caught up* counts. A relay's word counts only if it is true. Only new mail is progress | Relays that withhold mail and say that they are full: 6 of 15 seeds fail |
+| Repair in a drill | 5 s for each MiB that any relay said it had | 5 s for each MiB that was copied to this one, and only while a new chunk comes each second | Relays that claim 8 MiB and are not whole for 24 s: 2 of 80 seeds fail |
+| An order out of its turn | `late` or `maybe_late` | `late` | None |
+| An orphaned file in the fleet | It was never waited for | It ends while its sender is online | A sender that ends no orphan: the fleet's test fails |
+
+The plants were not run against the old checks. The Python checker also loses two excuses that the other had lost: a backup's `in_doubt` of a bundle that was read, and a leaving that shows as *cancelled*.
+
+**Still the product's word.** A relay's *whole* decides whether it could serve, since the simulator has no model of a partition's copies. The end of each run demands that all are whole. A report's doubt after a restore needs both the restore and the word.
+A rollback that orphans a file now shows in the fleet's store, since a sender that cannot notice one searches only daily.
+
+## Wrong guesses
+
+- We took any prompt answer for knowledge of the time, and 6 of the first 420 seeds failed. A phone whose wall clock was wrong believes only the answer to its own nonce, and only to its latest.
+- We then trusted a clock whose error had not changed. One that is set to 1970 stands still.
+- We dropped the report's excuse altogether, and 3 of 1,000 seeds failed. In the two that we read, the relay had lost power after handing over a bundle that was not yet accepted.
+
+## What the seeds found
+
+Neither came from a stricter check.
+
+- **truth-980, fixed.** A phone's new link named its held receipts as kept, so the relay left those bundles out. The dying link then sent the receipts and deleted them. The sender heard *delivered* only after the phone's next link or bundle. A link now remembers the last that it has named of each run. Deleting them later would not do, since another process can take them too.
+
+## Bounds that cannot be put back
+
+| test | asked for | measured | now |
+| --- | --- | --- | --- |
+| Looks at a record while sorting | 6 | 59,659 looks at 6,000 records, or 9.94. Each pass walks the index once, so fewer would need the picks of several sorts in memory | Under 10, as before |
+| The app's log | 1.25 MiB | 1.65 MiB at most. With no rows at all, two files of twice the reserve and the garbage take 1.5 MiB | 1.5 MiB, 32 KiB and four times the rows. The closest step is 17 KiB below |
+| `send --timeout 3s` behind a reader | 3 s | The manual gives a write 10 s more | 13 s, where it was 40 |
+| Unhandled files | 45 MiB | The promise is half of the free disk, which the scene checks | Unchanged |
+
+After two reboots, the scene now demands that the bundle is listed as unsent, and arrives when it is sent again.
+
+A scene of an open bug must now fail, unless its mark says `race=True`. Only phone-700 does. Each of the others failed at its assertion in the one run that we played.
+
+The five tests that once failed side by side remain [untraced](bugs/check-3-tests-that-failed-once.md), since their names were not kept. Three scenes still try their set-up up to three times, or are heavy in place of quick. None of those passes without its assertion.
+
+## A second reading of the tests that changed for 0.7.0
+
+We read every hunk that removes a line from a test, a checker or the simulator, up to the console's warnings. These were less strict, and are mended:
+
+- The simulator took `maybe_late` where `late` is promised.
+- A phone whose name a cut list had hit only had to be *not revoked*. It must be active again once the request is given up.
+
+These demand less on purpose, and each has its reason in the journal: mail that a rebooted phone wrote for a replaced one comes back as `in_doubt` and no longer arrives; a receipt waits for two zones; old permissions in doubt are held and not removed; the bridge answers a first 403 with 404. The deleted tests of old programs all needed a release before 0.6.0 to talk.
+
+These cover less, and stay so:
+
+- phone-200's scene waits 65 s where it waited 30, so no scene shows the word within the first minute.
+- The console's test of a held revocation reads `status` from the command, and no longer from the page.
+- The operators' model gives no limited key a roster in seeds with holds.
+- The harness passes `--move-by-name` and `--new-mission` to older scenes.
+- About 70 tests of the old brake gave way to 30 of kept requests. We matched only their names.
