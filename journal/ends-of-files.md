@@ -52,7 +52,7 @@ The new faults found this in seed 91001075. A recipient signed a file off for a 
 
 **file-905.** A sender asked about an expired file with the latest expiry that any copy of the phone could have given it. Custodians vouch for an unfenced file only once that time has passed, and after two reboots it can be days off. Meanwhile the file stayed *accepted*, and the question took a part of each budget. If that time is over a minute off, the question now names the file's own expiry, as a bundle's does. The file then ends as *delivered* by a receipt, or else as *unknown*, since a backup may still deliver it.
 
-**Seed 943925 was the checker's.** A phone read an order, was restored, and then got that order's notice, since its sender had left. It never again learns of the file, and is owed none. The check now spares a file only if its reader's last word of the bundle is such a notice.
+**Seed 943925 was the checker's.** A phone read an order, was restored, and then got that order's notice, since its sender had left. It never again learns of the file, and is owed none. Its sender heard *unknown* of both. The check now spares a file only if its order was handed over whole, and the recipient has signed that same position off for a leaving. Our first try went by the notice's ids, which a restored phone does not give, and the seed still failed.
 
 **file-960 stays.** The word is late, but not false, and the relays that could prove it sooner have forgotten.
 

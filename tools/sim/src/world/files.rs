@@ -377,6 +377,7 @@ impl World {
         let is_owed = |bundle: BundleId| {
             self.observer.senders[&bundle] == sender
                 && self.was_read(bundle, name)
+                && !self.observer.was_stopped_after_reading(bundle, name)
                 && !self.may_have_expired(bundle)
                 && !self.was_asked_to_cancel(bundle, name)
         };

@@ -83,6 +83,8 @@ pub(crate) struct Observer {
     stopped_by_leaving: IdSet<GrantId>,
     /// The files of those, by run and recipient. A restored one may sign without knowing more of the file.
     files_stopped_by_leaving: IdSet<(u64, String)>,
+    /// The orders of those, by recipient, if they had been handed over whole at the same position.
+    orders_stopped_after_reading: IdSet<(BundleId, String)>,
     /// The same for each run, if a thief has signed. He may pass a gap, and so throw away mail that is yet to come.
     acknowledged_by_thief: BTreeMap<(GrantId, u64), u64>,
     /// The sender and the recipient of each grant that a device has read.
@@ -95,6 +97,21 @@ pub(crate) struct Observer {
 impl Observer {
     pub(crate) fn submitted_headers(&self) -> impl Iterator<Item = Header> {
         self.tickets.values().map(|(header, _)| *header)
+    }
+
+    /// Whether a restore has taken the order from its reader, who has then signed for its notice.
+    pub(crate) fn was_stopped_after_reading(&self, order: BundleId, name: &str) -> bool {
+        self.orders_stopped_after_reading.contains(&(order, name.to_owned()))
+    }
+
+    fn note_stopped_orders(&mut self, receipt: &Receipt, name: &str) {
+        let skips = || receipt.skips.iter().filter(|it| it.reason == postern_wire::SkipReason::NotMember);
+        let stopped = self.tickets.values().filter(|(Header { grant, place, .. }, _)| {
+            (*grant, place.run) == (receipt.grant, receipt.place.run)
+                && skips().any(|it| (it.from..=it.to).contains(&place.seq))
+                && self.handed_places.contains(&(*grant, place.run, place.seq))
+        });
+        self.orders_stopped_after_reading.extend(stopped.map(|(it, _)| (it.bundle(), name.to_owned())));
     }
 
     pub(crate) fn has_signed_off_for_leaving(&self, file: BundleId, name: &str) -> bool {
@@ -255,6 +272,8 @@ impl World {
                             if has_left && receipt.lane == Lane::Files {
                                 let name = self.hosts[from].name.to_string();
                                 observer.files_stopped_by_leaving.insert((receipt.place.run, name));
+                            } else if has_left {
+                                observer.note_stopped_orders(&receipt, &self.hosts[from].name);
                             }
                             let ends_file = receipt.lane == Lane::Files && !receipt.skips.is_empty();
                             observer
