@@ -220,7 +220,7 @@ class Deployment:
 
     def _resume_deliveries(self, is_over: threading.Event) -> None:
         words = ["authority", "resume-deliveries", "--root-key", self.root_key, "--give-up", RESTORE, "--yes"]
-        command = [str(it) for it in (CURRENT, "--admin", self.admin, *words, "--timeout", "2s")]
+        command: list[str] = [str(it) for it in (CURRENT, "--admin", self.admin, *words, "--timeout", "2s")]
         environment = os.environ | self.nodes.environments.get("operator", {})
         while not is_over.wait(0.3):
             if not subprocess.run(command, env=environment, stdin=subprocess.DEVNULL, capture_output=True).returncode:
