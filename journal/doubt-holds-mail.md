@@ -43,7 +43,7 @@ If a restore has lost whose zones a stolen key changed, `--issued-by` gives ever
 
 ## Defaults
 
-- **A late repeat without a key** (permit-955). Requiring a key would leave a stolen phone running while a script is mended. So the phone is held, and the answer is 409, since *committed* would be false. Edges that were granted again are not spared.
+- **A late repeat without a key** (permit-955). Requiring a key would leave a stolen phone running while a script is mended. So the phone is held, and the answer is 409, since *committed* would be false. An edge that was revoked and granted again is held in the same way (permit-957).
 - **`mission set`** (permit-956) previews only what can narrow a rule, and asks only if an edge ends now. The request carries the number that was agreed to.
 - **The guard** counted whoever lost more missions than she gained (permit-953). It now counts those who are not listed. A lost column of second missions still meets the guard on edges.
 - **A leaver's invite** (permit-954) is refused, and not voided, so it works again if the file was wrong. One that an operator makes after the leaving joins.
@@ -51,3 +51,17 @@ If a restore has lost whose zones a stolen key changed, `--issued-by` gives ever
 ## What failed
 
 We first took a phone for a successor if its `line` was another phone. The operators' model, with the two new commands, failed 10 seeds of 200: after a restore, a name's line is whichever card came back first. It now counts the name's phones.
+
+## Review
+
+- **The new refusals leaked** (permit-958). Most rosters drop a leaver's row. On a night with a new department, 0.6.0 took her out, and we refused the file and let her read on. If the file passes every guard once its doubtful rows are believed, nothing suggests lost rows. The refusal then carries its leavers, and they are held. We would rather have kept only the doubtful rows out. But a joiner's rows are taken before the last frame says which missions are meant.
+- **A refusal spent the caller's key** (permit-959). `HoldLeavers` went under the sync's id, and was noted as its answer. So after the advised `mission set`, the same request was told that it had been done. A fresh id for the hold was our first idea, and is wrong: the late repeat of a sync that had succeeded would then suspend those who have since come back. The hold now obeys the id without spending it.
+- **An import made `#NV` a mission** (permit-990). It now has the sync's check of a name's form.
+- **Nothing but a sync cleared a refusal** (permit-991), and on a network without rosters a sync makes everyone a leaver. A time limit would hide a job that has stopped for good, so an operator dismisses it.
+- **To resume one of two keys freed the zones of both** (permit-992), since they shared the one stand-in act. Each untraced request now has a stand-in too, and the zones are freed with the last.
+- **0.6.0's command said of every refused sync that it may be done in part** (permit-993), and exited with 3. It announces a sync with a request that no longer exists, and took the error for an interrupted try. The announcement now gets a harmless answer.
+- **A leaver's invite was called unknown, expired or used.** The refusal is right, and the simulator was wrong to forbid it. Its words now say when the invite works again. The simulator now leaves late joiners off the roster on purpose, and demands that a try after the return joins. Even so, only 1 of 320 seeds with that fault met the refusal.
+- **The harness gave every scene the new options,** so none of them saw the defaults. A scene now asks for them.
+- **The model's stack overflow** was rayon's doing: a worker that waits for another pool begins its own pool's next job, which was the next seed. Such a caller now does the helpers' work itself.
+
+Three things stay, since the same bytes are also a correct request. A damaged file that lacks a row is the same as one whose person has left. A file without ids in which a namesake has the leaver's missions is the same as yesterday's. A plain word in a joiner's cell is the same as a new team's first member, who has no orders to miss until it has a rule. The manual gives the first two as limits, and the sync names each new mission.

@@ -92,11 +92,11 @@ class Deployment:
         return child
 
     def op(
-        self, *words: object, must: bool = True, key: Path | None = None, plain: bool = False, bare: bool = False
+        self, *words: object, must: bool = True, key: Path | None = None, plain: bool = False, meant: bool = False
     ) -> Answer:
-        """Unless it is `bare`, the command is told that the scene means what it says."""
+        """If it is `meant`, the command is told not to ask, in whatever options its release has for that."""
         form = [] if plain else ["--json"]
-        consent = [] if bare else [it for it in consents(self.nodes.program, *map(str, words[:2])) if it not in words]
+        consent = consents(self.nodes.program, *map(str, words[:2])) if meant else []
         return self.call("operator", ["--admin", key or self.admin, *form, *words, *consent], must, None)
 
     def add_operator(self, name: str, role: str, *options: str) -> Path:

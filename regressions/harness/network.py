@@ -79,8 +79,9 @@ class Network(Deployment):
         (self.root / name).write_text("\n".join(lines) + "\n")
         return self.root / name
 
-    def sync(self, *lines: str, options: Iterable[str] = (), must: bool = True, key: Path | None = None) -> Answer:
-        return self.op("device", "sync", self.sheet("roster.csv", *lines), "--yes", *options, must=must, key=key)
+    def sync(self, *lines: str, options: Iterable[str] = (), **manner: Any) -> Answer:
+        """`manner` is as for `op`."""
+        return self.op("device", "sync", self.sheet("roster.csv", *lines), "--yes", *options, **manner)
 
     def invites(self, sheet: str = "roster") -> dict[str, str]:
         with (self.root / f"{sheet}.invites.csv").open(encoding="utf-8-sig") as file:

@@ -51,7 +51,7 @@ def test_a_few_cancelled_orders_leave_room_for_marks(net, control):
     net.add("hq")
     net.join(net.import_devices(*(f"p{n},ridge" for n in range(500))))
     net.op("mission", "join", "ridge", "hq", "--lead")
-    net.op("mission", "set", "ridge", "--talk", "leads")
+    net.op("mission", "set", "ridge", "--talk", "leads", meant=True)
     time.sleep(2)
     net.recv("hq")
     if not control:

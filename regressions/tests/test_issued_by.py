@@ -190,7 +190,7 @@ def test_a_good_edge_that_the_key_closed_and_reopened_keeps_its_mail(net, contro
     net.send("ana", "ben", "report")
     lost = moment_of_loss()
     if not control:
-        net.op(*closing, key=kim)
+        net.op(*closing, key=kim, meant=True)
     net.op(*reopening, key=kim)
     net.op("operator", "revoke", "kim", "--yes")
     net.op(*mending)
@@ -338,7 +338,7 @@ def test_a_leaving_commits_while_1200_overlapping_missions_are_set(net, control)
     rows = [f"d{at},m{(at + step * (1 + at // 1200)) % 1200}," for at in range(40_000) for step in (0, 1, 2)]
     net.sync("device,mission,lead", *rows, *(f"hq,{it},yes" for it in missions), options=["--timeout", "100s"])
     for talk in ("leads", "none"):
-        words = ("mission", "set", *missions, "--talk", talk)
+        words = ("mission", "set", *missions, "--talk", talk, "--yes")
         job = net.spawn("operator", net.nodes.program, "--admin", net.admin, *words, out=subprocess.DEVNULL)
         if control:
             job.wait()

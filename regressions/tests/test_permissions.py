@@ -47,7 +47,7 @@ def test_a_missions_end_is_not_missed_in_an_outage(net, control):
     net.op("mission", "set", *(f"m{n:04}" for n in range(400)), "--talk", "all", "--timeout", "250s")
     net.team("hq", "ana")
     end = int(time.time()) + 8
-    net.op("mission", "set", "ridge", "--until", utc(end))
+    net.op("mission", "set", "ridge", "--until", utc(end), meant=True)
     net.order("hq", "ridge", "last night's order")
     if control:
         sleep_until(end + 5)
@@ -173,7 +173,7 @@ def test_a_new_term_does_not_undo_a_narrowing_beside_it(net, control):
         net.op("mission", "set", "ridge", "--talk", "all")
         net.send("ana", "ben", "secret")
         commands.reverse()
-        side_by_side(lambda words: net.op(*words), commands, 1 if control else 2)
+        side_by_side(lambda words: net.op(*words, meant=True), commands, 1 if control else 2)
         assert net.op("mission", "list").last["talk"] == "none"
     assert not net.recv("ben").texts
 
@@ -231,7 +231,7 @@ def test_an_import_undoes_no_leaving_beside_it(net, control):
     net.import_devices(*(f"{name},depot" for name in CROWD))
     net.add("hq")
     net.op("mission", "join", "ridge", "hq", "--lead")
-    net.op("mission", "set", "ridge", "--talk", "leads")
+    net.op("mission", "set", "ridge", "--talk", "leads", meant=True)
     for name in FORTY:
         net.add(name)
         net.send("hq", name, "for members")
@@ -477,7 +477,7 @@ def miss_ana_and_mend(net, sender):
 @bug("permit-14")
 def test_a_missions_key_mends_its_roster_for_someone_who_was_transferred(net, control):
     net.enrol("device,mission", "ana,ridge" if control else "ana,training", "ben,ridge")
-    net.sync("device,mission", "ana,ridge", "ben,ridge")
+    net.sync("device,mission", "ana,ridge", "ben,ridge", meant=True)
     net.op("mission", "set", "ridge", "--talk", "all")
     miss_ana_and_mend(net, "ben")
 
@@ -544,7 +544,7 @@ def test_an_edge_that_an_explicit_grant_keeps_is_listed_and_renewed_by_its_end(n
     net.grant("doc", "ben", "10s")
     lapse = time.time() + 10
     net.send("doc", "ben", "advice")
-    net.op("mission", "set", "ridge", "--talk", "none")
+    net.op("mission", "set", "ridge", "--talk", "none", meant=True)
     assert net.op("grant", "list", "--expiring").records
     sleep_until(lapse + 3)
     net.op("grant", "renew", "--expiring")

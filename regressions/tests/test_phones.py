@@ -661,10 +661,10 @@ def test_members_who_have_not_joined_slow_nothing(net, control):
     net.team("hq", "ana")
     mission = "other" if control else "ridge"
     net.op("mission", "join", "ridge", "hq", "--lead")
-    net.op("mission", "set", "ridge", "--talk", "leads")
+    net.op("mission", "set", "ridge", "--talk", "leads", meant=True)
     net.import_devices(*(f"phone-{index}-x,{mission}" for index in range(1000, 1900)))
     net.op("mission", "join", mission, "hq", "--lead")
-    net.op("mission", "set", mission, "--talk", "leads")
+    net.op("mission", "set", mission, "--talk", "leads", meant=True)
     with contextlib.closing(load(net, "hq")) as hq:
         while len(hq.contacts()) < 901:
             hq.sync(seconds(20))

@@ -43,7 +43,7 @@ pub(crate) struct Failure {
     #[serde(skip_serializing_if = "Option::is_none")]
     revocation: Option<Box<RevocationStatus>>,
     /// What the first try with this `Idempotency-Key` was answered with, if that no longer holds. Or the number that has
-    /// only suspended a phone, for want of a key.
+    /// only suspended something, for want of a key.
     #[serde(skip_serializing_if = "Option::is_none")]
     number: Option<u64>,
 }
@@ -67,9 +67,9 @@ impl Failure {
 
     pub(crate) fn only_suspended(names: &[String], number: u64) -> Self {
         let message = format!(
-            "number {number} has cut off all that this names, but these phones are only suspended, and keep their mail: {}. \
-             Each name has had an earlier phone, and without an `Idempotency-Key` this may be a late repeat that meant \
-             that one. If you mean the present phone, send this again with a key. If not, resume it",
+            "number {number} has cut off all that this names, but these are only suspended, and keep their mail: {}. \
+             Each has had an earlier phone or grant, and without an `Idempotency-Key` this may be a late repeat that meant \
+             that one. If you mean the present one, send this again with a key. If not, resume it",
             names.join(", ")
         );
         Self { number: Some(number), ..Self::refused(message) }
@@ -98,7 +98,7 @@ impl From<Problem> for Failure {
 }
 
 impl From<Error> for Failure {
-    fn from(Error { kind, cause, message, rows, row_count }: Error) -> Self {
+    fn from(Error { kind, cause, message, rows, row_count, .. }: Error) -> Self {
         let (status, code) = match kind {
             ErrorKind::Forbidden => (StatusCode::FORBIDDEN, "forbidden"),
             ErrorKind::NotFound => (StatusCode::NOT_FOUND, "not_found"),

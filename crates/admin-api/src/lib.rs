@@ -42,6 +42,7 @@ pub fn router(tokens: postern_rest::Tokens<Operator>) -> axum::Router {
         .routes(routes!(devices::replace_revoked))
         .routes(routes!(rosters::import_roster))
         .routes(routes!(rosters::sync_roster))
+        .routes(routes!(rosters::dismiss_roster))
         .routes(routes!(missions::set_missions))
         .routes(routes!(missions::change_members))
         .routes(routes!(grants::list_grants, grants::add_grants))

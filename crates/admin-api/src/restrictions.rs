@@ -49,7 +49,8 @@ pub(crate) struct Restriction {
 
 /// Cut devices or edges off for good
 ///
-/// Without an `Idempotency-Key` or `shown`, a phone whose name has had an earlier one is only suspended, and the answer is `refused`.
+/// Without an `Idempotency-Key` or `shown`, a phone whose name has had an earlier one is only suspended, as is an edge
+/// that was revoked before, and the answer is `refused`.
 #[utoipa::path(
     post, path = "/v1/revoke", params(Patience, Repeat), request_body = Restriction,
     responses((status = 200, body = Done<Restricted>))

@@ -1,3 +1,4 @@
+use axum::http::StatusCode;
 use axum::response::Response;
 use postern_admin::{AddDevices, DevicesAdded, Error, Request, SyncRoster};
 use postern_operator::sheet::Roster;
@@ -22,6 +23,9 @@ pub(crate) struct RosterImport {
     #[serde(default)]
     same_people: bool,
     invite_for_ms: Option<Whole>,
+    /// The missions that the file may make although they could be slips, or `*` for any.
+    #[serde(default)]
+    new_missions: Vec<String>,
     #[serde(default)]
     dry_run: bool,
 }
@@ -41,7 +45,8 @@ pub(crate) async fn import_roster(caller: Caller, Json(import): Json<RosterImpor
                 import.same_people,
             )??;
             let (leads, rows) = (Leads::of(&roster), roster.into_devices()?);
-            let add = AddDevices { rows, invite_valid_ms, dry_run, ..Default::default() };
+            let meant_missions = Some(import.new_missions);
+            let add = AddDevices { rows, invite_valid_ms, dry_run, meant_missions, ..Default::default() };
             let added: DevicesAdded = desk.ask(Request::AddDevices(add))?;
             leads.appoint(&mut desk.client, &added, dry_run)?;
             desk.conclude(None, dry_run, added).map(Json)
@@ -113,4 +118,12 @@ pub(crate) async fn sync_roster(caller: Caller, Json(sync): Json<RosterSync>) ->
             Ok(Json(done))
         })
         .await
+}
+
+/// Have `status` forget a roster that was refused, or went in without some rows, if no other is to follow
+///
+/// The phones that it has suspended stay so.
+#[utoipa::path(post, path = "/v1/roster/dismiss", params(Repeat), responses((status = 204)))]
+pub(crate) async fn dismiss_roster(caller: Caller) -> Response {
+    caller.run(|desk| desk.ask(Request::DismissRoster).map(|()| StatusCode::NO_CONTENT)).await
 }

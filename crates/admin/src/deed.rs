@@ -20,7 +20,10 @@ impl Request {
             Self::ListInvites { mission } => format!("the invites of mission {mission:.128}"),
             Self::ReplaceRevoked { names, .. } => about("device replace", &mut names.iter()),
             Self::IdentifyDevice { name, .. } => of("device identify", name),
-            Self::SyncRoster(_) | Self::HoldLeavers(_) => "device sync".into(),
+            Self::SyncRoster(_) => "device sync".into(),
+            // Under the sync's own words, the sync would count as begun.
+            Self::HoldLeavers(_) => "suspend the leavers of a refused device sync".into(),
+            Self::DismissRoster => "device dismiss-roster".into(),
             Self::SetMissions(set) => about("mission set", &mut set.missions.iter()),
             Self::ChangeMembers(ChangeMembers { names, join, leave, .. }) => {
                 let command = match (leave, join) {

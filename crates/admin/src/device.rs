@@ -19,6 +19,9 @@ pub struct AddDevices {
     pub wants_plan: bool,
     /// Refuses a row that would change a known device.
     pub corrects_nothing: bool,
+    /// As [`crate::SyncRoster::meant_missions`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub meant_missions: Option<Vec<String>>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]

@@ -13,6 +13,10 @@ pub struct Error {
     pub rows: Vec<RowError>,
     /// All faulty rows.
     pub row_count: usize,
+    /// Of a roster that shows no sign of damage, and lacks only the operator's word on some rows: its first
+    /// [`crate::limits::FRAME_ROWS_MAX`] leavers.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub leavers: Vec<postern_wire::DeviceId>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,7 +77,14 @@ impl RowError {
 
 impl Error {
     pub fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
-        Self { kind, cause: Cause::Other, message: message.into(), rows: Vec::new(), row_count: 0 }
+        Self {
+            kind,
+            cause: Cause::Other,
+            message: message.into(),
+            rows: Vec::new(),
+            row_count: 0,
+            leavers: Vec::new(),
+        }
     }
 
     pub fn because(self, cause: Cause) -> Self {

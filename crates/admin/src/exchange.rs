@@ -60,6 +60,11 @@ impl Request {
 
     /// With the id from [`Self::into_frames_once`].
     pub fn decode_once(frame: &[u8]) -> Result<(Self, Option<RequestId>), Error> {
+        // Release 0.6.0's commands send this ahead of a sync, and any answer will do. After an error, they would say of
+        // a refused file that it may be done in part.
+        if frame.starts_with(br#"{"intend":"#) {
+            return Ok((Self::WhoAmI, None));
+        }
         let decoded = match frame.starts_with(br#"{"once":"#) {
             true => serde_json::from_slice(frame).map(|Once { once, request }| (request, Some(once))),
             false => serde_json::from_slice(frame).map(|request| (request, None)),

@@ -76,6 +76,8 @@ pub enum Request {
     SyncRoster(SyncRoster),
     /// `Restricted`: suspends the rows' phones, and has `status` show the refusal, both until a sync succeeds.
     HoldLeavers(RefusedRoster),
+    /// `Done`: has `status` forget what was wrong with the last roster. It frees no phone.
+    DismissRoster,
 
     /// `GrantsAdded`.
     AddGrants(AddGrants),
@@ -361,6 +363,7 @@ impl Request {
             | Self::SetMissions(_)
             | Self::SyncRoster(_)
             | Self::HoldLeavers(_)
+            | Self::DismissRoster
             | Self::RosterRows(_)
             | Self::ChangeMembers(ChangeMembers { join: Some(_), leave: Some(_), .. })
             | Self::ChangeMembers(ChangeMembers { leads: Some(false), .. })

@@ -163,6 +163,8 @@ pub struct RefusedRoster {
     pub refusal: String,
     /// The rows that surely say that someone has left.
     pub rows: Vec<RosterRow>,
+    /// The refusal's [`crate::Error::leavers`].
+    pub leavers: Vec<postern_wire::DeviceId>,
     /// As [`SyncRoster::leavers_max`].
     pub leavers_max: Option<usize>,
 }

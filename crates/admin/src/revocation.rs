@@ -48,7 +48,7 @@ pub struct Selection {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub open_end: Option<String>,
     /// Nothing tells the request from a late repeat of itself. So a revocation only suspends a phone whose name has had
-    /// an earlier one.
+    /// an earlier one, and an edge that was revoked before.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub may_be_late: bool,
 }
@@ -95,7 +95,7 @@ pub struct Restricted {
     /// What the key has done that `issued_by` cannot undo, each with what to do about it. The first 1,000.
     #[serde(default)]
     pub not_undone: Vec<String>,
-    /// The first 1,000 phones that a revocation has only suspended, since it [may be late](Selection::may_be_late).
+    /// The first 1,000 phones and edges that a revocation has only suspended, since it [may be late](Selection::may_be_late).
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub only_suspended: Vec<String>,
     /// Those of the edges whose explicit grants a revocation by `issued_by` withdraws. Their mail is kept.

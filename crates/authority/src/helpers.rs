@@ -19,7 +19,9 @@ pub(crate) struct Helpers(Option<&'static ThreadPool>);
 
 impl Helpers {
     pub(crate) fn for_cost(microseconds: usize) -> Self {
-        Self(if microseconds < COST_MIN { None } else { POOL.as_ref() })
+        // Another pool's worker would begin that pool's next job while it waits, on the same stack, and so without end.
+        let can_wait = |pool: &&ThreadPool| rayon::current_thread_index() == pool.current_thread_index();
+        Self(if microseconds < COST_MIN { None } else { POOL.as_ref().filter(can_wait) })
     }
 
     pub(crate) fn map_chunks<T: Sync, U: Send>(
@@ -43,5 +45,24 @@ impl Helpers {
             Some(pool) => pool.join(one, other),
             None => (one(), other()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[test]
+    fn a_caller_in_another_pool_begins_no_second_job_meanwhile() {
+        thread_local!(static IS_AT_WORK: Cell<bool> = const { Cell::new(false) });
+        let job = |_| {
+            assert!(!IS_AT_WORK.replace(true));
+            Helpers::for_cost(COST_MIN).join(std::thread::yield_now, std::thread::yield_now);
+            IS_AT_WORK.set(false);
+        };
+        let callers = ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+        callers.install(|| (0..100).into_par_iter().for_each(job));
     }
 }

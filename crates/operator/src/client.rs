@@ -288,6 +288,8 @@ impl Client {
         request.ask_for_plan();
         let plan = request.wants_plan().map(|_| Plan::default());
         let once = self.once.map(|(id, _)| id).filter(|_| request.needs_note());
+        // The sync that was refused is still to be done under this id.
+        let spends_id = !matches!(request, Request::HoldLeavers(_));
         let left = self.budget.as_ref().map(Budget::left);
         let time = left.map_or(self.timeout, |left| left.max(REQUEST_TIME_LEAST));
         let keeping = Keeping::of(&request, intent, self.once.map(|it| it.0), time);
@@ -313,7 +315,7 @@ impl Client {
         };
         let response = self.repeat(&mut call, goes_in_parts);
         self.kept.extend(call.keeping.nonce());
-        self.once = once.filter(|_| response.is_ok()).map(|id| (id, true)).or(self.once);
+        self.once = once.filter(|_| spends_id && response.is_ok()).map(|id| (id, true)).or(self.once);
         if let Some((budget, left)) = self.budget.as_ref().zip(left) {
             let end = if call.deadline == deadline { began + left } else { call.deadline };
             budget.set(end.saturating_duration_since(Instant::now()));

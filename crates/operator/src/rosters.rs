@@ -69,14 +69,23 @@ impl Client {
         let mut hold = || {
             let rows =
                 self.read_with(mapping.clone(), false, |reading| sheet::sure_leavers(bytes, reading))?;
-            let refused = RefusedRoster { refusal: refusal.clone(), rows, leavers_max };
+            let refused = RefusedRoster {
+                refusal: refusal.clone(),
+                rows,
+                leavers: failure.leavers.clone(),
+                leavers_max,
+            };
             let mut held: Restricted = self.ask(Request::HoldLeavers(refused))?;
             held.revocation =
                 held.revocation.map(|it| self.await_commit(it, self.timeout(), |_| {})).transpose()?;
             Ok::<_, Error>(held)
         };
-        let outcome =
-            hold().map_or_else(|error| format!(". Its leavers may NOT be suspended: {error}"), describe_hold);
+        let outcome = match hold() {
+            Ok(held) => describe_hold(held),
+            // The caller's id is spent, which is no fault of the file's.
+            Err(error) if error == failure => String::new(),
+            Err(error) => format!(". Its leavers may NOT be suspended: {error}"),
+        };
         Error { message: failure.message + &outcome, ..failure }
     }
 

@@ -22,5 +22,5 @@ def test_a_roster_takes_back_what_a_short_import_gave(net, control):
     net.join(net.import_devices("ana,alerts,south", *more, head=OTHERS[0]))
     need(order_gets_to(net, "hq", "alerts", "ana"), "she never got its orders")
 
-    net.sync(*OTHERS, *more, "ana,ridge,south", options=ANY_NUMBER)
+    net.sync(*OTHERS, *more, "ana,ridge,south", options=ANY_NUMBER, meant=True)
     assert not order_gets_to(net, "hq", "alerts", "ana")

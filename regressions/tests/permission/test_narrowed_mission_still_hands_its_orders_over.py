@@ -37,7 +37,7 @@ def test_narrowing_commits_like_a_leaving(net, control, way):
         if control:
             net.op("mission", "leave", "everyone", "ben", "--yes")
         else:
-            net.op("mission", "set", "everyone", "--members", "zone:north", "--talk", "announce")
+            net.op("mission", "set", "everyone", "--members", "zone:north", "--talk", "announce", meant=True)
 
     if way == "cut relay":
         paths = route_to_authority(net, "south-0")

@@ -28,8 +28,8 @@ def test_a_filled_mission_takes_in_every_device(net, control, way):
     net.enrol(*ROSTER)
     other = "harbour" if control else "alerts"
     if way == "an old roster":
-        net.sync(*ROSTER[:-1], f"ana,{other}")
-        net.sync(*ROSTER)
+        net.sync(*ROSTER[:-1], f"ana,{other}", meant=True)
+        net.sync(*ROSTER, meant=True)
         filled(net, "alerts", "all")
     else:
         filled(net, "alerts", "all")

@@ -61,7 +61,7 @@ def test_accepted_orders_outlast_it_all(deploy, zone, upgraded, finishes):
     give_orders("before")
     upgrade_relays(net, *RELAYS[:upgraded])
     give_orders("midway")
-    net.op("mission", "set", "valley", "--talk", "announce", "--members", "all")
+    net.op("mission", "set", "valley", "--talk", "announce", "--members", "all", meant=True)
     net.op("mission", "join", "everyone", "hq", "--no-lead", "--yes")
     net.op("mission", "leave", "ridge", "ana", "ben", "cy", "--yes")
     net.grant("desk", "ana", "2d")

@@ -30,7 +30,7 @@ def test_a_return_to_another_zone_opens_nothing_of_the_old(net, control):
     filled(net, "north-alerts", "named" if control else "zone:north")
 
     for turn in range(ROUNDS):
-        net.sync(HEAD, *others, in_north, options=ANY_NUMBER)
+        net.sync(HEAD, *others, in_north, options=ANY_NUMBER, meant=True)
         time.sleep(1)
         net.recv("hq"), net.recv("ana")
         need("ana" in net.order("hq", "north-alerts", f"for the north alone, {turn}").text, "the order is not for her")

@@ -30,7 +30,7 @@ def test_a_joining_outlasts_a_turn_as_lead(net, control):
 def test_a_joining_may_come_before_the_fill(net, control):
     net.enrol(*ROSTER)
     if not control:
-        net.sync(*ROSTER, "ana,alerts,south,", options=ANY_NUMBER)
+        net.sync(*ROSTER, "ana,alerts,south,", options=ANY_NUMBER, meant=True)
     net.op("mission", "join", "alerts", "ana")
     filled(net, "alerts", "zone:north")
 

@@ -21,7 +21,7 @@ def test_a_suspension_closes_an_exception_that_the_key_has_lifted(net, control):
     kim = net.add_operator("kim", "admin")
 
     lost = time_of_loss()
-    net.sync(*ROSTER, "eve,everyone", options=ANY_NUMBER, key=kim)
+    net.sync(*ROSTER, "eve,everyone", options=ANY_NUMBER, key=kim, meant=True)
     if not control:
         net.sync(*ROSTER, options=ANY_NUMBER)
     net.invite("spare", key=kim)

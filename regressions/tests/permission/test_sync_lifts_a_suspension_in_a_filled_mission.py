@@ -21,7 +21,7 @@ def test_a_sync_lifts_no_suspension(net, control):
     kim = net.add_operator("kim", "admin")
 
     lost = time_of_loss()
-    net.sync(*others, f"eve,harbour{'' if control else '; alerts'},north", options=ANY_NUMBER, key=kim)
+    net.sync(*others, f"eve,harbour{'' if control else '; alerts'},north", options=ANY_NUMBER, key=kim, meant=True)
     undone = undo_key(net, "kim", lost, "suspend")
     need(undone.last.get("state") == "committed", undone)
     net.sync("device,mission", "hq,ridge", "eve,harbour", options=ANY_NUMBER)

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use postern_wire::pb::MeasureKind;
 use postern_wire::pb::dossier::Kind;
-use postern_wire::{DeviceId, pb};
+use postern_wire::{DeviceId, GrantId, pb};
 
 use super::State;
 use super::directory::{DeviceIndex, Footing, MissionIndex};
@@ -18,12 +18,12 @@ use super::measures::measure;
 pub(crate) enum Doubt {
     /// A roster that was refused says that the phone's person has left.
     HasLeft,
-    /// A request to revoke the phone may be the late repeat of one for the name's earlier phone.
+    /// A request to revoke the phone or edge may be the late repeat of one for the name's earlier phone or grant.
     LateRepeat,
 }
 
 impl State {
-    fn cause_of(&self, doubt: Doubt) -> Bytes {
+    pub(crate) fn cause_of(&self, doubt: Doubt) -> Bytes {
         // Revocations store what follows from these words, so they must never change.
         match doubt {
             Doubt::HasLeft => self.cause("doubt", "has-left"),
@@ -43,6 +43,15 @@ impl State {
         let held =
             self.directory.holds().causes.with_cause(&cause).filter_map(|it| devices.by_id(DeviceId(it)));
         held.filter(|it| !devices[*it].restriction.is_revoked()).collect()
+    }
+
+    /// By the phones that hold the names of their ends.
+    pub(crate) fn edges_held_for(&self, doubt: Doubt) -> BTreeSet<[DeviceIndex; 2]> {
+        let (directory, grants, cause) = (&self.directory, self.directory.grants(), self.cause_of(doubt));
+        let held = directory.holds().causes.with_cause(&cause).filter_map(|it| grants.by_id(GrantId(it)));
+        held.filter(|it| !grants[*it].restriction.is_revoked() && directory.edges().is_latest(*it))
+            .map(|it| [grants[it].sender, grants[it].recipient].map(|end| directory.devices().holder(end)))
+            .collect()
     }
 
     pub(crate) fn holding(&self, devices: &[DeviceIndex], doubt: Doubt) -> pb::Measure {

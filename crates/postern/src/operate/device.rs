@@ -40,6 +40,8 @@ pub(crate) enum Command {
     Import(Import),
     /// Make missions match a whole roster: add its joiners, move its movers, and end the edges of whoever it lacks
     Sync(roster::Options),
+    /// Have `status` forget a roster that was refused, or went in without some rows, if no other is to follow
+    DismissRoster,
     /// Draft a mapping, which says what a roster's columns, statuses and dates mean
     Mapping(Draft),
     /// Print a new invite for a device that has not joined. The old one stops working
@@ -118,6 +120,11 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
         }
         Command::Import(options) => import(options, context),
         Command::Sync(options) => roster::run(options, context),
+        Command::DismissRoster => {
+            admin.ask::<()>(Request::DismissRoster)?;
+            let text = "`status` no longer shows the last roster. Any phone that it has suspended stays so.";
+            out.result(&json!({"dismissed": true}), text)
+        }
         Command::Invite { name, life, display } => {
             let invite: DeviceInvite =
                 admin.ask(Request::Reinvite { name, invite_valid_ms: life.invite_for })?;
@@ -147,7 +154,8 @@ fn import(Import { roster, dry_run }: Import, context: &Context) -> Result<()> {
     let (leads, rows) = roster.read(&mut context.admin()?, (&bytes, mapping), take, context)?;
     let invites_file = roster.invites_file()?;
     let size = rows.len();
-    let add = AddDevices { rows, invite_valid_ms: roster.life.invite_for, dry_run, ..Default::default() };
+    let (invite_valid_ms, meant_missions) = (roster.life.invite_for, Some(roster.new_mission.clone()));
+    let add = AddDevices { rows, invite_valid_ms, dry_run, meant_missions, ..Default::default() };
     let answer: DevicesAdded =
         ask_in_bulk(&mut context.admin()?, "Importing", size, Request::AddDevices(add))?;
 

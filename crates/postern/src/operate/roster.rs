@@ -22,9 +22,6 @@ pub(crate) struct Options {
     /// More edges than this ending mean that the file is damaged [default: 10% of them]
     #[arg(long, value_name = "COUNT")]
     max_ended: Option<usize>,
-    /// A mission that the file may make although it could be a slip, or * for any. Repeat it for several
-    #[arg(long, value_name = "MISSION")]
-    new_mission: Vec<String>,
     /// No name ever passes to another person, so a file without ids may give phones other missions
     #[arg(long)]
     move_by_name: bool,
@@ -33,7 +30,7 @@ pub(crate) struct Options {
 }
 
 pub(super) fn run(options: Options, context: &Context) -> Result<()> {
-    let Options { roster, max_leavers, max_ended, new_mission, move_by_name, caution } = options;
+    let Options { roster, max_leavers, max_ended, move_by_name, caution } = options;
     let is_confirmed = caution.consent.yes && !caution.dry_run;
     let ((bytes, mut mapping), mut admin) = (roster.load()?, context.admin()?);
     mapping.moves_by_name |= move_by_name;
@@ -42,7 +39,7 @@ pub(super) fn run(options: Options, context: &Context) -> Result<()> {
         invite_valid_ms: roster.life.invite_for,
         leavers_max: max_leavers,
         ended_max: max_ended,
-        meant_missions: Some(new_mission),
+        meant_missions: Some(roster.new_mission.clone()),
         reason: caution.consent.reason.clone(),
         ..Default::default()
     };

@@ -27,6 +27,9 @@ pub(crate) struct RosterFile {
     /// You have checked that each leaver's name that is listed again, each name with a new mission and no id, and each id with a new name, is the same person
     #[arg(long)]
     pub(super) same_people: bool,
+    /// A mission that the file may make although it could be a slip, or * for any. Repeat it for several
+    #[arg(long, value_name = "MISSION")]
+    pub new_mission: Vec<String>,
     /// Where the invites go, readable by you alone [default: NAME.invites.csv beside the file]
     #[arg(long, value_name = "FILE")]
     invites: Option<PathBuf>,

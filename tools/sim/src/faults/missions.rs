@@ -66,8 +66,17 @@ pub(super) fn leave_with_bytes_queued(world: &mut World) -> bool {
     })
 }
 
-/// A roster lacks one end of an edge on which mail waits, and is corrected later.
+/// A roster lacks one end of an edge on which mail waits, and is corrected later. Or it lacks a late joiner, who then
+/// tries her invite.
 pub(super) fn spoil_roster(world: &mut World) -> bool {
+    let late = world.phones().into_iter().find(|&host| world.phone(host).is_some_and(|it| !it.joined));
+    if let Some(late) = late.filter(|_| world.dice.percent(50)) {
+        world.leave_off_roster(late, move |world, list_again| {
+            world.set_mode(late, Mode::Collect);
+            undo_later(world, list_again);
+        });
+        return true;
+    }
     with_members(world, |world, edge| {
         if world.dice.percent(70) {
             world.set_mode(edge.to, Mode::Offline);

@@ -10,7 +10,8 @@ use crate::state::{Doubt, State};
 const DOUBTS: [(Doubt, &str); 2] = [
     (
         Doubt::HasLeft,
-        "a roster that was refused says that they have left; the next sync that succeeds settles that",
+        "a roster that was refused says that they have left; the next sync that succeeds settles that, and `postern resume \
+         --device NAME` frees one now",
     ),
     (
         Doubt::LateRepeat,
@@ -18,6 +19,8 @@ const DOUBTS: [(Doubt, &str); 2] = [
          stolen, and run `postern resume --device NAME` for the others",
     ),
 ];
+const REGRANTED: &str = "a request to revoke those edges had no Idempotency-Key, and may have meant their earlier grants; \
+    revoke each that is to end, and run `postern resume --edge FROM:TO` for the others";
 const UNKNOWN_PLACE: &str = "the roster leaves those places out, and a release before 0.6.0 did not note who gave them; \
     `postern mission join` confirms one, and `postern mission leave` ends it";
 const UNKNOWN_ZONE: &str = "a key that was cut off by --issued-by may have given them their zones, and a restore has lost \
@@ -32,9 +35,11 @@ pub(super) fn problems(state: &State) -> impl Iterator<Item = Problem> {
     let place = |(device, mission)| {
         format!("{} in {}", argument(&devices[device].name), argument(&missions[mission].name))
     };
+    let edge = |ends: [_; 2]| argument(&ends.map(|it| &*devices[it].name).join(":"));
+    let edges = held(state.edges_held_for(Doubt::LateRepeat).into_iter().map(edge).collect(), REGRANTED);
     let places = held(state.held_places().into_iter().map(place).collect(), UNKNOWN_PLACE);
     let zones = held(state.directory.held_for_zones().map(place).collect(), UNKNOWN_ZONE);
-    state.roster_faults().map(|it| roster(state, it)).chain(phones).chain(places).chain(zones)
+    state.roster_faults().map(|it| roster(state, it)).chain(phones).chain(edges).chain(places).chain(zones)
 }
 
 fn held(whose: Vec<String>, why: &str) -> Option<Problem> {
@@ -51,9 +56,13 @@ fn roster(
         false => format!(" of {}", some(missions.iter().map(|it| argument(it)).collect())),
     };
     let (code, fate) = match is_refused {
-        true => ("roster_refused", "was refused, so whoever it only leaves out still gets mail"),
+        true => ("roster_refused", "was refused, so whoever it only leaves out may still get mail"),
         false => ("roster_rows_kept_out", "went in without some rows, whose people miss their orders"),
     };
     let since = utc_date(state.steps.utc(Time(*since)));
-    problem(code, format!("no roster{whose} has gone in whole since {since}. The last {fate}: {fault}"), None)
+    let message = format!(
+        "no roster{whose} has gone in whole since {since}. The last {fate}: {fault}. If no other is to follow, run \
+         `postern device dismiss-roster`"
+    );
+    problem(code, message, None)
 }

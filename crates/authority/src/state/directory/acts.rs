@@ -28,6 +28,11 @@ impl Act {
     /// Stands for whatever has given a zone that a key in doubt may have given, where a restore has lost whether it did.
     pub(crate) const UNTRACED: Self = Self { key: OperatorId([0; 16]), at: Time(0) };
 
+    /// Stands for one request of that time which may have given such zones.
+    pub(crate) fn untraced_at(at: Time) -> Self {
+        Self { at, ..Self::UNTRACED }
+    }
+
     pub(crate) fn id(self) -> ActId {
         Hash::of(&[b"postern/1/act-id", &self.key.0, &self.at.0.to_be_bytes()]).first_half()
     }

@@ -52,7 +52,7 @@ pub(super) enum Command {
     /// The names of which it says that they have left.
     RefusedRoster(Vec<Name>),
     /// A revocation that may be a late repeat.
-    RevokeWithoutKey(Name),
+    RevokeWithoutKey(Selector),
     Renew {
         within_days: u64,
         until_day: u64,
@@ -282,9 +282,10 @@ impl Dice {
     }
 
     pub(super) fn with_doubts(mut self) -> Self {
-        let draws: [Draw; 3] = [
+        let draws: [Draw; 4] = [
             |dice, _| Command::RefusedRoster(dice.some(3, Dice::name)),
-            |dice, _| Command::RevokeWithoutKey(dice.name()),
+            |dice, _| Command::RevokeWithoutKey(Selector::Device(dice.name())),
+            |dice, _| Command::RevokeWithoutKey(Selector::Edge(dice.ends())),
             |dice, _| dice.roster(),
         ];
         let share = 1 + self.mix.len() / 12;

@@ -212,10 +212,14 @@ impl Network {
                 let device = |name| DeviceRow { has_left: true, ..device_row((name, "")) };
                 let rows =
                     names.into_iter().map(|it| RosterRow { device: device(it), leads: None }).collect();
-                Request::HoldLeavers(RefusedRoster { refusal: "a bad cell".into(), rows, leavers_max: None })
+                Request::HoldLeavers(RefusedRoster {
+                    refusal: "a bad cell".into(),
+                    rows,
+                    ..Default::default()
+                })
             }
-            Command::RevokeWithoutKey(name) => {
-                let selection = Selection { may_be_late: true, ..self.selection(&[Selector::Device(name)]) };
+            Command::RevokeWithoutKey(selector) => {
+                let selection = Selection { may_be_late: true, ..self.selection(&[selector]) };
                 Request::Restrict(Restrict {
                     request,
                     action: Action::Revoke,

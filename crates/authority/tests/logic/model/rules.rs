@@ -659,11 +659,9 @@ impl Model {
             }
             Command::SyncRoster { rows, .. } => self.sync_roster(rows, issue)?,
             Command::RefusedRoster(names) => self.hold_leavers(names, issue),
-            Command::RevokeWithoutKey(name) => match self.phone_of(name)? {
-                phone @ (_, 1..) if !self.status(phone).is_revoked() => {
-                    self.restrict_party(Party::Phone(phone), Action::Suspend, LATE_REPEAT, issue)
-                }
-                _ => self.restrict(Action::Revoke, &[Selector::Device(name)], issue)?,
+            Command::RevokeWithoutKey(selector) => match self.successor(*selector) {
+                Some(party) => self.restrict_party(party, Action::Suspend, LATE_REPEAT, issue),
+                None => self.restrict(Action::Revoke, &[*selector], issue)?,
             },
             Command::Renew { within_days, until_day } => {
                 for (ends, edge) in self.edges.clone() {
@@ -764,6 +762,19 @@ impl Model {
             }
         }
         require(!rows.is_empty())
+    }
+
+    /// What the selector means, if that is not revoked and it once meant something that is.
+    fn successor(&self, selector: Selector) -> Option<Party> {
+        let party = match selector {
+            Selector::Device(name) => Party::Phone(self.phone_of(name).ok().filter(|it| it.1 > 0)?),
+            Selector::Edge(ends) => {
+                let revokes = |it: &&Restriction| (it.of, it.action) == (Party::Edge(ends), Action::Revoke);
+                self.restrictions.iter().find(revokes)?.of
+            }
+            Selector::Mission(_) | Selector::IssuedBy { .. } => unreachable!("those are not drawn"),
+        };
+        (!self.status_of(party).is_revoked()).then_some(party)
     }
 
     fn is_held(&self, phone: PhoneId) -> bool {

@@ -1,7 +1,7 @@
 //! Doubt holds mail.
 
 use super::*;
-use crate::requests::{device, enrolment};
+use crate::requests::{device, device_rows, edge, enrolment, grant_rows};
 
 /// `name/id/mission`, where a leaver has no mission.
 fn rows(rows: &[&str]) -> Vec<RosterRow> {
@@ -27,7 +27,7 @@ fn sync(rig: &mut Rig, sync: SyncRoster) -> DevicesAdded {
 }
 
 fn refuse_rows(rig: &mut Rig, rows: Vec<RosterRow>) -> Restricted {
-    let refused = RefusedRoster { refusal: "a bad cell".into(), rows, leavers_max: None };
+    let refused = RefusedRoster { refusal: "a bad cell".into(), rows, ..Default::default() };
     let Response::Restricted(held) = rig.obey(Request::HoldLeavers(refused)) else { panic!() };
     held
 }
@@ -178,4 +178,58 @@ fn a_rule_ends_no_more_edges_than_were_agreed_to() {
     assert!(rig.ask(narrowing(19)).is_err() && rig.is_open("hq", "ana"));
     rig.obey(narrowing(20));
     assert!(!rig.is_open("hq", "ana"));
+}
+
+#[test]
+fn a_revocation_that_may_be_a_late_repeat_destroys_nothing_on_an_edge_that_was_granted_again() {
+    let (mut rig, _) = staffed(&STAFF);
+    rig.revoke(edge("hq", "ana"));
+    rig.obey(Request::AddGrants(AddGrants { regrant: true, ..grant_rows(&[("hq", "ana")]) }));
+    let mail = ["ana", "ben"].map(|it| rig.mail("hq", it));
+    let mut late = rig.restriction(Action::Revoke, vec![edge("hq", "ana"), edge("hq", "ben")]);
+    late.selection.may_be_late = true;
+    let Response::Restricted(hit) = rig.obey(Request::Restrict(late)) else { panic!() };
+    assert_eq!(hit.only_suspended, ["hq:ana"], "permit-957");
+    assert_eq!(mail.map(|it| rig.hands_over(it)), [false; 2]);
+    assert!(rig.problem("mail_held").unwrap().contains("hq:ana"));
+
+    let resumption = rig.restriction(Action::Resume, vec![edge("hq", "ana")]);
+    rig.obey(Request::Restrict(resumption));
+    assert_eq!(mail.map(|it| rig.hands_over(it)), [true, false]);
+    assert_eq!(rig.problem("mail_held"), None);
+}
+
+#[test]
+fn a_refusal_names_whom_the_file_lacks_only_if_nothing_suggests_damage() {
+    let (mut rig, _) = staffed(&STAFF);
+    let mut leavers = |staying: usize| {
+        let sync = sync_of(&[&STAFF[..staying], &["dee/E5/harbour"]].concat());
+        rig.ask(Request::SyncRoster(sync)).unwrap_err().leavers
+    };
+    let (of_whole_file, of_cut_file) = (leavers(3), leavers(1));
+    assert_eq!((of_whole_file, of_cut_file), (vec![rig.show("cy").device.id], vec![]), "permit-958");
+}
+
+#[test]
+fn an_import_makes_a_mission_that_may_be_a_slip_only_if_it_is_told_to() {
+    let mut rig = Rig::new(1);
+    let import = |name, meant: &[&str]| {
+        let meant_missions = Some(meant.iter().map(|it| it.to_string()).collect());
+        Request::AddDevices(AddDevices { meant_missions, ..device_rows("#NV", &[name]) })
+    };
+    assert!(rig.ask(import("ana", &[])).unwrap_err().message.contains("--new-mission"), "permit-990");
+    rig.obey(import("ana", &["#NV"]));
+    rig.obey(import("ben", &[]));
+}
+
+#[test]
+fn to_dismiss_a_refused_roster_frees_nobody() {
+    let (mut rig, _) = staffed(&STAFF);
+    let mail = rig.mail("hq", "ana");
+    refuse(&mut rig, &["ana/E2/"]);
+    for _ in 0..2 {
+        rig.ask(Request::DismissRoster).unwrap();
+        assert_eq!(rig.problem("roster_refused"), None, "permit-991");
+    }
+    assert!(!rig.hands_over(mail) && rig.problem("mail_held").is_some());
 }

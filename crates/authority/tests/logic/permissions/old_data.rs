@@ -100,6 +100,26 @@ fn issued_by_holds_zones_whose_authors_a_restore_has_lost_until_a_roster_states_
 }
 
 #[test]
+fn zones_that_either_of_two_keys_may_have_given_are_held_until_both_are_resumed() {
+    for resumes_kim_first in [true, false] {
+        let mut rig = restored_before_upgrade();
+        let order = rig.admitted_order("hq", "ana", "alerts");
+        let Ok(Response::Operator(own)) = rig.ask(Request::WhoAmI) else { panic!() };
+        let mut keys = ["kim".into(), own.name];
+        keys.rotate_left(usize::from(!resumes_kim_first));
+        let mut turn = |action, key: &String| {
+            let mut restrict = rig.restriction(action, Vec::new());
+            restrict.selection.issued_by = Some(key.clone());
+            rig.obey(Request::Restrict(restrict));
+            (rig.hands_over(order), rig.problem("mail_held").is_some())
+        };
+        let after =
+            [Action::Suspend, Action::Resume].map(|action| keys.each_ref().map(|it| turn(action, it)));
+        assert_eq!(after, [[(false, true); 2], [(false, true), (true, false)]], "permit-992");
+    }
+}
+
+#[test]
 fn resuming_the_key_frees_the_zones_that_may_be_its_own() {
     let mut rig = restored_before_upgrade();
     let order = rig.admitted_order("hq", "ana", "alerts");

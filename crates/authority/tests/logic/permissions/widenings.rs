@@ -71,6 +71,7 @@ fn reach(request: &Request) -> Reach {
         | RevokeOperator { .. }
         | RevokeRelay { .. }
         | HoldLeavers(_)
+        | DismissRoster
         | DeviceRows(_)
         | GrantRows(_)
         | RosterRows(_) => Reach::Nothing,

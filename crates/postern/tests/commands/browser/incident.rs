@@ -162,7 +162,10 @@ fn a_revocation_that_is_sent_cannot_be_cancelled_and_says_so() {
     desk.run("status").exits(0);
     browser.click("button.proceed.revoke");
     browser.sees("h1 .badge", &["committed"]);
-    assert_eq!(desk.list("revocation list").len(), 1);
+    // If a relay has kept the first try, its hold has a number too.
+    let logged = desk.list("revocation list");
+    let deeds = logged.iter().map(|it| it["summary"].as_str().unwrap());
+    assert_eq!(Vec::from_iter(deeds.filter(|it| !it.starts_with("suspend"))), ["revoke 1 device"]);
 }
 
 #[test]

@@ -22,6 +22,7 @@ use super::missions::members::Regrouping;
 use super::missions::rules;
 use super::restrict::names;
 use super::roster::listed::ListedPeople;
+use super::roster::new_missions;
 use super::roster::newcomers::{NewMissions, Newcomers};
 use super::session::call::{BACKLOG_MAX, Call, Outcome, Step, done, repeat};
 use super::session::check::{self, Faults};
@@ -207,6 +208,9 @@ pub(super) fn add(call: &mut Call, mut rows: DeviceRows, add: AddDevices) -> Out
         return Err(check::refused(format!(
             "device {known:?} exists with another zone or mission; `postern device import` corrects it"
         )));
+    }
+    if let Some(meant) = &add.meant_missions {
+        new_missions::check_of_joiners(call.state(), &newcomers.devices, meant)?;
     }
     if add.corrects_nothing {
         people.invites = Default::default();

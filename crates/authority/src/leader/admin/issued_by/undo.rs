@@ -20,6 +20,9 @@ use crate::state::{
     State, subjects,
 };
 
+const ZONES_STAY_HELD: &str =
+    "the zones that it may have given, which stay held for what another key may have done";
+
 #[derive(Default)]
 pub(crate) struct Undoing {
     action: Action,
@@ -37,6 +40,8 @@ pub(crate) struct Undoing {
     rezoned: BTreeSet<DeviceIndex>,
     /// The key may have given these their zones, and they have no card yet that says so.
     pub(super) untraced: Vec<DeviceIndex>,
+    /// A resumption ends this key's part in that doubt, but not another's.
+    leaves_zones_held: bool,
     /// Those of a revocation's footings that need a leaving. The others have one, which becomes an exception.
     ended: BTreeSet<(DeviceIndex, MissionIndex)>,
     /// Where these memberships end, no fill is to bring them back.
@@ -98,9 +103,7 @@ impl Undoing {
                 Action::Resume => this.resume(state, trace, issue, &is_hit),
             }
         }
-        if old_zones::untraced(state).any(|it| is_entry_hit(state, &is_hit, it)) {
-            this.turn_untraced_zones(state);
-        }
+        this.turn_untraced_zones(state, &is_hit);
         if action != Action::Resume {
             let resumed = acts_resumed_by(state, &is_hit);
             for (trace, issue) in others.into_iter().filter(|it| resumed.contains(&state.act(it.1).id())) {
@@ -140,9 +143,23 @@ impl Undoing {
     }
 
     /// Any zone without a known author may be the key's. Even a revocation only suspends those, since most are not.
-    fn turn_untraced_zones(&mut self, state: &State) {
-        let suspends = self.action != Action::Resume;
-        let turns = state.directory.holds().acts.is_suspended(Act::UNTRACED) != suspends;
+    /// Several keys may be in doubt, so each entry's own stand-in says whether it still keeps the zones suspended.
+    fn turn_untraced_zones(&mut self, state: &State, is_hit: impl Fn(&Issue) -> bool) {
+        let (acts, suspends) = (&state.directory.holds().acts, self.action != Action::Resume);
+        let (own, others): (Vec<_>, Vec<_>) =
+            old_zones::untraced(state).partition(|it| is_entry_hit(state, &is_hit, it));
+        if own.is_empty() {
+            return;
+        }
+        let turning =
+            own.iter().map(|it| Act::untraced_at(it.at)).filter(|it| acts.is_suspended(*it) != suspends);
+        let turning = Vec::from_iter(turning.map(|it| (it.id(), suspends)));
+        self.acts.extend(turning.iter().copied());
+        if !suspends && others.iter().any(|it| acts.is_suspended(Act::untraced_at(it.at))) {
+            self.leaves_zones_held = !turning.is_empty();
+            return;
+        }
+        let turns = acts.is_suspended(Act::UNTRACED) != suspends;
         self.untraced = if suspends { old_zones::without_author(state) } else { Vec::new() };
         let known = state.directory.rezonings().filter(|(_, act)| turns && *act == Act::UNTRACED);
         let zones =
@@ -177,6 +194,7 @@ impl Undoing {
             && self.resumed.is_empty()
             && self.rezoned.is_empty()
             && self.traces.is_empty()
+            && self.acts.is_empty()
     }
 
     /// A suspension selects what it has suspended, too.
@@ -224,6 +242,7 @@ impl Undoing {
             .chain(zones)
             .chain(traces)
             .chain(resumed)
+            .chain(self.leaves_zones_held.then(|| ZONES_STAY_HELD.into()))
             .collect()
     }
 

@@ -105,9 +105,8 @@ fn select_and_log(call: &mut Call, mut restrict: Restrict, mut edges: TouchedEdg
         selected.include_misdated();
     }
     selected.include_devices(movers.devices());
-    // A key's own phones are no successors that a late repeat could hit by mistake.
-    let may_be_late = selection.may_be_late && action == Action::Revoke && selection.issued_by.is_none();
-    let spared = if may_be_late { selected.take_successors(state) } else { Vec::new() };
+    let may_be_late = selection.may_be_late && action == Action::Revoke;
+    let spared = if may_be_late { selected.take_successors(state, selection) } else { Selected::default() };
     let pending = selected.last_pending(state);
     let revoked = if action == Action::Revoke { 0 } else { selected.leave_out_revoked(state) };
     let [devices, grants] = selected.subjects(state);
@@ -136,7 +135,11 @@ fn select_and_log(call: &mut Call, mut restrict: Restrict, mut edges: TouchedEdg
         ),
     };
     measures.push(measure(MeasureKind::SuspendDevice, misdated.iter().map(|it| it.id.0)));
-    measures.push(state.holding(&spared, Doubt::LateRepeat));
+    measures.extend(measures_for(
+        [MeasureKind::SuspendDevice, MeasureKind::SuspendGrant],
+        state.cause_of(Doubt::LateRepeat),
+        spared.subjects(state).each_ref().map(Vec::as_slice),
+    ));
     measures.extend(movers.resumptions(state));
     let mut still_closed =
         if action == Action::Resume { selected.still_suspended(state, &measures) } else { Vec::new() };
@@ -159,9 +162,7 @@ fn select_and_log(call: &mut Call, mut restrict: Restrict, mut edges: TouchedEdg
         moved_back_ms: given_since(state, selection).map_or(0, |it| state.steps.doubt_ms(it)),
         undone_names: undone.iter().take(LISTED_MAX).cloned().collect(),
         not_undone: touched.doubts.iter().take(LISTED_MAX).cloned().collect(),
-        only_suspended: Vec::from_iter(
-            spared.iter().take(LISTED_MAX).map(|it| state.directory.devices()[*it].name.to_string()),
-        ),
+        only_suspended: spared.names(state),
         withdrawn: of_key.withdrawn,
         held: of_key.held,
         already: selected.count_as_wanted(state, action) + of_key.already,
@@ -197,7 +198,7 @@ fn select_and_log(call: &mut Call, mut restrict: Restrict, mut edges: TouchedEdg
         return answer(call, request, summary);
     }
 
-    let has_acts = !(undone.is_empty() && touched.doubts.is_empty() && spared.is_empty());
+    let has_acts = !(undone.is_empty() && touched.doubts.is_empty() && summary.only_suspended.is_empty());
     let is_empty = devices.is_empty() && grants.is_empty() && of_key.edges == 0 && !has_acts;
     // A suspension goes on without the revoked: they get nothing anyway, and the others must not wait.
     if action == Action::Resume || is_empty {
@@ -256,7 +257,7 @@ fn select_and_log(call: &mut Call, mut restrict: Restrict, mut edges: TouchedEdg
     if is_resumption && summary.already > 0 && summary.devices + summary.edges > 1 {
         subject += &format!(" ({} not suspended)", summary.already);
     }
-    if !spared.is_empty() {
+    if !summary.only_suspended.is_empty() {
         subject += &format!(", and only suspends {}", summary.only_suspended.join(", "));
     }
     let job = Restricting::new(call, Restrict { request, ..restrict }, subject, measures, touched);

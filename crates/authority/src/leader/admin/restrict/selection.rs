@@ -66,14 +66,32 @@ impl Selected {
         self.devices.extend(devices);
     }
 
-    /// Takes out the phones that are not revoked, and whose names have had earlier ones.
-    pub(crate) fn take_successors(&mut self, state: &State) -> Vec<DeviceIndex> {
-        let devices = state.directory.devices();
-        self.devices
-            .extract_if(.., |it| {
-                devices.phones_of_name(*it).nth(1).is_some() && !devices[*it].restriction.is_revoked()
-            })
-            .collect()
+    /// Takes out the phones and edges that are not revoked, and whose names have had earlier ones that are. What the
+    /// key in `issued_by` has invited stays, since no repeat can hit that by mistake.
+    pub(crate) fn take_successors(&mut self, state: &State, selection: &Selection) -> Self {
+        let (devices, grants) = (state.directory.devices(), state.directory.grants());
+        let is_hit = was_issued(state, selection);
+        let is_later_phone = |it: &DeviceIndex| {
+            devices.phones_of_name(*it).nth(1).is_some()
+                && !devices[*it].restriction.is_revoked()
+                && !is_hit(&devices[*it].issue)
+        };
+        let is_regranted = |it: &GrantIndex| {
+            let mut all = state.directory.edges().grants_between(grants[*it].sender, grants[*it].recipient);
+            !grants[*it].restriction.is_revoked() && all.any(|it| grants[it].restriction.is_revoked())
+        };
+        Self {
+            devices: self.devices.extract_if(.., is_later_phone).collect(),
+            edges: self.edges.extract_if(.., is_regranted).collect(),
+            ..Self::default()
+        }
+    }
+
+    /// The first 1,000, with edges as `FROM:TO`.
+    pub(crate) fn names(&self, state: &State) -> Vec<String> {
+        let Restricted { device_names, edge_names, .. } = self.summary(state);
+        let edges = edge_names.into_iter().map(|(from, to)| format!("{from}:{to}"));
+        device_names.into_iter().chain(edges).take(LISTED_MAX).collect()
     }
 
     pub(crate) fn include_misdated(&mut self) {

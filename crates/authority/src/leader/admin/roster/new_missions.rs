@@ -6,12 +6,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use postern_admin::Talk;
+use postern_admin::{Error, Talk};
 use postern_names::is_same_name;
 
 use crate::leader::admin::missions::members::Regrouping;
 use crate::leader::admin::session::check;
-use crate::state::{DeviceIndex, Part, State};
+use crate::leader::wording::argument;
+use crate::state::{DeviceIndex, NewDevice, Part, State};
 
 /// The marks that people put into the names of teams. Others are a program's, as in `#NV`, `Err:502` or `{{dept}}`.
 const NAMES_MARKS: &str = "-_./&',()+";
@@ -19,6 +20,7 @@ const NAMES_MARKS: &str = "-_./&',()+";
 const LITERALS: [&str; 7] = ["undefined", "nil", "nan", "nat", "true", "false", "0"];
 /// Among the missions that are meant, this stands for all.
 const ANY: &str = "*";
+const NAMED_MAX: usize = 10;
 
 /// Those of the `listed` missions that are new, may be slips, and are not `meant`. A row that is `kept_out`
 /// counts too, since its phone loses the old mission all the same.
@@ -44,6 +46,27 @@ pub(super) fn in_doubt<'a>(
         check::mission(state, name).is_err() && !meant.iter().any(|it| it == ANY || is_same_name(it, name))
     });
     all
+}
+
+/// For an import, which takes nobody out of a mission.
+pub(crate) fn check_of_joiners(state: &State, joiners: &[NewDevice], meant: &[String]) -> Result<(), Error> {
+    let listed = joiners.iter().map(|it| &*it.mission);
+    let (reasons, options): (Vec<_>, Vec<_>) =
+        objections(&in_doubt(state, listed, (&[], &BTreeMap::new()), meant)).unzip();
+    if reasons.is_empty() {
+        return Ok(());
+    }
+    let (reasons, options) = (reasons.join("; "), options.join(" "));
+    Err(check::refused(format!("nothing was changed, since {reasons}. If that is right, pass {options}")))
+}
+
+/// Each with the option that overrules it.
+pub(super) fn objections(doubtful: &BTreeSet<&str>) -> impl Iterator<Item = (String, String)> {
+    doubtful.iter().take(NAMED_MAX).map(|name| {
+        let reason =
+            format!("{name:?} is no mission yet, and may be a slip that keeps its members from their orders");
+        (reason, format!("--new-mission {}", argument(name)))
+    })
 }
 
 fn looks_like_code(name: &str) -> bool {

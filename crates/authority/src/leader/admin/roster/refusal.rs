@@ -88,13 +88,7 @@ impl Settlement {
                 && scope.may_invite(*it)
         });
         let first = self.kept_out.first().map(|it| format!("line {}: {}", it.line, it.message));
-        let mut changes = Vec::from_iter(fault(call, &first.unwrap_or_default(), false));
-        // A roster of the whole network has done the work of every other.
-        let others = state.roster_faults().filter(|it| !scope.is_limited() && !it.missions.is_empty());
-        changes.extend(others.map(|it| {
-            let mended = pb::RosterFaultDossier { missions: it.missions.clone(), ..Default::default() };
-            Change::NoteRosterFault(Proto(mended))
-        }));
+        let mut changes = replace_faults(call, &first.unwrap_or_default());
         // A late repeat under its key is no new roster, and says nothing about one that was refused since.
         changes.retain(|_| !is_answered(call));
         changes.extend(order(call, &settled, state.settling(&settled, Doubt::HasLeft), ("resume", SETTLING)));
@@ -106,6 +100,25 @@ impl Settlement {
             then(call, (!settled.is_empty()).then_some(latest))
         })
     }
+}
+
+/// For a roster that no other is to follow, as when the wrong file was given on a network that has no rosters.
+pub(crate) fn dismiss(call: &mut Call) -> Outcome {
+    let mut changes = replace_faults(call, "");
+    changes
+        .extend((!changes.is_empty()).then(|| call.audit("device dismiss-roster", "the last roster".into())));
+    let finish = |call: &mut Call| call.confirm(|_| done(Response::Done));
+    if changes.is_empty() { finish(call) } else { call.log(changes, finish) }
+}
+
+/// A key without limits speaks for the rosters of every other.
+fn replace_faults(call: &Call, kept_out: &str) -> Vec<Change> {
+    let is_limited = Scope::of(call).is_limited();
+    let others = call.state().roster_faults().filter(|it| !is_limited && !it.missions.is_empty()).map(|it| {
+        let mended = pb::RosterFaultDossier { missions: it.missions.clone(), ..Default::default() };
+        Change::NoteRosterFault(Proto(mended))
+    });
+    fault(call, kept_out, false).into_iter().chain(others).collect()
 }
 
 /// Notes what is wrong with the caller's roster, or that nothing is, unless that is noted already.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use postern_admin::limits::ROWS_MAX;
+use postern_admin::limits::{FRAME_ROWS_MAX, ROWS_MAX};
 use postern_admin::{DevicesAdded, Error, RefusedRoster, Response, RosterRow, SyncRoster};
 use postern_names::name_key;
 use postern_wire::Hash;
@@ -288,6 +288,8 @@ pub(crate) fn sync(call: &mut Call, mut rows: RosterRows, mut sync: SyncRoster) 
 pub(crate) fn hold_leavers(call: &mut Call, mut rows: RosterRows, mut refused: RefusedRoster) -> Outcome {
     // A row with a fault names no phone, and must not keep the others from being held.
     rows.extend(call, std::mem::take(&mut refused.rows));
+    let devices = call.state().directory.devices();
+    rows.said_to_have_left.extend(refused.leavers.iter().filter_map(|it| devices.by_id(*it)));
     refusal::hold(call, rows.said_to_have_left, rows.people.notes, refused)
 }
 
@@ -347,7 +349,11 @@ fn review(call: &mut Call, mut comparison: Comparison, sync: SyncRoster) -> Outc
             let allowance = Allowance { leavers: sync.leavers_max, ended: sync.ended_max };
             summary.objection = unusual::objection(call, &effects, allowance);
             if let Some(objection) = summary.objection.as_ref().filter(|_| !sync.dry_run) {
-                return Err(unusual::refusal(objection));
+                let is_whole = unusual::objection(call, &effects.if_vouched_for(), allowance).is_none();
+                let sure =
+                    leavers().filter(|it| is_whole && !rows.people.unproven_movers.contains_key(&it.device));
+                let leavers = sure.take(FRAME_ROWS_MAX).map(|it| devices[it.device].id).collect();
+                return Err(Error { leavers, ..unusual::refusal(objection) });
             }
             let joiners: Vec<_> = rows.joiners.keys().map(String::as_str).collect();
             summary.fingerprint = Hash::of(&[&summary.fingerprint.0, joiners.join("\n").as_bytes()]);

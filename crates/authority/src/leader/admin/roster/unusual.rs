@@ -7,13 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use postern_admin::{EdgesChanged, Error};
 
+use super::new_missions;
 use crate::leader::admin::missions::members::Regrouping;
 use crate::leader::admin::missions::rearrange::Announcements;
 use crate::leader::admin::session::call::Call;
 use crate::leader::admin::session::check;
 use crate::leader::admin::session::scope::Scope;
 use crate::leader::diagnosis::survey::copies;
-use crate::leader::wording::argument;
 use crate::state::Part;
 
 /// An ordinary day has no more leavers than one in so many devices, or than the second number.
@@ -30,7 +30,6 @@ const MOVERS_ALLOWED: usize = 10;
 const FEW_MOVERS_ONE_IN: usize = 3;
 /// So many missions may be disbanded or move as a whole on one day, however large they are.
 const MISSIONS_ALWAYS_ALLOWED: usize = 2;
-const NEW_MISSIONS_NAMED_MAX: usize = 10;
 
 /// What an operator has said to expect.
 #[derive(Clone, Copy, Default)]
@@ -58,6 +57,14 @@ pub(crate) struct Effects<'a> {
     pub slip: Option<String>,
 }
 
+impl Effects<'_> {
+    /// Without the doubts that concern single rows, and say nothing of whether the file has lost others.
+    pub(super) fn if_vouched_for(self) -> Self {
+        let leavers = self.leavers - self.unproven_movers;
+        Self { leavers, unproven_movers: 0, doubtful_missions: BTreeSet::new(), ..self }
+    }
+}
+
 pub(super) fn usual_leavers(population: usize) -> usize {
     (population / LEAVERS_ONE_IN).max(LEAVERS_ALWAYS_ALLOWED)
 }
@@ -66,14 +73,9 @@ pub(super) fn usual_leavers(population: usize) -> usize {
 pub(crate) fn objection(call: &Call, effects: &Effects, allowance: Allowance) -> Option<String> {
     let Effects { population, returning, unproven_movers, edges, .. } = *effects;
     let leavers = effects.leavers - unproven_movers;
-    let (mut reasons, mut options) = (Vec::new(), Vec::new());
+    let (mut reasons, mut options): (Vec<_>, Vec<_>) =
+        new_missions::objections(&effects.doubtful_missions).unzip();
     let usual = usual_leavers(population);
-    for name in effects.doubtful_missions.iter().take(NEW_MISSIONS_NAMED_MAX) {
-        reasons.push(format!(
-            "{name:?} is no mission yet, and may be a slip that keeps its members from their orders"
-        ));
-        options.push(format!("--new-mission {}", argument(name)));
-    }
     if returning > usual {
         reasons.push(format!(
             "{returning} leavers would come back, and more than {usual} suggests an old file, or one that has lost its statuses"

@@ -83,6 +83,7 @@ pub(crate) fn dispatch(call: &mut Call, mut request: Request, rows: &mut RowsAhe
         Request::HoldLeavers(refused) => {
             roster_sync::hold_leavers(call, std::mem::take(&mut rows.roster), refused)
         }
+        Request::DismissRoster => crate::leader::admin::roster::refusal::dismiss(call),
         Request::RenewGrants(renew) => renew::renew(call, renew),
         Request::AddGrants(add) => grants::add(call, std::mem::take(&mut rows.grants), add),
         Request::ListGrants(query) => listing::grants(call, &query),

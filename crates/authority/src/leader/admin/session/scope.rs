@@ -70,7 +70,7 @@ pub(crate) fn check_request(call: &Call, request: &Request) -> Result<(), Error>
         Request::ReleaseQuarantine(release) => release.devices.iter().try_for_each(phone),
         Request::DiscardQuarantine(discard) => discard.devices.iter().try_for_each(phone),
         // It concerns only the key's own requests.
-        Request::ResumeDeliveries { .. } | Request::NoteServed { .. } => Ok(()),
+        Request::ResumeDeliveries { .. } | Request::NoteServed { .. } | Request::DismissRoster => Ok(()),
         _ => Err(scope.refusal("this concerns the whole network")),
     }
 }

@@ -1,0 +1,3 @@
+# permit-958: a new department kept leavers reading
+
+Fixed. See [doubt holds mail](../doubt-holds-mail.md#review).
