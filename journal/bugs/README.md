@@ -863,9 +863,11 @@ The tests are the bug's scenes, or else those that its file names.
 | truth-832 | closed | [a backup calls an order *accepted* whose position holds only its header](truth-832-backup-calls-a-left-out-order-accepted.md) | [test_half_sent_order_after_a_leaving](../../regressions/tests/devices/test_half_sent_order_after_a_leaving.py) |
 | truth-900 | closed | [a backup calls an order *accepted* whose notice has been read](truth-900-backup-calls-an-order-accepted-after-its-notice.md) | [test_half_sent_order_after_a_leaving](../../regressions/tests/devices/test_half_sent_order_after_a_leaving.py) |
 | truth-901 | closed | [after the upgrade, a former lead's half-sent order is called *cancelled*](truth-901-old-header-is-called-cancelled.md) | [test_orders_in_the_midst_of_an_upgrade](../../regressions/tests/permission/test_orders_in_the_midst_of_an_upgrade.py) |
+| truth-906 | closed | [a phone whose store was just rescued answers *maybe* to a cancellation, and blocks nothing](truth-906-rescued-phone-cancels-nothing.md) | `a_cancellation_waits_for_the_grants_that_a_rescue_has_dropped` |
 | truth-930 | closed | [a revocation's report left files out](truth-930-report-leaves-files-out.md) | [test_report_leaves_files_out_and_dates_handovers_late](../../regressions/tests/relays/test_report_leaves_files_out_and_dates_handovers_late.py) |
 | truth-931 | closed | [a report dated a handover after the commit](truth-931-handover-dated-after-the-commit.md) | [test_report_leaves_files_out_and_dates_handovers_late](../../regressions/tests/relays/test_report_leaves_files_out_and_dates_handovers_late.py) |
 | truth-932 | **open** | [a backup can ask custodians from too late a time (open)](truth-932-backup-asks-from-too-late-a-time.md) |  |
+| truth-980 | closed | [a receipt was lost between two links](truth-980-receipt-lost-between-links.md) |  |
 | wake-1 | closed | [one hung push service delayed wakes through the others](wake-1-hung-service-delays-others.md) | [test_hung_push_service_delays_other_wakes](../../regressions/tests/devices/test_hung_push_service_delays_other_wakes.py) |
 | wake-2 | closed | [a slow push service made a phone buzz without end](wake-2-slow-service-buzzes-without-end.md) | [test_slow_push_service_makes_a_phone_buzz_without_end](../../regressions/tests/devices/test_slow_push_service_makes_a_phone_buzz_without_end.py) |
 | wake-3 | closed | [every second push failed without IPv6, and the manual lacked a host of Chromium](wake-3-no-ipv6-and-chromiums-host.md) | [test_manuals_list_of_push_services_leaves_out_chromium](../../regressions/tests/devices/test_manuals_list_of_push_services_leaves_out_chromium.py), [test_pushes_fail_on_a_host_without_ipv6](../../regressions/tests/devices/test_pushes_fail_on_a_host_without_ipv6.py) |

@@ -3,9 +3,10 @@
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use postern_device::{Config, Device, Error, Event, Mode, Resend, Sent, Skip, State};
+use postern_device::{Cancelled, Config, Device, Error, Event, Mode, Resend, Sent, Skip, State};
 use postern_wire::Entropy;
 
+use crate::custodians_word::questions;
 use crate::damage::{PAGE_BYTES, block_rows, files, killed, lose_with_spare, open};
 use crate::file_budgets::send_files;
 use crate::stage::*;
@@ -132,6 +133,33 @@ fn a_block_that_is_lost_with_its_spare_costs_only_what_is_in_it() {
         rows.len() > 5 && lost_orders <= ORDERS && lost_reports <= REPORTS + rows.len(),
         "{lost_orders}, {lost_reports}"
     );
+}
+
+/// truth-906
+#[test]
+fn a_cancellation_waits_for_the_grants_that_a_rescue_has_dropped() {
+    let (mut scene, mut count) = (Scene::new(), 0);
+    for row in block_rows(scene.folder.path()) {
+        let (copy, place) = (killed(scene.folder.path()), format!("{row:?}"));
+        lose_with_spare(copy.path(), &row);
+        scene.go_on_in(copy.path(), &place);
+        let Scene { bob, authority, .. } = &mut scene;
+        let Some(unsent) = bob.device.unsent().unwrap().into_iter().next() else { continue };
+        bob.device.cancel(unsent.id, &[]).unwrap();
+        assert_eq!(
+            bob.device.cancellations(unsent.id, &[]).unwrap()[0].answer,
+            Cancelled::Pending,
+            "{place}"
+        );
+        bob.connect(authority, Mode::SendOnly);
+        assert!(
+            questions(bob).iter().any(|it| it.is_cancellation && it.bundle == unsent.id.0[..]),
+            "{place}"
+        );
+        bob.set_mode(Mode::Offline);
+        count += 1;
+    }
+    assert!(count > 0);
 }
 
 #[test]

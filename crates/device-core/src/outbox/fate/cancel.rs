@@ -38,7 +38,10 @@ fn chosen(s: &mut Sender, bundle: BundleId, to: &[String]) -> Result<(Vec<(CopyI
 /// Whether a relay could yet hand the copy over, unless it is blocked.
 fn may_come(s: &Sender, sent: &SentBundle, copy: &SentCopy) -> bool {
     // An edge that has ended counts: that may not be committed, and an operator can release what a revoked device has sent.
-    let has_way = || s.directory.is_revoked() || s.edges.grant_to(s.directory, &copy.name).is_some();
+    // So does one that is yet to be fetched again, as after the rescue of a damaged store.
+    let may_be_unknown = s.directory.through() == 0 || s.directory.lags();
+    let has_way =
+        || s.directory.is_revoked() || may_be_unknown || s.edges.grant_to(s.directory, &copy.name).is_some();
     copy.is_open()
         || matches!(copy.state, State::Unknown | State::InDoubt)
             && has_way()
