@@ -40,3 +40,14 @@ A frame that is damaged in both files still keeps the app from opening. Its keys
 ## What was not deleted
 
 We expected the salvage to become needless. But it mends one lost page at no cost, where a rescue ends every open bundle as *unknown*. The same holds for the new first page, and for confirming past a lost block of the inbox.
+
+## Review
+
+**Sent files vanished.** A rescue kept the files' records only for an unsent bundle, and none of their copies. An accepted bundle whose film was half uploaded then had no files at all, no end was told, and ends that were not yet confirmed went too. Every copy of a file now stays. An open one ends as *unknown*. We first called one *damaged* if it had lost a piece and never left, and the simulator objected in 1 of 327 seeds. That word says that the recipient will not get the file, which a store that may itself be a backup cannot know.
+
+**A sound store could pass for torn.** The look for a tear takes no lock. It read the note, the log and the note again. A process that is held up in between can meet an erased log and another process's next note, and one that has run out of descriptors took the log for empty. The look now holds the note open, and believes it only if it still has its name afterwards. A test holds the look up with a pipe.
+
+**A wipe could fail for nothing.** Another process that closed meanwhile took its twin away, and the wipe said that the twin was not overwritten. A file that is gone now counts as erased.
+
+These held, on real processes: three commands that meet the damage at once, two of them killed at any moment; a full disk, which delays the rescue and changes nothing; and a wipe during a rescue, which leaves no byte. The key files are sealed with the store's key.
+One weakness stays. After a renumbering, the number of shown items no longer fits the file's header, which notes it when a lost page and a full disk meet. That call then fails with `disk_full`, and loses nothing.

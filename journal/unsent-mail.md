@@ -33,8 +33,24 @@ Handing the old pieces to the new bundle needs no room, and the app did that. Bu
 
 The state does not say enough: `in_doubt` has four causes, and a bundle can expire first and lose its edge later. So a copy counts as revoked if its state says so, if its recipient's last grant has ended, or if that grant follows a revocation which the bundle is not known to follow.
 Naming the recipient was considered as the way to insist. A loop over `unsent` does that without thought, so it takes a flag of its own.
-A phone that has not heard of a revocation cannot apply this. Its resend is then like any new bundle.
+A phone that has not heard of a revocation cannot apply this at the call. The [review](#review) says what stops its resend.
 
 ## Left
 
 A bundle that relays accepted is erased, as before, and so is a file that fails after its bundle was accepted. Keeping those until the receipt would hold every sent byte on the phone for days, where a thief finds it.
+
+## Review
+
+**A resend passed a revocation that its sender had not heard of (permit-924).** `postern resend` queues before it connects, so this was the usual case. A bundle expires, the recipient's phone is replaced, and the new bundle is provably newer than the revocation. On real processes the new phone read it, and nobody had said `--despite-revocation`. A rescue opened the same gap, since it forgets the directory.
+
+| option | verdict |
+| --- | --- |
+| Connect before each resend | A resend would need a connection, and a revocation can still come a moment later |
+| Keep `is_revoked` through a rescue | It covers only what the device had heard |
+| **The new bundle takes over the first one's [floor](clocks-and-new-grants.md)** | Chosen. The rule that keeps old mail off a new grant then judges both alike, with no new record. With `despite_revocation` the floor is the resend's own |
+
+The cost: if the first bundle had no proof of its age and the directory is lost, the new one can end as `in_doubt` though no revocation lies between them.
+
+**An order was erased for a member whom its resend left out.** An order for some members goes only to those whom the mission reaches now. The others, such as one whose edge is held, lost their rows and counted as sent again. They now keep them, and naming one is refused.
+
+These held: mail that was written after a reboot for a replaced phone goes again on request, from the library and the app; and the present app sends what 0.6.0's app had set aside, with its file.

@@ -422,6 +422,7 @@ The tests are the bug's scenes, or else those that its file names.
 | permit-753 | closed | [a restore before the upgrade has lost who gave a zone](permit-753-old-restore-has-lost-a-zones-author.md) |  |
 | permit-754 | closed | [after a restore, a roster in parts leaves a returning member's edges closed](permit-754-roster-in-parts-reopens-no-restored-hold.md) | `a_roster_in_parts_reopens_the_edges_of_one_whose_leaving_a_restore_has_brought_back` |
 | permit-810 | closed | [a return to the roster hid a lead whom a thief had appointed under 0.5.0](permit-810-return-under-0.5.0-hides-a-thiefs-lead.md) | [test_return_under_0_5_hides_a_thiefs_lead](../../regressions/tests/permission/test_return_under_0_5_hides_a_thiefs_lead.py) |
+| permit-924 | closed | [a resend passes a revocation that its sender has not heard of](permit-924-resend-passes-an-unheard-revocation.md) | [test_unsent_bundle_cannot_be_sent_again](../../regressions/tests/devices/test_unsent_bundle_cannot_be_sent_again.py) |
 | permit-950 | closed | [one bad cell kept a roster's leavers reading](permit-950-refused-roster-keeps-leavers-reading.md) | [test_doubt_holds_mail](../../regressions/tests/permission/test_doubt_holds_mail.py) |
 | permit-951 | closed | [a namesake's row gave a leaver's phone her mission](permit-951-namesakes-row-moves-a-leavers-phone.md) | [test_doubt_holds_mail](../../regressions/tests/permission/test_doubt_holds_mail.py) |
 | permit-952 | closed | [a spreadsheet's error became a mission](permit-952-slip-becomes-a-mission.md) | [test_doubt_holds_mail](../../regressions/tests/permission/test_doubt_holds_mail.py) |

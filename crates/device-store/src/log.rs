@@ -11,7 +11,7 @@ use std::cell::OnceCell;
 use std::cmp::Ordering;
 use std::fs::{File, OpenOptions};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -190,12 +190,26 @@ impl Log {
 
     /// Ask before the log gets new frames. The answer then stays, until it is [forgotten](Self::forget_tear).
     pub(super) fn is_torn(&self) -> bool {
-        // The note is read again, since another process may have removed it and then erased the log.
-        if self.copying_frames() > 0 && self.sound_frames() < self.copying_frames() {
+        if self.lacks_noted_frames().unwrap_or(false) {
             std::fs::rename(self.copying_note(), self.tear_note()).ok();
             return true;
         }
         self.tear_note().exists()
+    }
+
+    /// It takes no lock. So another process may remove the note, erase the log, and make its next note meanwhile.
+    fn lacks_noted_frames(&self) -> io::Result<bool> {
+        let note = File::open(self.copying_note())?;
+        let noted = note.metadata()?.len();
+        let sound = match File::open(&self.path) {
+            Ok(log) => Sound::of_open(log),
+            Err(error) if error.kind() == io::ErrorKind::NotFound || is_lost_block(&error) => {
+                Sound::default()
+            }
+            // A process that has run out of descriptors has learnt nothing of the log.
+            Err(error) => return Err(error),
+        };
+        Ok((sound.committed_pages.len() as u64) < noted && note.metadata()?.nlink() > 0)
     }
 
     pub(super) fn forget_tear(&self) -> io::Result<()> {
@@ -370,5 +384,23 @@ mod tests {
         let later = fs::read(&log.path).unwrap();
         log.mend();
         assert!(fs::read(&log.path).unwrap() == later);
+    }
+
+    #[test]
+    fn the_next_note_of_another_process_is_no_tear() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = folder.path().join("db");
+        fs::write(&store, []).unwrap();
+        let log = Log::beside(&store).unwrap();
+        let (path, note) = (log.path.clone(), log.copying_note());
+        fs::write(&note, [0; 3]).unwrap();
+        // A pipe holds the look up in the middle, as a freeze of its process would.
+        rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
+        let look = std::thread::spawn(move || log.is_torn());
+        let erased_log = OpenOptions::new().write(true).open(path).unwrap();
+        fs::remove_file(&note).unwrap();
+        fs::write(&note, [0; 2]).unwrap();
+        drop(erased_log);
+        assert!(!look.join().unwrap());
     }
 }

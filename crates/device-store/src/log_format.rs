@@ -28,8 +28,11 @@ pub(super) struct Sound {
 
 impl Sound {
     pub(super) fn of_file(log: &Path) -> Self {
-        File::open(log)
-            .map_or_else(|_| Self::default(), |it| Self::of(BufReader::with_capacity(READ_BYTES, it)))
+        File::open(log).map_or_else(|_| Self::default(), Self::of_open)
+    }
+
+    pub(super) fn of_open(log: File) -> Self {
+        Self::of(BufReader::with_capacity(READ_BYTES, log))
     }
 
     fn of(mut log: impl Read) -> Self {

@@ -117,7 +117,12 @@ fn write_to(path: &Path, work: impl FnOnce(&File) -> io::Result<()>) -> io::Resu
         fs::set_permissions(path, Permissions::from_mode(OWNER_ONLY)).ok();
         work(&OpenOptions::new().write(true).open(path)?)
     };
-    attempt().map_err(|error| io::Error::other(format!("{} was not overwritten: {error}", path.display())))
+    match attempt() {
+        // Another process of the device has erased it meanwhile, as each does with a twin when it closes.
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        Err(error) => Err(io::Error::other(format!("{} was not overwritten: {error}", path.display()))),
+        written => written,
+    }
 }
 
 pub(super) fn fill_with_zeros(file: &File) -> io::Result<()> {

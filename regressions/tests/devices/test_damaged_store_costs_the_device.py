@@ -6,11 +6,16 @@ Control: nothing is damaged.
 """
 
 import contextlib
+import shutil
 import sqlite3
+import subprocess
+import time
 
+import postern
 import pytest
 
 from harness.command import need
+from harness.disks import fill_phone, move_to_small_disk
 from harness.library import HOUR, load, seconds
 
 
@@ -57,3 +62,60 @@ def test_it_goes_on_and_says_what_it_may_have_lost(net, control, mishap):
     assert net.recv("hq").texts == ["report"] * (40 if control else len(unsent)) + ["still here"]
     net.dev("ana", "wipe", "--yes")
     assert list(net.home("ana").iterdir()) == []
+
+
+def damaged_with_reports(net):
+    """Returns the reports that an undisturbed rescue keeps."""
+    net.team("hq", "ana")
+    with contextlib.closing(load(net, "ana")) as ana:
+        for _ in range(40):
+            ana.send(["hq"], b"secret report " * 2000, HOUR)
+    net.dev("ana", "outbox")
+    lose_the_first_block(net.home("ana") / "device.db")
+    shutil.copytree(net.home("ana"), net.home("copy"))
+    ids = {it["id"] for it in net.dev("copy", "unsent").records}
+    need(ids, "no report is left")
+    return ids
+
+
+def assert_it_was_rescued_once(net, ids):
+    assert {it["id"] for it in net.dev("ana", "unsent").records} == ids
+    assert [it["reason"] for it in net.recv("ana").of("skipped")] == ["damaged"]
+
+
+def test_kills_and_several_processes_leave_one_rescue(net):
+    ids, saved = damaged_with_reports(net), net.root / "saved"
+    shutil.copytree(net.home("ana"), saved)
+    for milliseconds in range(0, 300, 30):
+        shutil.rmtree(net.home("ana"))
+        shutil.copytree(saved, net.home("ana"))
+        commands = [net.spawn_dev("ana", "unsent", out=subprocess.DEVNULL) for _ in range(3)]
+        for command in commands[:2]:
+            time.sleep(milliseconds / 2000)
+            command.kill()
+        for command in commands:
+            command.wait()
+        assert_it_was_rescued_once(net, ids)
+
+
+def test_a_rescue_waits_for_room(net):
+    ids = damaged_with_reports(net)
+    move_to_small_disk(net, net.home("ana"), 32)
+    fill_phone(net.home("ana"), 0)
+    refusal = net.dev("ana", "unsent", must=False)
+    assert refusal.code != 0 and "full" in refusal.errors, refusal
+    (net.home("ana") / "photos").unlink()
+    assert_it_was_rescued_once(net, ids)
+
+
+def test_a_wipe_during_a_rescue_leaves_nothing(net):
+    damaged_with_reports(net)
+    saved = shutil.copytree(net.home("ana"), net.root / "saved")
+    for milliseconds in range(0, 200, 10):
+        shutil.copytree(saved, net.home("ana"), dirs_exist_ok=True)
+        commands = [net.spawn_dev("ana", "unsent", out=subprocess.DEVNULL) for _ in range(2)]
+        time.sleep(milliseconds / 1000)
+        postern.wipe_folder(str(net.home("ana")))
+        for command in commands:
+            command.wait()
+        assert [it.name for it in net.home("ana").iterdir() if it.read_bytes().strip(b"\0")] == [], milliseconds

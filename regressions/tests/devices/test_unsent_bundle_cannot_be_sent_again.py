@@ -7,6 +7,7 @@ Control: the grant is there from the start.
 """
 
 import os
+import time
 
 import pytest
 
@@ -77,4 +78,25 @@ def test_what_a_revocation_has_ended_goes_only_on_request(net, control):
         assert net.recv("ana-new").texts == []
         net.dev("hq", "resend", bundle, "--despite-revocation")
     net.recv("hq")
+    assert net.recv("ana" if control else "ana-new").texts == ["The codes"]
+
+
+@pytest.mark.bug("permit-924")
+def test_a_revocation_that_the_sender_has_yet_to_hear_of_stops_it_too(net, control):
+    net.pair("hq", "ana")
+    net.nodes.freeze(*net.nodes.relays)
+    bundle = net.send("hq", "ana", "The codes", "--valid-for", "1s", "--timeout", "0s", must=False).last["id"]
+    time.sleep(2)
+    net.nodes.thaw(*net.nodes.relays)
+    need(net.outcomes("hq", bundle), "it has not ended")
+    if not control:
+        net.replace_phone("ana", "ana-new")
+        # Beyond any doubt that the clocks leave.
+        time.sleep(8)
+    again = net.dev("hq", "resend", bundle, "--valid-for", "1h", must=False).last["id"]
+    if not control:
+        net.recv("hq")
+        assert net.recv("ana-new").texts == []
+        assert [(it["id"], it["revoked"]) for it in net.dev("hq", "unsent").records] == [(again, True)]
+        net.dev("hq", "resend", again, "--despite-revocation")
     assert net.recv("ana" if control else "ana-new").texts == ["The codes"]

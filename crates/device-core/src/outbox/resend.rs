@@ -12,17 +12,20 @@ use postern_seal::PayloadKey;
 use postern_wire::limits::VALIDITY_MAX;
 use postern_wire::{BundleId, ENVELOPE_VERSION};
 
-use super::bundles::{copies_of, sent_bundle};
+use super::bundles::{copies_of, save, sent_bundle};
 use super::files::staging;
-use super::queue::follows_revocation;
+use super::queue::{audience_of, floor_to_inherit, follows_revocation};
 use super::{Sender, copies, set_aside};
 use crate::files::listing;
-use crate::records::{self, Basis, CopyId, Joiners, SentBundle, SentCopy, SetAside};
+use crate::records::{self, Basis, CopyId, Joiners, SentBundle, SentCopy, SentFile, SetAside};
 use crate::transaction::Transaction;
 use crate::{Attachment, Draft, Error, Expiry, FileInfo, Recipients, Resend, Result, Sent, State, Unsent};
 
 const NOT_MISSED: Error =
     Error::BadInput("a name is none of its recipients', or that recipient has it or may yet get it");
+const NOT_REACHED: Error = Error::BadInput(
+    "this device knows of no way to a recipient in that order's mission, so the order stays unsent for now",
+);
 
 /// Of one bundle or of all, oldest first.
 pub(crate) fn unsent(s: &mut Sender, id: Option<BundleId>) -> Result<Vec<Unsent>> {
@@ -39,7 +42,7 @@ pub(crate) fn unsent(s: &mut Sender, id: Option<BundleId>) -> Result<Vec<Unsent>
                 id: id.bundle,
                 is_revoked: is_revoked(s, &sent, &copy),
                 is_undated: matches!(sent.dates.basis, Basis::Undated(..)),
-                files: sent.files,
+                files: if sent.files > 0 { kept_files(s.tx, id.bundle)?.len() as u16 } else { 0 },
                 state: copy.state,
                 to: copy.name,
             });
@@ -89,16 +92,50 @@ fn plan(s: &mut Sender, bundle: BundleId, terms: Resend) -> Result<Plan> {
             chosen.push((id, copy.name));
         }
     }
+    let has_unreached = !is_whole(&sent, terms, chosen.len()) && keep_only_members(s, &sent, &mut chosen)?;
     if !unmet.is_empty() {
         Err(NOT_MISSED)
     } else if has_revoked && (!is_for_all || chosen.is_empty() && earlier.is_none()) {
         Err(Error::ENDED_BY_REVOCATION)
+    } else if has_unreached && (!is_for_all || chosen.is_empty() && earlier.is_none()) {
+        Err(NOT_REACHED)
     } else if !chosen.is_empty() && !kept.is_empty() {
         Ok(Plan::Send(Box::new(sent), chosen))
     } else {
         let (_, id) = earlier.filter(|_| chosen.is_empty()).ok_or(Error::NOT_KEPT)?;
         super::sent(s.tx, id)?.map(Plan::Repeat).ok_or(Error::NOT_KEPT)
     }
+}
+
+/// Whether an order goes to its mission as that is now, and not to some of its members.
+fn is_whole(sent: &SentBundle, terms: Resend, chosen: usize) -> bool {
+    terms.to.is_empty() && chosen == sent.recipients as usize && sent.joiners == Joiners::Welcome
+}
+
+/// Drops those whom a new order would leave out, so that they keep their rows. Returns whether there were any.
+fn keep_only_members(s: &mut Sender, sent: &SentBundle, chosen: &mut Vec<(CopyId, String)>) -> Result<bool> {
+    let Some(mission) = mission_of(s.tx, sent)?.filter(|_| !chosen.is_empty()) else { return Ok(false) };
+    let members = match audience_of(s, &mission) {
+        Err(Error::BadInput(_)) => Vec::new(),
+        audience => audience?.1,
+    };
+    let (members, count) = (BTreeSet::from_iter(members.iter().map(|it| name_key(it))), chosen.len());
+    chosen.retain(|(_, name)| members.contains(&*name_key(name)));
+    Ok(chosen.len() < count)
+}
+
+fn mission_of(tx: &mut Transaction, sent: &SentBundle) -> Result<Option<String>> {
+    sent.mission.map(|tag| tx.records.get(&records::mission_names().id(&tag.0))).transpose()
+}
+
+/// All of an unsent bundle's, but for those that a [rescue](crate::rescue) has found damaged.
+fn kept_files(tx: &mut Transaction, id: BundleId) -> Result<Vec<SentFile>> {
+    Ok(tx
+        .records
+        .all(&records::sent_files().id(&id.0))?
+        .into_iter()
+        .filter(|it| it.staging.is_some())
+        .collect())
 }
 
 /// The files that have to be attached anew. It fails where [`resend`] would, so that none is copied in vain.
@@ -109,12 +146,12 @@ pub(crate) fn files_to_resend(s: &mut Sender, id: BundleId, terms: Resend) -> Re
 }
 
 fn file_infos(tx: &mut Transaction, id: BundleId) -> Result<Vec<FileInfo>> {
-    Ok(tx.records.all(&records::sent_files().id(&id.0))?.into_iter().map(|it| it.listed.info).collect())
+    Ok(kept_files(tx, id)?.into_iter().map(|it| it.listed.info).collect())
 }
 
 /// Both count from 0. `None` past the file's last piece.
 pub(crate) fn read_piece(tx: &mut Transaction, id: BundleId, file: u16, index: u32) -> Result<Option<Bytes>> {
-    let file = tx.records.find(&records::sent_files().id(&id.0).number(file))?.ok_or(Error::NOT_KEPT)?;
+    let file = kept_files(tx, id)?.into_iter().nth(file.into()).ok_or(Error::NOT_KEPT)?;
     if index >= file.listed.info.pieces() {
         return Ok(None);
     }
@@ -140,17 +177,20 @@ pub(crate) fn resend(s: &mut Sender, id: BundleId, terms: Resend, files: &[Attac
     let key = PayloadKey::from_bytes(old.key.ok_or(Error::NOT_KEPT)?);
     let body = s.tx.records.all(&records::bodies().id(&id.0))?.concat();
     let (payload, _) = listing::split(&key, open(&key, old.envelope_version(), &body)?);
-    let mission =
-        old.mission.map(|tag| s.tx.records.get(&records::mission_names().id(&tag.0))).transpose()?;
+    let mission = mission_of(s.tx, &old)?;
     let (copies, names): (Vec<_>, Vec<_>) = chosen.into_iter().unzip();
-    let is_whole = terms.to.is_empty() && names.len() == old.recipients as usize;
     let to = match &mission {
-        Some(mission) if is_whole && old.joiners == Joiners::Welcome => Recipients::Mission(mission),
+        Some(mission) if is_whole(&old, terms, names.len()) => Recipients::Mission(mission),
         Some(mission) => Recipients::Members(mission, &names),
         None => Recipients::Names(&names),
     };
     let expiry = terms.expiry.unwrap_or_else(|| former_expiry(s.tx, &old));
     let sent = super::queue(s, Draft { files, urgent: old.is_urgent, ..Draft::new(to, &payload, expiry) })?;
+    if !terms.despite_revocation {
+        // This device may have yet to hear of a revocation between the two.
+        let (new, floor) = (sent_bundle(s.tx, sent.id)?, floor_to_inherit(&old, s.tx.clock.era()));
+        save(s.tx, &SentBundle { floor: Some(floor), ..new })?;
+    }
     for copy in copies {
         set_aside::remove(s.tx, old.number, copy)?;
         s.tx.records.put(&records::resent().id(&id.0).number(copy.index), &(sent.number, sent.id))?;

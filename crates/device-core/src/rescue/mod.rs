@@ -10,6 +10,7 @@
 mod inbox;
 pub(crate) mod keys;
 mod outbox;
+mod sent_files;
 
 use crate::records::{self, Counters, FORMAT, KnownNetwork, OrphanSearch, Records, Remains};
 use crate::transaction::Transaction;

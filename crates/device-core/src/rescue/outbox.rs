@@ -5,10 +5,10 @@
 
 use postern_wire::{BundleId, chunk_count};
 
+use super::sent_files::{self, SentFiles};
 use crate::outbox::{Outcomes, set_aside};
 use crate::records::{
-    self, Caveat, CopyId, Counters, Joiners, Records, Remains, SentBundle, SentCopy, SentFile, Stage,
-    TakeBack,
+    self, Caveat, CopyId, Counters, Joiners, Records, Remains, SentBundle, SentCopy, Stage, TakeBack,
 };
 use crate::transaction::Transaction;
 use crate::{Cancelled, Delivery, Result, State};
@@ -22,11 +22,12 @@ struct Bundle {
     sent: SentBundle,
     is_filed: bool,
     copies: Vec<Copy>,
-    /// Only the whole ones of a bundle that is set aside.
-    files: Vec<SentFile>,
+    files: SentFiles,
 }
 
 struct Copy {
+    /// Before the rescue, which closes the gaps.
+    index: u32,
     record: SentCopy,
     is_unsent: bool,
     resent: Option<(u64, BundleId)>,
@@ -38,14 +39,13 @@ pub(super) fn choose(records: &mut Records, remains: &mut Remains) -> Result<Cho
         let (mut copies, body) = (read_copies(records, remains, &sent)?, records::bodies().id(&sent.id().0));
         let is_whole = sent.key.is_some()
             && remains.under(records, &body)?.len() == chunk_count(sent.body_bytes) as usize;
-        let mut files = Vec::new();
         if is_whole && copies.iter().any(|it| it.is_unsent) {
             remains.keep(records, &body)?;
-            files = choose_files(records, remains, sent.id())?;
         } else {
             sent.key = None;
             copies.iter_mut().for_each(|it| it.is_unsent = false);
         }
+        let files = sent_files::choose(records, remains, &sent)?;
         bundles.extend((!copies.is_empty()).then_some(Bundle { sent, is_filed, copies, files }));
     }
     bundles.sort_by_key(|it| it.sent.number);
@@ -69,55 +69,43 @@ fn read_copies(records: &mut Records, remains: &Remains, sent: &SentBundle) -> R
             record.state == State::Queued || record.is_open() && record.caveat == Some(Caveat::Lapsed);
         let is_unsent = was_set_aside || is_waiting && !record.take_back.may_have_blocked();
         let resent = records.find_readable(&records::resent().id(&bundle.0).number(index))?;
-        copies.push(Copy { record, is_unsent, resent });
+        copies.push(Copy { index: index as u32, record, is_unsent, resent });
     }
     Ok(copies)
-}
-
-fn choose_files(records: &mut Records, remains: &mut Remains, bundle: BundleId) -> Result<Vec<SentFile>> {
-    let mut whole = Vec::new();
-    for file in remains.read(records, &records::sent_files().id(&bundle.0))? {
-        let Some(pieces) = file.staging.map(|it| records::sealed_pieces().number(it)) else { continue };
-        if remains.under(records, &pieces)?.len() == file.listed.info.pieces() as usize {
-            remains.keep(records, &pieces)?;
-            whole.push(SentFile { index: whole.len() as u16, ..file });
-        }
-    }
-    Ok(whole)
 }
 
 impl Chosen {
     pub(super) fn write(self, tx: &mut Transaction, counters: &mut Counters) -> Result<()> {
         let mut outcomes = Outcomes::default();
         self.unconfirmed.into_iter().try_for_each(|outcome| outcomes.tell(tx, outcome))?;
+        counters.file_ends =
+            self.bundles.iter().map(|it| it.files.last_end()).fold(counters.file_ends, u64::max);
         for bundle in self.bundles {
             counters.sent = counters.sent.max(bundle.sent.number);
-            bundle.write(tx, &mut outcomes)?;
+            bundle.write(tx, &mut outcomes, counters)?;
         }
         Ok(())
     }
 }
 
 impl Bundle {
-    fn write(self, tx: &mut Transaction, outcomes: &mut Outcomes) -> Result<()> {
+    fn write(self, tx: &mut Transaction, outcomes: &mut Outcomes, counters: &mut Counters) -> Result<()> {
         let Self { mut sent, is_filed, copies, files } = self;
         let bundle = sent.id();
         if is_filed {
             tx.records.file_under(bundle, sent.number)?;
         }
         (sent.recipients, sent.queued, sent.unsettled, sent.files) =
-            (copies.len() as u32, 0, 0, files.len() as u16);
+            (copies.len() as u32, 0, 0, files.count());
         if sent.joiners == Joiners::Marking {
             sent.joiners = Joiners::Barred;
         }
         tx.records.put(&records::sent_bundles().id(&bundle.0), &sent)?;
         sent.keys.iter().try_for_each(|hash| tx.records.put(&records::idempotency().id(&hash.0), &bundle))?;
-        files
-            .iter()
-            .try_for_each(|it| tx.records.put(&records::sent_files().id(&bundle.0).number(it.index), it))?;
+        files.write(&mut tx.records)?;
         let until = tx.clock.counted(tx.now).max(sent.dates.queued_after) + tx.config.remember_sent;
         tx.records.put(&records::finished().number(until.0).id(&bundle.0), &bundle)?;
-        for (index, Copy { mut record, is_unsent, resent }) in (0..).zip(copies) {
+        for (index, Copy { index: former_index, mut record, is_unsent, resent }) in (0..).zip(copies) {
             if record.is_open() {
                 record.state = State::Unknown;
                 outcomes.tell(tx, Delivery { id: bundle, to: record.name.clone(), state: record.state })?;
@@ -126,6 +114,7 @@ impl Bundle {
                 record.take_back = TakeBack::Refused(Cancelled::Unknown);
             }
             let id = CopyId { bundle, index };
+            files.end_copies(&mut tx.records, counters, (former_index, id), &record.name)?;
             tx.records.put(&id.key(), &SentCopy { stage: Stage::Settled, caveat: None, ..record })?;
             resent
                 .map_or(Ok(()), |it| tx.records.put(&records::resent().id(&bundle.0).number(index), &it))?;

@@ -34,6 +34,7 @@ mod progress;
 mod receiving;
 mod rescues;
 mod resending;
+mod resending_blind;
 #[allow(dead_code)]
 #[path = "../../../relay/tests/logic/rig.rs"]
 mod rig;

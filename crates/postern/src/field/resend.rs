@@ -49,10 +49,12 @@ pub(crate) fn run(options: Options, context: &Context) -> Result<()> {
         }
         _ => error.into(),
     })?;
-    let left_out = device.unsent()?.iter().filter(|it| it.id == id && it.is_revoked).count();
+    let left_out = device.unsent()?.iter().filter(|it| it.id == id).count();
     if to.is_empty() && left_out > 0 {
         let whom = count(left_out, "recipient");
-        context.out.note(format!("It leaves out {whom} for whom a revocation or a leaving has ended it."));
+        context.out.note(format!(
+            "It leaves out {whom}, revoked or out of the mission's reach. See `postern unsent`."
+        ));
     }
     super::send::see_off(&device, sent, has_earlier, context.timeout(), context)
 }

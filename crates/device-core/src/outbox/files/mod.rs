@@ -27,6 +27,7 @@ pub(crate) use upload::Uploader;
 use super::Sender;
 use super::queue::awaits_joiners;
 use crate::files::Ends;
+use crate::files::listing::Listed;
 use crate::records::{
     self, CopyId, Course, FileCopy, FileCopyId, Passage, Records, SentBundle, SentFile, Subject, TakeBack,
 };
@@ -131,6 +132,22 @@ impl SentFiles {
 }
 
 impl FileCopy {
+    pub(crate) fn new(id: FileCopyId, name: &str, listed: &Listed) -> Self {
+        Self {
+            id,
+            name: name.to_owned(),
+            file: listed.id,
+            pieces: listed.info.pieces(),
+            passage: None,
+            accepted: 0,
+            received: 0,
+            course: Course::Going,
+            unconfirmed: 0,
+            was_refused: false,
+            is_paused: false,
+        }
+    }
+
     fn is_uploading(&self) -> bool {
         self.passage.is_some()
             && self.course == Course::Going
@@ -220,20 +237,7 @@ fn open_key(id: FileCopyId) -> records::Key<FileCopyId> {
 }
 
 fn add(s: &mut Sender, id: FileCopyId, name: &str) -> Result<()> {
-    let listed = s.tx.records.get(&id.file_key())?.listed;
-    let copy = FileCopy {
-        id,
-        name: name.to_owned(),
-        file: listed.id,
-        pieces: listed.info.pieces(),
-        passage: None,
-        accepted: 0,
-        received: 0,
-        course: Course::Going,
-        unconfirmed: 0,
-        was_refused: false,
-        is_paused: false,
-    };
+    let copy = FileCopy::new(id, name, &s.tx.records.get(&id.file_key())?.listed);
     s.tx.records.put(&copy.id.key(), &copy)?;
     s.tx.records.put(&open_key(copy.id), &copy.id)?;
     s.files.open.insert(copy.id, copy);

@@ -17,14 +17,16 @@ pub(super) use dating::{
     dated, earliest_date, is_too_old, may_be_too_old, may_come_unmarked, may_have_been_too_old, sign_in_turn,
 };
 pub(crate) use orders::{address_orders, let_orders_pass, missions};
-pub(super) use orders::{awaits_joiners, close_to_joiners, has_lapsed, note_turn};
+pub(super) use orders::{audience_of, awaits_joiners, close_to_joiners, has_lapsed, note_turn};
 use postern_names::name_key;
 use postern_seal::PayloadKey;
 use postern_wire::limits::{
     CHUNK_BYTES, FILE_RECIPIENTS_MAX, PAYLOAD_BYTES_MAX, RECIPIENTS_MAX, VALIDITY_MAX,
 };
 use postern_wire::{Hash, MissionTag};
-pub(super) use regrants::{follows_revocation, may_follow_revocation, may_have_been_carried};
+pub(super) use regrants::{
+    floor_to_inherit, follows_revocation, may_follow_revocation, may_have_been_carried,
+};
 pub use tickets::Ticket;
 pub(crate) use tickets::{prepare, queue_prepared};
 

@@ -26,7 +26,7 @@ pub(crate) fn has_lapsed(directory: &Directory, reach: &Reach) -> bool {
     !directory.lags() && reach.not_after <= directory.checkpoint_time()
 }
 
-pub(super) fn audience_of(s: &mut Sender, mission: &str) -> Result<(MissionTag, Vec<String>)> {
+pub(crate) fn audience_of(s: &mut Sender, mission: &str) -> Result<(MissionTag, Vec<String>)> {
     const NOBODY: Error = Error::BadInput("this device knows of nobody in that mission whom it may reach");
     let mission = find_mission(s.tx, mission)?.ok_or(NOBODY)?;
     let mut names = Vec::from_iter(members(s, mission)?.into_iter().map(|(name, _)| name.to_owned()));

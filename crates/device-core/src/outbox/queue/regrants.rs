@@ -25,6 +25,12 @@ fn floor(SentBundle { floor, dates, .. }: &SentBundle) -> Option<(Time, Era)> {
     }
 }
 
+/// For a bundle that repeats `first`, and is to pass no revocation that the first would not have passed.
+pub(crate) fn floor_to_inherit(first: &SentBundle, present: Era) -> Floor {
+    let (time, era) = floor(first).unwrap_or((Time(0), present));
+    Floor::At(time, era)
+}
+
 /// Times compare only within one era, since the network's can have stood still between two.
 pub(crate) fn follows_revocation(sent: &SentBundle, edge: &Edge) -> bool {
     let times = floor(sent).zip(edge.follows);
