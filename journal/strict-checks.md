@@ -30,9 +30,10 @@ A rollback that orphans a file now shows in the fleet's store, since a sender th
 
 ## What the seeds found
 
-Neither came from a stricter check.
+Neither of these came from a stricter check.
 
 - **truth-980, fixed.** A phone's new link named its held receipts as kept, so the relay left those bundles out. The dying link then sent the receipts and deleted them. The sender heard *delivered* only after the phone's next link or bundle. A link now remembers the last that it has named of each run. Deleting them later would not do, since another process can take them too.
+- **file-981, fixed.** In 4 of about 3,400 seeds, a sender's file stayed *accepted* for good. In the two that we read, the recipient had declined it before two zones had its slip, which freed the bundle's receipt. Relays then lost the file's receipt, and the recipient was restored, so nothing led it to the file. A delivered or declined file now still owes its slip. That costs the slip's round trip, and with one zone up the sender hears *delivered* as late as for any other file. Waiting for the file's receipt would have been worse, since only a later link confirms that.
 
 ## Bounds that cannot be put back
 

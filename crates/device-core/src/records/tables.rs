@@ -202,6 +202,8 @@ tables! {
     received_files = b"/r": ReceivedFile;
     /// By number: those that are removed, and are signed for once their items are confirmed.
     unconfirmed_files = b"/U": ReceivedFile;
+    /// By number: those that are signed for, until two zones have their slips.
+    signed_files = b"/Q": ReceivedFile;
     /// The numbers of those that have not ended.
     coming_files = b"/n": u64;
     /// By the number of the end, with the file's.

@@ -478,3 +478,28 @@ fn no_bundle_is_signed_for_while_its_slips_may_be_beyond_the_relays_limit() {
     assert_eq!((0..3).map(|_| answer_all(&mut bob, false)).max(), Some(0));
     assert_eq!((0..40).map(|_| answer_all(&mut bob, true)).max(), Some(full + 1));
 }
+
+/// file-981.
+#[test]
+fn a_bundle_waits_for_the_slip_of_a_file_that_is_declined_meanwhile() {
+    let (authority, mut alice, mut bob, grant) = pair();
+    send_files(&mut alice, &["bob"], 1, 10);
+    leave(&authority, &mut bob, post_without_files(&authority, &mut alice));
+    let number = bob.device.files().unwrap()[0].number;
+    bob.device.remove_file(number).unwrap();
+    bob.poll();
+    let signs_for_bundle = |said: &[Up]| {
+        let lists = said.iter().filter_map(|it| if let Up::Acknowledge(it) = it { Some(it) } else { None });
+        lists
+            .flat_map(|it| &it.receipts)
+            .map(|it| Receipt::parse(it).unwrap())
+            .any(|it| it.grant == grant && it.lane == postern_wire::Lane::Main)
+    };
+    assert!(!signs_for_bundle(&bob.drain()));
+
+    bob.restart();
+    bob.connect(&authority, Mode::Collect);
+    let left = slips_in(&bob.drain()).remove(0);
+    bob.hear(answer(pb::Slips { are_kept: true, ..left }));
+    assert!(signs_for_bundle(&bob.drain()));
+}

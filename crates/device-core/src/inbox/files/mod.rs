@@ -267,7 +267,13 @@ impl ReceivedFiles {
         };
         let number = file.shown.number;
         self.keep_receipt(tx, number, &file.whole(), skip)?;
-        self.forget_slip(tx, number)?;
+        // A power cut can take this receipt and leave the bundle's. Only the slip then leads a restored device to the file.
+        let is_owed = self.stored.unkept_slips.get(&number).is_some_and(|it| !it.is_amendment);
+        if is_owed && matches!(file.shown.state, FileState::Delivered | FileState::Declined) {
+            tx.records.put(&records::signed_files().number(number), file)?;
+        } else {
+            self.forget_slip(tx, number)?;
+        }
         let was_unsigned = self.stored.unsigned.remove(&number);
         was_unsigned.map_or(Ok(()), |_| tx.records.delete(&records::unsigned_files().number(number)))
     }

@@ -147,8 +147,9 @@ impl ReceivedFiles {
 
     /// Two zones have it, or nobody needs it.
     pub(super) fn forget_slip(&mut self, tx: &mut Transaction, number: u64) -> Result<()> {
-        let unkept = self.stored.unkept_slips.remove(&number);
-        unkept.map_or(Ok(()), |_| tx.records.delete(&records::unkept_slips().number(number)))
+        let Some(_) = self.stored.unkept_slips.remove(&number) else { return Ok(()) };
+        tx.records.delete(&records::signed_files().number(number))?;
+        tx.records.delete(&records::unkept_slips().number(number))
     }
 }
 
@@ -261,7 +262,8 @@ impl SlipClerk {
             if self.pace.is_full() {
                 break;
             }
-            let removed = stored.unconfirmed.get(number).cloned();
+            let signed = tx.records.find(&records::signed_files().number(*number))?;
+            let removed = signed.or_else(|| stored.unconfirmed.get(number).cloned());
             let file =
                 removed.map_or_else(|| tx.records.get(&records::received_files().number(*number)), Ok)?;
             let slip = Slip::of(file, stored.unkept_slips[number]).seal(tx);
