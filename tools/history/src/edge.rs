@@ -170,6 +170,11 @@ impl<'a> Edge<'a> {
         }
     }
 
+    /// Each copy of a restored sender may have given it an expiry of its own.
+    pub(crate) fn latest_expiry(&self, parcel: &Parcel) -> Micros {
+        *self.context.latest_expiries.get(&parcel.sent.id).unwrap_or(&parcel.sent.expires_at)
+    }
+
     /// Whether a node may by then have taken something that ends at `expires_at` for over.
     pub(crate) fn may_be_over(&self, expires_at: Micros, by: Micros) -> bool {
         expires_at <= by.saturating_add(self.context.clock_error + self.context.expiry_margin)

@@ -472,6 +472,19 @@ fn relays_may_give_a_bundle_up_four_seconds_early_and_no_sooner() {
 }
 
 #[test]
+fn only_a_backup_may_call_an_accepted_bundle_in_doubt_and_only_once_it_is_dead() {
+    let accepted = json!({"id": "x", "to": ["b"]});
+    let story = |expiry, snapshot| {
+        let queued = Story::new().queued(5.0, "x", expiry).fault(snapshot, "snapshot", "device:a");
+        queued.line("accepted", 7.0, accepted.clone()).fault(10.0, "rollback", "device:a")
+    };
+    story(20.0, 6.0).notice(21.0).told(30.0, "x", "in_doubt").passes();
+    story(20.0, 8.0).notice(21.0).told(30.0, "x", "in_doubt").breaks(&["senders"]);
+    story(20.0, 6.0).notice(21.0).told(30.0, "x", "withheld").breaks(&["senders"]);
+    story(20.0, 6.0).notice(21.0).told(12.0, "x", "in_doubt").breaks(&["senders"]);
+}
+
+#[test]
 fn withheld_is_a_falsehood_of_whatever_was_handed_over_or_where_nothing_was_revoked() {
     for state in ["withheld", "recipient_replaced", "no_grant", "in_doubt"] {
         let revoked = |story: Story, device| story.revoke(50.0, json!({"devices": [device]}));

@@ -21,10 +21,7 @@ fn judge(edge: &Edge, parcel: Option<&Parcel>, at: Micros, finding: &mut Finding
     finding.examined += 1;
     let (earliest, latest) = (edge.left_after(at), at.saturating_add(edge.context.clock_error));
     let time = || edge.arrival(at);
-    let expiry = |parcel: &Parcel| {
-        *edge.context.latest_expiries.get(&parcel.sent.id).unwrap_or(&parcel.sent.expires_at)
-    };
-    if let Some(parcel) = parcel.filter(|parcel| earliest > expiry(parcel)) {
+    if let Some(parcel) = parcel.filter(|parcel| earliest > edge.latest_expiry(parcel)) {
         finding.violation(|| format!("{} was handed over at {}", edge.describe(parcel), time()));
     }
     let grants = edge.permission.grants.iter().filter(|grant| grant.asked_at <= latest);

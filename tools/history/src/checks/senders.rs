@@ -1,10 +1,10 @@
 //! The end of P5: the sender of a bundle that will not come is told, and is never told a falsehood.
 
 use super::Check;
-use crate::Finding;
 use crate::edge::{Edge, LEASE, Parcel};
 use crate::records::{Answer, Word};
 use crate::timeline::NEVER;
+use crate::{Finding, Micros};
 
 pub(super) const CHECK: Check =
     Check { name: "senders told", unit: "outcomes", each_edge, overall: |_, _| {} };
@@ -62,11 +62,19 @@ fn falsehood(edge: &Edge, parcel: &Parcel, answer: &Answer) -> Option<&'static s
         Word::Barred if has_come => Some("was handed over, but its sender was told that it was withheld"),
         Word::Doubted if has_come => Some("was handed over, but its sender gave it up as in doubt"),
         Word::NotMember if has_come => Some("was handed over, but its sender was told that one end had left"),
+        Word::Doubted if is_backups_word_for_dead(edge, parcel, answer.at) => None,
         Word::Barred | Word::Doubted if parcel.accepted_at < answer.at && !is_revoked() => {
             Some("was accepted and nothing was revoked, but its sender was told that it was withheld")
         }
         _ => None,
     }
+}
+
+/// `in_doubt` says that the bundle has not come and never will. A backup knows of no acceptance, so it may say that of one
+/// which has expired by every copy's date, or which a leaving has stopped.
+fn is_backups_word_for_dead(edge: &Edge, parcel: &Parcel, at: Micros) -> bool {
+    edge.sender.forgot(parcel.accepted_at, at)
+        && (edge.may_be_over(edge.latest_expiry(parcel), at) || parcel.stopped_at != NEVER)
 }
 
 /// Whether the sender has caught up since every relay knew of a revocation that ended the accepted parcel.
