@@ -41,7 +41,7 @@ A relay dates a handover by the late bound of its lease's time, which was up to 
 | Always show the earlier of handover and commit | A report could then never show a breach, and a leaver's open edges do get mail after the commit |
 | **Show the commit where it has closed the edge, and the relay's time is within 10 s of it** | Chosen. No lease is older, so no clock explains more |
 
-The headings now say *before*. A held edge that reopens within those 10 s, at a relay that testifies late, could have a handover dated too early. On a leaver's open edges the bound can still be after the commit.
+The headings now say *before*. On a leaver's open edges the bound can still be after the commit.
 
 ## Files (truth-930)
 
@@ -73,3 +73,10 @@ They also showed *at least* in notices with no restore, where several expired bu
 
 The shares are high since a run lasts about as long as a clearance, so one restart leaves all its mail in doubt. They hold the present level, and say nothing of a real network's.
 Causes were first lists of faults by name. Six new faults broke those within the hour, so they now come from what happened to a phone.
+
+## Review
+
+- **A held edge that reopens (truth-934).** The report showed the commit for a handover that came seconds after the reopening. It now keeps the relay's time on an edge that is reopened or released within 20 s.
+- **A leaver's open edges** stay as they are. Testimony is gathered after the relay's confirmation, so a handover on such an edge can truly be after the commit. The late bound is the only true time.
+- ***At least* after plain expiries** is true, and is what the protocol asks for. A header names its run and that run's parent. If the recipient has had neither, the runs before them may be its own line or a sibling, and `pass_ancestors` cannot tell. An exact count needs a longer lineage in each header.
+- ***At most* with no restore.** In the seed that we read, one custodian had a run's receipt but not that of its parent, whose bundle still waited there. The report counted that bundle twice, 10 for 9, so the word was needed.

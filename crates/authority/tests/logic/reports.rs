@@ -189,6 +189,33 @@ fn a_handover_is_dated_after_the_commit_only_if_no_relays_clock_explains_that() 
 }
 
 #[test]
+fn a_handover_on_a_held_edge_keeps_its_time_if_the_edge_has_reopened() {
+    for reopens in [false, true] {
+        let mut rig = Rig::new(1);
+        rig.add_devices("m", &["a", "b"]);
+        let set = |rig: &mut Rig, talk| {
+            let rule = SetMissions { missions: vec!["m".into()], talk: Some(talk), ..Default::default() };
+            rig.ask(Request::SetMissions(rule)).unwrap();
+            rig.run(seconds(2));
+        };
+        let report = |rig: &mut Rig| {
+            ask!(rig, Request::RevocationReport { number: 1 } => Report).verify(rig.root.public()).unwrap()
+        };
+        set(&mut rig, Talk::All);
+        set(&mut rig, Talk::None);
+        if reopens {
+            set(&mut rig, Talk::All);
+        }
+        let (mut edge, at) = (ten_bundles(), report(&mut rig).committed_at.0);
+        edge.named[0].handed_at = at + 8_000;
+        (0..3).for_each(|relay| testify(&mut rig, relay, true, 1, edge.clone()));
+        let bundles = report(&mut rig).devices.into_iter().flat_map(|it| it.bundles);
+        let times = Vec::from_iter(bundles.filter_map(|it| it.handed_at).map(|it| it.0));
+        assert_eq!(times, [if reopens { at + 8_000 } else { at }], "truth-934");
+    }
+}
+
+#[test]
 fn custodians_that_return_after_the_purge_vouch_with_the_first_unless_they_have_purged_too() {
     for is_intact in [true, false] {
         let mut rig = revoked(|_| {});

@@ -27,7 +27,7 @@ pub(super) struct Accounts {
     /// What is left of each relay's testimony on each revocation.
     unread: Vec<(u64, RelayId, Bytes)>,
     testimony: BTreeMap<u64, Testimony>,
-    /// The edges that the revocation has closed without ending them.
+    /// The edges that the revocation has closed without ending them, and that have stayed so for a while.
     held: BTreeSet<GrantId>,
     done: Vec<DeviceAccount>,
 }
@@ -42,9 +42,8 @@ impl Accounts {
             let relays = state.revocations.get(number).into_iter().flat_map(|it| &it.testimony);
             relays.map(move |(relay, bytes)| (number, *relay, bytes.clone()))
         };
-        let holds = revocation.measures().into_iter().filter(|it| it.kind() == MeasureKind::HoldGrant);
         Self {
-            held: holds.flat_map(|it| Vec::from_iter(subjects(&it).map(GrantId))).collect(),
+            held: lastingly_held(state, number, revocation),
             recipients,
             unread: testimony.keys().flat_map(testifiers).collect(),
             testimony,
@@ -139,6 +138,24 @@ impl Accounts {
         account.bundles.sort_by_key(|bundle| bundle.sent_at);
         account
     }
+}
+
+/// The edges that the revocation holds, but for those that carry mail again so soon that a relay's time cannot tell their
+/// later handovers from those before the commit.
+fn lastingly_held(state: &State, number: u64, revocation: &Revocation) -> BTreeSet<GrantId> {
+    let named = |revocation: &Revocation, kinds: &[MeasureKind]| {
+        let measures = revocation.measures().into_iter().filter(|it| kinds.contains(&it.kind()));
+        BTreeSet::from_iter(measures.flat_map(|it| Vec::from_iter(subjects(&it).map(GrantId))))
+    };
+    let mut held = named(revocation, &[MeasureKind::HoldGrant]);
+    // A revocation's date is a late bound too.
+    let soon = revocation.committed_at.unwrap_or_default() + 2 * RELAYS_LEAD_MAX;
+    for later in (number + 1..).map_while(|it| state.revocations.get(it).filter(|it| it.issue.at < soon)) {
+        for grant in named(later, &[MeasureKind::ReopenGrant, MeasureKind::ReleaseHeld]) {
+            held.remove(&grant);
+        }
+    }
+    held
 }
 
 /// A part is a revocation's number and some evidence. `None` for anything else, such as release 0.1.0's testimony.
