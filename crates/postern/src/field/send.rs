@@ -46,7 +46,8 @@ pub(crate) fn run(Options { draft, idempotency_key, ticket }: Options, context: 
     let Ready { device, to, mission, payload, paths, valid_for, deadline, urgent, has_earlier } =
         draft.open(context, idempotency_key.is_some())?;
     // Not by a sync, which would first fetch the last order's receipt from every member.
-    let timeout = if mission.is_some() {
+    // A rebooted device that has queued first could not prove that its bundle is newer than a replacement.
+    let timeout = if mission.is_some() || ticket.is_none() && device.time().is_none() {
         contacts::refresh_by(&device, context, |it| device.wait_for_contacts(it))?
     } else {
         context.timeout()
