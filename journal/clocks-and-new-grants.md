@@ -51,5 +51,31 @@ had excused it for a backup, and no longer does.
 - A bundle that 0.4.0 has queued for a replaced phone has no era, and ends as `unknown` if the network has ever had a blackout. That was phone-201.
 - Four tests and six scenes had demanded that such mail goes. They now demand that it comes back, and that it goes without the reboot.
 
-Left open, as truth-932: a copy that connects while the network's time is behind signs an earlier time than its backup later asks about.
-With a crash of the relays too, they could vouch for that bundle wrongly. It was found by reading, and takes a lost minute, a restore and a crash.
+## Review
+
+**What held.** We read the floor against a stale relay's time, a second process, tickets, 0.6.0's records and a restored authority, and found no way onto a new grant.
+
+**Did users have to lose that mail?** For what is written offline after a reboot or a missed blackout, yes. A browser has no clock that spans two starts but the wall clock,
+so the web app is in the position of `such_a_pause_leaves_every_reading_as_a_sound_phone_has_it`. It connects as it starts, so only a message that is written with no connection is affected, and that is kept for one tap.
+For `postern send` with the network up, no (phone-933). It queued before it connected, so a rebooted server's first order to a replaced phone failed. It now connects first if it does not know the time, as it always did for an order.
+That costs a round trip once a boot, and up to 3 s for each send of a rebooted machine that is offline. A first send after a missed blackout still comes back.
+
+**A backup asked from too late a time (truth-932).** A copy that finds its count ahead of the network's time moves the bundle's dates back, and relays clear handovers by those.
+That also takes no outage: a clock that has drifted ahead by over a minute does it.
+
+| option | outcome |
+| --- | --- |
+| Bound the move by the difference of eras | Wrong. Time that is never corrected adds 1 ms |
+| The original leaves a mark | Brings back the topics that this change has deleted |
+| Ask from time 0 after every missed blackout | True, but phone-200's sender hears `unknown` again, though it has queued the bundle a moment before |
+| **Do so only for a bundle that was in the store when the process started, and had not left** | Chosen. For drift, every question now names the bundle's early bound |
+
+A snapshot with its memory is the same process. Its pause shows, unless that is within 3 s of the lost time. The known issues keep that rest.
+
+**`in_doubt` still had two ways round its proof.** Both were found by tracing seeds in which a backup said it of an accepted bundle.
+
+- truth-936: a bundle of unknown age was called unsent if its recipient had not joined. A backup decided that on the Welcome, by its own old directory. It now asks the custodians unless its directory is current.
+- truth-935: a backup that found a mark said `in_doubt` unasked. But marks are also left by a copy that says `unknown`, by a cancellation that says *maybe*, and when later mail passes. It now says `unknown`.
+  Two kinds of mark would keep the exact word, for another search with each bundle. A take-back would too, but uses up the edge's fences. Neither was built. Four rules tests and two scenes had demanded `in_doubt` there.
+
+The checker was wrong too. It held `in_doubt` of any accepted bundle for false, as it does *withheld*. A backup knows of no acceptance, and the word is true once the bundle has expired by every copy's date, or a leaving has stopped it.

@@ -897,10 +897,10 @@ def test_a_bundle_that_was_given_up_does_not_go_through_custodians_that_missed_i
         net.nodes.start(*others)
     net.grant("hq", "ana")
     net.copy("backup", "hq")
-    told = net.outcomes("hq", sent, 15, until=["in_doubt"])
+    told = net.outcomes("hq", sent, 15, until=["unknown"])
     net.nodes.start("north-0")
     net.settle()
-    assert "in_doubt" in told or "in_doubt" in net.outcomes("hq", sent, 15, until=["in_doubt"])
+    assert "unknown" in told or "unknown" in net.outcomes("hq", sent, 15, until=["unknown"])
     assert "1 advance" not in net.recv("ana").texts
 
 

@@ -32,6 +32,8 @@ pub(crate) struct Correction {
     pub missed: Duration,
     /// The offset to UTC, before and after.
     pub offsets: [Duration; 2],
+    /// The time may have stood still meanwhile, for however long.
+    pub is_new_era: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -329,17 +331,18 @@ impl Anchor {
     pub(crate) fn correction_since(self, old: Self) -> Option<Correction> {
         // Release 0.4.0 took deadlines in authority time.
         let offsets = [if old.steps.is_some() { old } else { self }, self].map(Self::utc_offset);
-        let unmeasured = Correction { offsets, ..Correction::default() };
+        let is_new_era = self.era() != old.era();
+        let unmeasured = Correction { offsets, is_new_era, ..Correction::default() };
         if self.boot.is_none() || self.boot != old.boot || self.since_boot < old.since_boot {
             return Some(unmeasured);
         } else if !are_apart(old.reading(), self.reading()) {
-            return (offsets[0] != offsets[1]).then_some(unmeasured);
+            return (offsets[0] != offsets[1] || is_new_era).then_some(unmeasured);
         }
         let seen = self.bounds.early - (old.bounds.early + (self.since_boot - old.since_boot));
         let signed = self.steps.zip(old.steps).map(|(new, old)| new.forward.saturating_sub(old.forward));
         let stepped = seen.min(signed.unwrap_or_default());
         let missed = Some(seen - stepped).filter(|it| *it > DISAGREEMENT_MAX).unwrap_or_default();
-        Some(Correction { stepped, missed, offsets })
+        Some(Correction { stepped, missed, ..unmeasured })
     }
 
     fn utc_offset(self) -> Duration {

@@ -53,9 +53,9 @@ def test_no_backup_sends_an_order_that_was_passed(deploy, control):
     net.op("mission", "join", "ridge", "ben")
     time.sleep(2)
     phone.boot("third")
-    told = net.outcomes("backup", order, wait=10, until=("accepted", "in_doubt"))
+    told = net.outcomes("backup", order, wait=10, until=("accepted", "unknown"))
     came = net.recv("ben")
-    assert (came.texts, "in_doubt" in told) == ((["attack"], False) if control else ([], True)), told
+    assert (came.texts, "unknown" in told) == ((["attack"], False) if control else ([], True)), told
     assert not any(it.get("late") for it in came.bundles)
 
 

@@ -12,7 +12,7 @@ use super::queue::{
 };
 use super::{Sender, set_aside};
 use crate::directory::takes_orders;
-use crate::records::{Basis, CopyId, Edge, InLine, Joiners, SentBundle, SentCopy, Stage, Waiting};
+use crate::records::{Basis, CopyId, Edge, InLine, SentBundle, SentCopy, Stage, Waiting};
 use crate::transaction::Transaction;
 use crate::{Result, State};
 
@@ -326,11 +326,8 @@ fn decide(
         }
         None => match was_given_up(s, sent, id, grant) {
             None => Stay(Cause::Other),
-            // Another server may have given the joiner her copy before it cancelled the ticket.
-            Some(true) if dates.basis == Basis::Ticket && sent.joiners != Joiners::None => {
-                GiveUp(State::Unknown)
-            }
-            Some(true) => GiveUp(State::InDoubt),
+            // A mark stops the bundle, but whoever left it may have sent it first, or not have known whether a third copy had.
+            Some(true) => GiveUp(State::Unknown),
             Some(false) => Go(grant),
         },
     })

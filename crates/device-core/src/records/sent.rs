@@ -345,7 +345,8 @@ impl Dates {
             _ if self.may_differ() => Time(0),
             Basis::Undated(..) => Time(0),
             Basis::Ticket => self.signed_at.before(LATE_BY),
-            Basis::Validity | Basis::Deadline => self.signed_at,
+            // A copy that finds the count ahead of the time moves it back, by the clock's drift at most.
+            Basis::Validity | Basis::Deadline => self.signed_at.min(self.queued_after),
         }
     }
 

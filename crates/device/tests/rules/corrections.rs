@@ -242,6 +242,62 @@ fn a_sender_that_missed_an_outage_and_a_replacement_sends_nothing_to_the_new_pho
     }
 }
 
+/// The original connects while the network's time is behind the count, and so signs an earlier time. Its backup connects
+/// once the network's time has passed the count.
+#[test]
+fn a_backup_that_missed_an_outage_asks_about_every_time_that_its_original_can_have_signed() {
+    let (mut authority, mut alice, _, grant) = pair();
+    alice.wait(HOUR);
+    alice.send_for(&["bob"], b"go", 24 * HOUR);
+    let backup = alice.store.snapshot();
+    (alice.network_lags_by, authority.stepped) = (HOUR / 2, millis(1));
+    alice.connect(&authority, Mode::SendOnly);
+    let signed = envelope(&alice.submits()[0]).header().queued_after;
+    assert!(signed < EPOCH + 31 * MINUTE, "{signed:?}");
+
+    alice.set_mode(Mode::Offline);
+    alice.wait(HOUR);
+    authority.revoke(grant);
+    alice.restore(backup);
+    assert!(asked_from(&mut alice, &authority) <= signed);
+}
+
+/// The same, where the phone's own clock has gained more than a clearance spans.
+#[test]
+fn so_does_one_whose_clock_has_drifted_ahead() {
+    let (mut authority, mut alice, _, grant) = pair();
+    alice.wait(10 * HOUR);
+    alice.network_lags_by = 3 * MINUTE;
+    alice.send_for(&["bob"], b"go", 24 * HOUR);
+    let backup = alice.store.snapshot();
+    let rebooted = |phone: &Phone| Clocks { boot: Some(BootId([2; 16])), ..clocks(phone.now) };
+    alice.restart_on(alice.store.clone(), rebooted(&alice));
+    alice.connect(&authority, Mode::SendOnly);
+    alice.answer_challenge(&authority);
+    let signed = envelope(&alice.submits()[0]).header().queued_after;
+    assert!(signed < (EPOCH + 10 * HOUR).before(2 * MINUTE));
+
+    alice.set_mode(Mode::Offline);
+    alice.wait(HOUR);
+    authority.revoke(grant);
+    alice.restore(backup);
+    assert!(asked_from(&mut alice, &authority) <= signed);
+}
+
+/// The time that the phone's one question names, once it has connected.
+fn asked_from(phone: &mut Phone, authority: &Authority) -> Time {
+    // The first link only corrects its clock.
+    phone.connect(authority, Mode::SendOnly);
+    phone.set_mode(Mode::Offline);
+    phone.wait(millis(5_000));
+    phone.connect(authority, Mode::SendOnly);
+    let asked = phone.answer_watches().into_iter().find_map(|it| match it {
+        Up::Cancel(cancel) => cancel.expired_and_queued_after,
+        _ => None,
+    });
+    Time(asked.expect("it has asked nothing"))
+}
+
 /// The count forward is too late since the network's time has stood still, and the count back since the phone has.
 #[test]
 fn a_pause_of_the_sender_after_an_unmeasured_outage_frees_nothing() {

@@ -464,7 +464,7 @@ fn a_backup_does_not_send_what_its_original_has_given_up() {
         assert!(!alice.wires.open[&alice.link].iter().any(|it| matches!(it, Up::Submit(_))));
         keep_marks(&mut alice, &mut marks, true);
         alice.post_on_link();
-        let first = if is_given_up { State::InDoubt } else { State::Accepted };
+        let first = if is_given_up { State::Unknown } else { State::Accepted };
         assert_eq!([alice.state(sent), alice.state(later)], [first, State::Accepted]);
     }
 }
@@ -607,7 +607,7 @@ fn a_backup_gives_a_joiner_no_order_that_its_original_has_cancelled_but_every_ot
     alice.post_on_link();
     let mut states =
         |it: Sent| Vec::from_iter(alice.device.deliveries(it.id).unwrap().iter().map(|it| it.state));
-    assert_eq!([states(sent), states(other)], [[State::Accepted, State::InDoubt], [State::Accepted; 2]]);
+    assert_eq!([states(sent), states(other)], [[State::Accepted, State::Unknown], [State::Accepted; 2]]);
 }
 
 #[test]

@@ -324,39 +324,70 @@ fn an_expired_bundle_and_a_new_one_look_the_same_after_two_reboots() {
     assert_eq!(expired, new);
 }
 
+/// Connects to custodians that keep these marks, and store all that comes.
+fn serve_with_marks(alice: &mut Phone, authority: &Authority, marks: &mut Vec<bytes::Bytes>) {
+    alice.leaves_marks_to_test = true;
+    alice.connect(authority, Mode::SendOnly);
+    while let said @ [_, ..] = &alice.answer_watches()[..] {
+        for frame in said.iter().cloned() {
+            match frame {
+                Up::Submit(submit) => alice.stored(&[submit]),
+                Up::GiveUps(mut asked) => {
+                    for it in &mut asked.give_ups {
+                        marks.extend((it.until > 0).then(|| it.mark.clone()));
+                        it.is_kept = marks.contains(&it.mark);
+                    }
+                    alice.hear(Down::GiveUps(asked));
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
 #[test]
 fn no_backup_sends_a_bundle_that_was_called_unsent_for_its_age() {
     for is_given_up in [false, true] {
-        let (authority, mut alice, sent, backup) = queued_after_a_reboot();
-        alice.leaves_marks_to_test = true;
-        let mut marks = Vec::new();
-        let mut serve = |alice: &mut Phone| {
-            alice.connect(&authority, Mode::SendOnly);
-            while let said @ [_, ..] = &alice.answer_watches()[..] {
-                for frame in said.iter().cloned() {
-                    match frame {
-                        Up::Submit(submit) => alice.stored(&[submit]),
-                        Up::GiveUps(mut asked) => {
-                            for it in &mut asked.give_ups {
-                                marks.extend((it.until > 0).then(|| it.mark.clone()));
-                                it.is_kept = marks.contains(&it.mark);
-                            }
-                            alice.hear(Down::GiveUps(asked));
-                        }
-                        _ => {}
-                    }
-                }
-            }
-            alice.state(sent)
-        };
+        let ((authority, mut alice, sent, backup), mut marks) = (queued_after_a_reboot(), Vec::new());
         if is_given_up {
             power_on(&mut alice, 2 * HOUR, EPOCH + 2 * HOUR, 3);
-            assert_eq!(serve(&mut alice), State::InDoubt);
+            serve_with_marks(&mut alice, &authority, &mut marks);
+            assert_eq!(alice.state(sent), State::InDoubt);
         }
         alice.store = backup;
         power_on(&mut alice, 2 * HOUR, EPOCH + 2 * HOUR, 2);
-        assert_eq!(serve(&mut alice), if is_given_up { State::InDoubt } else { State::Accepted });
+        serve_with_marks(&mut alice, &authority, &mut marks);
+        assert_eq!(alice.state(sent), if is_given_up { State::Unknown } else { State::Accepted });
     }
+}
+
+/// The original delivers it. One backup finds it too old, and leaves a mark, which the next one finds.
+#[test]
+fn a_mark_does_not_prove_that_no_copy_has_sent_the_bundle() {
+    let ((authority, mut alice, sent, backup), mut marks) = (queued_after_a_reboot(), Vec::new());
+    alice.handed.push(sent.id);
+    for boot in [3, 2] {
+        alice.store = backup.snapshot();
+        power_on(&mut alice, 2 * HOUR, EPOCH + 2 * HOUR, boot);
+        serve_with_marks(&mut alice, &authority, &mut marks);
+        assert_eq!(alice.state(sent), State::Unknown, "truth-935, in boot {boot}");
+    }
+}
+
+/// The recipient joins after the backup, and gets the bundle from the original. The backup hears the time before that news.
+#[test]
+fn nor_does_a_backups_belief_that_the_recipient_has_not_joined() {
+    let (mut authority, mut alice, _, _) = pair();
+    let invite = authority.invite("carol");
+    authority.grant(alice.device.id(), postern_wire::DeviceId::parse(&invite.subject).unwrap(), EPOCH);
+    alice.post(&authority);
+    power_on(&mut alice, 2 * HOUR, EPOCH + 2 * HOUR, 2);
+    let sent = alice.send_for(&["carol"], b"go", HOUR);
+    Phone::redeem(&mut authority, &invite, None);
+    alice.handed.push(sent.id);
+    power_on(&mut alice, 2 * HOUR, EPOCH + 2 * HOUR, 3);
+    alice.post(&authority);
+    assert_eq!(alice.state(sent), State::Unknown, "truth-936");
 }
 
 /// Each answer waits in the socket of a sender that gets no CPU, so the time in it is behind by as much.

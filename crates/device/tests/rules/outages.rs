@@ -484,7 +484,7 @@ fn no_backup_sends_an_order_behind_what_has_passed_it() {
         alice.store = backup;
         power_on(&mut alice, HOUR / 6, EPOCH + HOUR / 6, 3);
         parcels.extend(marks.post(&mut alice, if is_fresh { &authority } else { &unaware }, is_fresh));
-        let (text, state) = if is_passed { ("hold", "bob in_doubt") } else { ("attack", "bob accepted") };
+        let (text, state) = if is_passed { ("hold", "bob unknown") } else { ("attack", "bob accepted") };
         assert_eq!(what_comes(&mut bob, &authority, alice.time(), parcels), [(text.to_owned(), false)]);
         assert_eq!(states(&mut alice, sent), [state]);
     }

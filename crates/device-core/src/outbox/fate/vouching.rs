@@ -269,9 +269,12 @@ pub(crate) fn last_word(
     if word == State::Unknown || directory.is_revoked() {
         return Ok(Some(State::Unknown));
     }
-    // No copy of this phone has sent it, if the recipient has still not joined.
-    let is_unjoined =
-        |it: &records::Edge| !directory.is_held(it.grant) && directory.peer(it.recipient).keys.is_none();
+    // No copy of this phone has sent it, if the recipient had not joined by its expiry. Another copy may have given a bundle
+    // of unknown age a later one, and a backup's directory is as old as the backup.
+    let is_current = !is_too_old(s, sent) || directory.has_checkpoint_since_link() && !directory.lags();
+    let is_unjoined = |it: &records::Edge| {
+        is_current && !directory.is_held(it.grant) && directory.peer(it.recipient).keys.is_none()
+    };
     let grant = match carriers(s, name, waiting, word)[..] {
         _ if word == State::Expired && !waiting.was_submitted && live.is_some_and(is_unjoined) => {
             return Ok(Some(if is_too_old(s, sent) { State::InDoubt } else { word }));

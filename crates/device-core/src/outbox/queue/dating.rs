@@ -174,7 +174,11 @@ pub(crate) fn follow_correction(s: &mut Sender, correction: Correction) -> Resul
     for (bundle, count) in unsent.clone() {
         // A bundle has one expiry, which stays if a relay may hold one of its copies.
         let mut sent = sent_bundle(s.tx, bundle)?;
-        if count >= sent.unsettled && date_anew(s.tx, &mut sent.dates, correction) {
+        let can_move = count >= sent.unsettled;
+        if can_move && correction.is_new_era {
+            allow_for_earlier_dates(s.tx, &mut sent)?;
+        }
+        if can_move && date_anew(s.tx, &mut sent.dates, correction) {
             if let Some(Floor::At(floor, _)) = &mut sent.floor {
                 *floor = sent.dates.queued_after.min(*floor);
             }
@@ -203,6 +207,16 @@ pub(crate) fn follow_correction(s: &mut Sender, correction: Correction) -> Resul
     Ok(())
 }
 
+/// This store may be a backup. If its original connected while the network's time was behind the count, it has moved the
+/// bundle's dates back, and nothing shows by how much.
+fn allow_for_earlier_dates(tx: &mut Transaction, sent: &mut SentBundle) -> Result<()> {
+    if sent.number > tx.sent_before_start || !matches!(sent.dates.basis, Basis::Validity | Basis::Deadline) {
+        return Ok(());
+    }
+    sent.dates.other_expiry = Some(sent.dates.latest_expiry());
+    save(tx, sent)
+}
+
 /// Those that can be signed again. An envelope of an earlier version goes as its release would have sent it.
 fn never_submitted(s: &mut Sender, grant: GrantId) -> Result<Vec<Entry>> {
     let sending = s.edges.get(grant);
@@ -219,7 +233,7 @@ fn never_submitted(s: &mut Sender, grant: GrantId) -> Result<Vec<Entry>> {
 fn date_anew(
     tx: &Transaction,
     dates: &mut Dates,
-    Correction { stepped, missed, offsets }: Correction,
+    Correction { stepped, missed, offsets, .. }: Correction,
 ) -> bool {
     let (old, latest_expiry) = ((dates.queued_by, dates.expires_at), dates.latest_expiry());
     // It was not queued in the future. The count runs ahead of a time that has lost an outage, or after a reboot.
