@@ -79,3 +79,4 @@ A snapshot with its memory is the same process. Its pause shows, unless that is 
   Two kinds of mark would keep the exact word, for another search with each bundle. A take-back would too, but uses up the edge's fences. Neither was built. Four rules tests and two scenes had demanded `in_doubt` there.
 
 The checker was wrong too. It held `in_doubt` of any accepted bundle for false, as it does *withheld*. A backup knows of no acceptance, and the word is true once the bundle has expired by every copy's date, or a leaving has stopped it.
+Another seed lacked a notice for a bundle that its sender was giving up as too old, without a position, when the phone was stolen. Nobody was left to be told, and the check of order now knows that cause.

@@ -430,6 +430,13 @@ The tests are the bug's scenes, or else those that its file names.
 | permit-954 | closed | [a leaver's unused invite still joined](permit-954-leavers-invite-joins.md) | [test_doubt_holds_mail](../../regressions/tests/permission/test_doubt_holds_mail.py) |
 | permit-955 | closed | [a late repeat without a key destroyed the name's next phone](permit-955-late-repeat-without-a-key.md) | [test_doubt_holds_mail](../../regressions/tests/permission/test_doubt_holds_mail.py) |
 | permit-956 | closed | [`mission set` ended edges unasked](permit-956-mission-set-does-not-ask.md) | [test_doubt_holds_mail](../../regressions/tests/permission/test_doubt_holds_mail.py) |
+| permit-957 | closed | [a late repeat revoked an edge's new grant](permit-957-late-repeat-revokes-a-new-grant.md) | [test_doubt_holds_mail](../../regressions/tests/permission/test_doubt_holds_mail.py) |
+| permit-958 | closed | [a new department kept leavers reading](permit-958-new-department-keeps-leavers-reading.md) | [test_doubt_holds_mail](../../regressions/tests/permission/test_doubt_holds_mail.py) |
+| permit-959 | closed | [a refused sync spent its key](permit-959-refused-sync-spends-its-key.md) | [test_doubt_holds_mail](../../regressions/tests/permission/test_doubt_holds_mail.py) |
+| permit-990 | closed | [an import made a mission of a slip](permit-990-import-makes-a-slips-mission.md) | [test_doubt_holds_mail](../../regressions/tests/permission/test_doubt_holds_mail.py) |
+| permit-991 | closed | [nothing cleared a roster's refusal](permit-991-refusal-that-nothing-clears.md) | [test_doubt_holds_mail](../../regressions/tests/permission/test_doubt_holds_mail.py) |
+| permit-992 | closed | [one key's resumption freed another's zones](permit-992-one-keys-resumption-frees-anothers-zones.md) |  |
+| permit-993 | closed | [0.6.0's command called a refused sync half done](permit-993-refused-sync-is-called-half-done.md) | [test_doubt_holds_mail](../../regressions/tests/permission/test_doubt_holds_mail.py) |
 | phone-1 | closed | [Queued bundles vanished after a backup or a fork](phone-1-locks-and-forks.md) | [test_phones](../../regressions/tests/test_phones.py) |
 | phone-2 | closed | [One missing side file stopped the inbox for good](phone-2-unreadable-item.md) | [test_phone_mishaps](../../regressions/tests/test_phone_mishaps.py), [test_phones](../../regressions/tests/test_phones.py) |
 | phone-3 | closed | [A store that was refused was rewritten, or aborted its host](phone-3-refused-store.md) | [test_phones](../../regressions/tests/test_phones.py) |
@@ -567,6 +574,7 @@ The tests are the bug's scenes, or else those that its file names.
 | phone-920 | closed | [recv erases mail into a deleted file](phone-920-recv-erases-mail-into-a-deleted-file.md) | [test_recv_erases_mail_into_a_deleted_file](../../regressions/tests/devices/test_recv_erases_mail_into_a_deleted_file.py) |
 | phone-921 | closed | [sudo breaks the folder](phone-921-sudo-breaks-the-folder.md) | [test_sending_a_file_under_sudo_breaks_the_device](../../regressions/tests/devices/test_sending_a_file_under_sudo_breaks_the_device.py) |
 | phone-922 | closed | [disk that tells no size](phone-922-disk-that-tells-no-size.md) | [test_disk_that_tells_no_size_is_called_full](../../regressions/tests/devices/test_disk_that_tells_no_size_is_called_full.py) |
+| phone-933 | closed | [the first send after a reboot did not reach a replaced phone](phone-933-first-send-after-a-reboot.md) | [test_first_send_after_a_reboot_fails](../../regressions/tests/devices/test_first_send_after_a_reboot_fails.py) |
 | platform-1 | closed | [the library took Linux for granted](platform-1-linux-taken-for-granted.md) | [test_platforms](../../regressions/tests/test_platforms.py) |
 | platform-2 | closed | [Python's waits held back signals, and its records printed as `Pending()`](platform-2-python-holds-back-signals.md) | [test_bindings](../../regressions/tests/test_bindings.py) |
 | repair-821 | closed | [merges bring back the expired headers that a relay has dropped](repair-821-merges-bring-back-dropped-headers.md) | `no_merge_brings_back_the_ancestors_that_an_expired_header_stands_for`, `a_peer_leaves_out_the_ancestors_of_expired_headers_and_nothing_else` |
@@ -867,7 +875,10 @@ The tests are the bug's scenes, or else those that its file names.
 | truth-906 | closed | [a phone whose store was just rescued answers *maybe* to a cancellation, and blocks nothing](truth-906-rescued-phone-cancels-nothing.md) | `a_cancellation_waits_for_the_grants_that_a_rescue_has_dropped` |
 | truth-930 | closed | [a revocation's report left files out](truth-930-report-leaves-files-out.md) | [test_report_leaves_files_out_and_dates_handovers_late](../../regressions/tests/relays/test_report_leaves_files_out_and_dates_handovers_late.py) |
 | truth-931 | closed | [a report dated a handover after the commit](truth-931-handover-dated-after-the-commit.md) | [test_report_leaves_files_out_and_dates_handovers_late](../../regressions/tests/relays/test_report_leaves_files_out_and_dates_handovers_late.py) |
-| truth-932 | **open** | [a backup can ask custodians from too late a time (open)](truth-932-backup-asks-from-too-late-a-time.md) |  |
+| truth-932 | **open** | [a backup can ask custodians from too late a time (open for snapshots with memory)](truth-932-backup-asks-from-too-late-a-time.md) |  |
+| truth-934 | closed | [a report dated a handover on a reopened edge too early](truth-934-reopened-edge-dated-too-early.md) |  |
+| truth-935 | closed | [a backup took a mark for proof that a bundle was never sent](truth-935-mark-is-taken-for-proof.md) |  |
+| truth-936 | closed | [a backup called a bundle unsent since it had not heard of the recipient's joining](truth-936-backup-believes-its-old-directory.md) |  |
 | truth-980 | closed | [a receipt was lost between two links](truth-980-receipt-lost-between-links.md) |  |
 | wake-1 | closed | [one hung push service delayed wakes through the others](wake-1-hung-service-delays-others.md) | [test_hung_push_service_delays_other_wakes](../../regressions/tests/devices/test_hung_push_service_delays_other_wakes.py) |
 | wake-2 | closed | [a slow push service made a phone buzz without end](wake-2-slow-service-buzzes-without-end.md) | [test_slow_push_service_makes_a_phone_buzz_without_end](../../regressions/tests/devices/test_slow_push_service_makes_a_phone_buzz_without_end.py) |

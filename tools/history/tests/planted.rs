@@ -472,6 +472,17 @@ fn relays_may_give_a_bundle_up_four_seconds_early_and_no_sooner() {
 }
 
 #[test]
+fn a_sender_that_is_stolen_may_have_given_up_unheard_only_what_was_too_old() {
+    let thief = json!({"t": 0, "devices": ["a"], "mode": "greedy"});
+    let gap = || Story::new().queued(40.0, "x", 30.0).sent(41.0, "later", FAR);
+    let undatable = |story: Story| story.line("undatable", 40.5, json!({"id": "x"}));
+    let stolen = |story: Story| story.line("hostile", 42.0, thief.clone());
+    stolen(undatable(gap())).got(43.0, "later").passes();
+    stolen(gap()).got(43.0, "later").breaks(&["P5"]);
+    undatable(gap()).got(43.0, "later").breaks(&["P5", "progress"]);
+}
+
+#[test]
 fn only_a_backup_may_call_an_accepted_bundle_in_doubt_and_only_once_it_is_dead() {
     let accepted = json!({"id": "x", "to": ["b"]});
     let story = |expiry, snapshot| {

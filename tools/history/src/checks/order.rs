@@ -181,8 +181,11 @@ fn held_a_position(edge: &Edge, parcel: &Parcel, at: Micros) -> bool {
         && at < parcel.accepted_at
         && edge.was_brought_back(parcel, parcel.accepted_at)
         && edge.sender.forgot(parcel.refused_at, parcel.accepted_at);
-    (parcel.is_accepted() && !is_placed_later || parcel.refused_at == NEVER)
-        && !edge.may_be_purged(parcel, at)
+    // A sender is told that a bundle was too old only once custodians have noted that, and its theft may come first.
+    let may_be_too_old =
+        edge.context.timeline.undatable.contains_key(&parcel.sent.id) && parcel.sent.expires_at <= at;
+    let may_be_refused = parcel.refused_at != NEVER || may_be_too_old && edge.sender.hostile_since.is_some();
+    (parcel.is_accepted() && !is_placed_later || !may_be_refused) && !edge.may_be_purged(parcel, at)
 }
 
 /// An accepted bundle that will not come has its notice even if nothing follows it.
