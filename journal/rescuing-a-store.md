@@ -45,6 +45,8 @@ We expected the salvage to become needless. But it mends one lost page at no cos
 
 **Sent files vanished.** A rescue kept the files' records only for an unsent bundle, and none of their copies. An accepted bundle whose film was half uploaded then had no files at all, no end was told, and ends that were not yet confirmed went too. Every copy of a file now stays. An open one ends as *unknown*. We first called one *damaged* if it had lost a piece and never left, and the simulator objected in 1 of 327 seeds. That word says that the recipient will not get the file, which a store that may itself be a backup cannot know.
 
+**A received file could be listed twice.** A file's record can outlast the note that the file was seen. Its bundle then came again and listed it anew, and the second entry waited until it expired. The simulator showed that in 1 of 330 seeds. The rescue now writes the note for each file that it keeps.
+
 **A sound store could pass for torn.** The look for a tear takes no lock. It read the note, the log and the note again. A process that is held up in between can meet an erased log and another process's next note, and one that has run out of descriptors took the log for empty. The look now holds the note open, and believes it only if it still has its name afterwards. A test holds the look up with a pipe.
 
 **A wipe could fail for nothing.** Another process that closed meanwhile took its twin away, and the wipe said that the twin was not overwritten. A file that is gone now counts as erased.

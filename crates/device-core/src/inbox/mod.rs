@@ -36,6 +36,7 @@ pub(crate) use intake::Intake;
 use items::{Read, notice};
 pub(crate) use open::{Parcel, open_ahead};
 pub(crate) use pages::add_file_outcome;
+pub(crate) use seen::file_key as seen_file_key;
 use tally::Count;
 
 pub(crate) use items::{add_outcome, damage_notice, save_shown, spot_of, unconfirmed};

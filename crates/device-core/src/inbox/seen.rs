@@ -46,7 +46,7 @@ pub(super) fn has_seen(
 }
 
 /// A file is remembered for as long as its slip can last.
-pub(super) fn file_key(grant: GrantId, file: BundleId, expires_at: Time) -> Key<()> {
+pub(crate) fn file_key(grant: GrantId, file: BundleId, expires_at: Time) -> Key<()> {
     records::seen()
         .number(day_after(expires_at + SLIP_AFTERLIFE).saturating_mul(DAY_MS))
         .id(&grant.0)

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use postern_wire::{BundleId, Time};
 
-use crate::inbox::damage_notice;
+use crate::inbox::{damage_notice, seen_file_key};
 use crate::records::{self, Counters, InboxItem, ReceivedFile, Records, Remains};
 use crate::{FileState, Result};
 
@@ -101,6 +101,8 @@ impl Chosen {
             } else if file.item == 0 {
                 records.put(&records::ended_files().number(file.end), &(file.end, number))?;
             }
+            // Without this note its bundle or its slip would list it a second time, and only one of the two would end.
+            records.put(&seen_file_key(file.lane.other_lane(), file.shown.id, file.expires_at), &())?;
             records.put(&records::received_files().number(number), &file)?;
         }
         Ok(())

@@ -8,7 +8,7 @@ use postern_wire::Entropy;
 
 use crate::custodians_word::questions;
 use crate::damage::{PAGE_BYTES, block_rows, files, killed, lose_with_spare, open};
-use crate::file_budgets::send_files;
+use crate::file_budgets::{post_without_files, send_files};
 use crate::stage::*;
 
 const ORDERS: usize = 100;
@@ -272,4 +272,20 @@ fn a_revoked_device_stays_revoked() {
     bob.store.lose(|_| true);
     bob.restart();
     assert!(bob.device.is_revoked());
+}
+
+#[test]
+fn a_bundle_that_comes_again_lists_no_file_twice() {
+    let (authority, mut alice, mut bob, _) = pair();
+    send_files(&mut alice, &["bob"], 1, 3_000);
+    let parcel = post_without_files(&authority, &mut alice);
+    bob.connect(&authority, Mode::Collect);
+    bob.hear(parcel.clone());
+    let files = bob.device.files().unwrap();
+    // The notes of what it has seen.
+    bob.store.lose(|key| key[0] == b's' || key == b"S");
+    bob.restart();
+    bob.connect(&authority, Mode::Collect);
+    bob.hear(parcel);
+    assert_eq!((files.len(), bob.device.files().unwrap()), (1, files));
 }
