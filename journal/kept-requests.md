@@ -38,3 +38,16 @@ The code has not shrunk: the product's sources gain about 3,100 lines and lose 2
 
 From the kill of a leader until `status` is ready, the median of 11 elections was 2.03 s, and 1.99 s on 0.6.0. That was on one busy machine, with a development build against a release build.
 If the simulator's operator leaves the request with nobody, the checker finds a leak in 4 of 47 seeds that have this fault.
+
+## Review
+
+Someone who had not written this tried to break it. Each finding has a test that failed first.
+
+- **A relay that came back got its lease before its request was weighed** (restore-995). Only the opening of a reign waited. If the nodes ran on out of everyone's reach, or one zone was cut off, the lease came 6 ms ahead of the hold, and a phone that waited at the relay collected. Such a relay now waits until what it lists is weighed. Once every lease has lapsed, all wait for each other's lists, and up to 3 s for missing relays, as after an outage. To begin a new reign instead would have been shorter, but a leader without relays could then log no revocation. Links that have a lease never wait, so no key can stop renewals with a stream of requests.
+- **A kept roster with one bad cell held nobody** (restore-996), though a served one suspends its sure leavers. It now goes on as that very request, with the same guard.
+- **A hold did not grow** (restore-997). Whoever joined a mission while a leaving was held up could send orders to the leaver. The leader now looks again when a grant is made, too, and asks only the mover's end of an edge to be older than the request. The new edge is open until that look, about a quarter of a second and a commit (restore-999).
+- **Relays kept 8 MiB at a time for a revoked key** (restore-998), which the leader then fetched over the lease link. They have its revocation, and now refuse it.
+
+These held: no name on a relay's disk once the hold is there too; a new phone at an edge's other end; the admin API's next request on the same connection.
+A command of 0.6.0 holds nothing against these nodes, and its answer says so.
+Two sentences of the manual claimed too much, about a clock that is ahead and about a key that ends before its request is heard. Both now say what happens.

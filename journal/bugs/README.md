@@ -713,6 +713,11 @@ The tests are the bug's scenes, or else those that its file names.
 | restore-841 | closed | [the late repeat of an unanswered leaving keeps deliveries closed after a restore](restore-841-unanswered-leaving-keeps-deliveries-closed.md) | [test_keyed_leaving_loses_its_turn](../../regressions/tests/recovery/test_keyed_leaving_loses_its_turn.py) |
 | restore-940 | closed | [a phone that is revoked while no leader answers collects when the nodes start](restore-940-revocation-with-no-leader-holds-nothing.md) | [test_revocation_while_no_leader_answers](../../regressions/tests/recovery/test_revocation_while_no_leader_answers.py) |
 | restore-941 | **open** | [a request whose keepers are all unheard holds nothing](restore-941-unheard-keepers-hold-nothing.md) |  |
+| restore-995 | closed | [a relay that comes back to an open reign gets its lease before the request that it keeps holds anything](restore-995-returning-relay-is-leased-before-its-request-is-weighed.md) | [test_revocation_while_no_leader_answers](../../regressions/tests/recovery/test_revocation_while_no_leader_answers.py) |
+| restore-996 | closed | [a kept roster that would be refused holds nobody, not even those who have surely left](restore-996-kept-roster-with-a-bad-cell-holds-no-leaver.md) | [test_revocation_while_no_leader_answers](../../regressions/tests/recovery/test_revocation_while_no_leader_answers.py) |
+| restore-997 | closed | [a leaver whose leaving is held up gets the orders of a member who joins meanwhile](restore-997-held-leaver-gets-a-new-members-orders.md) | [test_revocation_while_no_leader_answers](../../regressions/tests/recovery/test_revocation_while_no_leader_answers.py) |
+| restore-998 | closed | [relays keep long requests for a key that they know to be revoked](restore-998-relays-keep-a-revoked-keys-requests.md) | [test_revocation_while_no_leader_answers](../../regressions/tests/recovery/test_revocation_while_no_leader_answers.py) |
+| restore-999 | **open** | [a new edge to a leaver whose leaving is held up is open for a moment](restore-999-new-edge-to-a-held-leaver-is-open-for-a-moment.md) |  |
 | roster-1 | closed | [A hire date of `15-Mar-98` kept a leaver in](roster-1-two-digit-hire-year.md) | [test_rosters](../../regressions/tests/test_rosters.py) |
 | roster-2 | closed | [`Fired` and `Formerly employed` meant "stays"](roster-2-status-half-understood.md) | [test_rosters](../../regressions/tests/test_rosters.py) |
 | roster-3 | closed | [`yes` under `Left`, and a second column of last days, were ignored](roster-3-unread-columns.md) | [test_roster_histories](../../regressions/tests/test_roster_histories.py), [test_rosters](../../regressions/tests/test_rosters.py) |

@@ -24,6 +24,7 @@ impl Request {
             Self::Restrict(restrict) => !restrict.preview && self.may_take_away(),
             Self::ChangeMembers(change) => !change.dry_run && self.may_take_away(),
             Self::SyncRoster(sync) => !sync.dry_run,
+            Self::HoldLeavers(refused) => !(refused.rows.is_empty() && refused.leavers.is_empty()),
             Self::AddGrants(add) => !add.dry_run && self.may_take_away(),
             Self::SetMissions(set) => !set.dry_run && !narrowings(set).is_empty(),
             Self::ReplaceDevice { .. } | Self::RevokeOperator { .. } | Self::RevokeRelay { .. } => true,
@@ -44,6 +45,7 @@ impl Request {
             | Self::RevokeOperator { .. }
             | Self::RevokeRelay { .. }
             | Self::SyncRoster(_)
+            | Self::HoldLeavers(_)
             | Self::SetMissions(_)
             | Self::DiscardQuarantine(_) => true,
             _ => false,

@@ -48,6 +48,7 @@ impl Request {
                 (Self::AddDevices(add), Self::DeviceRows(rows)) => drop(add.rows.splice(..0, rows)),
                 (Self::AddGrants(add), Self::GrantRows(rows)) => drop(add.rows.splice(..0, rows)),
                 (Self::SyncRoster(sync), Self::RosterRows(rows)) => drop(sync.rows.splice(..0, rows)),
+                (Self::HoldLeavers(refused), Self::RosterRows(rows)) => drop(refused.rows.splice(..0, rows)),
                 _ => return None,
             }
         }

@@ -67,6 +67,10 @@ impl Shelf {
         self.all().filter_map(|it| it.paper.as_ref())
     }
 
+    pub(crate) fn get(&self, id: RequestId) -> Option<&Shelved> {
+        self.all.get(&id)
+    }
+
     pub(crate) fn has_whole(&self, id: RequestId) -> bool {
         self.all.get(&id).is_some_and(Shelved::is_whole)
     }

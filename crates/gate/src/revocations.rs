@@ -1,7 +1,7 @@
 //! The hash-chained list of revocations, and the sets that it amounts to.
 
 use postern_wire::pb::MeasureKind;
-use postern_wire::{DeviceId, GrantId, Hash, IdMap, IdSet, MissionTag, RelayId, Time, pb};
+use postern_wire::{DeviceId, GrantId, Hash, IdMap, IdSet, MissionTag, OperatorId, RelayId, Time, pb};
 
 use crate::untagged::UntaggedHolds;
 
@@ -37,6 +37,7 @@ pub(crate) struct Sets {
     /// When each last came back.
     pub(crate) returned_at: IdMap<(DeviceId, MissionTag), Time>,
     revoked_relays: IdSet<RelayId>,
+    revoked_operators: IdSet<OperatorId>,
     pub(crate) has_unknown_measure: bool,
 }
 
@@ -67,6 +68,10 @@ impl RevocationList {
     /// What forks have replaced since the last call, under the numbers that it had.
     pub fn take_displaced(&mut self) -> Vec<pb::Revocation> {
         std::mem::take(&mut self.displaced)
+    }
+
+    pub fn is_operator_revoked(&self, operator: OperatorId) -> bool {
+        self.sets.revoked_operators.contains(&operator)
     }
 
     pub fn is_device_revoked(&self, device: DeviceId) -> bool {
@@ -192,7 +197,7 @@ impl Sets {
                 }
             }
             MeasureKind::RevokeRelay => self.revoked_relays.extend(ids.map(RelayId)),
-            MeasureKind::RevokeOperator => {}
+            MeasureKind::RevokeOperator => self.revoked_operators.extend(ids.map(OperatorId)),
             MeasureKind::Unspecified => self.has_unknown_measure = true,
         }
     }

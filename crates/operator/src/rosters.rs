@@ -26,7 +26,11 @@ impl Client {
         self.intend_lazily(is_confirmed, move || {
             let reading =
                 Reading { mapping: mapping.clone(), has_same_people, ..Reading::at(jiff::Timestamp::now()) };
-            let Roster { rows, ends_abruptly, .. } = sheet::read_roster(&bytes, &reading).ok()?;
+            let Ok(Roster { rows, ends_abruptly, .. }) = sheet::read_roster(&bytes, &reading) else {
+                let (rows, leavers_max) = (sheet::sure_leavers(&bytes, &reading), rough.leavers_max);
+                let refused = RefusedRoster { rows, leavers_max, ..Default::default() };
+                return Some(Request::HoldLeavers(refused)).filter(Request::cuts_off);
+            };
             Some(Request::SyncRoster(SyncRoster { rows, ends_abruptly, ..rough.clone() }))
         });
         sync

@@ -26,7 +26,18 @@ struct Visit {
 pub(crate) struct Desk(BTreeMap<LinkId, Visit>);
 
 impl Desk {
-    pub(crate) fn open(&mut self, net: &mut Sockets, custody: &Custody, link: ServerLink, key: PublicKey) {
+    pub(crate) fn open(
+        &mut self,
+        net: &mut Sockets,
+        view: View,
+        custody: &Custody,
+        link: ServerLink,
+        key: PublicKey,
+    ) {
+        // No leader would heed its request, but one would have to fetch it.
+        if view.gate.revocations.is_operator_revoked(key.operator_id()) {
+            return net.reset(link.id());
+        }
         if custody.knows_operator(key) {
             net.trust(link.id());
             let own = self.0.iter().rev().filter(|(_, it)| it.key == key).map(|(id, _)| *id);

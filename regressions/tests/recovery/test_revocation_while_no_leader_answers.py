@@ -4,12 +4,16 @@ Cause: only a leader took note of a restriction that it could not serve. Now any
 """
 
 import time
+from concurrent.futures import ThreadPoolExecutor
+from itertools import chain
 
 import pytest
 
 from harness.command import CURRENT, need, released, wait_for
 from harness.deployment import RELAYS
+from harness.links import Proxy, route_to_authority
 from harness.outages import KEPT, ORDERS, PENDING, ask, give_up, power_cut, relays_return, with_orders_for_ben
+from harness.servers import Server
 
 bug = pytest.mark.bug
 REVOKE = ("revoke", "--device", "ben")
@@ -22,6 +26,18 @@ def with_a_bystander(deploy):
     net.grant("ana", "cy")
     net.send("ana", "cy", ORDERS)
     return net
+
+
+def key_that_reaches(net, servers):
+    """Its paths to all other servers are cut."""
+    key = net.add_operator("kim", "revoker")
+    net.op("status", key=key)
+    for name in net.nodes.keys() - servers:
+        path = Proxy(net.nodes[name].address)
+        path.cut()
+        for file in key.parent.glob(f"{key.name}*"):
+            file.write_text(file.read_text().replace(f'"{net.nodes[name].address}"', f'"{path.address}"'))
+    return key
 
 
 def states(net):
@@ -55,6 +71,30 @@ def test_only_the_revoked_phones_mail_is_held(deploy, control, keepers):
     net.op(*REVOKE, "--yes")
     net.settle()
     assert (states(net)["ben"], net.recv("ben", "3s").texts) == ("revoked", [])
+
+
+@bug("restore-995")
+@pytest.mark.parametrize("keepers", [RELAYS, RELAYS[2:]], ids=["relays", "the last relay"])
+def test_a_phone_that_waits_at_its_relay_gets_nothing_when_the_way_to_the_same_leader_opens(deploy, control, keepers):
+    """The nodes run on, out of the reach of relays and operator. Control: the revocation comes before that."""
+    net = with_a_bystander(deploy)
+    paths = {relay: route_to_authority(net, relay) for relay in RELAYS}
+    key = key_that_reaches(net, keepers)
+    if control:
+        net.op(*REVOKE, "--yes")
+    for path in chain(*paths.values()):
+        path.cut()
+        path.delay = 0.1
+    time.sleep(LEASES_END)
+    need(KEPT in ask(net, *REVOKE, key=key).errors, "it is not kept")
+    with ThreadPoolExecutor() as pool:
+        thief = pool.submit(net.recv, "ben", "12s")
+        for relay in RELAYS:
+            time.sleep(1 if relay == keepers[0] else 0)
+            for path in paths[relay]:
+                path.mend()
+        assert (net.recv("cy", "60s").texts, thief.result().texts) == ([ORDERS], [])
+    assert not [it for text in ("device ben", '"ben"') for it in files_with(net, RELAYS, text)]
 
 
 @bug("restore-940")
@@ -108,6 +148,72 @@ def test_a_sync_that_changes_nothing_stops_no_mail(deploy, control):
     relays_return(net)
     assert net.recv("ben", "10s").texts == [ORDERS]
     assert net.becomes_well(10)
+
+
+@bug("restore-996")
+@pytest.mark.parametrize("outage", ["no node", "too few relays"])
+def test_one_bad_cell_keeps_no_leaver_reading_after_an_outage(deploy, control, outage):
+    """Control: the file has no bad cell."""
+    net, head = deploy(partitions=8), ("device,mission,employee id,status", "hq,ridge,E1,active")
+    net.enrol(*head, "ana,ridge,E2,active", "ben,ridge,E3,active")
+    net.op("mission", "set", "ridge", "--talk", "all")
+    net.order("hq", "ridge", ORDERS)
+    if outage == "no node":
+        net.nodes.kill(*net.nodes)
+        net.nodes.start(*RELAYS[:2])
+    else:
+        power_cut(net)
+    rows = (f"ana,ridge,E2,{'active' if control else 'Seconded'}", "ben,ridge,E3,Terminated")
+    told = net.sync(*head, *rows, options=("--timeout", "4s"), must=False)
+    need(told.code, "it was served")
+    net.nodes.start(*RELAYS[2:], *(net.nodes.authorities if outage == "no node" else ()))
+
+    assert (net.recv("ana", "60s").texts, net.recv("ben", "5s").texts) == ([ORDERS], [])
+    assert KEPT in told.errors
+    net.sync(*head, "ana,ridge,E2,active", rows[1])
+    assert net.becomes_well(20)
+
+
+@bug("restore-997")
+def test_a_leaver_gets_no_order_from_one_who_joins_while_the_leaving_is_held_up(deploy, control):
+    """Control: the leaving comes before the outage."""
+    net, leave = deploy(partitions=8), ("mission", "leave", "ridge", "ben")
+    net.team("ana", "ben")
+    if control:
+        net.op(*leave, "--yes")
+    power_cut(net)
+    if not control:
+        need(KEPT in ask(net, *leave).errors, "it is not kept")
+    net.nodes.start(*RELAYS[2:])
+    need(wait_for(lambda: net.is_well() or net.problems() == ["mail_held"], 60, 1), "the authority still waits")
+    net.add("dan")
+    net.order("dan", "ridge", ORDERS, must=False)
+    assert (net.recv("ana").texts, net.recv("ben", "5s").texts) == ([ORDERS], [])
+
+
+@bug("restore-998")
+def test_relays_keep_nothing_for_a_key_that_they_know_to_be_revoked(deploy, control):
+    """Control: the key is in force."""
+    net = with_orders_for_ben(deploy)
+    key = net.add_operator("kim", "revoker")
+    net.op("status", key=key)
+    if not control:
+        net.op("operator", "revoke", "kim", "--yes")
+    net.nodes.kill(*net.nodes.authorities)
+    assert (KEPT in ask(net, *REVOKE, key=key).errors) == control
+
+
+@bug("restore-940")
+def test_the_admin_apis_next_revocation_frees_no_mail_that_an_earlier_one_holds(deploy):
+    net = with_a_bystander(deploy)
+    api = Server(net, None, "--timeout", "4s")
+    net.nodes.kill(*net.nodes.authorities)
+    time.sleep(LEASES_END)
+    assert KEPT in str(api.call("/v1/revoke", {"devices": ["ben"]}))
+    net.nodes.start(*net.nodes.authorities)
+    assert net.recv("cy", "60s").texts == [ORDERS]
+    api.must("/v1/revoke?wait_ms=30000", {"devices": ["cy"]})
+    assert net.recv("ben", "5s").texts == []
 
 
 def mark_of_a_revocation(net):

@@ -15,17 +15,33 @@ use super::leases::send;
 use super::turn::Turn;
 use crate::shelf::Shelved;
 
-/// For all that relays have listed before the first lease. A seized one could list what it never sends.
+/// For all that relays have listed before the first lease of a reign or of a link. A seized one could list what it never
+/// sends.
 const PATIENCE: Duration = Duration::from_secs(20);
+/// Relays that are in reach have found the leader by then.
+pub(super) const RELAYS_EXPECTED: Duration = Duration::from_secs(3);
+/// A relay that hears nothing for a few seconds dials again.
+const REASSURANCE_INTERVAL: Duration = Duration::from_secs(1);
 /// A longer request would hold leases up on their link.
 const GIVEN_BYTES_MAX: usize = 256 << 10;
 
 #[derive(Default)]
 struct Keeper {
+    heard_at: BootTime,
+    reassure_at: BootTime,
     listed: BTreeSet<RequestId>,
     /// This and the next: what this link has been told, which is not said twice.
     wanted_or_given: BTreeSet<RequestId>,
     spent: BTreeSet<RequestId>,
+}
+
+/// Whether every lease has lapsed in a reign that goes on, as when the nodes were out of everyone's reach. Any single
+/// relay may then keep a restriction.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Standstill {
+    None,
+    RelaysMissing,
+    RelaysBack,
 }
 
 #[derive(Default)]
@@ -43,7 +59,7 @@ impl Gathering {
     /// For a relay that the log knows.
     pub(super) fn admit(&mut self, turn: &Turn, link: LinkId, ids: &[u8]) {
         if let Entry::Vacant(new) = self.keepers.entry(link) {
-            new.insert(Keeper::default());
+            new.insert(Keeper { heard_at: turn.now, ..Keeper::default() });
             self.told = None;
             self.hear(turn, link, ids);
         }
@@ -85,6 +101,28 @@ impl Gathering {
         self.awaited.is_empty() || self.patience_ends.is_some_and(|end| now >= end)
     }
 
+    /// Whether a relay that comes while the reign is open must wait for its first lease. A phone that is to be cut off
+    /// may be waiting there, and would be quicker than the hold.
+    pub(super) fn holds_back(&mut self, turn: &mut Turn, link: LinkId, standstill: Standstill) -> bool {
+        let Some(heard_at) = self.keepers.get(&link).map(|it| it.heard_at) else { return false };
+        let keepers = self.keepers.iter().filter(|(it, _)| **it == link || standstill != Standstill::None);
+        let is_unweighed = |id: &RequestId| {
+            turn.shelf.get(*id).map_or_else(|| is_lacked(turn, *id), |it| it.is_unweighed(turn.state))
+        };
+        let until = match standstill {
+            _ if keepers.flat_map(|(_, it)| &it.listed).any(is_unweighed) => heard_at + PATIENCE,
+            Standstill::RelaysMissing => heard_at + RELAYS_EXPECTED,
+            Standstill::None | Standstill::RelaysBack => return false,
+        };
+        let Some(keeper) = self.keepers.get_mut(&link).filter(|_| turn.now < until) else { return false };
+        if turn.now >= keeper.reassure_at {
+            keeper.reassure_at = turn.now + REASSURANCE_INTERVAL;
+            send(turn.net, link, Kind::Logging(pb::Logging {}));
+        }
+        turn.wake_at(until.min(keeper.reassure_at));
+        true
+    }
+
     pub(super) fn poll(&mut self, turn: &mut Turn, feeds: &Feeds, (is_whole, is_open): (bool, bool)) {
         let state = turn.state;
         if !std::mem::replace(&mut self.has_taken_marks, true) {
@@ -119,7 +157,7 @@ impl Gathering {
             .filter(is_worth_giving)
             .filter_map(|it| Some((it.operation.id, it.paper.clone()?)));
         let mut to_give = Vec::from_iter(to_give.filter(|(_, paper)| paper.encoded_len() <= GIVEN_BYTES_MAX));
-        for (link, Keeper { listed, wanted_or_given, spent: told_spent }) in &mut self.keepers {
+        for (link, Keeper { listed, wanted_or_given, spent: told_spent, .. }) in &mut self.keepers {
             let over = ids(listed.iter().filter(|id| spent.contains(id) && told_spent.insert(**id)));
             let is_wanted = |id: &&RequestId| is_whole && !spent.contains(id) && is_lacked(turn, **id);
             let wanted = ids(listed.iter().filter(is_wanted).filter(|id| wanted_or_given.insert(**id)));

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use postern_wire::limits::CHECKPOINT_INTERVAL;
+use postern_wire::limits::{CHECKPOINT_INTERVAL, LEASE_AGE_MAX};
 use postern_wire::merkle::{self, Tree};
 use postern_wire::pb::lease_reply::Kind;
 use postern_wire::{
@@ -171,6 +171,8 @@ pub(super) struct Leases {
     logged: Vec<(Round, pb::Checkpoint)>,
     /// When the latest logged checkpoint was proposed: this node still led then.
     pub led_at: BootTime,
+    /// When the nonce of the newest lease came, or a relay was admitted to one.
+    renewed_at: Option<BootTime>,
     next_regular: BootTime,
     next_extra: BootTime,
     /// Whether some link may be waiting for an extra checkpoint.
@@ -197,6 +199,11 @@ impl Leases {
         self.leased.contains(&relay)
     }
 
+    /// False until this reign has served a relay.
+    pub(super) fn have_all_lapsed(&self, now: BootTime) -> bool {
+        self.renewed_at.is_some_and(|at| now >= at + LEASE_AGE_MAX)
+    }
+
     pub(super) fn connected(&self) -> BTreeSet<RelayId> {
         self.links.values().map(|served| served.relay).collect()
     }
@@ -214,6 +221,7 @@ impl Leases {
             send(turn.net, link, Kind::LostCheckpoint(saved));
         }
         self.served.insert(served.relay);
+        self.renewed_at = Some(turn.now);
         self.links.insert(link, served);
         (self.hurry, self.behind) = (true, true);
     }
@@ -232,6 +240,8 @@ impl Leases {
     pub(super) fn renew(&mut self, turn: &mut Turn, link: LinkId, nonce: Nonce) -> Option<RelayId> {
         let served = self.links.get_mut(&link)?;
         served.nonce = Some((nonce, turn.now));
+        // Not this nonce's time: a leader that was frozen reads old ones from links that are dead.
+        self.renewed_at = self.renewed_at.max(served.leased.map(|(_, came)| came));
         if std::mem::replace(&mut served.is_waiting, true) {
             send(turn.net, link, Kind::Logging(pb::Logging {}));
         }

@@ -455,7 +455,9 @@ impl Node for Relay {
             (Service::Peer, Some(link)) => {
                 self.peers.connected(net, self.ledger.view(now), link, peer, &mut self.effects)
             }
-            (Service::Admin, Some(link)) => self.desk.open(net, &self.custody, link, peer),
+            (Service::Admin, Some(link)) => {
+                self.desk.open(net, self.ledger.view(now), &self.custody, link, peer)
+            }
             (Service::Lease, _) if self.uplink.is_lease(link) => self.uplink.heard(now),
             (Service::Feed, _) if self.uplink.is_feed(link) => {}
             _ => net.reset(link),

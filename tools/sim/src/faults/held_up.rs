@@ -32,27 +32,35 @@ pub(super) fn keep_through_outage(world: &mut World) -> bool {
     true
 }
 
-/// Returns whether the nodes still run.
-fn silence_authority(world: &mut World) -> bool {
-    let way = world.dice.index(3);
-    if way == 0 {
-        links::cut(world, links::both_ways(&AUTHORITIES, &AUTHORITIES), OUTAGE);
-        return true;
-    }
-    for host in AUTHORITIES {
-        if way == 1 {
-            processes::pause_for(world, host, OUTAGE);
-        } else {
-            world.kill(host);
-            undo_after(world, OUTAGE, move |world| world.start(host));
+#[derive(Clone, Copy, PartialEq)]
+enum Silence {
+    Apart,
+    /// The leader's reign goes on, and no relay hears it.
+    OutOfReach,
+    Paused,
+    Killed,
+}
+
+fn silence_authority(world: &mut World) -> Silence {
+    let way = world.dice.one_of([Silence::Apart, Silence::OutOfReach, Silence::Paused, Silence::Killed]);
+    match way {
+        Silence::Apart => links::cut(world, links::both_ways(&AUTHORITIES, &AUTHORITIES), OUTAGE),
+        Silence::OutOfReach => links::isolate(world, &AUTHORITIES, OUTAGE),
+        Silence::Paused => AUTHORITIES.into_iter().for_each(|host| processes::pause_for(world, host, OUTAGE)),
+        Silence::Killed => {
+            for host in AUTHORITIES {
+                world.kill(host);
+                undo_after(world, OUTAGE, move |world| world.start(host));
+            }
         }
     }
-    false
+    way
 }
 
 fn strike(world: &mut World, subject: Subject, keepers: Keepers) {
     let action = world.dice.one_of([Action::Revoke, Action::Suspend]);
-    let (nonce, asks_nodes) = (RequestId(world.dice.bytes()), silence_authority(world));
+    let (nonce, silence) = (RequestId(world.dice.bytes()), silence_authority(world));
+    let (asks_nodes, relays) = (silence == Silence::Apart, world.relays());
     let order = world.order(action, subject, move |world| {
         // A repeat by another command leaves the kept request unnamed.
         if world.dice.percent(50) {
@@ -72,7 +80,11 @@ fn strike(world: &mut World, subject: Subject, keepers: Keepers) {
     }
     world.after(SECOND, move |world| world.send_some());
     world.after(OUTAGE - SECOND, move |world| {
-        if world.consensus.progress() == before && world.keepers_of(&id) >= needed {
+        let has_leased_nobody = match silence {
+            Silence::OutOfReach => world.relays() == relays,
+            _ => world.consensus.progress() == before,
+        };
+        if has_leased_nobody && world.keepers_of(&id) >= needed {
             trace::count(if asks_nodes { "restriction kept by nodes" } else { "restriction kept by relays" });
             world.observer.record(Event::Kept { at: unix(world.now()), subjects });
         }

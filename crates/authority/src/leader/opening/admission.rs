@@ -1,5 +1,6 @@
 //! A lease link from its Hello until it may be given leases.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,7 +11,7 @@ use postern_wire::{BootId, BootTime, KnownNodes, LinkId, Message, Nonce, PublicK
 
 use super::Opening;
 use super::evidence::{self, checkpoint_in};
-use crate::leader::gathering::Gathering;
+use crate::leader::gathering::{Gathering, Standstill};
 use crate::leader::leases::{LeaseLink, send};
 use crate::leader::proposer::{Proposer, Ticket};
 use crate::leader::relays::Relays;
@@ -124,6 +125,7 @@ impl Admitting<'_> {
     /// Moves applicants on whose turn has come.
     pub(in crate::leader) fn admit(&mut self, turn: &mut Turn) {
         self.opening.sending.clear();
+        let standstill = self.standstill(turn);
         for (link, mut applicant) in std::mem::take(&mut self.opening.applicants) {
             let has_keys = !turn.state.restore.is_closed || self.opening.restoring.has_keys();
             let is_due = self.opening.hearing.is_settled(self.log)
@@ -140,6 +142,7 @@ impl Admitting<'_> {
             if matches!(applicant.stage, Stage::Heard)
                 && self.opening.is_open()
                 && self.opening.hearing.is_settled(self.log)
+                && !self.gathering.holds_back(turn, link, standstill)
             {
                 self.serve(turn, link, applicant);
                 continue;
@@ -151,6 +154,18 @@ impl Admitting<'_> {
                 applicant.nod(turn, link);
             }
             self.opening.applicants.insert(link, applicant);
+        }
+    }
+
+    fn standstill(&self, turn: &Turn) -> Standstill {
+        if self.opening.applicants.is_empty() || !self.relays.leases.have_all_lapsed(turn.now) {
+            return Standstill::None;
+        }
+        let heard = self.opening.applicants.values().filter(|it| matches!(it.stage, Stage::Heard));
+        let (heard, roster) = (BTreeSet::from_iter(heard.map(|it| it.relay)), &turn.state.roster);
+        match roster.witnesses().into_iter().all(|it| heard.contains(&it) || roster.refusal(it).is_some()) {
+            true => Standstill::RelaysBack,
+            false => Standstill::RelaysMissing,
         }
     }
 

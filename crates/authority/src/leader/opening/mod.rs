@@ -15,6 +15,7 @@ use std::time::Duration;
 use postern_wire::limits::LEASE_AGE_MAX;
 use postern_wire::{BootTime, LinkId, RelayId, Time, TimeBounds, pb};
 
+use super::gathering::RELAYS_EXPECTED;
 use super::proposer::{Proposer, Ticket};
 use super::timekeeping::Timekeeping;
 use super::turn::Turn;
@@ -30,8 +31,6 @@ pub(super) use restore::lacks_key;
 pub(super) const UNFOUNDED: &str = "the authority knows no relay, and changes nothing until it does; if this \
     network has ever had relays, start them, and only if it is new, run `postern authority found --root-key FILE`";
 
-/// Relays that are in reach have found the leader by then.
-const RELAYS_EXPECTED: Duration = Duration::from_secs(3);
 /// Numbers that go on from this long after the last known time pass those that only unheard relays have seen.
 const UNSEEN_MAX: Duration = Duration::from_secs(60);
 

@@ -619,3 +619,124 @@ fn giving_a_request_up_lifts_no_other_suspension() {
     give_up_all(&mut rig, admin).unwrap();
     assert_eq!(stopped(&mut rig), BENS);
 }
+
+/// These relays lose their links and their leases, while the leader's reign goes on.
+fn cut_off(rig: &mut Rig, relays: &[usize]) {
+    silence(rig, relays);
+    rig.run(seconds(11));
+    for relay in relays {
+        (rig.relays[*relay].lease_link, rig.relays[*relay].leased_at) = (None, None);
+    }
+}
+
+#[test]
+fn a_relay_that_was_cut_off_gets_no_lease_before_the_request_that_it_keeps_holds_the_mail() {
+    let mut rig = network();
+    cut_off(&mut rig, &[2]);
+    let request = revocation_of(&mut rig, "ben");
+    let (_, paper) = rig.sign(rig.operator, &request);
+    rig.leave_with_relay(2, paper);
+    silence(&mut rig, &[]);
+    let deadline = rig.now + seconds(1);
+    while rig.relays[2].leased_at.is_none() {
+        assert!(rig.now < deadline);
+        rig.step();
+    }
+    let gate = gate_of(&rig, 2);
+    assert_eq!(stopped_by(&mut rig, &gate), BENS);
+}
+
+#[test]
+fn a_leader_that_has_lost_every_relay_hears_the_last_of_them_before_its_next_lease() {
+    for name in ["ben", "nosuch"] {
+        let mut rig = network();
+        cut_off(&mut rig, &[0, 1, 2]);
+        let request = revocation_of(&mut rig, name);
+        let (_, paper) = rig.sign(rig.operator, &request);
+        rig.leave_with_relay(2, paper);
+        silence(&mut rig, &[2]);
+        rig.run(seconds(2));
+        match name {
+            "ben" => assert_eq!(stopped_in_first_lease(&mut rig), BENS),
+            _ => assert_closed(&mut rig, "restriction_held_up"),
+        }
+    }
+}
+
+#[test]
+fn relays_that_come_back_wait_only_so_long_for_one_that_stays_away_or_withholds_a_request() {
+    for (away, withholds, wait) in [(&[][..], false, 1), (&[2], false, 4), (&[], true, 21)] {
+        let mut rig = network();
+        cut_off(&mut rig, &[0, 1, 2]);
+        if withholds {
+            let request = revocation_of(&mut rig, "ben");
+            let (_, paper) = rig.sign(rig.operator, &request);
+            rig.leave_with_relay(2, paper);
+            rig.relays[2].withholds_requests = true;
+        }
+        silence(&mut rig, away);
+        rig.run(seconds(wait));
+        assert!(rig.relays[..2].iter().all(|it| it.leased_at.is_some()), "{away:?} {withholds}");
+    }
+}
+
+#[test]
+fn a_sync_that_would_be_refused_still_holds_those_who_have_surely_left() {
+    let mut rig = network();
+    let (Request::SyncRoster(mut sync), admin) = (roster(&["ana", "ben", "hal", "ida"]), rig.operator) else {
+        unreachable!()
+    };
+    sync.rows[0].device.zone = "no such zone".into();
+    sync.rows[1].device = DeviceRow { name: "ben".into(), has_left: true, ..Default::default() };
+    keep_in_blackout(&mut rig, admin, &Request::SyncRoster(sync.clone()));
+    // That `cy` has no row says nothing.
+    assert_eq!(stopped_in_first_lease(&mut rig), BENS);
+    assert_eq!(rig.ask(Request::SyncRoster(sync.clone())).unwrap_err().kind, ErrorKind::BadInput);
+    rig.ask(Request::HoldLeavers(RefusedRoster { rows: sync.rows, ..Default::default() })).unwrap();
+    assert_eq!((stopped(&mut rig), held_up(&mut rig)), (BENS.map(String::from).into(), Vec::new()));
+}
+
+#[test]
+fn a_whole_roster_that_lacks_only_the_word_on_a_new_mission_holds_its_leavers() {
+    let mut rig = network();
+    let (Request::SyncRoster(mut sync), admin) = (roster(&["ana", "cy", "hal", "ida", "new"]), rig.operator)
+    else {
+        unreachable!()
+    };
+    (sync.rows[4].device.mission, sync.meant_missions) = ("#NV".into(), Some(Vec::new()));
+    keep_in_blackout(&mut rig, admin, &Request::SyncRoster(sync.clone()));
+    assert_eq!(stopped_in_first_lease(&mut rig), BENS);
+    assert_eq!(rig.ask(Request::SyncRoster(sync)).unwrap_err().kind, ErrorKind::Refused);
+}
+
+#[test]
+fn a_new_phone_at_the_other_end_lifts_no_hold() {
+    for request in [(|_| leaving("ben")) as fn(&mut Rig) -> _, |rig| {
+        restriction(rig, Action::Revoke, &[edge("ana", "ben")])
+    }] {
+        let mut rig = network();
+        let (request, admin) = (request(&mut rig), rig.operator);
+        keep_in_blackout(&mut rig, admin, &request);
+        assert!(stopped_in_first_lease(&mut rig).contains(&"ana:ben".into()));
+        let replace = replacement(&mut rig, "ana", true);
+        rig.ask(replace).unwrap();
+        rig.run(seconds(12));
+        let ends = ["ana", "ben"].map(|it| rig.show(it).device.id.to_bytes());
+        let mut valid = rig.relays[0].grants.values().filter(|(_, it)| it.not_after > rig.true_time().0);
+        let is_granted = valid.any(|(_, it)| it.sender == ends[0] && it.recipient == ends[1]);
+        assert!(!is_granted || stopped(&mut rig).contains(&"ana:ben".into()), "{}", request.words());
+        assert_eq!(held_up(&mut rig).len(), 1, "{}", request.words());
+    }
+}
+
+#[test]
+fn a_leaver_gets_no_order_from_a_member_who_joins_while_her_leaving_is_held_up() {
+    let mut rig = network();
+    let set = SetMissions { missions: vec!["m".into()], talk: Some(Talk::All), ..Default::default() };
+    rig.ask(Request::SetMissions(set)).unwrap();
+    let admin = rig.operator;
+    keep_in_blackout(&mut rig, admin, &leaving("ben"));
+    stopped_in_first_lease(&mut rig);
+    rig.add_devices("m", &["dan"]);
+    assert_eq!(stopped(&mut rig), ["ana:ben", "ben:ana", "ben:cy", "ben:dan", "cy:ben", "dan:ben"]);
+}

@@ -14,13 +14,15 @@ use crate::leader::admin::restrict::selection::Selected;
 use crate::leader::admin::session::call::{Call, Outcome, done};
 use crate::leader::admin::session::dispatch::{RowsAhead, dispatch};
 use crate::leader::admin::session::{check, scope};
-use crate::state::{Difference, Directory, GrantIndex, Rearrangement, State, measure, subjects};
+use crate::state::{DeviceIndex, Difference, Directory, GrantIndex, Rearrangement, State, measure, subjects};
 
 #[derive(Default)]
 pub(crate) struct Losses {
     /// This and the next: by their ids.
     pub devices: BTreeSet<[u8; 16]>,
     pub grants: BTreeSet<[u8; 16]>,
+    /// Those whose places change, if it is missions that lose the edges. Any phone may then be at an edge's other end.
+    pub movers: Option<BTreeSet<DeviceIndex>>,
     pub keys: Vec<PublicKey>,
     /// It names what the log does not know, which may be a slip for anything.
     pub has_unknown_names: bool,
@@ -45,6 +47,8 @@ impl Losses {
         difference: &Difference,
         carriers: &Carriers,
     ) {
+        let movers = change.moves.iter().map(|it| it.device).chain(change.leavers.iter().copied());
+        self.movers.get_or_insert_default().extend(movers);
         let leavers = change.leavers.iter().map(|it| &directory.devices()[*it]);
         self.devices.extend(leavers.filter(|it| !it.restriction.is_revoked()).map(|it| it.id.0));
         let edges = [&difference.held, &difference.ending_later, &carriers.edges, &carriers.to_dropouts];
@@ -112,6 +116,7 @@ pub(super) fn preview(call: &mut Call, mut request: Request, is_first: bool) -> 
         }
         Request::SyncRoster(sync) => sync.dry_run = true,
         Request::AddGrants(add) => add.dry_run = true,
+        Request::HoldLeavers(_) => {}
         _ => return Err(Error::new(ErrorKind::Forbidden, "it takes nothing away")),
     }
     dispatch(call, request, &mut RowsAhead::default())

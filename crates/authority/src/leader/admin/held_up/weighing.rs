@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use postern_admin::{Error, ErrorKind, Request, Response};
+use postern_admin::{Error, ErrorKind, RefusedRoster, Request, Response, SyncRoster};
 use postern_wire::limits::CHECKPOINT_WIDTH_MAX;
 use postern_wire::pb::MeasureKind::{SuspendDevice, SuspendGrant};
 use postern_wire::{BootTime, DeviceId, GrantId, Hash, LinkId, RequestId, pb};
@@ -17,7 +17,7 @@ use crate::leader::reign::Reign;
 use crate::leader::turn::{Turn, audit};
 use crate::shelf::Shelved;
 use crate::state::{
-    self, Change, DeviceIndex, Hold, Operation, OperatorIndex, Progress, ROOT_OPERATOR, State, measure,
+    self, Change, DeviceIndex, Hold, Operation, OperatorIndex, Progress, ROOT_OPERATOR, State, What, measure,
 };
 
 /// A preview's handler may report progress, which goes nowhere.
@@ -28,18 +28,48 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 #[derive(Default)]
 pub(crate) struct Weighing {
     under_way: Option<Preview>,
-    /// For each operation: the last revocation when it was looked at, and when that look ended. Only a revocation takes
-    /// permission away, so nothing else can end a hold.
-    looked_at: BTreeMap<RequestId, (u64, BootTime)>,
+    /// For each operation: what its last look saw, and when that look ended.
+    looked_at: BTreeMap<RequestId, (Seen, BootTime)>,
     has_lifted_marks: bool,
+}
+
+/// Only a revocation can end a hold, and only a new grant can get past it.
+#[derive(Clone, Copy, PartialEq)]
+struct Seen {
+    revocation: u64,
+    grants: usize,
+}
+
+impl Seen {
+    fn of(state: &State) -> Self {
+        Self { revocation: state.revocations.latest(), grants: state.directory.grants().len() }
+    }
 }
 
 struct Preview {
     operation: Operation,
     operator: OperatorIndex,
-    revocation: u64,
+    seen: Seen,
     so_far: SoFar,
     task: Task,
+}
+
+impl Preview {
+    fn of(state: &State, operation: Operation) -> Self {
+        // A mark may be nobody's.
+        let operator = state.operators.by_key(operation.asker).unwrap_or(ROOT_OPERATOR);
+        let (mut request, is_first) = (operation.request(), operation.progress == Progress::Kept);
+        let once = request.as_ref().and_then(|it| it.1);
+        let deed = request.as_ref().and_then(|it| it.0.deed());
+        let attempt = once.zip(deed).map(|(id, deed)| Attempt::of(state, operation.asker, id, &deed));
+        let so_far = SoFar { once, attempt, ..SoFar::nothing(operation.what.role) };
+        let task = Box::new(move |call: &mut Call| match request.take() {
+            Some((request, _)) if is_late_repeat(call, &request, is_first) => done(Response::Done),
+            Some((request, _)) => preview(call, call.state().steps.in_network_time(request), is_first),
+            None => unreadable(call),
+        });
+        Self { operation, operator, seen: Seen::of(state), so_far, task }
+    }
 }
 
 impl Weighing {
@@ -61,14 +91,18 @@ impl Weighing {
             Err(error) => Some(error),
         };
         let (operation, losses) = (&preview.operation, call.so_far.losses.take().unwrap_or_default());
-        self.looked_at.insert(operation.id, (preview.revocation, call.turn.now));
+        self.looked_at.insert(operation.id, (preview.seen, call.turn.now));
         call.go_on();
+        if let Some(rest) = refusal.as_ref().and_then(|it| what_survives(operation, it)) {
+            return self.under_way = Some(Preview::of(call.state(), rest));
+        }
         let changes = match call.state().operations.get(operation.id) {
             _ if call.state().end_of(operation.id).is_some() => Vec::new(),
             _ if operation.progress == Progress::Kept => hold(call, operation.clone(), losses, refusal),
             Some(present) if refusal.is_none() && is_done(call.state(), present, &losses) => {
                 ending::end(call, present, state::Outcome::Done, None)
             }
+            Some(present) if refusal.is_none() => hold_new_edges(call, present, losses),
             _ => Vec::new(),
         };
         if !changes.is_empty() {
@@ -91,27 +125,14 @@ impl Weighing {
         {
             reign.log.send_along(Change::LiftBrake(state.marks.0.iter().map(|it| (it.id, it.key)).collect()));
         }
-        let operation = first.or_else(|| self.next_to_look_at(turn).cloned())?;
-        // A mark may be nobody's.
-        let operator = state.operators.by_key(operation.asker).unwrap_or(ROOT_OPERATOR);
-        let (mut request, is_first) = (operation.request(), operation.progress == Progress::Kept);
-        let once = request.as_ref().and_then(|it| it.1);
-        let deed = request.as_ref().and_then(|it| it.0.deed());
-        let attempt = once.zip(deed).map(|(id, deed)| Attempt::of(state, operation.asker, id, &deed));
-        let so_far = SoFar { once, attempt, ..SoFar::nothing(operation.what.role) };
-        let task = Box::new(move |call: &mut Call| match request.take() {
-            Some((request, _)) if is_late_repeat(call, &request, is_first) => done(Response::Done),
-            Some((request, _)) => preview(call, call.state().steps.in_network_time(request), is_first),
-            None => unreadable(call),
-        });
-        Some(Preview { operation, operator, revocation: state.revocations.latest(), so_far, task })
+        Some(Preview::of(state, first.or_else(|| self.next_to_look_at(turn).cloned())?))
     }
 
     fn next_to_look_at<'a>(&mut self, turn: &mut Turn<'a>) -> Option<&'a Operation> {
         let (state, now) = (turn.state, turn.now);
         self.looked_at.retain(|id, _| state.operations.get(*id).is_some());
         let due = state.operations.under_way().filter_map(|it| match self.looked_at.get(&it.id) {
-            Some((revocation, _)) if *revocation == state.revocations.latest() => None,
+            Some((seen, _)) if *seen == Seen::of(state) => None,
             last => Some((last.map_or(now, |(_, at)| *at + LOOK_INTERVAL), it)),
         });
         let (at, operation) = due.min_by_key(|(at, _)| *at)?;
@@ -125,9 +146,24 @@ fn unreadable(call: &mut Call) -> Outcome {
     done(Response::Done)
 }
 
+/// A roster that is refused still suspends those who have surely left, so a kept one goes on as that request.
+fn what_survives(operation: &Operation, refusal: &Error) -> Option<Operation> {
+    let is_first = operation.progress == Progress::Kept;
+    let Some((Request::SyncRoster(SyncRoster { mut rows, leavers_max, .. }), _)) =
+        is_first.then(|| operation.request()).flatten()
+    else {
+        return None;
+    };
+    rows.retain(|it| it.device.has_left);
+    let Error { message: refusal, leavers, .. } = refusal.clone();
+    let rest = Request::HoldLeavers(RefusedRoster { refusal, rows, leavers, leavers_max });
+    let request = rest.cuts_off().then(|| rest.into_frame(None).into())?;
+    let what = What { request: Some(request), words: operation.what.words.clone(), ..operation.what };
+    Some(Operation { what, progress: Progress::Kept, ..*operation })
+}
+
 fn objection_in(response: Response) -> Option<String> {
     match response {
-        Response::DevicesAdded(added) => added.members.objection,
         Response::GrantsAdded(added) => added.objection,
         _ => None,
     }
@@ -181,7 +217,8 @@ fn hold(
     refusal: Option<Error>,
 ) -> Vec<Change> {
     let (state, request) = (call.state(), operation.request().map(|it| it.0));
-    let is_sync = matches!(request, Some(Request::SyncRoster(_) | Request::AddGrants(_)));
+    let is_sync =
+        matches!(request, Some(Request::SyncRoster(_) | Request::HoldLeavers(_) | Request::AddGrants(_)));
     let mut changes = Vec::new();
     // A file that would be refused may be damaged, and must not suspend the fleet.
     if let Some(refusal) = refusal.as_ref().filter(|it| is_sync || it.kind == ErrorKind::Forbidden) {
@@ -203,9 +240,13 @@ fn hold(
     }
     // While deliveries run, the phone that a slip was meant for has had its chance, and its operator is at hand.
     let opening = call.reign.opening();
-    let minds_slips = !opening.is_open()
-        && (opening.follows_outage(call.turn)
-            || opening.follows_standstill(call.turn, call.reign.timekeeping()));
+    let minds_slips = match opening.is_open() {
+        true => call.reign.relays().leases.have_all_lapsed(call.turn.now),
+        false => {
+            opening.follows_outage(call.turn)
+                || opening.follows_standstill(call.turn, call.reign.timekeeping())
+        }
+    };
     let is_unresolved = losses.has_more || (minds_slips && (losses.has_unknown_names || refusal.is_some()));
     let scope = Scope::of(call);
     if is_unresolved && scope.is_limited() {
@@ -232,14 +273,35 @@ fn hold(
     let request = RequestId(
         Hash::of(&[b"postern/1/hold", &operation.id.0, &[u8::from(request.is_some())]]).first_half(),
     );
-    let reason = format!("held for a request that is NOT carried out: {}", describe(state, &operation));
-    changes.extend(
-        holds_mail.then(|| Change::Restrict(ending::order(call, request, suspensions.into(), &reason, None))),
-    );
+    changes.extend(holds_mail.then(|| suspend(call, &operation, request, suspensions.into())));
     changes.push(audit(call.turn, "authority", "hold", describe(state, &operation), Some(request)));
     operation.progress = Progress::HeldUp(hold);
     changes.push(Change::SetOperation(operation));
     changes
+}
+
+/// As when someone joins the mission whose leaving is held up. An older edge that is open was resumed by an operator.
+fn hold_new_edges(call: &mut Call, operation: &Operation, mut losses: Losses) -> Vec<Change> {
+    let (state, edges) = (call.state(), call.state().directory.grants());
+    let [_, held] = state.held_by(operation).map(BTreeSet::from_iter);
+    let is_new = |it| edges[it].not_before + CHECKPOINT_WIDTH_MAX > operation.asked_at;
+    let by_rule = losses.movers.is_some();
+    losses.grants.retain(|id| by_rule && !held.contains(id) && edges.by_id(GrantId(*id)).is_some_and(is_new));
+    let [_, of_edges] = suspensions(state, operation, losses);
+    if of_edges.subjects.is_empty() {
+        return Vec::new();
+    }
+    let cause = operation.cause(operation.hold().is_some_and(|it| it.suspects_theft));
+    let request = RequestId(call.turn.entropy.bytes());
+    vec![
+        suspend(call, operation, request, vec![pb::Measure { cause, ..of_edges }]),
+        audit(call.turn, "authority", "hold", describe(state, operation), Some(request)),
+    ]
+}
+
+fn suspend(call: &Call, operation: &Operation, request: RequestId, measures: Vec<pb::Measure>) -> Change {
+    let reason = format!("held for a request that is NOT carried out: {}", describe(call.state(), operation));
+    Change::Restrict(ending::order(call, request, measures, &reason, None))
 }
 
 fn end_at_once(call: &mut Call, mut operation: Operation, outcome: state::Outcome) -> Vec<Change> {
@@ -254,11 +316,11 @@ pub(super) fn describe(state: &State, operation: &Operation) -> String {
     format!("{:?} by {}", operation.what.words, state.operators.name_of(operation.asker))
 }
 
-/// Only of phones that are older than the request, and only of edges that no device's suspension covers.
+/// Only for phones that are older than the request, and only of edges that no device's suspension covers.
 fn suspensions(
     state: &State,
     operation: &Operation,
-    Losses { mut devices, mut grants, .. }: Losses,
+    Losses { mut devices, mut grants, movers, .. }: Losses,
 ) -> [pb::Measure; 2] {
     let (all, edges) = (state.directory.devices(), state.directory.grants());
     // A phone is dated by the late bound on the time. A mark of release 0.5.0 has no date.
@@ -268,9 +330,10 @@ fn suspensions(
     };
     devices.retain(|id| all.by_id(DeviceId(*id)).is_some_and(is_older));
     let held = BTreeSet::from_iter(devices.iter().filter_map(|id| all.by_id(DeviceId(*id))));
+    let is_meant = |it| is_older(it) || movers.as_ref().is_some_and(|all| !all.contains(&it));
     grants.retain(|id| {
         let ends = edges.by_id(GrantId(*id)).map(|it| [edges[it].sender, edges[it].recipient]);
-        ends.is_some_and(|ends| ends.into_iter().all(|it| is_older(it) && !held.contains(&it)))
+        ends.is_some_and(|ends| ends.into_iter().all(|it| is_meant(it) && !held.contains(&it)))
     });
     [measure(SuspendDevice, devices.into_iter()), measure(SuspendGrant, grants.into_iter())]
 }

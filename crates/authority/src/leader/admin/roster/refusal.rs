@@ -51,6 +51,10 @@ pub(super) fn hold(
         leavers.retain(|it| state.hold_on(*it, Doubt::HasLeft).is_some());
         new.clear();
     }
+    if let Some(losses) = &mut call.so_far.losses {
+        losses.devices.extend(new.iter().map(|it| devices[*it].id.0));
+        return done(Response::Done);
+    }
     let mut changes = Vec::from_iter(fault(call, &refused.refusal, true));
     changes.extend(order(call, &new, state.holding(&new, Doubt::HasLeft), ("suspend", HOLDING)));
     let notes = if new.is_empty() { LeaverNotes::default() } else { notes };

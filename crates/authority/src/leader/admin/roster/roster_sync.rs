@@ -348,7 +348,9 @@ fn review(call: &mut Call, mut comparison: Comparison, sync: SyncRoster) -> Outc
             };
             let allowance = Allowance { leavers: sync.leavers_max, ended: sync.ended_max };
             summary.objection = unusual::objection(call, &effects, allowance);
-            if let Some(objection) = summary.objection.as_ref().filter(|_| !sync.dry_run) {
+            // The dry run of a kept sync needs the refusal too, for its leavers.
+            let is_refused = !sync.dry_run || call.so_far.losses.is_some();
+            if let Some(objection) = summary.objection.as_ref().filter(|_| is_refused) {
                 let is_whole = unusual::objection(call, &effects.if_vouched_for(), allowance).is_none();
                 let sure =
                     leavers().filter(|it| is_whole && !rows.people.unproven_movers.contains_key(&it.device));
