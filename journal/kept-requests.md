@@ -48,6 +48,8 @@ Someone who had not written this tried to break it. Each finding has a test that
 - **A hold did not grow** (restore-997). Whoever joined a mission while a leaving was held up could send orders to the leaver. The leader now looks again when a grant is made, too, and asks only the mover's end of an edge to be older than the request. The new edge is open until that look, about a quarter of a second and a commit (restore-999).
 - **Relays kept 8 MiB at a time for a revoked key** (restore-998), which the leader then fetched over the lease link. They have its revocation, and now refuse it.
 
+The simulator's fault now also puts a running authority out of the relays' reach. That failed 4 of 816 seeds at first, through the simulator's own mistake: the end of the trouble had mended the cut and repeated the request, and the hold was recorded only afterwards, so nothing ended it.
+
 These held: no name on a relay's disk once the hold is there too; a new phone at an edge's other end; the admin API's next request on the same connection.
 A command of 0.6.0 holds nothing against these nodes, and its answer says so.
 Two sentences of the manual claimed too much, about a clock that is ahead and about a key that ends before its request is heard. Both now say what happens.

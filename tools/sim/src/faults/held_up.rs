@@ -81,7 +81,8 @@ fn strike(world: &mut World, subject: Subject, keepers: Keepers) {
     world.after(SECOND, move |world| world.send_some());
     world.after(OUTAGE - SECOND, move |world| {
         let has_leased_nobody = match silence {
-            Silence::OutOfReach => world.relays() == relays,
+            // The end of the trouble mends the cut early.
+            Silence::OutOfReach => world.relays() == relays && !world.trouble.is_over(),
             _ => world.consensus.progress() == before,
         };
         if has_leased_nobody && world.keepers_of(&id) >= needed {
