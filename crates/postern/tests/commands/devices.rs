@@ -75,7 +75,7 @@ fn an_invite_works_once() {
     desk.json(&format!("--home a join {invite}"));
     assert_eq!(desk.json(&format!("--home a join {invite}"))["name"], "a");
     desk.run(&format!("--home other join {invite}")).exits(1).says("refused");
-    desk.run("device add a --mission red").exits(1).says("device replace a");
+    desk.run("device add a --mission red").exits(1).says("under another name");
 }
 
 #[test]
