@@ -833,7 +833,7 @@ def ends_half_a_million_edges_in_stride(net, devices, missions):
     net.import_devices(*(f"d{at},m{at % missions}" for at in range(devices)))
     names = [f"m{at}" for at in range(missions)]
     net.op("mission", "set", *names, "--talk", "all", "--timeout", "150s")
-    code = net.op("mission", "set", *names, "--talk", "none", "--timeout", "70s", must=False).code
+    code = net.op("mission", "set", *names, "--talk", "none", "--timeout", "70s", must=False, meant=True).code
     assert (code, [net.nodes.log(relay).read_text().count("is stale") for relay in RELAYS]) == (0, [0, 0, 0])
 
 

@@ -187,7 +187,7 @@ def test_a_new_term_reopens_nothing_after_a_restore(net, control):
     time.sleep(1)
     for path in paths:
         path.stalls = None if control else b"postern-feed/1"
-    net.op("mission", "set", "ridge", "--talk", "none", "--timeout", "4s", must=False)
+    net.op("mission", "set", "ridge", "--talk", "none", "--timeout", "4s", must=False, meant=True)
     if net.op("revocation", "status", 1, "--wait", "--timeout", "15s", must=control).last.get("state") != "committed":
         return
     net.nodes.kill(*net.nodes.authorities)

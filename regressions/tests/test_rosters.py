@@ -227,7 +227,7 @@ def test_the_date_order_holds_for_dotted_dates(net, control):
 def test_narrowing_a_mistyped_mission_makes_none(net, control):
     net.import_devices("hq,ridge", "ana,ridge")
     net.op("mission", "set", "ridge", "--talk", "all")
-    narrowed = net.op("mission", "set", "ridge" if control else "rigde", "--talk", "none", must=control)
+    narrowed = net.op("mission", "set", "ridge" if control else "rigde", "--talk", "none", must=control, meant=True)
     assert narrowed.code or [mission["talk"] for mission in net.op("mission", "list").records] == ["none"]
 
 

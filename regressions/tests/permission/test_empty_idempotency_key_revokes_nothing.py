@@ -16,14 +16,15 @@ from harness.servers import Server
 def test_a_second_stolen_phone_is_revoked_though_the_key_is_empty(net, control):
     net.pair("hq", "eva")
     api = Server(net)
-    theft, headers = {"devices": ["eva"], "reason": "stolen"}, {} if control else {"Idempotency-Key": ""}
-    status, answer = api.call("/v1/revoke", theft, headers)
+    theft = {"devices": ["eva"], "reason": "stolen"}
+    first, second = ({"Idempotency-Key": key if control else ""} for key in ("first", "second"))
+    status, answer = api.call("/v1/revoke", theft, first)
     if not control and 400 <= status < 500 and "idempotency" in answer["message"].lower():
         return
     net.replace_phone("eva", "second-phone")
     net.dev("hq", "contacts")
     net.send("hq", "eva", "Meet at the ford")
 
-    status, answer = api.call("/v1/revoke", theft, headers)
+    status, answer = api.call("/v1/revoke", theft, second)
     assert (status, answer["state"]) == (200, "committed")
     assert net.recv("second-phone").texts == []

@@ -45,7 +45,7 @@ def test_no_relay_hands_a_filled_missions_order_to_its_leaver(net, control, memb
         for path in paths:
             path.stall()
         ana = "ana,harbour,north" if control else "ana,ridge,south"
-        net.sync(HEAD, "hq,ridge,north", "ben,ridge,north", ana, options=ANY_NUMBER)
+        net.sync(HEAD, "hq,ridge,north", "ben,ridge,north", ana, options=ANY_NUMBER, meant=True)
     got = net.recv("ana")
 
     inside = [device["name"] for device in net.op("device", "list", "--mission", mission).records]

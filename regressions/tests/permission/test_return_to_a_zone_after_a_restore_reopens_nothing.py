@@ -36,7 +36,7 @@ def test_a_new_zone_reopens_a_restored_hold(net, control):
     net.settle()
     need("ana" not in members(net, "north-alerts") and not net.recv("ana").texts, "the restore has undone her move")
 
-    net.sync(*others, f"ana,{north},north", options=ANY_NUMBER)
+    net.sync(*others, f"ana,{north},north", options=ANY_NUMBER, meant=True)
     need("ana" in members(net, "north-alerts"), "she is no member")
     time.sleep(10)
     held, gets_new = net.recv("ana"), order_gets_to(net, "hq", "north-alerts", "ana")

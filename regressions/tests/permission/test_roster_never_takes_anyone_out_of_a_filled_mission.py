@@ -27,9 +27,14 @@ def test_a_roster_takes_back_what_a_roster_gave(net, control, part):
 
     # To refuse this file would be a fix too.
     net.sync(
-        HEAD, *others, f"ana,harbour; alerts,south,{'yes' if part == 'lead' else ''}", options=ANY_NUMBER, must=control
+        HEAD,
+        *others,
+        f"ana,harbour; alerts,south,{'yes' if part == 'lead' else ''}",
+        options=ANY_NUMBER,
+        meant=True,
+        must=control,
     )
-    tuesday = net.sync(HEAD, *others, "ana,harbour,south,", options=ANY_NUMBER)
+    tuesday = net.sync(HEAD, *others, "ana,harbour,south,", options=ANY_NUMBER, meant=True)
 
     sender, recipient = ("ana", "ben") if part == "lead" else ("hq", "ana")
     assert not order_gets_to(net, sender, "alerts", recipient), (

@@ -27,8 +27,8 @@ def test_a_fill_takes_in_one_whom_an_old_roster_had_moved(left_by, control):
     """Control: she is moved after the upgrade."""
     net, _ = left_by("0.5.0", member_of_staff, "stays" if control else "moved")
     net.upgrade_stopped()
-    net.sync(*MOVED, options=ANY_NUMBER)
+    net.sync(*MOVED, options=ANY_NUMBER, meant=True)
 
     filled(net, "staff", "zone:north")
-    net.sync(*MOVED, options=ANY_NUMBER)
+    net.sync(*MOVED, options=ANY_NUMBER, meant=True)
     assert order_gets_to(net, "hq", "staff", "ana", patience="20s")
