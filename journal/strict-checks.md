@@ -66,3 +66,19 @@ These cover less, and stay so:
 - The operators' model gives no limited key a roster in seeds with holds.
 - The harness passes `--move-by-name` and `--new-mission` to older scenes.
 - About 70 tests of the old brake gave way to 30 of kept requests. We matched only their names.
+
+## A second reading
+
+The changes above, and those that the reviews of the same day made, were read by someone who had written none of them.
+
+| change | verdict |
+| --- | --- |
+| `progress.rs`, `dates.rs`, `delays.rs`, the drills and the Python checker | Stricter |
+| `reports.rs`: an omission needs a fault of the relay that handed the bundle over | Stricter |
+| A backup may say `in_doubt` of an accepted bundle that has expired or been stopped | It accepts more, but only a true word: `in_doubt` of a bundle that came is still refused first |
+| No notice is owed for an undatable bundle that a stolen sender was giving up | It accepts more. The simulator supplies both causes |
+| No file is owed to a restored reader who has signed for its order's `not_member` | It accepts more, for that order alone |
+| The fleet's rollback shows in the store if it orphans a file | **An easier workload.** An unseen rollback leaves the file *coming* for up to a day, and only the simulator now plays unseen rollbacks with files |
+| The console's test allows a hold's number beside the one revocation | As strict |
+
+Two scenes had begun to pass without their trigger once `mission set` asked before it ended edges, since they ignored its exit code. One control showed it. They now give consent.

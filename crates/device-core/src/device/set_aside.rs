@@ -83,7 +83,7 @@ impl Device {
         if matches!(result, Err(Error::DiskFull)) && self.parts.tx.records.0.scrub() {
             result = self.parts.transact(now, &add);
         }
-        if matches!(result, Err(Error::DiskFull)) && self.give_up_confirmed_unsent() {
+        while matches!(result, Err(Error::DiskFull)) && self.give_up_confirmed_unsent() {
             result = self.parts.transact(now, &add);
         }
         result
@@ -91,7 +91,7 @@ impl Device {
 
     /// Returns whether that has made room.
     pub(super) fn give_up_confirmed_unsent(&mut self) -> bool {
-        let has_erased = self.change(|parts| set_aside::trim(&mut parts.sender(), 0)) == Ok(true);
+        let has_erased = self.change(|parts| set_aside::make_way(&mut parts.sender())) == Ok(true);
         if has_erased {
             self.scrub();
         }

@@ -113,12 +113,18 @@ fn is_same_bundle(one: &SetAside, other: &SetAside) -> bool {
 
 pub(super) fn sweep(s: &mut Sender) -> Result<()> {
     let room = s.tx.records.0.room()?;
-    trim(s, room.min(KEPT_BYTES_MAX)).map(drop)
+    trim(s, room.min(KEPT_BYTES_MAX), usize::MAX).map(drop)
+}
+
+/// Erases the oldest of those that may go, so that a few calls free much and none frees far more than is needed.
+pub(crate) fn make_way(s: &mut Sender) -> Result<bool> {
+    let bundles = s.tx.records.all(&records::set_aside())?.chunk_by(is_same_bundle).count();
+    trim(s, 0, bundles.div_ceil(4))
 }
 
 /// Erases the old bundles, and then the first whose ends the application has confirmed, until the rest have so many
-/// bytes at most. Returns whether any has gone.
-pub(crate) fn trim(s: &mut Sender, bytes_max: u64) -> Result<bool> {
+/// bytes at most, or `count_max` have gone. Returns whether any has gone.
+fn trim(s: &mut Sender, bytes_max: u64, count_max: usize) -> Result<bool> {
     if s.tx.config.sets_aside {
         return Ok(false);
     }
@@ -127,15 +133,15 @@ pub(crate) fn trim(s: &mut Sender, bytes_max: u64) -> Result<bool> {
         return Ok(false);
     }
     let bytes_of = |rows: &[SetAside]| rows[0].bytes + (rows.len() * COPY_BYTES) as u64;
-    let (mut bytes, mut has_erased) = (rows.chunk_by(is_same_bundle).map(bytes_of).sum::<u64>(), false);
+    let (mut bytes, mut erased) = (rows.chunk_by(is_same_bundle).map(bytes_of).sum::<u64>(), 0);
     for rows in rows.chunk_by(is_same_bundle) {
         let is_old = rows.iter().all(|row| row.at + s.tx.config.remember_sent <= passed);
-        if is_old || bytes > bytes_max && are_confirmed(s, rows)? {
-            (bytes, has_erased) = (bytes - bytes_of(rows), true);
+        if is_old || bytes > bytes_max && erased < count_max && are_confirmed(s, rows)? {
+            (bytes, erased) = (bytes - bytes_of(rows), erased + 1);
             release(s, rows)?;
         }
     }
-    Ok(has_erased)
+    Ok(erased > 0)
 }
 
 fn are_confirmed(s: &mut Sender, rows: &[SetAside]) -> Result<bool> {

@@ -169,6 +169,8 @@ fn it_makes_way_for_new_mail_only_once_its_outcome_is_confirmed_and_never_for_a_
         } else {
             alice.device.send(alice.now, draft).unwrap();
         }
-        assert_eq!(unsent(&mut alice).len(), 2 * usize::from(is_resent));
+        // The older one's room is enough.
+        assert_eq!(unsent(&mut alice).len(), 1 + usize::from(is_resent));
+        assert_eq!(alice.device.unsent().unwrap()[0].id == sent.id, is_resent);
     }
 }
