@@ -258,6 +258,7 @@ The tests are the bug's scenes, or else those that its file names.
 | file-905 | closed | [an expired file stays *accepted*, and its question gets no answer](file-905-expired-file-asks-in-vain.md) | `a_file_ends_at_its_own_expiry_though_a_backup_could_have_given_it_a_later_one` |
 | file-910 | closed | [an order came after a leaving and a return, but its sender had dropped the file](file-910-given-up-orders-file-is-dropped.md) | [test_returned_order_waits_for_a_dropped_file](../../regressions/tests/files/test_returned_order_waits_for_a_dropped_file.py) |
 | file-960 | **open** | [after the relays have restarted, a file that is too large for a gateway stays *queued*, and then ends as `declined`](file-960-refused-file-is-called-declined.md) | [test_large_file_never_reaches_a_gateway](../../regressions/tests/files/test_large_file_never_reaches_a_gateway.py) |
+| file-981 | closed | [a declined file stayed accepted after a restore](file-981-declined-file-stays-accepted.md) |  |
 | http-1 | closed | [the gateway reset a slow but steady reader](http-1-steady-reader-is-reset.md) | [test_event_stream_is_reset_under_a_steady_reader](../../regressions/tests/devices/test_event_stream_is_reset_under_a_steady_reader.py) |
 | http-2 | closed | [the event stream was mute behind nginx](http-2-stream-is-mute-behind-nginx.md) | [test_event_stream_is_mute_behind_nginx](../../regressions/tests/devices/test_event_stream_is_mute_behind_nginx.py) |
 | http-3 | closed | [a large upload's refusal was lost, and the APIs kept an expired certificate](http-3-lost-refusal-and-old-certificate.md) | [test_gateway_and_admin_api_keep_an_expired_certificate](../../regressions/tests/devices/test_gateway_and_admin_api_keep_an_expired_certificate.py), [test_refusal_of_a_large_upload_is_lost](../../regressions/tests/devices/test_refusal_of_a_large_upload_is_lost.py) |
