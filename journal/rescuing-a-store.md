@@ -53,3 +53,5 @@ We expected the salvage to become needless. But it mends one lost page at no cos
 
 These held, on real processes: three commands that meet the damage at once, two of them killed at any moment; a full disk, which delays the rescue and changes nothing; and a wipe during a rescue, which leaves no byte. The key files are sealed with the store's key.
 One weakness stays. After a renumbering, the number of shown items no longer fits the file's header, which notes it when a lost page and a full disk meet. That call then fails with `disk_full`, and loses nothing.
+
+**An accepted file was lost in silence.** A rescue forgot the edges, but kept the count of receipts if that could be read. Custodians then reminded the device of none, and it passed over a slip for a position that it did not know it had read. Two of about 6,000 fresh seeds showed it, 110002869 and 110004391. The count now starts over too, as it did where it was lost, and both pass. Of 3,276 further seeds that draw this fault, one failed: in 111006644 a phone calls its relays unreachable while they are in reach. That is not traced.

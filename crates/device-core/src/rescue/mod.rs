@@ -78,7 +78,8 @@ fn start_over(tx: &mut Transaction, spare: Option<Spare>) -> Result<()> {
     {
         remains.keep(records, &records::Key::<()>::of(table))?;
     }
-    let mut counters = Counters { queued: 0, unconfirmed: 0, ..counted.unwrap_or_default() };
+    // The edges are forgotten, so custodians must remind the device of every receipt. Only then does it believe a slip.
+    let mut counters = Counters { queued: 0, unconfirmed: 0, receipts: 0, ..counted.unwrap_or_default() };
     let inbox = inbox::choose(records, &mut remains)?;
     let outbox = outbox::choose(records, &mut remains)?;
     remains.erase_the_rest(records)?;

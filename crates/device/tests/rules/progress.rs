@@ -7,7 +7,7 @@ use postern_wire::pb;
 
 use crate::stage::*;
 
-fn greet(phone: &mut Phone, authority: &Authority, mode: Mode) -> pb::Hello {
+pub(crate) fn greet(phone: &mut Phone, authority: &Authority, mode: Mode) -> pb::Hello {
     phone.set_mode(mode);
     let Up::Hello(hello) = phone.wires.open[&phone.link][0].clone() else { panic!("no Hello") };
     phone.answer(Down::Welcome(authority.welcome("north", phone.time())));

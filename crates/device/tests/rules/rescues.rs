@@ -289,3 +289,20 @@ fn a_bundle_that_comes_again_lists_no_file_twice() {
     bob.hear(parcel);
     assert_eq!((files.len(), bob.device.files().unwrap()), (1, files));
 }
+
+/// A slip counts only for a position that the device knows it has passed, and a rescue forgets those.
+#[test]
+fn a_rescued_device_asks_to_be_reminded_of_every_receipt() {
+    let (authority, mut alice, mut bob, _) = pair();
+    alice.send("order");
+    bob.connect(&authority, Mode::Collect);
+    bob.hear_all(alice.post(&authority));
+    bob.receipts();
+    let serial = |bob: &mut Phone| {
+        bob.restart();
+        crate::progress::greet(bob, &authority, Mode::Collect).receipt_serial
+    };
+    assert_eq!(serial(&mut bob), 1);
+    bob.store.lose(|key| key[0] == b's' || key == b"S");
+    assert_eq!(serial(&mut bob), 0);
+}
