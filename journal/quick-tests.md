@@ -1,5 +1,7 @@
 # Quicker and steadier tests
 
+**The aim of 15 minutes is missed.** With warm dependencies, the scenes ended after 18 minutes, and the logic tests, which take only spare time, later still. The scenes alone take about 12 minutes of 32 cores.
+
 ## The problem
 
 CI took 32 minutes on 32 cores, and had failed because scenes shared a network: one added an interface, and another's Chromium

@@ -82,3 +82,13 @@ The changes above, and those that the reviews of the same day made, were read by
 | The console's test allows a hold's number beside the one revocation | As strict |
 
 Two scenes had begun to pass without their trigger once `mission set` asked before it ended edges, since they ignored its exit code. One control showed it. They now give consent.
+
+## Seeds that still fail
+
+At `48be8f0d`, three of about 2,500 fresh seeds failed. None is traced.
+
+| seed | what the checker says |
+| --- | --- |
+| 112000592 | P2: a relay handed a bundle over 5 s after a restriction was kept, around a paused and then restored authority. It may be a leak |
+| 112000953 | P5: a bundle came ahead of an earlier one that was valid and never accepted |
+| 112001129 | P5: a bundle came unmarked behind a later one |

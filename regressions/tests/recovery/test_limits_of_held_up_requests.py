@@ -43,13 +43,11 @@ def test_leaver_of_a_held_up_roster_collects(deploy, control):
     assert net.recv("ben", "8s").texts == []
 
 
-@pytest.mark.bug("restore-237")
-def test_revived_request_passes_for_fresh_if_clocks_were_ahead(deploy, control):
-    """`status` then says to repeat it, which revokes the name's new phone. Control: the nodes' clocks are right."""
+def restored_to_amid_a_hold(deploy, clocks_ahead):
     net = with_orders_for_ben(deploy)
     machines = Machines(net, *net.nodes.authorities)
     power_cut(net)
-    machines.shift_clocks(0 if control else 1800)
+    machines.shift_clocks(clocks_ahead)
     net.nodes.restart(*net.nodes.authorities)
     need(wait_for(lambda: KEPT in ask(net, *REVOKE).errors, 40), "it is not held up")
     machines.shift_clocks(0)
@@ -60,6 +58,20 @@ def test_revived_request_passes_for_fresh_if_clocks_were_ahead(deploy, control):
     net.settle()
     net.replace_phone("ben", "new-ben")
     net.restore(amid)
+    return net
+
+
+@pytest.mark.bug("restore-237")
+def test_revived_request_passes_for_fresh_if_clocks_were_ahead(deploy, control):
+    """`status` then says to repeat it, which revokes the name's new phone. Control: the nodes' clocks are right."""
+    net = restored_to_amid_a_hold(deploy, 0 if control else 1800)
+    assert wait_for(net.is_well, 60, 1), net.advice()
+    assert "repeat that now" not in net.advice()
+
+
+@pytest.mark.open_bug("restore-942", race=True)
+def test_nor_is_its_repeat_advised_while_the_relays_are_being_heard(deploy):
+    net = restored_to_amid_a_hold(deploy, 0)
     need(wait_for(lambda: net.is_well() or "repeat that now" in net.advice(), 60, 1), "the restore goes on")
     assert "repeat that now" not in net.advice()
 
