@@ -113,6 +113,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## The device
 
 - [The gateway: one commit for many callers, and the store as the only truth](gateway.md)
+- [Consumers: a cursor for each, and a receipt only behind the slowest](gateway-consumers.md)
 - [A damaged file, a late repeat, and errors that name their cause](last-wrong-answers.md)
 - [The device's shape: three parts over one transaction](device-shape.md)
 - [Unsent mail is kept, and can be sent again](unsent-mail.md)

@@ -483,23 +483,41 @@ impl Device {
 
     /// Stores how far [`next_event`](Self::next_event) has shown the inbox, so that a later process can confirm that far.
     pub fn save_shown(&mut self) -> Result<()> {
-        if let Some(shown) = self.parts.inbox.unsaved_shown() {
-            match self
-                .parts
-                .transact(self.parts.tx.now, |parts| crate::inbox::save_shown(&mut parts.tx, shown))
-            {
-                // There may be no room to mend a lost page, and yet enough for this.
-                Err(Error::DiskFull) => self.parts.tx.records.0.raise_mark(shown)?,
-                saved => saved?,
-            }
-            self.parts.inbox.note_saved(shown);
+        let shown = self.parts.inbox.unsaved_shown();
+        if shown.is_none() && !self.parts.inbox.consumers.has_unsaved_shown() {
+            return Ok(());
         }
+        let saved = self.change(|Parts { tx, inbox, .. }| {
+            if inbox.consumers.has_unsaved_shown() {
+                inbox.consumers.save(tx)?;
+            }
+            shown.map_or(Ok(()), |shown| crate::inbox::save_shown(tx, shown))
+        });
+        let Some(shown) = shown else { return saved };
+        match saved {
+            // There may be no room to mend a lost page, and yet enough for this.
+            Err(Error::DiskFull) => self.parts.tx.records.0.raise_mark(shown)?,
+            saved => saved?,
+        }
+        self.parts.inbox.note_saved(shown);
         Ok(())
     }
 
     /// Erases the inbox up to and including this number. One that this store has not shown is refused.
     pub fn confirm(&mut self, number: u64) -> Result<()> {
-        match self.confirm_at_once(number) {
+        self.confirm_in_steps(number, |Parts { tx, inbox, .. }, through| {
+            inbox.check_shown(tx, None, through)?;
+            inbox.confirm(tx, None, through)
+        })
+    }
+
+    /// One step does, unless the disk is full.
+    fn confirm_in_steps(
+        &mut self,
+        number: u64,
+        confirm: impl Fn(&mut Parts, u64) -> Result<()>,
+    ) -> Result<()> {
+        match self.change(|parts| confirm(parts, number)) {
             Err(Error::DiskFull) => {}
             result => return result,
         }
@@ -509,7 +527,7 @@ impl Device {
         self.parts.tx.records.0.scrub();
         while done < number {
             let through = number.min(done + step);
-            match self.confirm_at_once(through) {
+            match self.change(|parts| confirm(parts, through)) {
                 Ok(()) => (done, step) = (through, step + step.div_ceil(4)),
                 Err(Error::DiskFull) if step > 1 => step /= 2,
                 Err(error) => return Err(error),
@@ -517,10 +535,6 @@ impl Device {
             self.parts.tx.records.0.scrub();
         }
         Ok(())
-    }
-
-    fn confirm_at_once(&mut self, number: u64) -> Result<()> {
-        self.parts.transact(self.parts.tx.now, |Parts { tx, inbox, .. }| inbox.confirm(tx, number))
     }
 
     /// The ends of sent bundles that are not confirmed, oldest first.
@@ -878,6 +892,7 @@ impl Node for Device {
             self.links.hang_up(&mut self.parts, net);
         }
         self.report();
+        self.parts.inbox.consumers.follow_time(&self.parts.tx, now);
         let due = earliest(
             due,
             outbox::next_step_at(&mut self.parts.sender()).filter(|_| self.store_failure.is_none()),

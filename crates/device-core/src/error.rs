@@ -71,6 +71,10 @@ impl Error {
     );
     pub const NOT_SHOWN: Self =
         Self::BadInput("this store has shown no item with that number, so nothing is erased");
+    pub const NEEDS_CONSUMER: Self = Self::BadInput(
+        "this device has named consumers, so only they can read and confirm its events, through the gateway",
+    );
+    pub const NO_SUCH_CONSUMER: Self = Self::BadInput("this device has no consumer of that name");
 
     /// For stored bytes that do not decode.
     pub fn damaged(cause: impl std::fmt::Display) -> Self {

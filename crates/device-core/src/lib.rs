@@ -40,6 +40,7 @@ pub use files::{
     Attacher, Attachment, FileDelivery, FileInfo, FileSealer, FileState, IncomingFile, ParkedPieces,
     SealedPiece, Staging,
 };
+pub use inbox::Consumer;
 pub use outbox::{Awaiting, Progress, Ticket};
 pub use postern_wire::pb::Reason;
 pub use postern_wire::{BundleId, DeviceId, Time};

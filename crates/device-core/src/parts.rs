@@ -311,12 +311,14 @@ impl Parts {
         let Rows { are_all, peers, edges } = change_log.read(&mut tx.records)?;
         let sent = outbox::Stored::read(&mut tx.records)?;
         let lost = tx.records.all(&records::lost_items())?;
+        let consumers = tx.records.find(&records::consumers())?.unwrap_or_default();
         let files = StoredFiles::read(&mut tx.records)?;
         // The last step that can fail, so that the parts never disagree.
         directory.reload(&mut tx.records, are_all)?;
         outbox.reload(are_all, sent);
         inbox.reload(are_all);
         inbox.load_lost(lost);
+        inbox.consumers.load(consumers);
         inbox.files.reload(files);
         peers.into_iter().for_each(|peer| directory.load_peer(peer));
         for (edge, sending, receiving) in edges {

@@ -20,7 +20,7 @@ use tokio::sync::{Semaphore, oneshot};
 use crate::dispatcher::Dispatcher;
 pub use crate::lines::{FileRow, Line, Numbered, WholeFile};
 use crate::problems::problem;
-pub use crate::routes::UnsentRow;
+pub use crate::routes::{ConsumerRow, Holder, UnsentRow};
 use crate::routes::{Counters, Uploads};
 
 /// Each takes a thread while it waits, and must leave others for the rest.
@@ -41,7 +41,7 @@ struct Gateway {
 pub fn serve(
     device: Arc<Client>,
     server: Server,
-    tokens: Tokens<()>,
+    tokens: Tokens<Holder>,
     wait_max: Duration,
 ) -> postern_device::Result<()> {
     let (tell_end, end) = oneshot::channel();

@@ -22,6 +22,16 @@ pub(crate) fn problem(error: Error) -> Problem {
         it if *it == Error::NOT_KEPT => return refusal("not_kept", error),
         it if *it == Error::ENDED_BY_REVOCATION => return refusal("ended_by_revocation", error),
         it if *it == Error::NOT_SHOWN => return refusal("not_shown", error),
+        it if *it == Error::NO_SUCH_CONSUMER => {
+            let why = "this gateway has no consumer of that name; `--consumer NAME` adds one at a start";
+            return refusal("unknown_consumer", why);
+        }
+        it if *it == Error::NEEDS_CONSUMER => {
+            return refusal(
+                "needs_consumer",
+                "this gateway has named consumers, so say which with `consumer`",
+            );
+        }
         it if *it == Error::NEEDS_TICKET => {
             let why = "with failover on, a standby could not know an idempotency key: use `POST /v1/tickets`";
             return refusal("needs_ticket", why);

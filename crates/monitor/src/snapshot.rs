@@ -26,8 +26,19 @@ impl Snapshot {
 
     /// A series at 1 for each of the label's values, which must be plain words.
     pub fn flags(&mut self, name: &str, help: &str, label: &'static str, values: &[String]) -> &mut Self {
+        self.gauges(name, help, label, values.iter().map(|value| (value.clone(), 1)))
+    }
+
+    /// A series for each of the label's values, which must be plain words.
+    pub fn gauges(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &'static str,
+        series: impl Iterator<Item = (String, u64)>,
+    ) -> &mut Self {
         let family = Family::<[(&str, String); 1], Gauge>::default();
-        values.iter().for_each(|value| _ = family.get_or_create(&[(label, value.clone())]).set(1));
+        series.for_each(|(word, value)| _ = family.get_or_create(&[(label, word)]).set(value as i64));
         self.registry.register(name, help, family);
         self
     }

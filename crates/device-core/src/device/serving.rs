@@ -5,7 +5,9 @@ use postern_wire::{BootTime, BundleId};
 use super::Device;
 use crate::outbox::{self, Sender};
 use crate::parts::Parts;
-use crate::{Awaiting, Delay, Delivery, Draft, Error, Event, Expiry, Progress, Result, Ticket, inbox};
+use crate::{
+    Awaiting, Consumer, Delay, Delivery, Draft, Error, Event, Expiry, Progress, Result, Ticket, inbox,
+};
 
 #[derive(Clone, Copy)]
 pub enum Errand<'a> {
@@ -86,9 +88,9 @@ impl Device {
 
     /// The first unconfirmed items behind `after`, which must have been shown. Outcomes and the ends of files become
     /// items as the page has room for them, so no report waits behind the outcomes of a large order.
-    pub fn read_page(&mut self, after: u64, count: usize) -> Result<Page> {
+    pub fn read_page(&mut self, consumer: Option<&str>, after: u64, count: usize) -> Result<Page> {
         self.refresh()?;
-        let start = self.parts.inbox.page_start(&mut self.parts.tx, after)?;
+        let start = self.parts.inbox.page_start(&mut self.parts.tx, consumer, after)?;
         let last = start + count as u64;
         let numbered = self.change(|Parts { tx, inbox, outbox, .. }| {
             let room = |numbered: u64| last.saturating_sub(numbered) as usize;
@@ -107,23 +109,54 @@ impl Device {
         if let Some(lost) = self.parts.inbox.read_page(&mut self.parts.tx, start + 1..=last, &mut items)? {
             self.fetch_again(lost)?;
         }
+        if let (Some(name), Some((last, _))) = (consumer, items.last()) {
+            self.parts.inbox.consumers.note_shown(name, *last);
+        }
         self.save_shown().ok();
         let held = self.held_senders().into_iter().map(str::to_owned).collect();
         Ok(Page { items, delay: self.delay_or(self.inbox_delay()), held, is_revoked: self.is_revoked() })
     }
 
-    /// As [`confirm`](Self::confirm), and removes the files whose ends are among those items.
-    pub fn confirm_page(&mut self, number: u64) -> Result<()> {
-        let files = self.parts.inbox.files_through(&mut self.parts.tx, number)?;
-        let at_once = self.change(|Parts { tx, inbox, .. }| {
-            inbox.confirm(tx, number)?;
-            files.iter().try_for_each(|file| inbox.remove_file(tx, *file))
-        });
-        if at_once != Err(Error::DiskFull) {
-            return at_once;
+    /// As [`confirm`](Self::confirm), and removes the files whose ends are among the erased items. With consumers, those
+    /// are the items that all have confirmed.
+    pub fn confirm_page(&mut self, consumer: Option<&str>, number: u64) -> Result<()> {
+        self.confirm_in_steps(number, |Parts { tx, inbox, .. }, through| {
+            inbox.check_shown(tx, consumer, number)?;
+            inbox.confirm_with_files(tx, consumer, through)
+        })
+    }
+
+    /// Adds those that the store lacks. Each gets every item that is not erased yet, and all later ones. From then on
+    /// only consumers can confirm.
+    pub fn add_consumers(&mut self, names: &[String]) -> Result<()> {
+        self.change(|Parts { tx, inbox, owes_spare_keys, .. }| {
+            *owes_spare_keys = true;
+            let erased = inbox.confirmed(tx)?;
+            names.iter().try_for_each(|name| inbox.consumers.add(tx, name, erased))
+        })
+    }
+
+    /// Erases what all the others have confirmed. The last consumer's items stay.
+    pub fn remove_consumer(&mut self, name: &str) -> Result<()> {
+        self.refresh()?;
+        if let Some(number) = self.parts.inbox.consumers.confirmed_by_others(Some(name)) {
+            self.confirm_in_steps(number, |Parts { tx, inbox, .. }, through| {
+                inbox.confirm_with_files(tx, Some(name), through)
+            })?;
         }
-        self.confirm(number)?;
-        files.iter().try_for_each(|file| self.remove_file(*file))
+        self.change(|Parts { tx, inbox, owes_spare_keys, .. }| {
+            *owes_spare_keys = true;
+            // Another process may have confirmed since.
+            if let Some(through) = inbox.consumers.confirmed_by_others(Some(name)) {
+                inbox.confirm_with_files(tx, Some(name), through)?;
+            }
+            inbox.consumers.remove(tx, name)
+        })
+    }
+
+    pub fn consumers(&mut self, now: BootTime) -> Result<Vec<Consumer>> {
+        self.refresh()?;
+        Ok(self.parts.inbox.consumers.all(&self.parts.tx, now))
     }
 }
 

@@ -36,7 +36,7 @@ impl Inbox {
         self.lost.values().filter(|it| it.recovery != Recovery::Back)
     }
 
-    fn awaited(&self) -> impl Iterator<Item = u64> {
+    pub(super) fn awaited(&self) -> impl Iterator<Item = u64> {
         self.lost.values().filter(|it| it.recovery == Recovery::Awaited).map(|it| it.number)
     }
 

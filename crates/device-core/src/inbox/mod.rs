@@ -2,6 +2,7 @@
 
 mod acknowledge;
 mod collect;
+mod consumers;
 mod download;
 mod files;
 mod gaps;
@@ -30,6 +31,7 @@ use postern_wire::{BootTime, GrantId};
 
 pub(crate) use self::lapses::note_lapse;
 pub(crate) use collect::Collector;
+pub use consumers::Consumer;
 use download::Downloads;
 pub(crate) use files::{Fetcher, ReceivedFiles, StoredFiles};
 pub(crate) use intake::Intake;
@@ -53,6 +55,7 @@ const READ_AHEAD_BYTES: usize = 64 << 10;
 #[derive(Default)]
 pub(crate) struct Inbox {
     pub files: ReceivedFiles,
+    pub consumers: consumers::Consumers,
     receiving: PerEdge<Receiving>,
     downloads: Downloads,
     /// The number of the last item that the application has been shown.
@@ -159,11 +162,23 @@ impl Inbox {
         self.saved_shown = shown;
     }
 
-    /// Erases no item that has not been shown. A standby or a restored phone gives other bundles the numbers that its
-    /// application remembers.
-    pub(crate) fn confirm(&mut self, tx: &mut Transaction, through: u64) -> Result<()> {
-        if through > self.shown {
-            self.check_shown(tx, through)?;
+    /// How far the inbox is erased once this reader has confirmed `through`.
+    pub(crate) fn erasable(&self, consumer: Option<&str>, through: u64) -> u64 {
+        self.consumers.confirmed_by_others(consumer).map_or(through, |others| others.min(through))
+    }
+
+    /// The caller has [checked](Self::check_shown) the number.
+    pub(crate) fn confirm(
+        &mut self,
+        tx: &mut Transaction,
+        consumer: Option<&str>,
+        through: u64,
+    ) -> Result<()> {
+        consumer.map_or(Ok(()), |name| self.consumers.note_confirmed(tx, name, through))?;
+        let through = self.erasable(consumer, through);
+        if consumer.is_some() && through <= self.confirmed(tx)? {
+            return Ok(());
+        } else if through > self.shown {
             self.read_ahead.clear();
         }
         self.forget_lost(tx, through)?;
@@ -176,10 +191,19 @@ impl Inbox {
         self.files.sign_confirmed(tx, through)
     }
 
-    fn check_shown(&mut self, tx: &mut Transaction, number: u64) -> Result<()> {
-        let is_shown = number <= self.shown
-            || number <= items::stored_shown(tx)?.max(tx.records.0.mark()?)
-            || number <= self.confirmed(tx)?;
+    /// A reader may confirm only what it has been shown itself. A standby or a restored phone gives other bundles the
+    /// numbers that its application remembers.
+    pub(crate) fn check_shown(
+        &mut self,
+        tx: &mut Transaction,
+        consumer: Option<&str>,
+        number: u64,
+    ) -> Result<()> {
+        let is_shown = match self.consumers.cursor(consumer)? {
+            Some(cursor) => number <= cursor.shown,
+            None => number <= self.shown || number <= items::stored_shown(tx)?.max(tx.records.0.mark()?),
+        };
+        let is_shown = is_shown || number <= self.confirmed(tx)?;
         if is_shown { Ok(()) } else { Err(Error::NOT_SHOWN) }
     }
 
@@ -187,7 +211,9 @@ impl Inbox {
     pub(crate) fn confirm_outcome(&mut self, tx: &mut Transaction, seen: &Delivery) -> Result<()> {
         let first = self.confirmed(tx)? + 1;
         match tx.records.find(&records::inbox().number(first)) {
-            Ok(Some(InboxItem::Outcome(_, outcome))) if outcome == *seen => {
+            Ok(Some(InboxItem::Outcome(_, outcome)))
+                if outcome == *seen && self.erasable(None, first) == first =>
+            {
                 self.read_ahead.clear();
                 self.erase_items(tx, first)
             }

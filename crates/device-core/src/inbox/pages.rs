@@ -13,9 +13,15 @@ const PAGE_BYTES: usize = 4 << 20;
 
 impl Inbox {
     /// The last number that a reader who has got this far can do without.
-    pub(crate) fn page_start(&mut self, tx: &mut Transaction, after: u64) -> Result<u64> {
-        self.check_shown(tx, after)?;
-        Ok(after.max(self.confirmed(tx)?))
+    pub(crate) fn page_start(
+        &mut self,
+        tx: &mut Transaction,
+        consumer: Option<&str>,
+        after: u64,
+    ) -> Result<u64> {
+        self.check_shown(tx, consumer, after)?;
+        let own = self.consumers.cursor(consumer)?.map_or(0, |cursor| cursor.confirmed);
+        Ok(after.max(own).max(self.confirmed(tx)?))
     }
 
     /// Adds items to `page`. Returns the number of one that has turned out to be [lost](super::lost).
@@ -25,7 +31,8 @@ impl Inbox {
         numbers: RangeInclusive<u64>,
         page: &mut Vec<(u64, Event)>,
     ) -> Result<Option<u64>> {
-        let last = self.first_awaited().map_or(tx.counters.inbox, |number| number - 1).min(*numbers.end());
+        let awaited = self.awaited().find(|number| number >= numbers.start());
+        let last = awaited.map_or(tx.counters.inbox, |number| number - 1).min(*numbers.end());
         let (mut next, mut bytes, mut lost) = (*numbers.start(), 0, None);
         while next <= last && bytes < PAGE_BYTES && lost.is_none() {
             match items::read(tx, next, last, READ_AHEAD_BYTES)? {
@@ -69,10 +76,22 @@ impl Inbox {
         self.remove_file(tx, end.number)
     }
 
+    pub(crate) fn confirm_with_files(
+        &mut self,
+        tx: &mut Transaction,
+        consumer: Option<&str>,
+        through: u64,
+    ) -> Result<()> {
+        let files = self.files_through(tx, self.erasable(consumer, through))?;
+        self.confirm(tx, consumer, through)?;
+        files.into_iter().try_for_each(|file| self.remove_file(tx, file))
+    }
+
     /// The files whose ends are unconfirmed items up to this one. A reader may have had only a notice in the place of
     /// a damaged item, so its file stays, and gets another.
-    pub(crate) fn files_through(&mut self, tx: &mut Transaction, through: u64) -> Result<Vec<u64>> {
-        let (items, files) = (self.confirmed(tx)? + 1..=through, tx.records.all(&records::received_files())?);
+    fn files_through(&mut self, tx: &mut Transaction, through: u64) -> Result<Vec<u64>> {
+        let items = self.confirmed(tx)? + 1..=through;
+        let files = if items.is_empty() { Vec::new() } else { tx.records.all(&records::received_files())? };
         let mut told = Vec::new();
         for file in files.iter().filter(|file| items.contains(&file.item)) {
             match tx.records.find(&records::inbox().number(file.item)) {

@@ -493,3 +493,10 @@ enum SkipReasonLayout {
     NotMember,
     Declined,
 }
+
+/// How far a consumer has got in the inbox.
+#[derive(Debug, Default, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Cursor {
+    pub confirmed: u64,
+    pub shown: u64,
+}

@@ -10,8 +10,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::{
-    Changes, Counters, Edge, EdgeRow, Entry, HeldReceipt, Identity, InLine, InboxItem, KnownNetwork, Label,
-    Lap, Lapse, LastReceipts, Lost, OrphanSearch, Outcome, Outsider, Partial, Peer, Reach, Receiving,
+    Changes, Counters, Cursor, Edge, EdgeRow, Entry, HeldReceipt, Identity, InLine, InboxItem, KnownNetwork,
+    Label, Lap, Lapse, LastReceipts, Lost, OrphanSearch, Outcome, Outsider, Partial, Peer, Reach, Receiving,
     Reminding, Repeatable, Run, Sending, SentBundle, SentCopy, Subject, Turns, WaitingGap,
 };
 use super::{
@@ -156,6 +156,8 @@ tables! {
     inbox = b"x": InboxItem;
     /// The number of the last item that any process has shown.
     shown = b"A": u64;
+    /// By name.
+    consumers = b"/C": BTreeMap<String, Cursor>;
     /// By number, for the bundles in the inbox that are long or not signed for.
     labels = b"D": Label;
     /// By the number of the inbox.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use postern_wire::{BundleId, Time};
 
 use crate::inbox::{damage_notice, seen_file_key};
-use crate::records::{self, Counters, InboxItem, ReceivedFile, Records, Remains};
+use crate::records::{self, Counters, Cursor, InboxItem, ReceivedFile, Records, Remains};
 use crate::{FileState, Result};
 
 /// The nth rescue that has lost count of the items goes on from n times this.
@@ -15,11 +15,16 @@ pub(super) struct Chosen {
     /// The items stay in the store meanwhile, since their payloads may not fit the memory.
     numbers: BTreeSet<u64>,
     shown: Option<u64>,
+    consumers: BTreeMap<String, Cursor>,
     through: BTreeMap<String, (Time, u64)>,
     files: Vec<ReceivedFile>,
 }
 
-pub(super) fn choose(records: &mut Records, remains: &mut Remains) -> Result<Chosen> {
+pub(super) fn choose(
+    records: &mut Records,
+    remains: &mut Remains,
+    spare_consumers: &[String],
+) -> Result<Chosen> {
     let files = choose_files(records, remains)?;
     let (mut numbers, mut through) = (BTreeSet::new(), BTreeMap::new());
     let mut had = BTreeSet::from_iter(files.iter().map(|it| it.shown.id));
@@ -41,7 +46,10 @@ pub(super) fn choose(records: &mut Records, remains: &mut Remains) -> Result<Cho
             remains.keep(records, &records::seen().id(&rest))?;
         }
     }
-    Ok(Chosen { numbers, shown: records.find_readable(&records::shown())?, through, files })
+    let mut consumers =
+        BTreeMap::from_iter(spare_consumers.iter().map(|name| (name.clone(), Cursor::default())));
+    consumers.extend(records.find_readable(&records::consumers())?.unwrap_or_default());
+    Ok(Chosen { numbers, shown: records.find_readable(&records::shown())?, consumers, through, files })
 }
 
 fn choose_files(records: &mut Records, remains: &mut Remains) -> Result<Vec<ReceivedFile>> {
@@ -71,7 +79,7 @@ impl Chosen {
         counters: &mut Counters,
         uncounted: Option<u64>,
     ) -> Result<()> {
-        let Self { numbers, shown, through, files } = self;
+        let Self { numbers, shown, mut consumers, through, files } = self;
         let last = numbers.last().copied().unwrap_or(0).max(counters.inbox);
         let first = numbers.first().copied().unwrap_or(last + 1);
         let shift = uncounted.map_or(0, |rescue| (rescue * NUMBERS_A_RESCUE).max(last) + 1 - first);
@@ -88,6 +96,14 @@ impl Chosen {
         counters.inbox = last + 1 + shift;
         if let Some(shown) = shown.filter(|_| shift == 0) {
             records.put(&records::shown(), &shown.min(last))?;
+        }
+        for cursor in consumers.values_mut() {
+            let confirmed = cursor.confirmed.clamp(first - 1, last) + shift;
+            let shown = if shift == 0 { cursor.shown.clamp(confirmed, last) } else { confirmed };
+            *cursor = Cursor { confirmed, shown };
+        }
+        if !consumers.is_empty() {
+            records.put(&records::consumers(), &consumers)?;
         }
         records.put(&records::rescued_through(), &through)?;
         for mut file in files {

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
+use crate::added_later::added_later;
 use crate::records::{self, Anchor, Identity, KnownNetwork, Records, decode, encode};
 use crate::{Error, Result, Settings};
 
@@ -15,18 +17,24 @@ pub(crate) struct Spare {
     pub known: KnownNetwork,
     pub settings: Settings,
     pub rescues: u64,
+    /// Their names. Without them, the first reader after a rescue would erase what the others have yet to get.
+    pub consumers: Vec<String>,
 }
+
+/// Each part is encoded by itself, so that later formats can add to its end.
+#[derive(Serialize, Deserialize)]
+struct Stored(Bytes, Bytes, Bytes, u64, #[serde(deserialize_with = "added_later")] Vec<String>);
 
 impl Spare {
     pub(crate) fn read(records: &mut Records) -> Result<Option<Self>> {
         let Some(stored) = records.0.spare_keys()? else { return Ok(None) };
-        // Each part is encoded by itself, so that later formats can add to its end.
-        let (identity, known, settings, rescues): (Bytes, Bytes, Bytes, u64) = decode(stored.into())?;
+        let Stored(identity, known, settings, rescues, consumers) = decode(stored.into())?;
         Ok(Some(Self {
             identity: decode(identity)?,
             known: decode(known)?,
             settings: decode(settings)?,
             rescues,
+            consumers,
         }))
     }
 
@@ -34,9 +42,13 @@ impl Spare {
     pub(super) fn of_remains(records: &mut Records, spare: Option<Self>) -> Result<Self> {
         let mut spare = match (records.find_readable(&records::identity())?, spare) {
             (Some(identity), Some(spare)) if spare.identity.signing_seed == identity.signing_seed => spare,
-            (Some(identity), _) => {
-                Self { identity, known: KnownNetwork::default(), settings: Settings::default(), rescues: 0 }
-            }
+            (Some(identity), _) => Self {
+                identity,
+                known: KnownNetwork::default(),
+                settings: Settings::default(),
+                rescues: 0,
+                consumers: Vec::new(),
+            },
             (None, spare) => spare.ok_or_else(|| Error::damaged("the device's keys are lost"))?,
         };
         spare.settings = records.find_readable(&records::settings())?.unwrap_or(spare.settings);
@@ -66,6 +78,7 @@ impl Spare {
         let [identity, known, settings] =
             [encode(&records.get(&records::identity())?), encode(&known), encode(&settings)].map(Bytes::from);
         let rescues = records.find(&records::rescues())?.unwrap_or(0);
-        records.0.keep_spare_keys(Some(&encode(&(identity, known, settings, rescues))))
+        let consumers = records.find(&records::consumers())?.unwrap_or_default().into_keys().collect();
+        records.0.keep_spare_keys(Some(&encode(&Stored(identity, known, settings, rescues, consumers))))
     }
 }

@@ -80,11 +80,11 @@ fn start_over(tx: &mut Transaction, spare: Option<Spare>) -> Result<()> {
     }
     // The edges are forgotten, so custodians must remind the device of every receipt. Only then does it believe a slip.
     let mut counters = Counters { queued: 0, unconfirmed: 0, receipts: 0, ..counted.unwrap_or_default() };
-    let inbox = inbox::choose(records, &mut remains)?;
+    let inbox = inbox::choose(records, &mut remains, &spare.consumers)?;
     let outbox = outbox::choose(records, &mut remains)?;
     remains.erase_the_rest(records)?;
 
-    let Spare { identity, known: spare_known, settings, rescues } = spare;
+    let Spare { identity, known: spare_known, settings, rescues, .. } = spare;
     records.put(&records::format(), &FORMAT)?;
     records.put(&records::identity(), &identity)?;
     records.put(&records::known(), &KnownNetwork { directory: 0, ..known.unwrap_or(spare_known) })?;

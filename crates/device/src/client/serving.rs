@@ -5,7 +5,7 @@ use std::time::Duration;
 use postern_wire::BootTime;
 
 use super::Client;
-use crate::{Awaiting, BundleId, Delivery, Device, Errand, Event, Page, Progress, Result, Served};
+use crate::{Awaiting, BundleId, Consumer, Delivery, Device, Errand, Event, Page, Progress, Result, Served};
 
 impl Client {
     pub fn serve(&self, errands: &[Errand]) -> Result<Vec<Result<Served>>> {
@@ -41,11 +41,23 @@ impl Client {
         Ok(news?.unwrap_or((Vec::new(), stored)))
     }
 
-    pub fn read_page(&self, after: u64, count: usize) -> Result<Page> {
-        self.write(|device| device.read_page(after, count))
+    pub fn read_page(&self, consumer: Option<&str>, after: u64, count: usize) -> Result<Page> {
+        self.write(|device| device.read_page(consumer, after, count))
     }
 
-    pub fn confirm_page(&self, number: u64) -> Result<()> {
-        self.write(|device| device.confirm_page(number))
+    pub fn confirm_page(&self, consumer: Option<&str>, number: u64) -> Result<()> {
+        self.write(|device| device.confirm_page(consumer, number))
+    }
+
+    pub fn add_consumers(&self, names: &[String]) -> Result<()> {
+        self.write(|device| device.add_consumers(names))
+    }
+
+    pub fn remove_consumer(&self, name: &str) -> Result<()> {
+        self.write(|device| device.remove_consumer(name))
+    }
+
+    pub fn consumers(&self) -> Result<Vec<Consumer>> {
+        self.attempt(self.patience, |device| device.consumers(BootTime::now()))
     }
 }

@@ -21,7 +21,7 @@ fn confirmed_offline() -> (Authority, Phone) {
     (authority, bob)
 }
 
-fn signed_for(phone: &mut Phone) -> Vec<u64> {
+pub(crate) fn signed_for(phone: &mut Phone) -> Vec<u64> {
     phone.receipts().receipts.iter().map(|it| Receipt::parse(it).unwrap().place.seq).collect()
 }
 

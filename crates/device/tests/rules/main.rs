@@ -8,6 +8,7 @@ mod authority;
 mod bad_days;
 mod branches;
 mod budgets;
+mod consumers;
 mod contacts;
 mod corrections;
 mod crowds;

@@ -306,3 +306,29 @@ fn a_rescued_device_asks_to_be_reminded_of_every_receipt() {
     bob.store.lose(|key| key[0] == b's' || key == b"S");
     assert_eq!(serial(&mut bob), 0);
 }
+
+#[test]
+fn whichever_block_is_lost_no_consumer_misses_an_order_that_can_be_read() {
+    let scene = Scene::new();
+    let mut device = scene.device_in(scene.folder.path()).unwrap();
+    device.add_consumers(&["fast".into(), "slow".into()]).unwrap();
+    device.read_page(Some("fast"), 0, 50).unwrap();
+    device.confirm_page(Some("fast"), 53).unwrap();
+    drop(device);
+    open(scene.folder.path(), KEY).unwrap().scrub();
+    for row in block_rows(scene.folder.path()) {
+        let copy = killed(scene.folder.path());
+        lose_with_spare(copy.path(), &row);
+        let mut device = scene.device_in(copy.path()).unwrap();
+        device.outbox().ok();
+        let [fast, slow] = ["fast", "slow"].map(|name| {
+            let page = device.read_page(Some(name), 0, 1_000).unwrap_or_else(|it| panic!("{row:?}: {it}"));
+            device.confirm_page(Some(name), page.items.last().unwrap().0).unwrap();
+            let seq = |(_, event)| if let Event::Bundle(it) = event { Some(it.seq) } else { None };
+            Vec::from_iter(page.items.into_iter().filter_map(seq))
+        });
+        assert!(slow.iter().all(|seq| *seq <= 53 || fast.contains(seq)), "{row:?}");
+        assert!(fast.iter().all(|seq| slow.contains(seq)), "{row:?}");
+        assert_eq!(device.unconfirmed(), Ok(0), "{row:?}");
+    }
+}

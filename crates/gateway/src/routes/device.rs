@@ -12,6 +12,7 @@ use serde::Serialize;
 use utoipa::ToSchema;
 
 use super::State;
+use super::consumers::{ConsumerRow, check_consumers};
 use crate::problems::DeviceFailure;
 
 #[derive(Default)]
@@ -80,14 +81,16 @@ pub(super) async fn health() -> &'static str {
 /// Whether bundles can go and come
 #[utoipa::path(get, path = "/readyz",
     responses(
-        (status = 200, description = "They can.", body = String),
+        (status = 200, description = "They can. A line follows for each consumer that is stalled, since the others are still served.", body = String),
         (status = 503, description = "`not_ready`: the message says why. Bundles can mostly still be queued."),
     ))]
-pub(super) async fn readiness(gateway: State) -> Result<&'static str, Problem> {
+pub(super) async fn readiness(gateway: State) -> Result<String, Problem> {
     let link =
         gateway.call(|device| Ok(check_link(&device.status()).map_err(|why| device.with_link_failure(why))));
     let unready = |why| Problem::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", why);
-    link.await?.map(|()| "ready\n").map_err(unready)
+    link.await?.map_err(unready)?;
+    let stalled = check_consumers(&gateway.call(ConsumerRow::all).await?).err();
+    Ok(format!("ready\n{}", stalled.unwrap_or_default()))
 }
 
 fn check_link(status: &Status) -> Result<(), String> {
@@ -113,9 +116,24 @@ pub(super) async fn metrics(gateway: State) -> Result<Response, Problem> {
         gateway.call(|device| Ok((device.status(), device.queued(), device.unconfirmed()?))).await?;
     let (Counters { sends, events, answers, refusals, failures }, mut all) =
         (&gateway.counters, Snapshot::new("gateway"));
+    let consumers = gateway.call(ConsumerRow::all).await?;
+    let each = |value: fn(&ConsumerRow) -> u64| consumers.iter().map(move |it| (it.name.clone(), value(it)));
     all.check("link", check_link(&status))
+        .check("consumers", check_consumers(&consumers))
+        .gauges(
+            "consumer_unconfirmed",
+            "Events that it has yet to confirm",
+            "consumer",
+            each(|it| it.unconfirmed),
+        )
+        .gauges(
+            "consumer_idle_seconds",
+            "How long it has had events and confirmed none",
+            "consumer",
+            each(|it| it.idle_seconds),
+        )
         .gauge("queued", "Recipients' copies that relays have yet to accept", queued as f64)
-        .gauge("unconfirmed", "Numbered events that no caller has confirmed", unconfirmed as f64)
+        .gauge("unconfirmed", "Numbered events that are not erased yet", unconfirmed as f64)
         .counter("sends", "Bundles taken, repeats included", sends.read())
         .counter("events", "Events given to callers, repeats included", events.read())
         .counter("answers", "Requests answered", answers.read())

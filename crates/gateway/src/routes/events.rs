@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::body::Body;
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
@@ -14,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 use utoipa::{IntoParams, ToSchema};
 
-use super::State;
+use super::{Holder, State};
 use crate::event_ids::event_id;
 use crate::problems::DeviceFailure;
 use crate::{Gateway, Line};
@@ -28,6 +29,8 @@ const STREAM: &str = "text/event-stream";
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub(super) struct Reading {
+    /// Needed at a gateway that has consumers, unless the token is tied to one.
+    consumer: Option<String>,
     /// Reads on behind this number, which this gateway has given, without confirming it.
     after: Option<Whole>,
     /// A page also ends after 4 MiB of payloads.
@@ -93,19 +96,22 @@ impl From<&Page> for Status {
     responses(
         (status = 200, description = "They are empty if the wait is over.",
             content((Events = "application/json"), ("text/event-stream"))),
-        (status = 409, description = "`not_shown`: this gateway has not given that number."),
+        (status = 403, description = "`forbidden`: the token is tied to another consumer."),
+        (status = 409, description = "`not_shown`: this gateway has not given that number. `needs_consumer` or `unknown_consumer`."),
         DeviceFailure,
     ))]
 pub(super) async fn read_events(
     gateway: State,
-    Query(Reading { after, limit, wait }): Query<Reading>,
+    Extension(holder): Extension<Holder>,
+    Query(Reading { consumer, after, limit, wait }): Query<Reading>,
     headers: HeaderMap,
 ) -> Result<Response, Problem> {
     let (limit, wait) = (limit.unwrap_or(EVENTS_MAX), gateway.wait(wait)?);
     if !(1..=EVENTS_MAX).contains(&limit) {
         return Err(Problem::bad_input(format!("`limit` is from 1 to {EVENTS_MAX}")));
     }
-    let mut reader = Reader { gateway: gateway.0, after: after.unwrap_or_default().0, limit, told: None };
+    let (consumer, after) = (holder.acting_as(consumer)?, after.unwrap_or_default().0);
+    let mut reader = Reader { gateway: gateway.0, consumer, after, limit, told: None };
     if !headers.get(header::ACCEPT).is_some_and(|wanted| wanted.as_bytes().starts_with(STREAM.as_bytes())) {
         return Ok(Json(Events::from(&reader.next_page(wait, |_| false).await?)).into_response());
     }
@@ -121,6 +127,7 @@ pub(super) async fn read_events(
 
 struct Reader {
     gateway: Arc<Gateway>,
+    consumer: Option<String>,
     after: u64,
     limit: usize,
     told: Option<Status>,
@@ -132,7 +139,9 @@ impl Reader {
         let (mut news, deadline) = (gateway.dispatcher.news(), Instant::now() + wait);
         loop {
             news.mark_unchanged();
-            let page = gateway.call(move |device| device.read_page(after, limit)).await?;
+            let consumer = self.consumer.clone();
+            let page =
+                gateway.call(move |device| device.read_page(consumer.as_deref(), after, limit)).await?;
             let is_over = !page.items.is_empty() || is_news(&page) || deadline <= Instant::now();
             if is_over || !matches!(timeout_at(deadline, news.changed()).await, Ok(Ok(()))) {
                 gateway.counters.events.add(page.items.len());
@@ -164,21 +173,28 @@ fn add_event(lines: &mut Vec<u8>, head: &str, data: &impl Serialize) {
 pub(super) struct Confirmation {
     /// Of the last event that you have stored, with its file if it is a `file`.
     number: Whole,
+    /// Needed at a gateway that has consumers, unless the token is tied to one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    consumer: Option<String>,
 }
 
 /// Confirm events
 ///
-/// It erases those up to and including that number, and the files of `file` events. Repeating it is safe.
+/// It erases those up to and including that number, and the files of `file` events. With consumers, an event is erased
+/// once all have confirmed it. Repeating it is safe.
 #[utoipa::path(post, path = "/v1/confirm", request_body = Confirmation,
     responses(
-        (status = 200, description = "This gateway gives them no more.", body = Confirmation),
-        (status = 409, description = "`not_shown`: this gateway has not given that number, so nothing is erased."),
+        (status = 200, description = "This gateway gives them to this consumer no more.", body = Confirmation),
+        (status = 403, description = "`forbidden`: the token is tied to another consumer."),
+        (status = 409, description = "`not_shown`: this gateway has not given that number, so nothing is erased. `needs_consumer` or `unknown_consumer`."),
         DeviceFailure,
     ))]
 pub(super) async fn confirm(
     gateway: State,
-    Json(Confirmation { number }): Json<Confirmation>,
+    Extension(holder): Extension<Holder>,
+    Json(Confirmation { number, consumer }): Json<Confirmation>,
 ) -> Result<Json<Confirmation>, Problem> {
-    gateway.call(move |device| device.confirm_page(number.0)).await?;
-    Ok(Json(Confirmation { number }))
+    let acting = holder.acting_as(consumer.clone())?;
+    gateway.call(move |device| device.confirm_page(acting.as_deref(), number.0)).await?;
+    Ok(Json(Confirmation { number, consumer }))
 }

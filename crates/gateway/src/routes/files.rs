@@ -1,5 +1,6 @@
 //! The files that received bundles have listed.
 
+use axum::Extension;
 use axum::body::Body;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
@@ -9,7 +10,7 @@ use postern_rest::{Json, Path, Problem, Query, Whole};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::State;
+use super::{Holder, State};
 use crate::FileRow;
 use crate::problems::{DeviceFailure, refusal};
 
@@ -73,14 +74,36 @@ pub(super) async fn download(
     Ok((headers, Body::from_stream(pieces.map(|piece| piece.map_err(|it| it.message)))).into_response())
 }
 
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Removal {
+    /// Needed at a gateway with several consumers, since none of them gets the file then.
+    for_all: Option<bool>,
+}
+
 /// Do without a file
 ///
 /// It is erased. If it is still coming, its sender hears that it was declined.
-#[utoipa::path(delete, path = "/v1/files/{file}", params(("file" = Whole, Path)),
-    responses((status = 204, description = "The gateway has no such file now."), DeviceFailure))]
+#[utoipa::path(delete, path = "/v1/files/{file}", params(("file" = Whole, Path), Removal),
+    responses(
+        (status = 204, description = "The gateway has no such file now."),
+        (status = 403, description = "`forbidden`: the token is tied to one of several consumers."),
+        (status = 409, description = "`shared`: there are several consumers, and `for_all` is not set."),
+        DeviceFailure,
+    ))]
 pub(super) async fn remove_file(
     gateway: State,
+    Extension(holder): Extension<Holder>,
     Path(Whole(number)): Path<Whole>,
+    Query(Removal { for_all }): Query<Removal>,
 ) -> Result<StatusCode, Problem> {
+    if gateway.call(|device| device.consumers()).await?.len() > 1 {
+        holder.check_untied()?;
+        if for_all != Some(true) {
+            let why = "the file goes once every consumer has confirmed its event; `for_all=true` takes it from them all";
+            return Err(refusal("shared", why));
+        }
+    }
     gateway.call(move |device| device.remove_file(number)).await.map(|()| StatusCode::NO_CONTENT)
 }

@@ -1,6 +1,7 @@
 //! The handlers. Their attributes and comments make the OpenAPI document.
 
 mod bundles;
+mod consumers;
 mod device;
 mod events;
 mod files;
@@ -20,6 +21,7 @@ use utoipa::{IntoParams, OpenApi, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+pub use self::consumers::{ConsumerRow, Holder};
 pub(crate) use self::device::Counters;
 pub use self::unsent::UnsentRow;
 pub(crate) use self::uploads::Uploads;
@@ -40,7 +42,7 @@ type State = axum::extract::State<Arc<Gateway>>;
 ))]
 struct Document;
 
-pub(crate) fn all(gateway: Arc<Gateway>, tokens: Tokens<()>) -> Router {
+pub(crate) fn all(gateway: Arc<Gateway>, tokens: Tokens<Holder>) -> Router {
     let mut guarded = OpenApiRouter::with_openapi(Document::openapi())
         .routes(routes!(bundles::send))
         .routes(routes!(bundles::prepare))
@@ -52,6 +54,8 @@ pub(crate) fn all(gateway: Arc<Gateway>, tokens: Tokens<()>) -> Router {
         .routes(routes!(unsent::discard_unsent))
         .routes(routes!(events::read_events))
         .routes(routes!(events::confirm))
+        .routes(routes!(consumers::list_consumers))
+        .routes(routes!(consumers::remove_consumer))
         .routes(routes!(uploads::upload))
         .routes(routes!(files::list_files))
         .routes(routes!(files::download, files::remove_file))

@@ -2,6 +2,7 @@
 
 pub(crate) mod cancel;
 pub(crate) mod confirm;
+pub(crate) mod consumers;
 pub(crate) mod contacts;
 pub(crate) mod deliveries;
 mod draft;

@@ -68,6 +68,9 @@ pub(crate) fn run(options: Options, context: &Context) -> Result<()> {
 
 fn collect(options: &Options, context: &Context) -> Result<()> {
     let (device, out) = (super::open(context)?, context.out);
+    if !device.consumers()?.is_empty() {
+        return Err(Error::NEEDS_CONSUMER.into());
+    }
     let saver = options.save.as_ref().map(|folder| Saver::new(&device, folder, out)).transpose()?;
     device.put_files_off(options.save.is_none())?;
     device.follow()?;

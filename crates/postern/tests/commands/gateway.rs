@@ -21,8 +21,12 @@ struct Gateway {
 
 impl Gateway {
     fn start(desk: &Desk, home: &str) -> Self {
-        desk.write_secret("tokens", "# Dispatch\nother\n\nsecret\n");
-        let line = format!("--json --home {home} gateway --listen 127.0.0.1:0 --token-file tokens");
+        Self::start_with(desk, home, "# Dispatch\nother\n\nsecret\n", "")
+    }
+
+    fn start_with(desk: &Desk, home: &str, tokens: &str, options: &str) -> Self {
+        desk.write_secret("tokens", tokens);
+        let line = format!("--json --home {home} gateway --listen 127.0.0.1:0 --token-file tokens{options}");
         let mut process = Running::start(desk.command(&line));
         Self { url: text(&process.next_object()["url"]).into(), process }
     }
@@ -50,9 +54,21 @@ impl Gateway {
 
     /// The first that are not confirmed.
     fn events(&self, count: usize) -> Vec<Value> {
+        self.events_at("/v1/events", count)
+    }
+
+    fn events_of(&self, consumer: &str, count: usize) -> Vec<Value> {
+        self.events_at(&format!("/v1/events?consumer={consumer}"), count)
+    }
+
+    fn confirm_as(&self, consumer: &str, event: &Value) -> Value {
+        self.post("/v1/confirm", json!({"number": event["number"], "consumer": consumer}))
+    }
+
+    fn events_at(&self, path: &str, count: usize) -> Vec<Value> {
         let mut events = Vec::new();
         eventually("the events have come", || {
-            events = self.get("/v1/events")["events"].as_array().unwrap().clone();
+            events = self.get(path)["events"].as_array().unwrap().clone();
             events.len() >= count
         });
         events
@@ -230,6 +246,84 @@ fn an_event_comes_again_and_is_not_signed_for_until_it_is_confirmed() {
     assert_eq!((&rest[0], &rest[1]["state"]), (&events[1], &json!("delivered")));
     gateway.confirm(&rest[1]);
     assert_eq!(gateway.get("/v1/events?wait=0")["events"], json!([]));
+}
+
+const TWO: &str = " --consumer map --consumer archive";
+
+#[test]
+fn every_consumer_gets_every_event_and_file_also_from_a_standby() {
+    let desk = Desk::with_devices(&["hq", "ana"]);
+    desk.json("--home hq settings --failover on");
+    desk.copy("hq", "standby");
+    desk.write("photo.jpg", "pixels");
+    desk.json("--home ana send --to hq --attach photo.jpg -- report");
+    let gateway = Gateway::start_with(&desk, "hq", "secret", TWO);
+    let events = gateway.events_of("map", 2);
+    assert_eq!(gateway.confirm_as("archive", &events[1])["code"], "not_shown");
+    assert_eq!(gateway.confirm_as("map", &events[1]), json!({"number": 2, "consumer": "map"}));
+    let file = format!("DELETE /v1/files/{}", events[1]["file"]);
+    assert_eq!(gateway.ask(&file, ANY, ()).1["code"], "shared");
+    assert_eq!(gateway.get("/v1/events")["code"], "needs_consumer");
+    assert_eq!(gateway.post("/v1/confirm", json!({"number": 2}))["code"], "needs_consumer");
+    assert_eq!(gateway.get("/v1/events?consumer=mop")["code"], "unknown_consumer");
+    let metrics = gateway.raw("GET /metrics", ANY, ()).body_mut().read_to_string().unwrap();
+    assert!(metrics.contains("postern_gateway_consumer_unconfirmed{consumer=\"archive\"} 2\n"), "{metrics}");
+
+    drop(gateway);
+    desk.run("--home hq recv").exits(2).says("consumers");
+    desk.run("--home hq confirm 2").exits(2).says("consumers");
+    let gateway = Gateway::start(&desk, "hq");
+    assert_eq!(gateway.get("/v1/events?consumer=map&wait=0")["events"], json!([]));
+    assert_eq!(gateway.events_of("archive", 2), events);
+    let download = |gateway: &Gateway, event: &Value| {
+        let request = format!("GET {}", text(&event["path"]));
+        gateway.raw(&request, ANY, ()).body_mut().read_to_string().unwrap()
+    };
+    assert_eq!(download(&gateway, &events[1]), "pixels");
+    gateway.pass_a_bundle_to("ana");
+    assert_eq!(unsigned(&desk, "ana"), 1);
+
+    drop(gateway);
+    let standby = Gateway::start_with(&desk, "standby", "secret", TWO);
+    for consumer in ["archive", "map"] {
+        let mut again = Vec::new();
+        eventually("the file has come", || {
+            again = standby.events_of(consumer, 2);
+            again.retain(|it| it["id"] == events[0]["id"]);
+            again.len() == 2
+        });
+        assert_eq!(column(&again, "event_id"), column(&events, "event_id"));
+        assert_eq!(download(&standby, &again[1]), "pixels");
+        standby.confirm_as(consumer, &again[1]);
+    }
+    assert_eq!(standby.get("/v1/files")["files"], json!([]));
+    eventually("the report is signed for", || unsigned(&desk, "ana") == 0);
+}
+
+#[test]
+fn a_tied_token_acts_for_its_consumer_alone_which_goes_only_by_name() {
+    let desk = Desk::with_devices(&["hq", "ana"]);
+    desk.write_secret("tokens", "secret mop\n");
+    let start = format!("--home hq gateway --listen 127.0.0.1:0 --token-file tokens{TWO}");
+    desk.run(&start).exits(2).says("line 1: what follows the token is no consumer's name");
+    assert_eq!(desk.list("--home hq consumers").len(), 0);
+
+    let gateway = Gateway::start_with(&desk, "hq", "secret map\n", TWO);
+    desk.send("ana", "hq", "one");
+    let event = gateway.events(1).remove(0);
+    assert_eq!(gateway.get("/v1/events?consumer=archive")["code"], "forbidden");
+    assert_eq!(gateway.confirm_as("archive", &event)["code"], "forbidden");
+    for line in ["DELETE /v1/consumers/archive", "DELETE /v1/files/1?for_all=true"] {
+        assert_eq!(gateway.ask(line, ANY, ()).0, 403);
+    }
+    gateway.confirm(&event);
+    let archive = &gateway.get("/v1/consumers")["consumers"][0];
+    assert_eq!((text(&archive["name"]), &archive["unconfirmed"]), ("archive", &json!(1)));
+
+    desk.run("--home hq consumers --remove mop").exits(2).says("no consumer");
+    desk.json("--home hq consumers --remove archive");
+    eventually("the report is signed for", || unsigned(&desk, "ana") == 0);
+    assert_eq!(desk.list("--home hq consumers"), [json!({"name": "map", "confirmed": 1, "unconfirmed": 0})]);
 }
 
 /// The first event is a report, and the second its file.
