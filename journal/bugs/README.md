@@ -715,7 +715,7 @@ The tests are the bug's scenes, or else those that its file names.
 | restore-841 | closed | [the late repeat of an unanswered leaving keeps deliveries closed after a restore](restore-841-unanswered-leaving-keeps-deliveries-closed.md) | [test_keyed_leaving_loses_its_turn](../../regressions/tests/recovery/test_keyed_leaving_loses_its_turn.py) |
 | restore-940 | closed | [a phone that is revoked while no leader answers collects when the nodes start](restore-940-revocation-with-no-leader-holds-nothing.md) | [test_revocation_while_no_leader_answers](../../regressions/tests/recovery/test_revocation_while_no_leader_answers.py) |
 | restore-941 | **open** | [a request whose keepers are all unheard holds nothing](restore-941-unheard-keepers-hold-nothing.md) |  |
-| restore-942 | **open** | [a repeat is advised while the relays are being heard (open)](restore-942-repeat-advised-during-a-hearing.md) | [test_limits_of_held_up_requests](../../regressions/tests/recovery/test_limits_of_held_up_requests.py) |
+| restore-942 | closed | [a repeat is advised while the relays are being heard](restore-942-repeat-advised-during-a-hearing.md) | [test_limits_of_held_up_requests](../../regressions/tests/recovery/test_limits_of_held_up_requests.py) |
 | restore-995 | closed | [a relay that comes back to an open reign gets its lease before the request that it keeps holds anything](restore-995-returning-relay-is-leased-before-its-request-is-weighed.md) | [test_revocation_while_no_leader_answers](../../regressions/tests/recovery/test_revocation_while_no_leader_answers.py) |
 | restore-996 | closed | [a kept roster that would be refused holds nobody, not even those who have surely left](restore-996-kept-roster-with-a-bad-cell-holds-no-leaver.md) | [test_revocation_while_no_leader_answers](../../regressions/tests/recovery/test_revocation_while_no_leader_answers.py) |
 | restore-997 | closed | [a leaver whose leaving is held up gets the orders of a member who joins meanwhile](restore-997-held-leaver-gets-a-new-members-orders.md) | [test_revocation_while_no_leader_answers](../../regressions/tests/recovery/test_revocation_while_no_leader_answers.py) |

@@ -69,7 +69,7 @@ def test_revived_request_passes_for_fresh_if_clocks_were_ahead(deploy, control):
     assert "repeat that now" not in net.advice()
 
 
-@pytest.mark.open_bug("restore-942", race=True)
+@pytest.mark.bug("restore-942")
 def test_nor_is_its_repeat_advised_while_the_relays_are_being_heard(deploy):
     net = restored_to_amid_a_hold(deploy, 0)
     need(wait_for(lambda: net.is_well() or "repeat that now" in net.advice(), 60, 1), "the restore goes on")

@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use postern_names::Looks;
 use postern_wire::{
-    BootTime, Entropy, Floor, GrantId, LinkId, PublicKey, RelayId, Statement, Time, TimeBounds, pb,
+    BootTime, Entropy, Floor, GrantId, LinkId, PublicKey, RelayId, RequestId, Statement, Time, TimeBounds, pb,
 };
 
 use super::chores::Chores;
@@ -46,6 +46,8 @@ pub(crate) struct Reign {
     gathering: Gathering,
     /// The last proposal that moves an operation on. The next waits for it, so each sees what the last has held.
     pub(super) operating: Ticket,
+    /// The held-up operations that this leader has weighed with a whole log, and found still to be done.
+    pub(super) confirmed_holds: BTreeSet<RequestId>,
 }
 
 impl Reign {
@@ -68,6 +70,7 @@ impl Reign {
             backdated_to: None,
             gathering: Gathering::default(),
             operating: Ticket::default(),
+            confirmed_holds: BTreeSet::new(),
         }
     }
 

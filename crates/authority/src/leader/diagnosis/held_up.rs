@@ -28,7 +28,7 @@ pub(super) fn as_problems(view: View) -> Vec<Problem> {
     let code = |it: &Operation| {
         if it.hold().is_none_or(|it| it.closes_everything) { "restriction_held_up" } else { "mail_held" }
     };
-    problems.extend(all.iter().take(SHOWN_MAX).map(|it| problem(code(it), message(state, it), None)));
+    problems.extend(all.iter().take(SHOWN_MAX).map(|it| problem(code(it), message(view, it), None)));
     let more = all.len().saturating_sub(SHOWN_MAX);
     problems.extend(
         (more > 0)
@@ -37,7 +37,7 @@ pub(super) fn as_problems(view: View) -> Vec<Problem> {
     problems
 }
 
-fn message(state: &State, operation: &Operation) -> String {
+fn message(View { state, reign, .. }: View, operation: &Operation) -> String {
     let (operators, Operation { id, asker, asked_at, what, .. }) = (&state.operators, operation);
     let mut asked = format!("{:?} by {}", what.words, argument(operators.name_of(*asker)));
     asked.extend((asked_at.0 > 0).then(|| format!(" at {}", utc_date(state.steps.utc(*asked_at)))));
@@ -49,6 +49,14 @@ fn message(state: &State, operation: &Operation) -> String {
             "{asked} is NOT done; it is kept, and the mail that it would stop is held before the first delivery"
         );
     };
+    // An old log may lack the repeat, and to repeat it once more would hit the name's next phone.
+    if !reign.confirmed_holds.contains(id) {
+        let held = if hold.closes_everything { "nothing is delivered" } else { "its mail stays held" };
+        return format!(
+            "{asked} was held up, and the relays may show that it has been done since; {held} meanwhile, so do not repeat \
+             it before the authority has heard them"
+        );
+    }
     if hold.closes_everything {
         return format!(
             "nothing is delivered, since {asked} is NOT done, and the authority cannot tell all that it means; unless \

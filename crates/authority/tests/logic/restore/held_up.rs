@@ -301,6 +301,29 @@ fn a_request_that_has_ended_holds_nothing_when_a_copy_comes_back() {
 }
 
 #[test]
+fn no_repeat_is_advised_before_the_relays_have_said_whether_it_was_done() {
+    for is_done in [true, false] {
+        let mut rig = network();
+        let (request, admin) = (revocation_of(&mut rig, "ben"), rig.operator);
+        let advises_repeat =
+            |rig: &mut Rig| rig.status().problems.iter().any(|it| it.message.contains("repeat that now"));
+        keep_in_blackout(&mut rig, admin, &request);
+        assert_eq!(stopped_in_first_lease(&mut rig), BENS);
+        assert!(advises_repeat(&mut rig));
+        let backup = as_restored(&rig.backup());
+        if is_done {
+            rig.ask(request).unwrap();
+            rig.run(seconds(12));
+        }
+        black_out(&mut rig, &backup);
+        assert!(rig.has_problem("mail_held") && !advises_repeat(&mut rig), "restore-942");
+        silence(&mut rig, &[]);
+        let advice = Vec::from_iter((0..500).map(|_| advises_repeat(&mut rig)));
+        assert_eq!((advice.contains(&true), advice[499]), (!is_done, !is_done), "restore-942");
+    }
+}
+
+#[test]
 fn relays_that_wait_are_given_a_copy_that_outlasts_the_nodes_data() {
     let mut rig = network();
     let (request, backup, admin) = (revocation_of(&mut rig, "ben"), rig.backup(), rig.operator);

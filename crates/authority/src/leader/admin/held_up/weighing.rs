@@ -105,6 +105,10 @@ impl Weighing {
             Some(present) if refusal.is_none() => hold_new_edges(call, present, losses),
             _ => Vec::new(),
         };
+        reign.confirmed_holds.retain(|id| turn.state.operations.get(*id).is_some());
+        if !changes.iter().any(|it| matches!(it, Change::AdvanceOperation(_, Progress::Ended(_)))) {
+            reign.confirmed_holds.insert(operation.id);
+        }
         if !changes.is_empty() {
             reign.operating = reign.log.propose(turn.now, changes);
         }
