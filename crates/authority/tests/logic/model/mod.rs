@@ -254,6 +254,12 @@ fn a_resumption_that_lifted_nothing_is_no_suspension_of_its_mission() {
     play(Dice::new(301_099), 301_099, &mut String::new());
 }
 
+/// permit-1120
+#[test]
+fn a_release_may_name_a_time_that_the_authority_has_just_shown() {
+    play(Dice::new(8_810_759).with_doubts(), 8_810_759, &mut String::new());
+}
+
 /// permit-334
 #[test]
 fn a_returned_leads_mail_fares_as_the_model_says() {

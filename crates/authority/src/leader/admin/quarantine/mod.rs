@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use postern_admin::limits::LISTED_MAX;
 use postern_admin::{Cause, Error, ReleaseQuarantine, Response, Restricted};
+use postern_wire::limits::CHECKPOINT_WIDTH_MAX;
 use postern_wire::limits::RECEIPT_VALIDITY_MAX;
 use postern_wire::pb::MeasureKind;
 use postern_wire::{DeviceId, GrantId, Hash, RequestId, Time, pb};
@@ -16,7 +17,7 @@ use super::missions::rules;
 use super::restrict::revocations;
 use super::restrict::selection::{Selected, check_as_shown, check_subject_count};
 use super::restrict::{answer, subject};
-use super::session::call::{Call, Outcome, done};
+use super::session::call::{Call, Outcome, done, when};
 use super::session::check::{self, Faults};
 use super::session::custodians::{
     Mail, Question, await_answers, earlier_on, partition_of, total, waiting_on,
@@ -112,8 +113,13 @@ pub(super) fn stopped_by_number(state: &State, number: u64) -> Result<BTreeSet<D
 
 pub(super) fn release(call: &mut Call, release: ReleaseQuarantine) -> Outcome {
     check::reason(&release.reason)?;
-    if release.before > call.time().late {
+    // The late bound can go back, so a date that the authority has just shown may be ahead of it.
+    let ahead = release.before - call.time().late;
+    if ahead > CHECKPOINT_WIDTH_MAX {
         return Err(check::bad_input("a release cannot reach into the future"));
+    } else if !ahead.is_zero() {
+        let due = call.turn.now + ahead;
+        return when(move |call| call.has_reached(due), |call| self::release(call, release));
     } else if !release.untagged_to.is_empty() {
         return self::untagged::release(call, release);
     }
