@@ -8,6 +8,11 @@ use crate::work;
 
 /// After so much of hurried edges another gets one turn, so that no short bundle waits for a whole lead.
 const HURRIED_BYTES_IN_A_ROW: u32 = 64 << 10;
+/// With more edges than this, one bundle a turn would bring each edge's bundles too far apart to share a receipt.
+const FEW_EDGES: usize = 64;
+/// What a turn then brings at most.
+const TURN_RECORDS: u32 = 32;
+const TURN_BYTES: u32 = 32 << 10;
 const EDGES_SEARCHED_A_STEP: usize = 64;
 
 /// Edges take turns, the hurried ones first. Those and the prompt ones also get theirs while the mailbox waits in line.
@@ -20,6 +25,15 @@ pub(super) struct Rotation {
     backlog: VecDeque<GrantId>,
     files: VecDeque<GrantId>,
     was_prompt: bool,
+    turn: Turn,
+}
+
+/// What the edge at the front of the backlog has had since it came there.
+#[derive(Default)]
+struct Turn {
+    grant: GrantId,
+    records: u32,
+    bytes: u32,
 }
 
 impl Rotation {
@@ -41,6 +55,19 @@ impl Rotation {
 
     pub(super) fn push(&mut self, grant: GrantId, is_prompt: bool) {
         if is_prompt { &mut self.prompt } else { &mut self.backlog }.push_back(grant);
+    }
+
+    /// For an edge of the backlog that has just read `bytes`, and has more. Returns whether it is next again.
+    pub(super) fn prolong_turn(&mut self, grant: GrantId, bytes: u32) -> bool {
+        let had = Some(std::mem::take(&mut self.turn)).filter(|it| it.grant == grant).unwrap_or_default();
+        let turn = Turn { grant, records: had.records + 1, bytes: had.bytes.saturating_add(bytes) };
+        let goes_on =
+            self.backlog.len() > FEW_EDGES && turn.records < TURN_RECORDS && turn.bytes < TURN_BYTES;
+        if goes_on {
+            self.turn = turn;
+            self.backlog.push_front(grant);
+        }
+        goes_on
     }
 
     pub(super) fn push_hurried(&mut self, grant: GrantId) {

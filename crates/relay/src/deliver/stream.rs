@@ -589,8 +589,8 @@ impl Stream {
         let hurries = |place| edge.queue.as_deref().is_some_and(|it| it.hurries(&place, context.time().late));
         let is_hurried = flow.is_hurried && hurries(rank.place);
         flow.is_hurried = is_hurried && (!is_last || hurries(rank.next().place));
+        let bytes = at.bytes() + second.map_or(0, |body| body.bytes());
         if is_hurried {
-            let bytes = at.bytes() + second.map_or(0, |body| body.bytes());
             context.leads.take(context.view.now, edge, bytes, flow.planned == Rank::default());
             flow.is_hurried &= context.leads.has_some_left(edge);
             self.rotation.count_hurried(bytes);
@@ -618,6 +618,10 @@ impl Stream {
         if brings_chunk {
             self.read_next(context, grant);
         } else if !(is_last && is_edges_last) {
+            flow.is_in_rotation = drains
+                && flow.lane == Lane::Main
+                && self.frugal_from == 0
+                && self.rotation.prolong_turn(grant, bytes);
             flow.join(&mut self.rotation, grant);
         }
     }

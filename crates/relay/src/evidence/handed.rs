@@ -11,19 +11,24 @@ use postern_wire::{AttachedFile, BootTime, DeviceId, GrantId, Header, IdMap, Par
 use super::files::HandedFiles;
 use super::numbers::Numbers;
 use crate::custody::{Directory, Edge, HANDOVER_BYTES, Handover};
+use crate::work::{self, Slice};
 
 /// A page costs three records, so a device that stays connected gathers handovers for this long.
 const GATHER_TIME: Duration = Duration::from_secs(5);
 const PAGE_BYTES_MAX: usize = 64 * HANDOVER_BYTES;
 const PRUNE_AT_MIN: usize = 16;
+/// A stretch, its edge and that edge's receipts are looked at.
+const PRUNE_STEPS: usize = 4;
 /// A page's id is the time, and then a count.
 const PAGE_COUNT_BITS: u32 = 20;
+
+type StretchKey = (GrantId, u64, u64);
 
 /// One device's runs of consecutive handovers: by edge, run and first sequence number, the last place. Its `first` is 0
 /// while only pieces have told of the stretch.
 #[derive(Default)]
 struct Stretches {
-    stretches: BTreeMap<(GrantId, u64, u64), Place>,
+    stretches: BTreeMap<StretchKey, Place>,
     prune_at: usize,
     /// When handovers were last too many to go into pages.
     omitted_through: Time,
@@ -42,6 +47,8 @@ pub(super) struct Handed {
     by_lane: IdMap<GrantId, HandedFiles>,
     unlogged: IdMap<DeviceId, Unlogged>,
     pages: u64,
+    /// The devices whose acknowledged stretches are being dropped, and where that goes on.
+    pruning: BTreeMap<DeviceId, StretchKey>,
 }
 
 /// All its handovers were made before this.
@@ -67,14 +74,27 @@ impl Stretches {
         }
     }
 
-    fn prune(&mut self, directory: &Directory) {
-        if self.stretches.len() >= self.prune_at.max(PRUNE_AT_MIN) {
-            self.stretches.retain(|(grant, ..), last| match last.first {
-                0 => !is_collected(directory, *grant, last.run, last.seq),
-                _ => !directory.queue(*grant).is_some_and(|it| it.is_acknowledged(last)),
-            });
-            self.prune_at = 2 * self.stretches.len();
+    fn are_many(&self) -> bool {
+        self.stretches.len() >= self.prune_at.max(PRUNE_AT_MIN)
+    }
+
+    /// Returns where to go on, if the slice ends first.
+    fn prune(&mut self, directory: &Directory, from: StretchKey, slice: Slice) -> Option<StretchKey> {
+        let (mut rest, mut acknowledged) = (self.stretches.range(from..), Vec::new());
+        while !slice.is_over()
+            && let Some((key @ (grant, ..), last)) = rest.next()
+        {
+            work::count(PRUNE_STEPS);
+            let is_acknowledged = match last.first {
+                0 => is_collected(directory, *grant, last.run, last.seq),
+                _ => directory.queue(*grant).is_some_and(|it| it.is_acknowledged(last)),
+            };
+            acknowledged.extend(is_acknowledged.then_some(*key));
         }
+        let next = rest.next().map(|(key, _)| *key);
+        acknowledged.iter().for_each(|key| _ = self.stretches.remove(key));
+        self.prune_at = 2 * self.stretches.len();
+        next
     }
 }
 
@@ -149,7 +169,9 @@ impl Handed {
         for (device, Unlogged { partition, handovers, .. }) in
             self.unlogged.extract_if(|device, it| it.due <= now || has_left(*device))
         {
-            self.by_device.entry(device).and_modify(|it| it.prune(directory));
+            if self.by_device.get(&device).is_some_and(Stretches::are_many) {
+                self.pruning.entry(device).or_default();
+            }
             let newest = handovers.len().saturating_sub(REPORT_BUNDLES_A_DEVICE_MAX * HANDOVER_BYTES);
             if newest > 0 {
                 self.by_device.entry(device).and_modify(|it| it.omitted_through = time);
@@ -167,6 +189,17 @@ impl Handed {
                 pages,
             });
         }
+        self.prune_some(directory);
         logbooks
+    }
+
+    fn prune_some(&mut self, directory: &Directory) {
+        let slice = Slice::begin();
+        while !slice.is_over()
+            && let Some((device, from)) = self.pruning.pop_first()
+        {
+            let next = self.by_device.get_mut(&device).and_then(|it| it.prune(directory, from, slice));
+            self.pruning.extend(next.map(|next| (device, next)));
+        }
     }
 }

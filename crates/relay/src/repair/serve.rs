@@ -120,7 +120,8 @@ impl Outlet<'_> {
 /// The edges of a summary's frames, and how long those were.
 #[derive(Default)]
 struct Theirs {
-    edges: IdMap<GrantId, TheirEdge>,
+    /// Boxed, since a growing map moves all its values at once.
+    edges: IdMap<GrantId, Box<TheirEdge>>,
     bytes: usize,
 }
 
@@ -143,7 +144,8 @@ pub(super) struct Question {
 impl Question {
     fn next_edge(&mut self, directory: &Directory) -> Option<(GrantId, TheirEdge)> {
         let next = || {
-            self.unplanned.next(directory).map(|it| (it, self.theirs.edges.remove(&it).unwrap_or_default()))
+            let grant = self.unplanned.next(directory)?;
+            Some((grant, self.theirs.edges.remove(&grant).map(|it| *it).unwrap_or_default()))
         };
         self.resumed.take().or_else(next)
     }

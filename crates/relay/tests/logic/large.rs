@@ -62,7 +62,7 @@ fn with_hub(runs: u64) -> Rig {
     with_edges(HUB_EDGES, runs)
 }
 
-pub(crate) fn with_edges(edges: u64, runs: u64) -> Rig {
+pub(crate) fn with_grants(edges: u64) -> Rig {
     let mut rig = without_sorting();
     let grant = |number| {
         let [sender, recipient] = [SENDER, EDGE].map(|end| DeviceId([end; 16]).to_bytes());
@@ -72,15 +72,23 @@ pub(crate) fn with_edges(edges: u64, runs: u64) -> Rig {
         pb::Signed { payload: terms.encode_to_vec().into(), signer: 1, signature: vec![0; 64].into() }
     };
     rig.directory.grants.extend((0..edges).map(grant));
+    rig
+}
+
+pub(crate) fn with_edges(edges: u64, runs: u64) -> Rig {
     let bundle = |run, number| {
         let place = Place { first: run, run, seq: run, parent: run - 1 };
         signed(Header { grant: hub_edge(number), ..*order(EDGE, place).header() })
     };
-    fill(rig, (1..=runs).flat_map(|run| (0..edges).map(move |number| bundle(run, number))))
+    fill(with_grants(edges), (1..=runs).flat_map(|run| (0..edges).map(move |number| bundle(run, number))))
 }
 
 /// The headers of all that the phone gets until it is caught up. The phone's link must never be paused.
-fn drain(rig: &mut Rig, phone: Device, mut answer: impl FnMut(&mut Rig, &[Header])) -> Vec<Header> {
+pub(crate) fn drain(
+    rig: &mut Rig,
+    phone: Device,
+    mut answer: impl FnMut(&mut Rig, &[Header]),
+) -> Vec<Header> {
     let mut headers = Vec::new();
     for _ in 0..5_000 {
         rig.run(1);
@@ -98,7 +106,7 @@ fn drain(rig: &mut Rig, phone: Device, mut answer: impl FnMut(&mut Rig, &[Header
     panic!("not caught up after {} bundles", headers.len());
 }
 
-fn collector(rig: &mut Rig) -> Device {
+pub(crate) fn collector(rig: &mut Rig) -> Device {
     let phone = rig.connect(0, EDGE);
     rig.send(phone, collect(1));
     phone
@@ -278,7 +286,7 @@ fn a_hello_looks_at_many_edges_in_many_steps_and_misses_no_grant_or_receipt() {
     assert!(rig.steps_at_once < STEPS_AT_ONCE_MAX, "{}", rig.steps_at_once);
 }
 
-fn hub_receipt(grant: GrantId, place: Place) -> Bytes {
+pub(crate) fn hub_receipt(grant: GrantId, place: Place) -> Bytes {
     let unsigned = Receipt { grant, place, serial: 1, expires_at: Some(NEXT_DAY), ..Receipt::default() };
     crate::rig::signed_receipt(EDGE, &unsigned)
 }
