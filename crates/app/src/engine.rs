@@ -100,6 +100,7 @@ impl Engine {
         };
         match (input, self.session(at).map(|(session, sockets)| (session.on_the_links(), sockets))) {
             (Input::Asked { id, request, .. }, _) => {
+                let request = *request;
                 if !matches!(
                     request,
                     Request::AddPiece { .. } | Request::ReadPiece { .. } | Request::Keep { .. }
@@ -131,7 +132,7 @@ impl Engine {
             Request::Erase {} => self.erase()?,
             Request::Look(focus) => self.focus = focus,
             Request::Send { chat, text, reply_to, ask_ack, draft } => {
-                session?.send(&chat, Message { text, reply_to, ask_ack, ack: None }, draft)?;
+                session?.send(&chat, Message { text, reply_to, ask_ack, ..Message::default() }, draft)?;
             }
             Request::SendAgain { chat, number } => session?.send_again(&chat, number)?,
             Request::Withdraw { chat, number } => session?.delete(&chat, &[number])?,

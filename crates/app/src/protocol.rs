@@ -25,7 +25,7 @@ pub(crate) enum Input {
     Connected { link: u64 },
     Received { link: u64, length: usize },
     Closed { link: u64 },
-    Asked { id: u64, request: Request, length: usize },
+    Asked { id: u64, request: Box<Request>, length: usize },
 }
 
 #[derive(Deserialize)]

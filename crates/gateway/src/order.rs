@@ -54,6 +54,28 @@ pub(crate) struct Message {
     ack: Option<Id>,
     /// Asks a person to acknowledge it.
     ask_ack: Option<bool>,
+    /// A call for help. Send it as `urgent`.
+    sos: Option<bool>,
+    /// With `ack`: that bundle was an SOS, and a person is now dealing with it.
+    taken_up: Option<bool>,
+    #[schema(value_type = Option<Position>)]
+    position: Option<postern_message::Position>,
+    /// Who wrote it, at a device that several people share.
+    by: Option<String>,
+}
+
+/// Where the sender is, in degrees of WGS 84.
+#[derive(ToSchema)]
+#[expect(dead_code, reason = "only its description is used")]
+struct Position {
+    #[schema(minimum = -90, maximum = 90)]
+    lat: f64,
+    #[schema(minimum = -180, maximum = 180)]
+    lon: f64,
+    /// How many metres off it may be.
+    accuracy: Option<f64>,
+    /// When it was measured, in Unix milliseconds.
+    at: Option<f64>,
 }
 
 /// A bundle's id.
@@ -200,8 +222,9 @@ pub(crate) fn expiry_of(
 }
 
 impl From<Message> for postern_message::Message {
-    fn from(Message { text, reply_to, ack, ask_ack }: Message) -> Self {
+    fn from(Message { text, reply_to, ack, ask_ack, sos, taken_up, position, by }: Message) -> Self {
         let [reply_to, ack] = [reply_to, ack].map(|id| id.map(|id| id.0));
-        Self { text: text.unwrap_or_default(), reply_to, ack, ask_ack: ask_ack == Some(true) }
+        let [ask_ack, sos, taken_up] = [ask_ack, sos, taken_up].map(|mark| mark == Some(true));
+        Self { text: text.unwrap_or_default(), reply_to, ack, ask_ack, sos, taken_up, position, by }
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, bail};
 use jiff::Timestamp;
 use postern_device::{Client, Error, SyncLimits, Time};
-use postern_message::Message;
+use postern_message::{Message, Position};
 use postern_names::is_same_name;
 use postern_operator::{authority_time, normal_name, parse_duration, parse_lone_date};
 use postern_wire::BundleId;
@@ -56,18 +56,29 @@ struct Marks {
     /// Acknowledge the bundle with this id. It needs no text
     #[arg(long, value_name = "ID")]
     ack: Option<BundleId>,
+    /// Call for help. It is urgent, and needs no text
+    #[arg(long)]
+    sos: bool,
+    /// Say where you are, such as 12.5,-3.25. It needs no text
+    #[arg(long, value_name = "LAT,LON", allow_hyphen_values = true)]
+    position: Option<Position>,
 }
 
 impl Marks {
+    fn needs_text(&self) -> bool {
+        self.ack.is_none() && !self.sos && self.position.is_none()
+    }
+
     /// Only a file's bytes go as they are, so that no text can pass for a message with marks.
     fn add_to(self, payload: Vec<u8>, is_file: bool) -> Result<Vec<u8>> {
         if is_file && self == Self::default() {
             return Ok(payload);
         }
-        let Self { reply_to, ask_ack, ack } = self;
-        let text = String::from_utf8(payload)
-            .map_err(|_| bad_input("--reply-to, --ask-ack and --ack need a file of text, in UTF-8"))?;
-        Ok(Message { text, reply_to, ack, ask_ack }.to_payload())
+        let Self { reply_to, ask_ack, ack, sos, position } = self;
+        let text = String::from_utf8(payload).map_err(|_| {
+            bad_input("--reply-to, --ask-ack, --ack, --sos and --position need a file of text, in UTF-8")
+        })?;
+        Ok(Message { text, reply_to, ack, ask_ack, sos, position, ..Message::default() }.to_payload())
     }
 }
 
@@ -92,12 +103,13 @@ impl Draft {
         if !may_be_repeat {
             check_files(&paths)?;
         }
-        let (names, text) = words.read(file.is_some(), marks.ack.is_none() && paths.is_empty())?;
+        let (names, text) = words.read(file.is_some(), marks.needs_text() && paths.is_empty())?;
         let to: Vec<_> = names.iter().map(|name| normal_name(name)).collect();
         let payload = match &file {
             Some(file) => read_some(file, PAYLOAD_BYTES_MAX)?,
             None => text.iter().flat_map(|text| text.text.bytes()).collect(),
         };
+        let urgent = urgent || marks.sos;
         let payload = marks.add_to(payload, file.is_some())?;
         let device = super::open(context)?;
         if let Some(Text { text, may_be_name: true }) = &text
