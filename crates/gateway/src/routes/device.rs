@@ -45,6 +45,26 @@ pub(super) async fn count_answer(gateway: State, answer: Response) -> Response {
 }
 
 #[derive(Serialize, ToSchema)]
+pub(super) struct Device {
+    name: Option<String>,
+    /// The network's, by which validities count, in Unix milliseconds. After a reboot it is unknown until a relay has told it.
+    time: Option<u64>,
+    /// With it, bundles need tickets, and a standby gets whatever is not confirmed.
+    failover: bool,
+}
+
+/// Describe this device
+#[utoipa::path(get, path = "/v1/device",
+    responses((status = 200, description = "As it is now.", body = Device), DeviceFailure))]
+pub(super) async fn show_device(gateway: State) -> Result<Json<Device>, Problem> {
+    let describe = |device: &postern_device::Client| {
+        let (name, time) = (device.status().name, device.time().map(|time| time.0));
+        Ok(Device { name, time, failover: device.settings().failover })
+    };
+    gateway.call(describe).await.map(Json)
+}
+
+#[derive(Serialize, ToSchema)]
 pub(super) struct Contacts {
     contacts: Vec<Contact>,
 }

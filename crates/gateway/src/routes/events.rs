@@ -8,7 +8,7 @@ use axum::body::Body;
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
-use postern_device::Page;
+use postern_device::{Event, Page};
 use postern_rest::{Json, Problem, Query, Whole};
 use postern_wire::Hash;
 use serde::{Deserialize, Serialize};
@@ -74,7 +74,11 @@ struct Status {
 impl<'a> From<&'a Page> for Events<'a> {
     fn from(page: &'a Page) -> Self {
         let events = page.items.iter().filter_map(|(number, event)| {
-            let line = Line::of(event, |file| Some(super::files::path_of(file)))?;
+            let mut line = Line::of(event, |file| Some(super::files::path_of(file)))?;
+            // `recv` dates only orders. A consumer must tell a report that has waited for a day from a fresh one.
+            if let (Line::Bundle { sent_at, sent_after, .. }, Event::Bundle(bundle)) = (&mut line, event) {
+                (*sent_at, *sent_after) = (bundle.sent_at, bundle.sent_after);
+            }
             Some(Item { line, number: *number, event_id: event_id(event)? })
         });
         Self { events: events.collect(), status: page.into() }

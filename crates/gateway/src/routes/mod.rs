@@ -59,6 +59,7 @@ pub(crate) fn all(gateway: Arc<Gateway>, tokens: Tokens<Holder>) -> Router {
         .routes(routes!(uploads::upload))
         .routes(routes!(files::list_files))
         .routes(routes!(files::download, files::remove_file))
+        .routes(routes!(device::show_device))
         .routes(routes!(device::list_contacts))
         .routes(routes!(device::metrics));
     let schemas = &mut guarded.get_openapi_mut().components.get_or_insert_default().schemas;
