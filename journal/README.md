@@ -9,6 +9,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Custody: what counts as accepted, and one merge for everything](custody-protocol.md)
 - [Runs, branches and what a receipt can prove](runs-and-branches.md)
 - [Two survivors are enough](two-survivors.md)
+- [Proofs in place of waits: pairing on a word, covers and early heirs](proofs-in-place-of-waits.md)
 - [The fence: where sockets live](fence.md)
 - [Expiry while a relay is frozen](expiry-and-the-timer.md)
 - [The shape of the relay](relay-shape.md)

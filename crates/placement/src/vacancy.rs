@@ -36,18 +36,26 @@ pub(crate) fn update(layout: &mut Layout) {
 }
 
 /// A relay that is only cut from the authority still counts. One that goes on reporting while it is lost to both
-/// others, as when its disk hangs, does not.
+/// others, as when its disk hangs, does not. One survivor may be cut from the authority, since it pairs on the other's word.
 fn leaves_two_survivors(layout: &Layout, share: &Share, zone: usize) -> bool {
     let [one, other] = share.others(zone);
     let relay = &layout.members[share.custodians[zone]].relay;
     let misses = |peer: usize| {
         layout.members[peer].relay.report.is_some_and(|report| report.unreachable.contains(&relay.card.relay))
     };
-    (relay.silent_for >= VACATE_AFTER || misses(one) && misses(other))
-        && (0..ZONES).all(|survivor| survivor == zone || share.whole[survivor])
-        && reaches(layout, one, other)
-        && reaches(layout, other, one)
+    let heard = || (0..ZONES).filter(|it| *it != zone && is_heard(layout, share.custodians[*it]));
+    let is_ready = |survivor: usize| {
+        share.whole[survivor]
+            && reaches(layout, share.custodians[survivor], share.custodians[ZONES - zone - survivor])
+    };
+    (!is_heard(layout, share.custodians[zone]) || misses(one) && misses(other))
+        && heard().next().is_some()
+        && heard().all(is_ready)
         && !is_in_touch(layout, share, zone)
+}
+
+fn is_heard(layout: &Layout, member: usize) -> bool {
+    layout.members[member].relay.silent_for < VACATE_AFTER
 }
 
 fn is_in_touch(layout: &Layout, share: &Share, zone: usize) -> bool {
@@ -55,6 +63,7 @@ fn is_in_touch(layout: &Layout, share: &Share, zone: usize) -> bool {
 }
 
 fn reaches(layout: &Layout, from: usize, to: usize) -> bool {
-    let (from, to) = (&layout.members[from], &layout.members[to].relay.card.relay);
-    from.up && from.relay.report.is_some_and(|report| report.in_touch.contains(to))
+    let (is_heard, from, to) =
+        (is_heard(layout, from), &layout.members[from], &layout.members[to].relay.card.relay);
+    is_heard && from.up && from.relay.report.is_some_and(|report| report.in_touch.contains(to))
 }

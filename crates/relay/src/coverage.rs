@@ -5,9 +5,19 @@
 //! `tests/survivors` explores these rules.
 
 use postern_wire::Time;
-use postern_wire::{Partition, RelayId, pb};
+use postern_wire::{BootId, Partition, RelayId, pb};
 
 use crate::layout::{Custodian, Layout, ZONES_NEEDED};
+
+/// Enough of a boot's random id to tell it from every other boot of any relay.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Boot(pub(crate) u64);
+
+impl From<BootId> for Boot {
+    fn from(id: BootId) -> Self {
+        Self(u64::from_be_bytes(std::array::from_fn(|at| id.0[at])))
+    }
+}
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Coverage {
@@ -15,8 +25,15 @@ pub(crate) struct Coverage {
     pub(crate) whole: bool,
     /// It has lost nothing since a checkpoint that named this epoch.
     pub(crate) unbroken_from: Option<u64>,
-    /// The vacancy that it knows of, by its first epoch. It refuses the vacant custodian's copies while that lasts.
+    /// The vacancy that it heeds, by its first epoch. It refuses the vacant custodian's copies while that lasts.
     pub(crate) vacancy: Option<u64>,
+    /// That vacancy, if it is open and in effect, and this is one whole survivor's answer to the other. Every later boot
+    /// will heed it too.
+    pub(crate) shuns_in: Option<u64>,
+    /// It is not whole, but has lost nothing in this boot.
+    pub(crate) unbroken_boot: Option<Boot>,
+    /// Other custodians' boots, by seat. It is whole, and has merged from the whole third custodian since each began.
+    pub(crate) covers: [Option<Boot>; 3],
     /// It has merged from the other survivor in this vacancy, and so has all that was accepted before its end.
     pub(crate) paired_in: Option<u64>,
     /// It was whole when it was replaced, having been a custodian since this epoch.
@@ -40,6 +57,14 @@ impl Coverage {
         self.whole_at > Time(0) && !self.is_old
     }
 
+    /// What that relay may be told. The vacant custodian must not take itself for a survivor.
+    pub(crate) fn for_asker(mut self, layout: &Layout, partition: Partition, asker: RelayId) -> Option<Self> {
+        let seat = layout.custodians(partition).iter().position(|custodian| custodian.relay == asker)?;
+        self.shuns_in.take_if(|_| layout.vacancy(partition).is_some_and(|it| it.relay == asker));
+        self.covers = std::array::from_fn(|at| self.covers[at].filter(|_| at == seat));
+        Some(self)
+    }
+
     pub(crate) fn read(end: &pb::MergeEnd) -> Self {
         let pb::MergeEnd {
             whole,
@@ -52,9 +77,15 @@ impl Coverage {
             is_blank,
             seems_unbroken_from,
             seems_left_whole,
+            shuns_in,
+            unbroken_boot,
+            covers,
             ..
         } = *end;
         Self {
+            shuns_in,
+            unbroken_boot: unbroken_boot.map(Boot),
+            covers: [covers.map(Boot), None, None],
             whole,
             unbroken_from,
             vacancy,
@@ -80,8 +111,14 @@ impl Coverage {
             is_blank,
             seems_unbroken_from,
             seems_left_whole,
+            shuns_in,
+            unbroken_boot,
+            covers,
         } = self;
         pb::MergeEnd {
+            shuns_in,
+            unbroken_boot: unbroken_boot.map(|boot| boot.0),
+            covers: covers.into_iter().flatten().next().map(|boot| boot.0),
             whole,
             unbroken_from,
             vacancy,
@@ -195,7 +232,10 @@ impl Heard<'_> {
             self.coverage(custodian.relay).is_some_and(|coverage| {
                 let is_made_up =
                     |from| self.has_predecessor(custodian, from) || self.has_survivor(custodian, from);
-                coverage.whole || coverage.unbroken_from.is_some_and(is_made_up)
+                let has_earlier_boots = |boot| self.all().any(|(_, it)| it.covers.contains(&Some(boot)));
+                coverage.whole
+                    || coverage.unbroken_from.is_some_and(is_made_up)
+                    || coverage.unbroken_boot.is_some_and(has_earlier_boots)
             })
         })
     }

@@ -99,6 +99,10 @@ pub(crate) enum Effect {
     CallerLeft(ServerLink),
     /// This relay's link to the peer has answered for the first time.
     PeerReady,
+    /// The peer has a fresh lease and a link, after it has lacked either.
+    PeerRecovered(RelayId),
+    /// The peer answers from another boot than it did.
+    PeerRestarted(RelayId),
     /// The peer is so late with an answer that senders should look for another way.
     PeerOverdue(RelayId),
     PeerLost {

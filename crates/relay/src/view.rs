@@ -6,7 +6,7 @@ use postern_wire::pb::Reason;
 use postern_wire::{BootId, BootTime, KeyRing, Partition, PassKey, PublicKey, RelayId};
 
 use crate::custody::Custody;
-use crate::layout::Layout;
+use crate::layout::{Layout, Vacancy};
 
 /// The present moment, and what the authority has signed as of then.
 #[derive(Clone, Copy)]
@@ -87,9 +87,18 @@ impl View<'_> {
 
     /// A vacancy's end holds only once it is in effect, since until then a restore of the authority can lose it.
     fn is_vacant(self, partition: Partition, relay: RelayId) -> bool {
-        self.layout.vacancy(partition).is_some_and(|vacancy| {
+        self.heeded_vacancy(partition).is_some_and(|vacancy| {
             vacancy.relay == relay && vacancy.until.is_none_or(|until| until > self.effective_epoch())
         })
+    }
+
+    /// The partition's latest vacancy, unless only a peer has shown it. A relay that is cut from the authority would never
+    /// hear that its end is in effect, and would shun a custodian that is back.
+    pub(crate) fn heeded_vacancy(self, partition: Partition) -> Option<Vacancy> {
+        let is_named = |it: &Vacancy| {
+            self.gate.lease().is_none_or(|lease| it.from <= lease.checkpoint().placement_epoch)
+        };
+        self.layout.vacancy(partition).filter(is_named)
     }
 
     /// Whether this relay itself can take new bundles.

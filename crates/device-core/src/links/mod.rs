@@ -168,6 +168,12 @@ impl Links {
                 self.dismissal = Some(reason);
                 self.end(parts, id, Fault::Failed);
             }
+            Input::Frame(Frame::Recovered(pb::Recovered { key, ago_ms }), _) if link.serving => {
+                let since = BootTime(at.0.saturating_sub(Duration::from_millis(ago_ms.into())));
+                let named =
+                    parts.directory.relays().iter().filter(|it| it.custodian && it.key.0[..] == key[..]);
+                named.for_each(|custodian| self.search.take_recovery(&custodian.address, since));
+            }
             Input::Parcels(..) | Input::Frame(..) if link.serving => {
                 if matches!(input, Input::Parcels(..)) && link.delay() == Some(Delay::Collecting) {
                     link.take_piece(at);
@@ -306,7 +312,8 @@ impl Links {
         if let Some((rival, trouble)) = rival {
             // A stale relay hands nothing over, though it stores what is sent.
             let is_no_better = trouble == Some(Reason::CheckpointStale)
-                || trouble == Some(Reason::NotWhole) && parts.outbox.edges.unaccepted().is_empty()
+                || matches!(trouble, Some(Reason::NotWhole | Reason::NoSecondZone))
+                    && parts.outbox.edges.unaccepted().is_empty()
                 || self.homing.has_dialled(id);
             if lease.stale && is_no_better && !rival_is_silent {
                 return self.end(parts, id, Fault::Unhelpful);

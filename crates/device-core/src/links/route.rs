@@ -75,10 +75,17 @@ pub(super) enum Fault {
 }
 
 #[derive(Default)]
+struct Penalty {
+    given_at: BootTime,
+    until: BootTime,
+    strikes: u32,
+}
+
+#[derive(Default)]
 pub(super) struct Router {
     /// From the last relay or authority node that showed the way. They may be out of date, so they are not stored.
     hints: Vec<Target>,
-    penalties: BTreeMap<String, (BootTime, u32)>,
+    penalties: BTreeMap<String, Penalty>,
     /// Addresses at which the last dial for a custodian connected, and its handshake failed.
     refusing: BTreeSet<String>,
     /// The custodians that go last, in that order. `None` until it is read from the store.
@@ -166,7 +173,7 @@ impl Router {
     }
 
     pub(super) fn penalize(&mut self, tx: &mut Transaction, address: &str, fault: Fault) {
-        let (until, strikes) = self.penalties.entry(address.into()).or_default();
+        let Penalty { given_at, until, strikes } = self.penalties.entry(address.into()).or_default();
         let (min, max) = match fault {
             Fault::Failed if *strikes < OUT_OF_COVERAGE_STRIKES => (FAILED_MIN, FAILED_MAX),
             // It may have lacked only a peer's link, which a restart brings back within moments.
@@ -174,7 +181,7 @@ impl Router {
             Fault::Failed | Fault::Unhelpful => (UNHELPFUL_MIN, UNHELPFUL_MAX),
             Fault::Intercepted => (INTERCEPTED_MIN, INTERCEPTED_MAX),
         };
-        *until = tx.now + backoff(&mut tx.entropy, min, max, *strikes);
+        (*given_at, *until) = (tx.now, tx.now + backoff(&mut tx.entropy, min, max, *strikes));
         *strikes = strikes.saturating_add(1);
         tracing::trace!(address, strikes, "an address has failed");
     }
@@ -190,8 +197,13 @@ impl Router {
         self.refusing.clear();
     }
 
+    /// Forgets the address's failures, unless the last was after that moment.
+    pub(super) fn pardon(&mut self, address: &str, before: BootTime) {
+        self.penalties.retain(|other, penalty| other != address || penalty.given_at > before);
+    }
+
     pub(super) fn strikes(&self, address: &str) -> u32 {
-        self.penalties.get(address).map_or(0, |(_, strikes)| *strikes)
+        self.penalties.get(address).map_or(0, |penalty| penalty.strikes)
     }
 
     /// The relay at that address has answered under the key that the device remembers.
@@ -207,7 +219,7 @@ impl Router {
     }
 
     fn free_at(&self, address: &str) -> BootTime {
-        self.penalties.get(address).map(|(until, _)| *until).unwrap_or_default()
+        self.penalties.get(address).map(|penalty| penalty.until).unwrap_or_default()
     }
 }
 

@@ -187,6 +187,17 @@ impl Search {
         self.leave(id);
     }
 
+    /// A custodian is back since then. TCP would repeat an earlier connect to it only after seconds.
+    pub(super) fn take_recovery(&mut self, address: &str, at: BootTime) {
+        self.router.pardon(address, at);
+        let is_outdated = |dial: &mut Dial| {
+            dial.target.address == address
+                && matches!(dial.stage, Stage::Connecting)
+                && dial.dialled_at + SLOW_CONNECT < at
+        };
+        self.ended.extend(self.dials.extract_if(.., is_outdated).map(|dial| dial.id));
+    }
+
     /// Ends a dial that has done its job.
     pub(super) fn leave(&mut self, id: LinkId) {
         self.ended.extend(self.dials.extract_if(.., |dial| dial.id == id).map(|dial| dial.id));

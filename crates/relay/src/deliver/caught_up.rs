@@ -49,6 +49,7 @@ pub(super) struct Request {
     /// Whether the last look at it ended with the wait for a checkpoint from after `asked_at`.
     awaits_checkpoint: bool,
     told_to_stay_at: BootTime,
+    referred_through: BootTime,
 }
 
 enum Progress {
@@ -155,6 +156,7 @@ impl Delivering<'_> {
             told: None,
             awaits_checkpoint: false,
             told_to_stay_at: self.view.now,
+            referred_through: BootTime::default(),
         });
         Ok(())
     }
@@ -231,13 +233,13 @@ impl Delivering<'_> {
         };
         let progress = self.advance(link, (device, partition), &mut request, &mut stream);
         self.sessions.stranded.note(device, &progress, self.view.now);
+        let is_delayed_here = progress.as_ref().is_err_and(|reason| reason.concerns_relay());
         let verdict = match progress {
             Ok(None) => None,
             Ok(Some(held)) => Some((Reason::Unspecified, held)),
             Err(reason) => (request.told != Some(reason)).then(|| (reason, Vec::new())),
         };
         let may_be_purged = verdict.is_some() && self.may_be_purged(partition);
-        let Some(session) = self.sessions.all.get_mut(&link) else { return };
         if let Some((reason, held)) = verdict {
             request.told = Some(reason);
             if reason == Reason::Unspecified {
@@ -265,6 +267,10 @@ impl Delivering<'_> {
             request.told_to_stay_at = self.view.now;
             self.fence.tell(net, link, ToDevice::Answers(pb::Answers::default()));
         }
+        if is_delayed_here {
+            self.tell_of_recoveries(net, link, partition, &mut request.referred_through);
+        }
+        let Some(session) = self.sessions.all.get_mut(&link) else { return };
         (session.request, session.stream) = (Some(request), Some(stream));
     }
 

@@ -7,7 +7,7 @@
 //!    `cutoffs` keeps bundles that are about to expire from ending each of the device's links.
 //!    `fetch` adds the pieces of the files that it asks for, and `leads` bounds what urgent edges gain.
 //! 4. `caught_up` says when nothing is missing, by `comparing` the mailbox with the co-custodians.
-//!    On a full disk, that may end in a `shortfall`.
+//!    On a full disk, that may end in a `shortfall`. A delayed device gets `referrals` to custodians that are back.
 //! 5. `receipts` frees what it has acknowledged, and tells the co-custodians. `seconding` learns when one has a file's.
 
 mod beats;
@@ -25,6 +25,7 @@ mod load;
 mod order;
 mod overload;
 mod receipts;
+mod referrals;
 mod reminders;
 mod reviews;
 mod rewind;

@@ -8,6 +8,7 @@ use postern_wire::pb::{self, Reason};
 use postern_wire::{BootTime, DeviceId, Hash, IdMap, IdSet, LinkId, Partition, PublicKey, RelayId, Release};
 
 use super::Bulk;
+use crate::coverage::Boot;
 use crate::custody::{Custody, SignedKind};
 use crate::effect::{Effect, Effects};
 use crate::fence::Sockets;
@@ -57,6 +58,8 @@ struct Peer {
     /// When it last answered or, if it never has, when it was first dialled.
     silent_since: Option<BootTime>,
     dial_at: BootTime,
+    /// By its last pong.
+    boot: Option<Boot>,
 }
 
 impl Peer {
@@ -90,6 +93,8 @@ pub(crate) struct Outbound {
     has_slack: bool,
     is_full: bool,
     is_blank: bool,
+    /// Since when its pongs have shown a fresh lease.
+    serves_since: Option<BootTime>,
     usage: Option<pb::Usage>,
     has_skipped: bool,
     is_in_zone: bool,
@@ -303,6 +308,20 @@ impl Peers {
         self.outbound(relay).is_some_and(|link| link.is_ready && !link.is_blank)
     }
 
+    /// A boot of that peer which has begun.
+    pub(crate) fn boot(&self, relay: RelayId) -> Option<Boot> {
+        self.all.get(&relay)?.boot
+    }
+
+    pub(crate) fn serves_since(&self, relay: RelayId) -> Option<BootTime> {
+        self.outbound(relay)?.serves_since
+    }
+
+    /// Whether it answers, and has no fresh lease.
+    pub(crate) fn is_stale(&self, relay: RelayId) -> bool {
+        self.outbound(relay).is_some_and(|link| link.is_ready && link.serves_since.is_none())
+    }
+
     /// Who held how much of the peer's disk at its last pong.
     pub(crate) fn usage(&self, relay: RelayId) -> Option<&pb::Usage> {
         self.outbound(relay)?.usage.as_ref()
@@ -421,6 +440,7 @@ impl Peers {
                 has_slack: false,
                 is_full: false,
                 is_blank: false,
+                serves_since: None,
                 usage: None,
                 has_skipped: true,
                 is_in_zone,
@@ -573,6 +593,8 @@ impl Peers {
             keeps_give_ups: true,
             answers_marks: true,
             is_blank: view.is_blank,
+            is_stale: view.gate.open(view.now).is_err(),
+            boot: Some(Boot::from(view.boot).0),
         };
         reply(net, link, Reply::Pong(pong));
     }
@@ -604,7 +626,13 @@ impl Peers {
         if !pong.answers_marks {
             return tracing::error!(?relay, "upgrade this peer: it runs a release before {}", Release::FLOOR);
         }
-        let Some(link) = self.link(relay) else { return };
+        let Some(Peer { link: Some(link), boot, .. }) = self.all.get_mut(&relay) else { return };
+        if std::mem::replace(boot, pong.boot.map(Boot)).is_some_and(|earlier| Some(earlier) != *boot) {
+            effects.push_back(Effect::PeerRestarted(relay));
+        }
+        effects
+            .extend((!pong.is_stale && link.serves_since.is_none()).then_some(Effect::PeerRecovered(relay)));
+        link.serves_since = link.serves_since.or(Some(now)).filter(|_| !pong.is_stale);
         link.pings = [now - link.pinged_at, link.pings[0]];
         // Queueing and freezes only ever add, so a long sample says little about the distance.
         let known = if link.is_ready { link.round_trip } else { ROUND_TRIP_GUESS };

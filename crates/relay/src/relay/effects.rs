@@ -88,6 +88,8 @@ impl Relay {
                 self.merges.caller_left(link);
             }
             Effect::PeerReady => self.merges.wake(),
+            Effect::PeerRecovered(peer) => self.repair().peer_recovered(peer),
+            Effect::PeerRestarted(peer) => self.repair().peer_restarted(peer),
             Effect::PeerOverdue(peer) => self.accept().peer_overdue(net, peer),
             Effect::PeerLost { peer, was_ready } => {
                 self.accept().peer_lost(net, peer);

@@ -135,6 +135,7 @@ impl Relay {
             PeerRequest::Summary(summary) => self.repair().take_summary(net, caller, summary)?,
             PeerRequest::Enough(_) => self.repair().cut_answers_short(net, caller.link),
             PeerRequest::Offer(partition) => self.repair().take_offer(caller.relay, partition),
+            PeerRequest::Pair(pair) => self.repair().take_call_to_pair(caller.relay, pair),
             PeerRequest::Taken(partition) => self.merges.note_taken(partition, caller.relay),
             PeerRequest::Skipped(_) => {
                 self.replicas.fall_behind(self.ledger.view(self.now), caller.relay, None)

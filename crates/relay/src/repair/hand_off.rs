@@ -102,13 +102,7 @@ impl Repairing<'_> {
     pub(crate) fn take_offer(&mut self, peer: RelayId, partition: Partition) {
         let pause = self.merges.unfinished.get(&(peer, partition)).map_or(Duration::ZERO, |it| it.pause());
         if let Some(replica) = self.replicas.get_mut(partition) {
-            replica.schedule(Due {
-                peer,
-                at: self.view.now + pause,
-                is_needed: false,
-                is_offered: true,
-                missed_since: None,
-            });
+            replica.schedule(Due { is_offered: true, ..Due::routine(peer, self.view.now + pause) });
             self.peers.keep_dialling(peer, self.view.now);
             self.merges.wake();
         }

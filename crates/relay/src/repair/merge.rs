@@ -28,6 +28,7 @@ use crate::effect::{Effect, MailboxCheck};
 use crate::fence::Sockets;
 use crate::lacks::Lacks;
 use crate::proofs::{Checked, Origin};
+use crate::replicas::Outset;
 use crate::work::{self, Slice};
 
 const SUMMARY_FRAME_BYTES: usize = 256 << 10;
@@ -40,6 +41,7 @@ const ANSWER_PATIENCE: Duration = Duration::from_secs(30);
 pub(super) enum Purpose {
     Partition {
         generation: u64,
+        outset: Outset,
     },
     Mailbox(MailboxCheck),
     /// A full disk can take no bundle, but a receipt that it has missed would free some.
@@ -56,8 +58,6 @@ pub(super) struct Merge {
     pub(super) began: BootTime,
     /// When it was last asked for, or something came for it.
     stirred_at: BootTime,
-    /// The epoch that was in effect when it began.
-    pub(super) effective_epoch: u64,
     /// Something that the peer sent could not be kept.
     is_spoiled: bool,
     /// Of the present answer, which leaves them out of a mailbox if the disk is full.
@@ -139,7 +139,6 @@ impl Repairing<'_> {
                 purpose,
                 began: self.view.now,
                 stirred_at: self.view.now,
-                effective_epoch: self.view.effective_epoch(),
                 is_spoiled: false,
                 lacks: Lacks::default(),
                 gist: Some(Gist::default()),

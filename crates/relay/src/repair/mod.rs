@@ -122,6 +122,21 @@ impl Repairing<'_> {
         self.replicas.make_up_for(self.view, peer);
     }
 
+    pub(crate) fn peer_recovered(&mut self, peer: RelayId) {
+        self.replicas.peer_recovered(self.view, peer);
+        self.merges.wake();
+    }
+
+    pub(crate) fn peer_restarted(&mut self, peer: RelayId) {
+        self.replicas.peer_restarted(self.view, peer);
+        self.merges.wake();
+    }
+
+    pub(crate) fn take_call_to_pair(&mut self, peer: RelayId, pb::Pair { partition, vacancy }: pb::Pair) {
+        self.replicas.take_call_to_pair(self.view, peer, partition, vacancy);
+        self.line_up(partition);
+    }
+
     pub(crate) fn take_up_replicas(&mut self) {
         if self.replicas.take_up(self.view) {
             self.merges.wake();

@@ -7,20 +7,20 @@ use std::time::Duration;
 use postern_store::Room;
 use postern_wire::pb::Reason;
 use postern_wire::pb::peer_request::Kind as Request;
-use postern_wire::{BootTime, Partition, RelayId};
+use postern_wire::{BootTime, Partition, RelayId, pb};
 
 use super::Repairing;
 use super::merge::{Merge, Purpose};
 use crate::coverage::Coverage;
 use crate::fence::Sockets;
-use crate::replicas::{Due, Replica};
+use crate::replicas::{Due, Outset, Replica};
 use crate::unsynced::Unsynced;
 use crate::work;
 
 /// Partitions at a time, in each lane.
 const PARTITION_MERGES_MAX: usize = 12;
-/// While frames wait this long for the thread, fewer start: twelve would take half of it from the phones. Pairing is
-/// exempt, since until then a second failure delays phones for as long as the first lasts.
+/// While frames wait this long for the thread, fewer start: twelve would take half of it from the phones. Pairing and
+/// covering are exempt, since until then a second failure delays phones for as long as the first lasts.
 const BUSY_FROM: Duration = Duration::from_millis(3);
 const BUSY_PARTITION_MERGES_MAX: usize = 1;
 /// After a restart, busy or not. Each brings little, so their number sets the pace.
@@ -61,7 +61,7 @@ const LANES: [Lane; 4] = [Lane::Filling, Lane::Moving, Lane::Returning, Lane::Ch
 /// A merge that could start. The least goes first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Ripe {
-    /// It is not for pairing, nor for a returning copy that no survivor stands in for.
+    /// It is not for pairing or covering, nor for a returning copy that no survivor stands in for.
     can_wait: bool,
     is_routine: bool,
     at: BootTime,
@@ -128,21 +128,22 @@ impl Repairing<'_> {
         // Partitions start with different peers, so that repair draws on all of them.
         let (index, due) = ripe
             .min_by_key(|(index, due)| {
-                (!due.is_needed, due.at, (index + partition as usize) % replica.due.len())
+                (!due.is_pressing, !due.is_needed, due.at, (index + partition as usize) % replica.due.len())
             })
             .filter(|_| replica.running.is_none() && replica.may_merge(self.view))?;
-        let pairs = replica.unpaired_with(self.view, partition).is_some_and(|(with, _)| with == due.peer);
+        let pairs = replica.unpaired_with(self.view, partition) == Some(due.peer);
         let lane = match replica.is_whole() {
             true => Lane::Checking,
             false if replica.has_been_away() && due.is_needed => Lane::Returning,
             false if replica.merged().is_empty() && self.is_kept_by_all_earlier(partition) => Lane::Moving,
             false => Lane::Filling,
         };
-        let can_wait = if lane == Lane::Returning { self.has_stand_ins(partition) } else { !pairs };
+        let can_wait =
+            if lane == Lane::Returning { self.has_stand_ins(partition) } else { !(pairs || due.is_pressing) };
         Some((lane, Ripe { can_wait, is_routine: !due.is_needed, at: due.at, partition, index }))
     }
 
-    fn line_up(&mut self, partition: Partition) {
+    pub(super) fn line_up(&mut self, partition: Partition) {
         if let Some((lane, ripe)) = self.replicas.get(partition).and_then(|it| self.ripe(partition, it)) {
             self.merges.schedule.waiting[lane as usize].push(Reverse(ripe));
         }
@@ -185,7 +186,8 @@ impl Repairing<'_> {
         };
         self.merges.schedule.running.push((partition, lane));
         let (due, generation) = (*replica.running.insert(replica.due.swap_remove(index)), replica.generation);
-        self.ask_to_merge(net, due.peer, partition, Purpose::Partition { generation });
+        let outset = Outset::of(self.view, partition, due.peer, |relay| self.peers.boot(relay));
+        self.ask_to_merge(net, due.peer, partition, Purpose::Partition { generation, outset });
     }
 
     pub(super) fn ask_for_receipts_if_full(&mut self, net: &mut Sockets) {
@@ -219,7 +221,7 @@ impl Repairing<'_> {
     }
 
     fn settle_merge(&mut self, net: &mut Sockets, merge: &Merge, coverage: Coverage) {
-        let Merge { peer, partition, purpose: Purpose::Partition { generation }, .. } = *merge else {
+        let Merge { peer, partition, purpose: Purpose::Partition { generation, outset }, .. } = *merge else {
             return;
         };
         if self.replicas.get(partition).is_none_or(|replica| replica.generation != generation) {
@@ -230,7 +232,7 @@ impl Repairing<'_> {
         {
             link.ask(net, Request::Taken(partition));
         }
-        self.replicas.note_merged(self.view, partition, merge.effective_epoch, (peer, coverage));
+        self.replicas.note_merged(self.view, partition, outset, (peer, coverage));
         if coverage.whole
             && self.view.is_surely_co_custodian(partition, peer)
             && let Some(replica) = self.replicas.get_mut(partition)
@@ -245,22 +247,31 @@ impl Repairing<'_> {
             let is_done = replica.is_whole() || (coverage.whole && !is_vacant);
             let interval = if is_done { ROUTINE_INTERVAL } else { UNWHOLE_INTERVAL };
             let spread = Duration::from_millis(self.entropy.below(interval.as_millis() as u64));
-            replica.schedule(Due {
-                peer,
-                at: self.view.now + interval / 2 + spread,
-                is_needed: false,
-                is_offered: false,
-                missed_since: None,
-            });
+            replica.schedule(Due::routine(peer, self.view.now + interval / 2 + spread));
         }
-        if let Some(replica) = self.replicas.get_mut(partition)
-            && let Some((survivor, _)) = replica.unpaired_with(self.view, partition)
-        {
-            let was_in_vain = survivor == peer && merge.effective_epoch == self.view.effective_epoch();
+        self.go_on_pairing(net, partition, outset, (peer, coverage));
+        self.line_up(partition);
+    }
+
+    /// After a merge from `peer`: has each survivor merge from the other, unless it has paired.
+    fn go_on_pairing(
+        &mut self,
+        net: &mut Sockets,
+        partition: Partition,
+        outset: Outset,
+        (peer, theirs): (RelayId, Coverage),
+    ) {
+        let Some(replica) = self.replicas.get_mut(partition) else { return };
+        let Some((survivor, vacancy)) = replica.survives_with(self.view, partition) else { return };
+        if survivor == peer && theirs.whole && theirs.paired_in < Some(vacancy.from) {
+            self.peers.tell(net, peer, Request::Pair(pb::Pair { partition, vacancy: vacancy.from }));
+        }
+        let was_in_vain = survivor == peer && outset.effective_epoch == self.view.effective_epoch();
+        // A stale peer's recovery brings the next try.
+        if !(replica.is_paired(self.view, partition) || was_in_vain && self.peers.is_stale(peer)) {
             replica
                 .need(survivor, self.view.now + if was_in_vain { UNWHOLE_INTERVAL } else { Duration::ZERO });
         }
-        self.line_up(partition);
     }
 
     fn stop_running(&mut self, partition: Partition) -> Option<Due> {

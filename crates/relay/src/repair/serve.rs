@@ -195,8 +195,9 @@ impl Repairing<'_> {
             work::count(grants.len());
             grants.sort_by_cached_key(|grant| directory[*grant].terms.recipient);
         }
-        let is_for_custodian = self.view.layout.custodian(partition, asker).is_some();
-        let coverage = self.replicas.coverage(self.view, partition).filter(|_| is_for_custodian);
+        let for_asker =
+            |(own, at): (Coverage, u64)| Some((own.for_asker(self.view.layout, partition, asker)?, at));
+        let coverage = self.replicas.coverage(self.view, partition).and_then(for_asker);
         let room = ANSWER_BYTES.max(theirs.bytes * ANSWER_BYTES_PER_SUMMARY_BYTE);
         let plan = Plan {
             room,

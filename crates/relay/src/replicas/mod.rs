@@ -1,6 +1,7 @@
 //! This relay's copy of each of its partitions: whether it is whole, and whom it must merge from.
 
 mod openings;
+mod witnessing;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,10 +13,10 @@ use postern_wire::{BootTime, Header, Partition, RelayId};
 use smallvec::SmallVec;
 
 pub(crate) use self::openings::{Lone, Openings};
-use crate::coverage::{Coverage, Heard};
+pub(crate) use self::witnessing::Outset;
+use crate::coverage::{Boot, Coverage, Heard};
 use crate::custody::{Directory, Kept};
 use crate::effect::Effect;
-use crate::layout::Vacancy;
 use crate::view::View;
 
 /// Lets a burst of refusals, or copies that are still in flight, pass first.
@@ -36,6 +37,18 @@ pub(crate) struct Due {
     pub(crate) is_offered: bool,
     /// Since when this relay knows that the peer has something for it.
     pub(crate) missed_since: Option<BootTime>,
+    /// Until it is made, one more failure would delay phones for as long as that lasts.
+    pub(crate) is_pressing: bool,
+}
+
+impl Due {
+    pub(crate) fn routine(peer: RelayId, at: BootTime) -> Self {
+        Self { peer, at, is_needed: false, is_offered: false, missed_since: None, is_pressing: false }
+    }
+
+    fn needed(peer: RelayId, at: BootTime) -> Self {
+        Self { is_needed: true, ..Self::routine(peer, at) }
+    }
 }
 
 #[derive(Default)]
@@ -59,6 +72,8 @@ pub(crate) struct Replica {
     is_old: bool,
     /// The vacancy in which it has merged from the other survivor.
     paired_in: Option<u64>,
+    /// See [`Coverage::covers`]. They count once this copy is whole.
+    covers: [Option<Boot>; 3],
     /// Until whole: whom it has merged from.
     merged: Vec<(RelayId, Coverage)>,
     pub(crate) due: SmallVec<[Due; 2]>,
@@ -92,10 +107,6 @@ impl Replica {
         self.whole_at > Time(0)
     }
 
-    pub(crate) fn is_paired(&self, view: View, partition: Partition) -> bool {
-        view.layout.vacancy(partition).is_some_and(|it| it.until.is_none() && self.paired_in == Some(it.from))
-    }
-
     pub(crate) fn merged(&self) -> &[(RelayId, Coverage)] {
         &self.merged
     }
@@ -118,7 +129,7 @@ impl Replica {
 
     fn coverage(&self, view: View, partition: Partition) -> Coverage {
         let Self { whole, unbroken_from, paired_in, whole_at, is_old, seems_unbroken_from, .. } = *self;
-        let vacancy = view.layout.vacancy(partition).map(|vacancy| vacancy.from);
+        let vacancy = view.heeded_vacancy(partition).map(|vacancy| vacancy.from);
         let is_blank = self.is_blank(view);
         // Only the authority knows whether the relay has run on another disk since, and it says so before a lease.
         let whole_at = if unbroken_from.is_some() { whole_at } else { Time(0) };
@@ -131,6 +142,9 @@ impl Replica {
             is_old,
             is_blank,
             seems_unbroken_from,
+            shuns_in: self.survives_with(view, partition).map(|(_, vacancy)| vacancy.from),
+            unbroken_boot: (!whole && self.damaged_at.is_none()).then(|| view.boot.into()),
+            covers: self.covers.map(|boot| boot.filter(|_| whole)),
             ..Coverage::default()
         }
     }
@@ -145,15 +159,6 @@ impl Replica {
         let named =
             view.gate.lease().filter(|_| is_since_damage).map(|lease| lease.checkpoint().placement_epoch);
         self.unbroken_from = self.unbroken_from.or(named);
-    }
-
-    /// The other survivor, while this whole copy has yet to merge from it in a vacancy that is in effect.
-    pub(crate) fn unpaired_with(&self, view: View, partition: Partition) -> Option<(RelayId, Vacancy)> {
-        let vacancy = view.layout.vacancy(partition).filter(|vacancy| {
-            let is_open = vacancy.from <= view.effective_epoch() && vacancy.until.is_none();
-            is_open && vacancy.relay != view.own && self.whole && self.paired_in != Some(vacancy.from)
-        })?;
-        Some((view.co_custodians(partition).find(|other| *other != vacancy.relay)?, vacancy))
     }
 
     pub(crate) fn is_behind(&self, peer: RelayId) -> bool {
@@ -216,6 +221,7 @@ impl Replica {
                 due.at = due.at.min(new.at);
                 due.is_needed |= new.is_needed;
                 due.is_offered |= new.is_offered;
+                due.is_pressing |= new.is_pressing;
                 due.missed_since = due.missed_since.into_iter().chain(new.missed_since).min();
             }
             None => self.due.push(new),
@@ -223,7 +229,7 @@ impl Replica {
     }
 
     pub(crate) fn need(&mut self, peer: RelayId, at: BootTime) {
-        self.schedule(Due { peer, at, is_needed: true, is_offered: false, missed_since: None });
+        self.schedule(Due::needed(peer, at));
     }
 }
 
@@ -412,7 +418,7 @@ impl Replicas {
         let has_news = std::mem::replace(&mut self.effective_epoch, effective_epoch) != effective_epoch;
         for (partition, replica) in &mut self.own {
             replica.note_lease(view);
-            if has_news && let Some((survivor, _)) = replica.unpaired_with(view, *partition) {
+            if has_news && let Some(survivor) = replica.unpaired_with(view, *partition) {
                 replica.need(survivor, view.now);
             }
         }
@@ -424,6 +430,7 @@ impl Replicas {
         self.generations += 1;
         replica.generation = self.generations;
         replica.merged.clear();
+        replica.covers = Default::default();
         view.sources(partition).for_each(|source| replica.need(source, view.now));
     }
 
@@ -440,12 +447,12 @@ impl Replicas {
         self.start_merges_afresh(view, partition);
     }
 
-    /// Notes a finished merge whose records are durable. `effective_epoch` was in effect when the merge began.
+    /// Notes a finished merge whose records are durable.
     pub(crate) fn note_merged(
         &mut self,
         view: View,
         partition: Partition,
-        effective_epoch: u64,
+        outset: Outset,
         (peer, coverage): (RelayId, Coverage),
     ) {
         if let Some(replica) = self.get_mut(partition).filter(|replica| !replica.whole) {
@@ -455,14 +462,7 @@ impl Replicas {
         }
         if let Some(replica) = self.get_mut(partition).filter(|_| coverage.whole) {
             replica.note_whole_source(view, partition, peer);
-        }
-        // Had the vacancy not been in effect, the peer might yet restart without it.
-        if let Some(replica) = self.get_mut(partition)
-            && let Some((survivor, Vacancy { from, .. })) = replica.unpaired_with(view, partition)
-            && (survivor, true, Some(from)) == (peer, coverage.whole, coverage.vacancy)
-            && from <= effective_epoch
-        {
-            replica.paired_in = Some(from);
+            replica.note_witnessed(view, partition, outset, (peer, coverage));
         }
     }
 
@@ -489,13 +489,7 @@ impl Replicas {
         };
         for (partition, replica) in &mut self.own[range] {
             if view.layout.custodian(*partition, peer).is_some() {
-                replica.schedule(Due {
-                    peer,
-                    at,
-                    is_needed: true,
-                    is_offered: false,
-                    missed_since: Some(view.now),
-                });
+                replica.schedule(Due { missed_since: Some(view.now), ..Due::needed(peer, at) });
                 replica.missed_at = Some(view.now);
                 self.misses_end_at = view.now + MISS_REMEMBERED;
             }

@@ -34,6 +34,7 @@ mod packing;
 mod read_errors;
 mod receipts;
 mod replaced;
+mod restarted_peers;
 mod restores;
 mod retirement;
 mod rig;

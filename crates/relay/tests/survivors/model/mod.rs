@@ -1,6 +1,12 @@
 //! One partition, four relays and one bundle, in steps as small as the rules need. A clearance is copied and
 //! counted like a bundle, so the bundle stands for it too.
 
+mod covers;
+mod words;
+
+use covers::{Answer, Cover};
+use words::Word;
+
 pub(crate) const RELAYS: usize = 4;
 /// Relay 3 is a spare in some zone, and the others start as the custodians of zones 0, 1 and 2.
 pub(crate) const SPARE: usize = 3;
@@ -30,9 +36,31 @@ pub(crate) enum Safeguard {
     AloneAfterNewLease,
     RecordOncePaired,
     BothUnbroken,
+    WordOnceInEffect,
+    WordIsHeeded,
+    WordFromWholePeer,
+    WordAtTheStart,
+    NoWordForTheVacant,
+    WordForWholeSurvivor,
+    /// Without it, a relay says that it knows of a vacancy which it does not heed.
+    KnowingIsHeeding,
+    /// Without it, a newcomer hears from a peer that its seat is in effect, and so counts before it heeds the vacancy.
+    EffectByLease,
+    /// Without it no bundle is lost, but a relay that is cut off refuses copies for as long as that lasts.
+    HeedByLease,
+    CoverNamesTheBoot,
+    BootBeforeTheMerge,
+    CoverFromWholePeer,
+    CoverOnceInEffect,
+    CovererIsWhole,
+    CoveredIsUndamaged,
+    CoverEndsWithAMove,
+    HeirWasUnbroken,
+    HeirCameAsVacancyEnded,
+    HeirBesidePairedSurvivor,
 }
 
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq)]
 pub(crate) enum Change {
     Vacate(usize),
     /// Records that the survivors have paired.
@@ -45,11 +73,22 @@ pub(crate) enum Change {
 }
 
 /// How much may go wrong in one run.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Debug, Clone, Copy, PartialEq)]
 pub(crate) enum Reach {
     /// Any number of restarts, and of restores of the authority.
     Everything,
     OneRestart,
+    TwoRestarts,
+    RestartAndRestores,
+}
+
+/// The kinds of step that a run may have beside the basic ones. Each multiplies the states.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Steps {
+    pub(crate) has_words: bool,
+    pub(crate) has_covers: bool,
+    /// The relay that runs release 0.6.0, and so neither gives nor takes a word. For covers, that is only fewer steps.
+    pub(crate) outdated: Option<usize>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -108,7 +147,14 @@ struct Relay {
     paired_in: Option<u8>,
     /// It was whole when it lost the partition, which it had had since then.
     left_whole: Option<u8>,
+    /// The same, if it was not whole but had lost nothing since before then.
+    left_unbroken: Option<u8>,
     holds: bool,
+    /// By zone.
+    covers: [Cover; 3],
+    is_damaged: bool,
+    /// The first epoch of the latest vacancy that its own lease has named.
+    leased_vacancy: u8,
 }
 
 /// What the first custodian knows of its copy for one relay.
@@ -135,16 +181,19 @@ pub(crate) struct State {
     restarts: u8,
     /// The one relay that may lose its disk, again and again.
     loser: Option<u8>,
+    word: Option<Word>,
+    answer: Option<Answer>,
 }
 
 pub(crate) struct Model {
     placements: Vec<Placement>,
     without: Option<Safeguard>,
     reach: Reach,
+    steps: Steps,
 }
 
 impl Model {
-    pub(crate) fn new(changes: &[Change], reach: Reach, without: Option<Safeguard>) -> Self {
+    pub(crate) fn new(changes: &[Change], reach: Reach, steps: Steps, without: Option<Safeguard>) -> Self {
         let mut placements = vec![Placement { custodians: [0, 1, 2], ..Placement::default() }];
         for (epoch, change) in (1..).zip(changes) {
             let mut next = placements[epoch as usize - 1];
@@ -167,7 +216,7 @@ impl Model {
             }
             placements.push(next);
         }
-        Self { placements, without, reach }
+        Self { placements, without, reach, steps }
     }
 
     pub(crate) fn start(&self) -> State {
@@ -190,12 +239,20 @@ impl Model {
             next.extend([self.renew(*state, relay), self.lapse(*state, relay)]);
             next.extend([false, true].map(|loses| self.restart(*state, relay, loses)));
             next.extend([self.submit(*state, relay), self.take_copy(*state, relay)]);
+            if self.steps.has_words {
+                next.extend((0..RELAYS).map(|peer| self.ask_for_word(state, relay, peer)));
+                next.push(self.hear_placement_from_peer(*state, relay));
+            }
+            if self.steps.has_covers {
+                next.extend((0..3).map(|zone| self.ask_to_cover(state, relay, zone)));
+                next.push(self.damage(*state, relay));
+            }
             let Relay { whole, paired_in, .. } = state.relays[relay];
             if !whole || paired_in != self.placement(&state.relays[relay]).vacancy.map(|it| it.from) {
                 next.extend((0..1 << RELAYS).filter_map(|peers| self.merge(state, relay, peers)).map(Some));
             }
         }
-        next.push(self.accept(*state));
+        next.extend([self.accept(*state), self.take_word(*state), self.take_answer(*state)]);
         next.into_iter().flatten().map(|state| self.simplify(state)).filter(|next| next != state).collect()
     }
 
@@ -206,6 +263,9 @@ impl Model {
             if relay.whole || !is_custodian {
                 relay.unbroken_from = 0;
             }
+        }
+        if self.steps.has_covers {
+            self.forget_useless_covers(&mut state);
         }
         state
     }
@@ -260,6 +320,31 @@ impl Model {
         state.loser == Some(relay as u8) && healed.whole && healed.holds && state.relays[away].epoch == 0
     }
 
+    /// Whether the asker and these peers are enough for "caught up", though `unfilled` is not whole and lacks the bundle.
+    pub(crate) fn do_without_filling(
+        &self,
+        state: &State,
+        asker: usize,
+        peers: &[usize],
+        unfilled: usize,
+    ) -> bool {
+        let Relay { whole, holds, .. } = state.relays[unfilled];
+        let asked = self.ask(state, asker, peers.iter().map(|peer| 1 << peer).sum());
+        state.is_accepted
+            && !(whole || holds)
+            && asked.is_some_and(|(state, heard)| {
+                (0..3).filter(|zone| self.is_covered(&state, asker, heard, *zone)).count() >= 2
+            })
+    }
+
+    pub(crate) fn has_lost_its_disk(&self, state: &State, relay: usize) -> bool {
+        state.loser == Some(relay as u8)
+    }
+
+    pub(crate) fn knows_last_change(&self, state: &State, relay: usize) -> bool {
+        state.relays[relay].epoch as usize + 1 == self.placements.len()
+    }
+
     fn log(&self, mut state: State) -> Option<State> {
         let (present, next) =
             (&self.placements[state.logged as usize], self.placements.get(state.logged as usize + 1)?);
@@ -297,15 +382,18 @@ impl Model {
 
     /// The authority loses what is not in effect. It may hear of it again later.
     fn restore(&self, state: State) -> Option<State> {
-        (self.reach == Reach::Everything).then_some(State { logged: state.effective, ..state })
+        matches!(self.reach, Reach::Everything | Reach::RestartAndRestores)
+            .then_some(State { logged: state.effective, ..state })
     }
 
     fn renew(&self, mut state: State, index: usize) -> Option<State> {
         if state.relays[index].epoch > state.logged {
             return None;
         }
-        self.adopt(&mut state.relays[index], index, state.logged);
+        let logged = state.logged;
+        self.adopt(&mut state, index, logged);
         state.relays[index].has_lease = true;
+        state.relays[index].leased_vacancy = self.leased_vacancy(logged);
         Some(state)
     }
 
@@ -316,39 +404,64 @@ impl Model {
         (state.relays[index].epoch < version && state.effective < version).then_some(state)
     }
 
-    fn adopt(&self, relay: &mut Relay, index: usize, epoch: u8) {
+    fn adopt(&self, state: &mut State, index: usize, epoch: u8) {
+        let relay = &mut state.relays[index];
+        if self.placement(relay).version() != self.placements[epoch as usize].version()
+            && !self.lacks(Safeguard::CoverEndsWithAMove)
+        {
+            relay.covers = Default::default();
+        }
         let tenure = |placement: &Placement| placement.zone_of(index).map(|zone| placement.since[zone]);
         let (before, after) = (tenure(self.placement(relay)), tenure(&self.placements[epoch as usize]));
         if before != after {
             let was_whole = relay.whole || self.lacks(Safeguard::FormerWasWhole);
             relay.left_whole = before.filter(|_| was_whole && after.is_none());
+            let was_unbroken =
+                |since: &u8| relay.unbroken_from < *since || self.lacks(Safeguard::HeirWasUnbroken);
+            relay.left_unbroken = before.filter(was_unbroken).filter(|_| !was_whole && after.is_none());
             (relay.whole, relay.paired_in, relay.unbroken_from) = (false, None, relay.epoch);
+            relay.is_damaged = false;
         }
         relay.epoch = epoch;
     }
 
     /// A boot does nothing before its first lease.
-    fn restart(&self, mut state: State, index: usize, loses: bool) -> Option<State> {
+    fn restart(&self, state: State, index: usize, loses: bool) -> Option<State> {
+        let mut state = self.forget(state, index, loses)?;
+        self.outdate_covers_of(&mut state, index);
+        Some(state)
+    }
+
+    /// The relay forgets all that it could say for its copy, and takes a new lease.
+    fn forget(&self, mut state: State, index: usize, loses: bool) -> Option<State> {
         let may_lose = state.relays[index].holds && state.loser.is_none_or(|loser| loser == index as u8);
-        state.restarts += u8::from(self.reach == Reach::OneRestart);
+        state.restarts += u8::from(self.reach != Reach::Everything);
+        let restarts_max = if self.reach == Reach::TwoRestarts { 2 } else { 1 };
         // A bundle whose first custodian has gone is never answered.
-        if state.first == Some(index as u8) || (loses && !may_lose) || state.restarts > 1 {
+        if state.first == Some(index as u8) || (loses && !may_lose) || state.restarts > restarts_max {
             return None;
         }
         state.loser = if loses { Some(index as u8) } else { state.loser };
+        state.word.take_if(|it| it.asker as usize == index);
+        state.answer.take_if(|it| it.asker as usize == index);
         state.relays[index] = Relay {
             epoch: state.logged,
             has_lease: true,
             unbroken_from: state.logged,
+            leased_vacancy: self.leased_vacancy(state.logged),
             holds: state.relays[index].holds && !loses,
             ..Relay::default()
         };
         Some(state)
     }
 
-    fn is_vacant(&self, state: &State, judge: &Relay, zone: usize) -> bool {
-        let in_effect = if self.lacks(Safeguard::ReturnOnceInEffect) { judge.epoch } else { state.effective };
-        let vacancy = self.placement(judge).vacancy;
+    fn is_vacant(&self, state: &State, judge: usize, zone: usize) -> bool {
+        let in_effect = if self.lacks(Safeguard::ReturnOnceInEffect) {
+            state.relays[judge].epoch
+        } else {
+            state.effective
+        };
+        let vacancy = self.heeded(state, judge);
         vacancy.is_some_and(|it| it.zone == zone && it.until.is_none_or(|until| until > in_effect))
     }
 
@@ -360,8 +473,8 @@ impl Model {
             return None;
         }
         for (zone, relay) in placement.custodians.into_iter().enumerate() {
-            state.counted[relay] = placement.since[zone] <= state.effective
-                && (!self.is_vacant(&state, &judge, zone)
+            state.counted[relay] = self.knows_in_effect(&state, &judge, placement.since[zone])
+                && (!self.is_vacant(&state, first, zone)
                     || self.lacks(Safeguard::LeaveVacantSignalsUncounted));
             state.copies[relay] = if relay == first { Copied::Signalled } else { Copied::Sent };
         }
@@ -373,9 +486,9 @@ impl Model {
         let judge = state.relays[index];
         let (own, from) =
             (self.placement(&judge).zone_of(index)?, self.placement(&judge).zone_of(state.first? as usize)?);
-        let is_welcome = !self.is_vacant(&state, &judge, from) || self.lacks(Safeguard::RefuseVacantCopies);
+        let is_welcome = !self.is_vacant(&state, index, from) || self.lacks(Safeguard::RefuseVacantCopies);
         let is_in_effect = |zone: usize, safeguard| {
-            self.placement(&judge).since[zone] <= state.effective || self.lacks(safeguard)
+            self.knows_in_effect(&state, &judge, self.placement(&judge).since[zone]) || self.lacks(safeguard)
         };
         let are_in_effect =
             is_in_effect(own, Safeguard::TakeOnceInEffect) && is_in_effect(from, Safeguard::GiveOnceInEffect);
@@ -400,7 +513,7 @@ impl Model {
         let mut state = *state;
         for index in Relays(peers).iter() {
             if state.relays[index].epoch < placement.version() {
-                self.adopt(&mut state.relays[index], index, epoch);
+                self.adopt(&mut state, index, epoch);
             }
             if !placement.keeps(index)
                 || self.placement(&state.relays[index]).version() != placement.version()
@@ -447,14 +560,33 @@ impl Model {
                     && (since <= end || self.lacks(Safeguard::CameBeforeVacancyEnded))
             })
         };
+        let is_unfilled_heir = |came: &u8| {
+            placement.vacancy.is_some_and(|vacancy| {
+                (vacancy.until.is_some_and(|end| *came <= end)
+                    || self.lacks(Safeguard::HeirCameAsVacancyEnded))
+                    && (heard.iter().any(|it| state.relays[it].paired_in == Some(vacancy.from))
+                        || self.lacks(Safeguard::HeirBesidePairedSurvivor))
+            })
+        };
         let is_predecessor = |relay: usize| {
-            let left = state.relays[relay].left_whole.map(|since| (relay, since));
+            let Relay { left_whole, left_unbroken, .. } = state.relays[relay];
+            let left = left_whole.or(left_unbroken.filter(is_unfilled_heir)).map(|since| (relay, since));
             left.is_some()
                 && (left == placement.follows[zone] || self.lacks(Safeguard::FormerIsPredecessor))
                 && (custodian.unbroken_from < since || self.lacks(Safeguard::UnbrokenSinceItCame))
         };
-        heard.contains(placement.custodians[zone])
-            && (custodian.whole || heard.iter().any(|relay| is_survivor(relay) || is_predecessor(relay)))
+        let has_the_rest = |relay: usize| {
+            is_survivor(relay)
+                || is_predecessor(relay)
+                || self.has_earlier_boots(&state.relays[relay], zone, custodian)
+        };
+        heard.contains(placement.custodians[zone]) && (custodian.whole || heard.iter().any(has_the_rest))
+    }
+
+    fn may_merge(&self, state: &State, asker: usize) -> bool {
+        let placement = self.placement(&state.relays[asker]);
+        let is_in_effect = |own: usize| placement.since[own] <= state.effective;
+        placement.zone_of(asker).is_some_and(is_in_effect) || self.lacks(Safeguard::MergeOnceInEffect)
     }
 
     fn merge(&self, state: &State, asker: usize, peers: u8) -> Option<State> {
@@ -467,13 +599,18 @@ impl Model {
         merged.whole = is_covered(own)
             || (0..3).filter(|zone| *zone != own).all(is_covered)
             || self.has_heard_all(&state, asker, heard);
-        if placement.since[own] > state.effective && !self.lacks(Safeguard::MergeOnceInEffect) {
+        if !self.may_merge(&state, asker) {
             return None;
         }
         if let Some(vacancy) = placement.vacancy.filter(|it| it.zone != own && merged.whole) {
             let other = placement.custodians[3 - own - vacancy.zone];
             let peer = &state.relays[other];
-            let knows = self.placement(peer).vacancy.is_some_and(|it| it.from == vacancy.from);
+            let known = if self.lacks(Safeguard::KnowingIsHeeding) {
+                self.placement(peer).vacancy
+            } else {
+                self.heeded(&state, other)
+            };
+            let knows = known.is_some_and(|it| it.from == vacancy.from);
             if heard.contains(other)
                 && (peer.whole || self.lacks(Safeguard::PairWithWholePeer))
                 && (knows || self.lacks(Safeguard::PairWithPeerThatKnows))

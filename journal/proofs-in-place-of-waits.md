@@ -1,0 +1,61 @@
+# Proofs in place of waits
+
+## The problem
+
+When a cut from the authority, a death and an old disk fell on one mailbox's three relays, phones waited until the dead relay came back: 75 s in `bench/one-triple`.
+We had called that forced. It was not: the stale relay had every bundle, and the restarted one had a lease. They lacked only the proof that the restarted relay's earlier boot had accepted nothing with the dead one alone.
+The national incident had a like wait of 21 s, where a relay died while another was still refilling its disk.
+
+Below, north, south and west are one partition's custodians. Each rule went into the model in `crates/relay/tests/survivors` before it was built.
+
+## A survivor without a lease pairs on its peer's word
+
+South is cut from the authority, and north dies. No vacancy opened, since the planner wanted both survivors' reports, and south could not have heard of one.
+But south need not shun north: whatever counts south is on south. Only west must. So the planner now vacates north on west's report alone, if west is whole and reaches south.
+West then asks south to merge, and says in its answer that it shuns north in a vacancy that is in effect. South is then paired, and the old rule for survivors covers west's restart.
+
+| how south learns that it should merge | |
+| --- | --- |
+| A pong names the peer's effective epoch, and a stale relay that sees a later one merges all that they share | The trial did that. It merges every shared partition at every epoch, vacant or not, and needs a guess at who is stale |
+| The placement goes to south by way of west | South would shun north, and never hear that the vacancy's end is in effect |
+| **West sends `Pair` for each partition in which its own merge finds south unpaired** | Chosen. It costs a round trip more. A lost frame means a lost link, and the merge that follows one sends it again |
+
+A placement can still reach a stale relay through a peer, with some other partition's move. So a relay now heeds a vacancy only once its own lease names it.
+West cannot pair while south shuns nobody. It used to try every 2 s, and now rests until a pong shows that south has a lease.
+
+**Mixed releases.** A relay of 0.6.0 ignores `Pair`, gives no word, and heeds every vacancy. The model has such a relay as a survivor and as the vacant one. An authority of 0.6.0 opens no such vacancy.
+
+**The planner** is not in the model, which lets any custodian be vacated at any time. `survivors/planner.rs` shows the real one all 512 states of three custodians and their links.
+
+## A phone hears that a custodian is back
+
+With that rule alone, the trial's phones still took 5 to 10 s. They had failed five times at the restarting relay, and sat out their back-off at the stale one.
+
+| option | |
+| --- | --- |
+| Cap the back-off | Every phone of a dead relay then dials it that often, for as long as it is dead |
+| The stale relay names a custodian that can serve, whenever it delays a phone | Two relays that both cannot conclude would pass a phone back and forth at the speed of the link |
+| **It says how long ago a peer came back, and the phone forgets only failures from before then** | Chosen. One recovery buys one dial |
+
+A phone with nothing to send also no longer leaves a relay that lacks only a peer's link for one that has no lease.
+
+## A whole custodian covers a restarted peer's earlier boots
+
+North has whatever counted its present boot. Whatever counted an earlier one also counted south or west, and was there before north's new boot began.
+So a pong names its boot, west merges from south when it sees a new one, and from then on north and west are enough, though north has fetched nothing. That is a fact about the past, and needs no lease.
+
+**The model found a loss in the trial's rule.** The trial had checked moves only without restores of the authority. With them: west covers a newcomer's boot before the move is in effect. A restore loses the move, south restarts without it, and accepts a bundle with the replaced custodian.
+The authority then hears of the move again, and west's cover still stands. So a merge covers only if the partition's custodians were in effect when it began.
+
+An answer names a boot only if its relay is not whole, and a cover only if it is the asker's. That is at most 10 bytes more for a comparison, and 9 for a pong.
+Both other custodians merge all that they share with a restarted relay once more, ahead of routine merges. A survivor that has paired skips that.
+
+## What the model has tried
+
+| steps | changes of the placement | faults | states |
+| --- | --- | --- | --- |
+| Words | A vacancy and a return | Any restarts and restores | 3.4 million; 2.1 and 3.6 with a relay of 0.6.0 |
+| Covers | None | Any restarts and damage | 42,000 |
+| Covers | A move | One restart, any restores | 360,000 |
+
+Each of eight safeguards for words and seven for covers, taken out, loses a bundle. Runs over 0.5 million states are left out of CI, to which the rest add about 15 s of CPU.
