@@ -23,7 +23,7 @@ use postern_history::{Event, Options, Report, check_events};
 
 pub use doubts::too_vague;
 pub use marks::{QUICK_SEEDS, unreached};
-pub use scenes::Scene;
+pub use scenes::{Scene, TRIPLES_COURSES};
 pub use trace::{Counters, Timings};
 
 /// One seed in so many checks even the signatures that it has made itself.
@@ -75,7 +75,7 @@ pub fn run_among(seed: u64, is_wanted: impl Fn(&str) -> bool, trace: bool) -> Ou
 
 /// Like [`run`], with a scene in place of the faults.
 pub fn run_scene(scene: Scene, seed: u64, trace: bool) -> Outcome {
-    run_script(trace, || world::World::new(seed, faults::ALL, false), |world| scene.play(world))
+    run_script(trace, || world::World::new(seed, faults::ALL, false), |world| scene.play(world, seed))
 }
 
 fn run_script(

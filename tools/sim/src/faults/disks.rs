@@ -144,7 +144,7 @@ pub(super) fn lose_one_of_two(world: &mut World) -> bool {
     true
 }
 
-fn lose(world: &mut World, relay: HostId, how: &str, harm: impl FnOnce(&MemoryDisk)) -> bool {
+pub(super) fn lose(world: &mut World, relay: HostId, how: &str, harm: impl FnOnce(&MemoryDisk)) -> bool {
     if world.relay(relay).retired || !may_lose(world, world.hosts[relay].zone) {
         return false;
     }

@@ -18,6 +18,7 @@ mod placement;
 mod processes;
 mod resending;
 mod standby;
+mod triples;
 
 pub(crate) use authority::watch_openings;
 pub(crate) use disks::lose_anyway;
@@ -63,6 +64,9 @@ pub(crate) const ALL: &[Fault] = &[
     Fault("damaged disk", disks::damage),
     Fault("bits rot under a running relay", disks::rot),
     Fault("disk lost while a zone is away", disks::lose_one_of_two),
+    Fault("disk lost beside a stale and an absent relay", triples::strike_beside_stale),
+    Fault("death just after a lost disk", triples::strike_after_restart),
+    Fault("second fault beside a slow reboot", triples::strike_beside_heir),
     Fault("needless election", authority::elect),
     Fault("leader deposed unawares", authority::depose),
     Fault("authority snapshot", authority::snapshot),

@@ -150,7 +150,7 @@ fn reconnect_for(world: &mut World, cast: &Cast, span: Micros) -> Option<Micros>
     Some(longest)
 }
 
-fn is_caught_up(world: &mut World, phone: HostId) -> bool {
+pub(super) fn is_caught_up(world: &mut World, phone: HostId) -> bool {
     world.phone(phone).is_some_and(|phone| phone.caught_up_at.is_some())
 }
 
@@ -158,7 +158,7 @@ fn partition_of(world: &mut World, phone: HostId) -> Option<Partition> {
     Some(pb::DeviceCard::unverified(world.device(phone)?.card()?).ok()?.partition)
 }
 
-fn keeps(world: &mut World, relay: HostId, phone: HostId) -> bool {
+pub(super) fn keeps(world: &mut World, relay: HostId, phone: HostId) -> bool {
     let partition = partition_of(world, phone);
     world.relay_report(relay).is_some_and(|it| it.partitions.iter().any(|it| Some(it.partition) == partition))
 }

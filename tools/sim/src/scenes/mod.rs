@@ -5,12 +5,14 @@ mod failover;
 mod full_disks;
 mod incident;
 mod storm;
+mod triples;
 mod whole_fleet;
 
 use clap::ValueEnum;
 use postern_admin::Action;
 use postern_history::Event;
 
+pub use self::triples::TRIPLES_COURSES;
 use crate::clock::{MS, SECOND, unix};
 use crate::world::World;
 use crate::world::mix::Mix;
@@ -21,6 +23,8 @@ use crate::{faults, script};
 pub enum Scene {
     /// The faults of the Harrowgate incident, on nine relays
     Incident,
+    /// Several faults meet on the custodians of one partition. The seeds take the courses in turn
+    Triples,
     /// Two dozen phones reconnect to one slow disk
     Storm,
     /// A dozen phones exchange live mail, and what relays do for each delivery is counted
@@ -82,9 +86,10 @@ pub enum Scene {
 }
 
 impl Scene {
-    pub(crate) fn play(self, world: &mut World) -> Option<()> {
+    pub(crate) fn play(self, world: &mut World, seed: u64) -> Option<()> {
         match self {
             Self::Incident => incident::play(world),
+            Self::Triples => triples::play(world, seed),
             Self::Storm => storm::play(world),
             Self::Costs => costs::play(world, failover::Load::Quiet),
             Self::CrowdedCosts => costs::play(world, failover::Load::Busy),
