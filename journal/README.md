@@ -10,6 +10,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Runs, branches and what a receipt can prove](runs-and-branches.md)
 - [Two survivors are enough](two-survivors.md)
 - [Proofs in place of waits: pairing on a word, covers and early heirs](proofs-in-place-of-waits.md)
+- [Reaching the authority through a peer](detour.md)
 - [The fence: where sockets live](fence.md)
 - [Expiry while a relay is frozen](expiry-and-the-timer.md)
 - [The shape of the relay](relay-shape.md)

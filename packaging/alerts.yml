@@ -141,6 +141,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The certificate of {{ $labels.instance }} has expired or cannot be loaded, so the app cannot connect there, at the latest after a restart. Its log says why."
+      - alert: PosternRelayDetoured
+        expr: postern_relay_detoured > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} reaches the authority only through another relay. Check the route and the firewall between them."
       - alert: PosternRelayCutFromPeers
         expr: postern_relay_peers_unreachable > 0
         for: 5m

@@ -15,6 +15,8 @@ RELAY_MEMORY = 4 << 30
 MEMORY_GROUP = Path("/sys/fs/cgroup/memory/postern-bench")
 CPU_GROUP = Path("/sys/fs/cgroup/cpu/postern-bench")
 PERIOD_US, QUOTA_US_MIN = 20_000, 1_000
+# A relay gives its lease's link this priority, also through a peer.
+LEASE_PACKETS = "meta priority 0:6 tcp dport"
 LIVE_DISK, OLD_DISK = NODE / "data", WORK / "old-disk"
 TARGET = f"relay:{HERE.zone}:{place_in_zone()}" if HERE.role == "relay" else f"authority:{HERE.zone}"
 
@@ -47,7 +49,8 @@ def suffer(action: str, **fault: float) -> None:
             OLD_DISK.rename(LIVE_DISK)
         case "cut_authority" | "cut_direct":
             addresses = ",".join(socket.gethostbyname(host.name) for host in hosts("authority"))
-            drop(f"ip saddr {{{addresses}}} tcp sport", f"ip daddr {{{addresses}}} tcp dport")
+            detours = [LEASE_PACKETS] if action == "cut_authority" else []
+            drop(f"ip saddr {{{addresses}}} tcp sport", f"ip daddr {{{addresses}}} tcp dport", *detours)
         case "heal":
             drop()
         case "throttle":

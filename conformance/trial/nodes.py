@@ -87,6 +87,9 @@ class Nodes:
             for dialler, dialled in (pair, pair[::-1])
             for end in "ds"
         )
+        if others == AUTHORITY:
+            # A relay gives its lease's link this priority, also through a peer.
+            rules += "".join(f"ip daddr {self.hosts[name]} meta priority 0:6 drop\n" for name in names)
         table = f"table ip cuts {{\nchain cuts {{\ntype filter hook input priority 0;\n{rules}}}\n}}\n"
         subprocess.run(["nft", "-f", "-"], input=table.encode(), check=True)
         since = now()

@@ -71,6 +71,16 @@ class Proxy:
             self._ends.remove(source)
 
 
+class WithoutDetours(Proxy):
+    """A path to a peer, which ends each attempt to reach the authority through that peer."""
+
+    def _pump(self, source: socket.socket, sink: socket.socket, is_down: bool, opening: bytearray) -> None:
+        with contextlib.suppress(OSError):
+            if not is_down and b"postern-detour/1" in source.recv(4096, socket.MSG_PEEK):
+                shut(sink)
+        super()._pump(source, sink, is_down, opening)
+
+
 def shut(end: socket.socket) -> None:
     with contextlib.suppress(OSError):
         end.shutdown(socket.SHUT_RDWR)
@@ -92,11 +102,13 @@ class Paths(dict[str, Proxy]):
         return sum(proxy.bytes for proxy in self.values())
 
 
-def route(net: Deployment, relay: str, targets: list[str]) -> list[Proxy]:
+def route(net: Deployment, relay: str, targets: list[str], detours: bool = True) -> list[Proxy]:
     """Restarts the relay with a proxy on its path to each of those nodes."""
     paths = {net.nodes[name].address: Proxy(net.nodes[name].address) for name in targets}
+    peers = [] if detours else [net.nodes[name].address for name in net.nodes.relays if name != relay]
+    routes = {address: WithoutDetours(address) for address in peers} | paths
     with net.nodes[relay].settings.open("a") as settings:
-        settings.write("\n[routes]\n" + "".join(f'"{to}" = "{via.address}"\n' for to, via in paths.items()))
+        settings.write("\n[routes]\n" + "".join(f'"{to}" = "{via.address}"\n' for to, via in routes.items()))
     net.nodes.restart(relay)
     time.sleep(1)
     net.settle()
@@ -104,7 +116,8 @@ def route(net: Deployment, relay: str, targets: list[str]) -> list[Proxy]:
 
 
 def route_to_authority(net: Deployment, *relays: str) -> list[Proxy]:
-    return [path for relay in relays for path in route(net, relay, list(net.nodes.authorities))]
+    """The only paths of those relays to the authority: they have none through a peer."""
+    return [path for relay in relays for path in route(net, relay, net.nodes.authorities, detours=False)]
 
 
 def isolate(net: Deployment, relay: str) -> list[Proxy]:

@@ -19,6 +19,10 @@ const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 /// Tunnels and mobile networks drop larger packets, and some do not say so. It holds for both directions.
 const DEVICE_SEGMENT_BYTES_MAX: u32 = 1_200;
 
+/// `SO_PRIORITY`, the highest that takes no privilege. A queue on this host that has bands sends a lease's packets first.
+#[cfg(target_os = "linux")]
+const LEASE_PRIORITY: u32 = 6;
+
 /// From an advertised address to the one to dial in its place, for NAT and tunnels.
 pub type Routes = BTreeMap<String, String>;
 
@@ -166,6 +170,10 @@ fn connect(
     if service == Service::Device {
         // Apple's kernels refuse it, and the link then has the path's own size.
         socket.set_tcp_mss(DEVICE_SEGMENT_BYTES_MAX).ok();
+    }
+    #[cfg(target_os = "linux")]
+    if service == Service::Lease {
+        socket.set_priority(LEASE_PRIORITY)?;
     }
     if let Some(bytes) = receive_buffer_bytes {
         socket.set_recv_buffer_size(bytes)?;

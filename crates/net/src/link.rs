@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use mio::net::TcpStream;
 use postern_wire::limits::DEVICE_FRAME_BYTES_MAX;
-use postern_wire::{BootTime, LinkId, PublicKey, Service};
+use postern_wire::{Approach, BootTime, LinkId, PublicKey, Service};
 use socket2::{SockRef, TcpKeepalive};
 
 use crate::Haste;
@@ -138,8 +138,10 @@ impl Link {
     pub(crate) fn dialled(dial: &Dial<'_>, transport: Box<dyn Transport>) -> Self {
         Self {
             attempts: Some(Attempts::new(dial.service, dial.receive_buffer_bytes, dial.prepare_socket)),
-            // A device is often offline, and its library tells the app.
-            awaited_node: (dial.service != Service::Device).then(|| dial.address.into()),
+            // A device is often offline, and its library tells the app. A detour's failure need not be its carrier's.
+            awaited_node: (dial.service != Service::Device
+                && !matches!(dial.approach, Approach::Through { .. }))
+            .then(|| dial.address.into()),
             service: Some(dial.service),
             expected_key: dial.key,
             begin_arrivals: dial.arrivals,

@@ -29,7 +29,7 @@ impl Class {
     pub(crate) fn of(service: Option<Service>) -> Self {
         match service {
             Some(Service::Lease) => Self::Lease,
-            Some(Service::Peer | Service::Feed | Service::Raft) => Self::Node,
+            Some(Service::Peer | Service::Feed | Service::Raft | Service::Detour) => Self::Node,
             Some(Service::Device | Service::Admin) => Self::Public,
             None => Self::Stranger,
         }

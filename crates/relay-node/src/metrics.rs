@@ -104,6 +104,11 @@ pub(crate) fn snapshot(
             "Whether its certificate's files will not do",
             report.certificate_fault.is_some().into(),
         )
+        .gauge(
+            "detoured",
+            "Whether it reaches the authority only through a peer",
+            report.carrier.is_some().into(),
+        )
         .counter("wake_calls", "Calls to the wake webhook", wakes.calls)
         .counter("wake_failures", "Calls to the wake webhook that did not go through", wakes.failures)
         .gauge("phones_unwoken", "Phones with mail whose last wake call failed", wakes.unwoken as f64)

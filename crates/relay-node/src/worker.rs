@@ -88,7 +88,8 @@ pub(crate) fn run(dir: &Path, Folder { config, key, identity }: Folder) -> Resul
     check(&relay)?;
     note.into_iter().for_each(|note| relay.recall_disk(note));
 
-    let address = reactor.listen(listen, &[Service::Device, Service::Peer, Service::Admin])?;
+    let address =
+        reactor.listen(listen, &[Service::Device, Service::Peer, Service::Detour, Service::Admin])?;
     tracing::info!(relay = %id, %address, metrics = %monitor.address(), "listening");
     supervisor::announce_serving()?;
     serve(reactor, &mut relay, webhook, freezer_watch, disk_watch, small_pages, &monitor)

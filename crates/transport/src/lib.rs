@@ -1,5 +1,6 @@
 //! What protects a link's bytes. Frames, the socket and the fence's count are the link's, and the same for all.
 
+pub mod detour;
 pub mod noise;
 mod primitives;
 pub mod tls;
@@ -10,6 +11,7 @@ use std::sync::Arc;
 use bytes::BytesMut;
 use postern_wire::{Approach, DeviceId, PublicKey, Service, SigningKey};
 
+use self::detour::Through;
 use self::noise::Noise;
 use self::primitives::LinkKey;
 
@@ -42,6 +44,11 @@ impl Identity {
             Approach::Plain => self.client(service),
             Approach::Knocking(knock) => self.knocking_client(service, Some(knock)),
             Approach::Throwaway(seed) => Identity::new(&SigningKey::from_seed(seed)).client(service),
+            Approach::Through { carrier, knock } => {
+                let node = key.ok_or_else(|| io::Error::other("a detour needs the key of its node"))?;
+                let outer = tls::boxed(self.knocking_client(Service::Detour, knock)?);
+                return Ok(Box::new(Through::new(outer, carrier, tls::boxed(self.client(service)?), node)?));
+            }
             Approach::Calling { device, pass, time } => {
                 return Ok(Box::new(Noise::calling(self, key, device, pass, time)?));
             }

@@ -15,6 +15,9 @@ pub enum Approach {
     Plain,
     /// The same, from one relay to another.
     Knocking(Knock),
+    /// TLS with an authority node, inside a [`crate::Service::Detour`] to the relay at the dialled address.
+    /// The detour's first frame is the node's key, and the later ones are the bytes of the link inside.
+    Through { carrier: PublicKey, knock: Option<Knock> },
     /// TLS, under the key with this seed. For a server that must not learn who dials.
     Throwaway([u8; 32]),
     /// Noise, from a device to a relay whose key it knows.

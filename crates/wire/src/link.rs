@@ -18,10 +18,13 @@ pub enum Service {
     Feed,
     Admin,
     Raft,
+    /// A relay's link to the authority, which another relay carries. See [`Approach::Through`].
+    Detour,
 }
 
 impl Service {
-    pub const ALL: [Self; 6] = [Self::Device, Self::Peer, Self::Lease, Self::Feed, Self::Admin, Self::Raft];
+    pub const ALL: [Self; 7] =
+        [Self::Device, Self::Peer, Self::Lease, Self::Feed, Self::Admin, Self::Raft, Self::Detour];
 
     pub fn alpn(self) -> &'static [u8] {
         match self {
@@ -31,6 +34,7 @@ impl Service {
             Self::Feed => b"postern-feed/1",
             Self::Admin => b"postern-admin/1",
             Self::Raft => b"postern-raft/1",
+            Self::Detour => b"postern-detour/1",
         }
     }
 
@@ -40,7 +44,7 @@ impl Service {
     /// so a reader that refused an entry or a revocation would stop the network for good.
     pub fn frame_bytes_max(self, reader_has_dialled: bool) -> usize {
         match (self, reader_has_dialled) {
-            (Self::Device, false) => DEVICE_FRAME_BYTES_MAX,
+            (Self::Device, false) | (Self::Detour, _) => DEVICE_FRAME_BYTES_MAX,
             (Self::Device, true) => TO_DEVICE_FRAME_BYTES_MAX,
             (Self::Peer, _) | (Self::Lease | Self::Feed | Self::Admin, false) => NODE_FRAME_BYTES_MAX,
             (Self::Raft, _) | (Self::Lease | Self::Feed | Self::Admin, true) => u32::MAX as usize,
@@ -133,6 +137,12 @@ pub trait Network {
     /// Says that a caller has proved its right to this service. Until then it is a stranger: it is served last,
     /// shares one budget with all others, has a device's frame limit, and is dropped after `HANDSHAKE_TIME_MAX`.
     fn trust(&mut self, link: LinkId);
+
+    /// Joins an accepted [`Service::Detour`] to a new connection to `address`. Bytes then pass both ways, and no more
+    /// frames are handed up. When either ends, so does the other, and [`Node::closed`] follows.
+    fn carry(&mut self, link: LinkId, _address: &str) {
+        self.reset(link);
+    }
 
     /// Hands up no more of an accepted link's frames until it is resumed. A network that cannot do so goes on.
     fn pause(&mut self, _link: LinkId) {}

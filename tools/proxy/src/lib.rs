@@ -4,11 +4,11 @@
 mod pump;
 mod socket;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 use std::time::Duration;
 
 use socket2::SockRef;
@@ -46,6 +46,7 @@ struct Route {
 struct Shared {
     speed: Speed,
     sockets: Mutex<Sockets>,
+    singled_out: OnceLock<&'static [u8]>,
     severed: Notify,
     up: Lane,
     down: Lane,
@@ -54,7 +55,21 @@ struct Shared {
 #[derive(Default)]
 struct Sockets {
     cut: bool,
-    open: Vec<Weak<TcpStream>>,
+    /// The servers to which connections that are singled out are cut.
+    cut_servers: HashSet<SocketAddr>,
+    /// Each with its connection's server, if that is singled out.
+    open: Vec<(Weak<TcpStream>, Option<SocketAddr>)>,
+}
+
+impl Sockets {
+    fn is_deaf(&self, singled_out: Option<SocketAddr>) -> bool {
+        self.cut || singled_out.is_some_and(|server| self.cut_servers.contains(&server))
+    }
+
+    fn enforce(&self) -> io::Result<()> {
+        let mut open = self.open.iter().filter_map(|(stream, server)| Some((stream.upgrade()?, *server)));
+        open.try_for_each(|(stream, server)| set_deaf(&*stream, self.is_deaf(server)))
+    }
 }
 
 /// One direction of a line.
@@ -75,8 +90,14 @@ impl Exchange {
 
     pub fn line(&self, speed: Speed) -> Line {
         let lane = || Lane { busy_until: Mutex::new(Instant::now()), bytes: AtomicU64::new(0) };
-        let shared =
-            Shared { speed, sockets: Mutex::default(), severed: Notify::new(), up: lane(), down: lane() };
+        let shared = Shared {
+            speed,
+            sockets: Mutex::default(),
+            singled_out: OnceLock::new(),
+            severed: Notify::new(),
+            up: lane(),
+            down: lane(),
+        };
         Line { runtime: self.0.handle().clone(), shared: Arc::new(shared), routes: Mutex::default() }
     }
 }
@@ -103,7 +124,20 @@ impl Line {
         let mut sockets = lock(&self.shared.sockets);
         sockets.cut = cut;
         routes.values().try_for_each(|route| set_deaf(&*route.listener, cut))?;
-        sockets.open.iter().filter_map(Weak::upgrade).try_for_each(|stream| set_deaf(&*stream, cut))
+        sockets.enforce()
+    }
+
+    /// Tells those new connections apart whose first packet has these bytes, such as a TLS protocol's name.
+    /// Every client on the line must then speak first.
+    pub fn single_out(&self, opening: &'static [u8]) {
+        self.shared.singled_out.get_or_init(|| opening);
+    }
+
+    /// Like [`Self::set_cut`], for the connections to that server that are singled out.
+    pub fn set_singled_out_cut(&self, server: SocketAddr, cut: bool) -> io::Result<()> {
+        let mut sockets = lock(&self.shared.sockets);
+        _ = if cut { sockets.cut_servers.insert(server) } else { sockets.cut_servers.remove(&server) };
+        sockets.enforce()
     }
 
     /// Resets the present connections, and loses what is in flight.
@@ -130,14 +164,21 @@ impl Drop for Line {
 }
 
 impl Shared {
-    fn adopt(&self, stream: TcpStream) -> io::Result<Arc<TcpStream>> {
+    fn adopt(&self, stream: TcpStream, singled_out: Option<SocketAddr>) -> io::Result<Arc<TcpStream>> {
         socket::tune(&stream)?;
         let mut sockets = lock(&self.sockets);
-        set_deaf(&stream, sockets.cut)?;
+        set_deaf(&stream, sockets.is_deaf(singled_out))?;
         let stream = Arc::new(stream);
-        sockets.open.retain(|stream| stream.strong_count() > 0);
-        sockets.open.push(Arc::downgrade(&stream));
+        sockets.open.retain(|(stream, _)| stream.strong_count() > 0);
+        sockets.open.push((Arc::downgrade(&stream), singled_out));
         Ok(stream)
+    }
+
+    async fn singles_out(&self, client: &TcpStream) -> io::Result<bool> {
+        let Some(opening) = self.singled_out.get() else { return Ok(false) };
+        let mut first = vec![0; 4 << 10];
+        let count = client.peek(&mut first).await?;
+        Ok(first[..count].windows(opening.len()).any(|bytes| bytes == *opening))
     }
 }
 
@@ -160,11 +201,12 @@ async fn accept(listener: Arc<TcpListener>, server: SocketAddr, line: Arc<Shared
 
 /// Unless both directions end in good order, both sockets are reset.
 async fn connect(client: TcpStream, server: SocketAddr, line: &Shared) -> io::Result<()> {
-    let client = line.adopt(client)?;
+    let singled_out = line.singles_out(&client).await?.then_some(server);
+    let client = line.adopt(client, singled_out)?;
     if !line.speed.round_trip.is_zero() {
         tokio::time::sleep(line.speed.round_trip).await;
     }
-    let server = line.adopt(socket::dial(server, line.speed).await?)?;
+    let server = line.adopt(socket::dial(server, line.speed).await?, singled_out)?;
     tokio::try_join!(
         pump::carry(&client, &server, line.speed, &line.up),
         pump::carry(&server, &client, line.speed, &line.down)

@@ -19,6 +19,7 @@ pub(crate) fn describe(departure: &Departure) -> String {
         (Service::Lease, false) => pb::LeaseReply::decode(frame).map(lease_reply),
         (Service::Feed, true) => pb::FeedRequest::decode(frame).map(|it| plain(&it.kind)),
         (Service::Feed, false) => pb::FeedReply::decode(frame).map(|it| plain(&it.kind)),
+        (Service::Detour, _) => Ok("a node's key".into()),
         (Service::Admin | Service::Raft, _) => {
             Ok(String::from_utf8_lossy(&frame).chars().take(LINE_CHARS_MAX).collect())
         }

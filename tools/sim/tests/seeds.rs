@@ -103,6 +103,16 @@ fn play_twelve(scene: Scene) -> Vec<String> {
 }
 
 #[test]
+fn relays_that_are_cut_from_the_authority_stay_fresh_through_a_peer() {
+    assert_eq!(play_twelve(Scene::DetouredZones), [""; 0]);
+}
+
+#[test]
+fn the_incident_on_six_relays_makes_no_phone_wait_if_the_cut_relay_has_a_detour() {
+    assert_eq!(play_twelve(Scene::DetouredIncident), [""; 0]);
+}
+
+#[test]
 fn a_slow_disk_costs_others_under_a_second_while_third_copies_are_held_back() {
     assert_eq!(play_twelve(Scene::BusySlowMiddleDisk), [""; 0]);
 }

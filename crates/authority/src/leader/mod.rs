@@ -123,7 +123,7 @@ impl Leader {
             Service::Lease => self.reign.lease_frame(turn, link, peer, frame),
             Service::Feed => self.reign.feed_frame(turn, link, peer, frame),
             Service::Admin => self.sessions.frame(turn, &mut self.reign, link, peer, frame),
-            Service::Device | Service::Peer | Service::Raft => turn.end(link),
+            Service::Device | Service::Peer | Service::Raft | Service::Detour => turn.end(link),
         }
     }
 

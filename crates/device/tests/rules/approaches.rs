@@ -9,7 +9,7 @@ fn last_dial(phone: &Phone) -> (&str, &'static str) {
     let way = match phone.wires.approaches.last().unwrap() {
         Approach::Calling { .. } => "noise",
         Approach::Throwaway(_) => "throwaway",
-        Approach::Plain | Approach::Knocking(_) => "tls",
+        Approach::Plain | Approach::Knocking(_) | Approach::Through { .. } => "tls",
     };
     (phone.wires.dialled.last().unwrap(), way)
 }

@@ -27,9 +27,17 @@ impl Reactor {
 
     /// Like [`postern_wire::Network::dial`], under any identity.
     pub fn dial_as(&mut self, dial: Dial<'_>) -> LinkId {
+        self.dial_with(dial, Self::new_link)
+    }
+
+    pub(super) fn dial_with(
+        &mut self,
+        dial: Dial<'_>,
+        new_link: fn(&mut Self, LinkId, &Dial<'_>) -> io::Result<Link>,
+    ) -> LinkId {
         let id = new_id();
         let address = self.routes.get(dial.address).map_or(dial.address, String::as_str).to_owned();
-        match self.new_link(id, &Dial { address: &address, ..dial }) {
+        match new_link(self, id, &Dial { address: &address, ..dial }) {
             Ok(link) => self.insert(id, link, BootTime::now()),
             Err(error) => {
                 self.failed.push_back((id, error));

@@ -1,5 +1,6 @@
 //! The event loop. A turn is: wait, hand up a bounded batch of events, and write what was sent.
 
+mod carrying;
 mod dialling;
 mod network;
 mod opening;
@@ -84,6 +85,7 @@ pub struct Reactor {
     callers: Callers,
     handshakes: Option<Handshakes>,
     links: IdMap<LinkId, Box<Link>>,
+    carried: IdMap<LinkId, carrying::OtherEnd>,
     deadlines: BTreeSet<(BootTime, LinkId)>,
     /// When a link that is connecting tries its next address.
     attempts_due: BTreeSet<(BootTime, LinkId)>,
@@ -139,6 +141,7 @@ impl Reactor {
             callers: Callers::default(),
             handshakes: None,
             links: IdMap::default(),
+            carried: IdMap::default(),
             deadlines: BTreeSet::new(),
             attempts_due: BTreeSet::new(),
             restraint: Restraint::None,

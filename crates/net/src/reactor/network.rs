@@ -27,6 +27,7 @@ impl Reactor {
         self.wait(due)?;
         let mut foreseen = (None, 0);
         while let Some(event) = self.next_event_judging(&mut Some(&mut *node)) {
+            let Some(event) = self.pass_on_carried(event) else { continue };
             if let Event::Frame { link, .. } = event {
                 let is_shown = foreseen.0 == Some(link) && foreseen.1 > 1;
                 foreseen = (Some(link), if is_shown { foreseen.1 - 1 } else { self.show_coming(link, node) });
@@ -165,6 +166,10 @@ impl Network for Reactor {
         }
     }
 
+    fn carry(&mut self, link: LinkId, address: &str) {
+        self.join_to_node(link, address);
+    }
+
     fn pause(&mut self, link: LinkId) {
         Self::pause(self, link);
     }
@@ -189,6 +194,7 @@ impl Network for Reactor {
     }
 
     fn reset(&mut self, id: LinkId) {
+        self.reset_other_end(id);
         match self.remove(id) {
             Some(link) => {
                 if let Some(address) = &link.awaited_node {

@@ -45,7 +45,7 @@ fn sort_client_hello(listener: &Listener, wish: Wish, judge: &mut dyn Judge) -> 
     let precedence = wish.knock.map_or(Precedence::Stranger, |knock| judge.knock(&knock));
     let lane = match wish.service {
         None | Some(Service::Device) => Some(Lane::Strangers),
-        Some(Service::Peer) => Some(Lane::Peers),
+        Some(Service::Peer | Service::Detour) => Some(Lane::Peers),
         // At a relay, an operator is one more caller who could be anybody.
         Some(Service::Admin) if !listener.services.contains(&Service::Raft) => Some(Lane::Strangers),
         // An election turns many honest relays away, so the authority's services have no pace.

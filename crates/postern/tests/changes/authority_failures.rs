@@ -182,7 +182,7 @@ fn a_deposed_leader_makes_no_relay_fresh() {
     let scene = Scene::new(1, 4);
     let mut run = scene.start();
     let cluster = run.cluster();
-    let wiring = Wiring::install(&cluster, Speed::default());
+    let wiring = Wiring::install_without_detours(&cluster);
     let [old, others @ ..] = authorities(&cluster);
     let stranded = cluster.relay("north", 0).unwrap();
     let set_cut = |cut| {

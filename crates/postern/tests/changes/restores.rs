@@ -33,7 +33,7 @@ fn revoking_a_mission_after_a_restore_misses_no_device() {
 #[test]
 fn a_grant_that_one_relay_has_is_pending_and_granting_it_again_makes_no_second() {
     let (cluster, _dir) = idle_cluster();
-    let wiring = Wiring::install_where(&cluster, |from, to| (from.role != to.role).then(Default::default));
+    let wiring = Wiring::install_without_detours(&cluster);
     for name in ["ana", "ben"] {
         postern(&cluster, &format!("device add {name} --mission flood"));
     }

@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use postern_cluster::toml::{Table, Value};
 use postern_cluster::{Cluster, Node, Role};
 use postern_proxy::{Exchange, Line, Speed};
+use postern_wire::Service;
 
 pub(crate) struct Wiring {
     lines: HashMap<[String; 2], Line>,
@@ -17,6 +18,17 @@ impl Wiring {
         Self::install_where(cluster, |_, to| (to.role == Role::Authority).then_some(speed))
     }
 
+    /// Between all nodes. No relay reaches the authority through a peer.
+    pub(crate) fn install_without_detours(cluster: &Cluster) -> Self {
+        let wiring = Self::install_where(cluster, |_, _| Some(Speed::default()));
+        for (line, node) in
+            wiring.lines.values().flat_map(|line| cluster.nodes().into_iter().map(move |it| (line, it)))
+        {
+            line.set_singled_out_cut(node.address, true).unwrap();
+        }
+        wiring
+    }
+
     /// Restarts every node.
     pub(crate) fn install_where(cluster: &Cluster, speed: impl Fn(&Node, &Node) -> Option<Speed>) -> Self {
         let (exchange, nodes) = (Exchange::start(2).unwrap(), cluster.nodes());
@@ -24,6 +36,7 @@ impl Wiring {
         for (from, to) in nodes.iter().flat_map(|from| nodes.iter().map(move |to| (from, to))) {
             if let Some(speed) = speed(from, to).filter(|_| from != to) {
                 let line = lines.entry(pair(from, to)).or_insert_with(|| exchange.line(speed));
+                line.single_out(Service::Detour.alpn());
                 let detour = Value::String(line.route(to.address).unwrap().to_string());
                 routes.entry(from.name.clone()).or_default().insert(to.address.to_string(), detour);
             }

@@ -21,13 +21,23 @@ impl<'a> Sockets<'a> {
         Self(net)
     }
 
-    pub(crate) fn dial(&mut self, service: Service, address: &str, key: Option<PublicKey>) -> ServerLink {
-        ServerLink::dialled(self.0.dial(service, address, key))
-    }
-
     pub(crate) fn dial_peer(&mut self, address: &str, key: PublicKey, knock: Option<Knock>) -> ServerLink {
         let approach = knock.map_or(Approach::Plain, Approach::Knocking);
         ServerLink::dialled(self.0.dial_by(approach, Service::Peer, address, Some(key)))
+    }
+
+    pub(crate) fn dial_by(
+        &mut self,
+        approach: Approach,
+        service: Service,
+        address: &str,
+        key: PublicKey,
+    ) -> ServerLink {
+        ServerLink::dialled(self.0.dial_by(approach, service, address, Some(key)))
+    }
+
+    pub(crate) fn carry(&mut self, link: LinkId, address: &str) {
+        self.0.carry(link, address);
     }
 
     pub(crate) fn prepare_to_dial(&mut self, address: &str) {

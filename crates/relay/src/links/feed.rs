@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use postern_wire::pb::feed_request::Kind as Request;
-use postern_wire::{BootTime, LinkId, Message, PublicKey, Release, Service, WireError, pb};
+use postern_wire::{BootTime, LinkId, Message, Release, Service, WireError, pb};
 
 use super::followed::Followed;
 use super::lease::{Following, Uplink};
@@ -86,7 +86,10 @@ impl Following<'_> {
         if self.view.now < self.uplink.feed.dial_at {
             return;
         }
-        let link = net.dial(Service::Feed, &lease.leader.address, PublicKey::parse(&lease.leader.key).ok());
+        let Some(link) = lease.way.dial(net, self.view, self.entropy, Service::Feed) else {
+            // Its carrier has left the network.
+            return self.leave_lease_giver(net);
+        };
         let signer = self.ledger.checkpoint().map_or(0, |signed| signed.signer);
         self.uplink.feed = Feed { link: Some(link), signer, heard_at: self.view.now, ..Feed::default() };
         self.follow(net);

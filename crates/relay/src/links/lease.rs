@@ -6,9 +6,10 @@ use std::time::Duration;
 use postern_gate::{Lease, LeaseError};
 use postern_store::SyncPoint;
 use postern_wire::pb::lease_request::Kind as Request;
-use postern_wire::{BootTime, Entropy, LinkId, PublicKey, Service, Time, pb};
+use postern_wire::{BootTime, Entropy, LinkId, RelayId, Service, Time, pb};
 
 use super::challenges::{Challenges, Drawn};
+use super::detour::{Detours, Way};
 use super::feed::Feed;
 use super::followed::Followed;
 use super::guidance::Guidance;
@@ -29,6 +30,8 @@ use crate::work::Slice;
 const HANDSHAKE_PATIENCE: Duration = Duration::from_millis(1_200);
 /// A leader that says nothing for this long is taken for frozen.
 const PATIENCE: Duration = Duration::from_millis(2_500);
+/// So long before a link is given up, a detour is prepared.
+const DETOUR_LEAD: Duration = Duration::from_millis(700);
 /// A leader that is taking in what it had lost needs longer.
 const RECALL_PATIENCE: Duration = Duration::from_secs(30);
 const RECALL_BACKLOG_BYTES_MAX: usize = 1 << 20;
@@ -50,10 +53,12 @@ pub(crate) struct Uplink {
     pub(crate) challenges: Challenges,
     pub(crate) guidance: Guidance,
     hearsay: Hearsay,
+    detours: Detours,
     dial_at: BootTime,
     attempts: usize,
     slow_answers_passed: u8,
-    leader_hint: Option<pb::Contact>,
+    /// A node that was reached through a peer names the leader for the same carrier.
+    leader_hint: Option<Way>,
     /// A device waits for a lease that was asked for after this.
     awaited_after: Option<BootTime>,
     /// This boot asks for no lease again.
@@ -66,7 +71,7 @@ pub(crate) struct Uplink {
 
 pub(super) struct LeaseLink {
     link: ServerLink,
-    pub(super) leader: pb::Contact,
+    pub(super) way: Way,
     /// The oldest first.
     nonces: VecDeque<Drawn>,
     /// The leader has been told that a device waits for the answer to the last of them.
@@ -85,6 +90,10 @@ impl LeaseLink {
     fn wants_nonce(&self, now: BootTime) -> bool {
         self.nonces.len() < WAITING_NONCES_MAX
             && self.nonces.back().is_some_and(|last| now - last.renewal.drawn_at() >= REDRAW_AFTER)
+    }
+
+    fn is_late(&self, net: &Sockets, now: BootTime) -> bool {
+        now + DETOUR_LEAD >= self.give_up_at && !self.is_amid_frame(net, now)
     }
 
     /// A long revocation can take longer to arrive than a leader may be silent.
@@ -110,6 +119,22 @@ impl Uplink {
         self.lease.as_ref().is_some_and(|lease| lease.link.id() == link)
     }
 
+    /// Returns whether the relay still wants that link to a node's lease service.
+    pub(crate) fn note_opened(&mut self, net: &mut Sockets, link: LinkId, now: BootTime) -> bool {
+        let Some(lease) = self.lease.as_ref().filter(|lease| lease.link.id() == link) else {
+            self.detours.note_spare_opened(link);
+            return self.detours.is_spare(link);
+        };
+        self.detours.note_opened(net, &lease.way, now);
+        self.heard(now);
+        true
+    }
+
+    /// The peer through which the leader is reached, unless the detour is new.
+    pub(crate) fn carrier(&self, now: BootTime) -> Option<RelayId> {
+        self.lease.as_ref().filter(|_| self.detours.has_lasted(now))?.way.carrier
+    }
+
     pub(crate) fn is_call_to_peer(&self, link: LinkId) -> bool {
         self.hearsay.is_call(link)
     }
@@ -122,6 +147,7 @@ impl Uplink {
     pub(crate) fn hand_back(&mut self, net: &mut Sockets) {
         self.tell(net, Request::HandBack(pb::HandBack {}));
         self.parting = self.lease.take().map(|lease| lease.link.id()).or(self.parting);
+        self.detours.end_spares(net, |_| true);
         self.is_stopping = true;
     }
 
@@ -178,7 +204,8 @@ impl Uplink {
             tracing::error!(?refusal, "the authority refuses this relay");
             self.dial_at = now + REFUSED_DELAY;
         }
-        self.leader_hint = leader;
+        let carrier = self.lease.as_ref().and_then(|lease| lease.way.carrier);
+        self.leader_hint = leader.map(|node| Way { node, carrier });
         self.lease.iter_mut().for_each(|lease| lease.recalling = None);
         self.wait_until(now);
     }
@@ -278,6 +305,7 @@ impl Following<'_> {
         self.uplink.slow_answers_passed = 0;
         self.uplink.guidance.note_lease(self.view.now);
         self.uplink.hearsay.note_lease(net);
+        self.uplink.detours.note_lease(net, self.view.now);
         self.ask_for_lease(net);
     }
 
@@ -293,7 +321,7 @@ impl Following<'_> {
     pub(crate) fn placement_changed(&mut self, net: &mut Sockets, old: &Layout) {
         self.follow(net);
         self.uplink.trust.note_nodes(&old.authorities, &self.view.layout.authorities);
-        if self.uplink.lease.as_ref().is_some_and(|lease| self.uplink.trust.is_replaced(&lease.leader)) {
+        if self.uplink.lease.as_ref().is_some_and(|lease| self.uplink.trust.is_replaced(&lease.way.node)) {
             self.reset_lease(net);
         }
     }
@@ -325,7 +353,7 @@ impl Following<'_> {
         if self.uplink.hearsay.take(self.view, self.ledger.checkpoint(), checkpoint)
             && let Some(lease) = self.uplink.lease.as_ref().filter(|lease| !lease.has_given_lease)
         {
-            self.uplink.leader_hint.get_or_insert(lease.leader.clone());
+            self.uplink.leader_hint.get_or_insert(lease.way.clone());
             self.reset_lease(net);
         }
     }
@@ -334,20 +362,57 @@ impl Following<'_> {
         // The invite's nodes serve only until a placement names the present ones.
         let placed = &self.view.layout.authorities;
         let known = if placed.is_empty() { &self.identity.authorities } else { placed };
-        let hint = self.uplink.leader_hint.take().filter(|node| !self.uplink.trust.is_replaced(node));
-        let leader = hint.unwrap_or_else(|| {
+        let hint = self.uplink.leader_hint.take().filter(|way| !self.uplink.trust.is_replaced(&way.node));
+        let way = hint.unwrap_or_else(|| {
             self.uplink.attempts += 1;
             let told = self.uplink.guidance.nodes().iter().filter(|node| !known.contains(node));
             let nodes = Vec::from_iter(known.iter().chain(told));
-            nodes[self.uplink.attempts % nodes.len()].clone()
+            Way { node: nodes[self.uplink.attempts % nodes.len()].clone(), carrier: None }
         });
-        let Ok(key) = PublicKey::parse(&leader.key) else { return };
+        if let Some(link) = way.dial(net, self.view, self.entropy, Service::Lease) {
+            self.greet(net, link, way);
+        }
+    }
+
+    /// Keeps a spare link ready while the lease link is late or on a detour, and lets it take over.
+    pub(crate) fn tick_detours(&mut self, net: &mut Sockets, peers: &Peers) {
+        let (view, Uplink { lease, detours, is_stopping: false, .. }) = (self.view, &mut *self.uplink) else {
+            return;
+        };
+        let (late_node, is_stuck) = match lease {
+            Some(lease) => {
+                let is_unopened = lease.frame_at.is_none();
+                let is_hopeless = is_unopened && lease.way.carrier.is_none() && detours.is_path_in_doubt();
+                let is_late = is_hopeless || lease.is_late(net, view.now);
+                (is_late.then(|| lease.way.node.clone()), is_late && is_unopened)
+            }
+            None => (detours.missed().cloned(), detours.is_path_in_doubt()),
+        };
+        if let Some(spare) = detours.take_open(net, view.now, is_stuck) {
+            if self.uplink.trust.is_replaced(&spare.way.node) {
+                return net.reset(spare.link.id());
+            }
+            self.reset_lease(net);
+            self.uplink.leader_hint = None;
+            self.greet(net, spare.link, spare.way);
+            self.uplink.note_opened(net, spare.link.id(), view.now);
+        } else if let Some(node) = late_node {
+            detours.try_carrier(net, view, self.entropy, peers, &node);
+        } else if let Some(lease) =
+            lease.as_ref().filter(|it| it.way.carrier.is_some() && it.frame_at.is_some())
+        {
+            detours.try_direct(net, view, self.entropy, &lease.way.node);
+        }
+    }
+
+    fn greet(&mut self, net: &mut Sockets, link: ServerLink, way: Way) {
+        let patience = if way.carrier.is_some() { PATIENCE } else { HANDSHAKE_PATIENCE };
         self.uplink.lease = Some(LeaseLink {
-            link: net.dial(Service::Lease, &leader.address, Some(key)),
-            leader,
+            link,
+            way,
             nonces: VecDeque::new(),
             is_hurried: false,
-            give_up_at: self.view.now + HANDSHAKE_PATIENCE,
+            give_up_at: self.view.now + patience,
             frame_at: None,
             confirmed: None,
             has_given_lease: false,
@@ -406,6 +471,7 @@ impl Following<'_> {
         self.uplink.parting.take_if(|parting| *parting == link);
         self.uplink.guidance.end(net, link);
         self.uplink.hearsay.end_call(net, link);
+        self.uplink.detours.end_spares(net, |spare| spare.link.id() == link);
         if self.uplink.is_lease(link) {
             self.reset_lease(net);
         } else if self.uplink.is_feed(link) {
@@ -416,6 +482,9 @@ impl Following<'_> {
     fn reset_lease(&mut self, net: &mut Sockets) {
         let Some(lease) = self.uplink.lease.take() else { return };
         net.reset(lease.link.id());
+        if lease.frame_at.is_none() {
+            self.uplink.detours.note_missed(lease.way.node);
+        }
         let delay = if self.uplink.leader_hint.is_some() { REDIAL_DELAY / 10 } else { REDIAL_DELAY };
         self.uplink.dial_at = self.uplink.dial_at.max(self.view.now + delay);
         self.reset_feed(net);

@@ -13,7 +13,7 @@ use postern_wire::{DeviceId, GrantId, LinkId, Message, PublicKey, RelayId, Reque
 use super::Relay;
 use crate::custody::body_key;
 use crate::fence::Sockets;
-use crate::links::{Caller, reply};
+use crate::links::{Caller, Carried, reply};
 use crate::work::steps_taken;
 
 impl Relay {
@@ -35,6 +35,8 @@ impl Relay {
             self.feed_reply(net, Message::decode(frame)?)
         } else if let Some(key) = self.uplink.guidance.kept(link) {
             self.request_before_lease(net, link, key, Message::decode(frame)?)
+        } else if self.carried.owns(link) {
+            Carried::take_wish(net, self.view(), link, &frame)
         } else if self.desk.owns(link) {
             self.uplink.confirm_again();
             self.desk.take(self.ledger.view(self.now), &mut self.custody, link, &frame)

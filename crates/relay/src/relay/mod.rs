@@ -28,7 +28,7 @@ use crate::evidence::Evidence;
 use crate::fence::{DeadMan, Fence, Sockets};
 use crate::identity::Identity;
 use crate::ledger::{DiskNote, Ledger};
-use crate::links::{Peers, Uplink};
+use crate::links::{Carried, Peers, Uplink};
 use crate::proofs::{Checker, Origin, Proofs};
 use crate::repair::Merges;
 use crate::replicas::Replicas;
@@ -72,6 +72,7 @@ pub struct Relay {
     ledger: Ledger,
     uplink: Uplink,
     peers: Peers,
+    carried: Carried,
     fence: Fence,
     custody: Custody,
     expiry: Expiry,
@@ -119,6 +120,7 @@ impl Relay {
             sessions: Sessions::default(),
             desk: Desk::default(),
             peers: Peers::default(),
+            carried: Carried::default(),
             replicas: Replicas::default(),
             accepts: Accepts::default(),
             merges: Merges::default(),
@@ -311,6 +313,8 @@ impl Relay {
         self.withdraw_while_disk_hangs(net);
         let (mut following, peers) = self.following_and_peers();
         following.tick_showing(net, peers);
+        following.tick_detours(net, peers);
+        self.carried.drop_strangers(net, self.ledger.view(self.now));
         self.peers.tick(net, self.ledger.view(self.now), &mut self.effects);
         self.apply().fencing().fence_expiring(net);
         self.pass_on_effects(net);
@@ -413,6 +417,7 @@ impl Relay {
         self.peers.reset(net, self.now, link, &mut self.effects);
         self.follow().reset(net, link);
         self.desk.reset(net, link);
+        self.carried.reset(net, link);
         self.pass_on_effects(net);
     }
 }
@@ -458,7 +463,8 @@ impl Node for Relay {
             (Service::Admin, Some(link)) => {
                 self.desk.open(net, self.ledger.view(now), &self.custody, link, peer)
             }
-            (Service::Lease, _) if self.uplink.is_lease(link) => self.uplink.heard(now),
+            (Service::Detour, _) => self.carried.open(net, self.ledger.view(now), link, peer),
+            (Service::Lease, _) if self.uplink.note_opened(net, link, now) => {}
             (Service::Feed, _) if self.uplink.is_feed(link) => {}
             _ => net.reset(link),
         }
@@ -490,6 +496,7 @@ impl Node for Relay {
 
     fn closed(&mut self, net: &mut dyn Network, now: BootTime, link: LinkId) {
         self.now = now;
+        self.carried.forget(link);
         self.drop_link(&mut Sockets::new(net), link);
     }
 

@@ -66,6 +66,7 @@ impl Relay {
             withdrawn: self.is_withdrawn,
             partitions_blank: self.replicas.count_blank(view),
             thin_links: self.peers.thin_links(now, |link| self.merges.rate_if_full(link, now)),
+            carrier: self.uplink.carrier(now).map(|relay| relay.to_bytes()),
             stranded: self.sessions.devices_stranded(now) as u64,
             saturated: longest_wait >= SATURATED_AFTER,
             overload_ms: self.sessions.overload().unwrap_or_default().as_millis() as u64,

@@ -38,13 +38,16 @@ struct Links {
 impl Network for Links {
     fn dial_by(
         &mut self,
-        _: postern_wire::Approach,
+        approach: postern_wire::Approach,
         service: Service,
         address: &str,
         _: Option<PublicKey>,
     ) -> LinkId {
         self.last += 1;
-        self.dialled.push((LinkId(self.last), service, address.into()));
+        // The rig has no detours, so a relay that is cut from the authority has no path at all.
+        if !matches!(approach, postern_wire::Approach::Through { .. }) {
+            self.dialled.push((LinkId(self.last), service, address.into()));
+        }
         LinkId(self.last)
     }
     fn send(&mut self, link: LinkId, frame: &[u8]) {

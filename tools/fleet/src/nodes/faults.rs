@@ -169,6 +169,9 @@ impl State {
                 hit.iter().try_for_each(|node| self.freeze(freezer, *node))
             }
             Cut | CutAuthority | CutDirect => {
+                if fault.action == CutAuthority {
+                    hit.iter().try_for_each(|node| self.nodes.cuts.set_detours_cut(*node, true))?;
+                }
                 let pairs = self.nodes.pairs_parted(fault.action, hit, fault.target == Target::All);
                 pairs.into_iter().try_for_each(|pair| self.nodes.cuts.cut(pair))
             }

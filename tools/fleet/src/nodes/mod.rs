@@ -115,6 +115,16 @@ impl Nodes {
                 self.pairs_parted(action, &hit, each_alone)
                     .into_iter()
                     .for_each(|pair| self.cuts.prepare(pair, Duration::ZERO));
+                let relays = self.nodes.iter().enumerate().filter(|(_, node)| node.role == Role::Relay);
+                let relays = relays.map(|(index, node)| (index, node.address));
+                for (relay, _) in
+                    relays.clone().filter(|(it, _)| action == FaultAction::CutAuthority && hit.contains(it))
+                {
+                    self.cuts.prepare_detours(
+                        relay,
+                        relays.clone().filter(|(other, _)| *other != relay).collect(),
+                    );
+                }
             }
             FaultAction::Skew => {
                 for index in hit {

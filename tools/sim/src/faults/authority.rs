@@ -25,6 +25,7 @@ pub(super) fn depose(world: &mut World) -> bool {
     let Some(leader) = world.consensus.leader else { return false };
     let (relay, span) = (any_relay(world), fault_span(world));
     let others: Vec<_> = AUTHORITIES.into_iter().filter(|&node| node != leader).collect();
+    links::cut_detours(world, relay, span);
     links::cut(world, links::both_ways(&[leader, relay], &others), span);
     true
 }
@@ -79,7 +80,7 @@ pub(super) fn restore_behind_revocation(world: &mut World) -> bool {
         } else if old_disk.is_some() {
             links::isolate(world, &near, 12 * SECOND);
         } else {
-            links::cut(world, links::both_ways(&near, &AUTHORITIES), 12 * SECOND);
+            links::cut_from_authority(world, &near, 12 * SECOND);
         }
         world.restrict(Action::Revoke, subject, move |world| {
             if world.trouble.is_over() {
@@ -96,7 +97,7 @@ pub(super) fn restore_behind_revocation(world: &mut World) -> bool {
                 }
                 disks::roll_back_with_host(world, saver, &old);
             } else {
-                links::cut(world, links::both_ways(&far, &AUTHORITIES), 20 * SECOND);
+                links::cut_from_authority(world, &far, 20 * SECOND);
             }
             world.set_mode(edge.to, Mode::Collect);
         });
@@ -115,7 +116,7 @@ fn restore_behind_grant(world: &mut World) -> bool {
     if disks_stick {
         world.relays().into_iter().for_each(|relay| disks::stick_for(world, relay, 3 * SECOND));
     } else {
-        links::cut(world, links::both_ways(&near, &AUTHORITIES), 2 * SECOND);
+        links::cut_from_authority(world, &near, 2 * SECOND);
     }
     world.grant(index, LONG);
     let delay = world.dice.within(0..3 * SECOND);
@@ -127,7 +128,7 @@ fn restore_behind_grant(world: &mut World) -> bool {
             world.relays().into_iter().for_each(|relay| processes::cut_power(world, relay));
         } else {
             let unheard: Vec<_> = far.into_iter().filter(|_| world.dice.percent(60)).collect();
-            links::cut(world, links::both_ways(&unheard, &AUTHORITIES), 25 * SECOND);
+            links::cut_from_authority(world, &unheard, 25 * SECOND);
         }
     });
     true
@@ -204,7 +205,7 @@ pub(super) fn restore_around_retirement(world: &mut World) -> bool {
         strike_after(world, delay, move |world| {
             let others: Vec<_> = world.relays().into_iter().filter(|relay| *relay != told).collect();
             let span = world.dice.spread(10 * MS..2 * SECOND);
-            links::cut(world, links::both_ways(&others, &AUTHORITIES), span);
+            links::cut_from_authority(world, &others, span);
             let again = world.dice.percent(50).then(|| span + world.dice.spread(SECOND..25 * SECOND));
             for delay in [span].into_iter().chain(again) {
                 strike_after(world, delay, move |world| {
@@ -214,7 +215,7 @@ pub(super) fn restore_around_retirement(world: &mut World) -> bool {
                     restore_to(world, entries);
                     if delay == span {
                         let away = fault_span(world);
-                        links::cut(world, links::both_ways(&[told], &AUTHORITIES), away);
+                        links::cut_from_authority(world, &[told], away);
                     }
                 });
             }

@@ -1,6 +1,6 @@
 //! Faults that leave a node alive and in its peers' reach.
 
-use super::links::{both_ways, cut};
+use super::links::{both_ways, cut, cut_from_authority};
 use super::{any_nodes, any_relay, fault_span, undo_after};
 use crate::clock::{MS, Micros};
 use crate::world::World;
@@ -17,10 +17,13 @@ pub(super) fn throttle(world: &mut World) -> bool {
     true
 }
 
-/// One relay's own path. Its peers still reach both ends, so it may keep its lease.
+/// These relays' own paths, to all nodes or to one. While a peer reaches both ends, they keep their leases.
 pub(super) fn cut_direct(world: &mut World) -> bool {
-    let (relay, span) = (any_relay(world), fault_span(world));
-    cut(world, both_ways(&[relay], &AUTHORITIES), span);
+    let mut relays: Vec<_> = world.relays().into_iter().filter(|_| world.dice.percent(30)).collect();
+    relays.push(any_relay(world));
+    let leader = world.consensus.leader.filter(|_| world.dice.percent(25));
+    let (nodes, span) = (leader.map_or(AUTHORITIES.to_vec(), |leader| vec![leader]), fault_span(world));
+    cut(world, both_ways(&relays, &nodes), span);
     true
 }
 
@@ -31,7 +34,7 @@ pub(super) fn cut_authority(world: &mut World) -> bool {
     for &relay in &relays {
         undo_after(world, span, move |world| expect_no_lease(world, relay, since));
     }
-    cut(world, both_ways(&relays, &AUTHORITIES), span);
+    cut_from_authority(world, &relays, span);
     !relays.is_empty()
 }
 

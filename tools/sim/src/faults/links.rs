@@ -95,6 +95,17 @@ pub(crate) fn cut(world: &mut World, paths: Vec<(HostId, HostId)>, span: Micros)
     });
 }
 
+/// Leaves the relays no path at all to the authority, not even through a peer.
+pub(crate) fn cut_from_authority(world: &mut World, relays: &[HostId], span: Micros) {
+    relays.iter().for_each(|&relay| cut_detours(world, relay, span));
+    cut(world, both_ways(relays, &AUTHORITIES), span);
+}
+
+pub(super) fn cut_detours(world: &mut World, relay: HostId, span: Micros) {
+    world.net.paths.cut_detours(relay);
+    undo_after(world, span, move |world| world.net.paths.mend_detours(relay));
+}
+
 pub(super) fn slow(world: &mut World, paths: Vec<(HostId, HostId)>, extra: Micros, span: Micros) {
     tracing::info!("DELAY by {extra} µs for {span} µs: {}", listed(world, &paths));
     paths.iter().for_each(|&(from, to)| world.net.paths.slow(from, to, extra));

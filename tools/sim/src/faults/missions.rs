@@ -8,7 +8,7 @@ use crate::clock::{MS, Micros, SECOND};
 use crate::trace;
 use crate::world::World;
 use crate::world::drafts::Audience;
-use crate::world::hosts::{AUTHORITIES, HostId};
+use crate::world::hosts::HostId;
 use crate::world::orders::{Edge, LONG};
 
 /// Orders go out, with other mail between them, while one end of an edge or another phone moves.
@@ -54,7 +54,7 @@ pub(super) fn leave_with_bytes_queued(world: &mut World) -> bool {
             let (relays, span) = (near_relays(world, edge.to), world.dice.within(8 * SECOND..25 * SECOND));
             match world.dice.within(0..4) {
                 0 => relays.into_iter().for_each(|relay| processes::pause_for(world, relay, span)),
-                1 => links::cut(world, links::both_ways(&relays, &AUTHORITIES), span),
+                1 => links::cut_from_authority(world, &relays, span),
                 _ => {}
             }
             let leaver = world.dice.one_of([edge.to, edge.to, edge.from]);
@@ -121,7 +121,7 @@ pub(super) fn fill_under_outsider(world: &mut World) -> bool {
             // Its relays go on admitting by the earlier edition of the grant.
             if world.dice.percent(30) {
                 let span = world.dice.within(6 * SECOND..15 * SECOND);
-                links::cut(world, links::both_ways(&near_relays(world, edge.from), &AUTHORITIES), span);
+                links::cut_from_authority(world, &near_relays(world, edge.from), span);
                 give_orders(world, span);
             }
             world.fill_valley(edge, drop_out);

@@ -66,7 +66,7 @@ pub(super) fn revoke_with_bytes_queued(world: &mut World) -> bool {
         let span = world.dice.within(8 * SECOND..25 * SECOND);
         match world.dice.within(0..5) {
             0 => relays.into_iter().for_each(|relay| processes::pause_for(world, relay, span)),
-            1 => links::cut(world, links::both_ways(&relays, &AUTHORITIES), span),
+            1 => links::cut_from_authority(world, &relays, span),
             2 => {
                 let extra = world.dice.within(SECOND..7 * SECOND);
                 links::slow(world, links::both_ways(&relays, &AUTHORITIES), extra, span);

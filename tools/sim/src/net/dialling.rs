@@ -18,15 +18,23 @@ impl Internet {
         address: &str,
         key: Option<PublicKey>,
     ) -> SocketId {
-        let server = self.stations.iter().position(|station| station.address == address);
+        let server = self.host_at(address);
         let id = self.add_socket(Socket {
             wanted: (server, key),
             approach,
             ..Socket::new(host, service, true, self.now)
         });
+        if let (Approach::Through { carrier, .. }, Some(node)) = (approach, key) {
+            self.dial_carrier(id, address, carrier, node);
+            return id;
+        }
         let delay = server.map_or(MS, |server| self.paths.delay(host, server, &mut self.dice));
         self.agenda.add(self.now + delay, (id, Step::Connect));
         id
+    }
+
+    pub(super) fn host_at(&self, address: &str) -> Option<HostId> {
+        self.stations.iter().position(|station| station.address == address)
     }
 
     pub(super) fn release(&mut self, id: SocketId) {
@@ -49,11 +57,10 @@ impl Internet {
             return self.carry(id, self.now, Incoming::Closed);
         };
         let paused = [host, server].iter().any(|&end| self.stations[end].presence == Presence::Paused);
-        if paused && !awaits_release || !self.reaches(host, server) || !self.reaches(server, host) {
+        if paused && !awaits_release || !self.passes(id, host, server) || !self.passes(id, server, host) {
             return self.agenda.add(self.now + self.dice.within(200 * MS..2 * SECOND), (id, Step::Connect));
         }
-        let [back, forth] =
-            [(server, host), (host, server)].map(|(from, to)| self.paths.delay(from, to, &mut self.dice));
+        let [back, forth] = [(server, host), (host, server)].map(|(from, to)| self.delay(id, from, to));
         let server_key = self.stations[server].key;
         let client_key = match self.sockets[id].approach {
             Approach::Throwaway(seed) => SigningKey::from_seed(seed).public(),
@@ -69,8 +76,12 @@ impl Internet {
         if self.send_call(id, server) {
             return;
         }
-        let accepted =
-            self.add_socket(Socket { peer: Some(id), ..Socket::new(server, service, false, dialled_at) });
+        let carried_by = self.sockets[id].carried_by;
+        let accepted = self.add_socket(Socket {
+            peer: Some(id),
+            carried_by,
+            ..Socket::new(server, service, false, dialled_at)
+        });
         self.sockets[id].peer = Some(accepted);
         self.carry(id, self.now + back, Incoming::Opened(server_key));
         self.carry(accepted, self.now + back + forth, Incoming::Opened(client_key));

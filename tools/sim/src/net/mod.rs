@@ -4,6 +4,7 @@
 //! the reader's window allow, and arrives after a delay. Only the first step needs the process to run.
 
 mod calls;
+mod detours;
 mod dialling;
 mod hosts;
 mod paths;
@@ -184,6 +185,9 @@ impl Internet {
                 Incoming::Closed | Incoming::Garbled => self.reset(id),
                 Incoming::Connected | Incoming::Called(_) | Incoming::Opened(_) | Incoming::Drained => {}
             }
+            if dialled && service == Service::Detour {
+                continue;
+            }
             return Some(Reading { link: LinkId(id as u64), service, dialled, incoming });
         }
         None
@@ -269,7 +273,7 @@ impl Internet {
     /// Whether a packet from that socket would reach its peer's host.
     fn reaches_peer(&self, id: SocketId) -> Option<SocketId> {
         let socket = &self.sockets[id];
-        socket.peer.filter(|&peer| !socket.lost && self.reaches(socket.host, self.sockets[peer].host))
+        socket.peer.filter(|&peer| !socket.lost && self.passes(id, socket.host, self.sockets[peer].host))
     }
 
     fn reaches(&self, from: HostId, to: HostId) -> bool {
@@ -278,7 +282,7 @@ impl Internet {
     }
 
     fn arrival(&mut self, from: SocketId, to: SocketId) -> Micros {
-        self.now + self.paths.delay(self.sockets[from].host, self.sockets[to].host, &mut self.dice)
+        self.now + self.delay(from, self.sockets[from].host, self.sockets[to].host)
     }
 
     fn rate(&self, from: HostId, to: HostId) -> u64 {
@@ -306,6 +310,9 @@ impl Internet {
     }
 
     fn transmit(&mut self, id: SocketId) {
+        if self.is_carrier_paused(id) && !self.sockets[id].kernel.is_empty() {
+            return self.agenda.add(self.now + 200 * MS, (id, Step::Transmit));
+        }
         let Some(peer) = self.reaches_peer(id) else { return };
         let (from, to) = (self.sockets[id].host, self.sockets[peer].host);
         let rate = self.rate(from, to);
@@ -381,6 +388,7 @@ impl Internet {
             socket.discard();
             self.stations[socket.host].sockets.retain(|&other| other != id);
             self.notify_gone(id);
+            self.end_detour(id);
         }
     }
 

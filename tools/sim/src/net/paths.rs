@@ -21,6 +21,8 @@ pub(crate) struct Paths {
     pub(crate) carried_between_zones: u64,
     zones: Vec<usize>,
     paths: Vec<Vec<Path>>,
+    /// Relays whose detours get nowhere, once for each fault.
+    without_detours: Vec<HostId>,
 }
 
 impl Paths {
@@ -40,6 +42,7 @@ impl Paths {
             carried_between_zones: 0,
             zones,
             paths,
+            without_detours: Vec::new(),
         }
     }
 
@@ -89,6 +92,19 @@ impl Paths {
 
     pub(crate) fn mend(&mut self, from: HostId, to: HostId) {
         self.paths[from][to].cuts -= 1;
+    }
+
+    pub(super) fn has_detours(&self, host: HostId) -> bool {
+        !self.without_detours.contains(&host)
+    }
+
+    pub(crate) fn cut_detours(&mut self, relay: HostId) {
+        self.without_detours.push(relay);
+    }
+
+    pub(crate) fn mend_detours(&mut self, relay: HostId) {
+        let index = self.without_detours.iter().position(|it| *it == relay);
+        self.without_detours.remove(index.expect("they were cut"));
     }
 
     pub(crate) fn slow(&mut self, from: HostId, to: HostId, extra_delay: Micros) {

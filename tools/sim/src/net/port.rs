@@ -100,6 +100,12 @@ impl Network for Port<'_> {
     /// No simulated stranger's frame comes near its limit.
     fn trust(&mut self, _link: LinkId) {}
 
+    fn carry(&mut self, link: LinkId, address: &str) {
+        if self.socket(link).hold == Hold::Open {
+            self.net.join_to_node(link.0 as usize, address);
+        }
+    }
+
     fn close(&mut self, link: LinkId) {
         if self.socket(link).hold == Hold::Open {
             let id = link.0 as usize;

@@ -71,6 +71,11 @@ pub(super) struct Socket {
     /// No logic is behind it.
     pub(super) is_replay: bool,
     pub(super) peer: Option<SocketId>,
+    /// Of a link to a carrier, the dialler's socket for the link inside. `outer` leads back.
+    pub(super) inner: Option<SocketId>,
+    pub(super) outer: Option<SocketId>,
+    /// At both ends of the link inside, the carrier's socket.
+    pub(super) carried_by: Option<SocketId>,
     pub(super) hold: Hold,
     /// The logic wants TCP to connect, and no handshake yet.
     pub(super) awaits_release: bool,
@@ -106,6 +111,9 @@ impl Socket {
             early: Queue::default(),
             is_replay: false,
             peer: None,
+            inner: None,
+            outer: None,
+            carried_by: None,
             hold: Hold::Open,
             awaits_release: false,
             established: false,

@@ -7,12 +7,12 @@ use postern_history::Event;
 use postern_wire::IdMap;
 
 use crate::clock::{MS, Micros, SECOND, unix};
-use crate::faults::{both_ways, cut, drain_relay};
+use crate::faults::{cut_from_authority, drain_relay};
 use crate::net::Presence;
 use crate::script::{add_phones, await_cluster, found, open_order, wait};
 use crate::trace;
 use crate::world::World;
-use crate::world::hosts::{AUTHORITIES, HostId, ZONES};
+use crate::world::hosts::{HostId, ZONES};
 use crate::world::mix::Mix;
 use crate::world::orders::{Edge, LONG, Subject};
 
@@ -57,9 +57,7 @@ pub(super) fn silent_zone(world: &mut World) -> Option<()> {
 }
 
 pub(super) fn silent_and_stale(world: &mut World) -> Option<()> {
-    beside_a_silent_relay(world, 1, |world, relay| {
-        cut(world, both_ways(&[relay], &Vec::from_iter(AUTHORITIES)), 35 * SECOND)
-    })
+    beside_a_silent_relay(world, 1, |world, relay| cut_from_authority(world, &[relay], 35 * SECOND))
 }
 
 pub(super) fn silent_and_moved(world: &mut World) -> Option<()> {
@@ -306,7 +304,7 @@ fn slow_middle(world: &mut World, load: Load, slow: fn(&mut World, HostId)) -> O
 }
 
 /// Leaves every phone caught up at its own zone's relay, with an edge to a phone in the next zone.
-fn begin(world: &mut World, relays_a_zone: usize) -> Option<Vec<HostId>> {
+pub(super) fn begin(world: &mut World, relays_a_zone: usize) -> Option<Vec<HostId>> {
     let mix = Mix::draw(&mut world.dice, crate::faults::ALL);
     world.mix = Mix {
         relays: [relays_a_zone; 3],
@@ -337,7 +335,7 @@ fn begin(world: &mut World, relays_a_zone: usize) -> Option<Vec<HostId>> {
     Some(phones)
 }
 
-fn end(world: &mut World, phones: &[HostId]) -> Option<()> {
+pub(super) fn end(world: &mut World, phones: &[HostId]) -> Option<()> {
     world.nodes().into_iter().for_each(|host| world.start(host));
     world.record_trouble("heal");
     set_modes(world, phones, Mode::Collect);
@@ -348,7 +346,7 @@ fn relay_of(world: &mut World, zone: usize) -> HostId {
     world.relays().into_iter().find(|&relay| world.hosts[relay].zone == zone).expect("each zone has a relay")
 }
 
-fn in_zones(world: &World, phones: &[HostId], is_wanted: impl Fn(usize) -> bool) -> Vec<HostId> {
+pub(super) fn in_zones(world: &World, phones: &[HostId], is_wanted: impl Fn(usize) -> bool) -> Vec<HostId> {
     phones.iter().copied().filter(|&phone| is_wanted(world.hosts[phone].zone)).collect()
 }
 
@@ -361,12 +359,12 @@ fn elsewhere(world: &mut World, phones: &[HostId], relay: HostId) -> Vec<HostId>
         .collect()
 }
 
-fn set_modes(world: &mut World, phones: &[HostId], mode: Mode) {
+pub(super) fn set_modes(world: &mut World, phones: &[HostId], mode: Mode) {
     phones.iter().for_each(|&phone| world.set_mode(phone, mode));
 }
 
 /// Each of the phones sends about twice a second.
-fn traffic(world: &mut World, senders: &[HostId], span: Micros) -> Option<()> {
+pub(super) fn traffic(world: &mut World, senders: &[HostId], span: Micros) -> Option<()> {
     send_every(world, senders, SEND_GAP, span)
 }
 
@@ -396,7 +394,12 @@ fn delayed(world: &mut World, phones: &[HostId]) -> Option<String> {
     phones.iter().find(|&&phone| is_delayed(world, phone)).map(|&phone| world.name(phone))
 }
 
-fn time_catching_up(world: &mut World, phones: &[HostId], name: &'static str, bound: Micros) -> Option<()> {
+pub(super) fn time_catching_up(
+    world: &mut World,
+    phones: &[HostId],
+    name: &'static str,
+    bound: Micros,
+) -> Option<()> {
     let (since, mut waiting, mut waits) = (world.now(), phones.to_vec(), Vec::new());
     wait(world, name, 2 * MS, |world| {
         let now = world.now();
@@ -407,13 +410,13 @@ fn time_catching_up(world: &mut World, phones: &[HostId], name: &'static str, bo
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Stage {
+pub(super) enum Stage {
     Accepted,
     Delivered,
 }
 
 /// How long the bundles that those phones have sent `since` then took to get that far.
-fn time_bundles(
+pub(super) fn time_bundles(
     world: &mut World,
     since: Micros,
     senders: &[HostId],
@@ -438,7 +441,7 @@ fn time_bundles(
     judge(world, if stage == Stage::Accepted { "accept" } else { "live delivery" }, waits, bound)
 }
 
-fn judge(world: &mut World, name: &'static str, waits: Vec<Micros>, bound: Micros) -> Option<()> {
+pub(super) fn judge(world: &mut World, name: &'static str, waits: Vec<Micros>, bound: Micros) -> Option<()> {
     waits.iter().for_each(|&wait| trace::time(name, wait));
     let longest = waits.into_iter().max().expect("a scene times something");
     if longest > bound {

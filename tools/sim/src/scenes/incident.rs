@@ -9,11 +9,11 @@ use postern_wire::{Partition, Signable, pb};
 
 use super::failover::ROUND_TRIPS_MS;
 use crate::clock::{MS, Micros, SECOND};
-use crate::faults::{both_ways, cut, lose_anyway};
+use crate::faults::{cut_from_authority, lose_anyway};
 use crate::script::{add_phones_to, await_cluster, found, open_order, wait};
 use crate::trace;
 use crate::world::World;
-use crate::world::hosts::{AUTHORITIES, HostId, ZONES};
+use crate::world::hosts::{HostId, ZONES};
 use crate::world::mix::Mix;
 use crate::world::orders::{Edge, LONG};
 
@@ -52,8 +52,7 @@ pub(super) fn play(world: &mut World) -> Option<()> {
     }
     world.run_for(LEAD_IN).then_some(())?;
 
-    let authorities = Vec::from_iter(AUTHORITIES);
-    world.after(8 * SECOND, move |world| cut(world, both_ways(&[cut_off], &authorities), 42 * SECOND));
+    world.after(8 * SECOND, move |world| cut_from_authority(world, &[cut_off], 42 * SECOND));
     world.after(9 * SECOND, move |world| world.power_off(dying));
     world.after(21 * SECOND, move |world| {
         lose_anyway(world, restarting, "ROLL BACK", |disk: &MemoryDisk| disk.roll_back(&old_disk))

@@ -1,6 +1,7 @@
 //! Runs with one fixed course, in place of random faults.
 
 mod costs;
+mod detours;
 mod failover;
 mod full_disks;
 mod incident;
@@ -25,6 +26,10 @@ pub enum Scene {
     Incident,
     /// Several faults meet on the custodians of one partition. The seeds take the courses in turn
     Triples,
+    /// The incident's faults on six relays, of which the cut one still reaches its peers
+    DetouredIncident,
+    /// Two zones' relays reach the authority only through the third's
+    DetouredZones,
     /// Two dozen phones reconnect to one slow disk
     Storm,
     /// A dozen phones exchange live mail, and what relays do for each delivery is counted
@@ -90,6 +95,8 @@ impl Scene {
         match self {
             Self::Incident => incident::play(world),
             Self::Triples => triples::play(world, seed),
+            Self::DetouredIncident => detours::incident_on_six(world),
+            Self::DetouredZones => detours::two_zones(world),
             Self::Storm => storm::play(world),
             Self::Costs => costs::play(world, failover::Load::Quiet),
             Self::CrowdedCosts => costs::play(world, failover::Load::Busy),

@@ -7,11 +7,11 @@ use postern_history::Event;
 use postern_store::MemoryDisk;
 use postern_wire::IdMap;
 
-use self::Act::{Cut, Hang, Isolate, Kill, Off, Old, Slow, Start, Thin, Wipe};
+use self::Act::{Cut, Direct, Hang, Isolate, Kill, Off, Old, Slow, Start, Thin, Wipe};
 use super::failover::ROUND_TRIPS_MS;
 use super::incident::{is_caught_up, keeps};
 use crate::clock::{MS, Micros, SECOND, unix};
-use crate::faults::{both_ways, cut, lose_anyway};
+use crate::faults::{both_ways, cut, cut_from_authority, lose_anyway};
 use crate::script::{add_phones_to, await_cluster, found, open_order, wait};
 use crate::trace;
 use crate::world::World;
@@ -38,6 +38,8 @@ enum Act {
     Hang,
     /// From the authority, with no path at all.
     Cut,
+    /// Only its own path to the authority.
+    Direct,
     /// From all other servers.
     Isolate,
     Slow,
@@ -103,6 +105,12 @@ const COURSES: &[Course] = &[
     course!("cut, dead, a slow reboot", [
         (500, Cut, SOUTH), (2_000, Off, NORTH), (14_000, Off, WEST), (22_000, Start, WEST),
     ], needed: &[WEST]),
+    course!("three detours", [(5_000, Direct, NORTH), (5_000, Direct, SOUTH), (5_000, Direct, WEST)], accepts_go_on: true),
+    course!("two detours, dead", [(5_000, Direct, NORTH), (5_000, Direct, WEST), (6_000, Off, SOUTH)], accepts_go_on: true),
+    course!("a detour, two dead", [(1_000, Direct, WEST), (9_000, Off, SOUTH), (17_000, Off, NORTH)]),
+    course!("a detour, dead, an old disk", [
+        (500, Direct, SOUTH), (2_000, Kill, NORTH), (14_000, Old, WEST), (14_500, Start, WEST),
+    ]),
 ];
 
 /// So many seeds in a row play each course once.
@@ -198,7 +206,8 @@ fn strike(world: &mut World, act: Act, relay: HostId, old_disk: &MemoryDisk, spa
         Off => world.power_off(relay),
         Kill => world.kill(relay),
         Hang => world.pause(relay),
-        Cut => cut(world, both_ways(&[relay], &AUTHORITIES), span),
+        Cut => cut_from_authority(world, &[relay], span),
+        Direct => cut(world, both_ways(&[relay], &AUTHORITIES), span),
         Isolate => {
             let others = Vec::from_iter(world.nodes().into_iter().filter(|&it| it != relay));
             cut(world, both_ways(&[relay], &others), span)

@@ -30,5 +30,9 @@ pub(super) fn problems(view: View, id: RelayId) -> Vec<Problem> {
         let harm = "the app cannot connect, at the latest after the next restart";
         tell("certificate_unusable", format!("{harm}: {why:?}; put a valid certificate and its key in place"))
     });
-    [unreadable, unerased, stuck, uncertified].into_iter().flatten().collect()
+    let detoured = report.carrier.as_ref().and_then(|carrier| RelayId::parse(carrier).ok()).map(|carrier| {
+        let carrier = names(view, &[carrier]);
+        tell("relay_detoured", format!("reaching the leader only through {carrier}; check the route and the firewall between it and the authority"))
+    });
+    [unreadable, unerased, stuck, uncertified, detoured].into_iter().flatten().collect()
 }
