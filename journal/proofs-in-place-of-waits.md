@@ -50,6 +50,26 @@ The authority then hears of the move again, and west's cover still stands. So a 
 An answer names a boot only if its relay is not whole, and a cover only if it is the asker's. That is at most 10 bytes more for a comparison, and 9 for a pong.
 Both other custodians merge all that they share with a restarted relay once more, ahead of routine merges. A survivor that has paired skips that.
 
+## An heir is seated early, and filled later
+
+A vacancy leaves two custodians that count, so a second death stopped accepts until its lease was out: 11 s. The first seat stayed empty for a minute only because a move copies everything.
+
+| option | |
+| --- | --- |
+| A stand-in that the placement does not name | Unsafe: the two absent custodians return whole, and say *caught up* without its bundles |
+| Replace after 10.2 s, and fill at once | The trial. Every slow reboot then copies a relay's whole disk, and evening out copies it back |
+| A flag in the placement that tells the heir to wait | Relays can read that from the vacancy and the heir's epoch, which are there already |
+| **Replace after 10.2 s. The heir rests, and a second move hands the seat back** | Chosen. Both are ordinary moves, so a relay of 0.6.0 takes part safely, and only fills at once |
+
+The heir ends its rest by itself, so a second fault needs no word from the authority. An heir that restarts knows no time yet, and fills.
+
+**Handing back opened a new wait.** A relay that returns from a vacancy is covered by one survivor. One that gets its seat back came after the vacancy's end, and its predecessor, the heir, was never whole.
+So until it had merged from both survivors, the death of either would have delayed phones, just when an operator reboots the next zone. The heir has everything that counted it, and a paired survivor all from before.
+So the heir now says that it left *unbroken*, and the three together cover the zone.
+
+**What it costs.** A reboot of 10 to 60 s takes two more placements, and the heirs fetch those mailboxes' grants and cards. A phone that reconnects at an heir has its own mail fetched there.
+A survivor no longer answers alone once an heir is seated, since the vacancy is over: it needs the heir or the other survivor.
+
 ## What the model has tried
 
 | steps | changes of the placement | faults | states |

@@ -189,6 +189,7 @@ The tests are the bug's scenes, or else those that its file names.
 | custody-970 | **open** | [an accept beside a slow link takes over a second (open)](custody-970-slow-accept-beside-a-slow-link.md) |  |
 | custody-1040 | closed | [Phones waited for a dead relay when one survivor was cut from the authority and the other restarted](custody-1040-stale-survivor-did-not-pair.md) | [test_phones_wait_though_running_relays_have_their_mail](../../regressions/tests/relays/test_phones_wait_though_running_relays_have_their_mail.py) |
 | custody-1041 | closed | [Phones waited for a relay that died while another was refilling its disk](custody-1041-death-during-a-refill.md) | [test_phones_wait_though_running_relays_have_their_mail](../../regressions/tests/relays/test_phones_wait_though_running_relays_have_their_mail.py) |
+| custody-1042 | closed | [A second death within a minute of the first stopped accepts for 11 s](custody-1042-second-death-stopped-accepts.md) | [test_phones_wait_though_running_relays_have_their_mail](../../regressions/tests/relays/test_phones_wait_though_running_relays_have_their_mail.py) |
 | custody-1060 | closed | [a relay that is cut from the authority goes stale, though its peers reach both](custody-1060-relay-cut-from-the-authority.md) | [test_relay_cut_from_the_authority_goes_through_a_peer](../../regressions/tests/relays/test_relay_cut_from_the_authority_goes_through_a_peer.py) |
 | file-1 | closed | [a leaving destroyed the accepted file of a held order](file-1-leaving-destroys-a-held-file.md) | [test_leaving_destroys_the_accepted_file_of_a_held_order](../../regressions/tests/files/test_leaving_destroys_the_accepted_file_of_a_held_order.py) |
 | file-2 | closed | [a barred cancellation destroyed the file](file-2-barred-cancellation-destroys-the-file.md) | [test_barred_cancellation_still_destroys_the_file](../../regressions/tests/files/test_barred_cancellation_still_destroys_the_file.py) |

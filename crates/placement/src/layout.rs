@@ -76,6 +76,8 @@ pub(crate) struct Share {
     pub whole: [bool; ZONES],
     /// By zone: reported as paired in the present vacancy.
     pub paired: [bool; ZONES],
+    /// Its newest custodian has reported that it fetches no old mail for now.
+    pub has_resting_heir: bool,
     /// By zone: reported as not whole, by a custodian that has no room to become so.
     out_of_room: [bool; ZONES],
     /// By zone: its custodian is full, and lacks bundles that the others have taken since.
@@ -102,6 +104,14 @@ impl Share {
 
     fn is_whole(&self) -> bool {
         self.whole == [true; ZONES]
+    }
+
+    /// The zone whose custodian came to end a vacancy, and has yet to fetch what the one that it replaced still has.
+    pub(crate) fn unfilled_heirs_zone(&self) -> Option<usize> {
+        let vacancy = self.vacancy.filter(|it| it.paired > 0)?;
+        Some(vacancy.zone as usize).filter(|&zone| {
+            vacancy.until == Some(self.since[zone]) && self.follows[zone] > 0 && !self.whole[zone]
+        })
     }
 
     /// The zone of a full custodian that is not whole, beside two that are. No waiting would mend that.
@@ -188,6 +198,7 @@ impl<'a> Layout<'a> {
                 share.out_of_room[zone] =
                     report.disk_full && !partition.whole && report.placement_epoch >= share.newest();
                 share.overflows[zone] = report.disk_full && share.whole[zone] && !partition.in_step;
+                share.has_resting_heir |= partition.rests && report.placement_epoch >= share.newest();
                 share.is_in_use |= partition.taken > 0;
                 share.is_measured |= is_measured;
                 // Releases before 0.4.0 count a body once for each recipient.
@@ -227,7 +238,7 @@ impl<'a> Layout<'a> {
     }
 
     pub(crate) fn is_catching_up(&self) -> bool {
-        self.shares.iter().any(|share| self.is_transferring(share))
+        self.shares.iter().any(|share| self.is_transferring(share) && !share.has_resting_heir)
     }
 
     /// A partition has at most one change that is not yet effective.
@@ -338,6 +349,7 @@ impl<'a> Layout<'a> {
             vacancy.until.get_or_insert(self.epoch);
         }
         (share.whole, share.paired, share.out_of_room, share.overflows) = Default::default();
+        share.has_resting_heir = false;
         share.former.retain(|former| *former != receiver);
         if self.members[replaced].relay.duty != Duty::WrittenOff {
             share.former.push(replaced);

@@ -10,6 +10,7 @@ mod balance;
 mod boots;
 mod disk;
 mod first;
+mod heirs;
 mod layout;
 mod peers;
 mod repair;
@@ -111,12 +112,17 @@ pub fn plan(situation: &Situation) -> Plan {
     let Some(mut layout) = Layout::read(situation, present) else { return Plan::default() };
     layout.forget_written_off();
     repair::replace_urgently(&mut layout);
+    heirs::hand_back(&mut layout);
+    heirs::seat(&mut layout);
     if !layout.is_catching_up() || situation.unchanged_for >= WAVE_WAIT {
         layout.finish_transfers();
         repair::replace_missed(&mut layout);
         balance::drain(&mut layout);
-        balance::even_out(&mut layout);
-        trim::trim_links(&mut layout);
+        // Seats that are only lent say nothing of how loads and links will be.
+        if !layout.shares.iter().any(|share| share.has_resting_heir) {
+            balance::even_out(&mut layout);
+            trim::trim_links(&mut layout);
+        }
     }
     vacancy::update(&mut layout);
     let next = layout.write(situation.authorities);

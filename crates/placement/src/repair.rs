@@ -23,12 +23,16 @@ pub(crate) fn replace_urgently(layout: &mut Layout) {
 }
 
 /// A relay that was away with its whole zone gets its minute from when the first of that zone came back.
-pub(crate) fn replace_missed(layout: &mut Layout) {
+pub(crate) fn steady_zones(layout: &Layout) -> [bool; ZONES] {
     let has_stayed = |member: &usize| {
         let member = &layout.members[*member];
         member.up && member.relay.back_for.is_none_or(|back_for| back_for >= REPLACE_AFTER)
     };
-    let is_steady = layout.zones.each_ref().map(|members| members.iter().any(has_stayed));
+    layout.zones.each_ref().map(|members| members.iter().any(has_stayed))
+}
+
+pub(crate) fn replace_missed(layout: &mut Layout) {
+    let is_steady = steady_zones(layout);
     replace(layout, REPAIR_BYTES_MAX, Pace::Failing, |layout, share, zone| {
         let is_stuck = layout.members[share.custodians[zone]].is_stuck_for(REPLACE_AFTER);
         is_steady[zone]
@@ -55,7 +59,7 @@ fn would_stall(layout: &Layout, share: &Share, zone: usize) -> bool {
 }
 
 /// `slowest` is the worst disk that will do for a successor.
-fn replace(
+pub(crate) fn replace(
     layout: &mut Layout,
     bytes_max: u64,
     slowest: Pace,
@@ -82,7 +86,7 @@ fn replace(
 
 /// Silent at the leader for `span`, and out of reach of every other custodian that can say, of
 /// which there is at least one. A relay that is only cut from the authority still keeps custody.
-fn is_missed(layout: &Layout, share: &Share, zone: usize, span: Duration) -> bool {
+pub(crate) fn is_missed(layout: &Layout, share: &Share, zone: usize, span: Duration) -> bool {
     let relay = &layout.members[share.custodians[zone]].relay;
     let peers = share.others(zone).map(|other| &layout.members[other]);
     let mut reports = peers.iter().filter(|peer| peer.up).filter_map(|peer| peer.relay.report).peekable();

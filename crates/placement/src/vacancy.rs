@@ -62,7 +62,7 @@ fn is_in_touch(layout: &Layout, share: &Share, zone: usize) -> bool {
     share.others(zone).into_iter().any(|other| reaches(layout, other, share.custodians[zone]))
 }
 
-fn reaches(layout: &Layout, from: usize, to: usize) -> bool {
+pub(crate) fn reaches(layout: &Layout, from: usize, to: usize) -> bool {
     let (is_heard, from, to) =
         (is_heard(layout, from), &layout.members[from], &layout.members[to].relay.card.relay);
     is_heard && from.up && from.relay.report.is_some_and(|report| report.in_touch.contains(to))

@@ -38,6 +38,8 @@ pub(crate) struct Coverage {
     pub(crate) paired_in: Option<u64>,
     /// It was whole when it was replaced, having been a custodian since this epoch.
     pub(crate) left_whole: Option<u64>,
+    /// It was replaced before it was whole, having been a custodian since this epoch and lost nothing since.
+    pub(crate) left_unbroken: Option<u64>,
     /// Its disk shows that it was whole at this time. An old disk shows an earlier one, and an empty disk none.
     /// It is the end of time if a witness shows that the disk has lost nothing since.
     pub(crate) whole_at: Time,
@@ -77,12 +79,14 @@ impl Coverage {
             is_blank,
             seems_unbroken_from,
             seems_left_whole,
+            left_unbroken,
             shuns_in,
             unbroken_boot,
             covers,
             ..
         } = *end;
         Self {
+            left_unbroken,
             shuns_in,
             unbroken_boot: unbroken_boot.map(Boot),
             covers: [covers.map(Boot), None, None],
@@ -111,11 +115,13 @@ impl Coverage {
             is_blank,
             seems_unbroken_from,
             seems_left_whole,
+            left_unbroken,
             shuns_in,
             unbroken_boot,
             covers,
         } = self;
         pb::MergeEnd {
+            left_unbroken,
             shuns_in,
             unbroken_boot: unbroken_boot.map(|boot| boot.0),
             covers: covers.into_iter().flatten().next().map(|boot| boot.0),
@@ -242,8 +248,17 @@ impl Heard<'_> {
 
     /// The custodian has all that counted it, and the one before it has the rest.
     fn has_predecessor(&self, custodian: &Custodian, unbroken_from: u64) -> bool {
+        // An heir that has handed its seat back has only what counted it, and a survivor has all from before.
+        let follows_heir = self.layout.vacancy(self.partition).is_some_and(|vacancy| {
+            vacancy.until.is_some_and(|end| custodian.follows <= end) && self.has_paired_in(vacancy.from)
+        });
+        let left = |it: &Coverage| it.left_whole.or(it.left_unbroken.filter(|_| follows_heir));
         unbroken_from < custodian.since
-            && self.in_zone_of(custodian).any(|it| it.left_whole == Some(custodian.follows))
+            && self.in_zone_of(custodian).any(|it| left(it) == Some(custodian.follows))
+    }
+
+    fn has_paired_in(&self, vacancy: u64) -> bool {
+        self.all().any(|(_, coverage)| coverage.paired_in == Some(vacancy))
     }
 
     /// The same by their disks' word, as after either has restarted during the move.
@@ -267,9 +282,7 @@ impl Heard<'_> {
     fn has_survivor(&self, custodian: &Custodian, unbroken_from: u64) -> bool {
         self.layout.vacancy(self.partition).is_some_and(|vacancy| {
             let end = vacancy.until.unwrap_or(self.layout.epoch + 1);
-            unbroken_from < end
-                && custodian.since <= end
-                && self.all().any(|(_, coverage)| coverage.paired_in == Some(vacancy.from))
+            unbroken_from < end && custodian.since <= end && self.has_paired_in(vacancy.from)
         })
     }
 }
@@ -278,14 +291,20 @@ impl Heard<'_> {
 mod tests {
     use super::*;
 
-    /// Relay 3 has replaced relay 0 in epoch 5, and relay 2 is dead. Whether relay 1 may release new mail.
-    fn goes_on(own: Coverage, former: Coverage, newcomer: Coverage) -> bool {
+    fn layout_of(custody: pb::Custody) -> Layout {
         let card = |relay: u8| pb::RelayCard {
             relay: RelayId([relay; 16]).to_bytes(),
             zone: (relay % 3).to_string(),
             key: postern_wire::SigningKey::from_seed([relay; 32]).public().to_bytes(),
             ..Default::default()
         };
+        let relays = (0..4).map(card).collect();
+        Layout::parse(pb::Placement { epoch: 5, relays, partitions: vec![custody], ..Default::default() })
+            .unwrap()
+    }
+
+    /// Relay 3 has replaced relay 0 in epoch 5, and relay 2 is dead. Whether relay 1 may release new mail.
+    fn goes_on(own: Coverage, former: Coverage, newcomer: Coverage) -> bool {
         let custody = pb::Custody {
             custodians: vec![3, 1, 2],
             since: vec![5, 1, 1],
@@ -293,16 +312,38 @@ mod tests {
             former: vec![0],
             ..Default::default()
         };
-        let relays = (0..4).map(card).collect();
-        let placement = pb::Placement { epoch: 5, relays, partitions: vec![custody], ..Default::default() };
         let heard = Heard {
-            layout: &Layout::parse(placement).unwrap(),
+            layout: &layout_of(custody),
             partition: 0,
             own: (RelayId([1; 16]), own),
             answers: &[(RelayId([0; 16]), former), (RelayId([3; 16]), newcomer)],
         };
         assert!(!heard.is_conclusive(), "no verdict may rest on a disk's word");
         heard.has_two_that_seem_intact() && heard.complete_before().is_some()
+    }
+
+    #[test]
+    fn a_seat_that_is_handed_back_takes_its_heir_and_a_survivor_that_has_paired() {
+        // Relay 3 had relay 0's seat from the vacancy's end, if that was in epoch 4, until epoch 5.
+        let is_conclusive = |until, survivor: Coverage, heir: Coverage| {
+            let layout = layout_of(pb::Custody {
+                custodians: vec![0, 1, 2],
+                since: vec![5, 1, 1],
+                follows: vec![4],
+                former: vec![3],
+                vacancy: Some(pb::Vacancy { zone: 0, from: 2, until: Some(until), paired: 3 }),
+            });
+            let owner = Coverage { unbroken_from: Some(4), ..Coverage::default() };
+            let answers = &[(RelayId([0; 16]), owner), (RelayId([3; 16]), heir)];
+            Heard { layout: &layout, partition: 0, own: (RelayId([1; 16]), survivor), answers }
+                .is_conclusive()
+        };
+        let survivor = Coverage { whole: true, paired_in: Some(2), ..Coverage::default() };
+        let heir = Coverage { left_unbroken: Some(4), ..Coverage::default() };
+        assert!(is_conclusive(4, survivor, heir));
+        assert!(!is_conclusive(3, survivor, heir));
+        assert!(!is_conclusive(4, Coverage { paired_in: None, ..survivor }, heir));
+        assert!(!is_conclusive(4, survivor, Coverage::default()));
     }
 
     #[test]

@@ -129,6 +129,8 @@ pub const CLOCK_DRIFT_PERCENT: u32 = 1;
 pub const CLEARANCE_SPAN: Duration = Duration::from_secs(60);
 /// How long the authority waits for a silent lease holder.
 pub const LEASE_WAIT_OUT: Duration = Duration::from_millis(10_200);
+/// From when a custodian is found absent until the relay that has been given its seat fetches the old mail.
+pub const HEIR_RESTS_FOR: Duration = Duration::from_secs(58);
 
 const _: () = {
     assert!(4 * CHECKPOINT_INTERVAL.as_millis() < LEASE_FENCE_AGE.as_millis());

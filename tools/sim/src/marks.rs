@@ -76,6 +76,8 @@ const LONG: &[&str] = &[
     "device_core: a slip tells of a file that another copy of this device has read of",
     "relay: a peer's placement cannot be verified yet",
     "relay: a survivor answers alone",
+    "relay: a survivor pairs on its peer's word",
+    "relay: an heir hands a seat back",
     "sim: authority restored while an invite was open",
     "sim: call that was held back served at once",
     "sim: handover from a paused relay's kernel",

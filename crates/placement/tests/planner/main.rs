@@ -441,3 +441,65 @@ fn a_relay_whose_disk_is_stuck_is_replaced_after_a_minute_and_given_nothing() {
     world.settle();
     assert_even(&world, 25);
 }
+
+/// Relay 0 has been dead for 12 s. Returns the custodians from before.
+fn with_heirs() -> (World, Vec<Vec<usize>>) {
+    let mut world = World::new(3, 96);
+    world.has_survivors = true;
+    world.settle();
+    let before = world.custodians();
+    world.relays[0].alive = false;
+    world.run(10);
+    assert_eq!(world.moves, 0);
+    world.run(2);
+    assert!(world.held_by(0).is_empty());
+    (world, before)
+}
+
+#[test]
+fn a_relay_that_is_back_within_a_minute_gets_its_seats_back_and_nothing_else_moves() {
+    for seconds in [0, 20, 45] {
+        let (mut world, before) = with_heirs();
+        let lent = world.moves;
+        world.run(seconds);
+        world.relays[0].alive = true;
+        world.settle();
+        assert_eq!((world.custodians(), world.moves, world.has_formers()), (before, 2 * lent, false));
+    }
+}
+
+#[test]
+fn heirs_keep_the_seats_of_a_relay_that_stays_away() {
+    let (mut world, _) = with_heirs();
+    world.run(40);
+    assert!(world.has_formers());
+    world.run(15);
+    assert!(world.held_by(0).is_empty() && !world.has_formers());
+}
+
+#[test]
+fn a_second_fault_leaves_heirs_their_seats() {
+    let (mut world, _) = with_heirs();
+    let shared = Vec::from_iter(
+        world.held_by(1).into_iter().filter(|it| !world.placement().partitions[*it].former.is_empty()),
+    );
+    world.relays[1].alive = false;
+    world.run(2);
+    world.relays[0].alive = true;
+    world.run(2);
+    assert!(!shared.is_empty() && shared.iter().all(|it| !world.held_by(0).contains(it)));
+}
+
+#[test]
+fn a_zone_that_reboots_gives_its_first_relay_no_seats_of_the_others() {
+    let mut world = World::new(3, 96);
+    world.has_survivors = true;
+    world.settle();
+    [0, 3, 6].into_iter().for_each(|north| world.relays[north].alive = false);
+    for north in [0, 3, 6] {
+        world.run(15);
+        world.relays[north].alive = true;
+    }
+    world.settle();
+    assert_eq!(world.moves, 0);
+}

@@ -8,6 +8,7 @@ use postern_wire::{BootTime, RelayId, pb};
 
 pub(crate) const ZONES: [&str; 3] = ["north", "south", "west"];
 const COPY_SECONDS: u64 = 2;
+const REST_SECONDS: u64 = postern_wire::limits::HEIR_RESTS_FOR.as_secs();
 
 pub(crate) struct Model {
     pub card: pb::RelayCard,
@@ -186,6 +187,15 @@ impl World {
         (alive || self.has_survivors) && made + COPY_SECONDS <= self.now
     }
 
+    /// The custodian that came to end a vacancy, while it fetches nothing.
+    fn resting_heir(&self, custody: &pb::Custody) -> Option<usize> {
+        let vacancy = custody.vacancy.filter(|it| it.until == Some(custody.since[it.zone as usize]))?;
+        let custodians = numbers(self.placement(), &custody.custodians);
+        let rests = self.now < self.epochs[vacancy.from as usize - 1] + REST_SECONDS
+            && custodians.iter().all(|relay| self.relays[*relay].alive);
+        rests.then(|| custodians[vacancy.zone as usize])
+    }
+
     fn report(&mut self) {
         let placement_epoch = self.epochs.len() as u64;
         let mut reports = vec![pb::RelayReport { placement_epoch, ..Default::default() }; self.relays.len()];
@@ -195,17 +205,20 @@ impl World {
                 .iter()
                 .map(|relay| &self.relays[*relay])
                 .filter(|relay| !relay.alive || relay.is_withdrawn);
+            let (formers, heir) = (numbers(self.placement(), &custody.former), self.resting_heir(custody));
             for relay in &custodians {
                 reports[*relay].unreachable.extend(dead.clone().map(|dead| dead.card.relay.clone()));
                 let alive = custodians
                     .iter()
+                    .chain(&formers)
                     .map(|relay| &self.relays[*relay])
                     .filter(|relay| relay.alive && !relay.is_withdrawn && self.has_survivors);
                 reports[*relay].in_touch.extend(alive.map(|relay| relay.card.relay.clone()));
                 reports[*relay].partitions.push(pb::PartitionReport {
                     paired: custody.vacancy.is_some_and(|it| it.until.is_none()),
                     partition: partition as u32,
-                    whole: self.is_whole(self.placement(), custody),
+                    whole: self.is_whole(self.placement(), custody) && heir != Some(*relay),
+                    rests: heir == Some(*relay),
                     bundle_bytes: self.bytes[partition],
                     taken: self.taken[partition],
                     ..Default::default()
@@ -283,6 +296,7 @@ impl World {
                 assert!(
                     forced
                         || reported_whole
+                        || lacking == [&before[zone]] && numbers(present, &old.former).contains(&after[zone])
                         || leaving.sync_ms > 1_000
                         || leaving.stuck_at.is_some_and(|at| self.now - at >= 60),
                     "a live custodian left a partition that was short of copies"

@@ -114,6 +114,7 @@ impl Relay {
         }
         if let Some(replica) = self.replicas.get(partition) {
             (report.whole, report.paired) = (replica.is_whole(), replica.is_paired(view, partition));
+            report.rests = replica.rests();
             report.in_step = replica.is_whole()
                 && view.co_custodians(partition).all(|co_custodian| !replica.is_behind(co_custodian));
             if !replica.is_whole() {

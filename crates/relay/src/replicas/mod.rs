@@ -1,5 +1,6 @@
 //! This relay's copy of each of its partitions: whether it is whole, and whom it must merge from.
 
+mod heirs;
 mod openings;
 mod witnessing;
 
@@ -74,6 +75,10 @@ pub(crate) struct Replica {
     paired_in: Option<u64>,
     /// See [`Coverage::covers`]. They count once this copy is whole.
     covers: [Option<Boot>; 3],
+    /// While it is an heir that fetches no old mail.
+    rests_until: Option<BootTime>,
+    /// Its seat was handed back to it, and its disk still has what it held before.
+    is_handed_back: bool,
     /// Until whole: whom it has merged from.
     merged: Vec<(RelayId, Coverage)>,
     pub(crate) due: SmallVec<[Due; 2]>,
@@ -102,9 +107,9 @@ impl Replica {
         self.whole
     }
 
-    /// Its disk shows that it was whole before this boot, so it lacks only what has come since.
+    /// Its disk shows that it was whole before it was away, so it lacks only what has come since.
     pub(crate) fn has_been_away(&self) -> bool {
-        self.whole_at > Time(0)
+        self.whole_at > Time(0) || self.is_handed_back
     }
 
     pub(crate) fn merged(&self) -> &[(RelayId, Coverage)] {
@@ -114,7 +119,7 @@ impl Replica {
     /// A newcomer's merges wait for its epoch to take effect. Until then a restore of the authority can lose that,
     /// and the replaced custodian would have bundles accepted again.
     pub(crate) fn may_merge(&self, view: View) -> bool {
-        self.since <= view.effective_epoch()
+        self.since <= view.effective_epoch() && !self.rests()
     }
 
     /// What `answers` add up to, with this copy.
@@ -233,18 +238,48 @@ impl Replica {
     }
 }
 
-/// A copy that was whole, or seemed intact, when this relay became a former custodian.
+/// A copy that this relay can say something for, though it has become a former custodian.
 struct Left {
     since: u64,
     generation: u64,
-    /// It was whole, and in this boot.
-    is_sure: bool,
+    state: LeftAs,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum LeftAs {
+    /// In this boot.
+    Whole,
+    SeemingIntact,
+    /// See [`Coverage::left_unbroken`].
+    Unbroken,
 }
 
 impl Left {
+    fn of(replica: &Replica) -> Option<Self> {
+        let state = match replica {
+            Replica { whole: true, .. } => LeftAs::Whole,
+            Replica { whole_at, is_old: false, .. } if *whole_at > Time(0) => LeftAs::SeemingIntact,
+            Replica { unbroken_from: Some(from), since, .. } if from < since => LeftAs::Unbroken,
+            _ => return None,
+        };
+        if replica.rests() {
+            tracing::debug!("an heir hands a seat back");
+        }
+        Some(Self { since: replica.since, generation: replica.generation, state })
+    }
+
+    fn seems_whole(&self) -> bool {
+        self.state != LeftAs::Unbroken
+    }
+
     fn coverage(&self) -> (Coverage, u64) {
-        let (left_whole, seems_left_whole) = (self.is_sure.then_some(self.since), Some(self.since));
-        (Coverage { left_whole, seems_left_whole, ..Coverage::default() }, self.generation)
+        let coverage = Coverage {
+            left_whole: (self.state == LeftAs::Whole).then_some(self.since),
+            seems_left_whole: self.seems_whole().then_some(self.since),
+            left_unbroken: (self.state == LeftAs::Unbroken).then_some(self.since),
+            ..Coverage::default()
+        };
+        (coverage, self.generation)
     }
 }
 
@@ -291,7 +326,10 @@ impl Replicas {
 
     /// The partitions that it has handed on intact and is still a former custodian of, each with its `since`.
     pub(crate) fn left(&self) -> impl Iterator<Item = (Partition, u64)> {
-        self.left.iter().map(|(partition, left)| (*partition, left.since))
+        self.left
+            .iter()
+            .filter(|(_, left)| left.seems_whole())
+            .map(|(partition, left)| (*partition, left.since))
     }
 
     /// The partitions that no custodian is left to refill.
@@ -358,18 +396,14 @@ impl Replicas {
         let lost = replicas.extract_if(.., |partition, replica| {
             layout.custodian(*partition, own).is_none_or(|custodian| custodian.since != replica.since)
         });
-        for (partition, replica) in lost {
-            if replica.whole || replica.whole_at > Time(0) && !replica.is_old {
-                let Replica { since, generation, whole: is_sure, .. } = replica;
-                left.insert(partition, Left { since, generation, is_sure });
-            }
-        }
-        left.retain(|partition, _| layout.former(*partition).contains(&own));
+        left.extend(lost.filter_map(|(partition, replica)| Some((partition, Left::of(&replica)?))));
         for partition in view.layout.partitions() {
             let Some(custodian) = view.layout.custodian(partition, own) else { continue };
             let replica = self.own.entry(partition).or_insert_with(|| Replica {
                 since: custodian.since,
                 seems_unbroken_from: self.seems_unbroken_from,
+                rests_until: heirs::rest_until(view, partition),
+                is_handed_back: self.left.get(&partition).is_some_and(Left::seems_whole),
                 ..Replica::default()
             });
             replica.note_lease(view);
@@ -383,6 +417,7 @@ impl Replicas {
                 self.become_whole_if_merged(view, partition);
             }
         }
+        self.left.retain(|partition, _| layout.former(*partition).contains(&own));
         self.own.sort_unstable_keys();
         self.generations != generations
     }
@@ -401,7 +436,9 @@ impl Replicas {
         self.own.values_mut().for_each(|replica| replica.seems_unbroken_from = Some(epoch));
         let left = left.iter().filter(|(partition, _)| view.layout.former(*partition).contains(&view.own));
         self.left = left
-            .map(|&(partition, since)| (partition, Left { since, generation: 0, is_sure: false }))
+            .map(|&(partition, since)| {
+                (partition, Left { since, generation: 0, state: LeftAs::SeemingIntact })
+            })
             .collect();
     }
 

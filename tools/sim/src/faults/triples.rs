@@ -7,13 +7,13 @@ use super::disks::lose;
 use super::{links, processes, strike_after, undo_after};
 use crate::clock::{MS, Micros, SECOND};
 use crate::world::World;
-use crate::world::hosts::{AUTHORITIES, HostId};
+use crate::world::hosts::HostId;
 
 /// One is cut from the authority, the next dies or is isolated, and the third loses its disk.
 pub(super) fn strike_beside_stale(world: &mut World) -> bool {
     let Some([stale, absent, losing]) = any_triple(world) else { return false };
     let [absent_at, loss_after, absent_after] = [10, 12, 15].map(|most| world.dice.within(0..most * SECOND));
-    links::cut(world, links::both_ways(&[stale], &AUTHORITIES), absent_at + loss_after + 15 * SECOND);
+    links::cut_from_authority(world, &[stale], absent_at + loss_after + 15 * SECOND);
     strike_after(world, absent_at, move |world| {
         lag(world, stale);
         if world.dice.percent(50) {

@@ -60,6 +60,8 @@ struct Course {
     needed: &'static [usize],
     /// Whether two custodians are always left to accept, or an heir is.
     accepts_go_on: bool,
+    /// Whether the three must end with their seats, and no other relay with any of the backlog.
+    copies_nothing: bool,
 }
 
 macro_rules! course {
@@ -70,7 +72,7 @@ macro_rules! course {
 
 impl Course {
     const fn of(names: [&'static str; 2], steps: &'static [(u64, Act, usize)]) -> Self {
-        Self { names, steps, needed: &[], accepts_go_on: false }
+        Self { names, steps, needed: &[], accepts_go_on: false, copies_nothing: false }
     }
 }
 
@@ -82,11 +84,18 @@ const COURSES: &[Course] = &[
     course!("one isolated", [(5_000, Isolate, WEST)], accepts_go_on: true),
     course!("one slow", [(5_000, Slow, WEST)], accepts_go_on: true),
     course!("one empty", [(5_000, Wipe, NORTH), (5_000, Thin, NORTH), (9_000, Start, NORTH)], accepts_go_on: true),
+    course!("two cut", [(1_000, Cut, WEST), (1_000, Cut, NORTH)], accepts_go_on: true),
     course!("dead and cut", [(1_000, Cut, WEST), (9_000, Off, SOUTH)], accepts_go_on: true),
     course!("dead and slow", [(1_000, Slow, WEST), (9_000, Off, SOUTH)], accepts_go_on: true),
     course!("dead, then isolated", [(1_000, Off, SOUTH), (9_000, Isolate, WEST)]),
     course!("two dead, 3 s apart", [(6_000, Off, SOUTH), (9_000, Off, NORTH)]),
-    course!("two dead, 15 s apart", [(1_000, Off, SOUTH), (16_000, Off, NORTH)]),
+    course!("two dead, 15 s apart", [(1_000, Off, SOUTH), (16_000, Off, NORTH)], accepts_go_on: true),
+    course!("a slow reboot", [(1_000, Off, SOUTH), (1_000, Thin, SOUTH), (25_000, Start, SOUTH)], accepts_go_on: true, copies_nothing: true),
+    course!("a slow reboot, then dead", [(1_000, Off, SOUTH), (1_000, Thin, SOUTH), (25_000, Start, SOUTH), (29_000, Off, NORTH)], accepts_go_on: true),
+    course!("dead, then an old disk beside the heir", [(1_000, Off, SOUTH), (16_000, Old, NORTH), (20_000, Start, NORTH)], accepts_go_on: true),
+    course!("dead, then two restarts beside the heir", [
+        (1_000, Off, SOUTH), (16_000, Old, NORTH), (16_000, Kill, WEST), (20_000, Start, NORTH), (20_000, Start, WEST),
+    ], needed: &[NORTH, WEST]),
     course!("dead, then an old disk", [(1_000, Off, SOUTH), (9_000, Old, NORTH), (13_000, Start, NORTH)]),
     course!("dead, then two restarts", [
         (1_000, Off, SOUTH), (9_000, Old, NORTH), (9_000, Kill, WEST), (13_000, Start, NORTH), (13_000, Start, WEST),
@@ -145,6 +154,9 @@ pub(super) fn play(world: &mut World, seed: u64) -> Option<()> {
     }
     world.after(SPAN, undo_all);
     let longest_reconnect = reconnect(world, course, &cast)?;
+    if course.copies_nothing {
+        expect_no_copying(world, &cast);
+    }
     world.run_for(12 * SECOND).then_some(())?;
     world.nodes().into_iter().for_each(|host| world.start(host));
     world.record_trouble("heal");
@@ -259,6 +271,18 @@ fn reconnect(world: &mut World, course: &Course, cast: &Cast) -> Option<Micros> 
         (now < until || !waiting.is_empty()).then(String::new)
     })?;
     Some(longest)
+}
+
+fn expect_no_copying(world: &mut World, cast: &Cast) {
+    for relay in world.relays() {
+        let is_custodian = cast.custodians.contains(&relay);
+        if cast.hoarders.iter().any(|&phone| keeps(world, relay, phone) != is_custodian) {
+            world.fail("moved", format!("{} has not the seats that it had", world.name(relay)));
+        }
+        if !is_custodian && world.observer.merged_chunks.contains_key(&relay) {
+            world.fail("moved", format!("{} has fetched old mail", world.name(relay)));
+        }
+    }
 }
 
 fn longest_accept(world: &World, since: Micros) -> Micros {

@@ -66,7 +66,7 @@ impl Conditions {
                 Some(_) if all(&|peer| cuts.contains(&(peer, id)) && !cuts.contains(&(id, peer))) => {
                     Condition::Unreachable
                 }
-                Some(report) => of_report(report, survey.share(id).whole < survey.share(id).partitions),
+                Some(report) => of_report(report, survey.share(id).unfinished() > 0),
             }
         };
         let serving = roster.relays.iter().filter(|(_, relay)| relay.key.is_some() && !relay.is_gone());

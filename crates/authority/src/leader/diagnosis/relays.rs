@@ -48,7 +48,7 @@ pub(super) fn problems(view: View, survey: &Survey, conditions: &Conditions) -> 
             )),
             Condition::DiskFull | Condition::DiskCrowded => problems.extend(each(short_of_space)),
             Condition::CatchingUp => {
-                let partitions = ids.iter().map(|id| survey.share(*id).partitions - survey.share(*id).whole).sum();
+                let partitions = ids.iter().map(|id| survey.share(*id).unfinished()).sum();
                 let awaited = awaited_by(view, ids.iter().copied());
                 let from = if awaited.is_empty() { String::new() } else { format!(" from {}", names(view, &awaited)) };
                 problems.extend(all("relay_catching_up", &format!("catching {} up{from}", count(partitions, "partition"))));

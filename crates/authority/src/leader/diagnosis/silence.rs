@@ -21,6 +21,7 @@ enum Prospect {
     NoMajority,
     Takeover,
     TakeoverDue,
+    Lent,
     Maintenance,
     Replaced,
 }
@@ -55,6 +56,7 @@ pub(super) fn problems(
         let prospect = match () {
             () if is_in_maintenance(id) => Prospect::Maintenance,
             () if is_zone_down => Prospect::ZoneDown,
+            () if survey.share(*id).lent > 0 => Prospect::Lent,
             () if survey.share(*id).partitions == 0 => Prospect::Replaced,
             () if !has_successor => Prospect::NoSuccessor,
             () if !has_majority => Prospect::NoMajority,
@@ -82,6 +84,9 @@ fn describe(view: View, survey: &Survey, zone: &str, prospect: Prospect, ids: &[
             let left = count(shares().map(|share| share.partitions).sum(), "partition");
             format!("{start}; others in {zone} have yet to take over {left}")
         }
+        Prospect::Lent => {
+            format!("{start}; others in {zone} take the new mail, and after a minute the mailboxes")
+        }
         Prospect::Maintenance => format!("{who}: silent, and in maintenance"),
         Prospect::Replaced if shares().any(|share| share.former > 0) => {
             format!("{start}; others in {zone} have the mailboxes now, and are still fetching their copies")
@@ -94,7 +99,11 @@ fn describe(view: View, survey: &Survey, zone: &str, prospect: Prospect, ids: &[
         }
     };
     let restarts = if shares().all(|share| share.partitions == 0) {
-        ""
+        if prospect == Prospect::Lent {
+            "; the other custodians have merged, and may restart one at a time"
+        } else {
+            ""
+        }
     } else if shares().all(|share| share.survived == share.partitions) {
         "; the other custodians have merged, and may restart one at a time, though new messages wait meanwhile"
     } else {

@@ -34,6 +34,16 @@ pub(in crate::leader) struct Share {
     /// Those in which its zone is vacant, and of them those whose two survivors have merged.
     pub vacant: usize,
     pub survived: usize,
+    /// Those in which it holds an absent relay's seat and fetches no old mail yet, and those in which it is that relay.
+    pub resting: usize,
+    pub lent: usize,
+}
+
+impl Share {
+    /// The partitions that it is fetching.
+    pub(super) fn unfinished(self) -> usize {
+        self.partitions.saturating_sub(self.whole + self.resting)
+    }
 }
 
 impl Survey {
@@ -122,6 +132,14 @@ pub(in crate::leader) fn survey(state: &State, reign: &Reign, now: BootTime) -> 
             let is_on_record = custody.since.iter().all(|since| *since < paired);
             share.survived +=
                 usize::from(is_on_record && copies.iter().filter(|(_, _, copy)| copy.paired).count() == 2);
+        }
+        if let Some((heir, ..)) = copies.iter().find(|(_, _, copy)| copy.rests) {
+            survey.relays.entry(*heir).or_default().resting += 1;
+            roster
+                .formers(partition)
+                .last()
+                .into_iter()
+                .for_each(|card| survey.relays.entry(relay_id(card)).or_default().lent += 1);
         }
         let whole = || copies.iter().filter(|(_, _, copy)| copy.whole);
         for (relay, _, copy) in whole() {
