@@ -1,9 +1,11 @@
-//! Threads that do public-key work for a reactor's thread, and wake it for the results.
+//! Threads that do jobs for a reactor's thread, and wake it for the results.
 
 use std::collections::VecDeque;
 use std::io;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+
+use postern_wire::BootTime;
 
 use crate::Waker;
 
@@ -20,7 +22,8 @@ pub enum Haste {
 #[derive(Default)]
 struct Jobs {
     urgent: VecDeque<Job>,
-    others: VecDeque<Job>,
+    /// Each with the time at which it was given.
+    others: VecDeque<(BootTime, Job)>,
     /// Since one of the others was taken.
     urgent_taken: usize,
     idle_threads: usize,
@@ -37,7 +40,7 @@ impl Jobs {
             return self.urgent.pop_front();
         }
         self.urgent_taken = 0;
-        self.others.pop_front()
+        self.others.pop_front().map(|(_, job)| job)
     }
 }
 
@@ -54,10 +57,14 @@ pub struct Errands<T> {
 impl Helpers {
     /// Returns once each thread has called `prepare`.
     pub fn start(threads: usize, prepare: fn(), waker: &Waker) -> io::Result<Self> {
+        Self::named("helper", threads, prepare, waker)
+    }
+
+    pub(crate) fn named(name: &str, threads: usize, prepare: fn(), waker: &Waker) -> io::Result<Self> {
         let (helpers, (preparing, prepared)) = (Self(Arc::default()), channel::<()>());
         for _ in 0..threads {
             let (helpers, waker, preparing) = (helpers.clone(), waker.clone(), preparing.clone());
-            std::thread::Builder::new().name("helper".into()).spawn(move || {
+            std::thread::Builder::new().name(name.into()).spawn(move || {
                 prepare();
                 drop(preparing);
                 loop {
@@ -73,6 +80,17 @@ impl Helpers {
 
     pub fn errands<T>(&self) -> Errands<T> {
         Errands { helpers: self.clone(), done: channel() }
+    }
+
+    /// When the oldest job without haste was given, if no thread has begun it.
+    pub(crate) fn waiting_since(&self) -> Option<BootTime> {
+        self.jobs().others.front().map(|(since, _)| *since)
+    }
+
+    /// Does that job on this thread, if it was given by `time`. Returns whether it has.
+    pub(crate) fn help_if_waiting_since(&self, time: BootTime) -> bool {
+        let job = self.jobs().others.pop_front_if(|(since, _)| *since <= time);
+        job.map(|(_, job)| job()).is_some()
     }
 
     fn jobs(&self) -> MutexGuard<'_, Jobs> {
@@ -93,14 +111,14 @@ impl Helpers {
 }
 
 impl<T: Send + 'static> Errands<T> {
-    /// The job must own no descriptor, since a helper may have a table of its own.
+    /// A helper may have a descriptor table of its own, so only a job for [`crate::Workers`] may use a descriptor.
     pub fn begin(&self, haste: Haste, job: impl FnOnce() -> T + Send + 'static) {
         let (done, mut jobs) = (self.done.0.clone(), self.helpers.jobs());
         let job = Box::new(move || _ = done.send(job()));
         match haste {
             Haste::First => jobs.urgent.push_front(job),
             Haste::Urgent => jobs.urgent.push_back(job),
-            Haste::None => jobs.others.push_back(job),
+            Haste::None => jobs.others.push_back((BootTime::now(), job)),
         }
         let is_any_idle = jobs.idle_threads > 0;
         drop(jobs);

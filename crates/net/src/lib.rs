@@ -14,6 +14,7 @@ mod line;
 mod link;
 mod listen_address;
 mod listener;
+mod outflow;
 #[cfg(target_os = "linux")]
 mod owner;
 mod reactor;
@@ -26,6 +27,7 @@ mod strangers;
 mod tempo;
 mod tunnel;
 mod waker;
+mod workers;
 
 use postern_transport as transport;
 
@@ -43,3 +45,4 @@ pub use steady::SteadyFile;
 pub use transport::{Identity, Transport};
 pub use tunnel::{Certificate, CertificateFiles, Proxy, Tunnel};
 pub use waker::Waker;
+pub use workers::Workers;

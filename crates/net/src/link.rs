@@ -3,9 +3,10 @@
 use std::io::{self, ErrorKind, Read};
 use std::net::{Shutdown, SocketAddr};
 use std::os::fd::AsFd;
+use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::{Buf, BufMut, Bytes, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
 use mio::net::TcpStream;
 use postern_wire::limits::DEVICE_FRAME_BYTES_MAX;
 use postern_wire::{Approach, BootTime, LinkId, PublicKey, Service};
@@ -16,24 +17,18 @@ use crate::dial::{Arrivals, Attempts, BeginArrivals, Dial};
 use crate::door::Lane;
 use crate::handshakes::{Errand, Handshakes, Received};
 use crate::line::Source;
-use crate::restraint::Unqueued;
+use crate::outflow::{LENGTH_BYTES, Outflow};
 use crate::schedule::Class;
 use crate::transport::noise::Noise;
 use crate::transport::{RECORD_BYTES_MAX, Transport, closed_by_peer};
+use crate::workers::{Lent, Loan, sever};
 
-/// The most that one link may read in a turn, and write.
+/// The most that one link may read in a turn.
 pub(crate) const READ_BYTES_MAX: usize = 512 << 10;
-const WRITE_BYTES_MAX: usize = 768 << 10;
 /// The same for a device or a stranger, of which there are many.
 const DEVICE_READ_BYTES_MAX: usize = 64 << 10;
 /// A device that asks faster than it reads the answers is not heard until it has caught up.
 const DEVICE_BACKLOG_BYTES_MAX: usize = 2 << 20;
-const LENGTH_BYTES: usize = 4;
-const OUTBOUND_BYTES_FIRST: usize = 4 << 10;
-/// A record opens only once all of it has come, and at 2.4 kbit/s a full one takes a minute. So a device link begins
-/// with records of about a packet, and a greeting or the first orders wait for nothing behind them.
-const SHORT_RECORD_BYTES: usize = 1_350;
-const SHORT_RECORDS: usize = 24;
 /// Between two signs of life to a device whose frame is still arriving.
 const SIGN_OF_LIFE_INTERVAL: Duration = Duration::from_millis(100);
 /// A phone that has just connected waits for several answers in a row, so its frames are never held.
@@ -62,8 +57,8 @@ pub(crate) enum Entry {
 }
 
 pub(crate) struct Link {
-    /// Absent until TCP has connected.
-    pub(crate) socket: Option<TcpStream>,
+    /// Absent until TCP has connected. A worker shares it during a loan.
+    pub(crate) socket: Option<Arc<TcpStream>>,
     pub(crate) attempts: Option<Attempts>,
     /// The address of a node that was dialled, until the handshake ends.
     pub(crate) awaited_node: Option<Box<str>>,
@@ -88,18 +83,21 @@ pub(crate) struct Link {
     pub(crate) ending: Ending,
     pub(crate) deadline: Option<BootTime>,
 
-    /// Both buffers are freed when they run empty, since most links are idle.
+    /// Freed when it runs empty, since most links are idle.
     inbound: BytesMut,
-    outbound: BytesMut,
-    /// Encrypted, and not yet taken by the kernel.
-    sealed_bytes: usize,
+    pub(crate) outflow: Outflow,
+    /// How many unsent bytes a worker was lent, until that loan is back. The link is neither read nor written meanwhile.
+    lent_bytes: Option<usize>,
+    /// Its turn to be read has come during the loan.
+    pub(crate) has_missed_visit: bool,
+    /// See [`postern_wire::Network::announce`].
+    pub(crate) announced_bytes: usize,
     /// What the reactor has counted for this link's unfinished frame.
     pub(crate) unfinished_bytes: usize,
     pub(crate) bytes_read: u64,
     pub(crate) heard_at: Option<BootTime>,
     /// Bytes have come since the last whole frame, and the other side has not been told.
     owes_sign_of_life: bool,
-    short_bytes_left: usize,
     signed_life_at: BootTime,
     /// Connects, and writes nothing.
     pub(crate) held: bool,
@@ -116,7 +114,6 @@ pub(crate) struct Link {
     /// The end of the stream waits behind the data, and no further event will announce it.
     pub(crate) hung_up: bool,
     write_failed: bool,
-    pub(crate) unqueued: Option<Unqueued>,
     pub(crate) scheduled: bool,
     pub(crate) dirty: bool,
     pub(crate) is_gathering: bool,
@@ -124,30 +121,22 @@ pub(crate) struct Link {
 
 impl Link {
     pub(crate) fn accepted(socket: TcpStream, source: Source) -> Self {
-        Self {
-            socket: Some(socket),
-            writable: true,
-            is_accepted: true,
-            is_stranger: true,
-            entry: Entry::Unsorted,
-            source,
-            ..Self::new(Box::new(Noise::unsorted()))
-        }
+        let mut link = Self::new(Box::new(Noise::unsorted()));
+        (link.socket, link.source, link.entry) = (Some(socket.into()), source, Entry::Unsorted);
+        (link.writable, link.is_accepted, link.is_stranger) = (true, true, true);
+        link
     }
 
     pub(crate) fn dialled(dial: &Dial<'_>, transport: Box<dyn Transport>) -> Self {
-        Self {
-            attempts: Some(Attempts::new(dial.service, dial.receive_buffer_bytes, dial.prepare_socket)),
-            // A device is often offline, and its library tells the app. A detour's failure need not be its carrier's.
-            awaited_node: (dial.service != Service::Device
-                && !matches!(dial.approach, Approach::Through { .. }))
-            .then(|| dial.address.into()),
-            service: Some(dial.service),
-            expected_key: dial.key,
-            begin_arrivals: dial.arrivals,
-            read_bytes_max: dial.read_bytes_max.clamp(1, READ_BYTES_MAX),
-            ..Self::new(transport)
-        }
+        let mut link = Self::new(transport);
+        link.attempts = Some(Attempts::new(dial.service, dial.receive_buffer_bytes, dial.prepare_socket));
+        // A device is often offline, and its library tells the app. A detour's failure need not be its carrier's.
+        let is_node = dial.service != Service::Device && !matches!(dial.approach, Approach::Through { .. });
+        link.awaited_node = is_node.then(|| dial.address.into());
+        (link.service, link.expected_key, link.begin_arrivals) =
+            (Some(dial.service), dial.key, dial.arrivals);
+        link.read_bytes_max = dial.read_bytes_max.clamp(1, READ_BYTES_MAX);
+        link
     }
 
     fn new(transport: Box<dyn Transport>) -> Self {
@@ -171,13 +160,14 @@ impl Link {
             ending: Ending::No,
             deadline: None,
             inbound: BytesMut::new(),
-            outbound: BytesMut::new(),
-            sealed_bytes: 0,
+            outflow: Outflow::default(),
+            lent_bytes: None,
+            has_missed_visit: false,
+            announced_bytes: 0,
             unfinished_bytes: 0,
             bytes_read: 0,
             heard_at: None,
             owes_sign_of_life: false,
-            short_bytes_left: SHORT_RECORDS * SHORT_RECORD_BYTES,
             signed_life_at: BootTime::default(),
             held: false,
             begin_arrivals: None,
@@ -189,7 +179,6 @@ impl Link {
             writable: false,
             hung_up: false,
             write_failed: false,
-            unqueued: None,
             scheduled: false,
             dirty: false,
             is_gathering: false,
@@ -200,7 +189,7 @@ impl Link {
     pub(crate) fn connect(&mut self, socket: TcpStream) -> io::Result<()> {
         self.arrivals = self.begin_arrivals.map(|begin| begin(socket.as_fd())).transpose()?;
         self.unproven_address = socket.peer_addr().ok();
-        (self.socket, self.attempts, self.writable) = (Some(socket), None, true);
+        (self.socket, self.attempts, self.writable) = (Some(socket.into()), None, true);
         Ok(())
     }
 
@@ -226,7 +215,7 @@ impl Link {
         let throttled = self.is_one_of_many() && self.backlog() > DEVICE_BACKLOG_BYTES_MAX;
         let waits = matches!(self.entry, Entry::Waiting) && !self.hung_up;
         match self.errand {
-            None => self.readable && !self.paused && !throttled && !waits,
+            None => self.readable && !self.paused && !throttled && !waits && !self.has_missed_visit,
             Some(Errand::Away) => false,
             Some(Errand::Opened(_) | Errand::Received(_)) => true,
         }
@@ -256,7 +245,7 @@ impl Link {
         let share = if self.is_one_of_many() { DEVICE_READ_BYTES_MAX } else { self.read_bytes_max };
         let scratch = &mut scratch[..share];
         let mut opened = None;
-        let mut socket = self.socket.as_ref()?;
+        let mut socket = self.socket.as_deref()?;
         let outcome = match &mut self.arrivals {
             Some(arrivals) => arrivals.read(socket.as_fd(), scratch),
             None => socket.read(scratch),
@@ -367,7 +356,10 @@ impl Link {
             return Err(io::Error::new(ErrorKind::PermissionDenied, message));
         }
         self.service = Some(service);
-        if let Some(socket) = self.socket.as_ref().map(SockRef::from) {
+        if service == Service::Device {
+            self.outflow.begin_with_short_records();
+        }
+        if let Some(socket) = self.socket.as_deref().map(SockRef::from) {
             if service == Service::Admin {
                 let probes = TcpKeepalive::new().with_time(OPERATOR_KEEPALIVE);
                 socket.set_tcp_keepalive(&probes.with_interval(OPERATOR_KEEPALIVE))?;
@@ -449,35 +441,33 @@ impl Link {
             // would be lost with the next one, and would hold up the frame before it.
             let stands_alone = frame.len() >= RECORD_BYTES_MAX && self.service == Some(Service::Device);
             if stands_alone {
-                self.end_record();
+                self.outflow.end_record();
             }
-            let first = if self.outbound.is_empty() { OUTBOUND_BYTES_FIRST } else { 0 };
-            self.outbound.reserve(first.max(LENGTH_BYTES + frame.len()));
-            self.outbound.put_u32(frame.len().try_into().expect("frames are far below 4 GiB"));
-            self.outbound.extend_from_slice(frame);
+            self.outflow.push_frame(frame);
             if stands_alone {
-                self.end_record();
+                self.outflow.end_record();
             }
+        }
+    }
+
+    pub(crate) fn queue_stretch(&mut self, frames: Bytes) {
+        if self.ending == Ending::No && !self.write_failed {
+            self.outflow.push_stretch(frames);
         }
     }
 
     pub(crate) fn queue_early(&mut self, frame: &[u8]) {
         let framed = || [&(frame.len() as u32).to_be_bytes(), frame].concat();
-        if self.open || !self.outbound.is_empty() || !self.transport.take_early(&framed()) {
+        if self.open || self.outflow.plain_bytes() > 0 || !self.transport.take_early(&framed()) {
             self.queue(frame);
-        }
-    }
-
-    fn end_record(&mut self) {
-        if self.encrypt().is_err() {
-            self.fail_writing();
         }
     }
 
     pub(crate) fn wants_write(&self) -> bool {
         let closing = matches!(self.ending, Ending::Flushing | Ending::Notified);
-        let pending = self.open && (closing || !self.outbound.is_empty()) || self.transport.wants_write();
-        self.writable && !self.write_failed && !self.held && pending
+        let pending =
+            self.open && (closing || self.outflow.plain_bytes() > 0) || self.transport.wants_write();
+        self.writable && !self.write_failed && !self.held && !self.is_lent() && pending
     }
 
     /// Whether what it has to write may wait for more. A full record would gain nothing by that.
@@ -485,8 +475,8 @@ impl Link {
         let is_settled = self.serves_device() && !self.is_stranger && now - self.opened_at >= SETTLING_TIME;
         is_settled
             && self.ending == Ending::No
-            && self.sealed_bytes == 0
-            && self.outbound.len() < RECORD_BYTES_MAX
+            && self.outflow.sealed_bytes() == 0
+            && self.outflow.plain_bytes() < RECORD_BYTES_MAX
     }
 
     /// Writes this turn's share. Returns whether that emptied the backlog.
@@ -502,39 +492,21 @@ impl Link {
     /// The peer's last frames may still wait to be read, so reading gets to end the link.
     fn fail_writing(&mut self) {
         (self.write_failed, self.readable, self.hung_up) = (true, true, true);
-        (self.outbound, self.sealed_bytes) = (BytesMut::new(), 0);
-    }
-
-    fn encrypt(&mut self) -> io::Result<()> {
-        let count = self.outbound.len().min(WRITE_BYTES_MAX.saturating_sub(self.sealed_bytes));
-        if self.open && count > 0 {
-            let short_bytes =
-                if self.service == Some(Service::Device) { count.min(self.short_bytes_left) } else { 0 };
-            self.short_bytes_left -= short_bytes;
-            let (short, rest) = self.outbound[..count].split_at(short_bytes);
-            for part in short.chunks(SHORT_RECORD_BYTES).chain([rest]).filter(|part| !part.is_empty()) {
-                self.transport.seal(part)?;
-            }
-            self.outbound.advance(count);
-            self.sealed_bytes += count;
-            if self.outbound.is_empty() {
-                self.outbound = BytesMut::new();
-            }
-        }
-        Ok(())
+        self.outflow = Outflow::default();
     }
 
     fn encrypt_and_write(&mut self) -> io::Result<()> {
-        self.encrypt()?;
-        if self.open && self.ending == Ending::Flushing && self.outbound.is_empty() {
-            self.transport.say_goodbye();
-            self.ending = Ending::Notified;
+        if self.open {
+            self.outflow.seal(&mut *self.transport)?;
+            if self.ending == Ending::Flushing && self.outflow.plain_bytes() == 0 {
+                self.transport.say_goodbye();
+                self.ending = Ending::Notified;
+            }
         }
         self.write_sealed()?;
-        self.sealed_bytes = 0;
-        if self.transport.wants_write() {
-            self.sealed_bytes = self.transport.unwritten_bytes()?;
-        } else if let (Ending::Notified, Some(socket)) = (self.ending, &self.socket) {
+        if let (Ending::Notified, Some(socket)) = (self.ending, &self.socket)
+            && !self.transport.wants_write()
+        {
             self.ending = Ending::AwaitingPeer;
             socket.shutdown(Shutdown::Write)?;
         }
@@ -542,23 +514,49 @@ impl Link {
     }
 
     fn write_sealed(&mut self) -> io::Result<()> {
-        let Some(socket) = &mut self.socket else { return Ok(()) };
-        while self.writable && self.transport.wants_write() {
-            let written = match &mut self.unqueued {
-                Some(unqueued) => unqueued.write(&mut *self.transport, socket),
-                None => self.transport.write_to(socket),
-            };
-            match written {
-                Err(error) if error.kind() == ErrorKind::WouldBlock => self.writable = false,
-                Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
-                _ => {}
-            }
+        let Some(socket) = &self.socket else { return Ok(()) };
+        self.outflow.write(&mut *self.transport, socket, &mut self.writable)
+    }
+
+    pub(crate) fn is_lent(&self) -> bool {
+        self.lent_bytes.is_some()
+    }
+
+    /// `None` if it is to write by itself. Links to the authority always do, so that no worker can hold a lease up.
+    pub(crate) fn lend(&mut self) -> Option<(Arc<TcpStream>, Loan)> {
+        let is_settled = self.open && !self.is_stranger && self.ending == Ending::No && self.errand.is_none();
+        if !(is_settled
+            && self.wants_write()
+            && (self.serves_device() || self.service == Some(Service::Peer)))
+        {
+            return None;
         }
-        Ok(())
+        let socket = self.socket.clone()?;
+        self.lent_bytes = Some(self.outflow.bytes());
+        let loan = Loan {
+            transport: std::mem::replace(&mut self.transport, Box::new(Lent)),
+            outflow: std::mem::take(&mut self.outflow),
+            // An event may set it again before the worker has found the socket full.
+            writable: std::mem::take(&mut self.writable),
+            has_failed: false,
+        };
+        Some((socket, loan))
+    }
+
+    /// Returns whether the backlog is empty.
+    pub(crate) fn take_back(&mut self, loan: Loan) -> bool {
+        let later = std::mem::replace(&mut self.outflow, loan.outflow);
+        self.outflow.append(later);
+        (self.transport, self.lent_bytes) = (loan.transport, None);
+        self.writable |= loan.writable;
+        if loan.has_failed {
+            self.fail_writing();
+        }
+        !loan.has_failed && self.backlog() == 0
     }
 
     pub(crate) fn backlog(&self) -> usize {
-        self.outbound.len() + self.sealed_bytes
+        self.announced_bytes + self.outflow.bytes() + self.lent_bytes.unwrap_or(0)
     }
 
     pub(crate) fn unconfirmed(&self) -> usize {
@@ -566,8 +564,8 @@ impl Link {
         // If the kernel will not say, anything may be left.
         let in_kernel = postern_sys::unacknowledged_bytes(socket.as_fd()).unwrap_or(usize::MAX / 2);
         // A record opens only once its last byte has come, so one that has left in part counts in full.
-        let cut_record = if self.sealed_bytes + in_kernel > 0 { RECORD_BYTES_MAX } else { 0 };
-        self.backlog() + in_kernel + cut_record
+        let may_be_cut = self.is_lent() || self.outflow.sealed_bytes() + in_kernel > 0;
+        self.backlog() + in_kernel + if may_be_cut { RECORD_BYTES_MAX } else { 0 }
     }
 
     pub(crate) fn arrived(&self) -> u64 {
@@ -577,9 +575,18 @@ impl Link {
 
     /// Closes the socket so that the kernel throws its queue away.
     pub(crate) fn abort(self) {
-        if let (false, Some(socket)) = (self.is_accepted(), &self.socket) {
+        if let (false, Some(socket)) = (self.is_accepted(), self.socket.as_deref()) {
             // This fails only on a socket that is dead already. Accepted ones have it from the listener.
             let _ = SockRef::from(socket).set_linger(Some(Duration::ZERO));
+        }
+    }
+}
+
+impl Drop for Link {
+    /// During a loan, to drop the socket would not close it.
+    fn drop(&mut self) {
+        if let Some(socket) = self.socket.as_deref().filter(|_| self.is_lent()) {
+            sever(socket).expect("workers start only on a kernel that can do this");
         }
     }
 }

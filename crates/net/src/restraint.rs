@@ -40,14 +40,10 @@ pub(crate) struct Unqueued {
 
 impl Unqueued {
     /// Writes what leaves at once, or fails with `WouldBlock`.
-    pub(crate) fn write(
-        &mut self,
-        transport: &mut dyn Transport,
-        socket: &mut TcpStream,
-    ) -> io::Result<usize> {
+    pub(crate) fn write(&mut self, transport: &mut dyn Transport, socket: &TcpStream) -> io::Result<usize> {
         #[cfg(target_os = "linux")]
         if self.pause.is_zero() {
-            let socket = socket2::SockRef::from(&*socket);
+            let socket = socket2::SockRef::from(socket);
             // With the 200 ms before the first repeat, this is less than the time that a killed relay has to die.
             socket.set_tcp_user_timeout(Some(Duration::from_millis(500)))?;
             // Others may spread a window's packets over time.
@@ -70,7 +66,7 @@ impl Unqueued {
 
 /// For one write.
 struct Limited<'a> {
-    socket: &'a mut TcpStream,
+    socket: &'a TcpStream,
     room: usize,
 }
 

@@ -52,6 +52,12 @@ impl Schedule {
         self.queues[class as usize].push_back((link, None));
     }
 
+    /// For a link that could not be read when its turn came.
+    pub(crate) fn push_first(&mut self, class: Class, link: LinkId) {
+        let queue = &mut self.queues[class as usize];
+        queue.push_front((link, queue.front().and_then(|(_, since)| *since)));
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.queues.iter().all(VecDeque::is_empty)
     }

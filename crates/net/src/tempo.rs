@@ -17,6 +17,10 @@ const HOLD_MAX: Duration = Duration::from_millis(20);
 const HOLD_STEP: Duration = Duration::from_millis(4);
 /// Frames are held for longer until the thread rests for one part in this many.
 const RESTS_ONE_IN: u32 = 4;
+/// With so many devices heard in a period, a thread that rests for less than half of it gives workers even its small
+/// writes. That costs a little more in all, and goes on for a while, since the thread then looks less busy.
+const SHARING_CROWD_MIN: usize = 10;
+const SHARING_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct Tempo {
@@ -25,6 +29,8 @@ pub(crate) struct Tempo {
     rested: Duration,
     is_crowded: bool,
     hold: Duration,
+    /// `None` without workers.
+    shares_until: Option<BootTime>,
 }
 
 impl Tempo {
@@ -38,13 +44,25 @@ impl Tempo {
         if length < PERIOD {
             return;
         }
-        let is_crowded = self.heard as f32 >= CROWD_MIN as f32 * length.div_duration_f32(PERIOD);
+        let has_heard = |devices| self.heard as f32 >= devices as f32 * length.div_duration_f32(PERIOD);
+        let is_crowded = has_heard(CROWD_MIN);
+        let is_short_of_time = has_heard(SHARING_CROWD_MIN) && self.rested * 2 < length;
+        let shares_until =
+            self.shares_until.map(|until| if is_short_of_time { now + SHARING_TIME } else { until });
         let hold = match is_crowded {
             true if self.rested * RESTS_ONE_IN < length => (self.hold + HOLD_STEP).min(HOLD_MAX),
             true => self.hold.saturating_sub(HOLD_STEP / 2),
             false => Duration::ZERO,
         };
-        *self = Self { period_began: now, is_crowded, hold, ..Self::default() };
+        *self = Self { period_began: now, is_crowded, hold, shares_until, ..Self::default() };
+    }
+
+    pub(crate) fn allow_sharing(&mut self) {
+        self.shares_until.get_or_insert_default();
+    }
+
+    pub(crate) fn is_sharing(&self) -> bool {
+        self.shares_until > Some(self.period_began)
     }
 
     pub(crate) fn is_crowded(&self) -> bool {
@@ -52,7 +70,7 @@ impl Tempo {
     }
 
     pub(crate) fn turn_interval(&self) -> Duration {
-        if self.is_crowded { TURN_INTERVAL } else { Duration::ZERO }
+        if self.is_crowded || self.is_sharing() { TURN_INTERVAL } else { Duration::ZERO }
     }
 
     /// How long a few frames for a device wait for more.

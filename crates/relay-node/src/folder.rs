@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::num::NonZeroU8;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -29,6 +30,8 @@ pub struct RelayConfig {
     pub data: PathBuf,
     /// The relay treats its disk as full beyond this.
     pub disk_bytes_max: Option<u64>,
+    /// The threads that serve, and so the cores that it can use. By default one for each core, up to eight.
+    pub workers: Option<NonZeroU8>,
     /// Called when mail waits for a phone that has left a token.
     pub wake_url: Option<WakeUrl>,
     /// Lets it serve off loopback with no nftables table, though a relay that is slow to die can then leak.
@@ -110,6 +113,7 @@ pub fn init(dir: &Path, invite: &str, listen: Option<SocketAddr>, metrics: Optio
         metrics,
         data,
         disk_bytes_max: None,
+        workers: None,
         wake_url: None,
         allow_weak_fence: false,
         routes: Routes::new(),

@@ -4,6 +4,7 @@
 mod checker;
 mod dead_man;
 mod disk_watch;
+mod encoders;
 mod folder;
 mod keeper;
 mod known_nodes;

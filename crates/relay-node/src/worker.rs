@@ -1,5 +1,5 @@
-//! The process that is the relay: one thread with the logic and every socket, and threads for the disk and for
-//! public-key work that share none of them.
+//! The process that is the relay: one thread with the logic and every socket, worker threads that pack and write for
+//! it, and threads for the disk and for public-key work that share no socket.
 
 use std::io::ErrorKind;
 use std::net::{SocketAddr, TcpListener};
@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use postern_monitor::Monitor;
 use postern_mounts::Site;
-use postern_net::{Certificate, Helpers, Reactor};
+use postern_net::{Certificate, Helpers, Reactor, Workers};
 use postern_relay::{Identity, Relay};
 use postern_store::{Disk, FileDisk, ThreadHooks, WitnessFile};
 use postern_wire::{BootTime, Entropy, Service, Time};
@@ -20,6 +20,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use crate::checker::ThreadedChecker;
 use crate::dead_man::{Deadline, FreezerWatch};
 use crate::disk_watch::{self, DiskWatch};
+use crate::encoders::ThreadedEncoders;
 use crate::folder::Folder;
 use crate::memory::SmallPages;
 use crate::webhook::Webhook;
@@ -32,6 +33,8 @@ const PORT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 const HAND_BACK_TIME_MAX: Duration = Duration::from_secs(1);
 /// They keep up with all the handshakes that one serving thread can use.
 const HELPERS_MAX: usize = 3;
+/// The serving thread, which is one of them, cannot keep more busy.
+const WORKERS_MAX: usize = 8;
 
 /// Runs until SIGTERM or SIGINT.
 pub(crate) fn run(dir: &Path, Folder { config, key, identity }: Folder) -> Result<()> {
@@ -49,7 +52,8 @@ pub(crate) fn run(dir: &Path, Folder { config, key, identity }: Folder) -> Resul
     let note = disk_watch::read_note(dir)?;
     note.iter().for_each(|note| disk.set_opening(note.mark));
     let disk_watch = DiskWatch::start(dir.into(), config.data, mount, keep_clear_of_sockets)?;
-    let spare_cores = std::thread::available_parallelism()?.get() - 1;
+    let cores = std::thread::available_parallelism()?.get();
+    let spare_cores = config.workers.map_or(cores.min(WORKERS_MAX), |workers| workers.get().into()) - 1;
     let helpers = Helpers::start(spare_cores.clamp(1, HELPERS_MAX), keep_clear_of_sockets, &reactor.waker())?;
     reactor.shake_hands_on(&helpers);
 
@@ -87,12 +91,24 @@ pub(crate) fn run(dir: &Path, Folder { config, key, identity }: Folder) -> Resul
     )?;
     check(&relay)?;
     note.into_iter().for_each(|note| relay.recall_disk(note));
+    share_work(spare_cores, &mut reactor, &mut relay);
 
     let address =
         reactor.listen(listen, &[Service::Device, Service::Peer, Service::Detour, Service::Admin])?;
     tracing::info!(relay = %id, %address, metrics = %monitor.address(), "listening");
     supervisor::announce_serving()?;
     serve(reactor, &mut relay, webhook, freezer_watch, disk_watch, small_pages, &monitor)
+}
+
+fn share_work(threads: usize, reactor: &mut Reactor, relay: &mut Relay) {
+    match (threads > 0).then(|| Workers::start(threads, &reactor.waker())) {
+        Some(Ok(workers)) => {
+            reactor.write_on(&workers);
+            relay.encode_on(Box::new(ThreadedEncoders(workers.errands())));
+        }
+        Some(Err(error)) => tracing::warn!(%error, "without worker threads, one core does all the serving"),
+        None => {}
+    }
 }
 
 /// The first is where systemd keeps a unit's files in memory.

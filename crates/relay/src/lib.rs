@@ -51,7 +51,7 @@ mod view;
 mod wake;
 mod work;
 
-pub use fence::DeadMan;
+pub use fence::{Batch, DeadMan, Encoded, Encoders};
 pub use identity::Identity;
 pub use ledger::DiskNote;
 pub use proofs::{Check, Checked, Checker};

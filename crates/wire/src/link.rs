@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 
 use crate::limits::{
     DEVICE_FRAME_BYTES_MAX, FRAME_BUDGET_BYTES, NODE_FRAME_BYTES_MAX, TO_DEVICE_FRAME_BYTES_MAX,
@@ -100,6 +100,17 @@ pub trait Network {
 
     /// Queues one frame. Frames leave together after the next [`Node::poll`].
     fn send(&mut self, link: LinkId, frame: &[u8]);
+
+    /// Queues frames that are laid out as on the wire, without a copy.
+    fn send_stretch(&mut self, link: LinkId, mut frames: Bytes) {
+        while let Ok(length) = frames.try_get_u32() {
+            self.send(link, &frames.split_to(length as usize));
+        }
+    }
+
+    /// Has so many bytes count as [backlog](Self::backlog), in place of any earlier number. They are for frames that
+    /// are still being made, and must be sent when the number is lowered.
+    fn announce(&mut self, _link: LinkId, _bytes: usize) {}
 
     /// Like [`Self::send`], but the frame rides in the link's call if that has yet to leave and has room.
     /// The relay's key alone then protects the frame, and the relay may get it from a replayer.

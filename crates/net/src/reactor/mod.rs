@@ -8,6 +8,7 @@ mod sorting;
 mod writing;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem};
 
@@ -28,6 +29,7 @@ use crate::schedule::{Class, Schedule};
 use crate::strangers::Strangers;
 use crate::tempo::Tempo;
 use crate::waker::Waker;
+use crate::workers::Loans;
 use crate::{Certificate, Identity, Restraint, Routes, Tunnel};
 
 /// Ids that no link gets.
@@ -84,6 +86,7 @@ pub struct Reactor {
     listener_scheduled: bool,
     callers: Callers,
     handshakes: Option<Handshakes>,
+    loans: Option<Loans>,
     links: IdMap<LinkId, Box<Link>>,
     carried: IdMap<LinkId, carrying::OtherEnd>,
     deadlines: BTreeSet<(BootTime, LinkId)>,
@@ -140,6 +143,7 @@ impl Reactor {
             listener_scheduled: false,
             callers: Callers::default(),
             handshakes: None,
+            loans: None,
             links: IdMap::default(),
             carried: IdMap::default(),
             deadlines: BTreeSet::new(),
@@ -184,6 +188,7 @@ impl Reactor {
     pub fn wait(&mut self, until: BootTime) -> io::Result<()> {
         self.drop_excess_strangers();
         self.flush();
+        let until = self.help_workers().map_or(until, |at| until.min(at));
         let turn_ended = BootTime::now();
         self.let_callers_in(turn_ended);
         let idle = self.schedule.is_empty()
@@ -214,6 +219,7 @@ impl Reactor {
         }
         readiness.iter().for_each(|event| self.note_readiness(event));
         self.readiness = Some(readiness);
+        self.take_loans_back();
         let now = BootTime::now();
         self.expire(now);
         self.start_due_attempts(now);
@@ -294,7 +300,7 @@ impl Reactor {
     /// Forgets a link and gives its socket away, open and not blocking. No event follows.
     pub fn detach(&mut self, id: LinkId) -> Option<std::net::TcpStream> {
         self.failed.retain(|(failed, _)| *failed != id);
-        let mut socket = self.remove(id)?.socket?;
+        let mut socket = Arc::into_inner(self.remove(id)?.socket.take()?)?;
         self.poll.registry().deregister(&mut socket).ok()?;
         Some(socket.into())
     }
@@ -344,7 +350,8 @@ impl Reactor {
             self.visiting = Some((id, at));
             return None;
         }
-        if !link.wants_read() {
+        if !link.wants_read() || link.is_lent() {
+            link.has_missed_visit |= link.wants_read();
             return None;
         }
         let (read_before, was_away) = (link.bytes_read, link.errand.is_some());

@@ -3,6 +3,7 @@
 use std::io;
 use std::time::Duration;
 
+use bytes::Bytes;
 use postern_wire::{Approach, BootTime, DeviceId, LinkId, Network, Node, PublicKey, Service};
 
 use super::{Event, Reactor};
@@ -126,6 +127,19 @@ impl Network for Reactor {
         if !link.dirty {
             self.enqueue(id);
         }
+    }
+
+    fn send_stretch(&mut self, id: LinkId, frames: Bytes) {
+        let Some(link) = self.links.get_mut(&id) else { return };
+        if link.is_stranger {
+            self.strangers.charge(id, frames.len());
+        }
+        link.queue_stretch(frames);
+        self.enqueue(id);
+    }
+
+    fn announce(&mut self, id: LinkId, bytes: usize) {
+        self.links.entry(id).and_modify(|link| link.announced_bytes = bytes);
     }
 
     fn send_early(&mut self, id: LinkId, frame: &[u8]) {

@@ -1,15 +1,28 @@
 //! When what was sent is written.
 
 use std::mem;
+use std::time::Duration;
 
 use postern_wire::{BootTime, LinkId};
 
 use super::Reactor;
-use crate::Restraint;
 use crate::schedule::SLICE;
 use crate::transport::RECORD_BYTES_MAX;
+use crate::workers::Loans;
+use crate::{Restraint, Workers};
+
+/// To write this much takes longer than to wake a worker. Less is lent only by a thread that is short of time.
+const LENT_BYTES_MIN: usize = 32 << 10;
+/// Workers that have not begun a job by then are too few, starved or frozen.
+const WORKERS_PATIENCE: Duration = Duration::from_millis(25);
 
 impl Reactor {
+    /// Has them encrypt and write for trusted devices and for peers.
+    pub fn write_on(&mut self, workers: &Workers) {
+        self.loans = Some(Loans::new(workers));
+        self.tempo.allow_sharing();
+    }
+
     /// Writes what was sent, with one system call a link unless the kernel pushes back.
     ///
     /// Devices and strangers come last, and get one slice of time. Those that are left wait in line and
@@ -20,10 +33,13 @@ impl Reactor {
         }
         let now = BootTime::now();
         self.end_gathering(now);
-        if self.restraint.holds_all() {
-            return;
+        if !self.restraint.holds_all() {
+            self.write_to_devices(now + SLICE);
         }
-        let end = now + SLICE;
+        self.loans.iter_mut().for_each(Loans::send_off);
+    }
+
+    fn write_to_devices(&mut self, end: BootTime) {
         self.warm(self.dirty_devices.iter().copied());
         for _ in 0..self.dirty_devices.len() {
             let Some(id) = self.dirty_devices.pop_front_if(|_| BootTime::now() < end) else { break };
@@ -45,17 +61,50 @@ impl Reactor {
         let Some(link) = self.links.get_mut(&id) else { return };
         link.dirty = false;
         if matches!(self.restraint, Restraint::Unqueued) && link.serves_device() {
-            link.unqueued.get_or_insert_default();
+            link.outflow.unqueued.get_or_insert_default();
         }
-        let is_large = link.serves_device() && link.backlog() >= RECORD_BYTES_MAX;
-        if !link.held && link.write() {
-            self.is_streaming |= is_large;
+        let bytes = link.outflow.bytes();
+        if let Some(loans) =
+            self.loans.as_mut().filter(|_| bytes >= LENT_BYTES_MIN || self.tempo.is_sharing())
+            && let Some((socket, loan)) = link.lend()
+        {
+            return loans.add(id, socket, loan);
+        }
+        if !link.held && !link.is_lent() && link.write() {
+            self.is_streaming |= link.serves_device() && bytes >= RECORD_BYTES_MAX;
             self.drained.push_back(id);
         }
-        if let (false, Some(unqueued)) = (link.writable, &link.unqueued) {
+        self.follow_write(id);
+    }
+
+    fn follow_write(&mut self, id: LinkId) {
+        let Some(link) = self.links.get(&id) else { return };
+        if let (false, Some(unqueued)) = (link.writable, &link.outflow.unqueued) {
             self.writes_due.insert((BootTime::now() + unqueued.pause(), id));
         }
         self.enqueue(id);
+    }
+
+    pub(super) fn take_loans_back(&mut self) {
+        while let Some(returned) = self.loans.as_ref().and_then(Loans::next_returned) {
+            for (id, loan) in returned {
+                let Some(link) = self.links.get_mut(&id) else { continue };
+                self.drained.extend(link.take_back(loan).then_some(id));
+                if mem::take(&mut link.has_missed_visit) && !mem::replace(&mut link.scheduled, true) {
+                    self.schedule.push_first(link.class(), id);
+                }
+                self.follow_write(id);
+            }
+        }
+    }
+
+    /// Does the jobs that have waited too long for a worker, for one slice. Returns when the next may have.
+    pub(super) fn help_workers(&mut self) -> Option<BootTime> {
+        let helpers = &self.loans.as_ref()?.workers.0;
+        let (due, now) = (helpers.waiting_since()? + WORKERS_PATIENCE, BootTime::now());
+        let overdue = BootTime(now.0.saturating_sub(WORKERS_PATIENCE));
+        while due <= now && BootTime::now() < now + SLICE && helpers.help_if_waiting_since(overdue) {}
+        Some(due)
     }
 
     pub(super) fn resume_due_writes(&mut self, now: BootTime) {

@@ -21,6 +21,9 @@ pub(crate) struct Options {
     #[arg(long, value_name = "N", default_value_t = 1)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=(RELAYS_MAX / ZONES.len()) as i64))]
     relays_per_zone: u16,
+    /// The threads that serve in each relay [default: one for each core, up to 8]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
+    workers: Option<u8>,
     /// A new cluster's address on this machine. Off loopback and without CAP_NET_ADMIN, it sets allow_weak_fence
     #[arg(long, value_name = "IP", default_value_t = Ipv4Addr::LOCALHOST)]
     host: Ipv4Addr,
@@ -31,7 +34,15 @@ pub(crate) fn run(options: Options, context: &Context) -> Result<()> {
     let plan = Plan { wss: context.wss, host: options.host, ..plan };
     let starting = progress("Starting the cluster", None);
     let cluster = Cluster::create(&options.dir, &plan)?;
-    choose_fence(&cluster, context);
+    let (is_fence_weak, workers) = (choose_fence(&cluster, context), options.workers);
+    cluster.configure(move |node, config| {
+        if is_exposed(node) {
+            config.insert("allow_weak_fence".into(), is_fence_weak.into());
+        }
+        if let (Role::Relay, Some(workers)) = (node.role, workers) {
+            config.insert("workers".into(), workers.into());
+        }
+    });
     cluster.start_all()?;
     let stop = super::stop_flag()?;
     drop(starting);
@@ -70,10 +81,13 @@ In another terminal, try:
     Ok(())
 }
 
-/// A trial with a phone should not take root, so it goes on where the full fence cannot be had.
-fn choose_fence(cluster: &Cluster, context: &Context) {
-    let is_exposed = |node: &Node| node.role == Role::Relay && !node.address.ip().is_loopback();
-    let Some(relay) = cluster.nodes().into_iter().find(is_exposed) else { return };
+fn is_exposed(node: &Node) -> bool {
+    node.role == Role::Relay && !node.address.ip().is_loopback()
+}
+
+/// A trial with a phone should not take root, so it goes on where the full fence cannot be had. Returns whether that is so.
+fn choose_fence(cluster: &Cluster, context: &Context) -> bool {
+    let Some(relay) = cluster.nodes().into_iter().find(is_exposed) else { return false };
     let obstacle = Shutter::new(format!("postern-trial-{}", std::process::id()), relay.address).err();
     if let Some(cause) = &obstacle {
         context.out.note(format!(
@@ -81,9 +95,5 @@ fn choose_fence(cluster: &Cluster, context: &Context) {
              sending to a revoked phone. Run it with CAP_NET_ADMIN for the full one."
         ));
     }
-    cluster.configure(move |node, config| {
-        if is_exposed(node) {
-            config.insert("allow_weak_fence".into(), obstacle.is_some().into());
-        }
-    });
+    obstacle.is_some()
 }

@@ -2,6 +2,7 @@
 //! after the write. So each write is remembered until the kernel is done with it, and the connection is reset
 //! if the gate would no longer allow it. A relay that is frozen, and cannot do that, is killed by a timer.
 
+mod encoding;
 mod outlet;
 mod sockets;
 
@@ -16,6 +17,7 @@ use self::outlet::Outlet;
 use crate::custody::Directory;
 use crate::effect::{Effect, Effects};
 
+pub use self::encoding::{Batch, Encoded, Encoders};
 pub(crate) use self::sockets::Sockets;
 
 /// How often outlets forget what has left, while nothing in any of them is near its end.
@@ -35,6 +37,7 @@ pub(crate) struct Fence {
     outlets: IdMap<LinkId, Outlet>,
     /// Nothing that may still be in a socket expires before this.
     exposed_until: Option<Time>,
+    encoders: Option<Box<dyn Encoders>>,
     dead_man: Box<dyn DeadMan>,
     /// The timer's deadline. While there is one, connections may hold released bytes.
     kill_at: Option<BootTime>,
@@ -45,7 +48,11 @@ pub(crate) struct Fence {
 impl Fence {
     pub(crate) fn new(dead_man: Box<dyn DeadMan>) -> Self {
         let (outlets, tidy_at, next_tick) = Default::default();
-        Self { outlets, exposed_until: None, dead_man, kill_at: None, tidy_at, next_tick }
+        Self { outlets, exposed_until: None, encoders: None, dead_man, kill_at: None, tidy_at, next_tick }
+    }
+
+    pub(crate) fn encode_on(&mut self, encoders: Box<dyn Encoders>) {
+        self.encoders = Some(encoders);
     }
 
     pub(crate) fn open(&mut self, link: LinkId) {
@@ -84,6 +91,11 @@ impl Fence {
         self.outlets.get(&link).map_or((0, 0), |outlet| (outlet.written(), outlet.left(net)))
     }
 
+    /// Whether a worker has frames of the link, which do not count as written yet.
+    pub(crate) fn is_encoding(&self, link: LinkId) -> bool {
+        self.outlets.get(&link).is_some_and(Outlet::is_encoding)
+    }
+
     /// For frames that carry nothing of a bundle.
     pub(crate) fn tell(&mut self, net: &mut Sockets, link: LinkId, frame: ToDevice) {
         if let Some(outlet) = self.outlets.get_mut(&link) {
@@ -102,14 +114,24 @@ impl Fence {
         permitted: Permitted<'_>,
     ) {
         if let Some(outlet) = self.outlets.get_mut(&link) {
-            outlet.hand_over(net, now, bundle, permitted);
+            outlet.hand_over(net, now, bundle, permitted, self.encoders.is_some());
             outlet.quiet_since = self.next_tick;
             self.exposed_until = self.exposed_until.into_iter().chain(outlet.deadline()).min();
         }
     }
 
     pub(crate) fn flush(&mut self, net: &mut Sockets, link: LinkId) {
-        self.outlets.entry(link).and_modify(|outlet| outlet.flush(net));
+        self.outlets.entry(link).and_modify(|outlet| outlet.flush(net, self.encoders.as_mut()));
+    }
+
+    /// Writes what workers have encoded. A link that has been fenced meanwhile has no outlet.
+    pub(crate) fn take_encoded(&mut self, net: &mut Sockets) {
+        while let Some(encoded) = self.encoders.as_mut().and_then(|encoders| encoders.next_done()) {
+            if let Some(outlet) = self.outlets.get_mut(&encoded.link) {
+                outlet.take_encoded(net, encoded);
+                outlet.flush(net, self.encoders.as_mut());
+            }
+        }
     }
 
     /// Ends the link, with the `last` frame if no bundle is waiting in front of that.

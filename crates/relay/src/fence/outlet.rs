@@ -1,21 +1,21 @@
 //! One device link, and the permitted writes that its socket may still hold.
 
 use std::collections::VecDeque;
+use std::mem;
 use std::time::Duration;
 
 use postern_gate::{Gate, Permitted, Stamp, Verdict};
 use postern_wire::limits::LEASE_AGE_MAX;
 use postern_wire::pb::to_device::Kind as ToDevice;
-use postern_wire::{BootTime, BundleId, GrantId, LinkId, Packer, Time, pb};
+use postern_wire::{BootTime, BundleId, GrantId, LinkId, Time, pb};
 
+use super::encoding::{Batch, Encoded, Encoder, Encoders, is_of_bundle};
 use super::sockets::Sockets;
 use crate::custody::Directory;
 
 /// Asking the kernel costs a system call, so writes are remembered for longer than needed.
 const FORGET_INTERVAL: Duration = Duration::from_secs(2);
 const REMEMBERED_WRITES_MAX: usize = 512;
-/// A frame of packed parcels ends once it has this much. A device uses none of a frame until it has all of it.
-const PACKED_FRAME_BYTES: usize = 2 << 10;
 /// The end of a parcel whose frame is not written yet. No count of bytes that have left reaches it.
 const UNWRITTEN: u64 = u64::MAX;
 
@@ -35,8 +35,16 @@ pub(super) struct Outlet {
     written: u64,
     /// The device's own limit on `written`, which keeps the buffers of a slow link short.
     pub(super) credit: u64,
-    /// Set once the device has asked for it.
-    packer: Option<Packer>,
+    wants_packing: bool,
+    /// `None` while a worker has it.
+    encoder: Option<Encoder>,
+    /// Frames that have yet to reach the encoder.
+    waiting: Vec<ToDevice>,
+    /// About what those take, and the ones that the worker has.
+    waiting_bytes: usize,
+    away_bytes: usize,
+    /// How many of the exposures, at their end, are [`UNWRITTEN`].
+    unwritten: usize,
     exposures: VecDeque<Exposure>,
     /// The earliest `until` among them.
     deadline: Option<Time>,
@@ -50,7 +58,12 @@ impl Outlet {
             link,
             written: 0,
             credit: u64::MAX,
-            packer: None,
+            wants_packing: false,
+            encoder: Some(Encoder::default()),
+            waiting: Vec::new(),
+            waiting_bytes: 0,
+            away_bytes: 0,
+            unwritten: 0,
             exposures: VecDeque::new(),
             deadline: None,
             forget_at: BootTime::default(),
@@ -59,13 +72,15 @@ impl Outlet {
     }
 
     pub(super) fn shorten(&mut self, collect: &pb::Collect) {
-        if collect.pack {
-            self.packer.get_or_insert_default();
-        }
+        self.wants_packing |= collect.pack;
     }
 
     pub(super) fn credit_left(&self) -> u64 {
         self.credit.saturating_sub(self.written + self.unwritten_bytes() as u64)
+    }
+
+    pub(super) fn is_encoding(&self) -> bool {
+        self.encoder.is_none()
     }
 
     pub(super) fn written(&self) -> u64 {
@@ -132,51 +147,59 @@ impl Outlet {
 
     /// For frames that carry nothing of a bundle.
     pub(super) fn tell(&mut self, net: &mut Sockets, frame: ToDevice) {
-        let is_of_bundle = matches!(frame, ToDevice::Parcel(_) | ToDevice::Packed(_) | ToDevice::Download(_));
-        assert!(!is_of_bundle, "a bundle needs a permit");
-        self.write(net, frame);
+        assert!(!is_of_bundle(&frame), "a bundle needs a permit");
+        self.put(net, frame);
     }
 
+    /// With `may_wait`, the frame is kept for a batch, unless the device counts every byte.
     pub(super) fn hand_over(
         &mut self,
         net: &mut Sockets,
         now: BootTime,
         bundle: BundleId,
         permitted: Permitted<'_>,
+        may_wait: bool,
     ) {
-        let (permit, mut frame) = permitted.into_parts();
+        let (permit, frame) = permitted.into_parts();
         if self.exposures.is_empty() {
             self.forget_at = now + FORGET_INTERVAL;
         } else if self.exposures.len().is_multiple_of(REMEMBERED_WRITES_MAX) {
             self.forget_what_has_left(net);
         }
-        let is_packed = match (&mut frame, &mut self.packer) {
-            (ToDevice::Parcel(parcel), Some(packer)) => packer.pack(parcel),
-            _ => false,
-        };
-        if !is_packed {
-            self.write(net, frame);
-        }
         self.deadline = self.deadline.into_iter().chain(permit.until()).min();
         self.exposures.push_back(Exposure {
-            end: if is_packed { UNWRITTEN } else { self.written },
+            end: UNWRITTEN,
             grant: permit.grant(),
             bundle,
             stamp: permit.stamp(),
             until: permit.until(),
         });
-        if self.unwritten_bytes() >= PACKED_FRAME_BYTES {
-            self.flush(net);
+        self.unwritten += 1;
+        if may_wait && self.credit == u64::MAX { self.keep_waiting(net, frame) } else { self.put(net, frame) }
+    }
+
+    /// Writes all that has been handed over, or has a worker encode it.
+    pub(super) fn flush(&mut self, net: &mut Sockets, encoders: Option<&mut Box<dyn Encoders>>) {
+        if !self.waiting.is_empty()
+            && let Some(encoders) = encoders
+            && encoders.wants(self.waiting_bytes)
+            && let Some(encoder) = self.take_encoder()
+        {
+            self.away_bytes = mem::take(&mut self.waiting_bytes);
+            let frames = mem::take(&mut self.waiting);
+            encoders.begin(Batch { link: self.link, encoder, frames, bytes: self.away_bytes });
+        } else if let Some(mut encoder) = self.encode_waiting(net) {
+            encoder.flush(&mut self.writer(net));
+            self.encoder = Some(encoder);
         }
     }
 
-    /// Writes the parcels that have been packed. Each counts as on this host until all of their frame has left.
-    pub(super) fn flush(&mut self, net: &mut Sockets) {
-        let Some(frame) = self.packer.as_mut().and_then(Packer::take_frame) else { return };
-        self.write(net, frame);
-        for exposure in self.exposures.iter_mut().rev().take_while(|exposure| exposure.end == UNWRITTEN) {
-            exposure.end = self.written;
-        }
+    /// [`Self::flush`] must follow, for the frames that have come meanwhile.
+    pub(super) fn take_encoded(&mut self, net: &mut Sockets, encoded: Encoded) {
+        (self.encoder, self.away_bytes) = (Some(encoded.encoder), 0);
+        encoded.frames.into_iter().for_each(|(bytes, permits)| self.note_written(bytes, permits));
+        encoded.stretches.into_iter().for_each(|stretch| net.write_stretch(self.link, stretch));
+        net.announce(self.link, self.waiting_bytes);
     }
 
     /// Nobody watches a closed link, so it says its last words only if no bundle is waiting in front of them.
@@ -191,13 +214,51 @@ impl Outlet {
     }
 
     fn unwritten_bytes(&self) -> usize {
-        self.packer.as_ref().map_or(0, Packer::frame_bytes)
+        self.waiting_bytes + self.away_bytes + self.encoder.as_ref().map_or(0, Encoder::unwritten_bytes)
     }
 
-    /// No frame overtakes a packed parcel.
-    fn write(&mut self, net: &mut Sockets, frame: ToDevice) {
-        self.flush(net);
-        self.written += net.write(self.link, &pb::ToDevice { kind: Some(frame) }) as u64;
+    fn keep_waiting(&mut self, net: &mut Sockets, frame: ToDevice) {
+        self.waiting_bytes += size_of::<u32>() + frame.encoded_len();
+        self.waiting.push(frame);
+        net.announce(self.link, self.waiting_bytes + self.away_bytes);
+    }
+
+    fn put(&mut self, net: &mut Sockets, frame: ToDevice) {
+        let Some(mut encoder) = self.encode_waiting(net) else { return self.keep_waiting(net, frame) };
+        encoder.put(frame, &mut self.writer(net));
+        self.encoder = Some(encoder);
+    }
+
+    fn take_encoder(&mut self) -> Option<Encoder> {
+        let mut encoder = self.encoder.take()?;
+        if self.wants_packing {
+            encoder.begin_to_pack();
+        }
+        Some(encoder)
+    }
+
+    /// Returns the encoder, which is to be put back. Does nothing while a worker has that.
+    fn encode_waiting(&mut self, net: &mut Sockets) -> Option<Encoder> {
+        let mut encoder = self.take_encoder()?;
+        if mem::take(&mut self.waiting_bytes) > 0 {
+            net.announce(self.link, 0);
+            mem::take(&mut self.waiting)
+                .into_iter()
+                .for_each(|frame| encoder.put(frame, &mut self.writer(net)));
+        }
+        Some(encoder)
+    }
+
+    fn writer(&mut self, net: &mut Sockets) -> impl FnMut(pb::ToDevice, usize) {
+        |frame, permits| self.note_written(net.write(self.link, &frame), permits)
+    }
+
+    /// A parcel counts as on this host until all of its frame has left.
+    fn note_written(&mut self, bytes: usize, permits: usize) {
+        self.written += bytes as u64;
+        let first = self.exposures.len() - self.unwritten;
+        self.exposures.range_mut(first..first + permits).for_each(|exposure| exposure.end = self.written);
+        self.unwritten -= permits;
     }
 
     fn forget_what_has_left(&mut self, net: &Sockets) {

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::time::Duration;
 
+use bytes::Bytes;
 use postern_wire::{Approach, BootTime, DeviceId, Knock, LinkId, Message, Network, PublicKey, Service};
 
 use crate::route::ServerLink;
@@ -106,6 +107,14 @@ impl<'a> Sockets<'a> {
             frame.shrink_to(FRAME_BYTES_KEPT);
             bytes
         })
+    }
+
+    pub(super) fn write_stretch(&mut self, link: LinkId, frames: Bytes) {
+        self.0.send_stretch(link, frames);
+    }
+
+    pub(super) fn announce(&mut self, link: LinkId, bytes: usize) {
+        self.0.announce(link, bytes);
     }
 
     pub(super) fn unconfirmed(&self, link: LinkId) -> usize {

@@ -25,7 +25,7 @@ use crate::deliver::Sessions;
 use crate::desk::Desk;
 use crate::effect::Effects;
 use crate::evidence::Evidence;
-use crate::fence::{DeadMan, Fence, Sockets};
+use crate::fence::{DeadMan, Encoders, Fence, Sockets};
 use crate::identity::Identity;
 use crate::ledger::{DiskNote, Ledger};
 use crate::links::{Carried, Peers, Uplink};
@@ -138,6 +138,11 @@ impl Relay {
             relay.record().summon_again(recovered.found.damaged > 0);
         }
         Ok(relay)
+    }
+
+    /// Without encoders, it packs every frame itself.
+    pub fn encode_on(&mut self, encoders: Box<dyn Encoders>) {
+        self.fence.encode_on(encoders);
     }
 
     /// Gives it the last [`Self::disk_note`] of an earlier boot, before any event.
@@ -512,6 +517,7 @@ impl Node for Relay {
         }
         self.write_off_some(net);
         self.take_checked_receipts(net);
+        self.fence.take_encoded(net);
         if now >= self.next_tick {
             self.tick(net);
         }

@@ -17,6 +17,16 @@ pub(super) fn throttle(world: &mut World) -> bool {
     true
 }
 
+/// The serving thread goes on, and so confirms revocations of what the worker has.
+pub(super) fn freeze_worker(world: &mut World) -> bool {
+    let (relay, span, count) = (any_relay(world), fault_span(world), world.dice.one_of([1, 3, 7]));
+    tracing::info!("FREEZE {count} workers of {} for {span} µs", world.name(relay));
+    let workers = world.relay(relay).workers.clone();
+    workers.freeze(count);
+    undo_after(world, span, move |_| workers.thaw(count));
+    true
+}
+
 /// These relays' own paths, to all nodes or to one. While a peer reaches both ends, they keep their leases.
 pub(super) fn cut_direct(world: &mut World) -> bool {
     let mut relays: Vec<_> = world.relays().into_iter().filter(|_| world.dice.percent(30)).collect();

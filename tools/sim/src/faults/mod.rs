@@ -48,6 +48,7 @@ pub(crate) const ALL: &[Fault] = &[
     Fault("cut from the authority", hindrances::cut_authority),
     Fault("direct path to the authority cut", hindrances::cut_direct),
     Fault("throttle", hindrances::throttle),
+    Fault("a worker freezes alone", hindrances::freeze_worker),
     Fault("delay", links::delay),
     Fault("large bodies on thin links", links::thin),
     Fault("link reset", links::reset),

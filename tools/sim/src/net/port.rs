@@ -88,7 +88,11 @@ impl Network for Port<'_> {
     }
 
     fn backlog(&self, link: LinkId) -> usize {
-        self.socket(link).backlog.bytes
+        self.socket(link).backlog.bytes + self.socket(link).announced_bytes
+    }
+
+    fn announce(&mut self, link: LinkId, bytes: usize) {
+        self.net.sockets[link.0 as usize].announced_bytes = bytes;
     }
 
     fn unconfirmed(&self, link: LinkId) -> usize {

@@ -86,6 +86,7 @@ pub(super) struct Socket {
     pub(super) probed: bool,
     /// Whether its station lists it as unflushed.
     pub(super) listed: bool,
+    pub(super) announced_bytes: usize,
     pub(super) backlog: Queue,
     pub(super) kernel: Queue,
     pub(super) busy_until: Micros,
@@ -121,6 +122,7 @@ impl Socket {
             peer_told: false,
             probed: false,
             listed: false,
+            announced_bytes: 0,
             backlog: Queue::default(),
             kernel: Queue::default(),
             busy_until: 0,
@@ -144,7 +146,7 @@ impl Socket {
         {
             self.kernel.push(entry);
         }
-        waited && self.backlog.is_empty()
+        waited && self.backlog.is_empty() && self.announced_bytes == 0
     }
 
     pub(super) fn discard(&mut self) {

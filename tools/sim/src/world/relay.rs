@@ -10,6 +10,7 @@ use postern_store::{Config, MemoryDisk};
 use postern_wire::{BootTime, Entropy, SigningKey, pb};
 
 use super::hosts::{HostId, Role};
+use super::workers::Workers;
 use crate::clock::{MS, Micros, SECOND};
 use crate::net::{Port, Presence};
 use crate::trace;
@@ -31,6 +32,7 @@ pub(crate) struct RelayHost {
     pub(crate) invite: pb::Invite,
     /// For receipts, in all its boots.
     pub(crate) public_key_operations: Rc<Cell<u64>>,
+    pub(crate) workers: Workers,
     timer: Timer,
     /// The deadline that the world is watching.
     watched: Option<BootTime>,
@@ -103,6 +105,7 @@ impl World {
             retired: false,
             invite: pb::Invite::from_text(invite).expect("the authority gave a readable invite"),
             public_key_operations: Rc::default(),
+            workers: Workers::default(),
             timer: Timer::default(),
             watched: None,
             dying: false,
@@ -134,7 +137,8 @@ impl World {
     pub(super) fn start_relay(&mut self, host: HostId) {
         let (key, now) = (self.hosts[host].key.public(), self.hosts[host].clock.monotonic(self.now()));
         let entropy = self.dice.entropy();
-        let luck = Entropy::from_seed(u64::from(key.any_partition(u32::MAX)) ^ now.0.as_micros() as u64);
+        let mut luck = Entropy::from_seed(u64::from(key.any_partition(u32::MAX)) ^ now.0.as_micros() as u64);
+        let workers = Workers::drawn(luck.bytes::<1>()[0]);
         let helpers = Box::new(Helpers {
             key: self.hosts[host].key.clone(),
             entropy: luck,
@@ -148,8 +152,9 @@ impl World {
         let identity = Identity::from_invite(&relay.invite, key).expect("the authority gave a sound invite");
         let (disk, timer) = (Box::new(relay.disk.clone()), Box::new(relay.timer.clone()));
         match Relay::open(identity, disk, store, timer, helpers, entropy, now) {
-            Ok(logic) => {
-                relay.logic = Some(logic);
+            Ok(mut logic) => {
+                workers.iter().for_each(|workers| logic.encode_on(Box::new(workers.clone())));
+                (relay.logic, relay.workers) = (Some(logic), workers.unwrap_or_default());
                 self.read_relays_wall_clock(host);
             }
             Err(error) => {
@@ -199,6 +204,7 @@ impl World {
             self.after(delay, move |world| world.fire_timer(host, deadline));
         }
         self.turn_disk(host);
+        self.turn_workers(host);
     }
 
     /// Runs the disk's operations one at a time, so that a fault can fall between any two.
