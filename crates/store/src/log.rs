@@ -49,6 +49,7 @@ pub(crate) enum Job {
     Read {
         queue: usize,
         number: u64,
+        soundness: Option<crate::read::Soundness>,
     },
     ReadAgain {
         segment: SegmentId,

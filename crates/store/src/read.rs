@@ -5,6 +5,7 @@ mod fetched;
 mod prefetch;
 mod queue;
 mod span;
+mod stretch;
 
 use std::time::Duration;
 
@@ -15,8 +16,9 @@ use self::fetched::{Content, Fetched};
 pub use self::prefetch::Prefetch;
 use self::queue::{Oldest, Queue};
 use self::span::{Wanted, join_neighbours};
+pub(crate) use self::stretch::Soundness;
+use self::stretch::Stretch;
 use crate::disk::{Lane, Outcome};
-use crate::format::record;
 use crate::log::{Event, Job, Log};
 use crate::{Location, SegmentId, unreadable};
 
@@ -28,7 +30,8 @@ const LULL: Duration = Duration::from_secs(2);
 pub enum Urgency {
     /// A few records, for someone who should not wait behind a drain.
     Prompt,
-    /// Part of a long mailbox. Ask [`Store::has_room_to_drain`] first.
+    /// Part of a long mailbox. Ask [`Store::has_room_to_drain`] first. Such a record shares its memory with its
+    /// neighbours, so copy one that has to wait.
     Drain,
     Background,
 }
@@ -114,13 +117,14 @@ impl Reads {
             return Some(Bytes::copy_from_slice(record));
         }
         let segment = log.segment(at.segment);
-        let fetched = self.fetched.take(at, |content, start| match content {
+        let fetched = self.fetched.take(at, |content| match content {
             // Damage is left for a read of its own to find.
-            Content::Read(data) => record::read(&data[start..], segment.stem.salt, at.offset)
-                .map(|record| Some(Bytes::copy_from_slice(record))),
+            Content::Read(extent) => {
+                extent.record(at, segment.stem.salt, urgency == Urgency::Drain).map(Some)
+            }
             Content::Awaited(_) if urgency == Urgency::Prompt => None,
             Content::Awaited(waiting) => {
-                waiting.push((at, token));
+                waiting.push((at, token, urgency == Urgency::Drain));
                 Some(None)
             }
         });
@@ -198,8 +202,11 @@ impl Reads {
         }
         let lane = if urgency == Urgency::Prompt { Lane::PromptRead } else { Lane::Read };
         while let Some((number, span)) = self.queues[index].start(log.now) {
-            let read = log.segment(span.first().segment).read(span.first().offset.into(), span.bytes());
-            log.submit(lane, Job::Read { queue: index, number }, vec![read]);
+            let (first, segment) = (span.first(), log.segment(span.first().segment));
+            let soundness = (urgency == Urgency::Drain && span.has_several()).then(Soundness::default);
+            let check = soundness.as_ref().map(|it| it.check(segment.stem.salt, first.offset));
+            let ops = [segment.read(first.offset.into(), span.bytes())].into_iter().chain(check).collect();
+            log.submit(lane, Job::Read { queue: index, number, soundness }, ops);
         }
     }
 
@@ -214,19 +221,25 @@ impl Reads {
         }
     }
 
-    pub(crate) fn answer(&mut self, log: &mut Log, queue: usize, number: u64, outcome: Outcome) {
+    pub(crate) fn answer(
+        &mut self,
+        log: &mut Log,
+        queue: usize,
+        number: u64,
+        soundness: Option<Soundness>,
+        outcome: Outcome,
+    ) {
         let span = self.queues[queue].finish(number);
         let (id, start) = (span.first().segment, u64::from(span.first().offset));
         let data = unreadable::judge(log, id, start..start + span.bytes(), outcome);
-        let (has_failed, data) = (data.is_none(), data.unwrap_or_default());
-        let from = |at: Location| data.get((at.offset - span.first().offset) as usize..).unwrap_or_default();
+        let has_failed = data.is_none();
+        let stretch = Stretch::new(data.unwrap_or_default(), span.first().offset, soundness);
         let mut waiting = Vec::new();
         for &Wanted { at, token } in &span.0 {
             if let Some(token) = token {
-                waiting.push((at, token));
+                waiting.push((at, token, queue == Urgency::Drain as usize));
             } else {
-                let extent = from(at).get(..at.framed_bytes() as usize).map(|it| data.slice_ref(it));
-                waiting.extend(self.fetched.arrive(log.now, at, extent));
+                waiting.extend(self.fetched.arrive(log.now, at, stretch.part(at)));
             }
         }
         let segment = log.segment(id);
@@ -234,17 +247,14 @@ impl Reads {
         if has_failed {
             segment.pins += waiting.len() as u32;
             if segment.unreadable.as_ref().is_some_and(|fault| fault.has_lasted) {
-                log.emit(Event::Unreadable(waiting.iter().map(|(_, token)| *token).collect()));
+                log.emit(Event::Unreadable(waiting.iter().map(|(_, token, _)| *token).collect()));
             }
-            let failed = waiting.into_iter().map(|(at, token)| (queue, Wanted { at, token: Some(token) }));
+            let failed = waiting.into_iter().map(|(at, token, _)| (queue, Wanted { at, token: Some(token) }));
             return self.failed.extend(failed);
         }
         let salt = segment.stem.salt;
-        for (at, token) in waiting {
-            // A record that is kept for long must not hold on to its neighbours' bytes.
-            let is_alone = at.framed_bytes() == data.len() as u64;
-            let own = |body| if is_alone { data.slice_ref(body) } else { Bytes::copy_from_slice(body) };
-            let record = record::read(from(at), salt, at.offset).map(own);
+        for (at, token, may_share) in waiting {
+            let record = stretch.record(at, salt, may_share);
             if record.is_none() {
                 log.note_damage(at.segment);
             }

@@ -384,7 +384,7 @@ impl Store {
                 writer.committed(log, space, outcome);
                 self.follow_with_mark();
             }
-            Job::Read { queue, number } => reads.answer(log, queue, number, outcome),
+            Job::Read { queue, number, soundness } => reads.answer(log, queue, number, soundness, outcome),
             Job::ReadAgain { segment, is_final } => {
                 unreadable::retried(log, segment, is_final, outcome);
                 reads.follow_retry(log, segment);

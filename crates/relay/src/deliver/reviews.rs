@@ -131,6 +131,7 @@ impl Delivering<'_> {
             || self.view.gate.revocations.is_device_suspended(device);
         let is_waiting = session.request.as_ref().is_some_and(|request| has_trouble || !request.is_met());
         let has_work = |stream: &mut Stream| {
+            stream.unshare_old(now);
             stream.follow_cancellations(device, self.custody)
                 | stream.retry_blocked(now)
                 | stream.files.is_review_due(now)

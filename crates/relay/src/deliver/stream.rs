@@ -316,6 +316,10 @@ impl Stream {
         self.reading.bytes() + net.backlog(link)
     }
 
+    pub(super) fn unshare_old(&mut self, now: BootTime) {
+        self.reading.unshare_old(now);
+    }
+
     pub(super) fn waits_for_disk(&self) -> bool {
         self.is_in_line || self.reading.is_waiting()
     }
@@ -491,7 +495,7 @@ impl Stream {
 
     /// What is held back is tried again within [`BLOCKED_RETRY_INTERVAL`].
     fn note_progress(&mut self, context: &Context) {
-        if self.care.puts_lasting_first() {
+        if self.care.puts_lasting_first() && !context.fence.is_encoding(context.link) {
             let progress = context.fence.progress(context.net, context.link);
             self.care.note_progress(context.view.now, progress, !self.has_more() && self.reading.is_empty());
         }

@@ -40,7 +40,7 @@ impl CachedReads {
 
     pub(super) fn open(&mut self, folder: &Path, ops: &[Op]) {
         self.close_old();
-        if let [Op::Read { file, .. }] = ops
+        if let [Op::Read { file, .. }, ..] = ops
             && !self.files.contains_key(file)
             && let Ok(handle) = open_to_read(&folder.join(&**file))
         {
@@ -51,11 +51,17 @@ impl CachedReads {
 
     /// `None` if that would mean waiting, or anything else is amiss: the ordinary read deals with it.
     pub(super) fn read(&self, ops: &[Op]) -> Option<Bytes> {
-        let [Op::Read { file, offset, bytes }] = ops else { return None };
+        let [Op::Read { file, offset, bytes }, work @ ..] = ops else { return None };
+        let work = match work {
+            [] => None,
+            [Op::Work(work)] => Some(work),
+            _ => return None,
+        };
         let (handle, mut data) = (self.files.get(file)?, vec![0; *bytes as usize]);
         let count =
             rustix::io::preadv2(handle, &mut [IoSliceMut::new(&mut data)], *offset, ReadWriteFlags::NOWAIT)
                 .ok()?;
-        (count == data.len()).then(|| data.into())
+        let data = (count == data.len()).then(|| Bytes::from(data))?;
+        Some(work.map_or_else(|| data.clone(), |work| work.run(&data)))
     }
 }

@@ -298,7 +298,7 @@ impl Runner<'_> {
         }
     }
 
-    fn apply(&mut self, op: &Op, last_read: &[u8]) -> io::Result<Bytes> {
+    fn apply(&mut self, op: &Op, last_read: &Bytes) -> io::Result<Bytes> {
         match op {
             Op::Create { file, bytes, prewrite } => {
                 self.check_folder()?;
@@ -332,7 +332,7 @@ impl Runner<'_> {
                     _ => {}
                 }
                 self.open = None;
-                return self.apply(&Op::Remove { file: file.clone() }, &[]);
+                return self.apply(&Op::Remove { file: file.clone() }, last_read);
             }
             Op::SyncFolder => File::open(self.folder)?.sync_all()?,
             Op::Work(work) => return Ok(work.run(last_read)),

@@ -86,7 +86,7 @@ pub enum Op {
 /// A computation that would take the store's owner too long. It is given what the operation before it has read.
 pub struct Work(Cell<Option<Computation>>);
 
-type Computation = Box<dyn FnOnce(&[u8]) -> Bytes + Send>;
+type Computation = Box<dyn FnOnce(&Bytes) -> Bytes + Send>;
 
 impl Work {
     pub(crate) fn op(work: impl FnOnce(&[u8]) + Send + 'static) -> Op {
@@ -97,11 +97,11 @@ impl Work {
     }
 
     /// What it returns counts as read.
-    pub(crate) fn yielding(work: impl FnOnce(&[u8]) -> Bytes + Send + 'static) -> Op {
+    pub(crate) fn yielding(work: impl FnOnce(&Bytes) -> Bytes + Send + 'static) -> Op {
         Op::Work(Self(Cell::new(Some(Box::new(work)))))
     }
 
-    fn run(&self, read: &[u8]) -> Bytes {
+    fn run(&self, read: &Bytes) -> Bytes {
         self.0.take().map(|work| work(read)).unwrap_or_default()
     }
 }

@@ -55,7 +55,7 @@ impl Folder {
         }
     }
 
-    pub(super) fn apply(&mut self, op: &Op, last_read: &[u8], capacity: u64) -> io::Result<Bytes> {
+    pub(super) fn apply(&mut self, op: &Op, last_read: &Bytes, capacity: u64) -> io::Result<Bytes> {
         match op {
             Op::Create { file, bytes, .. } => {
                 if self.files.contains_key(file) {

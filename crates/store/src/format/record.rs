@@ -79,6 +79,15 @@ pub(crate) fn read_labelled(data: &[u8], salt: u64, offset: u32) -> Option<(u32,
     Some((header.label_bytes, header.body(data)?))
 }
 
+/// How much of `data` is one unbroken line of intact frames.
+pub(crate) fn sound_bytes(data: &[u8], salt: u64, offset: u32) -> usize {
+    let mut end = 0;
+    while let Some(record) = read(&data[end..], salt, offset + end as u32) {
+        end += HEADER_BYTES + record.len();
+    }
+    end
+}
+
 pub(crate) struct Frame {
     pub offset: u32,
     pub header: Header,

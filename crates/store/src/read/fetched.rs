@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use bytes::Bytes;
 use postern_wire::BootTime;
 
+use super::stretch::Stretch;
 use crate::Location;
 
 /// Beyond either of these, a slow reader finds its records in the kernel's cache instead.
@@ -14,10 +14,12 @@ const KEPT_FOR: Duration = Duration::from_secs(1);
 /// The extents of a mission's shared bodies overlap.
 const OVERLAPS_MAX: usize = 4;
 
+/// Records with their tokens, and whether each may share its memory.
+pub(super) type Waiting = Vec<(Location, u64, bool)>;
+
 pub(super) enum Content {
-    /// With the records that wait for it, and their tokens.
-    Awaited(Vec<(Location, u64)>),
-    Read(Bytes),
+    Awaited(Waiting),
+    Read(Stretch),
 }
 
 struct Kept {
@@ -50,10 +52,10 @@ impl Fetched {
         near.find(|(extent, _)| extent.segment == at.segment && at.end() <= extent.end())
     }
 
-    /// Shows `take` the extent that holds the record, if any, and where in it the record begins.
-    pub(super) fn take<T>(&mut self, at: Location, take: impl FnOnce(&mut Content, usize) -> T) -> Option<T> {
+    /// Shows `take` the extent that holds the record, if any.
+    pub(super) fn take<T>(&mut self, at: Location, take: impl FnOnce(&mut Content) -> T) -> Option<T> {
         let (extent, kept) = self.around(at)?;
-        let taken = take(&mut kept.content, (at.offset - extent.offset) as usize);
+        let taken = take(&mut kept.content);
         kept.records = kept.records.saturating_sub(1);
         if kept.records == 0 {
             self.forget(extent);
@@ -62,17 +64,12 @@ impl Fetched {
     }
 
     /// Returns the records that have waited for it. Without `data` the read has failed.
-    pub(super) fn arrive(
-        &mut self,
-        now: BootTime,
-        extent: Location,
-        data: Option<Bytes>,
-    ) -> Vec<(Location, u64)> {
+    pub(super) fn arrive(&mut self, now: BootTime, extent: Location, data: Option<Stretch>) -> Waiting {
         let Some(Kept { content: Content::Awaited(waiting), records }) = self.extents.remove(&extent) else {
             unreachable!("an extent is read once for each time that it is expected")
         };
         if let Some(data) = data.filter(|_| records > 0) {
-            self.bytes += data.len();
+            self.bytes += data.bytes();
             self.extents.insert(extent, Kept { content: Content::Read(data), records });
             self.arrivals.push_back((now, extent));
             self.forget_old(now);
@@ -90,7 +87,7 @@ impl Fetched {
 
     fn forget(&mut self, extent: Location) {
         if let Some(Kept { content: Content::Read(data), .. }) = self.extents.get(&extent) {
-            self.bytes -= data.len();
+            self.bytes -= data.bytes();
             self.extents.remove(&extent);
         }
     }

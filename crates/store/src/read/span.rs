@@ -20,6 +20,11 @@ impl Span {
         self.0[0].at
     }
 
+    /// An extent always has several records.
+    pub(super) fn has_several(&self) -> bool {
+        self.0.len() > 1 || self.0[0].token.is_none()
+    }
+
     pub(super) fn bytes(&self) -> u64 {
         self.0.iter().map(|wanted| wanted.at.end()).max().unwrap_or(0) - u64::from(self.first().offset)
     }

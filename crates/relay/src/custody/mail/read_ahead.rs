@@ -2,13 +2,17 @@
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use postern_store::{Location, Urgency};
-use postern_wire::{IdMap, IdSet, LinkId, RelayId};
+use postern_wire::{BootTime, IdMap, IdSet, LinkId, RelayId};
 
 use super::{Mail, MailWriter};
 use crate::route::{Route, ServerLink};
+
+/// A drain's records keep their whole extents in memory, so those that wait for longer get copies of their own.
+const SHARING_TIME_MAX: Duration = Duration::from_millis(200);
 
 /// Who waits for a read.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -87,6 +91,8 @@ pub(crate) struct ReadAhead<T> {
     interest: Option<Arc<()>>,
     /// In place of the one that is usual for its reader.
     urgency: Option<Urgency>,
+    /// Since when it has held records that may share their memory.
+    shares_since: Option<BootTime>,
 }
 
 struct Item<T> {
@@ -106,7 +112,7 @@ impl<T> Item<T> {
 
 impl<T> Default for ReadAhead<T> {
     fn default() -> Self {
-        Self { items: VecDeque::new(), bytes: 0, interest: None, urgency: None }
+        Self { items: VecDeque::new(), bytes: 0, interest: None, urgency: None, shares_since: None }
     }
 }
 
@@ -185,6 +191,23 @@ impl<T> ReadAhead<T> {
         }
     }
 
+    /// A drain calls this at every tick.
+    pub(crate) fn unshare_old(&mut self, now: BootTime) {
+        if self.items.is_empty() || now - *self.shares_since.get_or_insert(now) < SHARING_TIME_MAX {
+            return;
+        }
+        self.shares_since = None;
+        for part in
+            self.items.iter_mut().flat_map(|item| std::iter::once(&mut item.first).chain(&mut item.second))
+        {
+            if let Part::Read(record) = part
+                && !record.is_unique()
+            {
+                *record = Bytes::copy_from_slice(record);
+            }
+        }
+    }
+
     /// The oldest item's tag.
     pub(crate) fn first(&self) -> Option<&T> {
         self.items.front().map(|item| &item.tag)
@@ -196,6 +219,7 @@ impl<T> ReadAhead<T> {
         self.bytes -= item.bytes;
         if self.items.is_empty() {
             self.items.shrink_to(2);
+            self.shares_since = None;
         }
         let records = match (item.first, item.second) {
             (Part::Read(first), None) => Some((first, None)),
