@@ -2,13 +2,13 @@
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpListener, TcpStream};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use bytes::Bytes;
-use postern_net::{Client, Dial, Event, Identity, Reactor, Restraint, Routes, Waker};
+use postern_net::{Client, Dial, Event, Haste, Identity, Reactor, Restraint, Routes, Waker, Workers};
 use postern_wire::limits::NODE_FRAME_BYTES_MAX;
 use postern_wire::limits::{DEVICE_FRAME_BYTES_MAX, HANDSHAKE_TIME_MAX, HANDSHAKES_MAX, STRANGER_BYTES_MAX};
 use postern_wire::{BootTime, LinkId, Network, Node, PublicKey, Service, SigningKey};
@@ -101,6 +101,61 @@ fn next_event(reactor: &mut Reactor) -> Event {
             None => reactor.wait(deadline).unwrap(),
         }
         assert!(BootTime::now() < deadline, "no event came");
+    }
+}
+
+/// A relay's reactor with one worker, its end of a phone's link, and the phone's end.
+fn with_worker() -> (Reactor, Workers, LinkId, LinkId) {
+    let (mut reactor, address) = listening();
+    let workers = Workers::start(1, &reactor.waker()).unwrap();
+    reactor.write_on(&workers);
+    let phone = reactor.dial(Service::Device, &address, None);
+    let opened = [(); 2].map(|()| next_event(&mut reactor).link());
+    let served = opened.into_iter().find(|link| *link != phone).unwrap();
+    reactor.trust(served);
+    (reactor, workers, served, phone)
+}
+
+/// Until the result is dropped.
+fn freeze(workers: &Workers) -> impl Drop + use<> {
+    let ((thaw, thawed), (frozen, has_frozen)) = (mpsc::channel::<()>(), mpsc::channel());
+    workers.errands().begin(Haste::None, move || (frozen.send(()), thawed.recv()));
+    has_frozen.recv().unwrap();
+    Box::new(thaw)
+}
+
+#[test]
+fn what_a_frozen_worker_was_lent_counts_as_unsent_and_a_reset_takes_it_back() {
+    let (mut reactor, workers, served, phone) = with_worker();
+    let (arrived, frozen) = (reactor.arrived(phone), freeze(&workers));
+    reactor.send(served, &[7; 40_000]);
+    reactor.flush();
+    assert!(reactor.arrived(phone) == arrived && reactor.unconfirmed(served) > 40_000);
+    reactor.reset(served);
+    drop(frozen);
+    // The worker has tried its write when it comes to the next job.
+    drop(freeze(&workers));
+    assert_eq!(reactor.arrived(phone), arrived);
+    assert!(matches!(next_event(&mut reactor), Event::Closed { link, .. } if link == phone));
+}
+
+#[test]
+fn frames_keep_their_order_both_ways_whether_the_worker_is_awake_or_not() {
+    let (mut reactor, workers, served, phone) = with_worker();
+    for is_frozen in [false, true] {
+        let _frozen = is_frozen.then(|| freeze(&workers));
+        let frames = Vec::from_iter((0..30).map(|index| vec![index; [50_000, 9, 17_000][index as usize % 3]]));
+        for frame in &frames {
+            reactor.send(served, frame);
+            reactor.send(phone, &frame[..1]);
+            reactor.flush();
+        }
+        let (mut down, mut up) = (Vec::new(), Vec::new());
+        while down.len() + up.len() < 2 * frames.len() {
+            let Event::Frame { link, frame, .. } = next_event(&mut reactor) else { panic!("a link has ended") };
+            if link == phone { down.push(frame.to_vec()) } else { up.push(frame[0]) }
+        }
+        assert!(down == frames && up.into_iter().eq(0..30));
     }
 }
 

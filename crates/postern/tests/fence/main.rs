@@ -9,6 +9,7 @@ mod scene;
 mod scratch_disk;
 mod stuck_disk;
 mod thief;
+mod workers;
 
 use std::thread::sleep;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};

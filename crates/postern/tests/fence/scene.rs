@@ -191,6 +191,17 @@ impl Gang {
         self.names.iter().map(|to| Target::Edge { line: 0, from: "a".into(), to: to.clone() }).collect()
     }
 
+    /// Has all read as fast as they can. Returns when none has got anything for two seconds.
+    pub(crate) fn read_until_stuck(&self) {
+        self.thieves.iter().for_each(|(_, thief)| thief.set_pace(Pace::Greedy));
+        let arrived = || self.thieves.iter().map(|(_, thief)| thief.arrived()).sum::<usize>();
+        eventually("nothing more comes", || {
+            let before = arrived();
+            thread::sleep(Duration::from_secs(2));
+            arrived() == before
+        });
+    }
+
     /// From now on all read as fast as they can, during `meanwhile` and a second more. None may get a byte.
     /// That second only lengthens the watch: it ends when each relay has answered or hung up.
     pub(crate) fn assert_gets_nothing_more(self, meanwhile: impl FnOnce()) {
