@@ -155,6 +155,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Slow machines and distance, on one machine](slow-machines-on-one.md)
 - [Where the time goes at full size](where-the-time-goes.md)
 - [Where the national tail came from](the-national-tail.md)
+- [A relay on all its cores](workers.md)
 - [The serving thread in the incident](serving-thread.md)
 - [Figures before 0.5.0](figures-before-0.5.0.md)
 - [The figures of release 0.1.0](figures-of-0.1.0.md)

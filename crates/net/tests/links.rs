@@ -2,8 +2,8 @@
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpListener, TcpStream};
-use std::sync::{Arc, mpsc};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -144,7 +144,8 @@ fn frames_keep_their_order_both_ways_whether_the_worker_is_awake_or_not() {
     let (mut reactor, workers, served, phone) = with_worker();
     for is_frozen in [false, true] {
         let _frozen = is_frozen.then(|| freeze(&workers));
-        let frames = Vec::from_iter((0..30).map(|index| vec![index; [50_000, 9, 17_000][index as usize % 3]]));
+        let frames =
+            Vec::from_iter((0..30).map(|index| vec![index; [50_000, 9, 17_000][index as usize % 3]]));
         for frame in &frames {
             reactor.send(served, frame);
             reactor.send(phone, &frame[..1]);
@@ -152,7 +153,9 @@ fn frames_keep_their_order_both_ways_whether_the_worker_is_awake_or_not() {
         }
         let (mut down, mut up) = (Vec::new(), Vec::new());
         while down.len() + up.len() < 2 * frames.len() {
-            let Event::Frame { link, frame, .. } = next_event(&mut reactor) else { panic!("a link has ended") };
+            let Event::Frame { link, frame, .. } = next_event(&mut reactor) else {
+                panic!("a link has ended")
+            };
             if link == phone { down.push(frame.to_vec()) } else { up.push(frame[0]) }
         }
         assert!(down == frames && up.into_iter().eq(0..30));

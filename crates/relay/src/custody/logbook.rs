@@ -34,12 +34,15 @@ pub(crate) struct Handover {
 
 impl Handover {
     pub(crate) fn write(&self, to: &mut Vec<u8>) {
-        to.put_slice(&self.grant.0);
-        to.put_slice(&self.bundle.0);
-        to.put_u64(self.run);
-        [self.seq, self.received_at.0, self.handed_at.0]
-            .into_iter()
-            .for_each(|it| to.put_uint(it, UINT48_BYTES));
+        let mut bytes = [0; HANDOVER_BYTES];
+        let mut rest = &mut bytes[..];
+        rest.put_slice(&self.grant.0);
+        rest.put_slice(&self.bundle.0);
+        rest.put_u64(self.run);
+        for number in [self.seq, self.received_at.0, self.handed_at.0] {
+            rest.put_slice(&number.to_be_bytes()[size_of::<u64>() - UINT48_BYTES..]);
+        }
+        to.extend_from_slice(&bytes);
     }
 
     pub(crate) fn read_all(bytes: &[u8]) -> impl DoubleEndedIterator<Item = Self> {

@@ -4,15 +4,13 @@ use std::collections::VecDeque;
 
 use postern_wire::GrantId;
 
+use crate::custody::{TURN_BYTES, TURN_RECORDS};
 use crate::work;
 
 /// After so much of hurried edges another gets one turn, so that no short bundle waits for a whole lead.
 const HURRIED_BYTES_IN_A_ROW: u32 = 64 << 10;
 /// With more edges than this, one bundle a turn would bring each edge's bundles too far apart to share a receipt.
 const FEW_EDGES: usize = 64;
-/// What a turn then brings at most.
-const TURN_RECORDS: u32 = 32;
-const TURN_BYTES: u32 = 32 << 10;
 const EDGES_SEARCHED_A_STEP: usize = 64;
 
 /// Edges take turns, the hurried ones first. Those and the prompt ones also get theirs while the mailbox waits in line.

@@ -3,6 +3,8 @@
 //! The device is the judge of order. So when something arrives behind what has been sent, the edge simply
 //! starts again from there.
 
+mod turn;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -111,6 +113,8 @@ pub(super) struct Stream {
     unblocking: Vec<GrantId>,
     /// A stage has had its share of a serving, so the session is to be served again.
     pub(super) is_cut_short: bool,
+    /// Some edge has been hurried. Leads are weighed against turns of one bundle, so none is longer from then on.
+    has_hurried: bool,
     /// It could take more, but has not been called.
     is_in_line: bool,
     /// Since when it has written nothing because of the disk.
@@ -271,6 +275,7 @@ impl Stream {
             unopened,
             unblocking: Vec::new(),
             is_cut_short: false,
+            has_hurried: false,
             is_in_line: false,
             waiting_since: None,
             blocked: Vec::new(),
@@ -351,6 +356,7 @@ impl Stream {
     }
 
     fn hurry(&mut self, grant: GrantId) {
+        self.has_hurried = true;
         let flow = self.flows.entry(grant).or_default();
         if !std::mem::replace(&mut flow.is_hurried, true) && flow.is_in_rotation {
             self.rotation.hurry(grant);
@@ -622,6 +628,10 @@ impl Stream {
         if brings_chunk {
             self.read_next(context, grant);
         } else if !(is_last && is_edges_last) {
+            if drains && is_last && self.read_rest_of_turn(context, grant, bytes) {
+                return;
+            }
+            let flow = self.flows.entry(grant).or_default();
             flow.is_in_rotation = drains
                 && flow.lane == Lane::Main
                 && self.frugal_from == 0

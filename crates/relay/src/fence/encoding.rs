@@ -66,11 +66,35 @@ impl Encoder {
     }
 }
 
+/// A frame in far less memory, if it is a parcel.
+pub(super) enum Waiting {
+    Parcel(pb::Parcel),
+    Other(Box<ToDevice>),
+}
+
+impl From<ToDevice> for Waiting {
+    fn from(frame: ToDevice) -> Self {
+        match frame {
+            ToDevice::Parcel(parcel) => Self::Parcel(parcel),
+            other => Self::Other(other.into()),
+        }
+    }
+}
+
+impl From<Waiting> for ToDevice {
+    fn from(frame: Waiting) -> Self {
+        match frame {
+            Waiting::Parcel(parcel) => Self::Parcel(parcel),
+            Waiting::Other(other) => *other,
+        }
+    }
+}
+
 /// Frames for one link, with its encoder.
 pub struct Batch {
     pub(super) link: LinkId,
     pub(super) encoder: Encoder,
-    pub(super) frames: Vec<ToDevice>,
+    pub(super) frames: Vec<Waiting>,
     /// About what they take unpacked.
     pub(super) bytes: usize,
 }
@@ -97,7 +121,7 @@ impl Batch {
                 cuts.extend([start, all.len()]);
             }
         };
-        given.into_iter().for_each(|frame| encoder.put(frame, write));
+        given.into_iter().for_each(|frame| encoder.put(frame.into(), write));
         encoder.flush(write);
         cuts.push(all.len());
         cuts.dedup();

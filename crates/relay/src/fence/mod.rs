@@ -77,6 +77,11 @@ impl Fence {
         self.outlets.get(&link).map_or(0, Outlet::credit_left)
     }
 
+    /// A device sets no limit on a link that it takes to be fast.
+    pub(crate) fn is_unlimited(&self, link: LinkId) -> bool {
+        self.outlets.get(&link).is_some_and(Outlet::is_unlimited)
+    }
+
     pub(crate) fn date_writes(&mut self, next_tick: BootTime) {
         self.next_tick = next_tick;
     }

@@ -9,7 +9,7 @@ use postern_wire::limits::LEASE_AGE_MAX;
 use postern_wire::pb::to_device::Kind as ToDevice;
 use postern_wire::{BootTime, BundleId, GrantId, LinkId, Time, pb};
 
-use super::encoding::{Batch, Encoded, Encoder, Encoders, is_of_bundle};
+use super::encoding::{Batch, Encoded, Encoder, Encoders, Waiting, is_of_bundle};
 use super::sockets::Sockets;
 use crate::custody::Directory;
 
@@ -39,7 +39,7 @@ pub(super) struct Outlet {
     /// `None` while a worker has it.
     encoder: Option<Encoder>,
     /// Frames that have yet to reach the encoder.
-    waiting: Vec<ToDevice>,
+    waiting: Vec<Waiting>,
     /// About what those take, and the ones that the worker has.
     waiting_bytes: usize,
     away_bytes: usize,
@@ -77,6 +77,10 @@ impl Outlet {
 
     pub(super) fn credit_left(&self) -> u64 {
         self.credit.saturating_sub(self.written + self.unwritten_bytes() as u64)
+    }
+
+    pub(super) fn is_unlimited(&self) -> bool {
+        self.credit == u64::MAX
     }
 
     pub(super) fn is_encoding(&self) -> bool {
@@ -175,7 +179,7 @@ impl Outlet {
             until: permit.until(),
         });
         self.unwritten += 1;
-        if may_wait && self.credit == u64::MAX { self.keep_waiting(net, frame) } else { self.put(net, frame) }
+        if may_wait && self.is_unlimited() { self.keep_waiting(net, frame) } else { self.put(net, frame) }
     }
 
     /// Writes all that has been handed over, or has a worker encode it.
@@ -219,7 +223,7 @@ impl Outlet {
 
     fn keep_waiting(&mut self, net: &mut Sockets, frame: ToDevice) {
         self.waiting_bytes += size_of::<u32>() + frame.encoded_len();
-        self.waiting.push(frame);
+        self.waiting.push(frame.into());
         net.announce(self.link, self.waiting_bytes + self.away_bytes);
     }
 
@@ -244,7 +248,7 @@ impl Outlet {
             net.announce(self.link, 0);
             mem::take(&mut self.waiting)
                 .into_iter()
-                .for_each(|frame| encoder.put(frame, &mut self.writer(net)));
+                .for_each(|frame| encoder.put(frame.into(), &mut self.writer(net)));
         }
         Some(encoder)
     }

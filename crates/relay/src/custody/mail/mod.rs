@@ -56,6 +56,7 @@ pub(crate) use receipts::{
     BRANCHED_KEPT_MAX, Comparison, RECENT_RUNS, RunKey, SIFTED_AT_ONCE, TheirEdge, run_key,
 };
 pub(super) use recovery::FoundMail;
+pub(crate) use sorting::{TURN_BYTES, TURN_RECORDS};
 pub(crate) use usage::RECORD_OVERHEAD_BYTES;
 use usage::Usage;
 pub(crate) use warming::EdgeWalk;

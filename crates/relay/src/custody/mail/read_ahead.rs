@@ -91,6 +91,8 @@ pub(crate) struct ReadAhead<T> {
     interest: Option<Arc<()>>,
     /// In place of the one that is usual for its reader.
     urgency: Option<Urgency>,
+    /// Neighbours mostly arrive one after the other, so the next is looked for near this item.
+    last_arrived: usize,
     /// Since when it has held records that may share their memory.
     shares_since: Option<BootTime>,
 }
@@ -112,7 +114,14 @@ impl<T> Item<T> {
 
 impl<T> Default for ReadAhead<T> {
     fn default() -> Self {
-        Self { items: VecDeque::new(), bytes: 0, interest: None, urgency: None, shares_since: None }
+        Self {
+            items: VecDeque::new(),
+            bytes: 0,
+            interest: None,
+            urgency: None,
+            last_arrived: 0,
+            shares_since: None,
+        }
     }
 }
 
@@ -183,7 +192,14 @@ impl<T> ReadAhead<T> {
 
     /// Ignores a token that is not its own.
     pub(crate) fn arrived(&mut self, token: u64, record: &Option<Bytes>) {
-        let index = self.items.partition_point(|item| item.tokens_end <= token);
+        let is_before = |item: &Item<T>| item.tokens_end <= token;
+        let holds = |index: &usize| {
+            self.items.get(*index).is_some_and(|item| !is_before(item))
+                && index.checked_sub(1).is_none_or(|earlier| is_before(&self.items[earlier]))
+        };
+        let near = [self.last_arrived + 1, self.last_arrived].into_iter().find(holds);
+        let index = near.unwrap_or_else(|| self.items.partition_point(is_before));
+        self.last_arrived = index;
         let Some(item) = self.items.get_mut(index) else { return };
         let mut parts = std::iter::once(&mut item.first).chain(&mut item.second);
         if let Some(part) = parts.find(|part| matches!(part, Part::Waiting(awaited) if *awaited == token)) {

@@ -5,9 +5,10 @@ use std::collections::{BinaryHeap, VecDeque};
 
 use postern_store::{Contents, Copied, Location, Prefetch};
 use postern_wire::{BootTime, BundleId, DeviceId, GrantId, Partition, Place};
+use smallvec::SmallVec;
 
 use super::record::Label;
-use super::{Bodies, Directory, Mail, MailWriter, Queue, after, subject};
+use super::{Bodies, Directory, Entry, Mail, MailWriter, Queue, after, subject};
 use crate::work::{self, Slice};
 
 /// To plan more at once would hold up the relay. By then a stream reads a large window at a time.
@@ -109,20 +110,24 @@ impl MailWriter<'_> {
     }
 }
 
+/// What an edge's turn in a drain brings at most.
+pub(crate) const TURN_RECORDS: u32 = 32;
+pub(crate) const TURN_BYTES: u32 = 32 << 10;
+
 impl Mail {
     /// For a stream that takes these edges in turn.
     pub(crate) fn plan_drain<'a>(&self, edges: impl Iterator<Item = &'a Queue>) -> Prefetch {
         let mut edges: VecDeque<_> = edges.map(Queue::iter).collect();
-        let in_turn = std::iter::from_fn(|| {
-            loop {
-                let mut edge = edges.pop_front()?;
-                if let Some((_, entry)) = edge.next() {
-                    edges.push_back(edge);
-                    return Some(entry);
-                }
-            }
+        let turns = std::iter::from_fn(|| {
+            let mut edge = edges.pop_front()?;
+            let entries = edge.by_ref().take(TURN_RECORDS as usize).map(|(_, entry)| entry);
+            let turn = SmallVec::<[Entry; TURN_RECORDS as usize]>::from_iter(entries);
+            edges.extend((turn.len() == turn.capacity()).then_some(edge));
+            // Neighbours on the disk come together, which leaves little to sort.
+            let bodies = turn.iter().filter_map(|entry| self.small_body(entry));
+            Some(Vec::from_iter(turn.iter().map(|entry| entry.at).chain(bodies)))
         });
-        let records = in_turn.flat_map(|entry| [Some(entry.at), self.small_body(&entry)]).flatten();
+        let records = turns.flatten();
         Prefetch::of(records.take(PLANNED_RECORDS_MAX))
     }
 }
