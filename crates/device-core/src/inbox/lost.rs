@@ -10,6 +10,7 @@
 //! number, and the bundle comes late. One that was shown may have been handled, so the inbox waits even then.
 
 use std::collections::BTreeMap;
+use std::ops::RangeBounds;
 
 use bytes::Bytes;
 use postern_wire::{GrantId, Header, Place};
@@ -52,16 +53,20 @@ impl Inbox {
 
     /// By edge, the sequence number from which on nothing may be signed for.
     pub(super) fn receipt_limits(&self, tx: &Transaction) -> BTreeMap<GrantId, u64> {
-        least(self.unsignable(tx))
+        least(self.unsignable(tx, ..))
     }
 
     pub(super) fn receipt_limit(&self, tx: &Transaction, grant: GrantId) -> Option<u64> {
-        self.unsignable(tx).filter(|(edge, _)| *edge == grant).map(|(_, seq)| seq).min()
+        self.unsignable(tx, grant..=grant).filter(|(edge, _)| *edge == grant).map(|(_, seq)| seq).min()
     }
 
-    fn unsignable(&self, tx: &Transaction) -> impl Iterator<Item = (GrantId, u64)> {
+    fn unsignable(
+        &self,
+        tx: &Transaction,
+        edges: impl RangeBounds<GrantId>,
+    ) -> impl Iterator<Item = (GrantId, u64)> {
         let lost = self.lost.values().filter_map(Lost::header).map(|it| (it.grant, it.place.seq));
-        lost.chain(self.files.unsignable(tx))
+        lost.chain(self.files.unsignable(tx, edges))
     }
 
     /// By edge and run, the first sequence number that is to come again.

@@ -142,7 +142,7 @@ pub(crate) fn follow_edges(s: &mut Sender, grants: &BTreeSet<GrantId>) -> Result
             s.tx.records.delete(&records::last_receipts().id(&grant.0))?;
         }
     }
-    files::follow_edges(s)?;
+    files::follow_edges(s, grants)?;
     s.questions.wake();
     place_waiting(s)
 }

@@ -6,10 +6,12 @@ mod pace;
 mod pieces;
 mod slips;
 mod turns;
+mod unkept;
 mod wishes;
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeBounds;
 
 use bytes::Bytes;
 pub(crate) use fetch::Fetcher;
@@ -52,7 +54,7 @@ pub(crate) struct StoredFiles {
     receipts: BTreeMap<u64, FileReceipt>,
     unsigned: BTreeMap<u64, (GrantId, u64)>,
     unconfirmed: BTreeMap<u64, ReceivedFile>,
-    unkept_slips: BTreeMap<u64, UnkeptSlip>,
+    unkept_slips: unkept::UnkeptSlips,
     slip_search: Option<Bytes>,
     is_slip_withheld: bool,
     /// An application has asked about them, or removed one. Until then, `delivered_bytes` is added up on demand.
@@ -196,11 +198,15 @@ impl ReceivedFiles {
 
     /// The edges and positions of the bundles that must not be signed for yet, since only they would tell another copy of
     /// this device of their files. Either two zones have yet to keep the slips, or release 0.5.0 has received the bundles.
-    pub(super) fn unsignable(&self, tx: &Transaction) -> impl Iterator<Item = (GrantId, u64)> {
+    /// It has at least the first on each of these `edges`.
+    pub(super) fn unsignable(
+        &self,
+        tx: &Transaction,
+        edges: impl RangeBounds<GrantId>,
+    ) -> impl Iterator<Item = (GrantId, u64)> {
         let has_standby = tx.settings.failover && tx.signs_once_confirmed;
         let old = self.stored.unsigned.values().take_while(move |(_, seq)| has_standby && *seq != HAS_SLIP);
-        let unkept = self.stored.unkept_slips.values().filter(|it| !it.is_amendment);
-        old.copied().chain(unkept.map(|it| (it.grant, it.seq)))
+        old.copied().chain(self.stored.unkept_slips.limits(edges))
     }
 
     /// The numbers of those that are coming, and not put off.

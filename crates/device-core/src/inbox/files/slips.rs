@@ -147,7 +147,7 @@ impl ReceivedFiles {
 
     /// Two zones have it, or nobody needs it.
     pub(super) fn forget_slip(&mut self, tx: &mut Transaction, number: u64) -> Result<()> {
-        let Some(_) = self.stored.unkept_slips.remove(&number) else { return Ok(()) };
+        let Some(_) = self.stored.unkept_slips.remove(number) else { return Ok(()) };
         tx.records.delete(&records::signed_files().number(number))?;
         tx.records.delete(&records::unkept_slips().number(number))
     }

@@ -1,5 +1,7 @@
 //! When a file's copy starts, and what stops it.
 
+use std::collections::BTreeSet;
+
 use postern_wire::GrantId;
 use postern_wire::limits::FILE_RECIPIENTS_MAX;
 
@@ -53,7 +55,7 @@ pub(in crate::outbox) fn follow_bundle(
         _ => None,
     });
     for id in files_of(sent, copy_id) {
-        if !s.files.open.contains_key(&id) && s.tx.records.find(&id.key())?.is_none() {
+        if !s.files.open.contains(&id) && s.tx.records.find(&id.key())?.is_none() {
             add(s, id, &copy.name)?;
         }
         // Until its acceptance is final, a bundle can move to another run.
@@ -94,8 +96,8 @@ pub(in crate::outbox) fn follow_request(s: &mut Sender, sent: &SentBundle, copy_
 }
 
 fn steer(s: &mut Sender, id: FileCopyId, cue: Cue) -> Result<()> {
-    let Some(file) = s.files.open.get_mut(&id) else { return Ok(()) };
-    file.is_paused = matches!(cue, Cue::Pause);
+    s.files.open.set_paused(id, matches!(cue, Cue::Pause));
+    let Some(file) = s.files.open.get(&id) else { return Ok(()) };
     let has_started = file.passage.is_some();
     match cue {
         // The request goes on, since its fence frees the pieces.
@@ -149,13 +151,15 @@ pub(super) fn stop(s: &mut Sender, id: FileCopyId, word: FileState) -> Result<()
     })
 }
 
-/// The directory has moved on.
-pub(in crate::outbox) fn follow_edges(s: &mut Sender) -> Result<()> {
-    let copies = Vec::from_iter(s.files.under_way().map(|(copy, passage)| (copy.id, passage)));
+/// The directory has moved on, with news of these edges.
+pub(in crate::outbox) fn follow_edges(s: &mut Sender, grants: &BTreeSet<GrantId>) -> Result<()> {
+    let on_edges = grants.iter().flat_map(|grant| s.files.open.on_edge(*grant));
+    let mut copies = Vec::from_iter(on_edges.map(|(copy, passage)| (copy.id, passage)));
+    copies.sort_unstable_by_key(|(id, _)| *id);
     copies.into_iter().try_for_each(|(id, passage)| follow_edge(s, id, passage))
 }
 
-fn follow_edge(s: &mut Sender, id: FileCopyId, Passage { grant, .. }: Passage) -> Result<()> {
+pub(super) fn follow_edge(s: &mut Sender, id: FileCopyId, Passage { grant, .. }: Passage) -> Result<()> {
     if s.directory.is_revoked() {
         // No relay tells a revoked device anything more.
         end(s, id, FileState::Unknown)
@@ -167,7 +171,7 @@ fn follow_edge(s: &mut Sender, id: FileCopyId, Passage { grant, .. }: Passage) -
 }
 
 pub(crate) fn follow_time(s: &mut Sender) -> Result<()> {
-    let expired = s.files.under_way().filter(|(_, passage)| passage.expires_at <= s.passed());
+    let expired = s.files.open.by_expiry().take_while(|(_, passage)| passage.expires_at <= s.passed());
     for (id, course) in Vec::from_iter(expired.map(|(copy, _)| (copy.id, copy.course))) {
         match course {
             Course::Blocked => change(s, id, |it| it.course = Course::Stopping(FileState::Unknown))?,

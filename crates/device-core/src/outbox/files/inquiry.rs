@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use postern_wire::pb::from_device::Kind;
-use postern_wire::{BootTime, GrantId, Lane, Place, Receipt, SkipReason, pb};
+use postern_wire::{BootTime, GrantId, Lane, Receipt, SkipReason, pb};
 
-use super::course::{stop, word_for_missed};
+use super::course::{follow_edge, stop, word_for_missed};
+use super::open::run_of;
 use super::{SentFiles, change, end};
 use crate::outbox::{Sender, copies};
 use crate::records::{Course, FileCopy, FileCopyId, Passage, TakeBack};
@@ -34,8 +35,8 @@ pub(super) const EXPIRY_MARGIN: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(crate) struct Inquirer {
-    /// In the present round.
-    watched: BTreeSet<FileCopyId>,
+    /// The place of the last copy that the present round has asked about, among those that await receipts.
+    watched_through: Option<u64>,
     /// On a byte budget, one request has to do for the round.
     has_sampled: bool,
     rounds: Tries,
@@ -55,24 +56,13 @@ struct Tries {
     next_at: BootTime,
 }
 
-fn run_of(copy: &FileCopy) -> u64 {
-    Place::of_piece(copy.file, 1).run
-}
-
 impl SentFiles {
-    /// The answer to a piece brings the receipt of a copy that is still uploading.
-    fn awaits_receipt(&self, copy: &FileCopy) -> bool {
-        (!copy.is_uploading() || self.left_behind.contains(&copy.id))
-            && !matches!(copy.course, Course::Stopping(_))
-    }
-
     fn find(&self, lane: GrantId, run: u64) -> Option<(FileCopy, Passage)> {
-        let found = self.under_way().find(|(copy, it)| it.grant == lane.other_lane() && run_of(copy) == run);
-        found.map(|(copy, passage)| (copy.clone(), passage))
+        self.open.find(lane, run).map(|(copy, passage)| (copy.clone(), passage))
     }
 
     fn stopping(&self) -> impl Iterator<Item = (&FileCopy, Passage, FileState)> {
-        let stopping = self.under_way().filter_map(|(copy, passage)| match copy.course {
+        let stopping = self.open.stopping().filter_map(|(copy, passage)| match copy.course {
             Course::Stopping(word) => Some((copy, passage, word)),
             _ => None,
         });
@@ -90,7 +80,7 @@ impl Inquirer {
         if may_watch {
             self.watch(s, uplink);
         }
-        let next_round = (may_watch && !self.watched.is_empty()).then_some(self.rounds.next_at);
+        let next_round = (may_watch && self.watched_through.is_some()).then_some(self.rounds.next_at);
         let next_try = self.asked.values().map(|it| it.next_at).filter(|at| *at > s.tx.now).min();
         earliest(self.unanswered.map(|(_, until)| until).or(next_round), next_try)
     }
@@ -140,7 +130,7 @@ impl Inquirer {
         if self.unanswered.is_some() {
             return;
         } else if self.rounds.next_at <= now {
-            (self.watched, self.has_sampled) = Default::default();
+            (self.watched_through, self.has_sampled) = Default::default();
         }
         if self.suspects_loss() {
             return self.ask_everywhere(s, uplink);
@@ -149,17 +139,18 @@ impl Inquirer {
         }
         let count = (uplink.scheduler.share(Source::Files) / RECEIPT_BYTES).clamp(1, WATCHED_AT_ONCE);
         // Or a small budget would always ask about the same ones.
-        let spare = (self.unwatched(s.files).count() as u64).saturating_sub(count);
-        let passed = s.tx.entropy.below(spare + 1) as usize;
-        let copies = Vec::from_iter(self.unwatched(s.files).skip(passed).take(count as usize));
+        let spare = if uplink.has_budget() { self.unwatched(s.files).count() as u64 } else { 0 };
+        let passed = s.tx.entropy.below(spare.saturating_sub(count) + 1) as usize;
+        let (places, copies): (Vec<_>, Vec<_>) =
+            self.unwatched(s.files).skip(passed).take(count as usize).unzip();
         if !uplink.scheduler.admits(Source::Files, copies.len() as u64 * RECEIPT_BYTES) {
             return;
-        } else if self.watched.is_empty() {
+        } else if self.watched_through.is_none() {
             let pause = backoff(&mut s.tx.entropy, 4 * PATIENCE, WATCH_AGAIN_MAX, self.rounds.count);
             self.rounds = Tries { count: self.rounds.count + 1, next_at: now + pause };
         }
         self.has_sampled = uplink.has_budget();
-        self.watched.extend(copies.iter().map(|(copy, _)| copy.id));
+        self.watched_through = places.last().copied();
         self.request(now, uplink, &copies, false);
     }
 
@@ -196,10 +187,8 @@ impl Inquirer {
         uplink.scheduler.note_turn(Source::Files);
     }
 
-    fn unwatched<'a>(&self, files: &'a SentFiles) -> impl Iterator<Item = (&'a FileCopy, Passage)> {
-        files.under_way().filter(|(copy, _)| {
-            !self.has_sampled && files.awaits_receipt(copy) && !self.watched.contains(&copy.id)
-        })
+    fn unwatched<'a>(&self, files: &'a SentFiles) -> impl Iterator<Item = (u64, (&'a FileCopy, Passage))> {
+        files.open.awaiting_after(self.watched_through.unwrap_or(0)).take_while(|_| !self.has_sampled)
     }
 
     /// Any two whole custodians have each accepted piece between them, or its receipt. So one that both lack is lost.
@@ -230,7 +219,7 @@ impl Inquirer {
     }
 
     pub(crate) fn start_over(&mut self) {
-        (self.watched, self.has_sampled, self.unanswered) = Default::default();
+        (self.watched_through, self.has_sampled, self.unanswered) = Default::default();
     }
 
     pub(crate) fn demand(&self, now: BootTime, files: &SentFiles) -> Demand {
@@ -272,7 +261,8 @@ impl Inquirer {
                     s.files.refused.insert(id);
                     return Ok(());
                 }
-                change(s, id, |it| it.course = Course::Going)
+                change(s, id, |it| it.course = Course::Going)?;
+                follow_edge(s, id, passage)
             }
             None if answer.refusal != 0 => Ok(()),
             None if word == FileState::Unsupported => end(s, id, word),
@@ -293,7 +283,7 @@ impl Inquirer {
 
     pub(crate) fn take_receipts(s: &mut Sender, receipts: &[Bytes]) -> Result<()> {
         for signed in receipts {
-            if s.files.is_any_under_way()
+            if s.files.open.is_any_under_way()
                 && let Ok(receipt @ Receipt { lane: Lane::Files, .. }) = Receipt::parse(signed)
                 && let Some((copy, passage)) = s.files.find(receipt.grant, receipt.place.run)
                 && let Some((key, _)) = s.directory.peer(s.directory.edge(passage.grant).recipient).keys

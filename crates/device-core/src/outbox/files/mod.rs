@@ -9,6 +9,7 @@
 
 mod course;
 mod inquiry;
+mod open;
 mod orphans;
 pub(crate) mod staging;
 mod upload;
@@ -19,6 +20,7 @@ use bytes::Bytes;
 pub(crate) use course::follow_time;
 pub(super) use course::{follow_bundle, follow_edges, follow_request};
 pub(crate) use inquiry::Inquirer;
+use open::OpenCopies;
 pub(crate) use orphans::Orphans;
 use postern_wire::limits::FILES_MAX;
 use postern_wire::{BundleId, GrantId, Time};
@@ -29,7 +31,7 @@ use super::queue::awaits_joiners;
 use crate::files::Ends;
 use crate::files::listing::Listed;
 use crate::records::{
-    self, CopyId, Course, FileCopy, FileCopyId, Passage, Records, SentBundle, SentFile, Subject, TakeBack,
+    self, CopyId, Course, FileCopy, FileCopyId, Records, SentBundle, SentFile, Subject, TakeBack,
 };
 use crate::scheduler::Source;
 use crate::transaction::Transaction;
@@ -44,15 +46,12 @@ const ID_BYTES: u64 = 40;
 
 #[derive(Default)]
 pub(crate) struct SentFiles {
-    /// The copies that have not ended.
-    open: BTreeMap<FileCopyId, FileCopy>,
+    open: OpenCopies,
     outcomes: Ends,
     /// By lane and run.
     orphans: BTreeMap<(GrantId, u64), records::Orphan>,
     /// Those whose cancellation a custodian has refused, and that stay stopped with their bundles.
     refused: BTreeSet<FileCopyId>,
-    /// Those whose pieces are refused since one end has left the mission. No answer to a piece brings their receipts.
-    left_behind: BTreeSet<FileCopyId>,
 }
 
 impl SentFiles {
@@ -66,22 +65,11 @@ impl SentFiles {
     }
 
     pub(super) fn reload(&mut self, open: Vec<FileCopy>) {
-        self.open = open.into_iter().map(|copy| (copy.id, copy)).collect();
-    }
-
-    /// Those whose bundles have left.
-    fn under_way(&self) -> impl Iterator<Item = (&FileCopy, Passage)> {
-        self.open.values().filter_map(|copy| Some((copy, copy.passage?)))
-    }
-
-    fn of_same_file(&self, id: FileCopyId) -> impl Iterator<Item = &FileCopy> {
-        let later = self.open.range(FileCopyId { copy: CopyId::default(), ..id }..).map(|(_, copy)| copy);
-        later.take_while(move |it| (it.id.number, it.id.file) == (id.number, id.file))
+        self.open.reload(open);
     }
 
     pub(super) fn next_expiry(&self) -> Option<Time> {
-        let timed = self.under_way().filter(|(copy, _)| !matches!(copy.course, Course::Stopping(_)));
-        timed.map(|(_, passage)| passage.expires_at).min()
+        self.open.by_expiry().next().map(|(_, passage)| passage.expires_at)
     }
 
     /// Whether the answer to the bundle's cancellation has to wait for its files'.
@@ -111,11 +99,7 @@ impl SentFiles {
     }
 
     pub(crate) fn has_queued(&self) -> bool {
-        self.open.values().any(FileCopy::is_uploading)
-    }
-
-    fn is_any_under_way(&self) -> bool {
-        self.under_way().next().is_some()
+        self.open.uploading().next().is_some()
     }
 
     pub(crate) fn has_outcome(&mut self, tx: &mut Transaction) -> Result<bool> {
@@ -240,30 +224,33 @@ fn add(s: &mut Sender, id: FileCopyId, name: &str) -> Result<()> {
     let copy = FileCopy::new(id, name, &s.tx.records.get(&id.file_key())?.listed);
     s.tx.records.put(&copy.id.key(), &copy)?;
     s.tx.records.put(&open_key(copy.id), &copy.id)?;
-    s.files.open.insert(copy.id, copy);
+    s.files.open.put(copy);
     Ok(())
 }
 
 /// It does nothing to one that has ended.
 fn change(s: &mut Sender, id: FileCopyId, edit: impl FnOnce(&mut FileCopy)) -> Result<()> {
-    let Some(copy) = s.files.open.get_mut(&id) else { return Ok(()) };
-    let before = copy.clone();
-    edit(copy);
-    if *copy == before {
+    let Some(before) = s.files.open.get(&id) else { return Ok(()) };
+    let mut copy = before.clone();
+    edit(&mut copy);
+    if copy == *before {
         return Ok(());
     }
     if copy.course != before.course {
         s.files.refused.remove(&id);
     }
-    s.files.left_behind.remove(&id);
-    s.tx.records.put(&id.key(), copy)?;
+    s.tx.records.put(&id.key(), &copy)?;
     let file = s.tx.records.get(&id.file_key())?;
     if matches!(copy.course, Course::Ended(..)) {
-        s.files.open.remove(&id);
+        s.files.open.remove(id);
         s.tx.records.delete(&open_key(id))?;
-    } else if (copy.stored(), copy.received) != (before.stored(), before.received) {
-        let progress = copy.delivery(s.tx, &file)?;
-        s.tx.emit(Event::FileDelivery(progress));
+    } else {
+        if (copy.stored(), copy.received) != (before.stored(), before.received) {
+            let progress = copy.delivery(s.tx, &file)?;
+            s.tx.emit(Event::FileDelivery(progress));
+        }
+        s.files.open.put(copy);
+        s.files.open.set_left_behind(id, false);
     }
     erase_if_unneeded(s, id, file)
 }
@@ -277,7 +264,9 @@ pub(super) fn erase_unneeded(s: &mut Sender, sent: &SentBundle) -> Result<()> {
 }
 
 fn erase_if_unneeded(s: &mut Sender, id: FileCopyId, mut file: SentFile) -> Result<()> {
-    if s.files.of_same_file(id).all(|it| it.accepted == it.pieces || it.course == NOT_TAKEN)
+    // The last copy is uploaded last.
+    if file.staging.is_some()
+        && s.files.open.of_same_file(id).rev().all(|it| it.accepted == it.pieces || it.course == NOT_TAKEN)
         && !may_go_to_others(s, file.bundle)?
         && let Some(staging) = file.staging.take()
     {
@@ -293,7 +282,7 @@ fn may_go_to_others(s: &mut Sender, bundle: BundleId) -> Result<bool> {
 }
 
 fn end(s: &mut Sender, id: FileCopyId, word: FileState) -> Result<()> {
-    if !s.files.open.contains_key(&id) {
+    if !s.files.open.contains(&id) {
         return Ok(());
     }
     let outcome = Ends::keep(s.tx, records::file_outcomes, id)?;
@@ -308,7 +297,7 @@ fn end(s: &mut Sender, id: FileCopyId, word: FileState) -> Result<()> {
 
 /// Gives up on the copies that had expired by then, and forgets the files that have outlasted their bundles.
 pub(super) fn sweep(s: &mut Sender, expired_by: Time) -> Result<()> {
-    let overdue = s.files.under_way().filter(|(_, passage)| passage.latest_expiry <= expired_by);
+    let overdue = s.files.open.under_way().filter(|(_, passage)| passage.latest_expiry <= expired_by);
     for id in Vec::from_iter(overdue.map(|(copy, _)| copy.id)) {
         end(s, id, FileState::Unknown)?;
     }

@@ -73,7 +73,7 @@ struct Question {
 
 impl SentFiles {
     fn suspect(&mut self, orphan @ Orphan { lane, file, .. }: Orphan) {
-        if self.orphans.len() < ORPHANS_MAX && !self.open.values().any(|copy| orphan.may_be(copy)) {
+        if self.orphans.len() < ORPHANS_MAX && !self.open.may_have(lane, file) {
             self.orphans.entry((lane, Place::of_piece(file, 1).run)).or_insert(orphan);
         }
     }
@@ -193,7 +193,7 @@ impl Orphans {
         });
         // An order may have been addressed to a joiner since.
         let SentFiles { orphans, open, .. } = &mut *s.files;
-        orphans.retain(|_, it| !it.is_proven || !open.values().any(|copy| it.may_be(copy)));
+        orphans.retain(|_, it| !it.is_proven || !open.may_have(it.lane, it.file));
         self.asked.retain(|name, _| s.files.orphans.contains_key(name));
         for (name @ &(_, run), orphan) in &s.files.orphans {
             if let Some(question) = self.asked.get_mut(name) {
@@ -309,10 +309,6 @@ pub(super) fn outdate_backups(tx: &mut Transaction) -> Result<()> {
 }
 
 impl Orphan {
-    fn may_be(&self, copy: &FileCopy) -> bool {
-        copy.file == self.file && copy.passage.is_none_or(|it| it.grant == self.lane.other_lane())
-    }
-
     /// Its recipient has forgotten a file that it had signed for, and is to hear that, not that the file was never whole.
     fn fault(&self, tx: &mut Transaction) -> Result<pb::FileFault> {
         let sent = tx.records.all(&records::sent_files())?.into_iter().find(|it| it.listed.id == self.file);

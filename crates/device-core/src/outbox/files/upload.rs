@@ -148,7 +148,7 @@ impl Uploader {
         let mut too_large = self.cursors.iter().filter(|(_, it)| it.refusal == Some(Reason::PayloadTooLarge));
         too_large.try_for_each(|(id, _)| stop(s, *id, FileState::OverLimit))?;
         self.cursors.retain(|id, _| s.files.open.get(id).is_some_and(FileCopy::is_uploading));
-        for copy in s.files.open.values().filter(|it| it.is_uploading()) {
+        for copy in s.files.open.uploading() {
             let done = copy.done(self.is_final);
             match self.cursors.get_mut(&copy.id) {
                 // Another process is ahead.
@@ -175,7 +175,9 @@ impl Uploader {
         // By edge: the earlier copies that are not behind another, with their missions.
         let mut ahead = BTreeMap::<_, Vec<_>>::new();
         let mut waiting_file = None;
-        for (copy, passage) in files.under_way().filter(|(it, _)| is_long(it)) {
+        for (copy, passage) in
+            files.open.uploading().filter(|it| is_long(it)).filter_map(|it| Some((it, it.passage?)))
+        {
             let ahead = ahead.entry(passage.grant).or_default();
             match ahead.iter().find(|(mission, it)| *mission == passage.mission || *it != Progress::Barred) {
                 None => ahead.push((passage.mission, self.progress_of(copy.id))),
@@ -183,8 +185,9 @@ impl Uploader {
                 Some((_, Progress::Moving)) => {
                     let file = Some((copy.id.number, copy.id.file));
                     if std::mem::replace(&mut waiting_file, file) != file {
-                        self.in_line
-                            .extend(files.of_same_file(copy.id).filter(|it| is_long(it)).map(|it| it.id));
+                        self.in_line.extend(
+                            files.open.of_same_file(copy.id).filter(|it| is_long(it)).map(|it| it.id),
+                        );
                     }
                 }
                 Some(_) => _ = self.in_line.insert(copy.id),
@@ -217,10 +220,10 @@ impl Uploader {
         };
         // Those that relays have refused go last, and take turns.
         let rank = |id: FileCopyId| if self.has_budget { self.rota.rank(id) } else { 0 };
-        let mut ids = s.files.open.values().filter_map(ready).map(|(id, _)| id);
-        let first = if self.has_budget { ids.min_by_key(|id| rank(*id)) } else { ids.next() };
+        let ids = || s.files.open.uploading().filter_map(ready).map(|(id, _)| id);
+        let first = if self.has_budget { ids().min_by_key(|id| rank(*id)) } else { ids().next() };
         let Some(first) = first else { return Ok(None) };
-        let mut group = Vec::from_iter(s.files.of_same_file(first).filter_map(ready));
+        let mut group = Vec::from_iter(s.files.open.of_same_file(first).filter_map(ready));
         group.retain(|(id, _)| (rank(*id) > 0) == (rank(first) > 0));
         group.sort_by_key(|(id, _)| rank(*id));
         // Questions for all of them would use up every budget, so one goes ahead.
@@ -340,7 +343,9 @@ impl Uploader {
                 Some(it) => {
                     (cursor.next, cursor.is_refused_everywhere) = (seq, it.is_everywhere);
                     cursor.pause(s, it.reason());
-                    s.files.left_behind.extend((it.reason() == Reason::NotMember).then_some(copy));
+                    if it.reason() == Reason::NotMember {
+                        s.files.open.set_left_behind(copy, true);
+                    }
                 }
             }
         }
@@ -378,7 +383,7 @@ impl Uploader {
     }
 
     pub(crate) fn awaits_lease(&self, files: &SentFiles) -> bool {
-        !self.is_final && files.open.values().any(|it| it.is_uploading() && it.unconfirmed > it.accepted)
+        !self.is_final && files.open.uploading().any(|it| it.unconfirmed > it.accepted)
     }
 
     /// Forgets what is unanswered, so that the relay is asked about it.
@@ -393,13 +398,12 @@ impl Uploader {
     pub(crate) fn demand(&self, now: BootTime, files: &SentFiles) -> Demand {
         let is_due = |copy: &FileCopy| {
             let is_due = |it: &Cursor| it.retry_at <= now && it.next <= copy.pieces;
-            copy.is_uploading()
-                && !self.is_known_closed(copy.id)
+            !self.is_known_closed(copy.id)
                 && !self.in_line.contains(&copy.id)
                 && self.cursors.get(&copy.id).is_none_or(is_due)
         };
         Demand {
-            has_work: files.open.values().any(is_due),
+            has_work: files.open.uploading().any(is_due),
             awaited_bytes: self.tickets.len() as u64 * ANSWER_BYTES,
         }
     }
@@ -419,7 +423,7 @@ impl Uploader {
             Some(reason) => closes_edge(reason),
             None => self.is_known_closed(copy.id) && !self.awaits_answer(),
         };
-        files.open.values().filter(|it| it.is_uploading() && !self.in_line.contains(&it.id)).all(is_closed)
+        files.open.uploading().filter(|it| !self.in_line.contains(&it.id)).all(is_closed)
     }
 }
 
