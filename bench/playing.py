@@ -7,7 +7,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -38,13 +38,16 @@ def fleet(options: argparse.Namespace) -> Path:
     return Path(options.programs, "postern-fleet").resolve()
 
 
-def play(options: argparse.Namespace, write: Callable[[Path], None], *further: str) -> Json:
+def play(
+    options: argparse.Namespace, write: Callable[[Path], None], *further: str, round_trips: Sequence[str] = ROUND_TRIPS
+) -> Json:
     """Returns the report. The files of a run that has failed are kept."""
     folder = Path(tempfile.mkdtemp(prefix="postern-bench-"))
     work, out = folder / "work", folder / "out"
     write(work)
     nodes = ("--postern", options.postern.resolve()) if options.postern else ()
-    command = fleet(options), "run", work, "--out", out, "--round-trips", *ROUND_TRIPS, *nodes, *further
+    apart = ("--round-trips", *round_trips) if round_trips else ()
+    command = fleet(options), "run", work, "--out", out, *apart, *nodes, *further
     has_failed = subprocess.run(command, check=False).returncode != 0
     if has_failed:
         print(f"The run failed. Its history, logs and data are in {folder}.", file=sys.stderr)
