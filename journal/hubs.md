@@ -36,6 +36,14 @@ The targets are 100 ms and 2 s. I expected the index to be the whole cure, and t
 Smaller turns then made the new process slower, as it verified between reads while its answer lay 20 MB down the socket.
 The last row meets both targets, but had the quietest machine (load average about 30).
 
+## Files that wait
+
+A sender walked all open copies of its files in every poll, and for each file in each answer. `outbox/files/open.rs` now has an index for each step, all kept by one function.
+A round of asking for receipts remembers one number, where it had a set of all that it had asked about. A recipient's unkept slips are indexed by edge, since each parcel asks for its edge's first.
+
+In one run of `bench/hub files`, on 8 cores of a machine at a load of 180, the upload of 100,000 copies took 106 s. Before, it had not ended after 220 s.
+An urgent order beside those copies then took 14 ms at the median, 88 at p99 and 118 at most. While files upload, each poll still looks at all copies that are uploading.
+
 ## What is left
 
 - A new process reads every edge and peer: 0.3 to 0.7 s.
