@@ -75,7 +75,32 @@ A survivor no longer answers alone once an heir is seated, since the vacancy is 
 | steps | changes of the placement | faults | states |
 | --- | --- | --- | --- |
 | Words | A vacancy and a return | Any restarts and restores | 3.4 million; 2.1 and 3.6 with a relay of 0.6.0 |
+| Words | The same with a record; a second vacancy; an heir | Any restarts and restores; one restart; one restart | 2.5; 2.8 and 3.0; 12 million |
 | Covers | None | Any restarts and damage | 42,000 |
-| Covers | A move | One restart, any restores | 360,000 |
+| Covers | A vacancy and a return | Any restarts, damage and restores | 8.0 million |
+| Covers | A move | One restart and any restores; two restarts | 0.4; 1.2 million |
+| Neither | A vacancy, an heir, and the seat handed back, with and without a record | One restart | 4.1 and 6.0 million |
 
-Each of eight safeguards for words and seven for covers, taken out, loses a bundle. Runs over 0.5 million states are left out of CI, to which the rest add about 15 s of CPU.
+Each of eight safeguards for words, seven for covers and three for heirs, taken out, loses a bundle. New runs over 0.5 million states are left out of CI, to which the rest add about 15 s of CPU.
+Where the placement changes, a covering merge is one step, and so is a word where a seat moves.
+The ignored tests have further cases that have not been run to their end on this model: words beside a survivor's move, words and covers together, and covers with two changes.
+
+## Figures
+
+Simulated, with `--scene triples`, zones 40 to 120 ms apart, and one seed of each course in each column. The first column is from a trial's like scene on 0.6.0, with other seeds.
+A wait for a needed relay counts from its first lease.
+
+| longest wait | 0.6.0 | words and covers | and heirs |
+| --- | --- | --- | --- |
+| Reconnect: cut, dead, an old disk | 37 s | 0.83 s | 0.82 s |
+| Reconnect: an old disk, then dead | Until the dead one returns | 0.44 s | 0.47 s |
+| Reconnect: cut, an old disk, dead, as in the national incident | 21 s | 0.39 s | 0.70 s |
+| Reconnect: two dead, 15 s apart | | 0.89 s | 0.28 s |
+| Accept: two dead, 15 s apart | 11 s | 11.3 s | 0.13 s |
+| Reconnect: the worst course, dead and then isolated | 1.45 s | 1.36 s | 1.36 s |
+
+On real processes, `bench/one-triple cut_authority` had a longest reconnect of 2.7 s and a p99 of 1.1 s, for 75 s before. That was one run of an unoptimized build with words and covers, and its history passed.
+Those 2.7 s include the old disk's start: the longest accept, which needed that relay too, took 2.4 s.
+
+**Not done.** A relay still reports a silent peer only with its next report, up to a second later, so the time in which a second fault forces a wait is still 2 to 3 s.
+What covers and heirs cost in CPU with thousands of partitions has not been measured.
