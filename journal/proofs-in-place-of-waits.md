@@ -25,7 +25,9 @@ West cannot pair while south shuns nobody. It used to try every 2 s, and now res
 
 **Mixed releases.** A relay of 0.6.0 ignores `Pair`, gives no word, and heeds every vacancy. The model has such a relay as a survivor and as the vacant one. An authority of 0.6.0 opens no such vacancy.
 
-**The planner** is not in the model, which lets any custodian be vacated at any time. `survivors/planner.rs` shows the real one all 512 states of three custodians and their links.
+**The planner** is not in the model, which lets any custodian be vacated at any time. `survivors/planner.rs` shows the real one all 1,024 states of three custodians and their links.
+At first it vacated beside any unheard survivor, even one that was still being filled. Such a copy cannot pair, and the new vacancy replaces the earlier one that covered it. So the unheard survivor must have last reported itself whole.
+We found that by reading, after `--scene incident` had a reconnect of 13 s. That scene has not been played since, so it is not shown to be the cause.
 
 ## A phone hears that a custodian is back
 

@@ -74,6 +74,8 @@ pub(crate) struct Share {
     pub vacancy: Option<pb::Vacancy>,
     /// By zone: reported whole, by a custodian that knew of the newest change.
     pub whole: [bool; ZONES],
+    /// By zone: the same by its last report, however old, if this leader has one.
+    last_said_whole: [Option<bool>; ZONES],
     /// By zone: reported as paired in the present vacancy.
     pub paired: [bool; ZONES],
     /// Its newest custodian has reported that it fetches no old mail for now.
@@ -104,6 +106,11 @@ impl Share {
 
     fn is_whole(&self) -> bool {
         self.whole == [true; ZONES]
+    }
+
+    /// For a custodian that is not heard.
+    pub(crate) fn is_likely_whole(&self, zone: usize) -> bool {
+        self.last_said_whole[zone].unwrap_or(self.former.is_empty())
     }
 
     /// The zone whose custodian came to end a vacancy, and has yet to fetch what the one that it replaced still has.
@@ -183,7 +190,7 @@ impl<'a> Layout<'a> {
 
     fn read_reports(&mut self, situation: &Situation) {
         for (index, member) in self.members.iter().enumerate() {
-            let Some(report) = member.relay.report.filter(|_| member.up) else { continue };
+            let Some(report) = member.relay.report else { continue };
             let is_measured =
                 RelayId::parse(&member.relay.card.relay).is_ok_and(|id| situation.traffic.has_measured(id));
             for partition in &report.partitions {
@@ -191,7 +198,12 @@ impl<'a> Layout<'a> {
                 let Some(zone) = share.custodians.iter().position(|custodian| *custodian == index) else {
                     continue;
                 };
-                share.whole[zone] = partition.whole && report.placement_epoch >= share.newest();
+                let is_whole = partition.whole && report.placement_epoch >= share.newest();
+                share.last_said_whole[zone] = Some(is_whole);
+                if !member.up {
+                    continue;
+                }
+                share.whole[zone] = is_whole;
                 let knows_vacancy = |it: pb::Vacancy| (it.from..self.epoch).contains(&report.placement_epoch);
                 share.paired[zone] =
                     share.whole[zone] && partition.paired && share.vacancy.is_some_and(knows_vacancy);
@@ -205,7 +217,9 @@ impl<'a> Layout<'a> {
                 let held = usage(report).map_or(u64::MAX, |usage| usage.held_bytes);
                 share.bytes = share.bytes.max(partition.bundle_bytes.min(held).min(REPORTED_MAX));
             }
-            let Ok(id) = RelayId::parse(&member.relay.card.relay) else { continue };
+            let Some(id) = RelayId::parse(&member.relay.card.relay).ok().filter(|_| member.up) else {
+                continue;
+            };
             for (partition, rate) in situation.traffic.rates(id) {
                 if let Some(share) = self.shares.get_mut(partition as usize) {
                     share.rate = share.rate.max(REPORTED_MAX.min(rate));

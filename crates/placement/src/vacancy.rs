@@ -51,6 +51,8 @@ fn leaves_two_survivors(layout: &Layout, share: &Share, zone: usize) -> bool {
     (!is_heard(layout, share.custodians[zone]) || misses(one) && misses(other))
         && heard().next().is_some()
         && heard().all(is_ready)
+        // A copy that is not whole cannot pair, and may be covered by the earlier vacancy, which this one would replace.
+        && (0..ZONES).all(|survivor| survivor == zone || share.is_likely_whole(survivor))
         && !is_in_touch(layout, share, zone)
 }
 

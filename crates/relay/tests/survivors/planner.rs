@@ -23,13 +23,16 @@ struct Faults {
     health: [Health; 3],
     /// By the zone that it does not touch.
     is_link_up: [bool; 3],
+    /// By the last reports of those that are not heard.
+    were_whole: bool,
 }
 
 impl Faults {
     fn all() -> impl Iterator<Item = Self> {
         let healths = [Health::Whole, Health::Unwhole, Health::Cut, Health::Dead];
-        (0..1 << 9).map(move |bits: usize| Self {
+        (0..1 << 10).map(move |bits: usize| Self {
             health: std::array::from_fn(|zone| healths[bits >> (2 * zone) & 3]),
+            were_whole: bits >> 9 == 1,
             is_link_up: std::array::from_fn(|zone| bits >> (6 + zone) & 1 == 1),
         })
     }
@@ -48,10 +51,10 @@ impl Faults {
         (0..3).any(|other| self.is_heard(other) && self.are_in_touch(other, zone))
     }
 
-    /// A relay that is not heard last said that all was well.
+    /// A relay that is not heard last said that it was in touch with all.
     fn report(&self, zone: usize) -> pb::RelayReport {
         let in_touch = (0..3).filter(|other| self.are_in_touch(zone, *other) || !self.is_heard(zone));
-        let whole = self.health[zone] != Health::Unwhole;
+        let whole = if self.is_heard(zone) { self.health[zone] == Health::Whole } else { self.were_whole };
         pb::RelayReport {
             placement_epoch: if self.is_heard(zone) { EPOCH } else { EPOCH - 1 },
             in_touch: in_touch.map(|other| card(other).relay).collect(),
@@ -111,6 +114,7 @@ fn a_custodian_is_vacated_just_when_the_other_two_can_pair_and_accept_without_it
                 && faults.are_in_touch(survivors[0], survivors[1])
                 && healths.contains(&Health::Whole)
                 && !healths.contains(&Health::Unwhole)
+                && (faults.were_whole || !healths.contains(&Health::Cut))
         };
         assert_eq!(faults.plan(None).map(|it| it.zone as usize), (0..3).find(is_best_vacant), "{faults:?}");
     }
